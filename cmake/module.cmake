@@ -1,0 +1,32 @@
+# gridse_add_module(NAME [LIBRARY...])
+#
+# Defines the library gridse_NAME from the .cpp and .proto files under the current directory, and the test executable
+# NAME_test from the files under tests/unit/NAME.
+function(gridse_add_module name)
+  set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated_directory})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
+  foreach(schema IN LISTS schemas)
+    string(REGEX REPLACE "proto$" "pb" stem ${generated_directory}/${schema})
+    add_custom_command(
+      OUTPUT ${stem}.cc ${stem}.h
+      COMMAND protobuf::protoc --cpp_out=${generated_directory} ${schema}
+      WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/src
+      DEPENDS ${PROJECT_SOURCE_DIR}/src/${schema})
+    list(APPEND sources ${stem}.cc ${stem}.h)
+  endforeach()
+
+  add_library(gridse_${name} STATIC ${sources})
+  target_include_directories(gridse_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(gridse_${name} SYSTEM PUBLIC ${generated_directory})
+  target_link_libraries(gridse_${name} PUBLIC fmt::fmt protobuf::libprotobuf Threads::Threads ${ARGN})
+
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)
+  if(BUILD_TESTING AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_libraries(${name}_test PRIVATE gridse_${name} GTest::gmock GTest::gtest_main)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+endfunction()

@@ -1,0 +1,2 @@
+find_package(OpenSSL REQUIRED GLOBAL)
+gridse_add_module(common OpenSSL::Crypto)

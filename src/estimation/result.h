@@ -1,0 +1,91 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "grid/types.h"
+
+namespace gridse::estimation {
+
+// The numeric values of these enumerations are stored. Append only.
+enum class ZoneStatus : std::uint8_t { kFresh, kStale, kUnobservable, kDeenergized };
+enum class BusStatus : std::uint8_t { kEstimated, kMagnitudeOnly, kStale, kUnobservable, kDeenergized };
+
+// Why a bus is unobservable or has no angle.
+enum class StatusReason : std::uint8_t {
+  kNone,
+  kNoReadings,        // no reading depends on its voltage
+  kNoVoltageReading,  // no chain of readings connects it to a voltage sensor
+  kUnderdetermined,   // the readings around it are too few or dependent
+  kSigmaAboveLimit,   // its standard deviation exceeds EstimatorOptions::sigma_limit_pu
+  kNoAngleReference,  // no chain of readings connects it to a phasor or to the source
+  kDiverged,          // its zone's readings fit no plausible voltages
+};
+
+struct BusEstimate {
+  BusStatus status = BusStatus::kUnobservable;
+  StatusReason reason = StatusReason::kNone;
+  // All 0 unless the status is kEstimated or kMagnitudeOnly.
+  double u_pu = 0;
+  // Under kMagnitudeOnly the frame is arbitrary: valid for branch flows, never for publication.
+  double u_angle = 0;
+  double u_sigma_pu = 0;
+
+  bool operator==(const BusEstimate&) const = default;
+};
+
+// One scalar of a reading that was removed as bad data. Values are per unit, as in grid::Reading.
+struct RejectedValue {
+  Index sensor = 0;  // index into ZonePlan::sensors
+  std::uint8_t component = 0;
+  double measured = 0;
+  std::optional<double> expected;  // empty if the remaining readings do not determine it
+  double normalized_residual = 0;
+
+  bool operator==(const RejectedValue&) const = default;
+};
+
+enum class SuspectReason : std::uint8_t {
+  kResiduals,           // the zone's residuals fail the chi-square or the largest-residual test
+  kBorderDisagreement,  // the zone and the rest of the network disagree on its border buses
+  kLinearization,       // the correction was too large for one linearization
+  kSwitchState,         // a wrong status of the branch `element_id` explains the residuals
+  kTapPosition,         // a wrong tap position of the transformer `element_id` explains the residuals
+};
+
+struct Suspicion {
+  SuspectReason reason = SuspectReason::kResiduals;
+  std::optional<Id> element_id;
+
+  bool operator==(const Suspicion&) const = default;
+};
+
+// A stale zone has only `id` and `status`; its vectors are empty. A bus is published from the zone that owns it.
+struct ZoneResult {
+  Id id = 0;
+  ZoneStatus status = ZoneStatus::kStale;
+  // One per ZonePlan::buses. Every zone that holds a border bus reports identical bits for it.
+  std::vector<BusEstimate> buses;
+  std::optional<Suspicion> suspicion;
+  // Distance between this zone's and the remaining network's estimate of its border, in standard deviations.
+  double border_disagreement_sigma = 0;
+  // Weighted sum of squared residuals at the published voltages, and its expected value.
+  double cost = 0;
+  double degrees_of_freedom = 0;
+  std::vector<RejectedValue> rejected_values;
+  // Indices into ZonePlan::sensors of the readings that no other reading can check.
+  std::vector<Index> unchecked_sensors;
+  // Indices into ZonePlan::branches of closed branches whose ends have magnitudes but unrelated angles.
+  std::vector<Index> undetermined_branches;
+
+  bool operator==(const ZoneResult&) const = default;
+};
+
+struct FeederResult {
+  Id id = 0;
+  std::vector<ZoneResult> zones;  // one per FeederPlan::zones
+
+  bool operator==(const FeederResult&) const = default;
+};
+
+}  // namespace gridse::estimation

@@ -1,0 +1,135 @@
+#pragma once
+
+// A plan is all that a worker knows about one feeder under one topology version. It is self-contained and per unit.
+//
+// A node is a power-grid-model node. A bus is one voltage unknown: a node, a group of nodes merged by closed links, or
+// the star point of a three-winding transformer. Every bus is owned by one zone. A zone also holds, as overlap, each bus
+// that a closed branch joins to a bus that it owns. A bus held by several zones is a border bus.
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "grid/types.h"
+
+namespace gridse::grid {
+
+// The lowest level that sees every zone holding a bus. That level solves the bus.
+enum class BusScope : std::uint8_t { kZone, kFeeder, kSubstation };
+
+struct PlanBus {
+  // Equal in every zone: the smallest ID of its nodes, or the transformer's ID for a star point.
+  Id id = 0;
+  BusScope scope = BusScope::kZone;
+  bool is_energized = false;
+  // Holds the first connected source of its island, so its angle is 0 when no phasor fixes the frame.
+  bool is_angle_reference = false;
+
+  bool operator==(const PlanBus&) const = default;
+};
+
+struct PlanNode {
+  Id id = 0;
+  Index bus = 0;
+  double u_rated = 0;  // V, line to line
+
+  bool operator==(const PlanNode&) const = default;
+};
+
+// kLink is a link that is not merged: it is open, or a node injection sensor requires its finite admittance.
+// A three-winding transformer is three legs with the transformer's ID, each from its node to the star point.
+enum class BranchKind : std::uint8_t { kLine, kLink, kGeneric, kTransformer, kLeg1, kLeg2, kLeg3 };
+
+struct BranchEnd {
+  // Empty if this zone does not hold the bus at this end, which is possible only when an end is open.
+  std::optional<Index> bus;
+  Id node_id = 0;  // the transformer's ID at a star point
+  bool is_closed = false;
+  double u_rated = 0;
+
+  bool operator==(const BranchEnd&) const = default;
+};
+
+struct PlanBranch {
+  Id id = 0;
+  BranchKind kind = BranchKind::kLine;
+  std::array<BranchEnd, 2> ends;  // from, to
+  // The current into the branch at end i is the sum over j of admittance[i][j] * U(end j). Open ends are accounted for:
+  // their rows and columns are zero, and the closed end's diagonal entry is the charging admittance.
+  std::array<std::array<Complex, 2>, 2> admittance{};
+  // Complex ratio N at the from end: U_from = N * U_to without load.
+  Complex ratio{1, 0};
+  // Relative change of |N| when tap_pos increases by one; 0 without a tap changer.
+  double tap_step = 0;
+  // i_n in A for a line, else sn in VA.
+  std::optional<double> rating;
+
+  [[nodiscard]] bool is_closed() const { return ends[0].is_closed && ends[1].is_closed; }
+  bool operator==(const PlanBranch&) const = default;
+};
+
+// A closed link inside a merged bus.
+struct MergedLink {
+  Id id = 0;
+  std::array<Index, 2> nodes{};  // from, to
+
+  bool operator==(const MergedLink&) const = default;
+};
+
+enum class ApplianceKind : std::uint8_t { kSource, kShunt, kLoad, kGenerator };
+
+struct PlanAppliance {
+  Id id = 0;
+  ApplianceKind kind = ApplianceKind::kLoad;
+  Index node = 0;
+  bool is_connected = false;
+  Complex admittance;  // shunts only
+
+  bool operator==(const PlanAppliance&) const = default;
+};
+
+enum class SensorKind : std::uint8_t {
+  kVoltage,         // `object` indexes nodes
+  kNodePower,       // nodes
+  kAppliancePower,  // appliances
+  kBranchPower,     // branches
+  kLocalCurrent,    // branches
+  kGlobalCurrent,   // branches
+};
+
+struct PlanSensor {
+  Id id = 0;
+  SensorKind kind = SensorKind::kVoltage;
+  Index object = 0;
+  std::uint8_t end = 0;  // index into PlanBranch::ends for a branch sensor
+
+  bool operator==(const PlanSensor&) const = default;
+};
+
+// All indices refer to this zone's vectors. A zone need not be connected, and may mix energized and de-energized buses.
+struct ZonePlan {
+  Id id = 0;
+  // The owned buses, then the overlap.
+  std::vector<PlanBus> buses;
+  Index owned_bus_count = 0;
+  // The nodes of all those buses, ordered by bus.
+  std::vector<PlanNode> nodes;
+  // Every branch, open or closed, with an end at an owned bus.
+  std::vector<PlanBranch> branches;
+  // The remaining elements are those at owned buses. A branch sensor is at the bus of its measured end.
+  std::vector<MergedLink> merged_links;
+  std::vector<PlanAppliance> appliances;
+  std::vector<PlanSensor> sensors;
+
+  bool operator==(const ZonePlan&) const = default;
+};
+
+// A feeder's readings are one vector: the readings of each zone's `sensors`, concatenated in zone order.
+struct FeederPlan {
+  Id id = 0;
+  std::vector<ZonePlan> zones;  // ascending by ID
+
+  bool operator==(const FeederPlan&) const = default;
+};
+
+}  // namespace gridse::grid
