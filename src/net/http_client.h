@@ -1,0 +1,61 @@
+#pragma once
+
+// An asynchronous HTTP/1.1 client for one origin, with a pool of keep-alive connections.
+//
+// Concurrent requests use separate connections, so none waits for another. If a pooled connection turns out to be
+// closed before any byte of the response arrives, the request is sent once more on a new connection: requests must
+// be idempotent.
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "net/event_loop.h"
+#include "net/http_message.h"
+#include "net/tls.h"
+
+namespace gridse::net {
+
+struct HttpResult {
+  std::optional<HttpResponse> response;  // Set if a complete response arrived, whatever its status.
+  std::string error;                     // Otherwise the reason.
+};
+
+struct HttpStreamHandlers {
+  std::function<void(const HttpResponse&)> on_headers;  // The body is empty.
+  std::function<void(std::string_view)> on_data;        // Consecutive parts of the body, split at arbitrary offsets.
+  std::function<void(const std::optional<std::string>& error)> on_end;  // Called last, exactly once.
+};
+
+struct HttpClientOptions {
+  TlsFiles tls;  // Used for an https URL.
+  std::size_t max_idle_connections = 64;
+  std::size_t max_body_bytes = std::size_t{1} << 30;  // Does not apply to streams.
+};
+
+class HttpClient {
+ public:
+  using RequestId = std::uint64_t;
+
+  // `url` is "http://HOST:PORT" or "https://HOST:PORT". Throws InputError if it or a TLS file is invalid.
+  HttpClient(EventLoop& loop, std::string_view url, const HttpClientOptions& options = {});
+  // Cancels every request.
+  ~HttpClient();
+
+  // `timeout` covers connecting, sending and receiving.
+  RequestId send_request(HttpRequest request, Duration timeout, std::function<void(HttpResult)> on_result);
+  // Delivers the response as it arrives. Fails if no byte arrives for `idle_timeout`.
+  RequestId open_stream(HttpRequest request, Duration idle_timeout, HttpStreamHandlers handlers);
+  // Closes the request's connection; none of its callbacks is called afterwards. Ignores a finished request.
+  void cancel_request(RequestId id);
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace gridse::net
