@@ -1,0 +1,3 @@
+find_package(Eigen3 REQUIRED GLOBAL)
+find_package(simdjson REQUIRED GLOBAL)
+gridse_add_module(grid gridse_common Eigen3::Eigen simdjson::simdjson)

@@ -1,0 +1,36 @@
+#pragma once
+
+// Reads and writes PGM update datasets, in which each scenario is one snapshot.
+
+#include <filesystem>
+
+#include "grid/frame.h"
+#include "grid/topology_change.h"
+
+namespace gridse::grid {
+
+struct ShuntUpdate {
+  Id id = 0;
+  std::optional<double> g1, b1;
+
+  bool operator==(const ShuntUpdate&) const = default;
+};
+
+// Relative to the network file, not to the previous scenario.
+struct Scenario {
+  std::vector<SensorUpdate> sensors;
+  TopologyChange topology_change;
+  std::vector<ShuntUpdate> shunts;
+
+  bool operator==(const Scenario&) const = default;
+};
+
+// Both return one scenario for a dataset that is not a batch, and throw an InputError that lists the violations.
+// Updatable attributes that play no part in estimation, such as p_specified, are ignored.
+std::vector<Scenario> parse_scenarios(std::string_view json, const Network& network);
+std::vector<Scenario> load_scenarios(const std::filesystem::path& path, const Network& network);
+
+// Returns a batch update dataset.
+std::string format_scenarios(std::span<const Scenario> scenarios);
+
+}  // namespace gridse::grid

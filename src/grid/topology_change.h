@@ -1,0 +1,36 @@
+#pragma once
+
+// A topology change sets switch statuses and tap positions. Its JSON form is the `data` of a PGM update dataset:
+//
+//   {"line": [{"id": 7, "from_status": 1, "to_status": 1}], "transformer": [{"id": 9, "tap_pos": -2}]}
+
+#include "grid/network.h"
+
+namespace gridse::grid {
+
+// An empty member leaves the attribute unchanged.
+struct ElementChange {
+  Id id = 0;
+  Component component = Component::kLine;
+  // from_status and to_status of a branch, status_1 to status_3 of a three-winding transformer, status of an appliance.
+  std::array<std::optional<bool>, 3> statuses;
+  std::optional<int> tap_pos;
+
+  bool operator==(const ElementChange&) const = default;
+};
+
+// At most one entry per element.
+using TopologyChange = std::vector<ElementChange>;
+
+// Throws InputError for malformed JSON, an unknown or repeated element, an attribute that is neither a status nor
+// tap_pos, a tap_pos outside the tap range, or a change that sets nothing. Validity does not depend on the current
+// statuses and taps, so `network` may be of any topology version.
+TopologyChange parse_topology_change(std::string_view json, const Network& network, const ElementIndex& index);
+
+// Returns canonical JSON: changes that set the same attributes to the same values have the same bytes.
+std::string format_topology_change(const TopologyChange& change);
+
+// Applies all of `change`, or throws InputError and leaves `network` unchanged.
+void apply_topology_change(const TopologyChange& change, const ElementIndex& index, Network& network);
+
+}  // namespace gridse::grid
