@@ -1,0 +1,103 @@
+#include "common/file_io.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <random>
+#include <system_error>
+
+#include "common/input_error.h"
+
+namespace gridse {
+namespace {
+
+template <typename Result>
+Result check_system_call(Result result) {
+  if (result < 0) {
+    throw std::system_error(errno, std::generic_category());
+  }
+  return result;
+}
+
+class OpenFile {
+ public:
+  OpenFile(const std::filesystem::path& path, int flags, mode_t mode = 0)
+      : descriptor_(check_system_call(::open(path.c_str(), flags | O_CLOEXEC, mode))) {}
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+  ~OpenFile() { ::close(descriptor_); }
+
+  // Reads until end of file, since a pipe has no size.
+  [[nodiscard]] std::string read_all() const {
+    constexpr std::size_t kSpareCapacity = 4096;
+    struct stat status{};
+    check_system_call(::fstat(descriptor_, &status));
+    std::string contents(static_cast<std::size_t>(status.st_size) + kSpareCapacity, '\0');
+    std::size_t size = 0;
+    while (const auto count =
+               check_system_call(TEMP_FAILURE_RETRY(::read(descriptor_, &contents[size], contents.size() - size)))) {
+      size += static_cast<std::size_t>(count);
+      if (size == contents.size()) {
+        contents.resize(2 * size);
+      }
+    }
+    contents.resize(size);
+    return contents;
+  }
+
+  void write_all(std::string_view contents) const {
+    while (!contents.empty()) {
+      const auto count = check_system_call(TEMP_FAILURE_RETRY(::write(descriptor_, contents.data(), contents.size())));
+      contents.remove_prefix(static_cast<std::size_t>(count));
+    }
+  }
+
+  void sync() const { check_system_call(::fsync(descriptor_)); }
+
+ private:
+  int descriptor_;
+};
+
+void replace_file(const std::filesystem::path& path, std::string_view contents, WriteOptions options) {
+  const std::string temporary_path = fmt::format("{}.{:08x}.tmp", path.string(), std::random_device()());
+  const OpenFile file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, options.is_private ? 0600 : 0666);
+  try {
+    file.write_all(contents);
+    if (options.is_durable) {
+      file.sync();
+    }
+    std::filesystem::rename(temporary_path, path);
+  } catch (const std::system_error&) {
+    ::unlink(temporary_path.c_str());
+    throw;
+  }
+  if (options.is_durable) {
+    OpenFile(path.parent_path(), O_RDONLY | O_DIRECTORY).sync();
+  }
+}
+
+}  // namespace
+
+std::string read_file(const std::filesystem::path& path) {
+  try {
+    return OpenFile(path, O_RDONLY).read_all();
+  } catch (const std::system_error& error) {
+    throw InputError("cannot read {}: {}", path.string(), error.code().message());
+  }
+}
+
+void write_file_atomically(const std::filesystem::path& path, std::string_view contents, WriteOptions options) {
+  try {
+    // A rename would replace a device or a pipe, such as /dev/stdout, with a regular file.
+    if (std::filesystem::is_other(path)) {
+      OpenFile(path, O_WRONLY).write_all(contents);
+    } else {
+      replace_file(std::filesystem::weakly_canonical(std::filesystem::absolute(path)), contents, options);
+    }
+  } catch (const std::system_error& error) {
+    throw std::system_error(error.code(), "cannot write " + path.string());
+  }
+}
+
+}  // namespace gridse
