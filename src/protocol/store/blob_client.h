@@ -1,0 +1,57 @@
+#pragma once
+
+// Writes and reads replicated, content-addressed blobs. A role owns one BlobClient and passes it every message that it
+// receives. Each callback runs exactly once, never inside the call that registered it.
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/environment.h"
+#include "protocol/store/store.pb.h"
+
+namespace gridse::protocol {
+
+// The BlobReference.snapshot_id of blobs that never expire.
+inline constexpr std::int64_t kPermanentSnapshotId = 0;
+
+// Computes the digest of `content`. Thread-safe, so a compute task can call it.
+Blob make_blob(std::string content, std::int64_t snapshot_id, const std::vector<std::string>& stores);
+
+class BlobClient {
+ public:
+  // After `durable == false`, any of the blobs may still have been stored.
+  using PutCallback = std::function<void(bool durable)>;
+  // One entry per reference, in order. std::nullopt means that no store returned the blob before the timeout; it
+  // does not mean that the blob does not exist.
+  using GetCallback = std::function<void(std::vector<std::optional<std::string>> contents)>;
+
+  explicit BlobClient(Environment& environment);
+  ~BlobClient();
+
+  // Sends each blob to all of its stores, one message per store, with retries. Succeeds as soon as every blob is
+  // fsynced on a majority of its stores, and fails after `timeout`.
+  void put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallback callback);
+
+  // Requests each blob from one of its stores, and from the next if that store is slow, lacks the blob or returns
+  // content with a wrong digest. Retries until all blobs have arrived or `timeout` has passed.
+  void get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback);
+
+  // Receives a Unix time in ms that the clocks of a majority of `stores` reached during this call, or std::nullopt if
+  // no majority answered within `timeout`. One wrong clock can neither advance nor hold back the result while the other
+  // stores answer.
+  void get_majority_time(const std::vector<std::string>& stores, Duration timeout,
+                         std::function<void(std::optional<std::int64_t> time_ms)> callback);
+
+  // Ignores every message that is not a reply to this client.
+  void handle_message(const std::string& sender, const Envelope& message);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace gridse::protocol
