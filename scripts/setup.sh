@@ -1,0 +1,65 @@
+# shellcheck shell=bash
+# Installation functions for Debian 12. Each one does nothing when its result is already present.
+# Source this file with the repository root as the working directory.
+
+readonly BUILD_DIRECTORY=build/release
+readonly VENV_DIRECTORY=build/venv
+readonly MEMORY_PER_JOB_KIB=$((1500 * 1024))
+
+run_apt_as_root() {
+  local command=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@")
+  if ((EUID == 0)); then "${command[@]}"; else sudo "${command[@]}"; fi
+}
+
+# Usage: install_packages LIST...
+# Installs the missing Debian packages of each scripts/packages/LIST.txt.
+install_packages() {
+  local list package missing_packages=()
+  for list in "$@"; do
+    while read -r package; do
+      if [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
+        missing_packages+=("$package")
+      fi
+    done <"scripts/packages/$list.txt"
+  done
+  ((${#missing_packages[@]} > 0)) || return 0
+  echo "Installing Debian packages: ${missing_packages[*]}" >&2
+  run_apt_as_root update
+  run_apt_as_root install --no-install-recommends "${missing_packages[@]}" >&2
+}
+
+# Unpacks the etcd executable into the build directory. Installing the package would start a system service.
+unpack_etcd() {
+  local download_directory=$BUILD_DIRECTORY/etcd-package
+  [[ ! -x $BUILD_DIRECTORY/libexec/etcd ]] || return 0
+  echo "Unpacking etcd into $BUILD_DIRECTORY/libexec" >&2
+  run_apt_as_root update
+  rm -rf "$download_directory"
+  mkdir -p "$download_directory" "$BUILD_DIRECTORY/libexec"
+  (cd "$download_directory" && apt-get -qq download etcd-server && dpkg --extract etcd-server_*.deb .)
+  mv "$download_directory/usr/bin/etcd" "$BUILD_DIRECTORY/libexec/etcd"
+  rm -r "$download_directory"
+}
+
+# Creates the virtual environment with the pinned packages and an editable installation of tools/gridse_check.
+install_python_packages() {
+  local requirements=scripts/packages/python.txt installed_requirements=$VENV_DIRECTORY/requirements.txt
+  ! cmp --silent "$requirements" "$installed_requirements" || return 0
+  echo "Installing Python packages into $VENV_DIRECTORY" >&2
+  /usr/bin/python3 -m venv "$VENV_DIRECTORY"
+  "$VENV_DIRECTORY/bin/pip" install --quiet --disable-pip-version-check --requirement "$requirements" --editable .
+  cp "$requirements" "$installed_requirements"
+}
+
+# Prints the number of compiler processes that fit the cores, the available memory and the cgroup's memory limit.
+get_job_count() {
+  local core_count memory_kib limit_bytes job_count
+  core_count=$(nproc)
+  memory_kib=$(awk '$1 == "MemAvailable:" {print $2}' /proc/meminfo)
+  limit_bytes=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || true)
+  if [[ $limit_bytes =~ ^[0-9]+$ ]] && ((limit_bytes / 1024 < memory_kib)); then
+    memory_kib=$((limit_bytes / 1024))
+  fi
+  job_count=$((memory_kib / MEMORY_PER_JOB_KIB))
+  echo $((job_count < 1 ? 1 : job_count < core_count ? job_count : core_count))
+}

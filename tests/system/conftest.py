@@ -1,0 +1,52 @@
+"""Options and fixtures that all system tests share."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--gridse",
+        type=Path,
+        default=REPOSITORY_DIRECTORY / "build/release/gridse",
+        help="the executable under test",
+    )
+    parser.addoption(
+        "--reference-data",
+        type=Path,
+        help="directory of third-party data sets (see docs/testing.md); tests that read it are skipped without it",
+    )
+
+
+@pytest.fixture(scope="session")
+def gridse_binary(pytestconfig):
+    """Absolute path of the executable under test."""
+    path = pytestconfig.getoption("--gridse").resolve()
+    if not path.is_file():
+        pytest.fail(f"{path} does not exist; run scripts/build.sh or pass --gridse", pytrace=False)
+    return path
+
+
+@pytest.fixture(scope="session")
+def run_gridse(gridse_binary):
+    """A function that runs gridse to completion and returns the CompletedProcess, with text output."""
+
+    def run_command(*arguments, check=True):
+        process = subprocess.run([gridse_binary, *map(str, arguments)], capture_output=True, text=True)
+        assert not check or process.returncode == 0, process.stderr
+        return process
+
+    return run_command
+
+
+@pytest.fixture(scope="session")
+def reference_data(pytestconfig):
+    """Absolute path of the third-party data sets. Skips the test without --reference-data."""
+    path = pytestconfig.getoption("--reference-data")
+    if path is None:
+        pytest.skip("--reference-data is not set")
+    return path.resolve(strict=True)

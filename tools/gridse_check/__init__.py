@@ -1,0 +1,1 @@
+"""Checks of gridse that share no code with it."""
