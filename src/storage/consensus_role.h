@@ -1,0 +1,42 @@
+#pragma once
+
+// The consensus role supervises one etcd member as a child process.
+//
+// It never lets a restarted member vote on the strength of its own disk, which may be empty, corrupt or an old copy.
+// The member either rejoins as a learner through the other two, or takes part in a recovery that compares all logs.
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "net/address.h"
+#include "net/event_loop.h"
+#include "net/tls.h"
+#include "protocol/environment.h"
+
+namespace gridse::storage {
+
+struct ConsensusMember {
+  std::string name;  // The node name.
+  net::Address client_address;
+  net::Address peer_address;
+};
+
+struct ConsensusOptions {
+  std::string name;                      // This node, one of `members`.
+  std::vector<ConsensusMember> members;  // One or three, in the same order on every node.
+  std::string cluster_id;
+  std::filesystem::path data_directory;  // The node's own; created if absent.
+  // Default: libexec/etcd in the directory of the running executable.
+  std::optional<std::filesystem::path> etcd_path;
+  // Mutual TLS on both ports. The certificate needs the serverAuth and clientAuth usages.
+  std::optional<net::TlsFiles> tls;
+};
+
+// The role exchanges Envelope.consensus messages with the other members. Throws InputError for invalid `options`.
+std::unique_ptr<protocol::Role> make_consensus_role(net::EventLoop& loop, protocol::Environment& environment,
+                                                    ConsensusOptions options);
+
+}  // namespace gridse::storage

@@ -1,0 +1,41 @@
+#pragma once
+
+// Runs transactions through etcd's JSON gateway.
+//
+// A transaction goes first to the member that answered last, then to the next one whenever an attempt fails or
+// `hedge_delay` passes, so it may be evaluated more than once. Values are stored with a checksum; a member that returns
+// a corrupt value counts as not having answered.
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/event_loop.h"
+#include "net/tls.h"
+#include "protocol/environment.h"
+
+namespace gridse::storage {
+
+struct EtcdClientOptions {
+  std::vector<std::string> urls;  // "http://HOST:PORT" or "https://HOST:PORT", one per member.
+  net::TlsFiles tls;              // Used for https URLs.
+  net::Duration hedge_delay = std::chrono::milliseconds(30);
+  net::Duration timeout = std::chrono::seconds(1);
+};
+
+class EtcdClient {
+ public:
+  EtcdClient(net::EventLoop& loop, const EtcdClientOptions& options);
+  // Discards the pending callbacks.
+  ~EtcdClient();
+
+  // Implements protocol::Environment::run_transaction.
+  void run_transaction(const protocol::Transaction& transaction, protocol::TransactionCallback callback);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace gridse::storage
