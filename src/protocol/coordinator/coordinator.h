@@ -1,0 +1,27 @@
+#pragma once
+
+// The coordinator role: solves the borders between feeders, decides the outcome of every snapshot, appends topology
+// versions and places feeders on workers. All coordinators do all of this at once; etcd's compare-and-swap picks one
+// result. It keeps nothing on disk.
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/cluster.h"
+
+namespace gridse::protocol {
+
+struct CoordinatorOptions {
+  std::string node_name;
+  // The contents of the network file. It becomes the initial topology version if the cluster has none. If the cluster
+  // was created with another network or period, a callback throws InputError, which stops the node.
+  std::optional<std::string> network_json;
+  // The number of log records per archive. etcd holds between one and two times as many per log.
+  std::size_t archive_record_count = 256;
+};
+
+std::unique_ptr<Role> make_coordinator(Environment& environment, const ClusterDescription& cluster,
+                                       CoordinatorOptions options);
+
+}  // namespace gridse::protocol

@@ -1,0 +1,59 @@
+#pragma once
+
+// The gateway's write path. It validates frames, keeps them until their snapshot has an outcome, routes their slices
+// to the workers, and forwards topology changes to the coordinators. Each callback runs exactly once, on the main
+// thread, possibly inside the call that registered it.
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/cluster.h"
+#include "protocol/records.pb.h"
+
+namespace gridse::protocol {
+
+enum class IngestStatus : std::uint8_t {
+  kAccepted,     // also for a repeated request
+  kLate,         // a valid frame whose snapshot already has an outcome; normal for the copy sent to a second gateway
+  kInvalid,      // nothing was changed
+  kConflict,     // the same frame or request_id was received before with a different body, which stands
+  kOverloaded,   // a memory limit was reached
+  kUnavailable,  // the cluster is not reachable; a topology change may or may not have been recorded
+};
+
+struct FrameResult {
+  IngestStatus status = IngestStatus::kAccepted;
+  std::string message;  // empty for kAccepted
+};
+
+struct TopologyChangeRequest {
+  std::string request_id;
+  std::optional<std::int64_t> effective_time_ms;
+  // The request's `update` object, not yet validated.
+  std::string update_json;
+};
+
+struct TopologyChangeResult {
+  IngestStatus status = IngestStatus::kAccepted;
+  std::string message;    // empty for kAccepted
+  TopologyRecord record;  // durable; set only for kAccepted
+};
+
+class Ingest : public Role {
+ public:
+  using FrameCallback = std::function<void(const FrameResult&)>;
+  using TopologyChangeCallback = std::function<void(const TopologyChangeResult&)>;
+
+  // `body` is a JSON or binary frame.
+  virtual void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body,
+                            FrameCallback callback) = 0;
+  virtual void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) = 0;
+  // Returns why a snapshot sent to this gateway now would not be published, or std::nullopt if it would.
+  [[nodiscard]] virtual std::optional<std::string> find_unready_reason() const = 0;
+};
+
+std::unique_ptr<Ingest> make_ingest(Environment& environment, const ClusterDescription& cluster);
+
+}  // namespace gridse::protocol

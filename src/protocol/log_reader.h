@@ -1,0 +1,67 @@
+#pragma once
+
+// Reads the commit log and the topology log, from etcd or from the archives into which old records have been rolled.
+// Each callback runs exactly once, and receives std::nullopt if etcd or the stores did not answer.
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "common/digest.h"
+#include "protocol/cluster.h"
+#include "protocol/record_codec.h"
+#include "protocol/store/blob_client.h"
+
+namespace gridse::protocol {
+
+template <typename Record>
+struct LogEntry {
+  Record record;
+  // Of the stored bytes; the next record's previous_digest.
+  Digest digest;
+  // The etcd revision that wrote the record; 0 if it was read from an archive.
+  std::int64_t revision = 0;
+};
+using CommitEntry = LogEntry<CommitRecord>;
+using TopologyEntry = LogEntry<TopologyRecord>;
+
+template <typename Record>
+LogEntry<Record> decode_entry(std::string_view bytes, std::int64_t revision) {
+  return {decode_record<Record>(bytes), compute_digest(bytes), revision};
+}
+
+// One consistent read. A member is empty until its first record is written.
+struct LogHeads {
+  std::optional<CommitEntry> commit;
+  std::optional<TopologyEntry> topology;
+};
+
+class LogReader {
+ public:
+  using HeadsCallback = std::function<void(const std::optional<LogHeads>&)>;
+  template <typename Record>
+  using EntriesCallback = std::function<void(std::optional<std::vector<LogEntry<Record>>>)>;
+
+  LogReader(Environment& environment, BlobClient& blobs) : environment_(environment), blobs_(blobs) {}
+
+  // A barrier: the result includes every record that was acknowledged before this call. Calls that arrive while a
+  // barrier is in flight share the next one. If etcd has lost a record that an earlier barrier returned, the
+  // completion throws std::runtime_error, which stops the node.
+  void read_heads(HeadsCallback callback);
+
+  // Both return up to `limit` consecutive records, starting with the first whose snapshot_id or version is at least
+  // the given one. Neither is a barrier: the result may end before the head, and may be empty.
+  void read_commits(SnapshotId first_snapshot_id, std::size_t limit, EntriesCallback<CommitRecord> callback);
+  void read_topologies(TopologyVersion first_version, std::size_t limit, EntriesCallback<TopologyRecord> callback);
+
+ private:
+  void start_barrier();
+
+  Environment& environment_;
+  BlobClient& blobs_;
+  bool is_barrier_in_flight_ = false;
+  std::vector<HeadsCallback> queued_callbacks_;
+  LogHeads last_heads_;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,22 @@
+#pragma once
+
+// The worker role: estimates the zones of the feeders for which it receives slices, sends each feeder's border factor
+// to the coordinators, applies their corrections and writes the shards. It keeps nothing on disk and never reads etcd.
+
+#include <functional>
+#include <memory>
+
+#include "grid/types.h"
+#include "protocol/cluster.h"
+
+namespace gridse::protocol {
+
+struct WorkerOptions {
+  // Fault injection: if set, it runs on the compute thread before each zone estimate, and may block.
+  std::function<void(SnapshotId snapshot_id, Id zone_id)> before_zone_estimate;
+};
+
+std::unique_ptr<Role> make_worker(Environment& environment, const ClusterDescription& cluster,
+                                  const WorkerOptions& options = {});
+
+}  // namespace gridse::protocol
