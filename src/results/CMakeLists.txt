@@ -1,0 +1,1 @@
+gridse_add_module(results gridse_grid)

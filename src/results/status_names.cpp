@@ -1,0 +1,94 @@
+#include "results/status_names.h"
+
+namespace gridse::results {
+namespace {
+
+// The switches have no default, so that the compiler reports an enumerator without a name.
+constexpr std::string_view kUnknownName = "unknown";
+
+}  // namespace
+
+std::string_view get_status_name(estimation::ZoneStatus status) {
+  using enum estimation::ZoneStatus;
+  switch (status) {
+    case kFresh:
+      return "fresh";
+    case kStale:
+      return "stale";
+    case kUnobservable:
+      return "unobservable";
+    case kDeenergized:
+      return "deenergized";
+  }
+  return kUnknownName;
+}
+
+std::string_view get_status_name(estimation::BusStatus status) {
+  using enum estimation::BusStatus;
+  switch (status) {
+    case kEstimated:
+      return "estimated";
+    case kMagnitudeOnly:
+      return "magnitude_only";
+    case kStale:
+      return "stale";
+    case kUnobservable:
+      return "unobservable";
+    case kDeenergized:
+      return "deenergized";
+  }
+  return kUnknownName;
+}
+
+std::string_view get_reason_name(estimation::StatusReason reason) {
+  using enum estimation::StatusReason;
+  switch (reason) {
+    case kNone:
+      return "none";
+    case kNoReadings:
+      return "no_readings";
+    case kNoVoltageReading:
+      return "no_voltage_reading";
+    case kUnderdetermined:
+      return "underdetermined";
+    case kSigmaAboveLimit:
+      return "sigma_above_limit";
+    case kNoAngleReference:
+      return "no_angle_reference";
+    case kDiverged:
+      return "diverged";
+  }
+  return kUnknownName;
+}
+
+std::string_view get_reason_name(estimation::SuspectReason reason) {
+  using enum estimation::SuspectReason;
+  switch (reason) {
+    case kResiduals:
+      return "residuals";
+    case kBorderDisagreement:
+      return "border_disagreement";
+    case kLinearization:
+      return "linearization";
+    case kSwitchState:
+      return "switch_state";
+    case kTapPosition:
+      return "tap_position";
+  }
+  return kUnknownName;
+}
+
+std::string_view get_kind_name(grid::FeederKind kind) {
+  using enum grid::FeederKind;
+  switch (kind) {
+    case kFeeder:
+      return "feeder";
+    case kSubstation:
+      return "substation";
+    case kIsland:
+      return "island";
+  }
+  return kUnknownName;
+}
+
+}  // namespace gridse::results

@@ -1,0 +1,18 @@
+#pragma once
+
+// The names under which the HTTP API and the output files publish enumerations, such as "magnitude_only".
+
+#include <string_view>
+
+#include "estimation/result.h"
+#include "grid/planning/network_plan.h"
+
+namespace gridse::results {
+
+std::string_view get_status_name(estimation::ZoneStatus status);
+std::string_view get_status_name(estimation::BusStatus status);
+std::string_view get_reason_name(estimation::StatusReason reason);
+std::string_view get_reason_name(estimation::SuspectReason reason);
+std::string_view get_kind_name(grid::FeederKind kind);
+
+}  // namespace gridse::results
