@@ -4,9 +4,16 @@
 // to each other by ID. An optional attribute whose default is a constant holds that constant; the others are empty.
 
 #include <array>
-#include <boost/container/small_vector.hpp>
 #include <optional>
 #include <string_view>
+
+// GCC 12 reports an impossible overread when a small_vector of one element is moved.
+#pragma GCC diagnostic push
+#ifndef __clang__
+#pragma GCC diagnostic ignored "-Wstringop-overread"
+#endif
+#include <boost/container/small_vector.hpp>
+#pragma GCC diagnostic pop
 
 #include "grid/types.h"
 

@@ -32,4 +32,11 @@ struct SensorReading {
 // non-finite value or an invalid sigma. Thread-safe.
 std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::string_view stream, std::string_view body);
 
+// Whether a measured value that an update does not give was not delivered, or is the network file's as in PGM.
+enum class UnlistedValues : std::uint8_t { kDrop, kKeep };
+
+// Returns one reading per sensor index from the updates of all streams. Throws InputError as decode_frame does.
+std::vector<Reading> compute_snapshot_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
+                                               UnlistedValues unlisted_values);
+
 }  // namespace gridse::grid

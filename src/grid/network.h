@@ -28,7 +28,7 @@ struct Network {
   std::vector<AsymLoadOrGenerator> asym_loads;
   std::vector<SymLoadOrGenerator> sym_generators;
   std::vector<AsymLoadOrGenerator> asym_generators;
-  // The sensors of all six components. A sensor index is an index into this vector.
+  // The sensors of all six components; parsing orders them by component. A sensor index is an index into this vector.
   std::vector<Sensor> sensors;
 
   // The `gridse` root key.
@@ -65,6 +65,16 @@ struct ElementLocation {
   Component component = Component::kNode;
   Index index = 0;  // into the component's vector; the sensor index for a sensor
 };
+
+// Calls visit(Element&) for the element at `location`, unless it is a sensor.
+template <typename MaybeConstNetwork, typename Visitor>
+void visit_element(MaybeConstNetwork& network, ElementLocation location, Visitor visit) {
+  visit_equipment(network, [&](Component component, auto& elements) {
+    if (component == location.component) {
+      visit(elements[location.index]);
+    }
+  });
+}
 
 // Finds a network's elements by ID. Topology changes leave it valid. Of elements that share an ID it holds the first.
 class ElementIndex {

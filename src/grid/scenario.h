@@ -9,18 +9,10 @@
 
 namespace gridse::grid {
 
-struct ShuntUpdate {
-  Id id = 0;
-  std::optional<double> g1, b1;
-
-  bool operator==(const ShuntUpdate&) const = default;
-};
-
 // Relative to the network file, not to the previous scenario.
 struct Scenario {
   std::vector<SensorUpdate> sensors;
   TopologyChange topology_change;
-  std::vector<ShuntUpdate> shunts;
 
   bool operator==(const Scenario&) const = default;
 };

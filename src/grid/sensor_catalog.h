@@ -23,11 +23,14 @@ class SensorCatalog {
   // The streams that have a sensor, in ascending order.
   [[nodiscard]] const std::vector<std::string>& get_stream_names() const { return stream_names_; }
   [[nodiscard]] std::optional<Index> find_stream(std::string_view name) const;
+  // Ascending sensor indices.
+  [[nodiscard]] const std::vector<Index>& get_stream_sensors(Index stream) const { return stream_sensors_[stream]; }
 
  private:
   std::vector<Entry> entries_;
   boost::unordered_flat_map<Id, Index> sensor_indices_;
   std::vector<std::string> stream_names_;
+  std::vector<std::vector<Index>> stream_sensors_;
 };
 
 }  // namespace gridse::grid

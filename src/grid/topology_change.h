@@ -15,6 +15,7 @@ struct ElementChange {
   // from_status and to_status of a branch, status_1 to status_3 of a three-winding transformer, status of an appliance.
   std::array<std::optional<bool>, 3> statuses;
   std::optional<int> tap_pos;
+  std::optional<double> g1, b1;  // of a shunt; only an offline scenario may set them
 
   bool operator==(const ElementChange&) const = default;
 };

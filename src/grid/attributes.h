@@ -1,0 +1,92 @@
+#pragma once
+
+// The one declaration of every PGM attribute: its name, its member and its valid values. Reading, writing and
+// validation all work on the list that bind_attributes returns, and know nothing of the individual components.
+
+#include <boost/container/static_vector.hpp>
+#include <limits>
+#include <variant>
+
+#include "grid/frame.h"
+#include "grid/topology_change.h"
+
+namespace gridse::grid {
+
+// A closed interval of valid values.
+struct Domain {
+  double minimum = 0;
+  double maximum = 0;
+  std::string_view description;  // completes "expected ..."
+
+  [[nodiscard]] bool contains(double value) const { return value >= minimum && value <= maximum; }
+};
+
+inline constexpr Domain kFinite{std::numeric_limits<double>::lowest(), std::numeric_limits<double>::max(),
+                                "a finite number"};
+// The lower bound keeps the weights and their squares in range.
+inline constexpr Domain kSigma{1e-30, std::numeric_limits<double>::infinity(),
+                               R"(a positive number (at least 1e-30), or "inf" to disable the sensor)"};
+// Validation checks that every attribute with this domain refers to a node.
+inline constexpr Domain kNodeId{std::numeric_limits<Id>::min(), std::numeric_limits<Id>::max(), "a node ID"};
+
+using PhaseMembers = std::array<std::optional<double>*, kPhaseCount>;
+using Member = std::variant<int*, bool*, double*, Winding*, LoadType*, AngleType*, TerminalType*, std::optional<int>*,
+                            std::optional<bool>*, std::optional<double>*, PhaseMembers>;
+
+enum class Presence : std::uint8_t { kRequired, kOptional };
+
+struct Attribute {
+  std::string_view name;
+  Member member;
+  const Domain* domain = &kFinite;
+  Presence presence = Presence::kRequired;
+};
+
+inline constexpr std::size_t kMaxAttributeCount = 64;
+// The first attribute is always `id`. The list points into the element.
+using Attributes = boost::container::static_vector<Attribute, kMaxAttributeCount>;
+
+Attributes bind_attributes(Node& node);
+Attributes bind_attributes(Line& line);
+Attributes bind_attributes(Link& link);
+Attributes bind_attributes(GenericBranch& branch);
+Attributes bind_attributes(Transformer& transformer);
+Attributes bind_attributes(ThreeWindingTransformer& transformer);
+Attributes bind_attributes(Shunt& shunt);
+Attributes bind_attributes(Source& source);
+Attributes bind_attributes(SymLoadOrGenerator& appliance);
+Attributes bind_attributes(AsymLoadOrGenerator& appliance);
+// These three depend on the element's `component`. The first two resize its `phases` to match.
+Attributes bind_attributes(Sensor& sensor);
+Attributes bind_attributes(SensorUpdate& update);
+Attributes bind_attributes(ElementChange& change);
+
+bool is_attribute_name(Component component, std::string_view name);
+
+// The members of SensorValues as columns: both measured values, sigma, and both component sigmas.
+inline constexpr std::size_t kSensorColumnCount = 5;
+inline constexpr std::size_t kSigmaColumn = 2;
+
+template <typename MaybeConstSensorValues>
+auto& get_column(MaybeConstSensorValues& values, std::size_t column) {
+  if (column == kSigmaColumn) {
+    return values.sigma;
+  }
+  return column < kSigmaColumn ? values.measured[column] : values.component_sigma[column - kSigmaColumn - 1];
+}
+
+// Returns an empty name if the component lacks that column.
+std::string_view get_column_name(Component sensor_component, std::size_t column);
+
+constexpr const Domain& get_column_domain(std::size_t column) { return column < kSigmaColumn ? kFinite : kSigma; }
+
+constexpr std::size_t get_phase_count(Component sensor_component) {
+  return is_asymmetric_sensor(sensor_component) ? kPhaseCount : 1;
+}
+
+// Returns how many values one sensor has in that column.
+constexpr std::size_t get_column_width(Component sensor_component, std::size_t column) {
+  return column == kSigmaColumn ? 1 : get_phase_count(sensor_component);
+}
+
+}  // namespace gridse::grid

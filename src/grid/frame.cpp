@@ -1,0 +1,159 @@
+#include "grid/frame.h"
+
+#include <algorithm>
+
+#include "common/input_error.h"
+#include "grid/binary_frame.h"
+#include "grid/json/dataset_reader.h"
+#include "grid/json/dataset_writer.h"
+#include "grid/sensor_reading.h"
+#include "grid/validation.h"
+
+namespace gridse::grid {
+namespace {
+
+// Overlays updates on the network's sensors, validates the result and converts it.
+class ReadingCollector {
+ public:
+  // Accepts only the sensors of `stream`, if there is one.
+  ReadingCollector(const SensorCatalog& catalog, std::optional<Index> stream, UnlistedValues unlisted_values)
+      : catalog_(&catalog), stream_(stream), unlisted_values_(unlisted_values) {
+    readings_.reserve(stream ? catalog.get_stream_sensors(*stream).size() : catalog.get_entries().size());
+  }
+
+  ViolationList& get_violations() { return violations_; }
+
+  void add_update(const SensorUpdate& update) {
+    const std::optional<Index> index = catalog_->find_sensor(update.id);
+    if (!index) {
+      violations_.add(update.component, update.id, "id", "unknown; the network has no sensor with this ID");
+      return;
+    }
+    const SensorCatalog::Entry& entry = catalog_->get_entries()[*index];
+    if (!validate_update_target(update.component, update.id, entry.sensor.component, violations_)) {
+      return;
+    }
+    if (stream_ && entry.stream != *stream_) {
+      const std::vector<std::string>& names = catalog_->get_stream_names();
+      violations_.add(
+          update.component, update.id, "id",
+          fmt::format("belongs to stream {}, not {}", quote_text(names[entry.stream]), quote_text(names[*stream_])));
+      return;
+    }
+    sensor_ = entry.sensor;
+    overlay_values(update);
+    validate_sensor_values(sensor_, violations_);
+    readings_.push_back({*index, compute_reading(sensor_, entry.u_rated)});
+  }
+
+  // Returns the readings in ascending sensor index, or throws the violations.
+  std::vector<SensorReading> take_readings() {
+    if (!std::ranges::is_sorted(readings_, {}, &SensorReading::sensor)) {
+      std::ranges::sort(readings_, {}, &SensorReading::sensor);
+    }
+    for (std::size_t index = 1; index < readings_.size(); ++index) {
+      if (readings_[index].sensor == readings_[index - 1].sensor) {
+        const Sensor& sensor = catalog_->get_entries()[readings_[index].sensor].sensor;
+        violations_.add(sensor.component, sensor.id, "id", std::string(kDuplicateUpdateMessage));
+      }
+    }
+    violations_.throw_if_any();
+    return std::move(readings_);
+  }
+
+ private:
+  void overlay_values(const SensorUpdate& update) {
+    for (std::size_t phase = 0; phase < sensor_.phases.size(); ++phase) {
+      const SensorValues& values = update.phases.at(phase);
+      for (std::size_t column = 0; column < kSensorColumnCount; ++column) {
+        const std::optional<double>& value = get_column(values, column);
+        if (value || (column < kSigmaColumn && unlisted_values_ == UnlistedValues::kDrop)) {
+          get_column(sensor_.phases[phase], column) = value;
+        }
+      }
+    }
+  }
+
+  const SensorCatalog* catalog_;
+  std::optional<Index> stream_;
+  UnlistedValues unlisted_values_;
+  ViolationList violations_;
+  std::vector<SensorReading> readings_;
+  Sensor sensor_;  // the current sensor with its update applied
+};
+
+std::vector<Id> list_sensor_ids(const SensorCatalog& catalog, Index stream, Component component) {
+  std::vector<Id> ids;
+  for (const Index index : catalog.get_stream_sensors(stream)) {
+    if (const Sensor& sensor = catalog.get_entries()[index].sensor; sensor.component == component) {
+      ids.push_back(sensor.id);
+    }
+  }
+  return ids;
+}
+
+void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index stream, ReadingCollector& collector) {
+  const JsonDocument document(body);
+  const Dataset dataset = read_dataset(document.get_root(), "update");
+  if (dataset.is_batch) {
+    throw InputError("is_batch: expected false for a frame, got true");
+  }
+  ViolationList& violations = collector.get_violations();
+  read_components(
+      dataset.scenarios.front(), dataset.columns, UnknownKeys::kIgnore, violations, [&](ElementReader& reader) {
+        if (!is_sensor(reader.get_component())) {
+          violations.add(get_component_name(reader.get_component()), "",
+                         "a frame holds only sensors; send statuses and taps as a topology change");
+          return;
+        }
+        if (reader.omits_ids()) {
+          reader.set_implicit_ids(list_sensor_ids(catalog, stream, reader.get_component()));
+        }
+        reader.read_elements<SensorUpdate>([&](const SensorUpdate& update) { collector.add_update(update); });
+      });
+}
+
+}  // namespace
+
+std::string encode_json_frame(std::span<const SensorUpdate> updates) {
+  JsonWriter writer;
+  writer.begin_object();
+  write_dataset("update", /*is_batch=*/false, {[&](const ElementSink& sink) { emit_elements(updates, sink); }}, writer);
+  writer.end_object();
+  return writer.take_text();
+}
+
+std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::string_view stream, std::string_view body) {
+  const std::optional<Index> stream_index = catalog.find_stream(stream);
+  if (!stream_index) {
+    throw InputError("unknown stream {}", quote_text(stream));
+  }
+  ReadingCollector collector(catalog, stream_index, UnlistedValues::kDrop);
+  if (body.starts_with(kBinaryFrameMagic)) {
+    read_binary_frame(body, collector.get_violations(),
+                      [&](const SensorUpdate& update) { collector.add_update(update); });
+  } else {
+    read_json_frame(body, catalog, *stream_index, collector);
+  }
+  return collector.take_readings();
+}
+
+std::vector<Reading> compute_snapshot_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
+                                               UnlistedValues unlisted_values) {
+  std::vector<Reading> readings(catalog.get_entries().size());
+  if (unlisted_values == UnlistedValues::kKeep) {
+    std::ranges::transform(catalog.get_entries(), readings.begin(), [](const SensorCatalog::Entry& entry) {
+      return compute_reading(entry.sensor, entry.u_rated);
+    });
+  }
+  ReadingCollector collector(catalog, std::nullopt, unlisted_values);
+  for (const SensorUpdate& update : updates) {
+    collector.add_update(update);
+  }
+  for (const auto& [sensor, reading] : collector.take_readings()) {
+    readings[sensor] = reading;
+  }
+  return readings;
+}
+
+}  // namespace gridse::grid

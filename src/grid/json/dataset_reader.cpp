@@ -1,0 +1,118 @@
+#include "grid/json/dataset_reader.h"
+
+#include "common/input_error.h"
+
+namespace gridse::grid {
+namespace {
+
+bool is_unused_component(std::string_view name) {
+  return name == "fault" || name == "transformer_tap_regulator" || name == "voltage_regulator";
+}
+
+bool is_unsupported_component(std::string_view name) { return name == "asym_line"; }
+
+template <typename Type>
+Type require_type(JsonValue value, std::string_view path, std::string_view expectation) {
+  const auto result = get_as<Type>(value);
+  if (!result) {
+    throw InputError("{}: {}", path, describe_mismatch(expectation, value));
+  }
+  return *result;
+}
+
+JsonValue require_root_key(JsonValue root, std::string_view key) {
+  const auto member = find_member(root, key);
+  if (!member) {
+    throw InputError(
+        "{}: missing; a power-grid-model dataset has the root keys version, type, is_batch, attributes and data", key);
+  }
+  return *member;
+}
+
+void require_root_text(JsonValue root, std::string_view key, std::string_view expected) {
+  const JsonValue value = require_root_key(root, key);
+  if (get_as<std::string_view>(value) != expected) {
+    throw InputError("{}: {}", key, describe_mismatch(quote_text(expected), value));
+  }
+}
+
+std::vector<std::string_view> read_column_names(Component component, JsonValue list) {
+  const std::string path = fmt::format("attributes.{}", get_component_name(component));
+  std::vector<std::string_view> names;
+  for (const JsonValue value : require_type<JsonArray>(list, path, "an array of attribute names")) {
+    names.push_back(require_type<std::string_view>(value, path, "an attribute name"));
+    if (!is_attribute_name(component, names.back())) {
+      throw InputError("{}: unknown attribute {}", path, quote_text(names.back()));
+    }
+    if (std::ranges::count(names, names.back()) > 1) {
+      throw InputError("{}: duplicate attribute {}", path, quote_text(names.back()));
+    }
+  }
+  return names;
+}
+
+CompactColumns read_compact_columns(JsonValue attributes) {
+  CompactColumns columns;
+  for (const auto [name, list] : require_type<JsonObject>(attributes, "attributes", "an object")) {
+    if (const auto component = find_component(name)) {
+      columns[*component] = read_column_names(*component, list);
+    } else if (!is_unused_component(name) && !is_unsupported_component(name)) {
+      throw InputError("attributes: unknown component {}", quote_text(name));
+    }
+  }
+  return columns;
+}
+
+void check_skipped_component(std::string_view name, bool is_empty, UnknownKeys unknown_keys,
+                             ViolationList& violations) {
+  if (is_unsupported_component(name)) {
+    if (!is_empty) {
+      violations.add(name, "", "unsupported component; use a line with its positive-sequence parameters");
+    }
+  } else if (!is_unused_component(name) || unknown_keys == UnknownKeys::kReject) {
+    violations.add(quote_text(name), "", "unknown component");
+  }
+}
+
+}  // namespace
+
+Dataset read_dataset(JsonValue root, std::string_view type) {
+  require_type<JsonObject>(root, "root", "a power-grid-model dataset object");
+  require_root_text(root, "version", "1.0");
+  require_root_text(root, "type", type);
+  Dataset dataset{.is_batch = require_type<bool>(require_root_key(root, "is_batch"), "is_batch", "true or false")};
+  if (const auto attributes = find_member(root, "attributes")) {
+    dataset.columns = read_compact_columns(*attributes);
+  }
+  const JsonValue data = require_root_key(root, "data");
+  if (dataset.is_batch) {
+    const auto scenarios = require_type<JsonArray>(data, "data", "an array, since is_batch is true");
+    dataset.scenarios.assign(scenarios.begin(), scenarios.end());
+  } else {
+    require_type<JsonObject>(data, "data", "an object, since is_batch is false");
+    dataset.scenarios = {data};
+  }
+  return dataset;
+}
+
+void read_components(JsonValue scenario, const CompactColumns& columns, UnknownKeys unknown_keys,
+                     ViolationList& violations, const std::function<void(ElementReader&)>& read_component) {
+  for (const auto [name, list] : require_type<JsonObject>(scenario, "update", "an object of components")) {
+    const auto component = find_component(name);
+    const auto elements = get_as<JsonArray>(list);
+    const bool is_empty = list.is_null() || (elements && elements->begin() == elements->end());
+    if (!component) {
+      check_skipped_component(name, is_empty, unknown_keys, violations);
+    } else if (elements && !is_empty) {
+      const auto names = columns.find(*component);
+      ElementReader reader(*component, *elements,
+                           names == columns.end() ? std::span<const std::string_view>() : names->second, unknown_keys,
+                           violations);
+      read_component(reader);
+    } else if (!is_empty) {
+      violations.add(name, "", describe_mismatch("an array of elements", list));
+    }
+  }
+}
+
+}  // namespace gridse::grid

@@ -1,0 +1,29 @@
+#pragma once
+
+// The structure of a PGM dataset above its elements: the root keys, the scenarios and the components.
+
+#include <functional>
+#include <map>
+
+#include "grid/json/element_reader.h"
+
+namespace gridse::grid {
+
+// The root key `attributes`.
+using CompactColumns = std::map<Component, std::vector<std::string_view>>;
+
+struct Dataset {
+  bool is_batch = false;
+  CompactColumns columns;
+  // Each maps component names to elements. There is exactly one unless `is_batch`.
+  std::vector<JsonValue> scenarios;
+};
+
+// Throws InputError unless `root` has the root keys of a dataset of `type`. The result points into the document.
+Dataset read_dataset(JsonValue root, std::string_view type);
+
+// Calls `read_component` for each component of `scenario` that has elements.
+void read_components(JsonValue scenario, const CompactColumns& columns, UnknownKeys unknown_keys,
+                     ViolationList& violations, const std::function<void(ElementReader&)>& read_component);
+
+}  // namespace gridse::grid

@@ -1,0 +1,45 @@
+#pragma once
+
+// The JSON parser, and the conversion of its values.
+
+#include <simdjson.h>
+
+#include <optional>
+#include <string>
+
+namespace gridse::grid {
+
+using JsonValue = simdjson::dom::element;
+using JsonArray = simdjson::dom::array;
+using JsonObject = simdjson::dom::object;
+
+// Owns every value that is reached from its root.
+class JsonDocument {
+ public:
+  // Throws an InputError with the line and column of a syntax error.
+  explicit JsonDocument(std::string_view json);
+  JsonDocument(const JsonDocument&) = delete;
+  JsonDocument& operator=(const JsonDocument&) = delete;
+  ~JsonDocument() = default;
+
+  [[nodiscard]] JsonValue get_root() const { return root_; }
+
+ private:
+  simdjson::dom::parser parser_;
+  JsonValue root_;
+};
+
+// Returns nothing if `value` has another type.
+template <typename Type>
+std::optional<Type> get_as(JsonValue value) {
+  Type result{};
+  return value.get(result) == simdjson::SUCCESS ? std::optional(result) : std::nullopt;
+}
+
+// Returns nothing if `object` is not an object, or if the member is absent or null.
+std::optional<JsonValue> find_member(JsonValue object, std::string_view key);
+
+// Returns "expected EXPECTATION, got VALUE".
+std::string describe_mismatch(std::string_view expectation, JsonValue value);
+
+}  // namespace gridse::grid

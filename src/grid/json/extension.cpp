@@ -1,0 +1,137 @@
+#include "grid/json/extension.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cmath>
+
+#include "grid/attributes.h"
+
+namespace gridse::grid {
+namespace {
+
+// Calls visit(key, description of a value, map) for each map of the extension.
+template <typename MaybeConstNetwork, typename Visitor>
+void visit_maps(MaybeConstNetwork& network, Visitor visit) {
+  visit("names", "a string", network.names);
+  visit("coordinates", "an array [x, y] of numbers", network.coordinates);
+  visit("zones", "an array of integer node IDs", network.zones);
+  visit("feeders", "an array of integer node IDs", network.feeders);
+  visit("streams", "an array of integer sensor IDs", network.streams);
+}
+
+// Each overload returns whether its first argument is valid.
+bool parse_key(std::string_view text, Id& id) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
+  return error == std::errc() && end == text.end();
+}
+
+bool parse_key(std::string_view text, std::string& name) {
+  name = text;
+  return true;
+}
+
+bool parse_value(JsonValue value, std::string& text) {
+  text = get_as<std::string_view>(value).value_or("");
+  return value.is_string();
+}
+
+bool parse_value(JsonValue value, std::array<double, 2>& point) {
+  const auto array = get_as<JsonArray>(value);
+  return array && array->size() == point.size() && array->at(0).get(point[0]) == simdjson::SUCCESS &&
+         array->at(1).get(point[1]) == simdjson::SUCCESS;
+}
+
+bool parse_value(JsonValue value, std::vector<Id>& ids) {
+  const auto array = get_as<JsonArray>(value);
+  if (!array) {
+    return false;
+  }
+  for (const JsonValue element : *array) {
+    const auto id = get_as<double>(element);
+    if (!id || !kNodeId.contains(*id) || std::trunc(*id) != *id) {
+      return false;
+    }
+    ids.push_back(static_cast<Id>(*id));
+  }
+  return true;
+}
+
+template <typename Map>
+void read_map(JsonValue json, std::string_view path, std::string_view expectation, Map& map,
+              ViolationList& violations) {
+  const auto object = get_as<JsonObject>(json);
+  if (!object) {
+    violations.add(path, "", describe_mismatch(fmt::format("an object in which each value is {}", expectation), json));
+    return;
+  }
+  for (const auto [key_text, value_json] : *object) {
+    typename Map::key_type key{};
+    typename Map::mapped_type value{};
+    const std::size_t previous_size = map.size();
+    if (!parse_key(key_text, key)) {
+      violations.add(path, quote_text(key_text), "expected a 32-bit signed integer as the key");
+    } else if (!parse_value(value_json, value)) {
+      violations.add(path, quote_text(key_text), describe_mismatch(expectation, value_json));
+    } else if (map.emplace_hint(map.end(), std::move(key), std::move(value)); map.size() == previous_size) {
+      violations.add(path, quote_text(key_text), "duplicate key");
+    }
+  }
+}
+
+void read_member(std::string_view key, JsonValue value, Network& network, ViolationList& violations) {
+  if (key == "frequency_hz") {
+    network.frequency_hz = get_as<double>(value).value_or(0);
+    if (network.frequency_hz <= 0) {
+      violations.add("gridse", key, describe_mismatch("a positive number", value));
+    }
+    return;
+  }
+  bool is_known = false;
+  visit_maps(network, [&](std::string_view map_key, std::string_view expectation, auto& map) {
+    if (key == map_key) {
+      read_map(value, fmt::format("gridse.{}", key), expectation, map, violations);
+      is_known = true;
+    }
+  });
+  if (!is_known) {
+    violations.add("gridse", quote_text(key),
+                   "unknown key; expected frequency_hz, names, coordinates, zones, feeders or streams");
+  }
+}
+
+}  // namespace
+
+void read_extension(JsonValue extension, Network& network, ViolationList& violations) {
+  const auto object = get_as<JsonObject>(extension);
+  if (!object) {
+    violations.add("gridse", "", describe_mismatch("an object", extension));
+    return;
+  }
+  for (const auto [key, value] : *object) {
+    if (!value.is_null()) {
+      read_member(key, value, network, violations);
+    }
+  }
+}
+
+void write_extension(const Network& network, JsonWriter& writer) {
+  writer.begin_object();
+  writer.write_member("frequency_hz", network.frequency_hz);
+  visit_maps(network, [&](std::string_view map_key, std::string_view /*expectation*/, const auto& map) {
+    if (map.empty()) {
+      return;
+    }
+    writer.write_key(map_key);
+    writer.begin_object();
+    for (const auto& [key, value] : map) {
+      writer.begin_line();
+      writer.write_escaped_key(fmt::to_string(key));
+      writer.write_value(value);
+    }
+    writer.end_object();
+  });
+  writer.end_object();
+}
+
+}  // namespace gridse::grid

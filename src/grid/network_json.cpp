@@ -1,0 +1,85 @@
+#include "grid/network_json.h"
+
+#include <algorithm>
+
+#include "common/error_context.h"
+#include "common/file_io.h"
+#include "grid/json/dataset_reader.h"
+#include "grid/json/dataset_writer.h"
+#include "grid/json/extension.h"
+#include "grid/validation.h"
+
+namespace gridse::grid {
+namespace {
+
+template <typename Element>
+void append_elements(ElementReader& reader, std::vector<Element>& elements) {
+  elements.reserve(elements.size() + reader.count_elements());
+  reader.read_elements<Element>([&](Element& element) { elements.push_back(std::move(element)); });
+}
+
+void read_component(ElementReader& reader, Network& network) {
+  if (is_sensor(reader.get_component())) {
+    append_elements(reader, network.sensors);
+  }
+  visit_equipment(network, [&](Component component, auto& elements) {
+    if (component == reader.get_component()) {
+      append_elements(reader, elements);
+    }
+  });
+}
+
+}  // namespace
+
+Network parse_network(std::string_view json, ViolationList& violations) {
+  const JsonDocument document(json);
+  const Dataset dataset = read_dataset(document.get_root(), "input");
+  if (dataset.is_batch) {
+    throw InputError("is_batch: expected false for a network, got true");
+  }
+  Network network;
+  read_components(dataset.scenarios.front(), dataset.columns, UnknownKeys::kIgnore, violations,
+                  [&](ElementReader& reader) { read_component(reader, network); });
+  // Sensor indices must not depend on the order of the keys in a JSON object.
+  if (!std::ranges::is_sorted(network.sensors, {}, &Sensor::component)) {
+    std::ranges::stable_sort(network.sensors, {}, &Sensor::component);
+  }
+  if (const auto extension = find_member(document.get_root(), "gridse")) {
+    read_extension(*extension, network, violations);
+  }
+  validate_network(network, violations);
+  return network;
+}
+
+Network parse_network(std::string_view json) {
+  ViolationList violations;
+  Network network = parse_network(json, violations);
+  violations.throw_if_any();
+  return network;
+}
+
+Network load_network(const std::filesystem::path& path) {
+  const std::string json = read_file(path);
+  return call_with_error_context(path.string(), [&] { return parse_network(json); });
+}
+
+std::string format_network(const Network& network) {
+  const auto emit_network = [&](const ElementSink& sink) {
+    visit_equipment(network, [&](Component component, const auto& elements) {
+      for (auto element : elements) {
+        sink(component, bind_attributes(element));
+      }
+    });
+    emit_elements(network.sensors, sink);
+  };
+  JsonWriter writer;
+  writer.begin_object();
+  write_dataset("input", /*is_batch=*/false, {emit_network}, writer);
+  writer.begin_line();
+  writer.write_key("gridse");
+  write_extension(network, writer);
+  writer.end_object();
+  return writer.take_text() + '\n';
+}
+
+}  // namespace gridse::grid

@@ -1,0 +1,73 @@
+#include "grid/sensor_catalog.h"
+
+#include <algorithm>
+
+namespace gridse::grid {
+namespace {
+
+template <typename Element>
+Id get_terminal_node(const Element& element, TerminalType terminal) {
+  if constexpr (requires { element.sides; }) {
+    return element.sides[static_cast<std::size_t>(terminal) - static_cast<std::size_t>(TerminalType::kSide1)].node;
+  } else if constexpr (requires { element.from_node; }) {
+    return terminal == TerminalType::kBranchFrom ? element.from_node : element.to_node;
+  } else if constexpr (requires { element.node; }) {
+    return element.node;
+  } else {
+    return element.id;
+  }
+}
+
+double get_terminal_voltage(const Network& network, const ElementIndex& index, const Sensor& sensor) {
+  Id node_id = 0;
+  visit_element(network, index.get_element(sensor.measured_object),
+                [&](const auto& element) { node_id = get_terminal_node(element, sensor.measured_terminal_type); });
+  return network.nodes[index.get_element(node_id).index].u_rated;
+}
+
+}  // namespace
+
+SensorCatalog::SensorCatalog(const Network& network) {
+  const ElementIndex index(network);
+  entries_.reserve(network.sensors.size());
+  sensor_indices_.reserve(network.sensors.size());
+  for (const Sensor& sensor : network.sensors) {
+    sensor_indices_.emplace(sensor.id, entries_.size());
+    entries_.push_back({sensor, get_terminal_voltage(network, index, sensor)});
+  }
+
+  std::map<std::string_view, std::vector<Index>> streams;
+  std::vector<std::vector<Index>*> stream_by_sensor(entries_.size(), &streams[kDefaultStream]);
+  for (const auto& [name, sensor_ids] : network.streams) {
+    std::vector<Index>& stream = streams[name];
+    for (const Id id : sensor_ids) {
+      stream_by_sensor[sensor_indices_.at(id)] = &stream;
+    }
+  }
+  for (Index sensor = 0; sensor < entries_.size(); ++sensor) {
+    stream_by_sensor[sensor]->push_back(sensor);
+  }
+  std::erase_if(streams, [](const auto& stream) { return stream.second.empty(); });
+  for (auto& [name, sensors] : streams) {
+    for (const Index sensor : sensors) {
+      entries_[sensor].stream = static_cast<Index>(stream_names_.size());
+    }
+    stream_names_.emplace_back(name);
+    stream_sensors_.push_back(std::move(sensors));
+  }
+}
+
+std::optional<Index> SensorCatalog::find_sensor(Id id) const {
+  const auto entry = sensor_indices_.find(id);
+  return entry == sensor_indices_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+std::optional<Index> SensorCatalog::find_stream(std::string_view name) const {
+  const auto match = std::ranges::lower_bound(stream_names_, name, std::less<>());
+  if (match == stream_names_.end() || *match != name) {
+    return std::nullopt;
+  }
+  return static_cast<Index>(match - stream_names_.begin());
+}
+
+}  // namespace gridse::grid

@@ -1,0 +1,107 @@
+#include "grid/topology_change.h"
+
+#include <algorithm>
+
+#include "common/input_error.h"
+#include "grid/json/dataset_reader.h"
+#include "grid/json/dataset_writer.h"
+#include "grid/validation.h"
+
+namespace gridse::grid {
+namespace {
+
+// A live change is stricter than a PGM update, which clamps tap_pos and may set nothing.
+void validate_live_change(const ElementChange& change, const Network& network, ElementLocation location,
+                          ViolationList& violations) {
+  if (change.g1 || change.b1) {
+    violations.add(change.component, change.id, change.g1 ? "g1" : "b1",
+                   "a topology change sets only statuses and tap_pos");
+  }
+  // An invalid attribute is also left empty, and is already reported.
+  if (change == ElementChange{change.id, change.component} && violations.get_violations().empty()) {
+    violations.add(change.component, change.id, "", "sets neither a status nor tap_pos");
+  }
+  visit_element(network, location, [&](const auto& element) {
+    if constexpr (requires { element.tap_pos; }) {
+      const auto [lowest, highest] = std::minmax(element.tap_min, element.tap_max);
+      if (change.tap_pos && (*change.tap_pos < lowest || *change.tap_pos > highest)) {
+        violations.add(change.component, change.id, "tap_pos",
+                       fmt::format("expected {} to {}, got {}", lowest, highest, *change.tap_pos));
+      }
+    }
+  });
+}
+
+template <typename Element>
+void apply_element_change(const ElementChange& change, Element& element) {
+  const auto assign_if_given = [](auto& member, const auto& value) {
+    if (value) {
+      member = *value;
+    }
+  };
+  if constexpr (requires { element.sides; }) {
+    for (std::size_t side = 0; side < element.sides.size(); ++side) {
+      assign_if_given(element.sides[side].status, change.statuses[side]);
+    }
+  } else if constexpr (requires { element.from_status; }) {
+    assign_if_given(element.from_status, change.statuses[0]);
+    assign_if_given(element.to_status, change.statuses[1]);
+  } else if constexpr (requires { element.status; }) {
+    assign_if_given(element.status, change.statuses[0]);
+  }
+  if constexpr (requires { element.tap_pos; }) {
+    assign_if_given(element.tap_pos, change.tap_pos);
+  }
+  if constexpr (std::is_same_v<Element, Shunt>) {
+    assign_if_given(element.g1, change.g1);
+    assign_if_given(element.b1, change.b1);
+  }
+}
+
+}  // namespace
+
+TopologyChange parse_topology_change(std::string_view json, const Network& network, const ElementIndex& index) {
+  const JsonDocument document(json);
+  ViolationList violations;
+  UpdateTargetValidator targets(index, violations);
+  TopologyChange change;
+  read_components(document.get_root(), {}, UnknownKeys::kReject, violations, [&](ElementReader& reader) {
+    if (reader.get_component() == Component::kNode || is_sensor(reader.get_component())) {
+      violations.add(get_component_name(reader.get_component()), "",
+                     "has no status or tap_pos for a topology change to set");
+      return;
+    }
+    reader.read_elements<ElementChange>([&](const ElementChange& element) {
+      if (targets.validate_target(element.component, element.id)) {
+        validate_live_change(element, network, index.get_element(element.id), violations);
+        change.push_back(element);
+      }
+    });
+  });
+  violations.throw_if_any();
+  if (change.empty()) {
+    throw InputError("update: expected at least one element, got none");
+  }
+  return change;
+}
+
+std::string format_topology_change(const TopologyChange& change) {
+  TopologyChange sorted_change = change;
+  std::ranges::sort(sorted_change, {}, &ElementChange::id);
+  return format_components([&](const ElementSink& sink) { emit_elements(sorted_change, sink); });
+}
+
+void apply_topology_change(const TopologyChange& change, const ElementIndex& index, Network& network) {
+  ViolationList violations;
+  UpdateTargetValidator targets(index, violations);
+  for (const ElementChange& element : change) {
+    targets.validate_target(element.component, element.id);
+  }
+  violations.throw_if_any();
+  for (const ElementChange& element_change : change) {
+    visit_element(network, index.get_element(element_change.id),
+                  [&](auto& element) { apply_element_change(element_change, element); });
+  }
+}
+
+}  // namespace gridse::grid

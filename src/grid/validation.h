@@ -1,0 +1,36 @@
+#pragma once
+
+// The rules that involve several attributes or elements. The range of a single attribute is in grid/attributes.h.
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "grid/network.h"
+#include "grid/violation.h"
+
+namespace gridse::grid {
+
+void validate_network(const Network& network, ViolationList& violations);
+
+// Checks that the sensor's measured values come with the sigmas that they need.
+void validate_sensor_values(const Sensor& sensor, ViolationList& violations);
+
+// Checks that an update of `component` refers to such an element. `actual` is the component that has this ID, if any.
+bool validate_update_target(Component component, Id id, std::optional<Component> actual, ViolationList& violations);
+
+// Checks that each update of one scenario refers to an existing element that no other refers to.
+class UpdateTargetValidator {
+ public:
+  UpdateTargetValidator(const ElementIndex& index, ViolationList& violations)
+      : index_(&index), violations_(&violations) {}
+
+  bool validate_target(Component component, Id id);
+
+ private:
+  const ElementIndex* index_;
+  ViolationList* violations_;
+  boost::unordered_flat_set<Id> updated_ids_;
+};
+
+inline constexpr std::string_view kDuplicateUpdateMessage = "duplicate; the element is listed more than once";
+
+}  // namespace gridse::grid
