@@ -116,7 +116,8 @@ struct ZonePlan {
   std::vector<PlanNode> nodes;
   // Every branch, open or closed, with an end at an owned bus.
   std::vector<PlanBranch> branches;
-  // The remaining elements are those at owned buses. A branch sensor is at the bus of its measured end.
+  // The remaining elements are those at owned buses. A branch sensor is at the bus of its measured end, except
+  // that a power or local current sensor on a feeder's head branch always belongs to the feeder, whose loads it checks.
   std::vector<MergedLink> merged_links;
   std::vector<PlanAppliance> appliances;
   std::vector<PlanSensor> sensors;

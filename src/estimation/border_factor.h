@@ -1,0 +1,76 @@
+#pragma once
+
+// What goes up and what comes down between two levels.
+
+#include <optional>
+
+#include "estimation/measurement.h"
+#include "estimation/result.h"
+
+namespace gridse::estimation {
+
+// Counts of the active measurements in a part: a set of buses that measurements connect.
+struct Part {
+  Index magnitude_count = 0;
+  Index angle_count = 0;
+  Index reading_count = 0;
+};
+
+// The buses of one island inside one feeder that closed branches connect.
+struct IslandFragment {
+  std::vector<Id> owned_border_buses;
+  std::vector<Id> overlap_buses;
+  std::optional<Id> reference_bus;
+  bool has_phasor = false;
+};
+
+// All that a zone's or a feeder's measurements say about its border buses.
+struct BorderFactor {
+  std::vector<Id> bus_ids;
+  std::vector<Complex> voltages;  // the linearization point, in the sender's own angle frames
+  std::vector<Index> bus_parts;
+  std::vector<Part> parts;
+  std::vector<double> rows;           // [R_bb | d_b], row-major
+  std::vector<Residue> generic_rows;  // the same for the observability model
+  // Measurements on the border buses that are not in the rows, so that the receiver can test them.
+  MeasurementSet deferred;
+  std::vector<IslandFragment> islands;  // in a feeder's factor only
+
+  [[nodiscard]] std::size_t get_unknown_count() const { return kUnknownsPerBus * bus_ids.size(); }
+  [[nodiscard]] MatrixView<const double> get_rows() const {
+    return {rows.data(), rows.size() / (get_unknown_count() + 1), get_unknown_count() + 1};
+  }
+};
+
+// The final state of a bus. The level that eliminates the bus computes it, and lower levels copy it.
+struct BusSolution {
+  Complex voltage;
+  double magnitude_sigma = 0;
+  double angle_sigma = 0;
+  // The bus's entries in a random null vector of the observability model: zero where determined.
+  Residue null_magnitude;
+  Residue null_angle;
+  StatusReason reason_if_undetermined = StatusReason::kUnderdetermined;
+};
+
+// The final state of a measurement, from the level that used or rejected it.
+struct Verdict {
+  MeasurementState state = MeasurementState::kActive;
+  bool is_ambiguous = false;
+  // The variance of each weighted residual. For an active measurement it is 0 if nothing checks it, and at most 1.
+  std::array<double, 2> residual_variances{};
+  // The sum of squared weighted residuals that the linearized model predicts.
+  double linear_cost = 0;
+  // The decrease of the whole network's cost if the measurement were left out.
+  double chi_square = 0;
+};
+
+// The answer to one BorderFactor.
+struct Correction {
+  std::vector<BusSolution> buses;
+  std::vector<double> steps;            // the solution in the factor's unknowns
+  std::vector<double> covariance_root;  // square and row-major; covariance = U' U
+  std::vector<Verdict> verdicts;        // one per deferred measurement
+};
+
+}  // namespace gridse::estimation

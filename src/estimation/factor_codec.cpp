@@ -1,0 +1,172 @@
+#include "estimation/factor_codec.h"
+
+#include "common/input_error.h"
+#include "estimation/factor.pb.h"
+
+namespace gridse::estimation {
+namespace {
+
+using Doubles = google::protobuf::RepeatedField<double>;
+
+void require_consistent(bool condition, std::string_view field) {
+  if (!condition) throw InputError("encoded factor or correction: field {} has an inconsistent size or index", field);
+}
+
+template <typename Message>
+Message parse_message(std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw InputError("{} bytes are not a valid {}", bytes.size(), message.GetTypeName());
+  }
+  return message;
+}
+
+void append_complex(Doubles* field, Complex value) {
+  field->Add(value.real());
+  field->Add(value.imag());
+}
+
+Complex get_complex(const Doubles& field, int index) {
+  require_consistent((2 * index) + 1 < field.size(), "of complex numbers");
+  return {field[2 * index], field[(2 * index) + 1]};
+}
+
+void encode_measurement(const MeasurementSet& set, const Measurement& item, wire::Measurement& message) {
+  message.set_kind(static_cast<std::uint32_t>(item.kind));
+  append_complex(message.mutable_value(), item.value);
+  message.mutable_weights()->Assign(item.weights.begin(), item.weights.end());
+  for (const Term& term : set.get_terms(item)) {
+    message.add_term_buses(term.bus);
+    append_complex(message.mutable_term_admittances(), term.admittance);
+    message.add_term_generic_admittances(term.generic_conductance.value);
+    message.add_term_generic_admittances(term.generic_susceptance.value);
+  }
+  for (const Contribution& contribution : set.get_contributions(item)) {
+    append_complex(message.mutable_contributions(), contribution.value);
+  }
+}
+
+void decode_measurement(const wire::Measurement& message, BorderFactor& factor) {
+  const auto& generic = message.term_generic_admittances();
+  require_consistent(generic.size() == 2 * message.term_buses_size(), "term_generic_admittances");
+  std::vector<Term> terms;
+  for (int index = 0; index < message.term_buses_size(); ++index) {
+    require_consistent(message.term_buses(index) < factor.bus_ids.size(), "term_buses");
+    terms.push_back({message.term_buses(index), get_complex(message.term_admittances(), index),
+                     Residue{generic[2 * index]}, Residue{generic[(2 * index) + 1]}});
+  }
+  std::vector<Contribution> contributions(message.contributions_size() / 2);
+  for (int index = 0; index < std::ssize(contributions); ++index) {
+    contributions[index].value = get_complex(message.contributions(), index);
+  }
+  const Complex weights = get_complex(message.weights(), 0);
+  const Measurement item{.kind = static_cast<MeasurementKind>(message.kind()),
+                         .value = get_complex(message.value(), 0),
+                         .weights = {weights.real(), weights.imag()}};
+  require_consistent(item.get_row_count() == 1 ? terms.size() == 1 : !terms.empty(), "term_buses");
+  factor.deferred.append_measurement(item, terms, contributions);
+}
+
+}  // namespace
+
+std::string encode_factor(const BorderFactor& factor) {
+  wire::BorderFactor message;
+  message.mutable_bus_ids()->Assign(factor.bus_ids.begin(), factor.bus_ids.end());
+  for (const Complex voltage : factor.voltages) append_complex(message.mutable_voltages(), voltage);
+  message.mutable_bus_parts()->Assign(factor.bus_parts.begin(), factor.bus_parts.end());
+  for (const Part& part : factor.parts) {
+    wire::Part& entry = *message.add_parts();
+    entry.set_magnitude_count(part.magnitude_count);
+    entry.set_angle_count(part.angle_count);
+    entry.set_reading_count(part.reading_count);
+  }
+  message.mutable_rows()->Assign(factor.rows.begin(), factor.rows.end());
+  for (const Residue entry : factor.generic_rows) message.add_generic_rows(entry.value);
+  for (const Measurement& item : factor.deferred.items) {
+    encode_measurement(factor.deferred, item, *message.add_deferred());
+  }
+  for (const IslandFragment& fragment : factor.islands) {
+    wire::IslandFragment& entry = *message.add_islands();
+    entry.mutable_owned_border_buses()->Assign(fragment.owned_border_buses.begin(), fragment.owned_border_buses.end());
+    entry.mutable_overlap_buses()->Assign(fragment.overlap_buses.begin(), fragment.overlap_buses.end());
+    if (fragment.reference_bus) entry.set_reference_bus(*fragment.reference_bus);
+    entry.set_has_phasor(fragment.has_phasor);
+  }
+  return message.SerializeAsString();
+}
+
+BorderFactor decode_factor(std::string_view bytes) {
+  const auto message = parse_message<wire::BorderFactor>(bytes);
+  BorderFactor factor{.bus_ids = {message.bus_ids().begin(), message.bus_ids().end()},
+                      .bus_parts = {message.bus_parts().begin(), message.bus_parts().end()},
+                      .rows = {message.rows().begin(), message.rows().end()}};
+  for (const wire::Part& part : message.parts()) {
+    factor.parts.push_back({part.magnitude_count(), part.angle_count(), part.reading_count()});
+  }
+  require_consistent(factor.bus_parts.size() == factor.bus_ids.size(), "bus_parts");
+  for (int bus = 0; bus < message.bus_ids_size(); ++bus) {
+    require_consistent(factor.bus_parts[bus] < factor.parts.size(), "bus_parts");
+    factor.voltages.push_back(get_complex(message.voltages(), bus));
+  }
+  for (const std::uint64_t entry : message.generic_rows()) factor.generic_rows.push_back({entry});
+  const std::size_t size = factor.get_unknown_count();
+  require_consistent(factor.rows.size() % (size + 1) == 0, "rows");
+  require_consistent(factor.generic_rows.empty() || (size > 0 && factor.generic_rows.size() % size == 0),
+                     "generic_rows");
+  for (const wire::Measurement& item : message.deferred()) decode_measurement(item, factor);
+  for (const wire::IslandFragment& entry : message.islands()) {
+    factor.islands.push_back({{entry.owned_border_buses().begin(), entry.owned_border_buses().end()},
+                              {entry.overlap_buses().begin(), entry.overlap_buses().end()},
+                              entry.has_reference_bus() ? std::optional(entry.reference_bus()) : std::nullopt,
+                              entry.has_phasor()});
+  }
+  return factor;
+}
+
+std::string encode_correction(const Correction& correction) {
+  wire::Correction message;
+  for (const BusSolution& bus : correction.buses) {
+    wire::BusSolution& entry = *message.add_buses();
+    entry.set_voltage_real(bus.voltage.real());
+    entry.set_voltage_imaginary(bus.voltage.imag());
+    entry.set_magnitude_sigma(bus.magnitude_sigma);
+    entry.set_angle_sigma(bus.angle_sigma);
+    entry.set_null_magnitude(bus.null_magnitude.value);
+    entry.set_null_angle(bus.null_angle.value);
+    entry.set_reason_if_undetermined(static_cast<std::uint32_t>(bus.reason_if_undetermined));
+  }
+  message.mutable_steps()->Assign(correction.steps.begin(), correction.steps.end());
+  message.mutable_covariance_root()->Assign(correction.covariance_root.begin(), correction.covariance_root.end());
+  for (const Verdict& verdict : correction.verdicts) {
+    wire::Verdict& entry = *message.add_verdicts();
+    entry.set_state(static_cast<std::uint32_t>(verdict.state));
+    entry.set_is_ambiguous(verdict.is_ambiguous);
+    entry.set_first_residual_variance(verdict.residual_variances[0]);
+    entry.set_second_residual_variance(verdict.residual_variances[1]);
+    entry.set_linear_cost(verdict.linear_cost);
+    entry.set_chi_square(verdict.chi_square);
+  }
+  return message.SerializeAsString();
+}
+
+Correction decode_correction(std::string_view bytes) {
+  const auto message = parse_message<wire::Correction>(bytes);
+  Correction correction{.steps = {message.steps().begin(), message.steps().end()},
+                        .covariance_root = {message.covariance_root().begin(), message.covariance_root().end()}};
+  for (const wire::BusSolution& entry : message.buses()) {
+    correction.buses.push_back({Complex(entry.voltage_real(), entry.voltage_imaginary()), entry.magnitude_sigma(),
+                                entry.angle_sigma(), Residue{entry.null_magnitude()}, Residue{entry.null_angle()},
+                                static_cast<StatusReason>(entry.reason_if_undetermined())});
+  }
+  const std::size_t size = kUnknownsPerBus * correction.buses.size();
+  require_consistent(correction.steps.size() == size, "steps");
+  require_consistent(correction.covariance_root.size() == size * size, "covariance_root");
+  for (const wire::Verdict& entry : message.verdicts()) {
+    correction.verdicts.push_back({static_cast<MeasurementState>(entry.state()), entry.is_ambiguous(),
+                                   std::array{entry.first_residual_variance(), entry.second_residual_variance()},
+                                   entry.linear_cost(), entry.chi_square()});
+  }
+  return correction;
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,27 @@
+#pragma once
+
+// What follows from a feeder's closed branches alone.
+
+#include <unordered_set>
+
+#include "estimation/border_factor.h"
+#include "grid/plan.h"
+
+namespace gridse::estimation {
+
+struct FeederLayout {
+  explicit FeederLayout(const grid::FeederPlan& plan);
+
+  struct Zone {
+    std::vector<Id> bus_ids;
+    // The flat start: the voltages without load, with the transformers' ratios and shifts.
+    std::vector<Complex> nominal_voltages;
+    std::vector<Index> bus_fragments;
+  };
+  std::vector<Zone> zones;
+  std::vector<IslandFragment> fragments;  // has_phasor is false
+  // The buses that the substation coordinator solves: those shared with other feeders, and the angle references.
+  std::unordered_set<Id> border_ids;
+};
+
+}  // namespace gridse::estimation

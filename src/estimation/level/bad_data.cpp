@@ -1,0 +1,179 @@
+#include "estimation/level/bad_data.h"
+
+#include "estimation/level/gross_error_model.h"
+
+namespace gridse::estimation {
+namespace {
+
+constexpr int kRoundLimit = 48;
+// A linearization that a gross error has displaced resolves that error to about 1 / sqrt(this) of its size.
+constexpr double kLargestResolvedChiSquare = 400;
+// Measurements below this fraction of the largest chi-square wait for a later round.
+constexpr double kCandidateFraction = 0.25;
+// A measurement with this residual variance is outweighed by those that check it.
+constexpr double kOutweighedVariance = 0.6;
+constexpr double kCertainProbability = 0.999;
+constexpr double kUnambiguousProbability = 0.9;
+// A child's factor, not a measurement, is the cause if it explains this many times as much.
+constexpr double kChildCauseRatio = 3;
+
+struct Candidate {
+  std::size_t index = 0;
+  ResidualStatistics statistics;
+  double chi_square = 0;
+  double score = 0;
+
+  [[nodiscard]] bool is_outweighed() const { return statistics.covariance.diagonal().minCoeff() > kOutweighedVariance; }
+};
+
+// Returns the measurements that could explain the largest inconsistency, the most likely first.
+std::vector<Candidate> find_candidates(const Level& level, const Posterior& posterior) {
+  const MeasurementSet& measurements = level.get_problem().measurements;
+  std::vector<Candidate> candidates;
+  double largest = 0;
+  for (std::size_t index = 0; index < measurements.items.size(); ++index) {
+    const Measurement& item = measurements.items[index];
+    if (!item.is_active() || item.is_constraint()) continue;
+    const ResidualStatistics statistics = posterior.compute_residual_statistics(index);
+    const double chi_square = statistics.compute_chi_square();
+    if (chi_square > get_rejection_threshold(item)) largest = std::max(largest, chi_square);
+    if (chi_square > get_rejection_threshold(item) / 2) candidates.push_back({index, statistics, chi_square});
+  }
+  if (largest == 0) return {};
+  std::erase_if(candidates, [&](const Candidate& entry) { return entry.chi_square < kCandidateFraction * largest; });
+  for (Candidate& candidate : candidates) {
+    const Measurement& item = measurements.items[candidate.index];
+    candidate.score = compute_fault_score(item, measurements.get_contributions(item), candidate.statistics,
+                                          std::max(1.0, largest / kLargestResolvedChiSquare));
+  }
+  std::erase_if(candidates, [](const Candidate& candidate) { return std::isnan(candidate.score); });
+  std::ranges::stable_sort(candidates, std::greater(), &Candidate::score);
+  return candidates;
+}
+
+class BadDataSearch {
+ public:
+  BadDataSearch(Level& level, RejectionPolicy policy)
+      : level_(&level), policy_(policy), was_restored_(level.get_problem().measurements.items.size()) {}
+
+  Consistency run_rounds() {
+    for (int round = 0;; ++round) {
+      const bool is_plausible = level_->find_linearization_point();
+      if (is_plausible) {
+        level_->eliminate_undamped();
+      } else {
+        level_->eliminate_at_start();
+      }
+      const Posterior posterior = Posterior::solve_locally(*level_);
+      const std::vector<Candidate> candidates = find_candidates(*level_, posterior);
+      if (candidates.empty() && is_plausible) {
+        if (round >= kRoundLimit || !restore_consistent_measurements(posterior)) return Consistency::kConsistent;
+      } else if (candidates.empty() || round >= kRoundLimit || !remove_cause(posterior, candidates)) {
+        return is_plausible ? Consistency::kInconsistent : Consistency::kDiverged;
+      }
+    }
+  }
+
+  // Returns whether any child had been excluded.
+  bool restore_children() {
+    for (const std::size_t child : excluded_children_) level_->set_child_active(child, true);
+    return !excluded_children_.empty();
+  }
+
+ private:
+  // Undoes rejections that only another error had caused.
+  bool restore_consistent_measurements(const Posterior& posterior) {
+    const std::vector<Measurement>& items = level_->get_problem().measurements.items;
+    bool is_changed = false;
+    for (std::size_t index = 0; index < items.size(); ++index) {
+      if (items[index].state != MeasurementState::kRejected || was_restored_[index]) continue;
+      const double chi_square = posterior.compute_residual_statistics(index).compute_chi_square();
+      if (chi_square > get_rejection_threshold(items[index]) / 2) continue;
+      level_->set_measurement_state(index, MeasurementState::kActive);
+      was_restored_[index] = is_changed = true;
+    }
+    return is_changed;
+  }
+
+  // Returns the active child whose disagreement is furthest above its expected range, and that excess.
+  [[nodiscard]] std::pair<std::size_t, double> find_worst_child(const Posterior& posterior) const {
+    std::pair<std::size_t, double> worst{0, 0};
+    for (std::size_t child = 0; child < level_->get_problem().children.size(); ++child) {
+      if (!level_->is_block_active(level_->get_child_block(child))) continue;
+      const ChiSquare disagreement = posterior.compute_child_disagreement(child);
+      const double excess = disagreement.value - (2 * disagreement.degrees_of_freedom);
+      if (excess > worst.second) worst = {child, excess};
+    }
+    return worst;
+  }
+
+  // Returns false if the policy allows no removal.
+  bool remove_cause(const Posterior& posterior, std::span<const Candidate> candidates) {
+    const Candidate& best = candidates[0];
+    if (best.is_outweighed() && level_->get_problem().children.empty()) return reject_outweighed(candidates);
+
+    const auto [child, child_excess] = find_worst_child(posterior);
+    double explained = 0;
+    for (const Candidate& candidate : candidates) {
+      explained = best.is_outweighed() && candidate.is_outweighed() ? explained + candidate.chi_square
+                                                                    : std::max(explained, candidate.chi_square);
+    }
+    if (child_excess > kChildCauseRatio * explained) {
+      if (policy_ == RejectionPolicy::kCertain) return false;
+      // The search goes on without this child, so that it does not convict good measurements around it.
+      level_->set_child_active(child, false);
+      excluded_children_.push_back(child);
+      return true;
+    }
+    if (policy_ == RejectionPolicy::kCertain && child_excess > kUnambiguousProbability * explained) {
+      // The child that holds a deferred voltage reading's bus always explains it too, but only by an implausible flow.
+      const Measurement& item = level_->get_problem().measurements.items[best.index];
+      if (item.get_row_count() != 1 || !best.is_outweighed()) return false;
+    }
+    if (best.is_outweighed()) return reject_outweighed(candidates);
+
+    double total_odds = 0;
+    for (const Candidate& candidate : candidates) total_odds += std::exp(candidate.score - best.score);
+    if (policy_ == RejectionPolicy::kCertain && 1 / total_odds < kCertainProbability) return false;
+    level_->set_measurement_state(best.index, MeasurementState::kRejected, 1 / total_odds < kUnambiguousProbability);
+    return true;
+  }
+
+  // Outweighed measurements hardly affect each other's residuals, so one round can reject many.
+  bool reject_outweighed(std::span<const Candidate> candidates) {
+    for (const Candidate& candidate : candidates) {
+      const Measurement& item = level_->get_problem().measurements.items[candidate.index];
+      const bool has_failed = candidate.chi_square > get_rejection_threshold(item);
+      if (&candidate == candidates.data() || (candidate.is_outweighed() && has_failed)) {
+        level_->set_measurement_state(candidate.index, MeasurementState::kRejected);
+      }
+    }
+    return true;
+  }
+
+  Level* level_;
+  RejectionPolicy policy_;
+  std::vector<bool> was_restored_;
+  std::vector<std::size_t> excluded_children_;
+};
+
+}  // namespace
+
+double get_rejection_threshold(const Measurement& item) {
+  return item.weights[0] > 0 && item.weights[1] > 0 ? 21.6 : 18.2;
+}
+
+Consistency estimate_level(Level& level, RejectionPolicy policy) {
+  Consistency consistency = Consistency::kConsistent;
+  if (policy != RejectionPolicy::kNone) {
+    BadDataSearch search(level, policy);
+    consistency = search.run_rounds();
+    if (!search.restore_children() && consistency != Consistency::kDiverged) return consistency;
+    consistency = Consistency::kInconsistent;
+  }
+  if (!level.find_linearization_point()) consistency = Consistency::kDiverged;
+  level.eliminate_undamped();
+  return consistency;
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,109 @@
+#include "estimation/level/start_point.h"
+
+#include <numbers>
+
+namespace gridse::estimation {
+namespace {
+
+// A deferred magnitude may be wrong, so it moves the start point by at most this fraction.
+constexpr double kUncheckedScaleLimit = 0.08;
+
+struct Evidence {
+  std::vector<double> scales;
+  std::vector<double> unchecked_scales;
+  std::vector<double> rotations;
+};
+
+double compute_median(std::vector<double>& values) {
+  const auto middle = values.begin() + (std::ssize(values) / 2);
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+double compute_circular_median(std::vector<double>& angles) {
+  Complex sum;
+  for (const double angle : angles) sum += std::polar(1.0, angle);
+  const double mean = std::arg(sum);
+  for (double& angle : angles) angle = std::remainder(angle - mean, 2 * std::numbers::pi);
+  return mean + compute_median(angles);
+}
+
+Complex compute_multiplier(Evidence& evidence) {
+  double scale = 1;
+  if (!evidence.scales.empty()) {
+    scale = compute_median(evidence.scales);
+  } else if (!evidence.unchecked_scales.empty()) {
+    if (evidence.unchecked_scales.size() % 2 == 0) evidence.unchecked_scales.push_back(1);
+    scale = std::clamp(compute_median(evidence.unchecked_scales), 1 - kUncheckedScaleLimit, 1 + kUncheckedScaleLimit);
+  }
+  return std::polar(scale, evidence.rotations.empty() ? 0 : compute_circular_median(evidence.rotations));
+}
+
+}  // namespace
+
+void join_child_voltages(Problem& problem) {
+  struct Holder {
+    const ChildFactor* child;
+    std::size_t position;
+  };
+  std::vector<std::vector<Holder>> holders(problem.bus_ids.size());
+  for (const ChildFactor& child : problem.children) {
+    for (std::size_t position = 0; position < child.buses.size(); ++position) {
+      holders[child.buses[position]].push_back({&child, position});
+    }
+  }
+  std::vector<bool> is_set(holders.size());
+  std::vector<Index> queue;
+  const auto set_voltage = [&](Index bus, Complex voltage) {
+    problem.voltages[bus] = voltage;
+    is_set[bus] = true;
+    queue.push_back(bus);
+  };
+  std::size_t next = 0;
+  for (Index root = 0; root < holders.size(); ++root) {
+    if (!is_set[root]) set_voltage(root, holders[root][0].child->factor->voltages[holders[root][0].position]);
+    for (; next < queue.size(); ++next) {
+      const Index bus = queue[next];
+      for (const auto [child, position] : holders[bus]) {
+        const BorderFactor& factor = *child->factor;
+        const Complex multiplier = problem.voltages[bus] / factor.voltages[position];
+        for (std::size_t other = 0; other < child->buses.size(); ++other) {
+          if (is_set[child->buses[other]] || factor.bus_parts[other] != factor.bus_parts[position]) continue;
+          set_voltage(child->buses[other], multiplier * factor.voltages[other]);
+        }
+      }
+    }
+  }
+}
+
+void fit_voltages_to_readings(Problem& problem) {
+  std::vector<Evidence> evidence(problem.parts.size());
+  for (const Measurement& item : problem.measurements.items) {
+    if (item.get_row_count() != 1 || item.state > MeasurementState::kDeferred) continue;
+    const Index bus = problem.measurements.get_bus(item);
+    Evidence& part = evidence[problem.bus_parts[bus]];
+    if (item.kind == MeasurementKind::kMagnitude) {
+      (item.is_active() ? part.scales : part.unchecked_scales)
+          .push_back(item.value.real() / compute_magnitude(problem.voltages[bus]));
+    } else if (item.is_active()) {
+      part.rotations.push_back(item.value.real() - std::arg(problem.voltages[bus]));
+    }
+  }
+  for (const ChildFactor& child : problem.children) {
+    for (std::size_t position = 0; position < child.buses.size(); ++position) {
+      const Index bus = child.buses[position];
+      const Part& counts = child.factor->parts[child.factor->bus_parts[position]];
+      const Complex ratio = child.factor->voltages[position] / problem.voltages[bus];
+      Evidence& part = evidence[problem.bus_parts[bus]];
+      if (counts.magnitude_count > 0) part.scales.push_back(compute_magnitude(ratio));
+      if (counts.angle_count > 0) part.rotations.push_back(std::arg(ratio));
+    }
+  }
+  std::vector<Complex> multipliers(evidence.size());
+  std::ranges::transform(evidence, multipliers.begin(), compute_multiplier);
+  for (std::size_t bus = 0; bus < problem.voltages.size(); ++bus) {
+    problem.voltages[bus] *= multipliers[problem.bus_parts[bus]];
+  }
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,110 @@
+#pragma once
+
+// Measurement models. The unknowns of a bus are the real and imaginary part of x in V = V0 (1 + x): rectangular
+// coordinates, turned so that the first is the relative magnitude and the second the angle at the linearization point.
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "estimation/linear/matrix_list.h"
+#include "estimation/linear/residue.h"
+
+namespace gridse::estimation {
+
+// The norm of a row that stands for an exact constraint: it holds to 1e-12 pu of voltage.
+inline constexpr double kConstraintWeight = 1e12;
+
+// V is the voltage of the first term's bus, and I the sum of admittance * voltage over the terms.
+enum class MeasurementKind : std::uint8_t {
+  kMagnitude,       // |V|
+  kAngle,           // arg V
+  kReferenceAngle,  // arg V, exactly 0
+  kPower,           // V conj(I)
+  kLocalCurrent,    // V conj(I) / |V|
+  kGlobalCurrent,   // I
+  kZeroInjection,   // I, exactly 0
+};
+
+enum class MeasurementState : std::uint8_t {
+  kActive,
+  kDeferred,     // sent to the next level beside the factor, since this level cannot check it
+  kRejected,     // contradicts the other measurements
+  kImplausible,  // outside the physically possible range
+  kUnused,       // not evidently wrong, but not usable
+};
+
+struct Term {
+  Index bus = 0;
+  Complex admittance;
+  // The coefficients of this bus's two unknowns in the two rows of the observability model: the network without load
+  // or shunts, with a random admittance for each branch. The first row is (g, -b), the second (b, g).
+  Residue generic_conductance;
+  Residue generic_susceptance;
+};
+
+// One sensor's additive share of a measured value.
+struct Contribution {
+  Index sensor = 0;  // index into ZonePlan::sensors
+  Complex value;
+};
+
+struct Measurement {
+  MeasurementKind kind = MeasurementKind::kMagnitude;
+  MeasurementState state = MeasurementState::kActive;
+  // Lies on a border between feeders, where only the substation coordinator sees the readings that check it.
+  bool is_on_feeder_border = false;
+  // Rejected although another measurement explains the residuals almost as well.
+  bool is_ambiguous = false;
+  Complex value;
+  std::array<double, 2> weights{};  // 1 / sigma of the real and imaginary part; 0 where absent
+  Index first_term = 0;
+  Index term_count = 0;
+  Index first_contribution = 0;
+  Index contribution_count = 0;
+
+  [[nodiscard]] std::size_t get_row_count() const { return kind < MeasurementKind::kPower ? 1 : 2; }
+  [[nodiscard]] bool is_active() const { return state == MeasurementState::kActive; }
+  [[nodiscard]] bool is_constraint() const {
+    return kind == MeasurementKind::kReferenceAngle || kind == MeasurementKind::kZeroInjection;
+  }
+};
+
+struct MeasurementSet {
+  std::vector<Measurement> items;
+  std::vector<Term> terms;
+  std::vector<Contribution> contributions;
+
+  [[nodiscard]] std::span<const Term> get_terms(const Measurement& item) const {
+    return std::span(terms).subspan(item.first_term, item.term_count);
+  }
+  [[nodiscard]] std::span<const Contribution> get_contributions(const Measurement& item) const {
+    return std::span(contributions).subspan(item.first_contribution, item.contribution_count);
+  }
+  [[nodiscard]] Index get_bus(const Measurement& item) const { return terms[item.first_term].bus; }
+
+  Measurement& append_measurement(Measurement item, std::span<const Term> item_terms,
+                                  std::span<const Contribution> item_contributions);
+  // Appends an item of `source`, with each bus b replaced by bus_map[b].
+  Measurement& append_copy(const MeasurementSet& source, const Measurement& item, std::span<const Index> bus_map);
+};
+
+// |value| without std::abs's overflow protection, which costs ten times as much.
+inline double compute_magnitude(Complex value) {
+  return std::sqrt((value.real() * value.real()) + (value.imag() * value.imag()));
+}
+
+// Returns measured minus computed. Angles are wrapped.
+Complex compute_residual(const Measurement& item, std::span<const Term> terms, std::span<const Complex> voltages);
+
+// At a start point the computed currents mean nothing, so the derivative takes them as zero.
+enum class Linearization : std::uint8_t { kExact, kWithoutCurrents };
+
+// Writes the weighted Jacobian rows and residuals.
+void linearize_measurement(const Measurement& item, std::span<const Term> terms, std::span<const Complex> voltages,
+                           Linearization linearization, MatrixView<double> rows);
+
+// Writes the rows of the observability model.
+void write_generic_rows(const Measurement& item, std::span<const Term> terms, MatrixView<Residue> rows);
+
+}  // namespace gridse::estimation

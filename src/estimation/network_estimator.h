@@ -1,0 +1,39 @@
+#pragma once
+
+// The cluster's pass in one process.
+
+#include <functional>
+
+#include "estimation/feeder_estimator.h"
+
+namespace gridse::estimation {
+
+class NetworkEstimator {
+ public:
+  NetworkEstimator(const std::vector<std::shared_ptr<const grid::FeederPlan>>& plans, const EstimatorOptions& options,
+                   unsigned thread_count);
+
+  // readings[i] belongs to plans[i]. The result does not depend on thread_count.
+  [[nodiscard]] std::vector<FeederResult> estimate(std::span<const std::vector<grid::Reading>> readings) const;
+
+  // Repeats the pass, without the readings that the first one rejected, until it reaches the centralized optimum.
+  [[nodiscard]] std::vector<FeederResult> estimate_until_converged(
+      std::span<const std::vector<grid::Reading>> readings) const;
+
+ private:
+  struct Pass {
+    std::vector<std::shared_ptr<const FeederPass>> feeders;
+    std::vector<Correction> corrections;
+    std::vector<FeederResult> results;
+  };
+
+  void visit_feeders(const std::function<void(std::size_t)>& visit) const;
+  [[nodiscard]] Pass run_pass(const std::function<std::shared_ptr<const FeederPass>(std::size_t)>& run_feeder) const;
+  [[nodiscard]] Pass run_first_pass(std::span<const std::vector<grid::Reading>> readings) const;
+
+  std::vector<FeederEstimator> feeders_;
+  EstimatorOptions options_;
+  unsigned thread_count_;
+};
+
+}  // namespace gridse::estimation

@@ -1,0 +1,39 @@
+#pragma once
+
+// Turns a zone's readings into measurements on its buses, by power-grid-model's rules for combining sensors.
+
+#include "estimation/measurement.h"
+#include "estimation/options.h"
+#include "grid/plan.h"
+#include "grid/reading.h"
+
+namespace gridse::estimation {
+
+class ZoneModel {
+ public:
+  // The plan must outlive the model.
+  explicit ZoneModel(const grid::ZonePlan& plan);
+
+  // `readings` has one entry per sensor of the plan.
+  [[nodiscard]] MeasurementSet build_measurements(std::span<const grid::Reading> readings,
+                                                  const EstimatorOptions& options) const;
+
+ private:
+  void append_voltages(Index bus, std::span<const grid::Reading> readings, bool combine, MeasurementSet& set) const;
+  void append_injections(Index bus, std::span<const grid::Reading> readings, MeasurementSet& set) const;
+  void append_flow(Index sensor, const grid::Reading& reading, MeasurementSet& set) const;
+
+  const grid::ZonePlan* plan_;
+  // By owned bus.
+  IndexLists voltage_sensors_;
+  IndexLists node_power_sensors_;
+  IndexLists injecting_appliances_;
+  std::vector<Index> first_injection_terms_{0};
+  std::vector<Term> injection_terms_;
+  // By appliance.
+  IndexLists appliance_sensors_;
+  // On closed branches and connected shunts.
+  std::vector<Index> flow_sensors_;
+};
+
+}  // namespace gridse::estimation
