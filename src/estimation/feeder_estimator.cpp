@@ -92,7 +92,9 @@ std::shared_ptr<const ZonePass> FeederEstimator::estimate_zone(Index zone_index,
                   .is_border = std::vector<bool>(plan.buses.size()),
                   .voltages = layout.nominal_voltages,
                   .measurements = model_->zones[zone_index].build_measurements(readings, model_->options)};
-  const auto is_shared = [](const grid::PlanBus& bus) { return bus.is_energized && bus.scope != grid::BusScope::kZone; };
+  const auto is_shared = [](const grid::PlanBus& bus) {
+    return bus.is_energized && bus.scope != grid::BusScope::kZone;
+  };
   const bool is_island = std::ranges::none_of(plan.buses, is_shared);
   if (is_island) {
     std::vector<IslandFragment> fragments = model_->layout.fragments;
@@ -137,23 +139,30 @@ std::shared_ptr<const FeederPass> FeederEstimator::combine_zones(
   model_->mark_feeder_border(problem);
   join_child_voltages(problem);
   fit_voltages_to_readings(problem);
-  auto pass = std::make_shared<FeederPass>(FeederPass{std::move(zones), Level(std::move(problem), model_->factor_tree)});
-  is_consistent = estimate_level(pass->level, model_->select_policy(RejectionPolicy::kCertain)) == Consistency::kConsistent && is_consistent;
+  auto pass =
+      std::make_shared<FeederPass>(FeederPass{std::move(zones), Level(std::move(problem), model_->factor_tree)});
+  is_consistent =
+      estimate_level(pass->level, model_->select_policy(RejectionPolicy::kCertain)) == Consistency::kConsistent &&
+      is_consistent;
   const Posterior posterior = Posterior::solve_locally(pass->level);
   for (std::size_t child = 0; child < pass->level.get_problem().children.size(); ++child) {
     pass->joined_disagreements.push_back(posterior.compute_child_disagreement(child));
-    if (model_->options.reject_bad_data && pass->joined_disagreements.back().exceeds(kJoinSigmaCount)) is_consistent = false;
+    if (model_->options.reject_bad_data && pass->joined_disagreements.back().exceeds(kJoinSigmaCount))
+      is_consistent = false;
   }
   if (!is_consistent && !pass->level.get_problem().bus_ids.empty()) {
     ProblemBuilder joiner;
     for (const auto& zone : pass->zones) {
-      if (zone) pass->joined_buses.push_back(joiner.add_measurements(zone->level.get_problem().bus_ids, zone->level.get_problem().measurements));
+      if (zone)
+        pass->joined_buses.push_back(
+            joiner.add_measurements(zone->level.get_problem().bus_ids, zone->level.get_problem().measurements));
     }
     Problem joined = joiner.take_problem();
     auto buses = pass->joined_buses.begin();
     for (Index zone = 0; zone < pass->zones.size(); ++zone) {
       if (!pass->zones[zone]) continue;
-      for (std::size_t bus = 0; bus < buses->size(); ++bus) joined.voltages[(*buses)[bus]] = model_->layout.zones[zone].nominal_voltages[bus];
+      for (std::size_t bus = 0; bus < buses->size(); ++bus)
+        joined.voltages[(*buses)[bus]] = model_->layout.zones[zone].nominal_voltages[bus];
       ++buses;
     }
     model_->mark_feeder_border(joined);

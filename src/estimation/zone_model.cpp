@@ -236,8 +236,8 @@ MeasurementSet ZoneModel::build_measurements(std::span<const Reading> readings, 
   bool was_plausible = true;
   for (Measurement& item : set.items) {
     const Index bus = set.get_bus(item);
-    item.is_on_feeder_border = !item.is_constraint() && bus < plan_->owned_bus_count &&
-                               plan_->buses[bus].scope == grid::BusScope::kSubstation;
+    item.is_on_feeder_border =
+        !item.is_constraint() && bus < plan_->owned_bus_count && plan_->buses[bus].scope == grid::BusScope::kSubstation;
     // An angle follows its magnitude, and shares its verdict.
     if (item.kind != MeasurementKind::kAngle) was_plausible = is_plausible(item, options);
     if (!was_plausible) item.state = MeasurementState::kImplausible;

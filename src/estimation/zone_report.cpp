@@ -34,8 +34,8 @@ bool is_determined(const Measurement& item, const ZoneSolution& solution) {
   const Residue rotation = solution.buses[terms[0].bus].null_angle;
   const bool needs_frame = item.kind == MeasurementKind::kAngle || item.kind == MeasurementKind::kGlobalCurrent;
   return (!needs_frame || rotation.is_zero()) && std::ranges::all_of(terms, [&](const Term& term) {
-    return solution.buses[term.bus].null_magnitude.is_zero() && solution.buses[term.bus].null_angle == rotation;
-  });
+           return solution.buses[term.bus].null_magnitude.is_zero() && solution.buses[term.bus].null_angle == rotation;
+         });
 }
 
 // Of the sensors that add up to a rejected injection, returns the one whose fault matches the error, or else all.
@@ -56,7 +56,8 @@ std::span<const Contribution> find_faulty_contributions(std::span<const Contribu
 void report_rejection(const ZoneSolution& solution, const Measurement& item, const Verdict& verdict, Complex residual,
                       ZoneResult& result) {
   const bool has_expected = is_determined(item, solution) && std::isfinite(residual.real() + residual.imag());
-  for (const Contribution& source : find_faulty_contributions(solution.measurements->get_contributions(item), residual)) {
+  for (const Contribution& source :
+       find_faulty_contributions(solution.measurements->get_contributions(item), residual)) {
     const grid::PlanSensor& sensor = solution.plan->sensors[source.sensor];
     const bool is_load = sensor.kind == grid::SensorKind::kAppliancePower &&
                          solution.plan->appliances[sensor.object].kind == grid::ApplianceKind::kLoad;
@@ -141,7 +142,8 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const EstimatorOption
     const std::optional<Index> to = plan.branches[index].ends[1].bus;
     if (!from || !to || !plan.branches[index].is_closed() || !has_magnitude(*from) || !has_magnitude(*to)) continue;
     const double sigma_difference = std::abs(solution.buses[*from].angle_sigma - solution.buses[*to].angle_sigma);
-    if (solution.buses[*from].null_angle != solution.buses[*to].null_angle || sigma_difference > options.sigma_limit_pu) {
+    if (solution.buses[*from].null_angle != solution.buses[*to].null_angle ||
+        sigma_difference > options.sigma_limit_pu) {
       result.undetermined_branches.push_back(index);
     }
   }

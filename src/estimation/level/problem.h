@@ -43,7 +43,8 @@ class ProblemBuilder {
 // Groups the buses that active measurements and the children's parts connect.
 void find_parts(Problem& problem);
 
-// Marks the measurements that only a higher level can check as deferred, makes their buses borders, and finds the parts.
+// Marks the measurements that only a higher level can check as deferred, makes their buses borders, and finds the
+// parts.
 void defer_measurements(Problem& problem);
 
 // Fixes the angle of `bus` at 0.

@@ -1,12 +1,14 @@
 #pragma once
 
-// Start points depend only on the current snapshot, and use medians so that a minority of bad readings cannot move them.
+// Start points depend only on the current snapshot, and use medians so that a minority of bad readings cannot move
+// them.
 
 #include "estimation/level/problem.h"
 
 namespace gridse::estimation {
 
-// Sets a coordinator's voltages by joining its children's linearization points, each scaled and rotated onto a neighbor.
+// Sets a coordinator's voltages by joining its children's linearization points, each scaled and rotated onto a
+// neighbor.
 void join_child_voltages(Problem& problem);
 
 // Scales and rotates each part as a whole to its voltage readings.

@@ -71,7 +71,8 @@ std::vector<double> Elimination::substitute_back(std::span<const double> border_
     const std::size_t unknown_count = rows.column_count - 1;
     if (local.size() < unknown_count) local.resize(2 * unknown_count);
     for (std::size_t row = 0; row < rows.row_count; ++row) local[row] = rows[row][unknown_count];
-    for (std::size_t column = rows.row_count; column < unknown_count; ++column) local[column] = values[get_unknown(buses, column)];
+    for (std::size_t column = rows.row_count; column < unknown_count; ++column)
+      local[column] = values[get_unknown(buses, column)];
     solve_triangle(rows, local.data());
     for (std::size_t row = 0; row < rows.row_count; ++row) values[get_unknown(buses, row)] = local[row];
   }
@@ -107,7 +108,8 @@ void select_covariance_root(MatrixView<const double> root, std::span<const Index
   for (std::size_t row = 0; row < root.row_count; ++row) {
     double* entry = selected[row] + size;
     for (const Index position : positions) {
-      for (std::size_t part = 0; part < kUnknownsPerBus; ++part) *--entry = root[row][(kUnknownsPerBus * position) + part];
+      for (std::size_t part = 0; part < kUnknownsPerBus; ++part)
+        *--entry = root[row][(kUnknownsPerBus * position) + part];
     }
   }
   const std::size_t rank = workspace.reflector.triangularize(selected, 0, size);

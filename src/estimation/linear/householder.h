@@ -5,7 +5,8 @@
 namespace gridse::estimation {
 
 // Householder reflections with row pivoting. Pivoting keeps each row's error relative to its own norm, so exact
-// constraints can be rows that are 1e12 times heavier than their neighbors. Rows with a zero in the column cost nothing.
+// constraints can be rows that are 1e12 times heavier than their neighbors. Rows with a zero in the column cost
+// nothing.
 class HouseholderReflector {
  public:
   // Zeroes `column` below `pivot_row`. Earlier columns must be zero from `pivot_row` down.

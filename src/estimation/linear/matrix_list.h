@@ -83,7 +83,8 @@ MatrixView<Scalar> assemble_front(const EliminationTree& tree, Index front, cons
     for (std::size_t row = 0; row < source.row_count; ++row) {
       Scalar* target = matrix[matrix.row_count++];
       for (const Index position : positions) {
-        for (std::size_t part = 0; part < kUnknownsPerBus; ++part) target[(kUnknownsPerBus * position) + part] = *entry++;
+        for (std::size_t part = 0; part < kUnknownsPerBus; ++part)
+          target[(kUnknownsPerBus * position) + part] = *entry++;
       }
       if constexpr (kRightSideCount == 1) target[unknown_count] = *entry++;
     }
