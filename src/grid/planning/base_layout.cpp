@@ -1,0 +1,196 @@
+#include "grid/planning/base_layout.h"
+
+#include <algorithm>
+
+#include "common/disjoint_sets.h"
+#include "grid/planning/clustering.h"
+#include "grid/planning/feeder_tracing.h"
+
+namespace gridse::grid {
+namespace {
+
+using VertexGroups = std::map<Id, std::vector<Index>>;
+
+Id find_smallest_id(const NetworkGraph& graph, std::span<const Index> vertices) {
+  const auto get_id = [&](Index vertex) { return graph.vertices[vertex].id; };
+  return get_id(std::ranges::min(vertices, {}, get_id));
+}
+
+VertexGroups group_by_feeder(std::span<const BaseAssignment> assignments) {
+  VertexGroups groups;
+  for (Index vertex = 0; vertex < assignments.size(); ++vertex) {
+    groups[assignments[vertex].feeder.id].push_back(vertex);
+  }
+  return groups;
+}
+
+void pin_vertices(std::span<const Index> vertices, FeederLabel feeder, std::span<BaseAssignment> assignments) {
+  for (const Index vertex : vertices) {
+    assignments[vertex] = {.feeder = feeder, .is_pinned = true};
+  }
+}
+
+void pin_as_island(const NetworkGraph& graph, std::span<const Index> vertices, std::span<BaseAssignment> assignments) {
+  const Id id = find_smallest_id(graph, vertices);
+  pin_vertices(vertices, {id, FeederKind::kIsland, id}, assignments);
+}
+
+// Returns the components, over the edges that `is_joining` accepts, that have at most `max_bus_count` buses.
+template <typename Predicate>
+VertexGroups find_small_components(const NetworkGraph& graph, Index max_bus_count, Predicate is_joining) {
+  DisjointSets components(graph.get_vertex_count());
+  DisjointSets buses(graph.get_vertex_count());
+  for (const Edge& edge : graph.edges) {
+    if (is_joining(edge)) {
+      components.merge_sets(edge.vertices[0], edge.vertices[1]);
+    }
+    if (edge.is_closed_link()) {
+      buses.merge_sets(edge.vertices[0], edge.vertices[1]);
+    }
+  }
+  std::vector<Index> bus_counts(graph.get_vertex_count());
+  for (Index vertex = 0; vertex < graph.get_vertex_count(); ++vertex) {
+    bus_counts[components.find_root(vertex)] += buses.find_root(vertex) == vertex ? 1 : 0;
+  }
+  VertexGroups groups;
+  for (Index vertex = 0; vertex < graph.get_vertex_count(); ++vertex) {
+    if (const Index root = components.find_root(vertex); bus_counts[root] <= max_bus_count) {
+      groups[graph.vertices[root].id].push_back(vertex);
+    }
+  }
+  return groups;
+}
+
+// A zone lies in one feeder, so an island that is to be one zone must be one feeder.
+void merge_small_islands(const NetworkGraph& graph, Index target_zone_size, std::span<BaseAssignment> assignments) {
+  const auto has_source = [&](Index vertex) { return graph.find_connected_source(vertex).has_value(); };
+  for (const auto& [id, vertices] : find_small_components(graph, target_zone_size, std::mem_fn(&Edge::is_closed))) {
+    if (std::ranges::any_of(vertices, has_source)) {
+      pin_as_island(graph, vertices, assignments);
+    }
+  }
+  // If a component fits even with every switch closed, each island that switching can form in it is one zone.
+  for (const auto& [id, vertices] : find_small_components(graph, target_zone_size, [](const Edge&) { return true; })) {
+    pin_as_island(graph, vertices, assignments);
+  }
+}
+
+// Splits a feeder into clusters, and packs those that are small because they are disconnected.
+std::vector<std::vector<Index>> split_feeder(const NetworkGraph& graph, std::span<const Index> vertices,
+                                             Index part_size) {
+  std::vector<std::vector<Index>> parts;
+  for (const std::vector<Index>& cluster : cluster_vertices(graph, vertices, part_size)) {
+    if (parts.empty() || parts.back().size() + cluster.size() > part_size) {
+      parts.emplace_back();
+    }
+    parts.back().insert(parts.back().end(), cluster.begin(), cluster.end());
+  }
+  return parts;
+}
+
+void split_large_feeders(const NetworkGraph& graph, Index target_zone_size, std::span<BaseAssignment> assignments) {
+  for (const auto& [id, vertices] : group_by_feeder(assignments)) {
+    if (vertices.size() <= std::max(kMaxFeederSize, target_zone_size)) {
+      continue;
+    }
+    const FeederLabel whole = assignments[vertices.front()].feeder;
+    const auto defines_id = [&](Index vertex) {
+      return assignments[vertex].is_feeder_head || graph.vertices[vertex].id == whole.id;
+    };
+    for (const auto& part : split_feeder(graph, vertices, std::max(kMaxFeederSize / 3, target_zone_size))) {
+      const Id part_id = std::ranges::any_of(part, defines_id) ? whole.id : find_smallest_id(graph, part);
+      pin_vertices(part, {part_id, whole.kind, whole.substation_id}, assignments);
+    }
+  }
+}
+
+std::vector<BaseAssignment> draw_feeders(const Network& network, const NetworkGraph& graph, Index target_zone_size) {
+  std::vector<BaseAssignment> assignments;
+  assignments.reserve(graph.get_vertex_count());
+  std::vector<Index> without_substation;
+  for (const std::optional<BaseAssignment>& traced : trace_feeders(network, graph)) {
+    if (!traced) {
+      without_substation.push_back(assignments.size());
+    }
+    assignments.push_back(traced.value_or(BaseAssignment{}));
+  }
+  merge_small_islands(graph, target_zone_size, assignments);
+  if (!without_substation.empty()) {
+    pin_as_island(graph, without_substation, assignments);
+  }
+  split_large_feeders(graph, target_zone_size, assignments);
+  return assignments;
+}
+
+// Converts a partition of the file from node IDs to vertices. A star point follows the node of its first side.
+VertexGroups convert_partition(const NetworkGraph& graph, const std::map<Id, std::vector<Id>>& partition) {
+  boost::unordered_flat_map<Id, Id> group_ids_by_node(graph.node_count);
+  for (const auto& [group_id, node_ids] : partition) {
+    for (const Id node_id : node_ids) {
+      group_ids_by_node.emplace(node_id, group_id);
+    }
+  }
+  VertexGroups groups;
+  for (Index node = 0; node < graph.node_count; ++node) {
+    std::vector<Index>& group = groups[group_ids_by_node.at(graph.vertices[node].id)];
+    group.push_back(node);
+    graph.visit_edges(node, [&](const Edge& edge, Index star) {
+      if (edge.kind == BranchKind::kLeg1) {
+        group.push_back(star);
+      }
+    });
+  }
+  return groups;
+}
+
+FeederLabel find_most_common_feeder(std::span<const Index> vertices, std::span<const BaseAssignment> assignments) {
+  std::map<FeederLabel, Index> counts;
+  for (const Index vertex : vertices) {
+    ++counts[assignments[vertex].feeder];
+  }
+  return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->first;
+}
+
+// A feeder of the file takes its kind and substation from the automatic feeder that it overlaps most. If the file has
+// only zones, each joins that automatic feeder.
+void apply_file_feeders(const Network& network, const NetworkGraph& graph, std::span<BaseAssignment> assignments) {
+  const bool has_feeders = !network.feeders.empty();
+  for (const auto& [id, vertices] : convert_partition(graph, has_feeders ? network.feeders : network.zones)) {
+    FeederLabel feeder = find_most_common_feeder(vertices, assignments);
+    feeder.id = has_feeders ? id : feeder.id;
+    pin_vertices(vertices, feeder, assignments);
+  }
+}
+
+VertexGroups draw_zones(const NetworkGraph& graph, std::span<const BaseAssignment> assignments, Index target_size) {
+  VertexGroups zones;
+  for (const auto& [feeder_id, vertices] : group_by_feeder(assignments)) {
+    for (std::vector<Index>& cluster : cluster_vertices(graph, vertices, target_size)) {
+      const Id zone_id = find_smallest_id(graph, cluster);
+      zones.emplace(zone_id, std::move(cluster));
+    }
+  }
+  return zones;
+}
+
+}  // namespace
+
+BaseLayout draw_base_layout(const Network& network, const NetworkGraph& graph, Index target_zone_size) {
+  const bool has_fixed_zones = !network.zones.empty();
+  const bool is_automatic = !has_fixed_zones && network.feeders.empty();
+  // Small islands are merged only if the file leaves both partitions open.
+  BaseLayout layout{draw_feeders(network, graph, is_automatic ? target_zone_size : 1), has_fixed_zones};
+  if (!is_automatic) {
+    apply_file_feeders(network, graph, layout.vertices);
+  }
+  const VertexGroups zones =
+      has_fixed_zones ? convert_partition(graph, network.zones) : draw_zones(graph, layout.vertices, target_zone_size);
+  for (const auto& [zone_id, vertices] : zones) {
+    for (const Index vertex : vertices) {
+      layout.vertices[vertex].zone_id = zone_id;
+    }
+  }
+  return layout;
+}
+
+}  // namespace gridse::grid

@@ -1,0 +1,40 @@
+#pragma once
+
+// The feeders and zones of the network as loaded. Switching never changes the base layout; it splits base zones and
+// transfers parts of base feeders (feeder_assignment.h). That is what keeps IDs stable and replanning local.
+
+#include "grid/planning/network_graph.h"
+#include "grid/planning/network_plan.h"
+
+namespace gridse::grid {
+
+// An automatic feeder with more vertices than this and than the target zone size is split.
+inline constexpr Index kMaxFeederSize = 5000;
+
+struct FeederLabel {
+  Id id = 0;
+  FeederKind kind = FeederKind::kFeeder;
+  Id substation_id = 0;
+
+  auto operator<=>(const FeederLabel&) const = default;
+};
+
+struct BaseAssignment {
+  FeederLabel feeder;
+  Id zone_id = 0;
+  // The vertex is the far end of its feeder's head branch, which leaves the busbar.
+  bool is_feeder_head = false;
+  // The vertex stays in its base feeder under all statuses.
+  bool is_pinned = false;
+};
+
+struct BaseLayout {
+  std::vector<BaseAssignment> vertices;
+  // The zones are those of the network file, and switching does not split them.
+  bool has_fixed_zones = false;
+};
+
+// `graph` must hold the states of `network`.
+BaseLayout draw_base_layout(const Network& network, const NetworkGraph& graph, Index target_zone_size);
+
+}  // namespace gridse::grid

@@ -1,0 +1,81 @@
+#pragma once
+
+// A network as a multigraph with dense indices. A vertex is a node or the star point of a three-winding transformer,
+// and an edge is a branch or a leg. The structure is fixed; the refresh functions update statuses, taps and shunts.
+
+#include "grid/network.h"
+#include "grid/plan.h"
+#include "grid/planning/branch_model.h"
+#include "grid/planning/index_groups.h"
+
+namespace gridse::grid {
+
+struct Edge {
+  Id id = 0;
+  Index element = 0;                // index into the Network vector that `kind` selects
+  std::array<Index, 2> vertices{};  // from, to
+  int tap_pos = 0;
+  BranchKind kind = BranchKind::kLine;
+  std::array<bool, 2> statuses{};
+
+  [[nodiscard]] bool is_closed() const { return statuses[0] && statuses[1]; }
+  [[nodiscard]] bool is_closed_link() const { return kind == BranchKind::kLink && is_closed(); }
+  [[nodiscard]] bool is_leg() const { return kind >= BranchKind::kLeg1; }
+  [[nodiscard]] Index get_opposite(Index vertex) const { return vertices[vertices[0] == vertex ? 1 : 0]; }
+};
+
+struct NetworkGraph {
+  explicit NetworkGraph(const Network& network);
+
+  // Both copy states from `network`, and append the vertices of each element whose state changed to `touched`.
+  void refresh_all_elements(const Network& network, std::vector<Index>& touched);
+  void refresh_element(const Network& network, ElementLocation location, std::vector<Index>& touched);
+
+  [[nodiscard]] Index get_vertex_count() const { return vertices.size(); }
+  [[nodiscard]] bool is_node(Index vertex) const { return vertex < node_count; }
+  [[nodiscard]] bool changes_voltage_level(const Edge& edge) const {
+    return vertices[edge.vertices[0]].u_rated != vertices[edge.vertices[1]].u_rated;
+  }
+  // Returns the index into `appliances` of the first connected source at `vertex`.
+  [[nodiscard]] std::optional<Index> find_connected_source(Index vertex) const;
+  [[nodiscard]] BranchModel compute_edge_model(const Network& network, const Edge& edge) const;
+
+  // Calls visit(edge, opposite vertex) once for each edge at `vertex`.
+  template <typename Visitor>
+  void visit_edges(Index vertex, Visitor visit) const {
+    for (const Index edge : edges_by_vertex[vertex]) {
+      visit(edges[edge], edges[edge].get_opposite(vertex));
+    }
+  }
+
+  // Extends `reached` by a breadth-first search. try_enter(edge, vertex) must accept each vertex at most once.
+  template <typename Predicate>
+  std::vector<Index> search_vertices(std::vector<Index> reached, Predicate try_enter) const {
+    for (std::size_t next = 0; next < reached.size(); ++next) {
+      visit_edges(reached[next], [&](const Edge& edge, Index neighbor) {
+        if (try_enter(edge, neighbor)) {
+          reached.push_back(neighbor);
+        }
+      });
+    }
+    return reached;
+  }
+
+  // Network::nodes, then one star point per three-winding transformer, which has the transformer's ID.
+  std::vector<Node> vertices;
+  Index node_count = 0;
+  std::vector<Edge> edges;
+  // Their `node` and `object` members index the vectors of this graph. Sensors are in the order of Network::sensors.
+  std::vector<PlanAppliance> appliances;
+  std::vector<PlanSensor> sensors;
+  // By Component: the index of its first edge or appliance.
+  std::array<Index, static_cast<std::size_t>(Component::kSymVoltageSensor)> component_offsets{};
+
+  IndexGroups edges_by_vertex;
+  IndexGroups appliances_by_vertex;
+  IndexGroups sensors_by_vertex;
+  IndexGroups sensors_by_edge;
+  IndexGroups sensors_by_appliance;
+};
+
+}  // namespace gridse::grid
