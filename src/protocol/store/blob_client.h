@@ -5,13 +5,14 @@
 
 #include <cstdint>
 #include <functional>
-#include <memory>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "protocol/environment.h"
 #include "protocol/store/store.pb.h"
+#include "protocol/store/store_channel.h"
 
 namespace gridse::protocol {
 
@@ -29,8 +30,7 @@ class BlobClient {
   // does not mean that the blob does not exist.
   using GetCallback = std::function<void(std::vector<std::optional<std::string>> contents)>;
 
-  explicit BlobClient(Environment& environment);
-  ~BlobClient();
+  explicit BlobClient(Environment& environment) : channel_(environment) {}
 
   // Sends each blob to all of its stores, one message per store, with retries. Succeeds as soon as every blob is
   // fsynced on a majority of its stores, and fails after `timeout`.
@@ -46,12 +46,15 @@ class BlobClient {
   void get_majority_time(const std::vector<std::string>& stores, Duration timeout,
                          std::function<void(std::optional<std::int64_t> time_ms)> callback);
 
+  // Receives the status of each of `stores` that answered within `timeout`, by name.
+  void get_store_statuses(const std::vector<std::string>& stores, Duration timeout,
+                          std::function<void(std::map<std::string, StoreStatus>)> callback);
+
   // Ignores every message that is not a reply to this client.
   void handle_message(const std::string& sender, const Envelope& message);
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  StoreChannel channel_;
 };
 
 }  // namespace gridse::protocol

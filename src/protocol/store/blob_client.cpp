@@ -1,0 +1,324 @@
+#include "protocol/store/blob_client.h"
+
+#include <algorithm>
+#include <memory>
+#include <numeric>
+#include <utility>
+
+#include "common/digest.h"
+#include "protocol/messages.pb.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr Duration kHedgeDelay{25};
+constexpr Duration kResendDelay{100};
+// A large request is not resent before a slow link and disk could have processed it.
+constexpr std::size_t kSlowPathBytesPerMs = 20'000;
+
+std::size_t get_majority_count(std::size_t store_count) { return store_count / 2 + 1; }
+
+// A long timeout indicates large blobs, whose transfers should not be repeated at a high rate.
+Duration increase_retry_delay(Duration delay, Duration timeout) {
+  return std::min(2 * delay, std::max({delay, 2 * kResendDelay, timeout / 8}));
+}
+
+class PutBlobsOperation final : public StoreOperation {
+ public:
+  PutBlobsOperation(StoreChannel& channel, std::vector<Blob> blobs, Duration timeout, BlobClient::PutCallback callback)
+      : StoreOperation(channel), blobs_(std::move(blobs)), timeout_(timeout), callback_(std::move(callback)) {
+    std::size_t byte_count = 0;
+    for (std::size_t index = 0; index < blobs_.size(); ++index) {
+      const auto& stores = blobs_[index].reference().stores();
+      missing_copy_counts_.push_back(static_cast<int>(get_majority_count(stores.size())));
+      for (const std::string& store : stores) {
+        auto& indices = unacknowledged_[store].blob_indices;
+        if (indices.empty() || indices.back() != index) {
+          indices.push_back(index);
+        }
+      }
+      byte_count += blobs_[index].content().size();
+    }
+    retry_delay_ = kResendDelay + Duration(byte_count / kSlowPathBytesPerMs);
+  }
+
+ private:
+  struct Batch {
+    std::vector<std::size_t> blob_indices;
+    // A resent request keeps its ID, so that a store that is still writing it can ignore it.
+    std::optional<std::uint64_t> request_id;
+  };
+
+  void send_requests() override {
+    for (auto& [store, batch] : unacknowledged_) {
+      send_batch(store, batch);
+    }
+    set_timer(retry_delay_, [this] { send_requests(); });
+    retry_delay_ = increase_retry_delay(retry_delay_, timeout_);
+  }
+
+  void send_batch(const std::string& store, Batch& batch) {
+    if (!batch.request_id) {
+      batch.request_id = register_request([this, store](const StoreMessage& reply) { handle_reply(store, reply); });
+    }
+    Envelope request;
+    request.mutable_store()->set_request_id(*batch.request_id);
+    auto& request_blobs = *request.mutable_store()->mutable_put_request()->mutable_blobs();
+    // The blobs are swapped into the request and back, which avoids one copy per store.
+    for (const std::size_t index : batch.blob_indices) {
+      request_blobs.Add()->Swap(&blobs_[index]);
+    }
+    channel_.get_environment().send_message(store, request);
+    for (int position = 0; position < request_blobs.size(); ++position) {
+      request_blobs[position].Swap(&blobs_[batch.blob_indices[position]]);
+    }
+  }
+
+  void handle_reply(const std::string& store, const StoreMessage& reply) {
+    if (!reply.has_put_reply() || !reply.put_reply().error().empty()) {
+      return;
+    }
+    if (const auto batch = unacknowledged_.extract(store)) {
+      for (const std::size_t index : batch.mapped().blob_indices) {
+        --missing_copy_counts_[index];
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_complete() const override {
+    return std::ranges::all_of(missing_copy_counts_, [](int count) { return count <= 0; });
+  }
+
+  void deliver_result() override { callback_(is_complete()); }
+
+  std::vector<Blob> blobs_;
+  Duration timeout_;
+  BlobClient::PutCallback callback_;
+  Duration retry_delay_{};
+  std::vector<int> missing_copy_counts_;         // Per blob, to a majority.
+  std::map<std::string, Batch> unacknowledged_;  // By store.
+};
+
+class GetBlobsOperation final : public StoreOperation {
+ public:
+  GetBlobsOperation(StoreChannel& channel, std::vector<BlobReference> references, Duration timeout,
+                    BlobClient::GetCallback callback)
+      : StoreOperation(channel), contents_(references.size()), timeout_(timeout), callback_(std::move(callback)) {
+    for (BlobReference& reference : references) {
+      std::vector<std::string> stores = order_stores(reference);
+      reads_.push_back({.reference = std::move(reference), .stores = std::move(stores)});
+    }
+  }
+
+ private:
+  using Indices = std::vector<std::size_t>;
+
+  struct Read {
+    BlobReference reference;
+    std::vector<std::string> stores;  // In the order in which they are asked.
+    std::size_t attempt_index = 0;
+    std::optional<std::uint64_t> unanswered_request_id;  // Of the current attempt.
+
+    [[nodiscard]] const std::string& get_store() const { return stores[attempt_index % stores.size()]; }
+  };
+
+  // Spreads reads over the replicas by digest, and puts slow stores last.
+  [[nodiscard]] std::vector<std::string> order_stores(const BlobReference& reference) const {
+    std::vector<std::string> stores(reference.stores().begin(), reference.stores().end());
+    if (!stores.empty() && !reference.digest().empty()) {
+      const auto first_index = static_cast<unsigned char>(reference.digest().front()) % std::ssize(stores);
+      std::rotate(stores.begin(), stores.begin() + first_index, stores.end());
+      std::stable_partition(stores.begin(), stores.end(), [&](const auto& store) { return !channel_.is_slow(store); });
+    }
+    return stores;
+  }
+
+  void send_requests() override {
+    Indices indices(reads_.size());
+    std::iota(indices.begin(), indices.end(), 0);
+    request_missing_blobs(indices);
+    set_timer(retry_delay_, [this] { hedge_reads(); });
+    retry_delay_ = increase_retry_delay(retry_delay_, timeout_);
+  }
+
+  void hedge_reads() {
+    for (Read& read : reads_) {
+      if (std::exchange(read.unanswered_request_id, std::nullopt)) {
+        channel_.mark_slow(read.get_store());
+      }
+      ++read.attempt_index;
+    }
+    send_requests();
+  }
+
+  void request_missing_blobs(const Indices& indices) {
+    std::map<std::string, Indices> batches;
+    for (const std::size_t index : indices) {
+      if (!contents_[index] && !reads_[index].stores.empty()) {
+        batches[reads_[index].get_store()].push_back(index);
+      }
+    }
+    for (const auto& [store, batch] : batches) {
+      send_batch(store, batch);
+    }
+  }
+
+  void send_batch(const std::string& store, const Indices& indices) {
+    const auto request_id = register_request([this, indices](const auto& reply) { handle_reply(indices, reply); });
+    Envelope request;
+    request.mutable_store()->set_request_id(request_id);
+    for (const std::size_t index : indices) {
+      reads_[index].unanswered_request_id = request_id;
+      *request.mutable_store()->mutable_get_request()->add_references() = reads_[index].reference;
+    }
+    channel_.get_environment().send_message(store, request);
+  }
+
+  void handle_reply(const Indices& indices, const StoreMessage& reply) {
+    accept_blobs(indices, reply.get_reply());
+    Indices retry_indices;
+    for (const std::size_t index : indices) {
+      Read& read = reads_[index];
+      if (read.unanswered_request_id != reply.request_id()) {
+        continue;
+      }
+      read.unanswered_request_id.reset();
+      if (reply.get_reply().truncated()) {
+        retry_indices.push_back(index);
+      } else if (read.attempt_index + 1 < read.stores.size()) {
+        // After every store has been asked once, only the timer retries.
+        ++read.attempt_index;
+        retry_indices.push_back(index);
+      }
+    }
+    request_missing_blobs(retry_indices);
+  }
+
+  void accept_blobs(const Indices& indices, const GetReply& reply) {
+    std::map<std::string_view, std::string_view> received_contents;
+    for (const Blob& blob : reply.blobs()) {
+      received_contents[blob.reference().digest()] = blob.content();
+    }
+    for (const std::size_t index : indices) {
+      const auto entry = received_contents.find(reads_[index].reference.digest());
+      if (!contents_[index] && entry != received_contents.end() && compute_digest(entry->second) == entry->first) {
+        contents_[index] = entry->second;
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_complete() const override {
+    return std::ranges::all_of(contents_, [](const auto& content) { return content.has_value(); });
+  }
+
+  void deliver_result() override { callback_(std::move(contents_)); }
+
+  std::vector<Read> reads_;
+  std::vector<std::optional<std::string>> contents_;
+  Duration timeout_;
+  BlobClient::GetCallback callback_;
+  Duration retry_delay_ = kHedgeDelay;
+};
+
+using StatusReplies = std::map<std::string, StoreMessage>;
+
+// Collects one status reply per store, until all have answered or `is_sufficient` accepts the replies so far.
+class GetStatusesOperation final : public StoreOperation {
+ public:
+  GetStatusesOperation(StoreChannel& channel, std::vector<std::string> stores,
+                       std::function<bool(const StatusReplies&)> is_sufficient,
+                       std::function<void(const StatusReplies&)> callback)
+      : StoreOperation(channel),
+        stores_(std::move(stores)),
+        is_sufficient_(std::move(is_sufficient)),
+        callback_(std::move(callback)) {}
+
+ private:
+  void send_requests() override {
+    for (const std::string& store : stores_) {
+      if (!replies_.contains(store)) {
+        Envelope request;
+        request.mutable_store()->mutable_status_request();
+        request.mutable_store()->set_request_id(
+            register_request([this, store](const StoreMessage& reply) { replies_[store] = reply; }));
+        channel_.get_environment().send_message(store, request);
+      }
+    }
+    set_timer(kResendDelay, [this] { send_requests(); });
+  }
+
+  [[nodiscard]] bool is_complete() const override {
+    return replies_.size() == stores_.size() || is_sufficient_(replies_);
+  }
+
+  void deliver_result() override { callback_(replies_); }
+
+  std::vector<std::string> stores_;
+  std::function<bool(const StatusReplies&)> is_sufficient_;
+  std::function<void(const StatusReplies&)> callback_;
+  StatusReplies replies_;
+};
+
+// Returns the `count` latest clock readings in descending order, or none if there are fewer.
+std::vector<std::int64_t> get_latest_times(const StatusReplies& replies, std::size_t count) {
+  std::vector<std::int64_t> times_ms;
+  for (const auto& [store, reply] : replies) {
+    times_ms.push_back(reply.store_time_ms());
+  }
+  std::ranges::sort(times_ms, std::greater());
+  times_ms.resize(times_ms.size() < count ? 0 : count);
+  return times_ms;
+}
+
+}  // namespace
+
+Blob make_blob(std::string content, std::int64_t snapshot_id, const std::vector<std::string>& stores) {
+  Blob blob;
+  blob.mutable_reference()->set_digest(compute_digest(content));
+  blob.mutable_reference()->set_snapshot_id(snapshot_id);
+  blob.mutable_reference()->mutable_stores()->Assign(stores.begin(), stores.end());
+  blob.set_content(std::move(content));
+  return blob;
+}
+
+void BlobClient::put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallback callback) {
+  std::make_shared<PutBlobsOperation>(channel_, std::move(blobs), timeout, std::move(callback))->start(timeout);
+}
+
+void BlobClient::get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback) {
+  std::make_shared<GetBlobsOperation>(channel_, std::move(references), timeout, std::move(callback))->start(timeout);
+}
+
+void BlobClient::get_majority_time(const std::vector<std::string>& stores, Duration timeout,
+                                   std::function<void(std::optional<std::int64_t> time_ms)> callback) {
+  const std::size_t majority_count = get_majority_count(stores.size());
+  // If a majority agrees this closely, the remaining replies could raise the result by no more than that.
+  const auto do_clocks_agree = [majority_count](const StatusReplies& replies) {
+    const auto times_ms = get_latest_times(replies, majority_count);
+    return !times_ms.empty() && times_ms.front() - times_ms.back() <= kHedgeDelay.count();
+  };
+  const auto deliver_time = [majority_count, callback = std::move(callback)](const StatusReplies& replies) {
+    const auto times_ms = get_latest_times(replies, majority_count);
+    callback(times_ms.empty() ? std::nullopt : std::optional(times_ms.back()));
+  };
+  std::make_shared<GetStatusesOperation>(channel_, stores, do_clocks_agree, deliver_time)->start(timeout);
+}
+
+void BlobClient::get_store_statuses(const std::vector<std::string>& stores, Duration timeout,
+                                    std::function<void(std::map<std::string, StoreStatus>)> callback) {
+  const auto deliver_statuses = [callback = std::move(callback)](const StatusReplies& replies) {
+    std::map<std::string, StoreStatus> statuses;
+    for (const auto& [store, reply] : replies) {
+      statuses[store] = reply.status_reply();
+    }
+    callback(std::move(statuses));
+  };
+  const auto is_sufficient = [](const StatusReplies&) { return false; };
+  std::make_shared<GetStatusesOperation>(channel_, stores, is_sufficient, deliver_statuses)->start(timeout);
+}
+
+void BlobClient::handle_message(const std::string& sender, const Envelope& message) {
+  channel_.handle_message(sender, message);
+}
+
+}  // namespace gridse::protocol

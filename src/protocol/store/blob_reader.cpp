@@ -1,0 +1,120 @@
+#include "protocol/store/blob_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "common/digest.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr std::size_t kMaxReplyBytes = std::size_t{16} << 20;
+// Fewer than the disk threads, so that a write never waits behind reads.
+constexpr int kMaxRunningReads = 2;
+constexpr std::size_t kMaxQueuedReads = 1024;
+
+constexpr Duration kFirstScrubDelay{3000};
+constexpr Duration kScrubInterval = std::chrono::minutes(10);
+constexpr Duration kMinScrubBatchDelay{10};
+constexpr std::size_t kScrubBatchSize = 32;
+constexpr std::size_t kScrubBytesPerMs = 20'000;
+
+}  // namespace
+
+void BlobReader::read_blobs(const GetRequest& request, std::function<void(GetReply)> callback) {
+  if (queued_reads_.size() == kMaxQueuedReads) {
+    queued_reads_.front().callback({});
+    queued_reads_.pop_front();
+  }
+  queued_reads_.push_back({request, std::move(callback)});
+  start_next_read();
+}
+
+void BlobReader::start_next_read() {
+  if (queued_reads_.empty() || running_read_count_ == kMaxRunningReads) {
+    return;
+  }
+  Read read = std::move(queued_reads_.front());
+  queued_reads_.pop_front();
+  ++running_read_count_;
+  const auto summary = std::make_shared<ReadSummary>();
+  access_disk(
+      environment_, [this, summary, request = std::move(read.request)] { return build_reply(request, *summary); },
+      [this, summary, callback = std::move(read.callback)](DiskResult<GetReply> reply) {
+        --running_read_count_;
+        start_next_read();
+        callback(std::move(reply.value));
+        report_corruption(std::move(summary->corrupt_blobs));
+      });
+}
+
+GetReply BlobReader::build_reply(const GetRequest& request, ReadSummary& summary) {
+  GetReply reply;
+  for (const BlobReference& reference : request.references()) {
+    if (summary.byte_count >= kMaxReplyBytes) {
+      reply.set_truncated(true);
+      break;
+    }
+    if (auto content = read_intact_blob(reference, summary)) {
+      Blob& blob = *reply.add_blobs();
+      *blob.mutable_reference() = reference;
+      blob.set_content(std::move(*content));
+    }
+  }
+  return reply;
+}
+
+void BlobReader::start_scrubbing() {
+  environment_.set_timer(kFirstScrubDelay, [this] { scrub_batch(std::nullopt); });
+}
+
+std::optional<std::string> BlobReader::read_intact_blob(const BlobReference& reference, ReadSummary& summary) {
+  try {
+    std::optional<std::string> content = disk_.read_blob(reference);
+    if (content && compute_digest(*content) == reference.digest()) {
+      summary.byte_count += content->size();
+      return content;
+    }
+    if (content) {
+      summary.corrupt_blobs.push_back(reference);
+      disk_.delete_blob(reference);
+    }
+  } catch (const std::exception& error) {
+    spdlog::warn("cannot read blob {}: {}", encode_hex(reference.digest()), error.what());
+  }
+  return std::nullopt;
+}
+
+void BlobReader::report_corruption(std::vector<BlobReference> corrupt_blobs) {
+  if (!corrupt_blobs.empty()) {
+    spdlog::warn("{} blobs do not match their digests; restoring them from other stores", corrupt_blobs.size());
+    corrupt_blob_count_ += corrupt_blobs.size();
+    on_corruption_(std::move(corrupt_blobs));
+  }
+}
+
+void BlobReader::scrub_batch(const std::optional<BlobReference>& position) {
+  const auto summary = std::make_shared<ReadSummary>();
+  const auto check_blobs = [this, position, summary] {
+    const std::vector<BlobReference> references = disk_.list_blobs(position, kScrubBatchSize);
+    for (const BlobReference& reference : references) {
+      read_intact_blob(reference, *summary);
+    }
+    return references.empty() ? std::nullopt : std::optional(references.back());
+  };
+  access_disk(environment_, check_blobs, [this, position, summary](DiskResult<std::optional<BlobReference>> next) {
+    report_corruption(std::move(summary->corrupt_blobs));
+    Duration delay = kMinScrubBatchDelay + Duration(summary->byte_count / kScrubBytesPerMs);
+    if (next.error) {
+      next.value = position;
+      delay = kFirstScrubDelay;
+    } else if (!next.value) {
+      ++completed_scrub_count_;
+      delay = kScrubInterval;
+    }
+    environment_.set_timer(delay, [this, next_position = next.value] { scrub_batch(next_position); });
+  });
+}
+
+}  // namespace gridse::protocol

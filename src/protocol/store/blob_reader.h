@@ -1,0 +1,59 @@
+#pragma once
+
+// Reads a store's blobs and checks their digests: on request, and in a slow periodic scrub of the whole disk.
+// A corrupt copy is deleted and reported, so that repair replaces it.
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "protocol/store/blob_disk.h"
+
+namespace gridse::protocol {
+
+class BlobReader {
+ public:
+  using CorruptionHandler = std::function<void(std::vector<BlobReference> deleted_blobs)>;
+
+  BlobReader(Environment& environment, BlobDisk& disk, CorruptionHandler on_corruption)
+      : environment_(environment), disk_(disk), on_corruption_(std::move(on_corruption)) {}
+
+  // Under overload, the oldest queued read receives an empty reply.
+  void read_blobs(const GetRequest& request, std::function<void(GetReply)> callback);
+  void start_scrubbing();
+
+  [[nodiscard]] std::uint64_t get_corrupt_blob_count() const { return corrupt_blob_count_; }
+  [[nodiscard]] std::uint64_t get_completed_scrub_count() const { return completed_scrub_count_; }
+
+ private:
+  struct ReadSummary {
+    std::size_t byte_count = 0;
+    std::vector<BlobReference> corrupt_blobs;
+  };
+
+  struct Read {
+    GetRequest request;
+    std::function<void(GetReply)> callback;
+  };
+
+  void start_next_read();
+  // Runs on a disk thread.
+  GetReply build_reply(const GetRequest& request, ReadSummary& summary);
+  // Runs on a disk thread. Returns std::nullopt if the copy is absent, unreadable or corrupt.
+  std::optional<std::string> read_intact_blob(const BlobReference& reference, ReadSummary& summary);
+  void report_corruption(std::vector<BlobReference> corrupt_blobs);
+  void scrub_batch(const std::optional<BlobReference>& position);
+
+  Environment& environment_;
+  BlobDisk& disk_;
+  CorruptionHandler on_corruption_;
+  std::deque<Read> queued_reads_;
+  int running_read_count_ = 0;
+  std::uint64_t corrupt_blob_count_ = 0;
+  std::uint64_t completed_scrub_count_ = 0;
+};
+
+}  // namespace gridse::protocol

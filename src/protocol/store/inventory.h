@@ -1,0 +1,43 @@
+#pragma once
+
+// Tells other stores which of their blobs this store has.
+//
+// A new cursor scans the whole disk once, and from its creation follows an in-memory log of recent writes, so stores
+// that are in sync exchange each reference once. A cursor from another run, or one that the log has dropped, starts a
+// new scan.
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "protocol/store/blob_disk.h"
+
+namespace gridse::protocol {
+
+class Inventory {
+ public:
+  // Receives std::nullopt if the disk failed.
+  using PageCallback = std::function<void(std::optional<InventoryReply>)>;
+
+  Inventory(Environment& environment, BlobDisk& disk)
+      : environment_(environment), disk_(disk), run_id_(environment.generate_random_number()) {}
+
+  // Call after the blob is durable.
+  void record_write(const BlobReference& reference);
+  // `callback` may run inside this call.
+  void read_page(const std::string& requester, const InventoryCursor& cursor, const PageCallback& callback);
+
+ private:
+  void add_recent_writes(const std::string& requester, InventoryReply& page) const;
+  void continue_scan(const std::string& requester, InventoryReply page, const PageCallback& callback);
+
+  Environment& environment_;
+  BlobDisk& disk_;
+  std::uint64_t run_id_;
+  std::uint64_t write_count_ = 0;
+  std::deque<BlobReference> recent_writes_;  // The last of the `write_count_` writes.
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,193 @@
+#include "protocol/store/repairer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/messages.pb.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr Duration kMinPollInterval{1000};
+// Limits a store to 20 polls per second in a large cluster.
+constexpr Duration kPollIntervalPerPeer{50};
+constexpr int kMaxMissedPolls = 4;
+constexpr Duration kFetchTimeout{10'000};
+constexpr std::size_t kBatchSize = 64;
+// After a batch, repair waits this many times as long as the batch took.
+constexpr int kIdleFactor = 2;
+constexpr Duration kMaxIdleTime{1000};
+
+}  // namespace
+
+Repairer::Repairer(Environment& environment, BlobDisk& disk, BlobWriter& writer,
+                   const std::vector<std::string>& peer_names)
+    : environment_(environment),
+      disk_(disk),
+      writer_(writer),
+      client_(environment),
+      poll_interval_(std::max<Duration>(kMinPollInterval, kPollIntervalPerPeer * std::ssize(peer_names))) {
+  for (const std::string& name : peer_names) {
+    peers_[name] = {};
+  }
+}
+
+void Repairer::start() {
+  for (const auto& [name, peer] : peers_) {
+    request_page(name);
+  }
+}
+
+void Repairer::handle_message(const std::string& sender, const Envelope& message) {
+  client_.handle_message(sender, message);
+  if (message.store().has_inventory_reply() && peers_.contains(sender) &&
+      peers_.at(sender).unanswered_request_id == message.store().request_id()) {
+    handle_page(sender, message.store().inventory_reply());
+  }
+}
+
+void Repairer::restore_blobs(std::vector<BlobReference> references) {
+  add_job({std::move(references), [this](bool succeeded) {
+             if (!succeeded) {
+               rescan_peers();
+             }
+           }});
+}
+
+void Repairer::rescan_peers() {
+  for (auto& [name, peer] : peers_) {
+    peer.needs_rescan = true;
+    peer.synchronized_time.reset();
+  }
+}
+
+std::vector<std::string> Repairer::get_unsynchronized_peers() const {
+  const Duration oldest_valid_time = environment_.get_monotonic_time() - kMaxMissedPolls * poll_interval_;
+  std::vector<std::string> names;
+  for (const auto& [name, peer] : peers_) {
+    if (!peer.synchronized_time || *peer.synchronized_time < oldest_valid_time) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+void Repairer::request_page(const std::string& peer_name) {
+  const std::uint64_t request_id = environment_.generate_random_number();
+  peers_.at(peer_name).unanswered_request_id = request_id;
+  send_request(peer_name, request_id);
+}
+
+void Repairer::send_request(const std::string& peer_name, std::uint64_t request_id) {
+  const Peer& peer = peers_.at(peer_name);
+  if (peer.unanswered_request_id != request_id) {
+    return;
+  }
+  Envelope request;
+  request.mutable_store()->set_request_id(request_id);
+  *request.mutable_store()->mutable_inventory_request()->mutable_cursor() = peer.cursor;
+  environment_.send_message(peer_name, request);
+  environment_.set_timer(poll_interval_, [this, peer_name, request_id] { send_request(peer_name, request_id); });
+}
+
+void Repairer::handle_page(const std::string& peer_name, const InventoryReply& page) {
+  Peer& peer = peers_.at(peer_name);
+  peer.unanswered_request_id.reset();
+  peer.cursor = page.next_cursor();
+  add_job({{page.references().begin(), page.references().end()},
+           [this, peer_name](bool succeeded) { finish_page(peer_name, succeeded); }});
+}
+
+void Repairer::finish_page(const std::string& peer_name, bool succeeded) {
+  Peer& peer = peers_.at(peer_name);
+  peer.needs_rescan = peer.needs_rescan || !succeeded;
+  peer.synchronized_time.reset();
+  if (peer.cursor.has_scan_position()) {
+    request_page(peer_name);
+    return;
+  }
+  if (std::exchange(peer.needs_rescan, false)) {
+    peer.cursor.Clear();
+  } else {
+    peer.synchronized_time = environment_.get_monotonic_time();
+  }
+  environment_.set_timer(poll_interval_, [this, peer_name] { request_page(peer_name); });
+}
+
+void Repairer::add_job(Job job) {
+  jobs_.push_back(std::move(job));
+  if (jobs_.size() == 1) {
+    find_missing_blobs();
+  }
+}
+
+void Repairer::find_missing_blobs() {
+  const Duration start_time = environment_.get_monotonic_time();
+  access_disk(
+      environment_,
+      [this, references = std::move(jobs_.front().references)]() mutable {
+        std::erase_if(references, [this](const BlobReference& reference) { return disk_.contains_blob(reference); });
+        return std::move(references);
+      },
+      [this, start_time](DiskResult<std::vector<BlobReference>> missing) {
+        jobs_.front().references = std::move(missing.value);
+        jobs_.front().has_failed = missing.error.has_value();
+        schedule_next_batch(start_time);
+      });
+}
+
+void Repairer::schedule_next_batch(Duration start_time) {
+  const Duration busy_time = environment_.get_monotonic_time() - start_time;
+  environment_.set_timer(std::min(kIdleFactor * busy_time, kMaxIdleTime), [this] { fetch_next_batch(); });
+}
+
+void Repairer::fetch_next_batch() {
+  std::vector<BlobReference>& missing = jobs_.front().references;
+  if (missing.empty()) {
+    finish_job();
+    return;
+  }
+  const auto batch_end = missing.begin() + static_cast<std::ptrdiff_t>(std::min(missing.size(), kBatchSize));
+  const std::vector<BlobReference> batch(missing.begin(), batch_end);
+  missing.erase(missing.begin(), batch_end);
+  const Duration start_time = environment_.get_monotonic_time();
+  client_.get_blobs(batch, kFetchTimeout, [this, batch, start_time](std::vector<std::optional<std::string>> contents) {
+    std::vector<Blob> blobs;
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      if (contents[index]) {
+        *blobs.emplace_back().mutable_reference() = batch[index];
+        blobs.back().set_content(std::move(*contents[index]));
+      } else {
+        jobs_.front().has_failed = true;
+      }
+    }
+    store_batch(std::move(blobs), start_time);
+  });
+}
+
+void Repairer::store_batch(std::vector<Blob> blobs, Duration start_time) {
+  if (blobs.empty()) {
+    finish_job();  // The source is unreachable; waiting for the remaining batches would delay the other jobs.
+    return;
+  }
+  const std::size_t blob_count = blobs.size();
+  writer_.write_blobs(std::move(blobs), [this, blob_count, start_time](const std::string& error) {
+    if (error.empty()) {
+      repaired_blob_count_ += blob_count;
+      schedule_next_batch(start_time);
+    } else {
+      jobs_.front().has_failed = true;
+      environment_.set_timer(kMaxIdleTime, [this] { finish_job(); });
+    }
+  });
+}
+
+void Repairer::finish_job() {
+  jobs_.front().on_finished(!jobs_.front().has_failed);
+  jobs_.pop_front();
+  if (!jobs_.empty()) {
+    find_missing_blobs();
+  }
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,75 @@
+#pragma once
+
+// Restores this store's copies: follows the inventory of every other store, and fetches each listed blob that is
+// missing here. One small batch is in progress at a time, with a delay after each, so repair leaves most of the disk
+// and the network to current snapshots.
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/store/blob_client.h"
+#include "protocol/store/blob_disk.h"
+#include "protocol/store/blob_writer.h"
+
+namespace gridse::protocol {
+
+class Repairer {
+ public:
+  Repairer(Environment& environment, BlobDisk& disk, BlobWriter& writer, const std::vector<std::string>& peer_names);
+
+  void start();
+  void handle_message(const std::string& sender, const Envelope& message);
+
+  // Fetches blobs that this store has lost.
+  void restore_blobs(std::vector<BlobReference> references);
+  // Reads all inventories from the beginning, after the loss of an unknown set of blobs.
+  void rescan_peers();
+
+  [[nodiscard]] std::vector<std::string> get_unsynchronized_peers() const;
+  [[nodiscard]] std::uint64_t get_repaired_blob_count() const { return repaired_blob_count_; }
+
+ private:
+  struct Peer {
+    InventoryCursor cursor;
+    std::optional<std::uint64_t> unanswered_request_id;
+    // A blob before `cursor` may be missing here, so another scan must follow the current one.
+    bool needs_rescan = false;
+    // When this store last had every blob in the peer's inventory; empty during a scan.
+    std::optional<Duration> synchronized_time;
+  };
+
+  struct Job {
+    std::vector<BlobReference> references;
+    std::function<void(bool succeeded)> on_finished;
+    bool has_failed = false;
+  };
+
+  void request_page(const std::string& peer_name);
+  void send_request(const std::string& peer_name, std::uint64_t request_id);
+  void handle_page(const std::string& peer_name, const InventoryReply& page);
+  void finish_page(const std::string& peer_name, bool succeeded);
+
+  void add_job(Job job);
+  // These work on the first of `jobs_`.
+  void find_missing_blobs();
+  void schedule_next_batch(Duration start_time);
+  void fetch_next_batch();
+  void store_batch(std::vector<Blob> blobs, Duration start_time);
+  void finish_job();
+
+  Environment& environment_;
+  BlobDisk& disk_;
+  BlobWriter& writer_;
+  BlobClient client_;
+  Duration poll_interval_;
+  std::map<std::string, Peer> peers_;
+  std::deque<Job> jobs_;
+  std::uint64_t repaired_blob_count_ = 0;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,66 @@
+#pragma once
+
+// Matches the stores' replies to the operations that sent the requests.
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/environment.h"
+#include "protocol/store/store.pb.h"
+
+namespace gridse::protocol {
+
+class StoreChannel;
+
+using StoreReplyHandler = std::function<void(const StoreMessage& reply)>;
+
+// A series of requests with one result. None of its reply handlers and timers runs after it has finished.
+class StoreOperation : public std::enable_shared_from_this<StoreOperation> {
+ public:
+  explicit StoreOperation(StoreChannel& channel) : channel_(channel) {}
+  virtual ~StoreOperation() = default;
+
+  // The channel owns the operation until it finishes, at the latest after `timeout`.
+  void start(Duration timeout);
+
+ protected:
+  virtual void send_requests() = 0;
+  [[nodiscard]] virtual bool is_complete() const = 0;
+  virtual void deliver_result() = 0;
+
+  // Returns a new request ID. `handler` runs for each reply that carries it, duplicates included.
+  std::uint64_t register_request(StoreReplyHandler handler);
+  void set_timer(Duration delay, Callback callback);
+
+  StoreChannel& channel_;
+
+ private:
+  void finish();
+
+  std::vector<std::uint64_t> request_ids_;
+};
+
+class StoreChannel {
+ public:
+  explicit StoreChannel(Environment& environment) : environment_(environment) {}
+
+  Environment& get_environment() { return environment_; }
+  void handle_message(const std::string& sender, const Envelope& message);
+
+  // A store counts as slow until its next reply, or for a few seconds.
+  void mark_slow(const std::string& store);
+  [[nodiscard]] bool is_slow(const std::string& store) const;
+
+ private:
+  friend class StoreOperation;
+
+  Environment& environment_;
+  std::map<std::uint64_t, StoreReplyHandler> reply_handlers_;
+  std::map<std::string, Duration> slow_until_;
+};
+
+}  // namespace gridse::protocol

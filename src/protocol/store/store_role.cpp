@@ -1,0 +1,181 @@
+#include "protocol/store/store_role.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+#include <utility>
+
+#include "protocol/messages.pb.h"
+#include "protocol/store/blob_reader.h"
+#include "protocol/store/blob_writer.h"
+#include "protocol/store/inventory.h"
+#include "protocol/store/repairer.h"
+
+namespace gridse::protocol {
+namespace {
+
+// Further requests are dropped; their senders retry or turn to another store.
+constexpr std::size_t kMaxActiveRequests = 4096;
+
+// Maintenance runs once writes have paused for kMaintenanceIdleTime, and within these intervals.
+constexpr Duration kMaintenanceIdleTime{100};
+constexpr Duration kMinMaintenanceInterval{500};
+constexpr Duration kMaxMaintenanceInterval{3000};
+
+class StoreRole final : public Role {
+ public:
+  StoreRole(Environment& environment, const std::vector<std::string>& peer_names, std::shared_ptr<BlobDisk> disk)
+      : environment_(environment),
+        disk_(std::move(disk)),
+        inventory_(environment, *disk_),
+        writer_(environment, *disk_, [this](const BlobReference& reference) { inventory_.record_write(reference); }),
+        repairer_(environment, *disk_, writer_, peer_names),
+        reader_(environment, *disk_, [this](auto references) { repairer_.restore_blobs(std::move(references)); }) {}
+
+  void start() override {
+    repairer_.start();
+    reader_.start_scrubbing();
+    run_maintenance();
+  }
+
+  void handle_message(const std::string& sender, const Envelope& message) override {
+    const StoreMessage& body = message.store();
+    const Request request{sender, body.request_id()};
+    if (body.has_put_request() && admit_request(request)) {
+      handle_put(request, body.put_request());
+    } else if (body.has_get_request() && admit_request(request)) {
+      handle_get(request, body.get_request());
+    } else if (body.has_inventory_request() && admit_request(request)) {
+      handle_inventory(request, body.inventory_request());
+    } else if (body.has_status_request()) {
+      handle_status(request);
+    } else {
+      repairer_.handle_message(sender, message);
+    }
+  }
+
+ private:
+  struct Request {
+    std::string sender;
+    std::uint64_t id = 0;
+
+    auto operator<=>(const Request&) const = default;
+  };
+
+  // Refuses a duplicate of a request that is still in progress.
+  bool admit_request(const Request& request) {
+    return active_requests_.size() < kMaxActiveRequests && active_requests_.insert(request).second;
+  }
+
+  void send_reply(const Request& request, StoreMessage reply) {
+    active_requests_.erase(request);
+    reply.set_request_id(request.id);
+    reply.set_store_time_ms(environment_.get_wall_time_ms());
+    Envelope envelope;
+    *envelope.mutable_store() = std::move(reply);
+    environment_.send_message(request.sender, envelope);
+  }
+
+  void handle_put(const Request& request, const PutRequest& put) {
+    writer_.write_blobs({put.blobs().begin(), put.blobs().end()}, [this, request](const std::string& error) {
+      StoreMessage reply;
+      reply.mutable_put_reply()->set_error(error);
+      send_reply(request, std::move(reply));
+    });
+  }
+
+  void handle_get(const Request& request, const GetRequest& get) {
+    reader_.read_blobs(get, [this, request](GetReply blobs) {
+      StoreMessage reply;
+      *reply.mutable_get_reply() = std::move(blobs);
+      send_reply(request, std::move(reply));
+    });
+  }
+
+  void handle_inventory(const Request& request, const InventoryRequest& inventory) {
+    inventory_.read_page(request.sender, inventory.cursor(), [this, request](std::optional<InventoryReply> page) {
+      StoreMessage reply;
+      if (page) {
+        *reply.mutable_inventory_reply() = std::move(*page);
+      }
+      send_reply(request, std::move(reply));
+    });
+  }
+
+  void handle_status(const Request& request) {
+    StoreMessage reply;
+    StoreStatus& status = *reply.mutable_status_reply();
+    for (const std::string& name : repairer_.get_unsynchronized_peers()) {
+      status.add_unsynchronized_stores(name);
+    }
+    status.set_repaired_blob_count(repairer_.get_repaired_blob_count());
+    status.set_corrupt_blob_count(reader_.get_corrupt_blob_count());
+    status.set_lost_file_count(disk_health_.lost_file_count);
+    status.set_completed_scrub_count(reader_.get_completed_scrub_count());
+    status.set_available_bytes(disk_health_.available_bytes);
+    status.set_write_error(writer_.get_last_disk_error());
+    send_reply(request, std::move(reply));
+  }
+
+  void run_maintenance() {
+    access_disk(
+        environment_, [this] { return disk_->run_maintenance(); },
+        [this](const DiskResult<DiskHealth>& health) {
+          if (!health.error) {
+            update_disk_health(health.value);
+          }
+          log_synchronization();
+          schedule_maintenance(Duration(0));
+        });
+  }
+
+  void schedule_maintenance(Duration elapsed_time) {
+    const bool is_idle = writer_.get_idle_time() >= kMaintenanceIdleTime;
+    if (elapsed_time >= (is_idle ? kMinMaintenanceInterval : kMaxMaintenanceInterval)) {
+      run_maintenance();
+    } else {
+      environment_.set_timer(kMaintenanceIdleTime,
+                             [this, elapsed_time] { schedule_maintenance(elapsed_time + kMaintenanceIdleTime); });
+    }
+  }
+
+  void update_disk_health(const DiskHealth& health) {
+    if (health.lost_file_count != disk_health_.lost_file_count) {
+      repairer_.rescan_peers();
+    }
+    disk_health_ = health;
+  }
+
+  void log_synchronization() {
+    const std::vector<std::string> peer_names = repairer_.get_unsynchronized_peers();
+    if (std::exchange(is_synchronized_, peer_names.empty()) == peer_names.empty()) {
+      return;
+    }
+    if (is_synchronized_) {
+      spdlog::info("synchronized with all stores; {} blobs repaired since the start",
+                   repairer_.get_repaired_blob_count());
+    } else {
+      spdlog::warn("not synchronized with {}", fmt::join(peer_names, ", "));
+    }
+  }
+
+  Environment& environment_;
+  std::shared_ptr<BlobDisk> disk_;
+  Inventory inventory_;
+  BlobWriter writer_;
+  Repairer repairer_;
+  BlobReader reader_;
+  std::set<Request> active_requests_;
+  DiskHealth disk_health_;
+  bool is_synchronized_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Role> make_store_role(Environment& environment, const std::string& name,
+                                      std::vector<std::string> store_names, std::shared_ptr<BlobDisk> disk) {
+  std::erase(store_names, name);
+  return std::make_unique<StoreRole>(environment, store_names, std::move(disk));
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,275 @@
+// The blob client and the store role together, on a simulated network.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "protocol/store/blob_client.h"
+#include "protocol/store/store_role.h"
+#include "support/memory_blob_disk.h"
+#include "support/simulation.h"
+
+namespace gridse::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Contents = std::vector<std::optional<std::string>>;
+
+class StoreTest : public testing::Test {
+ protected:
+  StoreTest() {
+    simulation_.get_node("client").add_message_handler(
+        [this](const auto& sender, const auto& message) { client_.handle_message(sender, message); });
+    for (const std::string& name : stores_) {
+      start_store(name, {});
+    }
+  }
+
+  void start_store(const std::string& name, const MemoryBlobDisk& disk) {
+    disks_[name] = std::make_shared<MemoryBlobDisk>(disk);
+    SimulatedNode& node = simulation_.start_node(name);
+    node.add_role(make_store_role(node, name, stores_, disks_[name]));
+  }
+
+  // Returns new blobs, spread over several snapshots and the permanent ID.
+  std::vector<Blob> make_blobs(int count, std::size_t padding_bytes = 0) {
+    std::vector<Blob> blobs(count);
+    for (Blob& blob : blobs) {
+      ++blob_count_;
+      blob =
+          make_blob(std::to_string(blob_count_) + std::string(padding_bytes, 'x'), blob_count_ % 7 * 2000, replicas_);
+    }
+    return blobs;
+  }
+
+  // Calls a BlobClient method and runs the simulation until its callback.
+  template <typename Result, typename Method, typename Argument>
+  Result call_client(Method method, const Argument& argument) {
+    std::optional<Result> result;
+    const std::int64_t start_time_ms = simulation_.get_time_ms();
+    (client_.*method)(argument, 1000ms, [&](Result value) { result.emplace(std::move(value)); });
+    EXPECT_FALSE(result.has_value());
+    simulation_.run_until([&] { return result.has_value(); }, 1000ms);
+    call_duration_ = Duration(simulation_.get_time_ms() - start_time_ms);
+    return result.value();
+  }
+
+  bool put_blobs(const std::vector<Blob>& blobs) { return call_client<bool>(&BlobClient::put_blobs, blobs); }
+
+  // Returns the number of `blobs` that read back; fails the test for wrong content.
+  int count_readable_blobs(const std::vector<Blob>& blobs) {
+    std::vector<BlobReference> references;
+    std::ranges::transform(blobs, std::back_inserter(references), &Blob::reference);
+    const auto contents = call_client<Contents>(&BlobClient::get_blobs, references);
+    int count = 0;
+    for (std::size_t index = 0; index < blobs.size(); ++index) {
+      EXPECT_TRUE(!contents[index] || *contents[index] == blobs[index].content());
+      count += contents[index] ? 1 : 0;
+    }
+    return count;
+  }
+
+  bool has_intact_copies(const std::string& store, const std::vector<Blob>& blobs) {
+    return std::ranges::all_of(
+        blobs, [&](const Blob& blob) { return disks_[store]->read_blob(blob.reference()) == blob.content(); });
+  }
+
+  StoreStatus get_status(const std::string& store) {
+    return call_client<std::map<std::string, StoreStatus>>(&BlobClient::get_store_statuses, std::vector{store})
+        .at(store);
+  }
+
+  std::optional<std::int64_t> get_majority_time() {
+    return call_client<std::optional<std::int64_t>>(&BlobClient::get_majority_time, replicas_);
+  }
+
+  Simulation simulation_;
+  BlobClient client_{simulation_.start_node("client")};
+  std::vector<std::string> stores_{"a", "b", "c", "d"};
+  std::vector<std::string> replicas_{"a", "b", "c"};
+  std::map<std::string, std::shared_ptr<MemoryBlobDisk>> disks_;
+  int blob_count_ = 0;
+  Duration call_duration_{};
+};
+
+TEST_F(StoreTest, EmptyBatchesSucceedAtOnce) {
+  EXPECT_TRUE(put_blobs({}));
+  EXPECT_EQ(count_readable_blobs({}), 0);
+  EXPECT_EQ(call_duration_, 0ms);
+}
+
+TEST_F(StoreTest, OnePausedStoreDelaysNoPutAndOnlyTheFirstGet) {
+  simulation_.get_node("a").pause();
+  const auto blobs = make_blobs(30);
+  EXPECT_TRUE(put_blobs(blobs));
+  EXPECT_EQ(call_duration_, 3ms);
+  EXPECT_EQ(count_readable_blobs(blobs), 30);
+  EXPECT_LT(call_duration_, 50ms);
+  EXPECT_EQ(count_readable_blobs(blobs), 30);
+  EXPECT_EQ(call_duration_, 3ms);
+}
+
+TEST_F(StoreTest, DuplicateAcknowledgementsOfOneStoreAreNoMajority) {
+  simulation_.get_fault_model().get_message_delays = [](auto&&...) { return std::vector{1ms, 5ms, 9ms}; };
+  simulation_.get_node("a").kill();
+  disks_["b"]->set_full(true);
+  EXPECT_FALSE(put_blobs(make_blobs(3)));
+  EXPECT_EQ(get_status("b").write_error(), "the disk is full");
+}
+
+TEST_F(StoreTest, EveryBlobNeedsAMajorityOfItsOwnStores) {
+  simulation_.get_node("c").kill();
+  simulation_.get_node("d").kill();
+  EXPECT_FALSE(put_blobs({make_blob("first", 0, {"a", "b", "c"}), make_blob("second", 0, {"b", "c", "d"})}));
+}
+
+TEST_F(StoreTest, RefusesContentThatDoesNotMatchItsDigest) {
+  auto blobs = make_blobs(1);
+  blobs[0].set_content("changed in transit");
+  EXPECT_FALSE(put_blobs(blobs));
+  EXPECT_EQ(disks_["a"]->get_blob_count(), 0);
+}
+
+TEST_F(StoreTest, RetriesAfterLostMessages) {
+  std::int64_t outage_end_ms = simulation_.get_time_ms() + 300;
+  simulation_.get_fault_model().get_message_delays = [&](auto&&...) {
+    return std::vector(simulation_.get_time_ms() < outage_end_ms ? 0 : 1, 1ms);
+  };
+  const auto blobs = make_blobs(10);
+  EXPECT_TRUE(put_blobs(blobs));
+  outage_end_ms = simulation_.get_time_ms() + 300;
+  EXPECT_EQ(count_readable_blobs(blobs), 10);
+}
+
+TEST_F(StoreTest, ConcurrentPutsShareOneDiskWrite) {
+  int durable_count = 0;
+  for (const Blob& blob : make_blobs(50)) {
+    client_.put_blobs({blob}, 1000ms, [&](bool durable) { durable_count += durable ? 1 : 0; });
+  }
+  simulation_.run_for(10ms);
+  EXPECT_EQ(durable_count, 50);
+  EXPECT_EQ(disks_["a"]->get_write_count(), 2);
+}
+
+TEST_F(StoreTest, NotFoundIsNotAuthoritative) {
+  const auto blobs = make_blobs(1);
+  simulation_.schedule_event(200ms, [&] { disks_["b"]->write_blobs({blobs.data()}); });
+  EXPECT_EQ(count_readable_blobs(blobs), 1);
+}
+
+TEST_F(StoreTest, ContinuesATruncatedReply) {
+  replicas_ = {"a"};
+  const auto blobs = make_blobs(5, std::size_t{9} << 20);
+  ASSERT_TRUE(put_blobs(blobs));
+  EXPECT_EQ(count_readable_blobs(blobs), 5);
+  EXPECT_EQ(call_duration_, 9ms);
+}
+
+TEST_F(StoreTest, ClientRejectsWrongContentFromAStore) {
+  SimulatedNode& faulty_store = simulation_.start_node("a");
+  faulty_store.add_message_handler([&](const std::string& sender, const Envelope& request) {
+    Envelope reply;
+    reply.mutable_store()->set_request_id(request.store().request_id());
+    for (const BlobReference& reference : request.store().get_request().references()) {
+      *reply.mutable_store()->mutable_get_reply()->add_blobs()->mutable_reference() = reference;
+    }
+    faulty_store.send_message(sender, reply);
+  });
+  const auto blobs = make_blobs(30);
+  EXPECT_EQ(count_readable_blobs(blobs), 0);
+  ASSERT_TRUE(put_blobs(blobs));
+  EXPECT_EQ(count_readable_blobs(blobs), 30);
+}
+
+TEST_F(StoreTest, OneWrongClockDoesNotChangeTheMajorityTime) {
+  for (const Duration offset : {Duration(1h), Duration(-1h)}) {
+    simulation_.get_node("a").set_clock_offset(offset);
+    const auto time_ms = get_majority_time();
+    EXPECT_EQ(time_ms, simulation_.get_time_ms() - 1);
+  }
+  simulation_.get_node("a").kill();
+  EXPECT_TRUE(get_majority_time().has_value());
+  EXPECT_EQ(call_duration_, 2ms);
+  simulation_.get_node("b").kill();
+  EXPECT_EQ(get_majority_time(), std::nullopt);
+}
+
+TEST_F(StoreTest, SurvivesTheLossOfEveryDiskInTurn) {
+  const auto blobs = make_blobs(2500);
+  ASSERT_TRUE(put_blobs(blobs));
+  for (const std::string& name : replicas_) {
+    start_store(name, {});
+    EXPECT_THAT(get_status(name).unsynchronized_stores(), testing::Not(IsEmpty()));
+    simulation_.run_for(3s);
+    EXPECT_TRUE(has_intact_copies(name, blobs));
+    EXPECT_THAT(get_status(name).unsynchronized_stores(), IsEmpty());
+    EXPECT_EQ(get_status(name).repaired_blob_count(), blobs.size());
+  }
+  EXPECT_EQ(disks_["d"]->get_blob_count(), 0);
+}
+
+TEST_F(StoreTest, RepairsAnOldDisk) {
+  ASSERT_TRUE(put_blobs(make_blobs(100)));
+  const MemoryBlobDisk old_disk = *disks_["a"];
+  const auto blobs = make_blobs(70);
+  ASSERT_TRUE(put_blobs(blobs));
+  simulation_.run_for(3s);
+  start_store("a", old_disk);
+  simulation_.run_for(1s);
+  EXPECT_TRUE(has_intact_copies("a", blobs));
+  EXPECT_EQ(get_status("a").repaired_blob_count(), 70);
+}
+
+TEST_F(StoreTest, RepairsWritesMissedDuringAPartition) {
+  // The larger count overflows the log of recent writes.
+  for (const int blob_count : {10, 17'000}) {
+    simulation_.run_for(2s);
+    simulation_.get_fault_model().get_message_delays = [](const auto& sender, const auto& receiver, const auto&) {
+      return std::vector(sender == "a" || receiver == "a" ? 0 : 1, 1ms);
+    };
+    const auto blobs = make_blobs(blob_count);
+    ASSERT_TRUE(put_blobs(blobs));
+    simulation_.run_for(6s);
+    EXPECT_THAT(get_status("b").unsynchronized_stores(), ElementsAre("a"));
+    simulation_.get_fault_model() = {};
+    simulation_.run_for(8s);
+    EXPECT_TRUE(has_intact_copies("a", blobs));
+  }
+}
+
+TEST_F(StoreTest, RepairsOnceAFullDiskHasSpace) {
+  disks_["a"]->set_full(true);
+  const auto blobs = make_blobs(100);
+  ASSERT_TRUE(put_blobs(blobs));
+  simulation_.run_for(10s);
+  EXPECT_THAT(get_status("a").unsynchronized_stores(), ElementsAre("b", "c"));
+  disks_["a"]->set_full(false);
+  simulation_.run_for(6s);
+  EXPECT_TRUE(has_intact_copies("a", blobs));
+}
+
+TEST_F(StoreTest, RepairsAFileLostWhileRunning) {
+  const auto blobs = make_blobs(100);
+  ASSERT_TRUE(put_blobs(blobs));
+  simulation_.run_for(5s);
+  disks_["a"]->lose_all_blobs();
+  simulation_.run_for(5s);
+  EXPECT_TRUE(has_intact_copies("a", blobs));
+}
+
+TEST_F(StoreTest, ScrubReplacesCorruptCopiesThatNobodyReads) {
+  const auto blobs = make_blobs(100);
+  ASSERT_TRUE(put_blobs(blobs));
+  simulation_.run_for(1min);
+  disks_["a"]->corrupt_all_blobs();
+  disks_["b"]->corrupt_all_blobs();
+  simulation_.run_for(10min);
+  EXPECT_TRUE(has_intact_copies("a", blobs));
+  EXPECT_TRUE(has_intact_copies("b", blobs));
+  EXPECT_EQ(get_status("a").corrupt_blob_count(), 100);
+  EXPECT_EQ(get_status("a").completed_scrub_count(), 2);
+}
+
+}  // namespace
+}  // namespace gridse::protocol
