@@ -38,6 +38,8 @@ class ChildProcess {
   ChildProcess(EventLoop& loop, const ChildProcessOptions& options, std::function<void(ExitStatus)> on_exit);
   // Sends SIGKILL to a running child and waits for it.
   ~ChildProcess();
+  ChildProcess(const ChildProcess&) = delete;
+  ChildProcess& operator=(const ChildProcess&) = delete;
 
   [[nodiscard]] int get_pid() const;
   // Has no effect after the child has exited.

@@ -46,6 +46,8 @@ class Timer {
  public:
   explicit Timer(EventLoop& loop);
   ~Timer();
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
 
   // Replaces the pending callback, if there is one.
   void start(Duration delay, std::function<void()> callback);

@@ -45,6 +45,8 @@ class HttpClient {
   HttpClient(EventLoop& loop, std::string_view url, const HttpClientOptions& options = {});
   // Cancels every request.
   ~HttpClient();
+  HttpClient(const HttpClient&) = delete;
+  HttpClient& operator=(const HttpClient&) = delete;
 
   // `timeout` covers connecting, sending and receiving.
   RequestId send_request(HttpRequest request, Duration timeout, std::function<void(HttpResult)> on_result);

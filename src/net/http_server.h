@@ -58,6 +58,8 @@ class HttpServer {
   HttpServer(EventLoop& loop, HttpServerOptions options, HttpHandler handler);
   // Closes every connection.
   ~HttpServer();
+  HttpServer(const HttpServer&) = delete;
+  HttpServer& operator=(const HttpServer&) = delete;
 
   [[nodiscard]] std::uint16_t get_port() const;
 

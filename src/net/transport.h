@@ -34,6 +34,8 @@ struct TransportOptions {
   std::size_t max_queue_bytes = std::size_t{128} << 20;
   // A message that has waited this long for a connection is dropped.
   Duration queue_timeout = std::chrono::seconds(2);
+  // Shorter than the kernel's first SYN retransmission, so that a healed partition is noticed sooner.
+  Duration connect_timeout = std::chrono::milliseconds(500);
   Duration max_reconnect_delay = std::chrono::milliseconds(200);
   // A connection whose data the peer's kernel has not acknowledged for this long is replaced.
   Duration acknowledgement_timeout = std::chrono::seconds(2);
@@ -46,6 +48,8 @@ class Transport {
   // Listens at once. Throws InputError if the address is unavailable or a TLS file is invalid.
   Transport(EventLoop& loop, TransportOptions options, MessageHandler on_message);
   ~Transport();
+  Transport(const Transport&) = delete;
+  Transport& operator=(const Transport&) = delete;
 
   // Never blocks. `peer_name` may be this node's name. Throws std::out_of_range if it is not in `addresses`.
   void send_message(const std::string& peer_name, SharedBytes payload);

@@ -1,0 +1,5 @@
+find_package(Boost 1.81 REQUIRED GLOBAL)
+find_package(nlohmann_json REQUIRED GLOBAL)
+find_package(OpenSSL REQUIRED GLOBAL)
+find_package(spdlog REQUIRED GLOBAL)
+gridse_add_module(net gridse_common Boost::headers nlohmann_json::nlohmann_json OpenSSL::SSL spdlog::spdlog)

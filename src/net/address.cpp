@@ -1,0 +1,46 @@
+#include "net/address.h"
+
+#include <boost/asio/ip/address.hpp>
+#include <charconv>
+
+#include "common/input_error.h"
+#include "net/connection.h"
+
+namespace gridse::net {
+
+Address parse_address(std::string_view text) {
+  const std::size_t separator_index = text.rfind(':');
+  std::string_view host = text.substr(0, separator_index);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  }
+  Address address{.host = std::string(host)};
+  const std::string_view port = text.substr(separator_index + 1);
+  const auto [end, error] = std::from_chars(port.begin(), port.end(), address.port);
+  if (separator_index == std::string_view::npos || host.empty() || error != std::errc() || end != port.end()) {
+    throw InputError("address \"{}\" is not HOST:PORT with a port up to 65535", text);
+  }
+  return address;
+}
+
+std::string format_address(const Address& address) {
+  const bool is_ipv6 = address.host.find(':') != std::string::npos;
+  return fmt::format("{}:{}", is_ipv6 ? "[" + address.host + "]" : address.host, address.port);
+}
+
+bool is_ip_address(const std::string& host) {
+  boost::system::error_code error;
+  boost::asio::ip::make_address(host, error);
+  return !error;
+}
+
+bool is_loopback_host(const std::string& host) {
+  return host == "localhost" || (is_ip_address(host) && boost::asio::ip::make_address(host).is_loopback());
+}
+
+void check_address_available(const Address& address) {
+  EventLoop loop;
+  const Listener listener(loop, address, std::nullopt, nullptr);
+}
+
+}  // namespace gridse::net

@@ -1,0 +1,319 @@
+#include "net/connection.h"
+
+#include <netinet/tcp.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl.hpp>
+#include <deque>
+#include <ranges>
+#include <vector>
+
+#include "common/input_error.h"
+
+namespace gridse::net {
+namespace {
+
+namespace asio = boost::asio;
+namespace ssl = asio::ssl;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+using ReadBuffer = std::array<char, std::size_t{64} << 10>;
+constexpr std::size_t kMaxBuffersPerWrite = 64;
+constexpr int kIdleSecondsBeforeProbe = 10;
+constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
+
+TlsContext make_tls_context(const TlsFiles& files, ssl::context::method method, ssl::verify_mode verify_mode) {
+  auto context = std::make_shared<ssl::context>(method);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  context->set_verify_mode(verify_mode);
+  try {
+    if (!files.authority.empty()) {
+      context->load_verify_file(files.authority);
+    } else if (method == ssl::context::tls_client) {
+      context->set_default_verify_paths();
+    }
+    if (!files.certificate.empty() || method == ssl::context::tls_server) {
+      context->use_certificate_chain_file(files.certificate);
+      context->use_private_key_file(files.private_key, ssl::context::pem);
+    }
+  } catch (const boost::system::system_error& error) {
+    throw InputError(R"(cannot load the TLS files (authority "{}", certificate "{}", private_key "{}"): {})",
+                     files.authority.string(), files.certificate.string(), files.private_key.string(), error.what());
+  }
+  return context;
+}
+
+TlsContext make_server_tls_context(const TlsFiles& files) {
+  return make_tls_context(
+      files, ssl::context::tls_server,
+      files.authority.empty() ? ssl::verify_none : ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+}
+
+}  // namespace
+
+TlsContext make_client_tls_context(const TlsFiles& files) {
+  return make_tls_context(files, ssl::context::tls_client, ssl::verify_peer);
+}
+
+struct Connection::Socket {
+  Connection& connection;
+  tcp::socket tcp_socket;
+  tcp::resolver resolver;
+  Timer attempt_timer;
+  std::optional<Duration> acknowledgement_timeout;
+  TlsContext tls_context;
+  std::unique_ptr<ssl::stream<tcp::socket&>> tls_stream;
+  std::unique_ptr<ReadBuffer> read_buffer = std::make_unique_for_overwrite<ReadBuffer>();
+  std::deque<SharedBytes> write_queue;
+  std::size_t front_offset = 0;  // The number of bytes of write_queue.front() that are already sent.
+  std::size_t queued_bytes = 0;
+  bool is_open = false;
+  bool is_closed = false;
+  bool is_reading = false;
+  bool is_reading_paused = false;
+  bool is_writing = false;
+
+  Socket(Connection& owner, EventLoop& loop)
+      : connection(owner), tcp_socket(loop.get_context()), resolver(loop.get_context()), attempt_timer(loop) {}
+
+  // Returns a completion handler that keeps the connection alive, aborts it on an error, and else calls `on_success`.
+  template <typename... Results>
+  std::function<void(error_code, Results...)> make_completion(auto on_success) {
+    return [owner = connection.shared_from_this(), on_success](error_code error, const Results&... results) {
+      if (error == asio::error::eof && !owner->is_closed()) {
+        owner->handle_end_of_stream();
+      }
+      if (error) {
+        owner->abort(error.message());
+      } else if (!owner->is_closed()) {
+        on_success(results...);
+      }
+    };
+  }
+
+  void set_option(int level, int name, int value) {
+    setsockopt(tcp_socket.native_handle(), level, name, &value, sizeof(value));
+  }
+
+  void enable_tls(const TlsContext& context) {
+    tls_context = context;
+    tls_stream = std::make_unique<ssl::stream<tcp::socket&>>(tcp_socket, *context);
+  }
+
+  void connect_next_endpoint(std::deque<tcp::endpoint> endpoints, Duration timeout) {
+    const tcp::endpoint endpoint = endpoints.front();
+    endpoints.pop_front();
+    tcp_socket = tcp::socket(tcp_socket.get_executor());
+    if (error_code error; tcp_socket.open(endpoint.protocol(), error)) {
+      connection.abort(error.message());
+      return;
+    }
+    // Without it, the ephemeral port of this socket could keep a restarting node from listening on its own port.
+    set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+    attempt_timer.start(timeout, [this] { tcp_socket.cancel(); });
+    const auto complete = make_completion([this] { start_handshake(ssl::stream_base::client); });
+    tcp_socket.async_connect(endpoint, [this, endpoints = std::move(endpoints), timeout, complete](error_code error) {
+      attempt_timer.cancel();
+      if (error && !is_closed && !endpoints.empty()) {
+        connect_next_endpoint(endpoints, timeout);
+      } else {
+        complete(error == asio::error::operation_aborted ? asio::error::timed_out : error);
+      }
+    });
+  }
+
+  void start_handshake(ssl::stream_base::handshake_type side) {
+    set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+    if (acknowledgement_timeout) {
+      set_option(IPPROTO_TCP, TCP_USER_TIMEOUT,
+                 static_cast<int>(*acknowledgement_timeout / std::chrono::milliseconds(1)));
+      set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+      set_option(IPPROTO_TCP, TCP_KEEPIDLE, kIdleSecondsBeforeProbe);
+      set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
+    }
+    auto complete = make_completion([this] {
+      is_open = true;
+      connection.handle_open();
+      start_write();
+      start_read();
+    });
+    if (tls_stream) {
+      tls_stream->async_handshake(side, std::move(complete));
+    } else {
+      complete({});
+    }
+  }
+
+  void start_read() {
+    if (!is_open || is_reading || is_reading_paused) {
+      return;
+    }
+    is_reading = true;
+    auto complete = make_completion<std::size_t>([this](std::size_t byte_count) {
+      connection.handle_data({read_buffer->data(), byte_count});
+      is_reading = false;
+      start_read();
+    });
+    if (tls_stream) {
+      tls_stream->async_read_some(asio::buffer(*read_buffer), std::move(complete));
+    } else {
+      tcp_socket.async_read_some(asio::buffer(*read_buffer), std::move(complete));
+    }
+  }
+
+  void start_write() {
+    if (!is_open || is_writing || write_queue.empty()) {
+      return;
+    }
+    is_writing = true;
+    std::vector<asio::const_buffer> buffers;
+    for (const SharedBytes& part : write_queue | std::views::take(kMaxBuffersPerWrite)) {
+      buffers.emplace_back(part->data(), part->size());
+    }
+    buffers.front() += front_offset;
+    auto complete = make_completion<std::size_t>([this](std::size_t byte_count) { finish_write(byte_count); });
+    if (tls_stream) {
+      tls_stream->async_write_some(buffers, std::move(complete));
+    } else {
+      tcp_socket.async_write_some(buffers, std::move(complete));
+    }
+  }
+
+  void finish_write(std::size_t byte_count) {
+    is_writing = false;
+    queued_bytes -= byte_count;
+    front_offset += byte_count;
+    while (!write_queue.empty() && front_offset >= write_queue.front()->size()) {
+      front_offset -= write_queue.front()->size();
+      write_queue.pop_front();
+    }
+    connection.handle_write_progress();
+    start_write();
+  }
+};
+
+Connection::Connection(EventLoop& loop) : socket_(std::make_unique<Socket>(*this, loop)), timeout_timer_(loop) {}
+
+Connection::~Connection() = default;
+
+void Connection::connect(const Address& address, const TlsContext& tls_context, Duration attempt_timeout) {
+  const bool is_numeric = is_ip_address(address.host);
+  if (tls_context) {
+    socket_->enable_tls(tls_context);
+    SSL_set1_host(socket_->tls_stream->native_handle(), address.host.c_str());
+    if (!is_numeric) {
+      SSL_set_tlsext_host_name(socket_->tls_stream->native_handle(), address.host.c_str());
+    }
+  }
+  using Endpoints = tcp::resolver::results_type;
+  const auto complete = socket_->make_completion<Endpoints>([this, attempt_timeout](const Endpoints& endpoints) {
+    socket_->connect_next_endpoint({endpoints.begin(), endpoints.end()}, attempt_timeout);
+  });
+  if (is_numeric) {
+    // Asio resolves on a single thread, where an IP address would wait behind any slow DNS query.
+    const auto endpoints = Endpoints::create({asio::ip::make_address(address.host), address.port}, "", "");
+    asio::post(socket_->resolver.get_executor(), [complete, endpoints] { complete({}, endpoints); });
+  } else {
+    socket_->resolver.async_resolve(address.host, std::to_string(address.port), complete);
+  }
+}
+
+void Connection::write(std::initializer_list<SharedBytes> parts) {
+  for (const SharedBytes& part : parts) {
+    if (part && !part->empty() && !is_closed()) {
+      socket_->write_queue.push_back(part);
+      socket_->queued_bytes += part->size();
+    }
+  }
+  socket_->start_write();
+}
+
+void Connection::close() {
+  socket_->is_open = false;
+  socket_->is_closed = true;
+  socket_->attempt_timer.cancel();
+  socket_->tcp_socket = tcp::socket(socket_->tcp_socket.get_executor());
+  cancel_timeout();
+}
+
+void Connection::abort(const std::string& reason) {
+  if (!is_closed()) {
+    const auto self = shared_from_this();  // handle_close may release the owner's reference.
+    close();
+    self->handle_close(reason);
+  }
+}
+
+bool Connection::is_closed() const { return socket_->is_closed; }
+
+std::size_t Connection::get_queued_bytes() const { return socket_->queued_bytes; }
+
+void Connection::set_timeout(Duration timeout, std::string reason) {
+  timeout_timer_.start(timeout, [this, reason = std::move(reason)] { abort(reason); });
+}
+
+void Connection::cancel_timeout() { timeout_timer_.cancel(); }
+
+void Connection::set_acknowledgement_timeout(Duration timeout) { socket_->acknowledgement_timeout = timeout; }
+
+void Connection::set_reading_paused(bool is_paused) {
+  socket_->is_reading_paused = is_paused;
+  socket_->start_read();
+}
+
+void Connection::shut_down_sending() { shutdown(socket_->tcp_socket.native_handle(), SHUT_WR); }
+
+struct Listener::State : std::enable_shared_from_this<State> {
+  tcp::acceptor acceptor;
+  Timer retry_timer;
+  TlsContext tls_context;
+  ConnectionFactory make_connection;
+
+  explicit State(EventLoop& loop) : acceptor(loop.get_context()), retry_timer(loop) {}
+
+  void accept_next() {
+    acceptor.async_accept([weak_state = weak_from_this()](error_code error, tcp::socket socket) {
+      if (const auto state = weak_state.lock()) {
+        state->handle_accept(error, std::move(socket));
+      }
+    });
+  }
+
+  void handle_accept(error_code error, tcp::socket socket) {
+    if (error) {  // For example, no file descriptor is free.
+      retry_timer.start(kAcceptRetryDelay, [this] { accept_next(); });
+      return;
+    }
+    accept_next();
+    if (const auto connection = make_connection()) {
+      connection->socket_->tcp_socket = std::move(socket);
+      if (tls_context) {
+        connection->socket_->enable_tls(tls_context);
+      }
+      connection->socket_->start_handshake(ssl::stream_base::server);
+    }
+  }
+};
+
+Listener::Listener(EventLoop& loop, const Address& address, const std::optional<TlsFiles>& tls,
+                   ConnectionFactory factory)
+    : state_(std::make_shared<State>(loop)) {
+  state_->make_connection = std::move(factory);
+  state_->tls_context = tls ? make_server_tls_context(*tls) : nullptr;
+  try {
+    const auto endpoints = tcp::resolver(loop.get_context()).resolve(address.host, std::to_string(address.port));
+    state_->acceptor = tcp::acceptor(loop.get_context(), endpoints.begin()->endpoint(), /*reuse_addr=*/true);
+  } catch (const boost::system::system_error& error) {
+    throw InputError("cannot listen on {}: {}", format_address(address), error.code().message());
+  }
+  state_->accept_next();
+}
+
+Listener::~Listener() = default;
+
+std::uint16_t Listener::get_port() const { return state_->acceptor.local_endpoint().port(); }
+
+}  // namespace gridse::net

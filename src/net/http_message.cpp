@@ -1,0 +1,16 @@
+#include "net/http_message.h"
+
+#include <boost/algorithm/string/predicate.hpp>
+
+namespace gridse::net {
+
+std::optional<std::string_view> find_header(const HttpHeaders& headers, std::string_view name) {
+  for (const auto& [header_name, value] : headers) {
+    if (header_name.size() == name.size() && boost::algorithm::iequals(header_name, name)) {
+      return value;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace gridse::net

@@ -1,0 +1,342 @@
+#include "net/http_server.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <list>
+
+#include "net/connection.h"
+#include "net/http_codec.h"
+
+namespace gridse::net {
+namespace {
+
+class Session;
+
+struct ServerContext {
+  EventLoop& loop;
+  HttpServerOptions options;
+  HttpHandler handler;
+  std::list<std::shared_ptr<Session>> sessions;  // Ordered by the time at which each began to wait for a request.
+};
+
+// One client connection. It serves one request at a time; pipelined requests wait in the parser's input.
+class Session : public Connection {
+ public:
+  static std::shared_ptr<Session> create(const std::shared_ptr<ServerContext>& server) {
+    auto session = std::make_shared<Session>(server);
+    session->position_ = server->sessions.insert(server->sessions.end(), session);
+    session->wait_for_request();
+    session->set_timeout(server->options.request_timeout, "TLS handshake timeout");
+    return session;
+  }
+
+  explicit Session(const std::shared_ptr<ServerContext>& server)
+      : Connection(server->loop), server_(server), options_(server->options), parser_(options_.max_header_bytes) {}
+
+  [[nodiscard]] bool is_evictable() const {
+    return phase_ == Phase::kIdle || phase_ == Phase::kReadingHeaders || phase_ == Phase::kClosing;
+  }
+
+  void send_response(HttpResponse response) {
+    const bool has_body = response.status != 204 && response.status != 304;
+    if (has_body) {
+      response.headers.emplace_back("Content-Length", std::to_string(response.body ? response.body->size() : 0));
+    }
+    write({format_head(response.status, std::move(response.headers)), has_body && !is_head_ ? response.body : nullptr});
+    finish_response();
+  }
+
+  void start_stream(int status, HttpHeaders headers, std::function<void()> on_close) {
+    if (parser_.is_version_1_1()) {
+      headers.emplace_back("Transfer-Encoding", "chunked");
+    }
+    on_close_ = std::move(on_close);
+    if (is_closed()) {
+      notify_close();
+    }
+    write({format_head(status, std::move(headers))});
+    phase_ = Phase::kStreaming;
+  }
+
+  void write_stream(const SharedBytes& data) {
+    if (get_queued_bytes() > options_.max_stream_queue_bytes) {
+      abort("max_stream_queue_bytes exceeded");
+    } else if (data && !data->empty() && !is_head_) {
+      write_chunk(data);
+    }
+  }
+
+  void set_drain_handler(std::function<void()> on_drain) { on_drain_ = std::move(on_drain); }
+
+  void end_stream() {
+    on_close_ = nullptr;
+    on_drain_ = nullptr;
+    if (!is_head_) {
+      write_chunk(share_bytes(""));
+    }
+    finish_response();
+  }
+
+  // Closes the connection without calling any handler.
+  void detach() {
+    close();
+    is_detached_ = true;
+    std::exchange(on_close_, nullptr);
+    std::exchange(on_drain_, nullptr);
+  }
+
+ private:
+  enum class Phase : std::uint8_t { kIdle, kReadingHeaders, kReadingBody, kHandling, kStreaming, kFlushing, kClosing };
+
+  void wait_for_request() {
+    phase_ = Phase::kIdle;
+    is_head_ = false;
+    server_->sessions.splice(server_->sessions.end(), server_->sessions, position_);
+    parser_.start_message(options_.max_body_bytes);
+    set_timeout(options_.idle_timeout, "idle_timeout exceeded");
+    set_reading_paused(false);
+    if (parser_.get_unparsed_bytes() > 0) {
+      defer([](Session& session) { session.handle_data({}); });
+    }
+  }
+
+  void defer(void (*function)(Session&)) {
+    server_->loop.post([self = std::static_pointer_cast<Session>(shared_from_this()), function] {
+      if (!self->is_detached_) {
+        function(*self);
+      }
+    });
+  }
+
+  void handle_open() override { set_timeout(options_.idle_timeout, "idle_timeout exceeded"); }
+
+  void handle_data(std::string_view data) override {
+    if (phase_ == Phase::kClosing) {
+      return;
+    }
+    parser_.append_input(data);
+    if (phase_ == Phase::kIdle && parser_.get_unparsed_bytes() > 0) {
+      phase_ = Phase::kReadingHeaders;
+      set_timeout(options_.request_timeout, "request_timeout exceeded");
+    }
+    while (!is_closed() && (phase_ == Phase::kReadingHeaders || phase_ == Phase::kReadingBody)) {
+      switch (parser_.parse_input()) {
+        case ParseStatus::kIncomplete:
+          return;
+        case ParseStatus::kHeadersComplete:
+          handle_headers();
+          break;
+        case ParseStatus::kMessageComplete:
+          dispatch_request();
+          break;
+        case ParseStatus::kHeadersTooLarge:
+          reject_request(make_problem_response(
+              431, fmt::format("the request headers exceed {} bytes", options_.max_header_bytes)));
+          break;
+        case ParseStatus::kBodyTooLarge:
+          reject_request(
+              make_problem_response(413, fmt::format("the request body exceeds {} bytes", options_.max_body_bytes)));
+          break;
+        case ParseStatus::kMalformed:
+          reject_request(make_problem_response(400, "the request is not valid HTTP/1.1"));
+          break;
+      }
+    }
+    set_reading_paused(parser_.get_unparsed_bytes() > options_.max_header_bytes);
+  }
+
+  void handle_headers() {
+    phase_ = Phase::kReadingBody;
+    request_ = parser_.get_head();
+    is_head_ = request_.method == "HEAD";
+    is_keep_alive_ = parser_.is_keep_alive();
+    if (auto rejection = options_.check_headers ? options_.check_headers(request_) : std::nullopt) {
+      reject_request(std::move(*rejection));
+    } else if (find_header(request_.headers, "Expect") == "100-continue") {
+      write({format_response_head(100, {})});
+    }
+  }
+
+  void dispatch_request();
+
+  void reject_request(HttpResponse response) {
+    is_keep_alive_ = false;
+    send_response(std::move(response));
+  }
+
+  [[nodiscard]] SharedBytes format_head(int status, HttpHeaders headers) const {
+    if (!is_keep_alive_) {
+      headers.emplace_back("Connection", "close");
+    }
+    return format_response_head(status, headers);
+  }
+
+  void write_chunk(const SharedBytes& data) {
+    if (get_queued_bytes() == 0) {
+      restart_write_timeout();
+    }
+    if (parser_.is_version_1_1()) {
+      write({share_bytes(fmt::format("{:x}\r\n", data->size())), data, share_bytes("\r\n")});
+    } else {
+      write({data});
+    }
+  }
+
+  void restart_write_timeout() { set_timeout(options_.write_timeout, "write_timeout exceeded"); }
+
+  void finish_response() {
+    phase_ = Phase::kFlushing;
+    if (!is_closed()) {
+      handle_write_progress();
+    }
+  }
+
+  void handle_write_progress() override {
+    if (phase_ != Phase::kStreaming && phase_ != Phase::kFlushing) {
+      return;
+    }
+    if (get_queued_bytes() > 0) {
+      restart_write_timeout();
+    } else if (phase_ == Phase::kStreaming) {
+      handle_drain();
+    } else if (is_keep_alive_) {
+      wait_for_request();
+    } else {
+      // Closing with unread input would reset the connection, and the client could lose the response.
+      phase_ = Phase::kClosing;
+      shut_down_sending();
+      set_reading_paused(false);
+      set_timeout(options_.request_timeout, "the client did not close the connection");
+    }
+  }
+
+  void handle_drain() {
+    cancel_timeout();
+    if (is_head_) {
+      abort("the response to HEAD has no body to stream");
+    } else if (const auto on_drain = on_drain_) {  // A copy, because the handler may end the stream.
+      on_drain();
+    }
+  }
+
+  void handle_close(const std::string& /*reason*/) override {
+    server_->sessions.erase(position_);
+    notify_close();
+  }
+
+  void notify_close() {
+    defer([](Session& session) {
+      const auto on_drain = std::exchange(session.on_drain_, nullptr);  // It may own the responder.
+      if (const auto on_close = std::exchange(session.on_close_, nullptr)) {
+        on_close();
+      }
+    });
+  }
+
+  std::shared_ptr<ServerContext> server_;
+  const HttpServerOptions& options_;
+  std::list<std::shared_ptr<Session>>::iterator position_;
+  HttpParser<HttpRequest> parser_;
+  HttpRequest request_;
+  Phase phase_ = Phase::kIdle;
+  bool is_head_ = false;
+  bool is_keep_alive_ = false;
+  bool is_detached_ = false;
+  std::function<void()> on_close_;
+  std::function<void()> on_drain_;
+};
+
+// Limits a handler to its own request: once that is answered, the session may be serving the next one.
+class SessionResponder : public HttpResponder {
+ public:
+  explicit SessionResponder(std::shared_ptr<Session> session) : session_(std::move(session)) {}
+
+  ~SessionResponder() override {
+    if (phase_ == Phase::kStreaming) {
+      session_->end_stream();
+    } else if (phase_ == Phase::kUnanswered) {
+      session_->send_response(make_problem_response(500, "the request handler sent no response"));
+    }
+  }
+
+  void send_response(HttpResponse response) override {
+    if (phase_ == Phase::kUnanswered) {
+      phase_ = Phase::kAnswered;
+      session_->send_response(std::move(response));
+    }
+  }
+
+  void start_stream(int status, HttpHeaders headers, std::function<void()> on_close) override {
+    if (phase_ == Phase::kUnanswered) {
+      phase_ = Phase::kStreaming;
+      session_->start_stream(status, std::move(headers), std::move(on_close));
+    }
+  }
+
+  bool write_stream(SharedBytes data) override {
+    if (phase_ == Phase::kStreaming) {
+      session_->write_stream(data);
+    }
+    return !session_->is_closed();
+  }
+
+  [[nodiscard]] std::size_t get_queued_bytes() const override { return session_->get_queued_bytes(); }
+
+  void set_drain_handler(std::function<void()> on_drain) override {
+    if (phase_ != Phase::kAnswered && !session_->is_closed()) {
+      session_->set_drain_handler(std::move(on_drain));
+    }
+  }
+
+ private:
+  enum class Phase : std::uint8_t { kUnanswered, kStreaming, kAnswered };
+
+  std::shared_ptr<Session> session_;
+  Phase phase_ = Phase::kUnanswered;
+};
+
+void Session::dispatch_request() {
+  phase_ = Phase::kHandling;
+  cancel_timeout();
+  request_.body = share_bytes(parser_.take_body());
+  server_->handler(std::move(request_),
+                   std::make_shared<SessionResponder>(std::static_pointer_cast<Session>(shared_from_this())));
+}
+
+std::shared_ptr<Connection> admit_connection(const std::shared_ptr<ServerContext>& server) {
+  if (server->sessions.size() >= server->options.max_connections) {
+    const auto evicted = std::ranges::find_if(server->sessions, &Session::is_evictable);
+    if (evicted == server->sessions.end()) {
+      return nullptr;
+    }
+    (*evicted)->abort("max_connections reached");
+  }
+  return Session::create(server);
+}
+
+}  // namespace
+
+struct HttpServer::State {
+  std::shared_ptr<ServerContext> context;
+  Listener listener;
+
+  explicit State(ServerContext server)
+      : context(std::make_shared<ServerContext>(std::move(server))),
+        listener(context->loop, context->options.address, context->options.tls,
+                 [this] { return admit_connection(context); }) {}
+};
+
+HttpServer::HttpServer(EventLoop& loop, HttpServerOptions options, HttpHandler handler)
+    : state_(std::make_shared<State>(
+          ServerContext{.loop = loop, .options = std::move(options), .handler = std::move(handler)})) {}
+
+HttpServer::~HttpServer() {
+  for (const auto& session : std::exchange(state_->context->sessions, {})) {
+    session->detach();
+  }
+}
+
+std::uint16_t HttpServer::get_port() const { return state_->listener.get_port(); }
+
+}  // namespace gridse::net

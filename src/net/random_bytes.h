@@ -1,0 +1,11 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+namespace gridse::net {
+
+// Returns cryptographically secure random bytes.
+std::string generate_random_bytes(std::size_t byte_count);
+
+}  // namespace gridse::net
