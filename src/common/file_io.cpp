@@ -53,22 +53,26 @@ class OpenFile {
     }
   }
 
+  void write_chunks(const ByteSource& source) const {
+    source([this](std::string_view chunk) { write_all(chunk); });
+  }
+
   void sync() const { check_system_call(::fsync(descriptor_)); }
 
  private:
   int descriptor_;
 };
 
-void replace_file(const std::filesystem::path& path, std::string_view contents, WriteOptions options) {
+void replace_file(const std::filesystem::path& path, const ByteSource& source, WriteOptions options) {
   const std::string temporary_path = fmt::format("{}.{:08x}.tmp", path.string(), std::random_device()());
   const OpenFile file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, options.is_private ? 0600 : 0666);
   try {
-    file.write_all(contents);
+    file.write_chunks(source);
     if (options.is_durable) {
       file.sync();
     }
     std::filesystem::rename(temporary_path, path);
-  } catch (const std::system_error&) {
+  } catch (...) {
     ::unlink(temporary_path.c_str());
     throw;
   }
@@ -88,12 +92,16 @@ std::string read_file(const std::filesystem::path& path) {
 }
 
 void write_file_atomically(const std::filesystem::path& path, std::string_view contents, WriteOptions options) {
+  write_file_atomically(path, [&](const ByteSink& sink) { sink(contents); }, options);
+}
+
+void write_file_atomically(const std::filesystem::path& path, const ByteSource& source, WriteOptions options) {
   try {
     // A rename would replace a device or a pipe, such as /dev/stdout, with a regular file.
     if (std::filesystem::is_other(path)) {
-      OpenFile(path, O_WRONLY).write_all(contents);
+      OpenFile(path, O_WRONLY).write_chunks(source);
     } else {
-      replace_file(std::filesystem::weakly_canonical(std::filesystem::absolute(path)), contents, options);
+      replace_file(std::filesystem::weakly_canonical(std::filesystem::absolute(path)), source, options);
     }
   } catch (const std::system_error& error) {
     throw std::system_error(error.code(), "cannot write " + path.string());

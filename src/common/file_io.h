@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -19,5 +20,11 @@ struct WriteOptions {
 // Replaces `path` by renaming a temporary file, so that a reader sees the old or the new contents, never a part.
 // Throws std::system_error.
 void write_file_atomically(const std::filesystem::path& path, std::string_view contents, WriteOptions options = {});
+
+using ByteSink = std::function<void(std::string_view)>;
+using ByteSource = std::function<void(const ByteSink&)>;
+
+// The same for contents that `source` passes to the sink in chunks. If `source` throws, `path` is unchanged.
+void write_file_atomically(const std::filesystem::path& path, const ByteSource& source, WriteOptions options = {});
 
 }  // namespace gridse

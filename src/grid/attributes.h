@@ -86,7 +86,9 @@ constexpr std::size_t get_phase_count(Component sensor_component) {
 
 // Returns how many values one sensor has in that column.
 constexpr std::size_t get_column_width(Component sensor_component, std::size_t column) {
-  return column == kSigmaColumn ? 1 : get_phase_count(sensor_component);
+  const bool is_per_phase =
+      column < kSigmaColumn || (column > kSigmaColumn && get_quantity(sensor_component) == Quantity::kPower);
+  return is_per_phase ? get_phase_count(sensor_component) : 1;
 }
 
 }  // namespace gridse::grid

@@ -31,13 +31,14 @@ void read_component(ElementReader& reader, Network& network) {
 
 }  // namespace
 
-Network parse_network(std::string_view json, ViolationList& violations) {
+Network parse_network(std::string_view json, std::size_t violation_limit) {
   const JsonDocument document(json);
   const Dataset dataset = read_dataset(document.get_root(), "input");
   if (dataset.is_batch) {
     throw InputError("is_batch: expected false for a network, got true");
   }
   Network network;
+  ViolationList violations(violation_limit);
   read_components(dataset.scenarios.front(), dataset.columns, UnknownKeys::kIgnore, violations,
                   [&](ElementReader& reader) { read_component(reader, network); });
   // Sensor indices must not depend on the order of the keys in a JSON object.
@@ -48,19 +49,13 @@ Network parse_network(std::string_view json, ViolationList& violations) {
     read_extension(*extension, network, violations);
   }
   validate_network(network, violations);
-  return network;
-}
-
-Network parse_network(std::string_view json) {
-  ViolationList violations;
-  Network network = parse_network(json, violations);
   violations.throw_if_any();
   return network;
 }
 
-Network load_network(const std::filesystem::path& path) {
+Network load_network(const std::filesystem::path& path, std::size_t violation_limit) {
   const std::string json = read_file(path);
-  return call_with_error_context(path.string(), [&] { return parse_network(json); });
+  return call_with_error_context(path.string(), [&] { return parse_network(json, violation_limit); });
 }
 
 std::string format_network(const Network& network) {

@@ -9,13 +9,9 @@
 
 namespace gridse::grid {
 
-// Both return a validated network, or throw an InputError that lists the violations.
-Network parse_network(std::string_view json);
-Network load_network(const std::filesystem::path& path);
-
-// Collects the violations instead; the result is usable only if there are none. Still throws InputError if `json` is
-// not an input dataset at all.
-Network parse_network(std::string_view json, ViolationList& violations);
+// Both return a validated network, or throw an InputError that lists up to `violation_limit` violations.
+Network parse_network(std::string_view json, std::size_t violation_limit = ViolationList::kDefaultLimit);
+Network load_network(const std::filesystem::path& path, std::size_t violation_limit = ViolationList::kDefaultLimit);
 
 // Parsing the result restores every bit of `network`, except that its sensors are then grouped by component.
 std::string format_network(const Network& network);

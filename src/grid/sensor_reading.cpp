@@ -2,6 +2,8 @@
 
 #include <numbers>
 
+#include "grid/planning/branch_model.h"
+
 namespace gridse::grid {
 namespace {
 
@@ -63,13 +65,14 @@ Reading convert_power(const Sensor& sensor) {
 // to their own phase's voltage, so they are averaged without a shift.
 Reading convert_current(const Sensor& sensor, double u_rated) {
   // Scaling the base by the phase count turns the sums below into means.
-  const double base = static_cast<double>(sensor.phases.size()) * kBasePower / (std::numbers::sqrt3 * u_rated);
+  const double base = static_cast<double>(sensor.phases.size()) * compute_base_current(u_rated);
+  const auto& [magnitude_sigma, angle_sigma] = sensor.phases.front().component_sigma;
+  const double magnitude_variance = square(magnitude_sigma.value_or(kAbsent) / base);
+  const double angle_variance = square(angle_sigma.value_or(kAbsent));
   Reading reading{{0, 0}, {0, 0}};
   for (double shift = 0; const SensorValues& phase : sensor.phases) {
     const double magnitude = phase.measured[0].value_or(kAbsent) / base;
     const Complex direction = make_phasor(1, phase.measured[1].value_or(kAbsent) + shift);
-    const double magnitude_variance = square(phase.component_sigma[0].value_or(kAbsent) / base);
-    const double angle_variance = square(phase.component_sigma[1].value_or(kAbsent));
     const double radial_variance = magnitude_variance + square(magnitude * angle_variance) / 2;
     const double tangential_variance = (square(magnitude) + magnitude_variance) * angle_variance;
     reading.value[0] += magnitude * direction.real();

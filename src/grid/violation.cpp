@@ -15,7 +15,7 @@ void ViolationList::add(Violation violation) {
     return;
   }
   if (violations_.size() == limit_) {
-    throw InputError("{}\nstopped after {} errors", format_lines(), limit_);
+    throw InputError("the first {} errors:\n{}", limit_, format_lines());
   }
   violations_.push_back(std::move(violation));
 }
@@ -29,6 +29,9 @@ void ViolationList::add(std::string_view subject, std::string_view field, std::s
 }
 
 void ViolationList::throw_if_any() const {
+  if (violations_.size() > 1) {
+    throw InputError("{} errors:\n{}", violations_.size(), format_lines());
+  }
   if (!violations_.empty()) {
     throw InputError("{}", format_lines());
   }

@@ -25,10 +25,11 @@ std::string format_violation(const Violation& violation);
 
 class ViolationList {
  public:
+  static constexpr std::size_t kDefaultLimit = 20;
   static constexpr std::size_t kUnlimited = std::numeric_limits<std::size_t>::max();
 
   // Once it holds `limit` violations, adding another throws an InputError, which bounds the work spent on bad input.
-  explicit ViolationList(std::size_t limit = 20) : limit_(limit) {}
+  explicit ViolationList(std::size_t limit = kDefaultLimit) : limit_(limit) {}
 
   // Of several violations in one field of one element only the first is kept, since the others follow from it.
   void add(Violation violation);

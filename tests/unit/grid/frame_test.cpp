@@ -1,0 +1,147 @@
+#include "grid/frame.h"
+
+#include <bit>
+#include <random>
+
+#include "common/digest.h"
+#include "grid/network_json.h"
+#include "unit/grid/sample_network.h"
+
+namespace gridse::grid {
+namespace {
+
+using enum Component;
+using testing::DoubleEq;
+using testing::ElementsAre;
+
+class FrameTest : public testing::Test {
+ protected:
+  std::vector<SensorReading> decode_body(std::string_view body) { return decode_frame(catalog_, "default", body); }
+  std::vector<SensorReading> decode_data(std::string_view data, std::string_view attributes = "{}") {
+    return decode_body(make_update_dataset(data, attributes));
+  }
+
+  const SensorCatalog catalog_{parse_network(kSampleNetwork)};
+  const std::vector<SensorUpdate> updates_ = {
+      {36, kAsymCurrentSensor, {{{10, 0}, std::nullopt, {2, 0.1}}, {{11, -2}}, {{12, 2}}}},
+      {31, kSymVoltageSensor, {{{9900.1, std::nullopt}, 50}}},
+      {33, kSymPowerSensor, {{{1e5, -3e4}, std::numeric_limits<double>::infinity()}}},
+      {30, kSymVoltageSensor, {{{10050, -0.3}}}},
+      {34, kAsymPowerSensor, {{{1, 2}}, {{3, 4}, std::nullopt, {9, 9}}, {{5, 6}}}},
+  };
+};
+
+TEST_F(FrameTest, CatalogResolvesStreamsAndTerminalVoltages) {
+  EXPECT_THAT(catalog_.get_stream_names(), ElementsAre("default", "pmu"));
+  EXPECT_THAT(catalog_.get_stream_sensors(1), ElementsAre(5));
+  EXPECT_EQ(catalog_.get_entries()[5].u_rated, 10e3);
+  EXPECT_EQ(catalog_.get_entries()[6].u_rated, 400);
+}
+
+TEST_F(FrameTest, BothFormsDecodeToTheSameBits) {
+  const std::vector<Reading> expected = compute_snapshot_readings(catalog_, updates_, UnlistedValues::kDrop);
+  for (const std::string& body : {encode_json_frame(updates_), encode_binary_frame(updates_)}) {
+    std::vector<Index> sensors;
+    for (const auto& [sensor, reading] : decode_body(body)) {
+      using Bits = std::array<std::uint64_t, 4>;
+      EXPECT_EQ(std::bit_cast<Bits>(reading), std::bit_cast<Bits>(expected[sensor])) << sensor;
+      sensors.push_back(sensor);
+    }
+    EXPECT_THAT(sensors, ElementsAre(0, 1, 3, 4, 6));
+  }
+  EXPECT_TRUE(decode_body(encode_json_frame({})).empty());
+  EXPECT_TRUE(decode_body(encode_binary_frame({})).empty());
+}
+
+TEST_F(FrameTest, BinaryLayoutIsAsDocumented) {
+  const std::vector<SensorUpdate> updates = {{33, kSymPowerSensor, {{{1, -2}}}}};
+  EXPECT_EQ(encode_hex(encode_binary_frame(updates)),
+            "475345460100000001000000"  // header
+            "020000000100000003000000"  // block header
+            "21000000000000000000f03f00000000000000c0");
+}
+
+TEST_F(FrameTest, SigmasCarryOverAndValuesDoNot) {
+  const Reading reading = decode_data(R"({"sym_voltage_sensor": [{"id": 30, "u_measured": 9000}]})").at(0).reading;
+  EXPECT_EQ(reading.value[0], 0.9);
+  EXPECT_THAT(reading.variance[0], DoubleEq(1e-4));
+  EXPECT_FALSE(reading.is_usable(1));
+}
+
+TEST_F(FrameTest, UnlistedValuesAreKeptOnlyOnRequest) {
+  const std::vector<SensorUpdate> updates = {{30, kSymVoltageSensor, {{{9000, std::nullopt}}}}};
+  const std::vector<Reading> kept = compute_snapshot_readings(catalog_, updates, UnlistedValues::kKeep);
+  EXPECT_THAT(kept[0].value, ElementsAre(0.9, 0.1));
+  EXPECT_THAT(kept[3].value, ElementsAre(0.1, 0.02));
+  EXPECT_FALSE(compute_snapshot_readings(catalog_, updates, UnlistedValues::kDrop)[3].is_usable(0));
+}
+
+TEST_F(FrameTest, OmittedIdsAreThoseOfTheStream) {
+  const auto readings = decode_data(R"({"sym_voltage_sensor": [[9000, 1], [8000, 1]]})",
+                                    R"({"sym_voltage_sensor": ["u_measured", "u_sigma"]})");
+  EXPECT_EQ(readings.at(1).sensor, 1);
+  EXPECT_EQ(readings.at(1).reading.value[0], 0.8);
+}
+
+TEST_F(FrameTest, RejectsInvalidJsonFrames) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {R"({"sym_voltage_sensor": [{"id": 99}]})", "sym_voltage_sensor 99: id: unknown"},
+      {R"({"sym_voltage_sensor": [{"id": 33}]})",
+       "33: id: the element with this ID is of the component sym_power_sensor"},
+      {R"({"sym_current_sensor": [{"id": 35}]})", R"(35: id: belongs to stream "pmu", not "default")"},
+      {R"({"sym_voltage_sensor": [{"id": 30}, {"id": 31}, {"id": 30}]})", "sym_voltage_sensor 30: id: duplicate"},
+      {R"({"sym_voltage_sensor": [{"id": 30, "u_measured": "inf"}]})", "30: u_measured: expected a finite number"},
+      {R"({"sym_voltage_sensor": [{"id": 30, "u_measured": 1, "u_measured": 2}]})", "30: u_measured: duplicate key"},
+      {R"({"sym_voltage_sensor": [{"id": 30, "u_sigma": 0}]})", "30: u_sigma: expected a positive number"},
+      {R"({"sym_voltage_sensor": [{"id": 31, "u_measured": 1}]})", "31: u_sigma: missing"},
+      {R"({"sym_voltage_sensor": [{"u_measured": 1}]})", "a list without IDs must have all 2 elements, got 1"},
+      {R"({"sym_voltage_sensor": [{"u_measured": 1}, {"id": 30}]})", "sym_voltage_sensor[0]: id: missing"},
+      {R"({"line": [{"id": 10, "to_status": 1}]})", "line: a frame holds only sensors"},
+      {"[{}]", "is_batch: expected false"},
+  };
+  for (const auto& test_case : cases) {
+    EXPECT_THAT([&] { decode_data(test_case.first); }, throws_input_error(test_case.second));
+  }
+  EXPECT_THAT([&] { decode_frame(catalog_, "ami", encode_binary_frame({})); },
+              throws_input_error(R"(unknown stream "ami")"));
+}
+
+TEST_F(FrameTest, RejectsInvalidBinaryFrames) {
+  const std::string body = encode_binary_frame(updates_);
+  const auto decode_with_byte = [&](std::size_t offset, char byte) {
+    decode_body(std::string(body).replace(offset, 1, 1, byte));
+  };
+  EXPECT_THAT([&] { decode_with_byte(4, 2); }, throws_input_error("version: expected 1, got 2"));
+  EXPECT_THAT([&] { decode_with_byte(12, 6); }, throws_input_error("sensor_type: expected 0 to 5, got 6"));
+  EXPECT_THAT([&] { decode_with_byte(19, -1); }, throws_input_error("truncated"));
+  EXPECT_THAT([&] { decode_with_byte(20, 9); }, throws_input_error("sym_voltage_sensor has no column at bit 3"));
+  EXPECT_THAT([&] { decode_body(body + "xy"); }, throws_input_error("2 bytes after its last block"));
+  for (std::size_t length = 0; length < body.size(); ++length) {
+    EXPECT_THROW(decode_body(body.substr(0, length)), InputError) << length;
+  }
+  const std::vector<SensorUpdate> infinite = {{33, kSymPowerSensor, {{{1, -std::numeric_limits<double>::infinity()}}}}};
+  EXPECT_THAT([&] { decode_body(encode_binary_frame(infinite)); },
+              throws_input_error("33: q_measured: expected a finite number, got -inf"));
+}
+
+TEST_F(FrameTest, CorruptFramesAreRejectedOrYieldValidReadings) {
+  std::mt19937 random(1);
+  for (const std::string& original : {encode_json_frame(updates_), encode_binary_frame(updates_)}) {
+    for (int trial = 0; trial < 5000; ++trial) {
+      std::string body = original;
+      body[random() % body.size()] = static_cast<char>(random());
+      try {
+        for (const auto& [sensor, reading] : decode_body(body)) {
+          ASSERT_THAT(reading.variance, testing::Each(testing::Gt(0)));
+          ASSERT_TRUE(!reading.is_usable(0) || std::isfinite(reading.value[0]));
+          ASSERT_TRUE(!reading.is_usable(1) || std::isfinite(reading.value[1]));
+        }
+      } catch (const InputError& error) {
+        ASSERT_STRNE(error.what(), "");
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace gridse::grid

@@ -1,0 +1,102 @@
+#include "grid/sensor_reading.h"
+
+#include <gmock/gmock.h>
+
+#include <numbers>
+
+namespace gridse::grid {
+namespace {
+
+using enum Component;
+using std::numbers::pi;
+using std::numbers::sqrt3;
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+// The rated voltage at which the base current is 100 A.
+constexpr double kVoltageFor100A = 1e4 / sqrt3;
+
+auto is_near(double first, double second) {
+  return testing::ElementsAre(testing::DoubleNear(first, 1e-14), testing::DoubleNear(second, 1e-14));
+}
+
+Sensor make_sensor(Component component, std::initializer_list<SensorValues> phases) {
+  return {.component = component, .phases = phases};
+}
+
+TEST(SensorReading, VoltageAngleSharesTheMagnitudeVariance) {
+  const Reading reading = compute_reading(make_sensor(kSymVoltageSensor, {{{10100, 0.2}, 100}}), 1e4);
+  EXPECT_THAT(reading.value, is_near(1.01, 0.2));
+  EXPECT_THAT(reading.variance, is_near(1e-4, 1e-4));
+}
+
+TEST(SensorReading, AbsentValuesAreNotUsable) {
+  const auto get_usable_parts = [](Component component, const SensorValues& values) {
+    const Reading reading = compute_reading(make_sensor(component, {values}), 1e4);
+    return std::pair(reading.is_usable(0), reading.is_usable(1));
+  };
+  EXPECT_EQ(get_usable_parts(kSymVoltageSensor, {{1e4, std::nullopt}, 1}), std::pair(true, false));
+  EXPECT_EQ(get_usable_parts(kSymVoltageSensor, {{std::nullopt, 0.1}, 1}), std::pair(false, false));
+  EXPECT_EQ(get_usable_parts(kSymPowerSensor, {{std::nullopt, 5}, 1}), std::pair(false, true));
+  EXPECT_EQ(get_usable_parts(kSymCurrentSensor, {.component_sigma = {1, 1}}), std::pair(false, false));
+}
+
+TEST(SensorReading, InfiniteVarianceDisablesBothPartsAndKeepsTheValues) {
+  for (const Sensor& sensor : {make_sensor(kSymVoltageSensor, {{{1e4, 0}, 1e300}}),
+                               make_sensor(kSymPowerSensor, {{{1, 2}, 1, {1, kInfinity}}}),
+                               make_sensor(kSymCurrentSensor, {{{1, 0}, std::nullopt, {kInfinity, 1}}}),
+                               make_sensor(kSymCurrentSensor, {{{0, 0}, std::nullopt, {1, kInfinity}}})}) {
+    const Reading reading = compute_reading(sensor, 1e4);
+    EXPECT_THAT(reading.variance, testing::Each(kInfinity));
+    EXPECT_TRUE(std::isfinite(reading.value[0]));
+  }
+}
+
+TEST(SensorReading, AsymmetricVoltageIsThePositiveSequenceOrTheMeanMagnitude) {
+  Sensor sensor =
+      make_sensor(kAsymVoltageSensor, {{{100, 0}, 1}, {{100, -2 * pi / 3 + 0.3}}, {{100, 2 * pi / 3 - 0.3}}});
+  const Reading phasor = compute_reading(sensor, 100 * sqrt3);
+  EXPECT_THAT(phasor.value, is_near((1 + 2 * std::cos(0.3)) / 3, 0));
+  EXPECT_THAT(phasor.variance, is_near(1e-4, 1e-4));
+
+  sensor.phases[2].measured[1].reset();
+  const Reading magnitude = compute_reading(sensor, 100 * sqrt3);
+  EXPECT_NEAR(magnitude.value[0], 1, 1e-14);
+  EXPECT_FALSE(magnitude.is_usable(1));
+}
+
+TEST(SensorReading, PowerSigmaIsSplitUnlessComponentSigmasOverrideIt) {
+  EXPECT_THAT(compute_reading(make_sensor(kSymPowerSensor, {{{1, 2}, 2e4}}), 1e4).variance, is_near(2e-4, 2e-4));
+  const Reading reading = compute_reading(make_sensor(kSymPowerSensor, {{{2e6, -1e6}, kInfinity, {1e4, 2e4}}}), 1e4);
+  EXPECT_THAT(reading.value, is_near(2, -1));
+  EXPECT_THAT(reading.variance, is_near(1e-4, 4e-4));
+}
+
+TEST(SensorReading, AsymmetricPowerHasThreeTimesTheSumOfThePhaseVariances) {
+  const SensorValues phase{{1e6, 2e6}, std::nullopt, {1e4, 2e4}};
+  const Reading reading = compute_reading(make_sensor(kAsymPowerSensor, {phase, phase, phase}), 1e4);
+  EXPECT_THAT(reading.value, is_near(3, 6));
+  EXPECT_THAT(reading.variance, is_near(9e-4, 36e-4));
+}
+
+TEST(SensorReading, CurrentVarianceHasSecondOrderTerms) {
+  const Reading reading =
+      compute_reading(make_sensor(kSymCurrentSensor, {{{200, pi / 2}, std::nullopt, {10, 0.2}}}), kVoltageFor100A);
+  EXPECT_THAT(reading.value, is_near(0, 2));
+  EXPECT_THAT(reading.variance, is_near(4.01 * 0.04, 0.01 + 4 * 0.0016 / 2));
+}
+
+TEST(SensorReading, BalancedAsymmetricCurrentEqualsTheSymmetricOneWithAThirdOfTheVariance) {
+  const SensorValues phase_a{{200, 0.4}, std::nullopt, {10, 0.2}};
+  const Reading expected = compute_reading(make_sensor(kSymCurrentSensor, {phase_a}), kVoltageFor100A);
+  const Sensor local = make_sensor(kAsymCurrentSensor, {phase_a, {{200, 0.4}}, {{200, 0.4}}});
+  Sensor global = make_sensor(kAsymCurrentSensor, {phase_a, {{200, 0.4 - 2 * pi / 3}}, {{200, 0.4 + 2 * pi / 3}}});
+  global.angle_measurement_type = AngleType::kGlobal;
+  for (const Sensor& sensor : {local, global}) {
+    const Reading reading = compute_reading(sensor, kVoltageFor100A);
+    EXPECT_THAT(reading.value, is_near(expected.value[0], expected.value[1]));
+    EXPECT_THAT(reading.variance, is_near(expected.variance[0] / 3, expected.variance[1] / 3));
+  }
+}
+
+}  // namespace
+}  // namespace gridse::grid
