@@ -32,29 +32,32 @@ void validate_live_change(const ElementChange& change, const Network& network, E
   });
 }
 
+// Swaps each value that `change` gives with the element's, which turns `change` into its inverse.
 template <typename Element>
-void apply_element_change(const ElementChange& change, Element& element) {
-  const auto assign_if_given = [](auto& member, const auto& value) {
+void swap_attributes(ElementChange& change, Element& element) {
+  const auto swap_if_given = [](auto& member, auto& value) {
     if (value) {
-      member = *value;
+      std::swap(member, *value);
     }
   };
   if constexpr (requires { element.sides; }) {
     for (std::size_t side = 0; side < element.sides.size(); ++side) {
-      assign_if_given(element.sides[side].status, change.statuses[side]);
+      swap_if_given(element.sides[side].status, change.statuses[side]);
     }
   } else if constexpr (requires { element.from_status; }) {
-    assign_if_given(element.from_status, change.statuses[0]);
-    assign_if_given(element.to_status, change.statuses[1]);
+    swap_if_given(element.from_status, change.statuses[0]);
+    swap_if_given(element.to_status, change.statuses[1]);
   } else if constexpr (requires { element.status; }) {
-    assign_if_given(element.status, change.statuses[0]);
+    swap_if_given(element.status, change.statuses[0]);
   }
   if constexpr (requires { element.tap_pos; }) {
-    assign_if_given(element.tap_pos, change.tap_pos);
+    if (change.tap_pos) {
+      change.tap_pos = std::exchange(element.tap_pos, change.tap_pos).value_or(element.tap_nom);
+    }
   }
   if constexpr (std::is_same_v<Element, Shunt>) {
-    assign_if_given(element.g1, change.g1);
-    assign_if_given(element.b1, change.b1);
+    swap_if_given(element.g1, change.g1);
+    swap_if_given(element.b1, change.b1);
   }
 }
 
@@ -91,17 +94,19 @@ std::string format_topology_change(const TopologyChange& change) {
   return format_components([&](const ElementSink& sink) { emit_elements(sorted_change, sink); });
 }
 
-void apply_topology_change(const TopologyChange& change, const ElementIndex& index, Network& network) {
+TopologyChange apply_topology_change(const TopologyChange& change, const ElementIndex& index, Network& network) {
   ViolationList violations;
   UpdateTargetValidator targets(index, violations);
   for (const ElementChange& element : change) {
     targets.validate_target(element.component, element.id);
   }
   violations.throw_if_any();
-  for (const ElementChange& element_change : change) {
+  TopologyChange inverse = change;
+  for (ElementChange& element_change : inverse) {
     visit_element(network, index.get_element(element_change.id),
-                  [&](auto& element) { apply_element_change(element_change, element); });
+                  [&](auto& element) { swap_attributes(element_change, element); });
   }
+  return inverse;
 }
 
 }  // namespace gridse::grid

@@ -31,7 +31,7 @@ TopologyChange parse_topology_change(std::string_view json, const Network& netwo
 // Returns canonical JSON: changes that set the same attributes to the same values have the same bytes.
 std::string format_topology_change(const TopologyChange& change);
 
-// Applies all of `change`, or throws InputError and leaves `network` unchanged.
-void apply_topology_change(const TopologyChange& change, const ElementIndex& index, Network& network);
+// Applies all of `change`, or throws InputError and leaves `network` unchanged. Returns the change that undoes it.
+TopologyChange apply_topology_change(const TopologyChange& change, const ElementIndex& index, Network& network);
 
 }  // namespace gridse::grid

@@ -14,7 +14,7 @@ class TopologyChangeTest : public testing::Test {
   const ElementIndex index_{network_};
 };
 
-TEST_F(TopologyChangeTest, SetsOnlyTheGivenAttributes) {
+TEST_F(TopologyChangeTest, SetsOnlyTheGivenAttributesAndReturnsTheInverse) {
   Network expected = network_;
   expected.lines[0].from_status = false;
   expected.transformers[0].tap_pos = -9;
@@ -24,7 +24,12 @@ TEST_F(TopologyChangeTest, SetsOnlyTheGivenAttributes) {
   const TopologyChange change = parse_change(R"({
       "line": [{"id": 10, "from_status": 0}], "transformer": [{"id": 13, "tap_pos": -9, "to_status": null}],
       "three_winding_transformer": [{"id": 14, "status_2": 1, "tap_pos": 1}], "sym_gen": [{"id": 24, "status": 1}]})");
-  apply_topology_change(change, index_, network_);
+  const TopologyChange inverse = apply_topology_change(change, index_, network_);
+  EXPECT_EQ(network_, expected);
+
+  expected = parse_network(kSampleNetwork);
+  expected.transformers[0].tap_pos = expected.three_winding_transformers[0].tap_pos = 0;  // tap_nom, the default
+  apply_topology_change(inverse, index_, network_);
   EXPECT_EQ(network_, expected);
 }
 
