@@ -56,7 +56,7 @@ struct BusSolution {
 // The final state of a measurement, from the level that used or rejected it.
 struct Verdict {
   MeasurementState state = MeasurementState::kActive;
-  bool is_ambiguous = false;
+  FaultCause cause = FaultCause::kSensor;
   // The variance of each weighted residual. For an active measurement it is 0 if nothing checks it, and at most 1.
   std::array<double, 2> residual_variances{};
   // The sum of squared weighted residuals that the linearized model predicts.

@@ -140,7 +140,7 @@ std::string encode_correction(const Correction& correction) {
   for (const Verdict& verdict : correction.verdicts) {
     wire::Verdict& entry = *message.add_verdicts();
     entry.set_state(static_cast<std::uint32_t>(verdict.state));
-    entry.set_is_ambiguous(verdict.is_ambiguous);
+    entry.set_cause(static_cast<std::uint32_t>(verdict.cause));
     entry.set_first_residual_variance(verdict.residual_variances[0]);
     entry.set_second_residual_variance(verdict.residual_variances[1]);
     entry.set_linear_cost(verdict.linear_cost);
@@ -162,7 +162,7 @@ Correction decode_correction(std::string_view bytes) {
   require_consistent(correction.steps.size() == size, "steps");
   require_consistent(correction.covariance_root.size() == size * size, "covariance_root");
   for (const wire::Verdict& entry : message.verdicts()) {
-    correction.verdicts.push_back({static_cast<MeasurementState>(entry.state()), entry.is_ambiguous(),
+    correction.verdicts.push_back({static_cast<MeasurementState>(entry.state()), static_cast<FaultCause>(entry.cause()),
                                    std::array{entry.first_residual_variance(), entry.second_residual_variance()},
                                    entry.linear_cost(), entry.chi_square()});
   }

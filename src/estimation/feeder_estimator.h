@@ -16,6 +16,7 @@
 
 namespace gridse::estimation {
 
+struct FeederModel;
 struct ZonePass;
 struct FeederPass;
 
@@ -36,13 +37,8 @@ class FeederEstimator {
 
   [[nodiscard]] FeederResult apply_correction(const FeederPass& pass, const Correction& correction) const;
 
-  // For offline convergence: the way up again, linearized at the corrected voltages and with the same rejections.
-  [[nodiscard]] std::shared_ptr<const FeederPass> repeat_pass(const FeederPass& pass,
-                                                              const Correction& correction) const;
-
- private:
-  struct Model;
-  std::shared_ptr<Model> model_;
+   private:
+  std::shared_ptr<const FeederModel> model_;
 };
 
 const BorderFactor& get_border_factor(const FeederPass& pass);

@@ -34,6 +34,13 @@ enum class MeasurementState : std::uint8_t {
   kUnused,       // not evidently wrong, but not usable
 };
 
+// What most likely made a rejected measurement fail.
+enum class FaultCause : std::uint8_t {
+  kSensor,
+  kUnclear,       // another measurement explains the residuals almost as well, or no sensor fault is this large
+  kClosedSwitch,  // a branch at its bus is closed, though reported open
+};
+
 struct Term {
   Index bus = 0;
   Complex admittance;
@@ -54,8 +61,9 @@ struct Measurement {
   MeasurementState state = MeasurementState::kActive;
   // Lies on a border between feeders, where only the substation coordinator sees the readings that check it.
   bool is_on_feeder_border = false;
-  // Rejected although another measurement explains the residuals almost as well.
-  bool is_ambiguous = false;
+  // An injection at a bus where a branch with an open end is attached.
+  bool is_at_open_branch = false;
+  FaultCause cause = FaultCause::kSensor;
   Complex value;
   std::array<double, 2> weights{};  // 1 / sigma of the real and imaginary part; 0 where absent
   Index first_term = 0;

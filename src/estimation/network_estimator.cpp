@@ -3,6 +3,7 @@
 #include <atomic>
 #include <future>
 
+#include "estimation/feeder_step.h"
 #include "estimation/substation_solver.h"
 
 namespace gridse::estimation {
@@ -85,7 +86,7 @@ std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
   Pass pass = run_first_pass(readings);
   for (int count = 1; count < kPassLimit; ++count) {
     Pass next = run_pass([&](std::size_t feeder) {
-      return feeders_[feeder].repeat_pass(*pass.feeders[feeder], pass.corrections[feeder]);
+      return std::make_shared<FeederPass>(repeat_feeder_step(*pass.feeders[feeder], pass.corrections[feeder]));
     });
     const double change = compute_largest_change(pass.results, next.results);
     pass = std::move(next);

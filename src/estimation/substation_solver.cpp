@@ -1,6 +1,6 @@
 #include "estimation/substation_solver.h"
 
-#include <boost/pending/disjoint_sets.hpp>
+#include "common/disjoint_sets.h"
 #include <unordered_set>
 
 #include "estimation/level/bad_data.h"
@@ -9,6 +9,8 @@
 
 namespace gridse::estimation {
 namespace {
+
+constexpr double kBorderTolerance = 1e-4;
 
 // Returns the reference buses of the islands without a phasor. Fragments that end at a missing feeder may be joined
 // through it, so they count as one island: its angles are never published in two frames.
@@ -22,20 +24,20 @@ std::unordered_set<Id> find_reference_buses(std::span<const BorderFactor* const>
     }
   }
   const std::size_t missing_feeder = fragments.size();
-  boost::disjoint_sets_with_storage<> islands(missing_feeder + 1);
+  DisjointSets islands(missing_feeder + 1);
   for (std::size_t index = 0; index < fragments.size(); ++index) {
     for (const Id bus : fragments[index]->overlap_buses) {
-      islands.union_set(index, owners.try_emplace(bus, missing_feeder).first->second);
+      islands.merge_sets(index, owners.try_emplace(bus, missing_feeder).first->second);
     }
   }
   std::vector<bool> has_phasor(missing_feeder + 1);
   for (std::size_t index = 0; index < fragments.size(); ++index) {
-    if (fragments[index]->has_phasor) has_phasor[islands.find_set(index)] = true;
+    if (fragments[index]->has_phasor) has_phasor[islands.find_root(index)] = true;
   }
   std::unordered_set<Id> references;
   for (std::size_t index = 0; index < fragments.size(); ++index) {
     const std::optional<Id> bus = fragments[index]->reference_bus;
-    if (bus && !has_phasor[islands.find_set(index)]) references.insert(*bus);
+    if (bus && !has_phasor[islands.find_root(index)]) references.insert(*bus);
   }
   return references;
 }
@@ -58,8 +60,7 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
   thread_local EliminationTreeCache cache;
   Level level(std::move(problem), cache);
   estimate_level(level, options.reject_bad_data ? RejectionPolicy::kMostLikely : RejectionPolicy::kNone);
-  level.converge_to_optimum(1e-5);
-  level.eliminate_undamped();
+  level.converge_to_optimum(kBorderTolerance);
   return solve_level(level, {}).corrections;
 }
 

@@ -91,13 +91,15 @@ IndexLists flatten_lists(std::span<const std::vector<Index>> lists) {
 
 }  // namespace
 
-ZoneModel::ZoneModel(const grid::ZonePlan& plan) : plan_(&plan) {
+ZoneModel::ZoneModel(const grid::ZonePlan& plan) : plan_(&plan), has_open_branch_(plan.buses.size()),
+      is_busbar_zone_(2 * std::ranges::count(plan.buses, grid::BusScope::kSubstation, &grid::PlanBus::scope) > std::ssize(plan.buses)) {
   std::vector<std::vector<Term>> terms(plan.buses.size());
   for (Index bus = 0; bus < terms.size(); ++bus) terms[bus].push_back({.bus = bus});
   for (const grid::PlanBranch& branch : plan.branches) {
     for (std::size_t end = 0; end < 2; ++end) {
       const std::optional<Index> bus = branch.ends[end].bus;
       if (bus && branch.ends[end].is_closed) add_branch_current(terms[*bus], branch, end);
+      if (bus && !branch.is_closed()) has_open_branch_[*bus] = true;
     }
   }
   std::vector<std::vector<Index>> appliances(plan.buses.size());
@@ -229,7 +231,9 @@ MeasurementSet ZoneModel::build_measurements(std::span<const Reading> readings, 
   for (Index bus = 0; bus < plan_->owned_bus_count; ++bus) {
     if (!plan_->buses[bus].is_energized) continue;
     append_voltages(bus, readings, !options.reject_bad_data, set);
+    const std::size_t first_injection = set.items.size();
     append_injections(bus, readings, set);
+    for (Measurement& item : std::span(set.items).subspan(first_injection)) item.is_at_open_branch = has_open_branch_[bus];
   }
   for (const Index sensor : flow_sensors_) append_flow(sensor, readings[sensor], set);
 
@@ -237,7 +241,7 @@ MeasurementSet ZoneModel::build_measurements(std::span<const Reading> readings, 
   for (Measurement& item : set.items) {
     const Index bus = set.get_bus(item);
     item.is_on_feeder_border =
-        !item.is_constraint() && bus < plan_->owned_bus_count && plan_->buses[bus].scope == grid::BusScope::kSubstation;
+        !item.is_constraint() && (is_busbar_zone_ || item.get_row_count() == 1) && bus < plan_->owned_bus_count && plan_->buses[bus].scope == grid::BusScope::kSubstation;
     // An angle follows its magnitude, and shares its verdict.
     if (item.kind != MeasurementKind::kAngle) was_plausible = is_plausible(item, options);
     if (!was_plausible) item.state = MeasurementState::kImplausible;

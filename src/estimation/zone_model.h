@@ -30,10 +30,13 @@ class ZoneModel {
   IndexLists injecting_appliances_;
   std::vector<Index> first_injection_terms_{0};
   std::vector<Term> injection_terms_;
+  std::vector<bool> has_open_branch_;
   // By appliance.
   IndexLists appliance_sensors_;
   // On closed branches and connected shunts.
   std::vector<Index> flow_sensors_;
+  // Most of its buses are shared with other feeders, so it cannot check its own flows.
+  bool is_busbar_zone_ = false;
 };
 
 }  // namespace gridse::estimation

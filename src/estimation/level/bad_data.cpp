@@ -6,6 +6,7 @@ namespace gridse::estimation {
 namespace {
 
 constexpr int kRoundLimit = 48;
+constexpr double kSoftenedConstraintSigma = 3e-4;  // pu
 // A linearization that a gross error has displaced resolves that error to about 1 / sqrt(this) of its size.
 constexpr double kLargestResolvedChiSquare = 400;
 // Measurements below this fraction of the largest chi-square wait for a later round.
@@ -13,7 +14,8 @@ constexpr double kCandidateFraction = 0.25;
 // A measurement with this residual variance is outweighed by those that check it.
 constexpr double kOutweighedVariance = 0.6;
 constexpr double kCertainProbability = 0.999;
-constexpr double kUnambiguousProbability = 0.9;
+constexpr double kClearProbability = 0.5;
+constexpr double kChildRivalRatio = 0.9;
 // A child's factor, not a measurement, is the cause if it explains this many times as much.
 constexpr double kChildCauseRatio = 3;
 
@@ -21,7 +23,7 @@ struct Candidate {
   std::size_t index = 0;
   ResidualStatistics statistics;
   double chi_square = 0;
-  double score = 0;
+  FaultAssessment fault;
 
   [[nodiscard]] bool is_outweighed() const { return statistics.covariance.diagonal().minCoeff() > kOutweighedVariance; }
 };
@@ -43,18 +45,20 @@ std::vector<Candidate> find_candidates(const Level& level, const Posterior& post
   std::erase_if(candidates, [&](const Candidate& entry) { return entry.chi_square < kCandidateFraction * largest; });
   for (Candidate& candidate : candidates) {
     const Measurement& item = measurements.items[candidate.index];
-    candidate.score = compute_fault_score(item, measurements.get_contributions(item), candidate.statistics,
+    candidate.fault = assess_fault(item, measurements.get_contributions(item), candidate.statistics,
                                           std::max(1.0, largest / kLargestResolvedChiSquare));
   }
-  std::erase_if(candidates, [](const Candidate& candidate) { return std::isnan(candidate.score); });
-  std::ranges::stable_sort(candidates, std::greater(), &Candidate::score);
+  std::erase_if(candidates, [](const Candidate& candidate) { return std::isnan(candidate.fault.score); });
+  std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& entry) { return entry.fault.score; });
   return candidates;
 }
 
 class BadDataSearch {
  public:
   BadDataSearch(Level& level, RejectionPolicy policy)
-      : level_(&level), policy_(policy), was_restored_(level.get_problem().measurements.items.size()) {}
+      : level_(&level), policy_(policy), was_restored_(level.get_problem().measurements.items.size()) {
+    if (policy == RejectionPolicy::kMostLikely) soften_open_branch_constraints();
+  }
 
   Consistency run_rounds() {
     for (int round = 0;; ++round) {
@@ -74,13 +78,24 @@ class BadDataSearch {
     }
   }
 
-  // Returns whether any child had been excluded.
-  bool restore_children() {
+  // Undoes the changes that only served the search. Returns whether there were any.
+  bool restore_problem() {
     for (const std::size_t child : excluded_children_) level_->set_child_active(child, true);
-    return !excluded_children_.empty();
+    for (const auto& [index, weight] : constraint_weights_) level_->set_measurement_weight(index, weight);
+    return !excluded_children_.empty() || !constraint_weights_.empty();
   }
 
  private:
+  // A zero injection beside an open switch can be wrong, but an exact constraint has no residual to test.
+  void soften_open_branch_constraints() {
+    const std::vector<Measurement>& items = level_->get_problem().measurements.items;
+    for (std::size_t index = 0; index < items.size(); ++index) {
+      if (!items[index].is_constraint() || !items[index].is_at_open_branch) continue;
+      constraint_weights_.emplace_back(index, items[index].weights[0]);
+      level_->set_measurement_weight(index, 1 / kSoftenedConstraintSigma);
+    }
+  }
+
   // Undoes rejections that only another error had caused.
   bool restore_consistent_measurements(const Posterior& posterior) {
     const std::vector<Measurement>& items = level_->get_problem().measurements.items;
@@ -125,7 +140,7 @@ class BadDataSearch {
       excluded_children_.push_back(child);
       return true;
     }
-    if (policy_ == RejectionPolicy::kCertain && child_excess > kUnambiguousProbability * explained) {
+    if (policy_ == RejectionPolicy::kCertain && child_excess > kChildRivalRatio * explained) {
       // The child that holds a deferred voltage reading's bus always explains it too, but only by an implausible flow.
       const Measurement& item = level_->get_problem().measurements.items[best.index];
       if (item.get_row_count() != 1 || !best.is_outweighed()) return false;
@@ -133,9 +148,11 @@ class BadDataSearch {
     if (best.is_outweighed()) return reject_outweighed(candidates);
 
     double total_odds = 0;
-    for (const Candidate& candidate : candidates) total_odds += std::exp(candidate.score - best.score);
-    if (policy_ == RejectionPolicy::kCertain && 1 / total_odds < kCertainProbability) return false;
-    level_->set_measurement_state(best.index, MeasurementState::kRejected, 1 / total_odds < kUnambiguousProbability);
+    for (const Candidate& candidate : candidates) total_odds += std::exp(candidate.fault.score - best.fault.score);
+    const bool is_certain = best.fault.cause == FaultCause::kSensor && 1 / total_odds > kCertainProbability;
+    if (policy_ == RejectionPolicy::kCertain && !is_certain) return false;
+    const bool is_clear = 1 / total_odds > kClearProbability;
+    level_->set_measurement_state(best.index, MeasurementState::kRejected, is_clear ? best.fault.cause : FaultCause::kUnclear);
     return true;
   }
 
@@ -155,6 +172,7 @@ class BadDataSearch {
   RejectionPolicy policy_;
   std::vector<bool> was_restored_;
   std::vector<std::size_t> excluded_children_;
+  std::vector<std::pair<std::size_t, double>> constraint_weights_;
 };
 
 }  // namespace
@@ -168,8 +186,8 @@ Consistency estimate_level(Level& level, RejectionPolicy policy) {
   if (policy != RejectionPolicy::kNone) {
     BadDataSearch search(level, policy);
     consistency = search.run_rounds();
-    if (!search.restore_children() && consistency != Consistency::kDiverged) return consistency;
-    consistency = Consistency::kInconsistent;
+    if (!search.restore_problem() && consistency != Consistency::kDiverged) return consistency;
+    if (consistency == Consistency::kDiverged) consistency = Consistency::kInconsistent;
   }
   if (!level.find_linearization_point()) consistency = Consistency::kDiverged;
   level.eliminate_undamped();

@@ -107,10 +107,10 @@ std::vector<Verdict> judge_measurements(const Level& level, const Correction& co
     const Measurement& item = items[index];
     if (item.state == MeasurementState::kDeferred) {
       verdicts[index] = *deferred++;
-    } else if (!item.is_constraint()) {
+    } else if (!item.is_constraint() || !item.is_active()) {
       const ResidualStatistics statistics = posterior.compute_residual_statistics(index);
       verdicts[index] = {.state = item.state,
-                         .is_ambiguous = item.is_ambiguous,
+                         .cause = item.cause,
                          .residual_variances = {statistics.covariance(0, 0), statistics.covariance(1, 1)},
                          .linear_cost = statistics.residuals.squaredNorm(),
                          .chi_square = statistics.compute_chi_square()};

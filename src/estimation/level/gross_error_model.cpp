@@ -16,16 +16,37 @@ constexpr double kTypicalVoltageError = 0.1;  // pu or rad
 struct ErrorScale {
   double multiple;
   double probability;
+  FaultCause cause;
 };
-constexpr std::array<ErrorScale, 4> kErrorScales{{{0.3, 0.2}, {1, 0.2}, {5, 0.01}, {1000, 1e-4}}};
+constexpr std::array<ErrorScale, 4> kErrorScales{{{0.3, 0.2, FaultCause::kSensor},
+                                                  {1, 0.2, FaultCause::kSensor},
+                                                  {3, 0.01, FaultCause::kSensor},
+                                                  {100, 1e-4, FaultCause::kUnclear}}};
 
-double add_logarithms(double first, double second) {
-  return std::max(first, second) + std::log1p(std::exp(-std::abs(first - second)));
-}
+// Of a switch that is closed though reported open.
+constexpr double kClosedSwitchProbability = 0.2;
+constexpr double kTypicalSwitchFlow = 1;  // pu
+
+// Adds up the likelihoods of the ways in which one measurement can be wrong, and keeps the cause of the largest.
+class Mixture {
+ public:
+  void add_hypothesis(double score, FaultCause cause) {
+    if (score > largest_score_) {
+      largest_score_ = score;
+      total_.cause = cause;
+    }
+    total_.score = std::max(total_.score, score) + std::log1p(std::exp(-std::abs(total_.score - score)));
+  }
+  [[nodiscard]] FaultAssessment get_total() const { return total_; }
+
+ private:
+  double largest_score_ = -std::numeric_limits<double>::infinity();
+  FaultAssessment total_{largest_score_};
+};
 
 }  // namespace
 
-double compute_fault_score(const Measurement& item, std::span<const Contribution> contributions,
+FaultAssessment assess_fault(const Measurement& item, std::span<const Contribution> contributions,
                            const ResidualStatistics& statistics, double variance_scale) {
   const auto apply_weights = [&](Complex value) {
     return Eigen::Vector2d(item.weights[0] * value.real(), item.weights[1] * value.imag());
@@ -44,22 +65,28 @@ double compute_fault_score(const Measurement& item, std::span<const Contribution
     if (size == Complex()) odds = kZeroReadingOdds;
   }
 
-  double score = -std::numeric_limits<double>::infinity();
-  for (const auto [multiple, probability] : kErrorScales) {
-    const double variance = multiple * multiple * typical_error * typical_error;
-    const Eigen::Matrix2d precision = Eigen::Matrix2d::Identity() + variance * curvature;
-    const double gain = variance * gradient.dot(precision.inverse() * gradient);
-    score = add_logarithms(score, std::log(odds * probability) + ((gain - std::log(precision.determinant())) / 2));
+  const auto compute_normal_score = [&](double sigma) {
+    const Eigen::Matrix2d precision = Eigen::Matrix2d::Identity() + sigma * sigma * curvature;
+    return ((sigma * sigma * gradient.dot(precision.inverse() * gradient)) - std::log(precision.determinant())) / 2;
+  };
+  Mixture mixture;
+  for (const auto [multiple, probability, cause] : kErrorScales) {
+    mixture.add_hypothesis(std::log(odds * probability) + compute_normal_score(multiple * typical_error), cause);
   }
-  if (item.kind == MeasurementKind::kAngle) return score;
+  if (item.is_at_open_branch) {
+    mixture.add_hypothesis(std::log(kClosedSwitchProbability) + compute_normal_score(item.weights[0] * kTypicalSwitchFlow),
+                           FaultCause::kClosedSwitch);
+  }
+  if (item.is_constraint()) return {mixture.get_total().score, FaultCause::kClosedSwitch};
+  if (item.kind == MeasurementKind::kAngle) return {mixture.get_total().score, FaultCause::kSensor};
   for (const Contribution& contribution : contributions) {
     for (const double ratio : kFaultRatios) {
       const Eigen::Vector2d error = apply_weights((1 - ratio) * contribution.value);
-      score = add_logarithms(
-          score, std::log(kFaultRatioProbability) + error.dot(gradient) - (error.dot(curvature * error) / 2));
+      mixture.add_hypothesis(std::log(kFaultRatioProbability) + error.dot(gradient) - (error.dot(curvature * error) / 2),
+                             FaultCause::kSensor);
     }
   }
-  return score;
+  return mixture.get_total();
 }
 
 }  // namespace gridse::estimation

@@ -13,9 +13,14 @@ namespace gridse::estimation {
 // Ratios of the true value to the reading under common wiring and scaling faults.
 inline constexpr std::array<double, 5> kFaultRatios{-1, std::numbers::sqrt3, std::numbers::inv_sqrt3, 1e-3, 1e3};
 
-// Returns the logarithm of the likelihood ratio of "this measurement is wrong" to "none is", up to a common constant.
+struct FaultAssessment {
+  // The logarithm of the likelihood ratio of "this measurement is wrong" to "none is", up to a common constant.
+  double score = 0;
+  FaultCause cause = FaultCause::kSensor;
+};
+
 // All variances are multiplied by `variance_scale`, which accounts for linearization error under very large errors.
-double compute_fault_score(const Measurement& item, std::span<const Contribution> contributions,
+FaultAssessment assess_fault(const Measurement& item, std::span<const Contribution> contributions,
                            const ResidualStatistics& statistics, double variance_scale);
 
 }  // namespace gridse::estimation

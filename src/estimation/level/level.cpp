@@ -44,12 +44,16 @@ Level::Level(Problem problem, EliminationTreeCache& cache)
   }
 }
 
-void Level::set_measurement_state(std::size_t index, MeasurementState state, bool is_ambiguous) {
+void Level::set_measurement_state(std::size_t index, MeasurementState state, FaultCause cause) {
   Measurement& item = problem_.measurements.items[index];
   item.state = state;
-  item.is_ambiguous = is_ambiguous;
+  item.cause = cause;
   is_block_active_[index] = item.is_active();
   is_rank_current_ = false;
+}
+
+void Level::set_measurement_weight(std::size_t index, double weight) {
+  problem_.measurements.items[index].weights.fill(weight);
 }
 
 void Level::set_child_active(std::size_t child, bool is_active) {
@@ -128,11 +132,12 @@ void Level::converge_to_optimum(double tolerance) {
   const std::vector<Complex> damped_voltages = problem_.voltages;
   std::optional<double> step;
   for (int iteration = 0; iteration < kConvergenceIterationLimit; ++iteration) {
-    eliminate_undamped();
+    if (iteration > 0) eliminate_undamped();
     step = apply_step(1 / kDampingSigma);
     if (!step || *step < tolerance) break;
   }
   if (!step || *step > kLinearizationTolerance) problem_.voltages = damped_voltages;
+  eliminate_undamped();
 }
 
 void Level::eliminate_undamped() {

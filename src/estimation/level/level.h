@@ -24,14 +24,15 @@ class Level {
     return problem_.measurements.items.size() + child;
   }
 
-  void set_measurement_state(std::size_t index, MeasurementState state, bool is_ambiguous = false);
+  void set_measurement_state(std::size_t index, MeasurementState state, FaultCause cause = FaultCause::kSensor);
+  void set_measurement_weight(std::size_t index, double weight);
   void set_child_active(std::size_t child, bool is_active);
 
   // Selects the linearization point by damped Gauss-Newton steps from the start point.
   // Returns false, and stays at the start point, if the steps reach no plausible voltages.
   bool find_linearization_point();
 
-  // Continues to the optimum of this level's own measurements. Stays where it is if that does not converge.
+  // Continues from eliminate_undamped to the optimum of this level's own measurements. Stays where it is if that does not converge.
   void converge_to_optimum(double tolerance);
 
   // Linearizes and eliminates without damping. One unknown per dimension of the null space is fixed, which changes no

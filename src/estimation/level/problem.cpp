@@ -1,6 +1,6 @@
 #include "estimation/level/problem.h"
 
-#include <boost/pending/disjoint_sets.hpp>
+#include "common/disjoint_sets.h"
 #include <utility>
 
 namespace gridse::estimation {
@@ -76,25 +76,25 @@ Problem ProblemBuilder::take_problem() {
 
 void find_parts(Problem& problem) {
   const std::size_t bus_count = problem.bus_ids.size();
-  boost::disjoint_sets_with_storage<> sets(bus_count);
+  DisjointSets sets(bus_count);
   for (const Measurement& item : problem.measurements.items) {
     if (!item.is_active()) continue;
     const auto terms = problem.measurements.get_terms(item);
-    for (const Term& term : terms.subspan(1)) sets.union_set(terms[0].bus, term.bus);
+    for (const Term& term : terms.subspan(1)) sets.merge_sets(terms[0].bus, term.bus);
   }
   for (const ChildFactor& child : problem.children) {
     std::vector<Index> members(child.factor->parts.size());
     for (std::size_t bus = 0; bus < child.buses.size(); ++bus) members[child.factor->bus_parts[bus]] = child.buses[bus];
     for (std::size_t bus = 0; bus < child.buses.size(); ++bus) {
-      sets.union_set(members[child.factor->bus_parts[bus]], child.buses[bus]);
+      sets.merge_sets(members[child.factor->bus_parts[bus]], child.buses[bus]);
     }
   }
   problem.bus_parts.resize(bus_count);
   Index part_count = 0;
   for (Index bus = 0; bus < bus_count; ++bus) {
-    if (sets.find_set(bus) == bus) problem.bus_parts[bus] = part_count++;
+    if (sets.find_root(bus) == bus) problem.bus_parts[bus] = part_count++;
   }
-  for (Index bus = 0; bus < bus_count; ++bus) problem.bus_parts[bus] = problem.bus_parts[sets.find_set(bus)];
+  for (Index bus = 0; bus < bus_count; ++bus) problem.bus_parts[bus] = problem.bus_parts[sets.find_root(bus)];
   problem.parts.assign(part_count, {});
   count_measurements(problem);
 }

@@ -1,4 +1,4 @@
-#include "estimation/zone_report.h"
+#include "estimation/report/zone_report.h"
 
 #include "estimation/level/bad_data.h"
 #include "estimation/level/gross_error_model.h"
@@ -74,8 +74,7 @@ void report_rejection(const ZoneSolution& solution, const Measurement& item, con
 }
 
 void report_measurements(const ZoneSolution& solution, ZoneResult& result) {
-  std::vector<Complex> voltages(solution.buses.size());
-  std::ranges::transform(solution.buses, voltages.begin(), &BusSolution::voltage);
+  const std::vector<Complex> voltages = solution.get_voltages();
   const auto is_published = [&](const Term& term) {
     const StatusReason reason = result.buses[term.bus].reason;
     return reason == StatusReason::kNone || reason == StatusReason::kNoAngleReference;
@@ -89,8 +88,7 @@ void report_measurements(const ZoneSolution& solution, ZoneResult& result) {
     const auto terms = solution.measurements->get_terms(item);
     const Complex residual = compute_residual(item, terms, voltages);
     if (verdict.state != MeasurementState::kActive) {
-      report_rejection(solution, item, verdict, residual, result);
-      has_failed_measurement = has_failed_measurement || verdict.is_ambiguous;
+      if (verdict.cause != FaultCause::kClosedSwitch) report_rejection(solution, item, verdict, residual, result);
       continue;
     }
     // The voltages of unpublished buses are arbitrary, so only the linear residuals next to them have a meaning.

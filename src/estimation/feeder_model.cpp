@@ -1,0 +1,22 @@
+#include "estimation/feeder_model.h"
+
+namespace gridse::estimation {
+
+FeederModel::FeederModel(std::shared_ptr<const grid::FeederPlan> feeder_plan, const EstimatorOptions& estimator_options)
+    : plan(std::move(feeder_plan)), options(estimator_options), layout(*plan), zone_trees(plan->zones.size()) {
+  for (const grid::ZonePlan& zone : plan->zones) {
+    zones.emplace_back(zone);
+    first_sensors.push_back(first_sensors.back() + zone.sensors.size());
+  }
+}
+
+void FeederModel::mark_phasors(Index zone, const MeasurementSet& measurements,
+                               std::vector<IslandFragment>& fragments) const {
+  for (const Measurement& item : measurements.items) {
+    if (item.kind == MeasurementKind::kAngle && item.state <= MeasurementState::kDeferred) {
+      fragments[layout.zones[zone].bus_fragments[measurements.get_bus(item)]].has_phasor = true;
+    }
+  }
+}
+
+}  // namespace gridse::estimation

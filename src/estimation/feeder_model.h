@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+
+#include "estimation/feeder_layout.h"
+#include "estimation/level/bad_data.h"
+#include "estimation/zone_model.h"
+
+namespace gridse::estimation {
+
+// All that the steps of one feeder derive from its plan, once per topology version.
+struct FeederModel {
+  FeederModel(std::shared_ptr<const grid::FeederPlan> feeder_plan, const EstimatorOptions& estimator_options);
+
+  [[nodiscard]] RejectionPolicy select_policy(RejectionPolicy policy) const {
+    return options.reject_bad_data ? policy : RejectionPolicy::kNone;
+  }
+
+  // Sets has_phasor in a copy of layout.fragments for the angle readings of one zone.
+  void mark_phasors(Index zone, const MeasurementSet& measurements, std::vector<IslandFragment>& fragments) const;
+
+  std::shared_ptr<const grid::FeederPlan> plan;
+  EstimatorOptions options;
+  FeederLayout layout;
+  std::vector<ZoneModel> zones;
+  std::vector<std::size_t> first_sensors{0};  // of each zone in the feeder's readings, then their count
+  mutable std::deque<EliminationTreeCache> zone_trees;
+  mutable EliminationTreeCache border_tree;
+  mutable EliminationTreeCache joined_tree;
+};
+
+}  // namespace gridse::estimation

@@ -1,0 +1,94 @@
+#include "estimation/feeder_step.h"
+
+#include "estimation/level/down_pass.h"
+#include "estimation/level/start_point.h"
+
+namespace gridse::estimation {
+namespace {
+
+// A zone that disagrees by this much may hide a measurement above the rejection threshold.
+constexpr double kJoinSigmaCount = 3.3;
+
+void mark_feeder_border(const FeederModel& model, Problem& problem) {
+  for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus) {
+    problem.is_border[bus] = model.layout.border_ids.contains(problem.bus_ids[bus]);
+  }
+  defer_measurements(problem);
+}
+
+Level stack_factors(const FeederModel& model, std::span<const std::shared_ptr<const ZonePass>> zones) {
+  ProblemBuilder builder;
+  for (const auto& zone : zones) builder.add_factor(zone->factor);
+  Problem problem = builder.take_problem();
+  mark_feeder_border(model, problem);
+  join_child_voltages(problem);
+  fit_voltages_to_readings(problem);
+  return {std::move(problem), model.border_tree};
+}
+
+void stack_measurements(const FeederModel& model, std::span<const ChiSquare> disagreements, FeederPass& pass) {
+  ProblemBuilder builder;
+  Index measurement_count = 0;
+  for (const auto& zone : pass.zones) {
+    const Problem& own = zone->level.get_problem();
+    pass.joined_zones.push_back({builder.add_measurements(own.bus_ids, own.measurements), measurement_count,
+                                 disagreements[pass.joined_zones.size()]});
+    measurement_count += own.measurements.items.size();
+  }
+  Problem problem = builder.take_problem();
+  for (std::size_t zone = 0; zone < pass.zones.size(); ++zone) {
+    const std::vector<Complex>& voltages = model.layout.zones[pass.zones[zone]->zone_index].nominal_voltages;
+    for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
+      problem.voltages[pass.joined_zones[zone].buses[bus]] = voltages[bus];
+    }
+  }
+  mark_feeder_border(model, problem);
+  fit_voltages_to_readings(problem);
+  pass.level = Level(std::move(problem), model.joined_tree);
+}
+
+}  // namespace
+
+FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr<const ZonePass>> zones) {
+  FeederPass pass{.level = stack_factors(model, zones)};
+  pass.zones = std::move(zones);
+  bool is_consistent =
+      estimate_level(pass.level, model.select_policy(RejectionPolicy::kCertain)) == Consistency::kConsistent;
+  const Posterior posterior = Posterior::solve_locally(pass.level);
+  std::vector<ChiSquare> disagreements;
+  for (const auto& zone : pass.zones) {
+    disagreements.push_back(posterior.compute_child_disagreement(disagreements.size()));
+    const bool is_final = zone->factor.bus_ids.empty();
+    if (!is_final && zone->consistency != Consistency::kConsistent) is_consistent = false;
+    if (model.options.reject_bad_data && disagreements.back().exceeds(kJoinSigmaCount)) is_consistent = false;
+  }
+  if (!is_consistent) {
+    stack_measurements(model, disagreements, pass);
+    estimate_level(pass.level, model.select_policy(RejectionPolicy::kMostLikely));
+  }
+  pass.factor = pass.level.build_factor();
+  pass.factor.islands = model.layout.fragments;
+  for (const auto& zone : pass.zones) {
+    model.mark_phasors(zone->zone_index, zone->level.get_problem().measurements, pass.factor.islands);
+  }
+  return pass;
+}
+
+FeederPass repeat_feeder_step(const FeederPass& pass, const Correction& correction) {
+  const LevelSolution solution = solve_level(pass.level, correction);
+  FeederPass next = pass;
+  std::vector<const BorderFactor*> factors;
+  for (const Correction& zone_correction : solution.corrections) {
+    auto zone = std::make_shared<ZonePass>(*pass.zones[factors.size()]);
+    zone->level.relinearize(solve_level(zone->level, zone_correction).buses, {});
+    zone->factor = zone->level.build_factor();
+    next.zones[factors.size()] = zone;
+    factors.push_back(&zone->factor);
+  }
+  next.level.relinearize(solution.buses, factors);
+  next.factor = next.level.build_factor();
+  next.factor.islands = pass.factor.islands;
+  return next;
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,29 @@
+#pragma once
+
+// A feeder coordinator's way up. It normally stacks its zones' factors. If they contradict each other, the cause is a
+// reading that no zone could check alone, so it stacks the zones' measurements instead and tests each of them.
+// Either way, nothing goes back to a zone before the correction.
+
+#include "estimation/zone_step.h"
+
+namespace gridse::estimation {
+
+struct JoinedZone {
+  std::vector<Index> buses;  // the coordinator's index of each of the zone's buses
+  Index first_measurement = 0;
+  ChiSquare disagreement;  // of its factor with the other zones' factors
+};
+
+struct FeederPass {
+  std::vector<std::shared_ptr<const ZonePass>> zones;  // those that arrived
+  Level level;
+  std::vector<JoinedZone> joined_zones;  // empty if the level holds the zones' factors
+  BorderFactor factor;
+};
+
+FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr<const ZonePass>> zones);
+
+// Runs both ways up again, linearized at the corrected voltages and with the same rejections.
+FeederPass repeat_feeder_step(const FeederPass& pass, const Correction& correction);
+
+}  // namespace gridse::estimation

@@ -1,0 +1,46 @@
+#include "estimation/zone_step.h"
+
+#include "estimation/level/start_point.h"
+
+namespace gridse::estimation {
+namespace {
+
+constexpr double kIslandTolerance = 1e-10;
+
+bool is_shared(const grid::PlanBus& bus) { return bus.is_energized && bus.scope != grid::BusScope::kZone; }
+
+void add_reference_angles(const FeederModel& model, Index zone_index, Problem& problem) {
+  std::vector<IslandFragment> fragments = model.layout.fragments;
+  model.mark_phasors(zone_index, problem.measurements, fragments);
+  for (Index bus = 0; bus < problem.bus_ids.size(); ++bus) {
+    const IslandFragment& fragment = fragments[model.layout.zones[zone_index].bus_fragments[bus]];
+    if (fragment.reference_bus == problem.bus_ids[bus] && !fragment.has_phasor) add_reference_angle(problem, bus);
+  }
+}
+
+}  // namespace
+
+ZonePass run_zone_step(const FeederModel& model, Index zone_index, std::span<const grid::Reading> feeder_readings) {
+  const grid::ZonePlan& plan = model.plan->zones[zone_index];
+  const auto readings = feeder_readings.subspan(model.first_sensors[zone_index], plan.sensors.size());
+  Problem problem{.bus_ids = model.layout.zones[zone_index].bus_ids,
+                  .voltages = model.layout.zones[zone_index].nominal_voltages,
+                  .measurements = model.zones[zone_index].build_measurements(readings, model.options)};
+  // A zone that holds whole islands has all the information that there is, and finishes by itself.
+  const bool is_final = std::ranges::none_of(plan.buses, is_shared);
+  for (const grid::PlanBus& bus : plan.buses) {
+    problem.is_border.push_back(is_shared(bus) || (bus.is_angle_reference && !is_final));
+  }
+  if (is_final) add_reference_angles(model, zone_index, problem);
+  defer_measurements(problem);
+  fit_voltages_to_readings(problem);
+
+  ZonePass pass{zone_index, {readings.begin(), readings.end()}, Level(std::move(problem), model.zone_trees[zone_index])};
+  pass.consistency =
+      estimate_level(pass.level, model.select_policy(is_final ? RejectionPolicy::kMostLikely : RejectionPolicy::kCertain));
+  if (is_final) pass.level.converge_to_optimum(kIslandTolerance);
+  pass.factor = pass.level.build_factor();
+  return pass;
+}
+
+}  // namespace gridse::estimation
