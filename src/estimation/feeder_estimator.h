@@ -37,7 +37,7 @@ class FeederEstimator {
 
   [[nodiscard]] FeederResult apply_correction(const FeederPass& pass, const Correction& correction) const;
 
-   private:
+ private:
   std::shared_ptr<const FeederModel> model_;
 };
 

@@ -1,8 +1,8 @@
 #include "estimation/substation_solver.h"
 
-#include "common/disjoint_sets.h"
 #include <unordered_set>
 
+#include "common/disjoint_sets.h"
 #include "estimation/level/bad_data.h"
 #include "estimation/level/down_pass.h"
 #include "estimation/level/start_point.h"

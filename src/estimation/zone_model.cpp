@@ -91,8 +91,11 @@ IndexLists flatten_lists(std::span<const std::vector<Index>> lists) {
 
 }  // namespace
 
-ZoneModel::ZoneModel(const grid::ZonePlan& plan) : plan_(&plan), has_open_branch_(plan.buses.size()),
-      is_busbar_zone_(2 * std::ranges::count(plan.buses, grid::BusScope::kSubstation, &grid::PlanBus::scope) > std::ssize(plan.buses)) {
+ZoneModel::ZoneModel(const grid::ZonePlan& plan)
+    : plan_(&plan),
+      has_open_branch_(plan.buses.size()),
+      is_busbar_zone_(2 * std::ranges::count(plan.buses, grid::BusScope::kSubstation, &grid::PlanBus::scope) >
+                      std::ssize(plan.buses)) {
   std::vector<std::vector<Term>> terms(plan.buses.size());
   for (Index bus = 0; bus < terms.size(); ++bus) terms[bus].push_back({.bus = bus});
   for (const grid::PlanBranch& branch : plan.branches) {
@@ -233,15 +236,16 @@ MeasurementSet ZoneModel::build_measurements(std::span<const Reading> readings, 
     append_voltages(bus, readings, !options.reject_bad_data, set);
     const std::size_t first_injection = set.items.size();
     append_injections(bus, readings, set);
-    for (Measurement& item : std::span(set.items).subspan(first_injection)) item.is_at_open_branch = has_open_branch_[bus];
+    for (Measurement& item : std::span(set.items).subspan(first_injection))
+      item.is_at_open_branch = has_open_branch_[bus];
   }
   for (const Index sensor : flow_sensors_) append_flow(sensor, readings[sensor], set);
 
   bool was_plausible = true;
   for (Measurement& item : set.items) {
     const Index bus = set.get_bus(item);
-    item.is_on_feeder_border =
-        !item.is_constraint() && (is_busbar_zone_ || item.get_row_count() == 1) && bus < plan_->owned_bus_count && plan_->buses[bus].scope == grid::BusScope::kSubstation;
+    item.is_on_feeder_border = !item.is_constraint() && (is_busbar_zone_ || item.get_row_count() == 1) &&
+                               bus < plan_->owned_bus_count && plan_->buses[bus].scope == grid::BusScope::kSubstation;
     // An angle follows its magnitude, and shares its verdict.
     if (item.kind != MeasurementKind::kAngle) was_plausible = is_plausible(item, options);
     if (!was_plausible) item.state = MeasurementState::kImplausible;

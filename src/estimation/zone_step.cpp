@@ -35,9 +35,10 @@ ZonePass run_zone_step(const FeederModel& model, Index zone_index, std::span<con
   defer_measurements(problem);
   fit_voltages_to_readings(problem);
 
-  ZonePass pass{zone_index, {readings.begin(), readings.end()}, Level(std::move(problem), model.zone_trees[zone_index])};
-  pass.consistency =
-      estimate_level(pass.level, model.select_policy(is_final ? RejectionPolicy::kMostLikely : RejectionPolicy::kCertain));
+  ZonePass pass{
+      zone_index, {readings.begin(), readings.end()}, Level(std::move(problem), model.zone_trees[zone_index])};
+  pass.consistency = estimate_level(
+      pass.level, model.select_policy(is_final ? RejectionPolicy::kMostLikely : RejectionPolicy::kCertain));
   if (is_final) pass.level.converge_to_optimum(kIslandTolerance);
   pass.factor = pass.level.build_factor();
   return pass;

@@ -46,7 +46,7 @@ std::vector<Candidate> find_candidates(const Level& level, const Posterior& post
   for (Candidate& candidate : candidates) {
     const Measurement& item = measurements.items[candidate.index];
     candidate.fault = assess_fault(item, measurements.get_contributions(item), candidate.statistics,
-                                          std::max(1.0, largest / kLargestResolvedChiSquare));
+                                   std::max(1.0, largest / kLargestResolvedChiSquare));
   }
   std::erase_if(candidates, [](const Candidate& candidate) { return std::isnan(candidate.fault.score); });
   std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& entry) { return entry.fault.score; });
@@ -152,7 +152,8 @@ class BadDataSearch {
     const bool is_certain = best.fault.cause == FaultCause::kSensor && 1 / total_odds > kCertainProbability;
     if (policy_ == RejectionPolicy::kCertain && !is_certain) return false;
     const bool is_clear = 1 / total_odds > kClearProbability;
-    level_->set_measurement_state(best.index, MeasurementState::kRejected, is_clear ? best.fault.cause : FaultCause::kUnclear);
+    level_->set_measurement_state(best.index, MeasurementState::kRejected,
+                                  is_clear ? best.fault.cause : FaultCause::kUnclear);
     return true;
   }
 

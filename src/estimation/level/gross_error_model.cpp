@@ -47,7 +47,7 @@ class Mixture {
 }  // namespace
 
 FaultAssessment assess_fault(const Measurement& item, std::span<const Contribution> contributions,
-                           const ResidualStatistics& statistics, double variance_scale) {
+                             const ResidualStatistics& statistics, double variance_scale) {
   const auto apply_weights = [&](Complex value) {
     return Eigen::Vector2d(item.weights[0] * value.real(), item.weights[1] * value.imag());
   };
@@ -74,16 +74,18 @@ FaultAssessment assess_fault(const Measurement& item, std::span<const Contributi
     mixture.add_hypothesis(std::log(odds * probability) + compute_normal_score(multiple * typical_error), cause);
   }
   if (item.is_at_open_branch) {
-    mixture.add_hypothesis(std::log(kClosedSwitchProbability) + compute_normal_score(item.weights[0] * kTypicalSwitchFlow),
-                           FaultCause::kClosedSwitch);
+    mixture.add_hypothesis(
+        std::log(kClosedSwitchProbability) + compute_normal_score(item.weights[0] * kTypicalSwitchFlow),
+        FaultCause::kClosedSwitch);
   }
   if (item.is_constraint()) return {mixture.get_total().score, FaultCause::kClosedSwitch};
   if (item.kind == MeasurementKind::kAngle) return {mixture.get_total().score, FaultCause::kSensor};
   for (const Contribution& contribution : contributions) {
     for (const double ratio : kFaultRatios) {
       const Eigen::Vector2d error = apply_weights((1 - ratio) * contribution.value);
-      mixture.add_hypothesis(std::log(kFaultRatioProbability) + error.dot(gradient) - (error.dot(curvature * error) / 2),
-                             FaultCause::kSensor);
+      mixture.add_hypothesis(
+          std::log(kFaultRatioProbability) + error.dot(gradient) - (error.dot(curvature * error) / 2),
+          FaultCause::kSensor);
     }
   }
   return mixture.get_total();

@@ -21,6 +21,6 @@ struct FaultAssessment {
 
 // All variances are multiplied by `variance_scale`, which accounts for linearization error under very large errors.
 FaultAssessment assess_fault(const Measurement& item, std::span<const Contribution> contributions,
-                           const ResidualStatistics& statistics, double variance_scale);
+                             const ResidualStatistics& statistics, double variance_scale);
 
 }  // namespace gridse::estimation

@@ -32,7 +32,8 @@ class Level {
   // Returns false, and stays at the start point, if the steps reach no plausible voltages.
   bool find_linearization_point();
 
-  // Continues from eliminate_undamped to the optimum of this level's own measurements. Stays where it is if that does not converge.
+  // Continues from eliminate_undamped to the optimum of this level's own measurements. Stays where it is if that does
+  // not converge.
   void converge_to_optimum(double tolerance);
 
   // Linearizes and eliminates without damping. One unknown per dimension of the null space is fixed, which changes no

@@ -1,7 +1,8 @@
 #include "estimation/level/problem.h"
 
-#include "common/disjoint_sets.h"
 #include <utility>
+
+#include "common/disjoint_sets.h"
 
 namespace gridse::estimation {
 namespace {

@@ -67,8 +67,10 @@ double compute_reactive_excess(const ZoneSolution& solution, std::span<const Com
   for (const Measurement& item : solution.measurements->items) {
     if (item.kind != MeasurementKind::kPower) continue;
     const grid::PlanSensor& sensor = solution.plan->sensors[solution.measurements->get_contributions(item)[0].sensor];
-    if (sensor.kind != grid::SensorKind::kBranchPower || &solution.plan->branches[sensor.object] != entry.branch) continue;
-    excess += (sensor.end == 0 ? 1 : -1) * compute_residual(item, solution.measurements->get_terms(item), voltages).imag();
+    if (sensor.kind != grid::SensorKind::kBranchPower || &solution.plan->branches[sensor.object] != entry.branch)
+      continue;
+    excess +=
+        (sensor.end == 0 ? 1 : -1) * compute_residual(item, solution.measurements->get_terms(item), voltages).imag();
   }
   return excess;
 }
@@ -106,8 +108,9 @@ std::optional<Suspicion> find_open_tie(const ZoneSolution& solution, const Borde
     const std::optional<Complex> own_from = find_own_voltage(from);
     const std::optional<Complex> own_to = find_own_voltage(to);
     if (!own_from || !own_to) continue;
-    const double fraction = compute_magnitude(*own_from - branch->ratio * *own_to) /
-                            compute_magnitude(solution.buses[from].voltage - branch->ratio * solution.buses[to].voltage);
+    const double fraction =
+        compute_magnitude(*own_from - branch->ratio * *own_to) /
+        compute_magnitude(solution.buses[from].voltage - branch->ratio * solution.buses[to].voltage);
     if (fraction < smallest_fraction) {
       smallest_fraction = fraction;
       suspicion = {SuspectReason::kSwitchState, branch->id};
@@ -175,7 +178,9 @@ std::optional<Suspicion> find_wrong_tap(const ZoneSolution& solution, const Zone
     const double difference = (to.weighted_sum / to.precision) - (from.weighted_sum / from.precision);
     const double steps = std::abs(difference / entry.branch->tap_step);
     const double sigma = std::sqrt((1 / from.precision) + (1 / to.precision));
-    if (steps < kSmallestTapErrorSteps || steps > kLargestTapErrorSteps || std::abs(difference) < kSuspectSigmaCount * sigma) continue;
+    if (steps < kSmallestTapErrorSteps || steps > kLargestTapErrorSteps ||
+        std::abs(difference) < kSuspectSigmaCount * sigma)
+      continue;
     // Of parallel transformers, the one that raises the voltage more than reported exports more reactive power.
     const double excess = difference * compute_reactive_excess(solution, voltages, entry);
     if (!suspicion || excess > largest_excess) {
