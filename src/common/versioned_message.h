@@ -34,7 +34,13 @@ inline std::uint32_t check_stored_index(std::string_view field, std::uint32_t va
 // Converts a stored number to an enumeration whose values run from 0 to `last`, or throws InputError.
 template <typename Enumeration>
 Enumeration decode_enumerator(std::string_view field, std::uint32_t value, Enumeration last) {
-  return static_cast<Enumeration>(check_stored_index(field, value, static_cast<std::size_t>(last) + 1));
+  check_stored_index(field, value, static_cast<std::size_t>(last) + 1);
+  return static_cast<Enumeration>(value);
+}
+
+template <typename Enumeration>
+void check_stored_enumerator(std::string_view field, Enumeration value, Enumeration last) {
+  decode_enumerator(field, static_cast<std::uint32_t>(value), last);
 }
 
 }  // namespace gridse

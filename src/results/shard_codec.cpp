@@ -1,0 +1,97 @@
+#include "results/shard_codec.h"
+
+#include "common/column_table.h"
+#include "common/versioned_message.h"
+#include "results/feeder_result.pb.h"
+
+namespace gridse::results {
+namespace {
+
+using estimation::BusEstimate;
+using estimation::RejectedValue;
+
+constexpr std::uint32_t kFormatVersion = 1;
+
+// Writes a const zone's tables to `message`, or reads a mutable zone's tables from it.
+template <typename MaybeConstZone>
+void map_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
+  ColumnTable("buses", zone.buses, message.bus_status_size())
+      .map_column(message.mutable_bus_status(), &BusEstimate::status)
+      .map_column(message.mutable_bus_reason(), &BusEstimate::reason)
+      .map_column(message.mutable_bus_u_pu(), &BusEstimate::u_pu)
+      .map_column(message.mutable_bus_u_angle(), &BusEstimate::u_angle)
+      .map_column(message.mutable_bus_u_sigma_pu(), &BusEstimate::u_sigma_pu);
+  ColumnTable("rejected_values", zone.rejected_values, message.rejected_sensor_size())
+      .map_column(message.mutable_rejected_sensor(), &RejectedValue::sensor)
+      .map_column(message.mutable_rejected_component(), &RejectedValue::component)
+      .map_column(message.mutable_rejected_measured(), &RejectedValue::measured)
+      .map_optional_column(message.mutable_rejected_has_expected(), message.mutable_rejected_expected(),
+                           &RejectedValue::expected)
+      .map_column(message.mutable_rejected_normalized_residual(), &RejectedValue::normalized_residual);
+  ColumnTable("unchecked_sensors", zone.unchecked_sensors, message.unchecked_sensors_size())
+      .map_column(message.mutable_unchecked_sensors(), std::identity());
+  ColumnTable("undetermined_branches", zone.undetermined_branches, message.undetermined_branches_size())
+      .map_column(message.mutable_undetermined_branches(), std::identity());
+}
+
+void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message) {
+  message.set_id(zone.id);
+  message.set_status(static_cast<std::uint32_t>(zone.status));
+  if (zone.suspicion) {
+    message.mutable_suspicion()->set_reason(static_cast<std::uint32_t>(zone.suspicion->reason));
+    if (zone.suspicion->element_id) {
+      message.mutable_suspicion()->set_element_id(*zone.suspicion->element_id);
+    }
+  }
+  message.set_border_disagreement_sigma(zone.border_disagreement_sigma);
+  message.set_cost(zone.cost);
+  message.set_degrees_of_freedom(zone.degrees_of_freedom);
+  map_tables(zone, message);
+}
+
+estimation::Suspicion decode_suspicion(const stored::Suspicion& message) {
+  return {.reason = decode_enumerator("suspicion.reason", message.reason(), estimation::SuspectReason::kTapPosition),
+          .element_id = message.has_element_id() ? std::optional(message.element_id()) : std::nullopt};
+}
+
+estimation::ZoneResult decode_zone(stored::ZoneResult& message) {
+  estimation::ZoneResult zone{
+      .id = message.id(),
+      .status = decode_enumerator("status", message.status(), estimation::ZoneStatus::kDeenergized),
+      .suspicion = message.has_suspicion() ? std::optional(decode_suspicion(message.suspicion())) : std::nullopt,
+      .border_disagreement_sigma = message.border_disagreement_sigma(),
+      .cost = message.cost(),
+      .degrees_of_freedom = message.degrees_of_freedom()};
+  map_tables(zone, message);
+  for (const BusEstimate& bus : zone.buses) {
+    check_stored_enumerator("bus_status", bus.status, estimation::BusStatus::kDeenergized);
+    check_stored_enumerator("bus_reason", bus.reason, estimation::StatusReason::kDiverged);
+  }
+  for (const RejectedValue& value : zone.rejected_values) {
+    check_stored_index("rejected_component", value.component, 2);
+  }
+  return zone;
+}
+
+}  // namespace
+
+std::string encode_feeder_result(const estimation::FeederResult& result) {
+  stored::FeederResult message;
+  message.set_format_version(kFormatVersion);
+  message.set_id(result.id);
+  for (const estimation::ZoneResult& zone : result.zones) {
+    encode_zone(zone, *message.add_zones());
+  }
+  return message.SerializeAsString();
+}
+
+estimation::FeederResult decode_feeder_result(std::string_view bytes) {
+  auto message = parse_versioned_message<stored::FeederResult>(bytes, kFormatVersion);
+  estimation::FeederResult result{.id = message.id()};
+  for (stored::ZoneResult& zone_message : *message.mutable_zones()) {
+    result.zones.push_back(decode_zone(zone_message));
+  }
+  return result;
+}
+
+}  // namespace gridse::results

@@ -1,0 +1,124 @@
+#include "results/zone_state.h"
+
+#include <algorithm>
+
+#include "common/versioned_message.h"
+#include "results/injection_allocation.h"
+
+namespace gridse::results {
+namespace {
+
+using estimation::BusStatus;
+
+std::vector<OptionalComplex> convert_voltages(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+  std::vector<OptionalComplex> voltages(plan.buses.size());
+  for (Index bus = 0; bus < result.buses.size(); ++bus) {
+    const estimation::BusEstimate& estimate = result.buses[bus];
+    if (estimate.status != BusStatus::kStale && estimate.status != BusStatus::kUnobservable) {
+      voltages[bus] = estimate.u_pu * std::polar(1.0, estimate.u_angle);
+    }
+  }
+  return voltages;
+}
+
+OptionalComplex compute_end_power(const grid::PlanBranch& branch, std::size_t end,
+                                  std::span<const OptionalComplex> voltages) {
+  if (!branch.ends[end].is_closed) {
+    return Complex{};
+  }
+  std::array<Complex, 2> end_voltages{};
+  for (std::size_t side = 0; side < 2; ++side) {
+    if (const grid::BranchEnd& terminal = branch.ends[side]; terminal.is_closed) {
+      if (!terminal.bus || !voltages[*terminal.bus]) {
+        return std::nullopt;
+      }
+      end_voltages[side] = *voltages[*terminal.bus];
+    }
+  }
+  const Complex current = branch.admittance[end][0] * end_voltages[0] + branch.admittance[end][1] * end_voltages[1];
+  return end_voltages[end] * std::conj(current);
+}
+
+void compute_branch_powers(const grid::ZonePlan& plan, const estimation::ZoneResult& result, ZoneState& state) {
+  for (Index index = 0; index < plan.branches.size(); ++index) {
+    const grid::PlanBranch& branch = plan.branches[index];
+    // The angles of an estimated bus and of a magnitude-only bus are in different frames.
+    if (!branch.is_closed() || result.buses[*branch.ends[0].bus].status == result.buses[*branch.ends[1].bus].status) {
+      state.branch_powers[index] = {compute_end_power(branch, 0, state.voltages),
+                                    compute_end_power(branch, 1, state.voltages)};
+    }
+  }
+  for (const Index index : result.undetermined_branches) {
+    state.branch_powers[index] = {};
+  }
+}
+
+// Returns the index of the first node of `bus`, or of the next bus that has one.
+Index find_first_node(const grid::ZonePlan& plan, Index bus) {
+  return std::ranges::lower_bound(plan.nodes, bus, {}, &grid::PlanNode::bus) - plan.nodes.begin();
+}
+
+Index find_node(const grid::ZonePlan& plan, const grid::BranchEnd& end) {
+  const auto first = plan.nodes.begin() + find_first_node(plan, *end.bus);
+  return std::ranges::find(first, plan.nodes.end(), end.node_id, &grid::PlanNode::id) - plan.nodes.begin();
+}
+
+// Also sets the powers of the shunts.
+void compute_node_outflows(const grid::ZonePlan& plan, ZoneState& state) {
+  std::ranges::fill(state.node_outflows, Complex{});
+  for (Index branch = 0; branch < plan.branches.size(); ++branch) {
+    for (std::size_t end = 0; end < 2; ++end) {
+      if (const grid::BranchEnd& terminal = plan.branches[branch].ends[end]; is_owned(plan, terminal)) {
+        add_term(state.node_outflows.at(find_node(plan, terminal)), state.branch_powers[branch][end]);
+      }
+    }
+  }
+  for (Index index = 0; index < plan.appliances.size(); ++index) {
+    const grid::PlanAppliance& appliance = plan.appliances[index];
+    if (appliance.kind == grid::ApplianceKind::kShunt && is_energized(plan, appliance)) {
+      const OptionalComplex& voltage = state.voltages[plan.nodes[appliance.node].bus];
+      state.appliance_powers[index] =
+          voltage ? OptionalComplex(std::norm(*voltage) * std::conj(appliance.admittance)) : std::nullopt;
+      add_term(state.node_outflows.at(appliance.node), state.appliance_powers[index]);
+    }
+  }
+}
+
+}  // namespace
+
+void check_result_matches_plan(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+  const std::size_t expected_bus_count = result.status == estimation::ZoneStatus::kStale ? 0 : plan.buses.size();
+  if (result.id != plan.id || result.buses.size() != expected_bus_count) {
+    throw InputError("result of zone {} has {} buses, but the plan of zone {} requires {}", result.id,
+                     result.buses.size(), plan.id, expected_bus_count);
+  }
+  for (const estimation::RejectedValue& value : result.rejected_values) {
+    check_stored_index("rejected_sensor", value.sensor, plan.sensors.size());
+  }
+  for (const Index branch : result.undetermined_branches) {
+    check_stored_index("undetermined_branches", branch, plan.branches.size());
+  }
+}
+
+ZoneState compute_zone_state(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
+                             std::span<const grid::Reading> readings) {
+  check_result_matches_plan(plan, result);
+  if (!readings.empty() && readings.size() != plan.sensors.size()) {
+    throw InputError("zone {} has {} sensors, but {} readings", plan.id, plan.sensors.size(), readings.size());
+  }
+  const Index owned_node_count = find_first_node(plan, plan.owned_bus_count);
+  ZoneState state{.voltages = convert_voltages(plan, result)};
+  state.branch_powers.resize(plan.branches.size());
+  state.appliance_powers.resize(plan.appliances.size());
+  state.node_injections.resize(owned_node_count);
+  state.node_outflows.resize(owned_node_count);
+  if (result.status != estimation::ZoneStatus::kStale) {
+    std::ranges::fill(state.appliance_powers, Complex{});
+    compute_branch_powers(plan, result, state);
+    compute_node_outflows(plan, state);
+    allocate_injections(plan, result, readings, state);
+  }
+  return state;
+}
+
+}  // namespace gridse::results
