@@ -1,0 +1,62 @@
+#include "cli/generator_arguments.h"
+
+#include <fmt/format.h>
+
+namespace gridse::cli {
+namespace {
+
+// CLI::Range accepts NaN.
+CLI::Validator make_range_validator(double minimum, double maximum) {
+  const std::string range = fmt::format("[{}, {}]", minimum, maximum);
+  const auto validate_text = [=](const std::string& text) {
+    const double value = std::strtod(text.c_str(), nullptr);
+    return value >= minimum && value <= maximum ? std::string() : fmt::format("{} is not in {}", text, range);
+  };
+  return {validate_text, range};
+}
+
+}  // namespace
+
+CLI::Option* add_generator_options(CLI::App& command, synthetic::GeneratorOptions& options) {
+  using synthetic::Loading;
+  using synthetic::Meshing;
+  using synthetic::Metering;
+  const auto add_fraction_option = [&](const char* name, double& target, const char* description) {
+    return command.add_option(name, target, description)->check(make_range_validator(0, 1));
+  };
+
+  CLI::Option* preset = command.add_option("--preset", "The synthetic network")
+                            ->type_name("TEXT")
+                            ->check(CLI::IsMember({"cuvara"}))
+                            ->group("Generator");
+  for (CLI::Option* option : {
+           command.add_option("--seed", options.seed, "Seed of all random numbers")->capture_default_str(),
+           command.add_option("--scale", options.scale, "Network size relative to 40,000 buses")
+               ->check(make_range_validator(synthetic::kMinScale, synthetic::kMaxScale))
+               ->capture_default_str(),
+           add_choice_option(command, "--metering", options.metering,
+                             {{"dense", Metering::kDense}, {"sparse", Metering::kSparse}},
+                             "sparse: 30% sigma on injections, and few other sensors"),
+           add_choice_option(command, "--meshing", options.meshing,
+                             {{"normal", Meshing::kNormal}, {"dense", Meshing::kDense}},
+                             "dense: three times the ties, most of them closed"),
+           add_choice_option(command, "--loading", options.loading,
+                             {{"normal", Loading::kNormal}, {"extreme", Loading::kExtreme}},
+                             "extreme: voltages span 0.85 to 1.1 pu"),
+           add_fraction_option("--gross-errors", options.gross_error_fraction,
+                               "Fraction of sensors with a gross error in each snapshot"),
+           add_fraction_option("--sensor-dropout", options.sensor_dropout_fraction,
+                               "Fraction of sensors that deliver nothing in each snapshot"),
+           add_fraction_option("--stream-dropout", options.stream_dropout_fraction,
+                               "Fraction of streams that deliver nothing in each snapshot"),
+           command.add_option("--switch-every", options.switching_interval,
+                              "Snapshots between switching events (default 0: none)"),
+           command.add_option("--unreported-switch-every", options.unreported_switching_interval,
+                              "Snapshots between wrongly reported switch states (default 0: none)"),
+       }) {
+    option->needs(preset)->group("Generator");
+  }
+  return preset;
+}
+
+}  // namespace gridse::cli

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "synthetic/generator/options.h"
+
+namespace gridse::cli {
+
+// Adds an option whose argument is one of the keys of `values`. The current value of `target` is the default.
+template <typename Enumeration>
+CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Enumeration& target,
+                               const std::map<std::string, Enumeration>& values, const std::string& description) {
+  const auto store_value = [&target, values](const std::string& key) { target = values.at(key); };
+  const auto default_entry = std::ranges::find(values, target, [](const auto& entry) { return entry.second; });
+  return command.add_option_function<std::string>(name, store_value, description)
+      ->check(CLI::IsMember(values))
+      ->default_str(default_entry->first);
+}
+
+// Adds --preset, which it returns, and the generator's options, each of which requires --preset.
+CLI::Option* add_generator_options(CLI::App& command, synthetic::GeneratorOptions& options);
+
+}  // namespace gridse::cli

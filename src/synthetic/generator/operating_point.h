@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "grid/network.h"
+
+namespace gridse::synthetic {
+
+// The inputs of one power flow.
+struct OperatingPoint {
+  std::vector<Complex> load_powers;       // in VA, consumed; by index in Network::sym_loads
+  std::vector<Complex> generator_powers;  // in VA, produced; by index in Network::sym_generators
+  double source_angle = 0;                // of every source, in rad
+};
+
+inline Complex get_specified_power(const grid::SymLoadOrGenerator& appliance) {
+  return {appliance.p_specified.value_or(0), appliance.q_specified.value_or(0)};
+}
+
+// Returns the network's specified powers times the two factors.
+OperatingPoint scale_specified_powers(const grid::Network& network, double load_factor, double generation_factor);
+
+// Returns the powers of one snapshot, which vary around the network's specified powers. The source angle advances with
+// every snapshot, as phasors do off the nominal frequency.
+OperatingPoint draw_operating_point(const grid::Network& network, std::uint64_t seed, std::uint64_t snapshot_index);
+
+// Stores `point` as the network's specified powers and source angles.
+void store_operating_point(const OperatingPoint& point, grid::Network& network);
+
+}  // namespace gridse::synthetic

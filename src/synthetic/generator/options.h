@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+namespace gridse::synthetic {
+
+inline constexpr double kMinScale = 0.005;
+inline constexpr double kMaxScale = 1000;
+
+enum class Metering : std::uint8_t { kDense, kSparse };
+enum class Meshing : std::uint8_t { kNormal, kDense };
+enum class Loading : std::uint8_t { kNormal, kExtreme };
+
+// Everything that the generator produces is a pure function of these options (docs/simulation.md).
+struct GeneratorOptions {
+  // These determine the network.
+  std::uint64_t seed = 1;
+  double scale = 1;  // relative to Cuvara's 40,000 buses; in [kMinScale, kMaxScale]
+  Metering metering = Metering::kDense;
+  Meshing meshing = Meshing::kNormal;
+  Loading loading = Loading::kNormal;
+
+  // These affect only the snapshots. Each fraction is a probability per snapshot.
+  double gross_error_fraction = 0;
+  double sensor_dropout_fraction = 0;
+  double stream_dropout_fraction = 0;
+  // Snapshots from one switching event to the next; 0 disables switching.
+  std::uint32_t switching_interval = 0;
+  // Snapshots from one wrongly reported switch state to the next; 0 disables them.
+  std::uint32_t unreported_switching_interval = 0;
+};
+
+}  // namespace gridse::synthetic

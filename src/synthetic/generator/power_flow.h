@@ -1,0 +1,55 @@
+#pragma once
+
+// The balanced power flow that defines the truth, for the components that the generator emits: lines, two-winding
+// transformers, shunts, sources, and connected symmetric constant-power loads and generators.
+//
+// It iterates Y U = I_source + conj(S / U) from the no-load solution. Y, which includes the sources' admittances, is
+// factorized once per topology, so an iteration costs two triangular solves.
+
+#include "grid/planning/branch_model.h"
+#include "grid/topology_change.h"
+#include "synthetic/generator/operating_point.h"
+#include "synthetic/numerics/sparse_lu.h"
+
+namespace gridse::synthetic {
+
+class PowerFlow {
+ public:
+  struct Branch {
+    std::array<Index, 2> nodes{};  // from, to
+    bool is_closed = false;        // at both ends
+    grid::AdmittanceMatrix admittance{};
+  };
+
+  // Both arguments must outlive this object. It starts with the network's own topology.
+  PowerFlow(const grid::Network& network, const grid::ElementIndex& index);
+
+  // `deviation` changes lines and transformers, relative to the network and not to the previous call.
+  void set_topology(const grid::TopologyChange& deviation);
+
+  // Returns per-unit voltages by node index, 0 where de-energized. Throws std::runtime_error if it does not converge.
+  [[nodiscard]] std::vector<Complex> compute_voltages(const OperatingPoint& point) const;
+
+  // `element` is a line or a transformer.
+  [[nodiscard]] const Branch& get_branch(grid::ElementLocation element) const {
+    return branches_[get_branch_index(element)];
+  }
+
+ private:
+  [[nodiscard]] Index get_branch_index(grid::ElementLocation element) const;
+  [[nodiscard]] Branch make_branch(grid::ElementLocation element, const grid::ElementChange& change) const;
+  [[nodiscard]] std::vector<Branch> make_branches() const;
+  [[nodiscard]] std::vector<bool> find_energized_nodes() const;
+  void factorize_admittance_matrix();
+
+  const grid::Network& network_;
+  const grid::ElementIndex& index_;
+  grid::TopologyChange deviation_;
+  std::vector<Branch> branches_;  // lines, then transformers
+  SparseLu admittance_matrix_;    // its pattern includes open branches
+  std::vector<Complex> source_currents_;
+  std::vector<Index> load_nodes_;
+  std::vector<Index> generator_nodes_;
+};
+
+}  // namespace gridse::synthetic

@@ -1,0 +1,107 @@
+#include "synthetic/generator/sensor_errors.h"
+
+#include <algorithm>
+
+namespace gridse::synthetic {
+namespace {
+
+using grid::Quantity;
+
+Quantity get_quantity(const grid::Sensor& sensor) { return grid::get_quantity(sensor.component); }
+bool has_two_values(const grid::Sensor& sensor) { return sensor.phases[0].measured[1].has_value(); }
+
+// PGM's second-order conversion of polar sigmas to the sigmas of the real and imaginary parts.
+Complex compute_current_sigmas(double magnitude_sigma, double angle_sigma, Complex current) {
+  const double magnitude_variance = magnitude_sigma * magnitude_sigma;
+  const double angle_variance = angle_sigma * angle_sigma;
+  const double radial = magnitude_variance + std::norm(current) * angle_variance * angle_variance / 2;
+  const double tangential = (std::norm(current) + magnitude_variance) * angle_variance;
+  const double cosine_squared = current == 0.0 ? 1 : current.real() * current.real() / std::norm(current);
+  return {std::sqrt(radial * cosine_squared + tangential * (1 - cosine_squared)),
+          std::sqrt(tangential * cosine_squared + radial * (1 - cosine_squared))};
+}
+
+// Returns the sigmas of the sensor's two independent errors, as the real and imaginary parts.
+Complex compute_sigmas(const grid::Sensor& sensor, double u_rated, Complex value) {
+  const auto& [measured, sigma, component_sigma] = sensor.phases[0];
+  if (get_quantity(sensor) == Quantity::kVoltage) return {sigma.value(), sigma.value() / u_rated};
+  if (get_quantity(sensor) == Quantity::kCurrent) {
+    return compute_current_sigmas(component_sigma[0].value(), component_sigma[1].value(), value);
+  }
+  if (sigma) return Complex(*sigma, *sigma) / std::numbers::sqrt2;
+  return {component_sigma[0].value(), component_sigma[1].value()};
+}
+
+Complex add_normalized_errors(const grid::Sensor& sensor, double u_rated, Complex value, Complex normalized_errors) {
+  const Complex sigmas = compute_sigmas(sensor, u_rated, value);
+  const Complex errors(normalized_errors.real() * sigmas.real(), normalized_errors.imag() * sigmas.imag());
+  if (get_quantity(sensor) != Quantity::kVoltage) return value + errors;
+  const double magnitude = compute_magnitude(value) + errors.real();
+  return has_two_values(sensor) ? magnitude * make_unit_phasor(compute_angle(value) + errors.imag()) : magnitude;
+}
+
+}  // namespace
+
+Complex add_noise(const grid::Sensor& sensor, double u_rated, Complex true_value, Random& random) {
+  return add_normalized_errors(sensor, u_rated, true_value, random.draw_normal_pair());
+}
+
+double compute_normalized_error(const grid::Sensor& sensor, double u_rated, Complex true_value, Complex value) {
+  Complex errors = value - true_value;
+  if (get_quantity(sensor) == Quantity::kVoltage) {
+    errors = {compute_magnitude(value) - compute_magnitude(true_value),
+              has_two_values(sensor) ? wrap_angle(compute_angle(value) - compute_angle(true_value)) : 0};
+  }
+  const Complex sigmas = compute_sigmas(sensor, u_rated, true_value);
+  return std::max(std::abs(errors.real()) / sigmas.real(), std::abs(errors.imag()) / sigmas.imag());
+}
+
+grid::SensorValues convert_to_attributes(const grid::Sensor& sensor, Complex value) {
+  if (get_quantity(sensor) == Quantity::kPower) {
+    return {.measured = {quantize_value(value.real(), 100), quantize_value(value.imag(), 100)}};
+  }
+  grid::SensorValues values{.measured = {quantize_value(compute_magnitude(value), 1e4)}};
+  if (has_two_values(sensor)) values.measured[1] = quantize_value(compute_angle(value), 1e7);
+  return values;
+}
+
+std::string_view get_gross_error_name(GrossErrorKind kind) {
+  constexpr std::array kNames{"spike", "reversed_sign", "ratio_sqrt3", "ratio_1000", "zero", "frozen", "clock_offset"};
+  return kNames.at(static_cast<std::size_t>(kind));
+}
+
+GrossErrorKind draw_gross_error_kind(const grid::Sensor& sensor, Random& random) {
+  using enum GrossErrorKind;
+  std::vector kinds{kSpike, kRatioSqrt3, kRatio1000, kZero, kFrozen};
+  if (has_two_values(sensor)) {
+    kinds.push_back(kReversedSign);
+    if (get_quantity(sensor) != Quantity::kPower) kinds.push_back(kClockOffset);
+  }
+  return random.draw_element(kinds);
+}
+
+Complex add_gross_error(GrossErrorKind kind, const grid::Sensor& sensor, double u_rated, Complex value,
+                        Complex frozen_value, Random& random) {
+  const double sign = random.draw_sign();
+  switch (kind) {
+    case GrossErrorKind::kSpike: {
+      const Complex direction = get_quantity(sensor) == Quantity::kVoltage ? sign : random.draw_unit_phasor();
+      return add_normalized_errors(sensor, u_rated, value, direction * random.draw_uniform(10, 100));
+    }
+    case GrossErrorKind::kReversedSign:
+      return -value;
+    case GrossErrorKind::kRatioSqrt3:
+      return sign > 0 ? value * std::numbers::sqrt3 : value / std::numbers::sqrt3;
+    case GrossErrorKind::kRatio1000:
+      return sign > 0 ? value * 1e3 : value / 1e3;
+    case GrossErrorKind::kFrozen:
+      return frozen_value;
+    case GrossErrorKind::kClockOffset:  // 0.1 to 3 ms at 50 Hz
+      return value * make_unit_phasor(sign * random.draw_uniform(0.03, 1));
+    case GrossErrorKind::kZero:
+      break;
+  }
+  return 0;
+}
+
+}  // namespace gridse::synthetic
