@@ -33,6 +33,10 @@ struct ConsensusOptions {
   std::optional<std::filesystem::path> etcd_path;
   // Mutual TLS on both ports. The certificate needs the serverAuth and clientAuth usages.
   std::optional<net::TlsFiles> tls;
+
+  // Throws InputError if there is no such member.
+  [[nodiscard]] const ConsensusMember& get_member(const std::string& member_name) const;
+  [[nodiscard]] std::string format_url(const net::Address& address) const;
 };
 
 // The role exchanges Envelope.consensus messages with the other members. Throws InputError for invalid `options`.

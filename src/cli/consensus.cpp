@@ -1,0 +1,58 @@
+#include <fmt/format.h>
+
+#include <chrono>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <thread>
+
+#include "cli/subcommand.h"
+#include "common/input_error.h"
+#include "storage/consensus/member_disk.h"
+
+namespace gridse::cli {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{50};
+constexpr std::chrono::seconds kAcceptanceTimeout{3};
+
+struct Arguments {
+  std::string member_name;
+  std::filesystem::path data_directory;
+};
+
+void continue_without_member(const Arguments& arguments) {
+  storage::MemberDisk disk(arguments.data_directory);
+  disk.write_exclusion_request(arguments.member_name);
+  for (int poll_index = 0; poll_index < kAcceptanceTimeout / kPollInterval; ++poll_index) {
+    std::this_thread::sleep_for(kPollInterval);
+    if (!disk.read_exclusion_request()) {
+      break;
+    }
+  }
+  if (disk.remove_exclusion_request()) {
+    throw InputError(
+        "the request was not accepted: no consensus node runs in {}, etcd has a quorum, or {} is not another member",
+        arguments.data_directory.string(), arguments.member_name);
+  }
+  fmt::print("The remaining members are recovering without {}. It rejoins when it returns.\n", arguments.member_name);
+}
+
+void configure_consensus(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  app.require_subcommand(1);
+  CLI::App& command = *app.add_subcommand("continue-without", "Recover a lost quorum without waiting for one member");
+  command.footer(
+      "Nothing is lost if both remaining members have their own, current disks. If one of those is empty, corrupt or\n"
+      "restored from a copy, acknowledged estimates may be lost. Run this on either remaining member's machine.");
+  command.add_option("member", arguments->member_name, "The consensus node not to wait for")->required();
+  command.add_option("--data-dir", arguments->data_directory, "The data directory of a running consensus node")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command.callback([arguments] { continue_without_member(*arguments); });
+}
+
+const SubcommandRegistration kRegistration("consensus", "Operate on the etcd members", configure_consensus);
+
+}  // namespace
+}  // namespace gridse::cli

@@ -1,0 +1,139 @@
+#include "storage/blob/segment_pool.h"
+
+#include <spdlog/spdlog.h>
+#include <sqlite3.h>
+
+#include <algorithm>
+#include <charconv>
+#include <chrono>
+#include <utility>
+
+#include "storage/directory.h"
+
+namespace gridse::storage {
+namespace {
+
+// Each has a page cache of 2 MB.
+constexpr std::size_t kMaxIdleConnections = 8;
+constexpr const char* kLogSuffix = "-wal";
+
+bool indicates_lost_segment(const SQLite::Exception& error) {
+  // The statements are constant, so SQLITE_ERROR means that the schema is corrupt.
+  const int code = error.getErrorCode();
+  const int extended_code = error.getExtendedErrorCode();
+  return code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
+         extended_code == SQLITE_IOERR_READ || extended_code == SQLITE_IOERR_SHORT_READ;
+}
+
+[[noreturn]] void throw_missing_file() { throw SQLite::Exception("the file was deleted or replaced", SQLITE_CORRUPT); }
+
+}  // namespace
+
+SegmentPool::SegmentPool(std::filesystem::path directory) : directory_(std::move(directory)) {
+  create_durable_directory(directory_);
+  for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+    const std::string name = entry.path().filename();
+    SegmentId id = 0;
+    std::from_chars(name.data(), name.data() + name.size(), id);
+    if (entry.path() == get_path(id)) {
+      segment_ids_.insert(id);
+    } else if (name.ends_with(kLogSuffix)) {
+      // A killed process can leave a complete transaction that is not synced. A repeated write of its blobs would be
+      // acknowledged without an fsync.
+      sync_path(entry.path());
+    }
+  }
+  sync_path(directory_);
+}
+
+void SegmentPool::use_segment(SegmentId id, const Action& action) {
+  if (const std::scoped_lock lock(mutex_); !segment_ids_.contains(id)) {
+    return;
+  }
+  create_and_use_segment(id, action);
+}
+
+void SegmentPool::create_and_use_segment(SegmentId id, const Action& action) {
+  const std::uint64_t observed_loss_count = lost_segment_count_;
+  try {
+    const std::shared_lock lock(quarantine_mutex_);
+    Connections connection = acquire_connection(id);
+    action(connection.front().segment);
+    if (connection.front().segment.has_moved()) {
+      throw_missing_file();
+    }
+    release_connection(std::move(connection));
+  } catch (const SQLite::Exception& error) {
+    if (indicates_lost_segment(error)) {
+      quarantine_segment(id, observed_loss_count, error.what());
+    }
+    throw;
+  }
+}
+
+std::optional<SegmentId> SegmentPool::find_previous_segment(SegmentId id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto next = segment_ids_.lower_bound(id);
+  return next == segment_ids_.begin() ? std::nullopt : std::optional(*std::prev(next));
+}
+
+std::set<SegmentId> SegmentPool::get_open_segments() const {
+  const std::scoped_lock lock(mutex_);
+  std::set<SegmentId> ids;
+  for (const Connection& connection : idle_connections_) {
+    ids.insert(connection.id);
+  }
+  return ids;
+}
+
+std::filesystem::path SegmentPool::get_path(SegmentId id) const { return directory_ / fmt::format("{}.sqlite", id); }
+
+SegmentPool::Connections SegmentPool::acquire_connection(SegmentId id) {
+  Connections connection;
+  std::unique_lock lock(mutex_);
+  if (const auto idle = std::ranges::find(idle_connections_, id, &Connection::id); idle != idle_connections_.end()) {
+    connection.splice(connection.begin(), idle_connections_, idle);
+    return connection;
+  }
+  const bool is_expected_to_exist = segment_ids_.contains(id);
+  lock.unlock();
+
+  const std::scoped_lock open_lock(open_mutex_);
+  create_durable_directory(directory_);
+  if (is_expected_to_exist && !std::filesystem::exists(get_path(id))) {
+    throw_missing_file();
+  }
+  connection.emplace_back(id, get_path(id));
+  lock.lock();
+  segment_ids_.insert(id);
+  return connection;
+}
+
+void SegmentPool::release_connection(Connections connection) {
+  Connections evicted;
+  const std::scoped_lock lock(mutex_);
+  idle_connections_.splice(idle_connections_.begin(), connection);
+  if (idle_connections_.size() > kMaxIdleConnections) {
+    evicted.splice(evicted.begin(), idle_connections_, std::prev(idle_connections_.end()));
+  }
+}
+
+void SegmentPool::quarantine_segment(SegmentId id, std::uint64_t observed_loss_count, const char* reason) {
+  const std::scoped_lock lock(quarantine_mutex_, mutex_);
+  if (observed_loss_count != lost_segment_count_) {
+    return;  // Another thread may have replaced this segment already. If not, the error recurs.
+  }
+  const std::string path = get_path(id);
+  spdlog::error("segment {} is unusable ({}); its blobs will be restored from other stores", path, reason);
+  idle_connections_.remove_if([id](const Connection& connection) { return connection.id == id; });
+  const auto timestamp = std::chrono::system_clock::now().time_since_epoch().count();
+  for (const char* suffix : {kLogSuffix, ""}) {
+    if (std::filesystem::exists(path + suffix)) {
+      std::filesystem::rename(path + suffix, fmt::format("{}.{}.corrupt{}", path, timestamp, suffix));
+    }
+  }
+  segment_ids_.erase(id);
+  ++lost_segment_count_;
+}
+
+}  // namespace gridse::storage

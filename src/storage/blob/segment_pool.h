@@ -1,0 +1,62 @@
+#pragma once
+
+// The segment files of one directory, behind a bounded pool of connections. Thread-safe.
+//
+// A segment whose structure is corrupt is renamed, never deleted, and an empty one takes its place.
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <shared_mutex>
+
+#include "storage/blob/segment.h"
+
+namespace gridse::storage {
+
+using SegmentId = std::int64_t;
+
+class SegmentPool {
+ public:
+  using Action = std::function<void(Segment&)>;
+
+  explicit SegmentPool(std::filesystem::path directory);
+
+  // Does not call `action` if the segment does not exist.
+  void use_segment(SegmentId id, const Action& action);
+  void create_and_use_segment(SegmentId id, const Action& action);
+
+  // Returns the highest existing ID below `id`.
+  [[nodiscard]] std::optional<SegmentId> find_previous_segment(SegmentId id) const;
+  [[nodiscard]] std::set<SegmentId> get_open_segments() const;
+  [[nodiscard]] std::uint64_t get_lost_segment_count() const { return lost_segment_count_; }
+
+ private:
+  struct Connection {
+    Connection(SegmentId id, const std::filesystem::path& path) : id(id), segment(path) {}
+
+    SegmentId id;
+    Segment segment;
+  };
+  using Connections = std::list<Connection>;
+
+  [[nodiscard]] std::filesystem::path get_path(SegmentId id) const;
+  // A connection moves between lists, so that it is never opened or closed while `mutex_` is held.
+  Connections acquire_connection(SegmentId id);
+  void release_connection(Connections connection);
+  void quarantine_segment(SegmentId id, std::uint64_t observed_loss_count, const char* reason);
+
+  std::filesystem::path directory_;
+  std::shared_mutex quarantine_mutex_;  // Shared while a connection is in use.
+  std::mutex open_mutex_;
+  mutable std::mutex mutex_;  // Guards the next two.
+  std::set<SegmentId> segment_ids_;
+  Connections idle_connections_;  // Most recently used first.
+  std::atomic<std::uint64_t> lost_segment_count_ = 0;
+};
+
+}  // namespace gridse::storage

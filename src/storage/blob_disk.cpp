@@ -1,0 +1,124 @@
+#include "storage/blob_disk.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <mutex>
+#include <stdexcept>
+
+#include "common/input_error.h"
+#include "protocol/store/blob_client.h"
+#include "storage/blob/segment_pool.h"
+#include "storage/directory.h"
+
+namespace gridse::storage {
+namespace {
+
+using protocol::Blob;
+using protocol::BlobReference;
+
+// The format version is part of a directory name, where corruption of a file cannot alter it.
+constexpr std::string_view kDirectoryPrefix = "blobs-v";
+constexpr std::string_view kDirectoryName = "blobs-v1";
+
+constexpr std::int64_t kSegmentSpanMs = 600'000;
+// Left free for checkpoints, and for an etcd member on the same file system.
+constexpr std::uintmax_t kMaxReservedBytes = std::uintmax_t{512} << 20;
+constexpr std::uintmax_t kMaxReservedPercent = 10;
+
+constexpr SegmentId get_segment_id(std::int64_t snapshot_id) { return snapshot_id - snapshot_id % kSegmentSpanMs; }
+
+constexpr SegmentId kPermanentSegmentId = get_segment_id(protocol::kPermanentSnapshotId);
+
+class SegmentedBlobDisk final : public protocol::BlobDisk {
+ public:
+  explicit SegmentedBlobDisk(const std::filesystem::path& directory) : directory_(directory), pool_(directory) {}
+
+  void write_blobs(const std::vector<const Blob*>& blobs) override {
+    std::map<SegmentId, std::vector<const Blob*>> batches;
+    std::uint64_t byte_count = 0;
+    for (const Blob* blob : blobs) {
+      batches[get_segment_id(blob->reference().snapshot_id())].push_back(blob);
+      byte_count += blob->content().size();
+    }
+    if (byte_count > get_available_bytes()) {
+      throw std::runtime_error(fmt::format("{} has no space for {} bytes", directory_.string(), byte_count));
+    }
+    const std::scoped_lock lock(write_mutex_);
+    for (const auto& batch : batches) {
+      pool_.create_and_use_segment(batch.first, [&](Segment& segment) { segment.write_blobs(batch.second); });
+    }
+  }
+
+  std::optional<std::string> read_blob(const BlobReference& reference) override {
+    std::optional<std::string> content;
+    use_segment_of(reference, [&](Segment& segment) { content = segment.read_blob(reference); });
+    return content;
+  }
+
+  void delete_blob(const BlobReference& reference) override {
+    const std::scoped_lock lock(write_mutex_);
+    use_segment_of(reference, [&](Segment& segment) { segment.delete_blob(reference); });
+  }
+
+  bool contains_blob(const BlobReference& reference) override {
+    bool is_present = false;
+    use_segment_of(reference, [&](Segment& segment) { is_present = segment.contains_blob(reference); });
+    return is_present;
+  }
+
+  std::vector<BlobReference> list_blobs(const std::optional<BlobReference>& position, std::size_t limit) override {
+    std::vector<BlobReference> references;
+    std::optional<BlobReference> position_in_segment = position;
+    std::optional<SegmentId> id = position ? get_segment_id(position->snapshot_id()) : kPermanentSegmentId;
+    while (id && references.size() < limit) {
+      pool_.use_segment(*id, [&](Segment& segment) { segment.list_blobs(position_in_segment, limit, references); });
+      position_in_segment.reset();
+      id = find_next_segment_to_list(*id);
+    }
+    return references;
+  }
+
+  protocol::DiskHealth run_maintenance() override {
+    for (const SegmentId id : pool_.get_open_segments()) {
+      pool_.use_segment(id, &Segment::run_checkpoint);
+    }
+    return {.available_bytes = get_available_bytes(), .lost_file_count = pool_.get_lost_segment_count()};
+  }
+
+ private:
+  void use_segment_of(const BlobReference& reference, const SegmentPool::Action& action) {
+    pool_.use_segment(get_segment_id(reference.snapshot_id()), action);
+  }
+
+  [[nodiscard]] std::optional<SegmentId> find_next_segment_to_list(SegmentId id) const {
+    const auto next_id =
+        pool_.find_previous_segment(id == kPermanentSegmentId ? std::numeric_limits<SegmentId>::max() : id);
+    return next_id > kPermanentSegmentId ? next_id : std::nullopt;
+  }
+
+  [[nodiscard]] std::uint64_t get_available_bytes() const {
+    create_durable_directory(directory_);
+    const std::filesystem::space_info space = std::filesystem::space(directory_);
+    return space.available - std::min({space.available, kMaxReservedBytes, space.capacity * kMaxReservedPercent / 100});
+  }
+
+  std::filesystem::path directory_;
+  SegmentPool pool_;
+  std::mutex write_mutex_;  // SQLite would serialize writers by polling.
+};
+
+}  // namespace
+
+std::shared_ptr<protocol::BlobDisk> open_blob_disk(const std::filesystem::path& data_directory) {
+  create_durable_directory(data_directory);
+  for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(kDirectoryPrefix) && name != kDirectoryName) {
+      throw InputError("{} has an unknown format; this release reads {}", entry.path().string(), kDirectoryName);
+    }
+  }
+  return std::make_shared<SegmentedBlobDisk>(data_directory / kDirectoryName);
+}
+
+}  // namespace gridse::storage

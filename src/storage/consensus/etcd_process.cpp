@@ -1,0 +1,119 @@
+#include "storage/consensus/etcd_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "common/file_io.h"
+#include "storage/consensus/member_disk.h"
+#include "storage/directory.h"
+
+namespace gridse::storage {
+namespace {
+
+constexpr std::uintmax_t kMaxOutputBytes = std::uintmax_t{8} << 20;
+constexpr std::string_view kRemovalMessage = "permanently removed from the cluster";
+constexpr std::array kResourceErrors = {"no space left on device", "disk quota exceeded",
+                                        "read-only file system",   "bind: ",
+                                        "too many open files",     "cannot allocate memory",
+                                        "permission denied",       "file already locked"};
+
+std::string format_initial_cluster(const ConsensusOptions& options, const InitialCluster& initial_cluster) {
+  std::vector<std::string> entries;
+  entries.reserve(initial_cluster.members.size());
+  for (const ConsensusMember& member : initial_cluster.members) {
+    entries.push_back(member.name + "=" + options.format_url(member.peer_address));
+  }
+  return fmt::to_string(fmt::join(entries, ","));
+}
+
+// etcd listens only on IP addresses and on localhost.
+std::string format_listen_url(const ConsensusOptions& options, net::Address address) {
+  if (!net::is_ip_address(address.host) && !net::is_loopback_host(address.host)) {
+    address.host = "0.0.0.0";
+  }
+  return options.format_url(address);
+}
+
+std::vector<std::string> make_arguments(const ConsensusOptions& options, const InitialCluster& initial_cluster) {
+  const ConsensusMember& member = options.get_member(options.name);
+  std::vector<std::string> arguments = {
+      options.etcd_path.value(),
+      "--name=" + member.name,
+      "--data-dir=" + MemberDisk(options.data_directory).get_etcd_directory().string(),
+      "--listen-client-urls=" + format_listen_url(options, member.client_address),
+      "--advertise-client-urls=" + options.format_url(member.client_address),
+      "--listen-peer-urls=" + format_listen_url(options, member.peer_address),
+      "--initial-advertise-peer-urls=" + options.format_url(member.peer_address),
+      "--initial-cluster=" + format_initial_cluster(options, initial_cluster),
+      std::string("--initial-cluster-state=") + (initial_cluster.is_new ? "new" : "existing"),
+      "--initial-cluster-token=" + options.cluster_id,
+      "--heartbeat-interval=25",
+      "--election-timeout=150",
+      "--pre-vote",
+      // That check delays a rejoin until the voters have been connected for 5 s. MemberJoin proves the quorum instead.
+      "--strict-reconfig-check=false",
+      // Nobody reads old revisions. These limits keep memory and disk use flat.
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=10s",
+      "--snapshot-count=2000",
+      "--max-snapshots=2",
+      "--max-wals=2",
+      "--logger=zap",
+      "--log-level=warn",
+  };
+  if (options.tls) {
+    for (const std::string prefix : {"--", "--peer-"}) {
+      arguments.push_back(prefix + "client-cert-auth");
+      arguments.push_back(prefix + "trusted-ca-file=" + options.tls->authority.string());
+      arguments.push_back(prefix + "cert-file=" + options.tls->certificate.string());
+      arguments.push_back(prefix + "key-file=" + options.tls->private_key.string());
+    }
+  }
+  return arguments;
+}
+
+// Creates etcd's directory, and returns the path of an empty output file.
+std::filesystem::path prepare_files(const MemberDisk& disk) {
+  create_durable_directory(disk.get_etcd_directory());
+  std::filesystem::path path = disk.get_output_path();
+  if (std::filesystem::exists(path)) {
+    std::filesystem::rename(path, path.string() + ".1");
+  }
+  return path;
+}
+
+// etcd's exit code does not identify the cause.
+ExitCause find_exit_cause(const net::ExitStatus& status, const std::filesystem::path& output_path) {
+  const std::string output = std::filesystem::exists(output_path) ? read_file(output_path) : "";
+  const auto is_in_output = [&](std::string_view text) { return output.find(text) != std::string::npos; };
+  if (is_in_output(kRemovalMessage)) {
+    return ExitCause::kRemoved;
+  }
+  // On a full disk, etcd cannot write its error message either.
+  const bool is_environmental = status.signal_number || output.empty() ||
+                                std::filesystem::space(output_path).available < kMaxOutputBytes ||
+                                std::ranges::any_of(kResourceErrors, is_in_output);
+  return is_environmental ? ExitCause::kEnvironment : ExitCause::kData;
+}
+
+}  // namespace
+
+EtcdProcess::EtcdProcess(net::EventLoop& loop, const ConsensusOptions& options, const InitialCluster& initial_cluster,
+                         std::function<void(ExitCause)> on_exit)
+    : output_path_(prepare_files(MemberDisk(options.data_directory))),
+      process_(loop, {.arguments = make_arguments(options, initial_cluster), .log_path = output_path_},
+               [output_path = output_path_, on_exit = std::move(on_exit)](const net::ExitStatus& status) {
+                 spdlog::warn("etcd ended with {}; see {}", net::format_exit_status(status), output_path.string());
+                 on_exit(find_exit_cause(status, output_path));
+               }) {}
+
+void EtcdProcess::limit_output_size() {
+  if (std::filesystem::exists(output_path_) && std::filesystem::file_size(output_path_) > kMaxOutputBytes) {
+    std::filesystem::resize_file(output_path_, 0);
+  }
+}
+
+}  // namespace gridse::storage

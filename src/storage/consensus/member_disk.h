@@ -1,0 +1,42 @@
+#pragma once
+
+// The data directory of a consensus node. Methods throw std::system_error.
+//
+//   etcd/              etcd's data directory
+//   etcd.redundant     present while etcd/ belongs to a learner or to a removed member
+//   etcd.corrupt/      the last etcd/ that was discarded as corrupt
+//   etcd.log           etcd's output; etcd.log.1 is that of the previous run
+//   continue-without   an operator's request that the node has not accepted yet
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "protocol/store/consensus.pb.h"
+
+namespace gridse::storage {
+
+class MemberDisk {
+ public:
+  explicit MemberDisk(std::filesystem::path data_directory) : directory_(std::move(data_directory)) {}
+
+  [[nodiscard]] std::filesystem::path get_etcd_directory() const { return directory_ / "etcd"; }
+  [[nodiscard]] std::filesystem::path get_output_path() const { return directory_ / "etcd.log"; }
+
+  // Call only while etcd is stopped.
+  [[nodiscard]] protocol::LogSummary summarize_log() const;
+  void set_redundant(bool is_redundant);
+  // Prepares for a start without a log, whose present condition is `condition`. Call only while etcd is stopped.
+  void discard_log(protocol::LogSummary::Condition condition, bool is_learner);
+
+  void write_exclusion_request(const std::string& member_name);
+  [[nodiscard]] std::optional<std::string> read_exclusion_request() const;
+  // Returns false if there was none. The node removes a request to accept it.
+  bool remove_exclusion_request();
+
+ private:
+  std::filesystem::path directory_;
+};
+
+}  // namespace gridse::storage

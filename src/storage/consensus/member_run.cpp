@@ -1,0 +1,99 @@
+#include "storage/consensus/member_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace gridse::storage {
+namespace {
+
+using protocol::ConsensusMessage;
+
+constexpr std::chrono::milliseconds kStartupPollInterval{20};
+constexpr std::chrono::milliseconds kPollInterval{200};
+constexpr std::chrono::seconds kStatusTimeout{1};
+constexpr std::chrono::minutes kScrubInterval{10};
+
+// Calls a copy of `handler`, because the call may destroy the original.
+template <typename Handler, typename... Arguments>
+void call_handler(const Handler& handler, Arguments... arguments) {
+  Handler{handler}(arguments...);
+}
+
+}  // namespace
+
+MemberRun::MemberRun(net::EventLoop& loop, const ConsensusOptions& options, protocol::LogSummary::Condition condition,
+                     Handlers handlers)
+    : loop_(loop),
+      options_(options),
+      condition_(condition),
+      handlers_(std::move(handlers)),
+      disk_(options.data_directory),
+      gateway_(loop, options.format_url(options.get_member(options.name).client_address), options.tls),
+      poll_timer_(loop),
+      scrub_timer_(loop) {}
+
+void MemberRun::start_voter(const protocol::RecoveryPlan& plan) {
+  if (plan.is_bootstrap()) {
+    start_etcd({.members = options_.members, .is_new = true}, LogAction::kDiscard);
+  } else if (condition_ == protocol::LogSummary::READABLE) {
+    start_etcd({.members = options_.members}, LogAction::kKeep);
+  } else {
+    join_.emplace(loop_, options_, options_.get_member(plan.voters(0).name()));
+    join_->wait_for_voter_id([this](const InitialCluster& cluster) { start_etcd(cluster, LogAction::kDiscard); });
+  }
+}
+
+void MemberRun::start_learner(const ConsensusMember& contact) {
+  phase_ = ConsensusMessage::JOINING;
+  join_.emplace(loop_, options_, contact);
+  join_->add_learner([this](const InitialCluster& cluster) { start_etcd(cluster, LogAction::kDiscard); });
+}
+
+void MemberRun::start_etcd(const InitialCluster& initial_cluster, LogAction log_action) {
+  try {
+    if (log_action == LogAction::kDiscard) {
+      disk_.discard_log(condition_, /*is_learner=*/phase_ == ConsensusMessage::JOINING);
+    }
+    process_.emplace(loop_, options_, initial_cluster, handlers_.on_exit);
+    poll_status();
+  } catch (const std::system_error& error) {
+    spdlog::error("cannot start etcd: {}", error.what());
+    poll_timer_.start(kPollInterval, [on_exit = handlers_.on_exit] { on_exit(ExitCause::kEnvironment); });
+  }
+}
+
+// etcd answers only after it has committed and applied an entry of this run, so an answer implies that it has caught up.
+void MemberRun::poll_status() {
+  process_->limit_output_size();
+  gateway_.post_json("/v3/maintenance/status", Json::object(), kStatusTimeout,
+                     [this](const GatewayResult& status) { handle_status(status); });
+}
+
+void MemberRun::handle_status(const GatewayResult& status) {
+  const bool has_leader = status.body && status.body->contains("leader");
+  const bool is_learner = status.body && status.body->value("isLearner", false);
+  if (has_leader && is_learner && join_ && !std::exchange(is_promotion_requested_, true)) {
+    disk_.set_redundant(false);  // From the promotion on, this log may hold one of the two copies of an entry.
+    join_->promote_learner();
+  }
+  if (has_leader && !is_learner && !scrub_) {
+    scrub_values();
+  }
+  poll_timer_.start(phase_ == ConsensusMessage::VOTING ? kPollInterval : kStartupPollInterval,
+                    [this] { poll_status(); });
+  call_handler(handlers_.on_status, phase_, has_leader);
+}
+
+void MemberRun::scrub_values() {
+  scrub_.emplace(loop_, options_, [this](bool is_corrupt) {
+    if (is_corrupt) {
+      call_handler(handlers_.on_corrupt_values);
+      return;
+    }
+    phase_ = ConsensusMessage::VOTING;
+    scrub_timer_.start(kScrubInterval, [this] { scrub_values(); });
+  });
+}
+
+}  // namespace gridse::storage

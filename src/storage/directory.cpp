@@ -1,0 +1,33 @@
+#include "storage/directory.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace gridse::storage {
+
+void sync_path(const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const int error_number = descriptor < 0 || ::fsync(descriptor) != 0 ? errno : 0;
+  if (descriptor >= 0) {
+    ::close(descriptor);
+  }
+  if (error_number != 0) {
+    throw std::system_error(error_number, std::generic_category(), "cannot sync " + path.string());
+  }
+}
+
+void create_durable_directory(const std::filesystem::path& directory) {
+  if (std::filesystem::is_directory(directory)) {
+    return;
+  }
+  const std::filesystem::path parent = std::filesystem::absolute(directory).parent_path();
+  create_durable_directory(parent);
+  std::filesystem::create_directory(directory);
+  std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  sync_path(parent);
+}
+
+}  // namespace gridse::storage

@@ -1,0 +1,42 @@
+#include "storage/etcd/gateway.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace gridse::storage {
+namespace {
+
+GatewayResult parse_result(const net::HttpResult& result) {
+  if (!result.response) {
+    return {.error = result.error};
+  }
+  Json body = Json::parse(*result.response->body, nullptr, /*allow_exceptions=*/false);
+  if (result.response->status != 200 || !body.is_structured()) {
+    return {.error = fmt::format("HTTP status {}: {:.200}", result.response->status, *result.response->body)};
+  }
+  return {.body = std::make_optional(std::move(body))};
+}
+
+}  // namespace
+
+void EtcdGateway::post_json(const std::string& path, const Json& body, net::Duration timeout, ResultCallback callback) {
+  send_request({.method = "POST", .target = path, .body = net::share_bytes(body.dump())}, timeout, std::move(callback));
+}
+
+void EtcdGateway::get_json(const std::string& path, net::Duration timeout, ResultCallback callback) {
+  send_request({.target = path}, timeout, std::move(callback));
+}
+
+void EtcdGateway::send_request(net::HttpRequest request, net::Duration timeout, ResultCallback callback) {
+  client_.send_request(std::move(request), timeout, [callback = std::move(callback)](const net::HttpResult& result) {
+    callback(parse_result(result));
+  });
+}
+
+const Json& get_array(const Json& object, const char* key) {
+  static const Json empty_array = Json::array();
+  return object.contains(key) ? object.at(key) : empty_array;
+}
+
+}  // namespace gridse::storage

@@ -1,0 +1,41 @@
+#pragma once
+
+// JSON calls to one etcd member.
+
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+
+#include "net/http_client.h"
+
+namespace gridse::storage {
+
+using Json = nlohmann::json;
+
+struct GatewayResult {
+  std::optional<Json> body;  // Set if the call succeeded.
+  std::string error;         // Otherwise the reason.
+};
+
+class EtcdGateway {
+ public:
+  using ResultCallback = std::function<void(const GatewayResult&)>;
+
+  // The destructor cancels every call.
+  EtcdGateway(net::EventLoop& loop, const std::string& url, const std::optional<net::TlsFiles>& tls)
+      : client_(loop, url, {.tls = tls.value_or(net::TlsFiles())}) {}
+
+  void post_json(const std::string& path, const Json& body, net::Duration timeout, ResultCallback callback);
+  void get_json(const std::string& path, net::Duration timeout, ResultCallback callback);
+
+ private:
+  void send_request(net::HttpRequest request, net::Duration timeout, ResultCallback callback);
+
+  net::HttpClient client_;
+};
+
+// The gateway omits an empty array.
+const Json& get_array(const Json& object, const char* key);
+
+}  // namespace gridse::storage
