@@ -115,7 +115,8 @@ class ConsensusRole final : public protocol::Role {
     send_state_if_changed();
   }
 
-  // While a member is unreachable, a running one never stops: it can vote when that member returns, a stopped one cannot.
+  // While a member is unreachable, a running one never stops: it can vote when that member returns, a stopped one
+  // cannot.
   [[nodiscard]] bool should_stop_run() const {
     if (is_serving()) {
       return false;

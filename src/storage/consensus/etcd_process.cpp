@@ -15,10 +15,9 @@ namespace {
 
 constexpr std::uintmax_t kMaxOutputBytes = std::uintmax_t{8} << 20;
 constexpr std::string_view kRemovalMessage = "permanently removed from the cluster";
-constexpr std::array kResourceErrors = {"no space left on device", "disk quota exceeded",
-                                        "read-only file system",   "bind: ",
-                                        "too many open files",     "cannot allocate memory",
-                                        "permission denied",       "file already locked"};
+constexpr std::array kResourceErrors = {
+    "no space left on device", "disk quota exceeded",    "read-only file system", "bind: ",
+    "too many open files",     "cannot allocate memory", "permission denied",     "file already locked"};
 
 std::string format_initial_cluster(const ConsensusOptions& options, const InitialCluster& initial_cluster) {
   std::vector<std::string> entries;

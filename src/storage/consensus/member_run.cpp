@@ -63,7 +63,8 @@ void MemberRun::start_etcd(const InitialCluster& initial_cluster, LogAction log_
   }
 }
 
-// etcd answers only after it has committed and applied an entry of this run, so an answer implies that it has caught up.
+// etcd answers only after it has committed and applied an entry of this run, so an answer implies that it has caught
+// up.
 void MemberRun::poll_status() {
   process_->limit_output_size();
   gateway_.post_json("/v3/maintenance/status", Json::object(), kStatusTimeout,

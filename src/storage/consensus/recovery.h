@@ -3,9 +3,9 @@
 // Decides which members start as voters when etcd has no quorum. No I/O.
 //
 // Every acknowledged entry was fsynced by two of the three members. If at most one disk is empty, corrupt or old, one
-// log still has all such entries, and by Raft's log comparison so does the log with the highest (last term, last index).
-// Recovery starts that member and exactly one other. No leader can then be elected without its vote, which it grants
-// only to a log at least as new as its own. The third member joins as a learner. See journal/etcd-recovery.md.
+// log still has all such entries, and by Raft's log comparison so does the log with the highest (last term, last
+// index). Recovery starts that member and exactly one other. No leader can then be elected without its vote, which it
+// grants only to a log at least as new as its own. The third member joins as a learner. See journal/etcd-recovery.md.
 
 #include <cstddef>
 #include <cstdint>

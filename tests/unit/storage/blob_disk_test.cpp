@@ -1,0 +1,183 @@
+#include "storage/blob_disk.h"
+
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "common/file_io.h"
+#include "common/input_error.h"
+#include "protocol/store/blob_client.h"
+#include "protocol/store/store_role.h"
+#include "support/memory_blob_disk.h"
+#include "support/simulation.h"
+#include "support/temporary_directory.h"
+
+namespace gridse::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using protocol::Blob;
+using protocol::BlobDisk;
+using protocol::BlobReference;
+
+constexpr std::int64_t kSnapshotId = 1'800'000'000'000;
+constexpr std::int64_t kHourMs = 3'600'000;
+
+std::vector<Blob> make_blobs(std::int64_t snapshot_id, int count, std::size_t padding_bytes = 3000) {
+  std::vector<Blob> blobs(count);
+  for (int index = 0; index < count; ++index) {
+    blobs[index] =
+        protocol::make_blob(std::to_string(index) + std::string(padding_bytes, 'x'), snapshot_id, {"a", "b"});
+  }
+  return blobs;
+}
+
+void write_blobs(BlobDisk& disk, const std::vector<Blob>& blobs) {
+  std::vector<const Blob*> pointers;
+  std::ranges::transform(blobs, std::back_inserter(pointers), [](const Blob& blob) { return &blob; });
+  disk.write_blobs(pointers);
+}
+
+class BlobDiskTest : public testing::Test {
+ protected:
+  void reopen_disk() {
+    disk_.reset();
+    disk_ = open_blob_disk(directory_.get_path());
+  }
+
+  bool has_blobs(const std::vector<Blob>& blobs) {
+    return std::ranges::all_of(blobs, [this](const Blob& blob) {
+      return disk_->contains_blob(blob.reference()) && disk_->read_blob(blob.reference()) == blob.content();
+    });
+  }
+
+  // Runs this disk as store a, next to a store b that has `blobs`.
+  void run_repair(const std::vector<Blob>& blobs) {
+    const auto peer_disk = std::make_shared<protocol::MemoryBlobDisk>();
+    write_blobs(*peer_disk, blobs);
+    protocol::Simulation simulation;
+    for (const std::string name : {"a", "b"}) {
+      protocol::SimulatedNode& node = simulation.start_node(name);
+      node.add_role(protocol::make_store_role(node, name, {"a", "b"}, name == "a" ? disk_ : peer_disk));
+    }
+    simulation.run_for(std::chrono::seconds(30));
+  }
+
+  TemporaryDirectory directory_;
+  fs::path segment_path_ = directory_.get_path() / "blobs-v1/1800000000000.sqlite";
+  std::shared_ptr<BlobDisk> disk_ = open_blob_disk(directory_.get_path());
+};
+
+TEST_F(BlobDiskTest, ReadsAndDeletesAfterReopening) {
+  const std::vector blobs{protocol::make_blob("", kSnapshotId, {"a"}),
+                          protocol::make_blob(std::string(5'000'000, '\0'), kSnapshotId, {"a"})};
+  EXPECT_EQ(disk_->read_blob(blobs[0].reference()), std::nullopt);
+  write_blobs(*disk_, blobs);
+  reopen_disk();
+  EXPECT_TRUE(has_blobs(blobs));
+  disk_->delete_blob(blobs[0].reference());
+  EXPECT_EQ(disk_->read_blob(blobs[0].reference()), std::nullopt);
+  EXPECT_TRUE(has_blobs({blobs[1]}));
+}
+
+TEST_F(BlobDiskTest, RepeatedWriteReplacesCorruptContent) {
+  const auto blobs = make_blobs(kSnapshotId, 1);
+  auto corrupt_blobs = blobs;
+  corrupt_blobs[0].set_content("corrupt");
+  write_blobs(*disk_, corrupt_blobs);
+  write_blobs(*disk_, blobs);
+  EXPECT_TRUE(has_blobs(blobs));
+  EXPECT_EQ(disk_->list_blobs(std::nullopt, 10).size(), 1);
+}
+
+TEST_F(BlobDiskTest, ListsPermanentBlobsFirstAndThenFromNewestToOldest) {
+  std::vector<std::int64_t> expected_ids(5, 0);
+  write_blobs(*disk_, make_blobs(0, 5));
+  for (std::int64_t snapshot_id = kSnapshotId + 2 * kHourMs; snapshot_id > kSnapshotId; snapshot_id -= kHourMs / 12) {
+    write_blobs(*disk_, make_blobs(snapshot_id, 5));
+    expected_ids.insert(expected_ids.end(), 5, snapshot_id);
+  }
+  reopen_disk();
+  std::vector<std::int64_t> listed_ids;
+  for (auto page = disk_->list_blobs(std::nullopt, 7); !page.empty(); page = disk_->list_blobs(page.back(), 7)) {
+    std::ranges::transform(page, std::back_inserter(listed_ids), &BlobReference::snapshot_id);
+    EXPECT_TRUE(disk_->contains_blob(page.front()));
+  }
+  EXPECT_EQ(listed_ids, expected_ids);
+}
+
+TEST_F(BlobDiskTest, RefusesANewerFormat) {
+  fs::create_directory(directory_.get_path() / "blobs-v2");
+  EXPECT_THROW(reopen_disk(), InputError);
+}
+
+TEST_F(BlobDiskTest, WriteThatExceedsTheSpaceLosesNothing) {
+  const auto earlier_blobs = make_blobs(kSnapshotId, 20);
+  const auto large_blobs = make_blobs(kSnapshotId, 20, 200'000);
+  write_blobs(*disk_, earlier_blobs);
+
+  rlimit original_limit{};
+  ::getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit limit{.rlim_cur = 1'000'000, .rlim_max = original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &limit);
+  EXPECT_ANY_THROW(write_blobs(*disk_, large_blobs));
+  EXPECT_TRUE(has_blobs(earlier_blobs));
+  ::setrlimit(RLIMIT_FSIZE, &original_limit);
+  std::ignore = std::signal(SIGXFSZ, original_handler);
+
+  write_blobs(*disk_, large_blobs);
+  reopen_disk();
+  EXPECT_TRUE(has_blobs(earlier_blobs));
+  EXPECT_TRUE(has_blobs(large_blobs));
+}
+
+TEST_F(BlobDiskTest, DoesNotAcknowledgeAWriteToADeletedFile) {
+  const auto blobs = make_blobs(kSnapshotId, 3);
+  write_blobs(*disk_, {blobs[0]});
+  fs::remove_all(directory_.get_path());
+  EXPECT_ANY_THROW(write_blobs(*disk_, blobs));
+  EXPECT_EQ(disk_->run_maintenance().lost_file_count, 1);
+  write_blobs(*disk_, blobs);
+  reopen_disk();
+  EXPECT_TRUE(has_blobs(blobs));
+}
+
+TEST_F(BlobDiskTest, ServesConcurrentThreadsAcrossMoreSegmentsThanConnections) {
+  std::vector<std::jthread> threads(4);
+  for (int thread_index = 0; thread_index < 4; ++thread_index) {
+    threads[thread_index] = std::jthread([this, thread_index] {
+      for (int step = 0; step < 40; ++step) {
+        const auto blobs = make_blobs(kSnapshotId + step % 12 * kHourMs + step * 4 + thread_index, 5);
+        write_blobs(*disk_, blobs);
+        EXPECT_TRUE(has_blobs(blobs));
+        EXPECT_EQ(disk_->run_maintenance().lost_file_count, 0);
+      }
+    });
+  }
+}
+
+TEST_F(BlobDiskTest, RepairRestoresARandomlyCorruptedFile) {
+  const auto blobs = make_blobs(kSnapshotId, 400, 300);
+  write_blobs(*disk_, blobs);
+  disk_.reset();
+  const std::string intact_bytes = read_file(segment_path_);
+  for (unsigned seed = 0; seed < 60; ++seed) {
+    std::mt19937 random_generator(seed);
+    std::string bytes = intact_bytes;
+    for (unsigned count = 0; count < 1U << seed % 10; ++count) {
+      bytes[random_generator() % bytes.size()] = static_cast<char>(random_generator());
+    }
+    write_file_atomically(segment_path_, seed == 0 ? bytes.substr(0, bytes.size() / 2) : bytes);
+    reopen_disk();
+    run_repair(blobs);
+    EXPECT_TRUE(has_blobs(blobs)) << "seed " << seed;
+    disk_.reset();
+  }
+}
+
+}  // namespace
+}  // namespace gridse::storage

@@ -1,0 +1,285 @@
+// The consensus role and the etcd client, on real etcd processes.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <map>
+
+#include "common/file_io.h"
+#include "storage/consensus/member_disk.h"
+#include "unit/storage/etcd_cluster.h"
+
+namespace gridse::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using protocol::DeleteOperation;
+using protocol::LogSummary;
+using protocol::PutOperation;
+using protocol::RangeOperation;
+using protocol::TransactionResult;
+using Members = std::vector<int>;
+
+enum class DiskFault { kEmpty, kOld, kCorruptLog, kCorruptDatabase, kCorruptValues };
+
+class ConsensusTest : public testing::Test {
+ protected:
+  explicit ConsensusTest(int member_count = 3) : cluster_(member_count) {}
+
+  void start_members(const Members& members) {
+    std::ranges::for_each(members, [this](int index) { cluster_.start_member(index); });
+  }
+
+  void kill_members(const Members& members) {
+    std::ranges::for_each(members, [this](int index) { cluster_.kill_member(index); });
+  }
+
+  void wait_until_voting(const Members& members) {
+    const auto is_voting = [this](int index) { return cluster_.is_voting(index); };
+    if (!cluster_.run_until([&] { return std::ranges::all_of(members, is_voting); })) {
+      throw std::runtime_error(fmt::format("members {} are not all voting", fmt::join(members, ", ")));
+    }
+  }
+
+  void start_and_wait(const Members& members) {
+    start_members(members);
+    wait_until_voting({0, 1, 2});
+  }
+
+  std::optional<TransactionResult> try_transaction(const protocol::Transaction& transaction, int attempt_count) {
+    std::optional<TransactionResult> result;
+    for (int attempt = 0; attempt < attempt_count && !result; ++attempt) {
+      bool is_finished = false;
+      client_.run_transaction(transaction, [&](std::optional<TransactionResult> value) {
+        result = std::move(value);
+        is_finished = true;
+      });
+      cluster_.run_until([&] { return is_finished; });
+    }
+    return result;
+  }
+
+  TransactionResult run_transaction(const protocol::Transaction& transaction) {
+    return try_transaction(transaction, 90).value();
+  }
+
+  bool accepts_writes() { return try_transaction({.on_success = {PutOperation{"probe", ""}}}, 2).has_value(); }
+
+  void write_keys(int count) {
+    for (int index = 0; index < count; ++index) {
+      const std::string key = fmt::format("key/{}", acknowledged_values_.size());
+      const std::string value = "original value of " + key;
+      run_transaction({.on_success = {PutOperation{key, value}}});
+      acknowledged_values_[key] = value;
+    }
+  }
+
+  void expect_acknowledged_values() {
+    const auto result = run_transaction({.on_success = {PutOperation{"probe", ""}, RangeOperation{"key/", "key0"}}});
+    std::map<std::string, std::string> values;
+    for (const protocol::KeyValue& entry : result.ranges.at(0)) {
+      values[entry.key] = entry.value;
+    }
+    EXPECT_EQ(values, acknowledged_values_);
+  }
+
+  fs::path get_backup_directory(int index) { return cluster_.get_data_directory(index) += ".old"; }
+
+  void back_up_disk(int index) {
+    fs::remove_all(get_backup_directory(index));
+    fs::copy(cluster_.get_data_directory(index), get_backup_directory(index), fs::copy_options::recursive);
+  }
+
+  static void corrupt_values(const fs::path& path) {
+    write_file_atomically(path, boost::replace_all_copy(read_file(path), "original", "modified"));
+  }
+
+  void inject_fault(int index, DiskFault fault) {
+    const fs::path directory = cluster_.get_data_directory(index);
+    const fs::path database_path = directory / "etcd/member/snap/db";
+    if (fault == DiskFault::kEmpty || fault == DiskFault::kOld) {
+      fs::remove_all(directory);
+    }
+    if (fault == DiskFault::kOld) {
+      fs::copy(get_backup_directory(index), directory, fs::copy_options::recursive);
+    } else if (fault == DiskFault::kCorruptLog) {
+      corrupt_values(directory / "etcd/member/wal/0000000000000000-0000000000000000.wal");
+    } else if (fault == DiskFault::kCorruptDatabase) {
+      write_file_atomically(database_path, std::string(fs::file_size(database_path), 'x'));
+    } else if (fault == DiskFault::kCorruptValues) {
+      corrupt_values(database_path);
+    }
+  }
+
+  // etcd writes its database every 100 ms.
+  void wait_for_database_flush() {
+    cluster_.run_until([] { return false; }, 300ms);
+  }
+
+  EtcdCluster cluster_;
+  EtcdClient client_{cluster_.get_loop(), cluster_.get_client_options()};
+  std::map<std::string, std::string> acknowledged_values_;
+};
+
+class SingleMemberTest : public ConsensusTest {
+ protected:
+  SingleMemberTest() : ConsensusTest(1) { start_members({0}); }
+};
+
+TEST_F(SingleMemberTest, ComparesAndAppliesEitherBranch) {
+  const std::string bytes("\0\xff\"\n", 4);
+  const protocol::Transaction creation{.comparisons = {{"a", 0}},
+                                       .on_success = {PutOperation{"a", bytes}, PutOperation{"b", ""}},
+                                       .on_failure = {RangeOperation{"absent"}, RangeOperation{"a", "c", 1}}};
+  const TransactionResult created = run_transaction(creation);
+  const TransactionResult refused = run_transaction(creation);
+  EXPECT_FALSE(refused.succeeded);
+  EXPECT_THAT(refused.ranges.at(0), testing::IsEmpty());
+  EXPECT_THAT(refused.ranges.at(1), testing::ElementsAre(testing::FieldsAre("a", bytes, created.revision)));
+
+  const TransactionResult deleted = run_transaction(
+      {.comparisons = {{"b", created.revision}}, .on_success = {DeleteOperation{"a"}, RangeOperation{"a", "c"}}});
+  EXPECT_TRUE(deleted.succeeded);
+  EXPECT_THAT(deleted.ranges.at(0), testing::ElementsAre(testing::FieldsAre("b", "", created.revision)));
+}
+
+TEST_F(SingleMemberTest, RestartsWithItsValuesButNeverReturnsCorruptOnes) {
+  write_keys(3);
+  kill_members({0});
+  start_members({0});
+  expect_acknowledged_values();
+  wait_for_database_flush();
+  kill_members({0});
+  inject_fault(0, DiskFault::kCorruptValues);
+  start_members({0});
+  write_keys(1);
+  const auto result = try_transaction({.on_success = {RangeOperation{"key/0"}}}, 1);
+  EXPECT_TRUE(!result || result->ranges.at(0).at(0).value == acknowledged_values_["key/0"]);
+}
+
+TEST_F(SingleMemberTest, LogSummaryDistinguishesTornFromCorruptRecords) {
+  const MemberDisk disk(cluster_.get_data_directory(0));
+  write_keys(20);
+  run_transaction({.on_success = {PutOperation{"large", std::string(2000, 'L')}}});
+  kill_members({0});
+  const LogSummary intact = disk.summarize_log();
+  EXPECT_EQ(intact.last_term(), 2);
+  EXPECT_GT(intact.last_index(), 21);
+
+  const fs::path path = disk.get_etcd_directory() / "member/wal/0000000000000000-0000000000000000.wal";
+  std::string bytes = read_file(path);
+  write_file_atomically(path, bytes.replace(bytes.rfind(std::string(2000, 'L')), 2000, 2000, '\0'));
+  EXPECT_EQ(disk.summarize_log().last_index(), intact.last_index() - 1);
+
+  inject_fault(0, DiskFault::kCorruptLog);
+  EXPECT_EQ(disk.summarize_log().condition(), LogSummary::CORRUPT);
+}
+
+class DiskFaultTest : public ConsensusTest, public testing::WithParamInterface<DiskFault> {};
+
+// Unsupervised, members 1 and 2 elect a leader in this history and lose all 50 writes.
+TEST_P(DiskFaultTest, FaultyAndLaggingMembersWaitForTheThird) {
+  start_and_wait({0, 1, 2});
+  write_keys(5);
+  back_up_disk(1);
+  kill_members({2});
+  write_keys(50);
+  wait_for_database_flush();
+  kill_members({0, 1});
+  inject_fault(1, GetParam());
+
+  start_members({1, 2});
+  EXPECT_FALSE(accepts_writes());
+  start_and_wait({0});
+  kill_members({0});
+  expect_acknowledged_values();
+}
+
+INSTANTIATE_TEST_SUITE_P(AllFaults, DiskFaultTest,
+                         testing::Values(DiskFault::kEmpty, DiskFault::kOld, DiskFault::kCorruptLog,
+                                         DiskFault::kCorruptDatabase, DiskFault::kCorruptValues));
+
+TEST_F(ConsensusTest, ReplacesEveryDiskInTurnWithoutLosingTheQuorum) {
+  start_and_wait({0, 1, 2});
+  back_up_disk(1);
+  for (const auto& [index, fault] :
+       std::map<int, DiskFault>{{0, DiskFault::kEmpty}, {1, DiskFault::kOld}, {2, DiskFault::kCorruptDatabase}}) {
+    kill_members({index});
+    inject_fault(index, fault);
+    write_keys(10);
+    start_and_wait({index});
+  }
+  expect_acknowledged_values();
+}
+
+TEST_F(ConsensusTest, SurvivorTakesPartInRecoveryWhenTwoMembersRestart) {
+  start_and_wait({0, 1, 2});
+  write_keys(10);
+  kill_members({0, 1});
+  inject_fault(0, DiskFault::kEmpty);
+  start_and_wait({0, 1});
+  expect_acknowledged_values();
+}
+
+TEST_F(ConsensusTest, OperatorCanContinueWithoutAMemberWhichRejoinsLater) {
+  start_and_wait({0, 1, 2});
+  write_keys(10);
+  kill_members({0, 1});
+  start_members({1});
+  EXPECT_FALSE(accepts_writes());
+
+  MemberDisk(cluster_.get_data_directory(2)).write_exclusion_request("0");
+  write_keys(10);
+  start_and_wait({0});
+  expect_acknowledged_values();
+}
+
+TEST_F(ConsensusTest, TwoLostDisksNeedTheOperator) {
+  start_and_wait({0, 1, 2});
+  kill_members({0});
+  write_keys(10);
+  kill_members({1, 2});
+  inject_fault(0, DiskFault::kEmpty);
+  inject_fault(1, DiskFault::kEmpty);
+  start_members({0, 1, 2});
+  EXPECT_FALSE(accepts_writes());
+
+  MemberDisk(cluster_.get_data_directory(2)).write_exclusion_request("0");
+  wait_until_voting({0, 1, 2});
+  expect_acknowledged_values();
+}
+
+// --gtest_shuffle --gtest_repeat=N runs other histories.
+TEST_F(ConsensusTest, RandomCrashesDuringRecoveryLoseNothing) {
+  std::mt19937 random_generator(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0);
+  start_and_wait({0, 1, 2});
+  for (int index = 0; index < 3; ++index) {
+    back_up_disk(index);
+  }
+  for (int round = 0; round < 4; ++round) {
+    write_keys(5);
+    const auto faulty_step = random_generator() % 4;
+    for (unsigned step = 0; step < 4; ++step) {
+      Members members{0, 1, 2};
+      std::ranges::shuffle(members, random_generator);
+      members.resize(1 + random_generator() % 3);
+      kill_members(members);
+      if (step == 0 && members.size() == 1) {
+        write_keys(5);
+      }
+      if (step == faulty_step) {
+        inject_fault(members[0], random_generator() % 2 == 0 ? DiskFault::kEmpty : DiskFault::kOld);
+      }
+      start_members(members);
+      cluster_.run_until([] { return false; }, 1ms * (random_generator() % 700));
+    }
+    wait_until_voting({0, 1, 2});
+    expect_acknowledged_values();
+  }
+}
+
+}  // namespace
+}  // namespace gridse::storage

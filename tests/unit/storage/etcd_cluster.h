@@ -1,0 +1,42 @@
+#pragma once
+
+// Consensus roles on one event loop, each with a real etcd process on loopback.
+
+#include <functional>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "storage/consensus_role.h"
+#include "storage/etcd_client.h"
+#include "support/temporary_directory.h"
+
+namespace gridse::storage {
+
+class EtcdCluster {
+ public:
+  explicit EtcdCluster(int member_count);
+  ~EtcdCluster();
+
+  void start_member(int index);
+  // SIGKILL for the supervisor and its etcd.
+  void kill_member(int index);
+
+  [[nodiscard]] std::filesystem::path get_data_directory(int index) const;
+  [[nodiscard]] bool is_voting(int index) const;
+  [[nodiscard]] EtcdClientOptions get_client_options() const;
+  net::EventLoop& get_loop() { return loop_; }
+
+  // Runs the event loop. Returns false if `timeout` passed before `condition` held.
+  bool run_until(const std::function<bool()>& condition, net::Duration timeout = std::chrono::seconds(90));
+
+ private:
+  class Node;
+
+  TemporaryDirectory directory_;
+  net::EventLoop loop_;
+  ConsensusOptions options_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+};
+
+}  // namespace gridse::storage
