@@ -1,2 +1,2 @@
 find_package(spdlog REQUIRED GLOBAL)
-gridse_add_module(protocol gridse_common gridse_grid spdlog::spdlog)
+gridse_add_module(protocol gridse_common gridse_estimation gridse_grid gridse_results spdlog::spdlog)

@@ -4,9 +4,20 @@
 #include <iterator>
 
 namespace gridse::protocol {
+namespace {
+
+constexpr Duration kMinimumScaledPeriod{500};
+constexpr Duration kMinimumFrameLeadLimit{5000};
+constexpr Duration kMinimumHeartbeatInterval{100};
+constexpr Duration kFailureTimeout{2000};
+constexpr int kMinimumMissedHeartbeatLimit = 4;
+
+}  // namespace
 
 Cutoffs scale_cutoffs(Duration period) {
-  const auto scale = [period](Duration cutoff) { return cutoff * period.count() / kDefaultPeriod.count(); };
+  const auto scale = [period](Duration cutoff) {
+    return cutoff * std::max(period, kMinimumScaledPeriod).count() / kDefaultPeriod.count();
+  };
   const Cutoffs defaults;
   return {.frames = scale(defaults.frames),
           .zones = scale(defaults.zones),
@@ -32,6 +43,20 @@ std::vector<std::string> ClusterDescription::get_node_names(NodeRole role) const
 SnapshotId ClusterDescription::round_up_to_snapshot(std::int64_t time_ms) const {
   const std::int64_t remainder = time_ms % period.count();
   return time_ms - remainder + (remainder > 0 ? period.count() : 0);
+}
+
+Duration ClusterDescription::get_frame_lead_limit() const { return std::max(3 * period, kMinimumFrameLeadLimit); }
+
+std::size_t ClusterDescription::get_snapshot_window() const {
+  return static_cast<std::size_t>((get_frame_lead_limit() + cutoffs.commit) / period) + 2;
+}
+
+Duration ClusterDescription::get_heartbeat_interval() const {
+  return std::max(kMinimumHeartbeatInterval, Duration(std::ssize(nodes)));
+}
+
+int ClusterDescription::get_missed_heartbeat_limit() const {
+  return std::max(kMinimumMissedHeartbeatLimit, static_cast<int>(kFailureTimeout / get_heartbeat_interval()));
 }
 
 }  // namespace gridse::protocol

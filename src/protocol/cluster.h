@@ -32,16 +32,19 @@ struct Cutoffs {
   Duration zones{550};
   Duration feeders{700};
   Duration shards{850};
-  // A snapshot for which no frame has arrived is skipped.
+  // A snapshot that no coordinator has started to solve is skipped.
   Duration skip{1400};
   // Any undecided snapshot is skipped.
   Duration commit{1400};
+
+  // The time that one stage is given when it starts late, and the interval between retransmissions.
+  [[nodiscard]] Duration get_stage_timeout() const { return zones - frames; }
 };
 
 inline constexpr Duration kDefaultPeriod{2000};
 
-// Scales the defaults to `period`. The interval from `shards` to `commit` never shrinks, because fsync and an etcd
-// election take no less time at a short period.
+// Scales the defaults to `period`, or to 500 ms if it is shorter. The interval from `shards` to `commit` never shrinks.
+// Scheduling jitter, fsync and an etcd election take no less time at a short period.
 Cutoffs scale_cutoffs(Duration period);
 
 struct ClusterDescription {
@@ -54,6 +57,19 @@ struct ClusterDescription {
   [[nodiscard]] std::vector<std::string> get_node_names(NodeRole role) const;
   // Returns the first snapshot ID at or after `time_ms`.
   [[nodiscard]] SnapshotId round_up_to_snapshot(std::int64_t time_ms) const;
+  // Returns the last snapshot ID at or before `time_ms`.
+  [[nodiscard]] SnapshotId round_down_to_snapshot(std::int64_t time_ms) const {
+    return round_up_to_snapshot(time_ms + 1) - period.count();
+  }
+  // How long before its snapshot's time a frame is accepted.
+  [[nodiscard]] Duration get_frame_lead_limit() const;
+  // The most snapshots that can be between that limit and their commit cutoff at once.
+  [[nodiscard]] std::size_t get_snapshot_window() const;
+  // Grows with the cluster, so that a coordinator receives at most 1,000 heartbeats per second.
+  [[nodiscard]] Duration get_heartbeat_interval() const;
+  // The number of heartbeat intervals without a message after which a peer counts as failed. Intervals are counted
+  // instead of timed, so that a node that was paused does not suspect its peers.
+  [[nodiscard]] int get_missed_heartbeat_limit() const;
 };
 
 }  // namespace gridse::protocol

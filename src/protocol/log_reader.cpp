@@ -72,6 +72,19 @@ void read_entries(Environment& environment, BlobClient& blobs, const LogKeys& ke
 
 }  // namespace
 
+std::vector<Operation> make_head_reads() {
+  return {RangeOperation{kCommitLog.get_head_key()}, RangeOperation{kTopologyLog.get_head_key()}};
+}
+
+LogHeads decode_heads(const TransactionResult& result) {
+  return {decode_head<CommitRecord>(result.ranges.at(0)), decode_head<TopologyRecord>(result.ranges.at(1))};
+}
+
+void check_no_record_lost(const LogHeads& earlier, const LogHeads& later) {
+  check_not_behind(earlier.commit, later.commit);
+  check_not_behind(earlier.topology, later.topology);
+}
+
 void LogReader::read_heads(HeadsCallback callback) {
   queued_callbacks_.push_back(std::move(callback));
   start_barrier();
@@ -82,15 +95,14 @@ void LogReader::start_barrier() {
     return;
   }
   is_barrier_in_flight_ = true;
-  Transaction transaction{.on_success = {PutOperation{kBarrierKey}, RangeOperation{kCommitLog.get_head_key()},
-                                         RangeOperation{kTopologyLog.get_head_key()}}};
+  Transaction transaction{.on_success = make_head_reads()};
+  transaction.on_success.emplace_back(PutOperation{kBarrierKey});
   environment_.run_transaction(std::move(transaction), [this, callbacks = std::exchange(queued_callbacks_, {})](
                                                            const std::optional<TransactionResult>& result) {
     std::optional<LogHeads> heads;
     if (result) {
-      heads = {decode_head<CommitRecord>(result->ranges.at(0)), decode_head<TopologyRecord>(result->ranges.at(1))};
-      check_not_behind(last_heads_.commit, heads->commit);
-      check_not_behind(last_heads_.topology, heads->topology);
+      heads = decode_heads(*result);
+      check_no_record_lost(last_heads_, *heads);
       last_heads_ = *heads;
     }
     is_barrier_in_flight_ = false;

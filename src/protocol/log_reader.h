@@ -36,6 +36,13 @@ struct LogHeads {
   std::optional<TopologyEntry> topology;
 };
 
+// The operations that read both heads, and the decoding of a result whose first two ranges are theirs.
+std::vector<Operation> make_head_reads();
+LogHeads decode_heads(const TransactionResult& result);
+
+// Throws std::runtime_error if `later`, whose read began after `earlier` was known, lacks a record of `earlier`.
+void check_no_record_lost(const LogHeads& earlier, const LogHeads& later);
+
 class LogReader {
  public:
   using HeadsCallback = std::function<void(const std::optional<LogHeads>&)>;

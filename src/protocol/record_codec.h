@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "common/input_error.h"
+#include "common/versioned_message.h"
 #include "protocol/records.pb.h"
 
 namespace gridse::protocol {
@@ -22,15 +22,7 @@ std::string encode_record(Record record) {
 // Throws InputError if `bytes` is malformed or has a newer format.
 template <typename Record>
 Record decode_record(std::string_view bytes) {
-  Record record;
-  if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) || record.format_version() == 0) {
-    throw InputError("{} of {} bytes is malformed", record.GetTypeName(), bytes.size());
-  }
-  if (record.format_version() > kRecordFormatVersion) {
-    throw InputError("{} has format_version {}, but this release reads at most {}", record.GetTypeName(),
-                     record.format_version(), kRecordFormatVersion);
-  }
-  return record;
+  return parse_versioned_message<Record>(bytes, kRecordFormatVersion);
 }
 
 inline bool is_published(const CommitRecord& record) { return record.skip_reason().empty(); }

@@ -1,0 +1,144 @@
+#include "protocol/cluster_view.h"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/log_keys.h"
+#include "protocol/messages.pb.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr TopologyVersion kVersionsPerRead = 16;
+
+std::shared_ptr<const Layout> decode_layout(const std::string& bytes) {
+  return std::make_shared<const Layout>(decode_record<Layout>(bytes));
+}
+
+}  // namespace
+
+ClusterView::ClusterView(Environment& environment, const ClusterDescription& cluster, BlobClient& blobs,
+                         Callback on_change)
+    : environment_(environment),
+      cluster_(cluster),
+      on_change_(std::move(on_change)),
+      log_reader_(environment, blobs),
+      layouts_(environment, blobs, decode_layout, on_change_) {}
+
+void ClusterView::refresh_view() {
+  if (std::exchange(is_refreshing_, true)) {
+    return;
+  }
+  log_reader_.read_heads([this](const std::optional<LogHeads>& heads) {
+    is_refreshing_ = false;
+    if (heads) {
+      apply_heads(*heads);
+    }
+  });
+  environment_.run_transaction(
+      {.comparisons = {{kPlacementKey, placement_revision_}}, .on_failure = {RangeOperation{kPlacementKey}}},
+      [this](const std::optional<TransactionResult>& result) {
+        if (result && !result->succeeded) {
+          for (const KeyValue& pair : result->ranges.at(0)) {
+            apply_placement(pair.value, pair.mod_revision);
+          }
+        }
+      });
+}
+
+void ClusterView::apply_notice(const Envelope& message) {
+  if (message.has_commit_notice()) {
+    apply_commit(decode_entry<CommitRecord>(message.commit_notice().record(), message.commit_notice().revision()));
+  } else if (message.has_topology_notice()) {
+    apply_topology(
+        decode_entry<TopologyRecord>(message.topology_notice().record(), message.topology_notice().revision()));
+  } else if (message.has_placement_notice()) {
+    apply_placement(message.placement_notice().record(), message.placement_notice().revision());
+  }
+}
+
+void ClusterView::apply_heads(const LogHeads& heads) {
+  last_contact_time_ = environment_.get_monotonic_time();
+  if (heads.commit) {
+    apply_commit(*heads.commit);
+  }
+  if (heads.topology) {
+    apply_topology(*heads.topology);
+  }
+  on_change_();
+}
+
+bool ClusterView::has_contact(Duration maximum_age) const {
+  return last_contact_time_ && environment_.get_monotonic_time() - *last_contact_time_ <= maximum_age;
+}
+
+std::optional<Topology> ClusterView::find_topology(SnapshotId undecided_snapshot_id) {
+  for (TopologyVersion version = get_topology_version(); version >= kInitialTopologyVersion; --version) {
+    const auto entry = versions_.find(version);
+    if (entry == versions_.end()) {
+      load_versions_up_to(version);
+      break;
+    }
+    if (const TopologyRecord& record = entry->second; record.effective_snapshot_id() <= undecided_snapshot_id) {
+      const auto layout = layouts_.find_or_load(record.layout());
+      return layout ? std::optional(Topology{version, record.layout(), layout}) : std::nullopt;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> ClusterView::get_workers(Id feeder_id) const {
+  const std::vector<std::string> workers = find_placed_workers(placement_, feeder_id);
+  return workers.empty() ? select_nodes(placed_workers_, feeder_id, kTwinCount) : workers;
+}
+
+void ClusterView::apply_commit(const CommitEntry& entry) {
+  if (entry.record.snapshot_id() <= get_decided_snapshot_id()) {
+    return;
+  }
+  heads_.commit = entry;
+  if (const auto oldest = find_topology(entry.record.snapshot_id() + cluster_.period.count())) {
+    versions_.erase(versions_.begin(), versions_.find(oldest->version));
+  }
+  layouts_.evict_idle_entries();
+  on_change_();
+}
+
+void ClusterView::apply_topology(const TopologyEntry& entry) {
+  if (entry.record.period_ms() != cluster_.period.count()) {
+    throw InputError("the period is {} ms, but the cluster was created with {} ms", cluster_.period.count(),
+                     entry.record.period_ms());
+  }
+  versions_.try_emplace(entry.record.version(), entry.record);
+  if (entry.record.version() > get_topology_version()) {
+    heads_.topology = entry;
+  }
+  on_change_();
+}
+
+void ClusterView::apply_placement(std::string_view bytes, std::int64_t revision) {
+  if (revision <= placement_revision_) {
+    return;
+  }
+  placement_ = decode_record<Placement>(bytes);
+  placement_revision_ = revision;
+  const std::set<std::string> names(placement_.workers().begin(), placement_.workers().end());
+  placed_workers_ = cluster_.get_nodes(NodeRole::kWorker);
+  std::erase_if(placed_workers_, [&names](const NodeDescription& worker) { return !names.contains(worker.name); });
+  on_change_();
+}
+
+void ClusterView::load_versions_up_to(TopologyVersion last_version) {
+  if (std::exchange(is_loading_versions_, true)) {
+    return;
+  }
+  const TopologyVersion first_version = std::max(kInitialTopologyVersion, last_version - kVersionsPerRead + 1);
+  log_reader_.read_topologies(first_version, last_version - first_version + 1, [this](const auto& entries) {
+    is_loading_versions_ = false;
+    for (const TopologyEntry& entry : entries.value_or(std::vector<TopologyEntry>())) {
+      apply_topology(entry);
+    }
+  });
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,42 @@
+#pragma once
+
+// Converts between frames, the slices that carry them to a feeder, and the feeder's reading vector.
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "common/digest.h"
+#include "grid/frame.h"
+#include "grid/plan.h"
+#include "protocol/records.pb.h"
+
+namespace gridse::protocol {
+
+// Equal for equal readings, whichever encoding they arrived in.
+Digest compute_frame_digest(std::span<const grid::SensorReading> frame);
+
+// The positions of one feeder's sensors in its reading vector.
+class FeederRoutes {
+ public:
+  FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatalog& catalog);
+
+  // Returns the feeder's part of `frame`, without a frame digest. The feeder must have a sensor in `stream`.
+  [[nodiscard]] Slice extract_slice(Index stream, std::span<const grid::SensorReading> frame) const;
+  // Ascending.
+  [[nodiscard]] std::vector<Index> get_streams() const;
+
+ private:
+  struct Route {
+    Index sensor = 0;
+    Index position = 0;
+  };
+
+  // Ascending by sensor.
+  std::map<Index, std::vector<Route>> routes_by_stream_;
+};
+
+// A sensor that no slice lists delivered nothing. Throws InputError if a slice does not fit `sensor_count`.
+std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, std::size_t sensor_count);
+
+}  // namespace gridse::protocol
