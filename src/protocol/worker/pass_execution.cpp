@@ -1,0 +1,185 @@
+#include "protocol/worker/pass_execution.h"
+
+#include "estimation/factor_codec.h"
+#include "protocol/border_check.h"
+#include "protocol/placement.h"
+#include "protocol/record_codec.h"
+#include "protocol/slices.h"
+#include "results/shard_codec.h"
+
+namespace gridse::protocol {
+namespace {
+
+FactorReport describe_inputs(const FeederInputs& inputs) {
+  FactorReport report;
+  report.set_snapshot_id(inputs.snapshot_id());
+  report.set_plan_digest(inputs.plan_digest());
+  for (const Slice& slice : inputs.slices()) {
+    FrameIdentity& frame = *report.add_frames();
+    frame.set_stream(slice.stream());
+    frame.set_digest(slice.frame_digest());
+  }
+  return report;
+}
+
+std::pair<Blob, ShardReport> encode_shard(const grid::FeederPlan& plan, const estimation::FeederResult& result,
+                                          const Digest& solve_digest, const BlobReference& inputs) {
+  Shard shard;
+  shard.set_snapshot_id(inputs.snapshot_id());
+  shard.set_solve_digest(solve_digest);
+  *shard.mutable_inputs() = inputs;
+  shard.set_result(results::encode_feeder_result(result));
+  Blob blob = make_blob(encode_record(std::move(shard)), inputs.snapshot_id(),
+                        {inputs.stores().begin(), inputs.stores().end()});
+
+  ShardReport report;
+  report.set_snapshot_id(inputs.snapshot_id());
+  report.set_solve_digest(solve_digest);
+  report.set_feeder_id(plan.id);
+  *report.mutable_shard() = blob.reference();
+  *report.mutable_border() = make_border_report(plan, result);
+  return {std::move(blob), std::move(report)};
+}
+
+}  // namespace
+
+PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estimation::FeederEstimator> estimator,
+                             FeederInputs inputs, Callback on_factor)
+    : context_(context),
+      estimator_(std::move(estimator)),
+      on_factor_(std::move(on_factor)),
+      scope_(context.environment),
+      zone_scope_(context.environment),
+      factor_report_(describe_inputs(inputs)) {
+  scope_.run_task(
+      [inputs = std::move(inputs), sensor_count = estimator_->get_sensor_count(),
+       snapshot_id = factor_report_.snapshot_id(),
+       stores = select_nodes(context.stores, estimator_->get_plan().id, kCopyCount)]() mutable {
+        const auto readings =
+            std::make_shared<const std::vector<grid::Reading>>(assemble_readings(inputs, sensor_count));
+        return std::pair(readings, make_blob(encode_record(std::move(inputs)), snapshot_id, stores));
+      },
+      [this](std::pair<Readings, Blob> prepared) {
+        store_inputs(std::move(prepared.second));
+        start_zones(prepared.first);
+      });
+}
+
+void PassExecution::store_inputs(Blob blob) {
+  inputs_reference_ = blob.reference();
+  const Callback on_durable = scope_.guard_callback([this] {
+    are_inputs_durable_ = true;
+    for (const auto& [solve_digest, report] : shard_reports_) {
+      report_shard(solve_digest);
+    }
+  });
+  context_.blob_writes.add_item({std::move(blob), on_durable});
+}
+
+void PassExecution::start_zones(const Readings& readings) {
+  const std::vector<grid::ZonePlan>& zones = estimator_->get_plan().zones;
+  zone_passes_.resize(zones.size());
+  for (Index zone = 0; zone < zones.size(); ++zone) {
+    if (!is_zone_stalled(zones[zone].id)) {
+      start_zone(zone, readings);
+    }
+  }
+  combine_zones_if_due();
+}
+
+// A zone that is still stalled in an earlier pass is not started again, so it cannot occupy one thread after another.
+bool PassExecution::is_zone_stalled(Id zone_id) const {
+  const auto oldest = context_.zone_tasks.lower_bound({zone_id, Duration::min()});
+  return oldest != context_.zone_tasks.end() && oldest->first == zone_id &&
+         context_.environment.get_monotonic_time() - oldest->second > context_.cluster.cutoffs.zones;
+}
+
+void PassExecution::start_zone(Index zone, const Readings& readings) {
+  const Id zone_id = estimator_->get_plan().zones[zone].id;
+  const auto zone_pass = std::make_shared<std::shared_ptr<const estimation::ZonePass>>();
+  const auto estimate_zone = [zone, zone_id, zone_pass, readings, estimator = estimator_,
+                              snapshot_id = factor_report_.snapshot_id(),
+                              &hook = context_.options.before_zone_estimate] {
+    if (hook) {
+      hook(snapshot_id, zone_id);
+    }
+    *zone_pass = estimator->estimate_zone(zone, *readings);
+  };
+  const Callback collect_zone = zone_scope_.guard_callback([this, zone, zone_pass] {
+    zone_passes_[zone] = *zone_pass;
+    --running_zone_count_;
+    combine_zones_if_due();
+  });
+  ++running_zone_count_;
+  const auto task = context_.zone_tasks.emplace(zone_id, context_.environment.get_monotonic_time());
+  context_.environment.run_compute_task(zone_scope_.guard_callback(estimate_zone),
+                                        [&tasks = context_.zone_tasks, task, collect_zone] {
+                                          tasks.erase(task);
+                                          collect_zone();
+                                        });
+}
+
+void PassExecution::start_zone_timeout() {
+  scope_.set_timer(context_.cluster.cutoffs.get_stage_timeout(), [this] {
+    has_timed_out_ = true;
+    combine_zones_if_due();
+  });
+}
+
+void PassExecution::combine_zones_if_due() {
+  if (zone_passes_.empty() || (running_zone_count_ > 0 && !has_timed_out_)) {
+    return;
+  }
+  zone_scope_.cancel_pending_work();
+  for (Index zone = 0; zone < zone_passes_.size(); ++zone) {
+    if (!zone_passes_[zone]) {
+      factor_report_.add_stale_zone_ids(estimator_->get_plan().zones[zone].id);
+    }
+  }
+  scope_.run_task(
+      [estimator = estimator_, zones = std::exchange(zone_passes_, {}), report = factor_report_,
+       inputs_digest = inputs_reference_.digest()]() mutable {
+        const auto feeder_pass = estimator->combine_zones(std::move(zones));
+        report.set_factor(estimation::encode_factor(estimation::get_border_factor(*feeder_pass)));
+        report.set_pass_digest(compute_digest(inputs_digest + report.SerializeAsString()));
+        return std::pair(feeder_pass, std::move(report));
+      },
+      [this](auto result) {
+        std::tie(feeder_pass_, factor_report_) = std::move(result);
+        report_factor();
+        on_factor_();
+      });
+}
+
+void PassExecution::report_factor() {
+  if (has_factor() && factor_report_.stale_zone_ids_size() < std::ssize(estimator_->get_plan().zones)) {
+    context_.factor_reports.add_item(factor_report_);
+  }
+}
+
+void PassExecution::apply_correction(const Digest& solve_digest, const std::string& correction) {
+  if (!shard_reports_.try_emplace(solve_digest).second) {
+    report_shard(solve_digest);
+    return;
+  }
+  scope_.run_task(
+      [estimator = estimator_, feeder_pass = feeder_pass_, inputs = inputs_reference_, solve_digest, correction] {
+        const auto result = estimator->apply_correction(*feeder_pass, estimation::decode_correction(correction));
+        return encode_shard(estimator->get_plan(), result, solve_digest, inputs);
+      },
+      [this](std::pair<Blob, ShardReport> shard) {
+        const Callback on_durable = scope_.guard_callback([this, report = std::move(shard.second)] {
+          shard_reports_[report.solve_digest()] = report;
+          report_shard(report.solve_digest());
+        });
+        context_.blob_writes.add_item({std::move(shard.first), on_durable});
+      });
+}
+
+void PassExecution::report_shard(const Digest& solve_digest) {
+  if (const std::optional<ShardReport>& report = shard_reports_.at(solve_digest); report && are_inputs_durable_) {
+    context_.shard_reports.add_item(*report);
+  }
+}
+
+}  // namespace gridse::protocol

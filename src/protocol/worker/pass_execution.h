@@ -1,0 +1,60 @@
+#pragma once
+
+// One pass over one feeder with fixed inputs. Upward, each zone is a compute task of its own, so a stalled zone delays
+// no other, and the inputs are stored meanwhile. Downward, each solve that used the pass gets one shard.
+
+#include <map>
+#include <memory>
+
+#include "common/digest.h"
+#include "estimation/feeder_estimator.h"
+#include "protocol/worker/worker_context.h"
+
+namespace gridse::protocol {
+
+class PassExecution {
+ public:
+  // Starts the upward pass. `on_factor` runs when it has ended.
+  PassExecution(WorkerContext& context, std::shared_ptr<const estimation::FeederEstimator> estimator,
+                FeederInputs inputs, Callback on_factor);
+
+  // Zones that are unfinished one stage timeout from now are stale.
+  void start_zone_timeout();
+  // Does nothing before the upward pass has ended, or if every zone is stale.
+  void report_factor();
+  // Writes and reports the shard. Repeating a correction repeats only the report.
+  void apply_correction(const Digest& solve_digest, const std::string& correction);
+
+  [[nodiscard]] bool has_factor() const { return feeder_pass_ != nullptr; }
+  // Empty until has_factor().
+  [[nodiscard]] const Digest& get_pass_digest() const { return factor_report_.pass_digest(); }
+
+ private:
+  using Readings = std::shared_ptr<const std::vector<grid::Reading>>;
+
+  void store_inputs(Blob blob);
+  void start_zones(const Readings& readings);
+  void start_zone(Index zone, const Readings& readings);
+  [[nodiscard]] bool is_zone_stalled(Id zone_id) const;
+  void combine_zones_if_due();
+  void report_shard(const Digest& solve_digest);
+
+  WorkerContext& context_;
+  std::shared_ptr<const estimation::FeederEstimator> estimator_;
+  Callback on_factor_;
+  CancellationScope scope_;
+  CancellationScope zone_scope_;
+
+  BlobReference inputs_reference_;
+  bool are_inputs_durable_ = false;
+  // One entry per zone while the zones run; empty before and after.
+  std::vector<std::shared_ptr<const estimation::ZonePass>> zone_passes_;
+  std::size_t running_zone_count_ = 0;
+  bool has_timed_out_ = false;
+  std::shared_ptr<const estimation::FeederPass> feeder_pass_;
+  FactorReport factor_report_;
+  // By solve digest; empty until the shard is durable.
+  std::map<Digest, std::optional<ShardReport>> shard_reports_;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,159 @@
+#include "protocol/worker/worker.h"
+
+#include "grid/planning/plan_codec.h"
+#include "protocol/worker/feeder_task.h"
+
+namespace gridse::protocol {
+namespace {
+
+EstimatorCache::Pointer compile_plan(const std::string& bytes) {
+  return std::make_shared<const estimation::FeederEstimator>(
+      std::make_shared<const grid::FeederPlan>(grid::decode_feeder_plan(bytes)));
+}
+
+class Worker final : public Role {
+ public:
+  Worker(Environment& environment, const ClusterDescription& cluster, const WorkerOptions& options)
+      : context_(environment, cluster, options),
+        plan_trigger_(environment, [this] { advance_tasks(); }),
+        estimators_(environment, context_.blobs, compile_plan, [this] { plan_trigger_.schedule_run(); }) {}
+
+  void start() override {
+    run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { send_heartbeat(); });
+  }
+
+  void handle_message(const std::string& sender, const Envelope& message) override {
+    switch (message.body_case()) {
+      case Envelope::kSliceBatch:
+        handle_slices(message.slice_batch());
+        break;
+      case Envelope::kFactorRequest:
+        handle_factor_request(message.factor_request());
+        break;
+      case Envelope::kCorrectionBatch:
+        handle_corrections(message.correction_batch());
+        break;
+      case Envelope::kHeartbeatReply:
+        handle_heartbeat_reply(message.heartbeat_reply());
+        break;
+      case Envelope::kAssignment:
+        assignment_ = message.assignment();
+        load_assigned_plans();
+        break;
+      default:
+        context_.blobs.handle_message(sender, message);
+    }
+  }
+
+ private:
+  // Returns false for an expired snapshot. Without a coordinator to expire them, the oldest snapshots are dropped.
+  bool admit_snapshot(SnapshotId snapshot_id) {
+    if (snapshot_id > expired_snapshot_id_) {
+      tasks_.try_emplace(snapshot_id);
+    }
+    if (tasks_.size() > context_.cluster.get_snapshot_window()) {
+      tasks_.erase(tasks_.begin());
+    }
+    return tasks_.contains(snapshot_id);
+  }
+
+  FeederTask& get_task(SnapshotId snapshot_id, const FeederLayout& feeder) {
+    return tasks_.at(snapshot_id)
+        .try_emplace(feeder.plan().digest(), context_, estimators_, snapshot_id, feeder)
+        .first->second;
+  }
+
+  void handle_slices(const SliceBatch& batch) {
+    if (admit_snapshot(batch.snapshot_id())) {
+      for (const SliceBatch::Entry& entry : batch.entries()) {
+        FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
+        if (entry.has_slice()) {
+          task.add_slice(entry.slice());
+        }
+        task.advance_task();
+      }
+    }
+  }
+
+  void handle_factor_request(const FactorRequest& request) {
+    if (!admit_snapshot(request.snapshot_id())) {
+      return;
+    }
+    std::set<std::pair<std::string, Index>> lost_frames;
+    for (const FactorRequest::Entry& entry : request.entries()) {
+      FeederTask& task = get_task(request.snapshot_id(), entry.feeder());
+      task.request_factor();
+      for (const FactorRequest::FrameSource& source : entry.sources()) {
+        if (!task.has_slice(source.stream())) {
+          lost_frames.emplace(source.gateway(), source.stream());
+        }
+      }
+    }
+    for (const auto& [gateway, stream] : lost_frames) {
+      Envelope message;
+      message.mutable_slice_request()->set_snapshot_id(request.snapshot_id());
+      message.mutable_slice_request()->set_stream(stream);
+      context_.environment.send_message(gateway, message);
+    }
+  }
+
+  void handle_corrections(const CorrectionBatch& batch) {
+    const auto snapshot = tasks_.find(batch.snapshot_id());
+    if (snapshot == tasks_.end()) {
+      return;
+    }
+    for (const CorrectionBatch::Entry& entry : batch.entries()) {
+      if (const auto task = snapshot->second.find(entry.plan_digest()); task != snapshot->second.end()) {
+        task->second.add_correction(batch.solve_digest(), entry);
+      }
+    }
+  }
+
+  void handle_heartbeat_reply(const HeartbeatReply& reply) {
+    expired_snapshot_id_ = std::max(expired_snapshot_id_, reply.expired_snapshot_id());
+    tasks_.erase(tasks_.begin(), tasks_.upper_bound(expired_snapshot_id_));
+  }
+
+  void load_assigned_plans() {
+    bool is_loaded = !assignment_.digest().empty();
+    for (const BlobReference& plan : assignment_.plans()) {
+      is_loaded &= estimators_.find_or_load(plan) != nullptr;
+    }
+    has_loaded_plans_ |= is_loaded;
+  }
+
+  void send_heartbeat() {
+    load_assigned_plans();
+    estimators_.evict_idle_entries();
+    Envelope message;
+    message.mutable_heartbeat()->set_assignment_digest(assignment_.digest());
+    message.mutable_heartbeat()->set_has_loaded_plans(has_loaded_plans_);
+    broadcast_message(context_.environment, context_.coordinators, message);
+  }
+
+  void advance_tasks() {
+    for (auto& [snapshot_id, tasks] : tasks_) {
+      for (auto& [plan_digest, task] : tasks) {
+        task.advance_task();
+      }
+    }
+  }
+
+  WorkerContext context_;
+  Trigger plan_trigger_;
+  EstimatorCache estimators_;
+  Assignment assignment_;
+  bool has_loaded_plans_ = false;
+  SnapshotId expired_snapshot_id_ = 0;
+  // By snapshot ID and plan digest.
+  std::map<SnapshotId, std::map<Digest, FeederTask>> tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Role> make_worker(Environment& environment, const ClusterDescription& cluster,
+                                  const WorkerOptions& options) {
+  return std::make_unique<Worker>(environment, cluster, options);
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,50 @@
+#include "protocol/worker/worker_context.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr Duration kBatchLinger{1};
+
+template <typename Report, typename Batch>
+void send_reports(WorkerContext& context, std::vector<Report> reports, Batch* (Envelope::*get_batch)()) {
+  Envelope message;
+  for (Report& report : reports) {
+    *(message.*get_batch)()->add_reports() = std::move(report);
+  }
+  broadcast_message(context.environment, context.coordinators, message);
+}
+
+void write_blobs(WorkerContext& context, std::vector<BlobWrite> writes) {
+  std::vector<Blob> blobs;
+  std::vector<Callback> callbacks;
+  for (BlobWrite& write : writes) {
+    blobs.push_back(std::move(write.blob));
+    callbacks.push_back(std::move(write.on_durable));
+  }
+  context.blobs.put_blobs(std::move(blobs), context.cluster.cutoffs.commit,
+                          [callbacks = std::move(callbacks)](bool is_durable) {
+                            if (is_durable) {
+                              for (const Callback& callback : callbacks) {
+                                callback();
+                              }
+                            }
+                          });
+}
+
+}  // namespace
+
+WorkerContext::WorkerContext(Environment& environment, const ClusterDescription& cluster, WorkerOptions options)
+    : environment(environment),
+      cluster(cluster),
+      options(std::move(options)),
+      stores(cluster.get_nodes(NodeRole::kStore)),
+      coordinators(cluster.get_node_names(NodeRole::kCoordinator)),
+      blobs(environment),
+      factor_reports(
+          environment, kBatchLinger,
+          [this](auto reports) { send_reports(*this, std::move(reports), &Envelope::mutable_factor_batch); }),
+      shard_reports(environment, kBatchLinger,
+                    [this](auto reports) { send_reports(*this, std::move(reports), &Envelope::mutable_shard_batch); }),
+      blob_writes(environment, kBatchLinger, [this](auto writes) { write_blobs(*this, std::move(writes)); }) {}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,39 @@
+#pragma once
+
+// The state that all tasks of one worker share.
+
+#include <set>
+
+#include "protocol/messages.pb.h"
+#include "protocol/scheduling.h"
+#include "protocol/store/blob_client.h"
+#include "protocol/worker/worker.h"
+
+namespace gridse::protocol {
+
+struct BlobWrite {
+  Blob blob;
+  // Not called if the write fails.
+  Callback on_durable;
+};
+
+struct WorkerContext {
+  WorkerContext(Environment& environment, const ClusterDescription& cluster, WorkerOptions options);
+
+  Environment& environment;
+  ClusterDescription cluster;
+  WorkerOptions options;
+  std::vector<NodeDescription> stores;
+  std::vector<std::string> coordinators;
+  BlobClient blobs;
+
+  // Each batch becomes one message per peer.
+  Batcher<FactorReport> factor_reports;
+  Batcher<ShardReport> shard_reports;
+  Batcher<BlobWrite> blob_writes;
+
+  // The zone ID and monotonic submission time of every zone task that has not returned, even if its pass has ended.
+  std::multiset<std::pair<Id, Duration>> zone_tasks;
+};
+
+}  // namespace gridse::protocol
