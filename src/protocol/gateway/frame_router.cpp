@@ -1,0 +1,120 @@
+#include "protocol/gateway/frame_router.h"
+
+#include <algorithm>
+
+#include "grid/planning/plan_codec.h"
+#include "protocol/messages.pb.h"
+
+namespace gridse::protocol {
+namespace {
+
+struct Delivery {
+  FeederLayout feeder;
+  std::shared_ptr<const FeederRoutes> routes;
+  std::vector<std::string> workers;
+};
+
+std::size_t count_bytes(const Frame& frame) {
+  return sizeof(Frame) + (frame.readings.capacity() * sizeof(grid::SensorReading));
+}
+
+std::map<std::string, Envelope> build_slice_batches(const Frame& frame, const std::vector<Delivery>& deliveries) {
+  std::map<std::string, Envelope> messages;
+  for (const Delivery& delivery : deliveries) {
+    SliceBatch::Entry entry;
+    *entry.mutable_feeder() = delivery.feeder;
+    *entry.mutable_slice() = delivery.routes->extract_slice(frame.stream, frame.readings);
+    entry.mutable_slice()->set_frame_digest(frame.digest);
+    for (const std::string& worker : delivery.workers) {
+      SliceBatch& batch = *messages[worker].mutable_slice_batch();
+      batch.set_snapshot_id(frame.snapshot_id);
+      *batch.add_entries() = entry;
+    }
+  }
+  return messages;
+}
+
+}  // namespace
+
+FrameRouter::FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view,
+                         std::shared_ptr<const grid::SensorCatalog> catalog)
+    : environment_(environment),
+      view_(view),
+      trigger_(environment, [this] { route_frames(); }),
+      routes_(
+          environment, blobs,
+          [catalog = std::move(catalog)](const std::string& bytes) {
+            return std::make_shared<const FeederRoutes>(grid::decode_feeder_plan(bytes), *catalog);
+          },
+          [this] { schedule_routing(); }) {}
+
+std::shared_ptr<const Frame> FrameRouter::add_frame(std::shared_ptr<const Frame> frame) {
+  FrameState& state = frames_[{frame->snapshot_id, frame->stream}];
+  if (!state.frame) {
+    byte_count_ += count_bytes(*frame);
+    state.frame = std::move(frame);
+    route_frame(state);
+  }
+  return state.frame;
+}
+
+void FrameRouter::resend_slices(SnapshotId snapshot_id, Index stream, const std::string& worker) {
+  if (const auto entry = frames_.find({snapshot_id, stream}); entry != frames_.end()) {
+    entry->second.sent_plan_digests.erase(worker);
+    entry->second.routed_basis = {};
+    route_frame(entry->second);
+  }
+}
+
+void FrameRouter::remove_frames_up_to(SnapshotId expired_snapshot_id) {
+  while (!frames_.empty() && frames_.begin()->second.frame->snapshot_id <= expired_snapshot_id) {
+    byte_count_ -= count_bytes(*frames_.extract(frames_.begin()).mapped().frame);
+  }
+}
+
+void FrameRouter::route_frames() {
+  for (auto& [key, state] : frames_) {
+    route_frame(state);
+  }
+  if (const std::optional<Topology> topology = view_.find_newest_topology()) {
+    const auto is_loading = [this](const FeederLayout& feeder) { return !routes_.find_or_load(feeder.plan()); };
+    is_ready_ |= std::ranges::count_if(topology->layout->feeders(), is_loading) == 0;
+    routes_.evict_idle_entries();
+  }
+}
+
+void FrameRouter::route_frame(FrameState& state) {
+  const std::optional<Topology> topology = view_.find_topology(state.frame->snapshot_id);
+  if (!topology || state.routed_basis == std::pair(topology->version, view_.get_placement_revision())) {
+    return;
+  }
+  state.routed_basis = {topology->version, view_.get_placement_revision()};
+  std::vector<Delivery> deliveries;
+  for (const FeederLayout& feeder : topology->layout->feeders()) {
+    if (!std::binary_search(feeder.streams().begin(), feeder.streams().end(), state.frame->stream)) {
+      continue;
+    }
+    const std::shared_ptr<const FeederRoutes> routes = routes_.find_or_load(feeder.plan());
+    if (!routes) {
+      state.routed_basis = {};
+      continue;
+    }
+    std::vector<std::string> workers = view_.get_workers(feeder.feeder_id());
+    std::erase_if(workers, [&](const std::string& worker) {
+      return !state.sent_plan_digests[worker].insert(feeder.plan().digest()).second;
+    });
+    if (!workers.empty()) {
+      deliveries.push_back({feeder, routes, std::move(workers)});
+    }
+  }
+  run_task(
+      environment_,
+      [frame = state.frame, deliveries = std::move(deliveries)] { return build_slice_batches(*frame, deliveries); },
+      [this](const std::map<std::string, Envelope>& messages) {
+        for (const auto& [worker, message] : messages) {
+          environment_.send_message(worker, message);
+        }
+      });
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,58 @@
+#pragma once
+
+// Keeps decoded frames until their snapshot expires, and sends each feeder's slice to the feeder's workers. After a
+// change of topology or placement it sends exactly the slices that a worker has not been sent yet.
+
+#include <map>
+#include <set>
+
+#include "protocol/cluster_view.h"
+#include "protocol/slices.h"
+
+namespace gridse::protocol {
+
+struct Frame {
+  SnapshotId snapshot_id = 0;
+  Index stream = 0;
+  std::vector<grid::SensorReading> readings;
+  Digest digest;
+};
+
+class FrameRouter {
+ public:
+  FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view,
+              std::shared_ptr<const grid::SensorCatalog> catalog);
+
+  // Returns the frame that stands: `frame`, or an earlier one of the same snapshot and stream.
+  std::shared_ptr<const Frame> add_frame(std::shared_ptr<const Frame> frame);
+  void resend_slices(SnapshotId snapshot_id, Index stream, const std::string& worker);
+  void remove_frames_up_to(SnapshotId expired_snapshot_id);
+  // Called when the view has changed, and periodically.
+  void schedule_routing() { trigger_.schedule_run(); }
+
+  // Whether the routes of all feeders have been loaded once.
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+
+ private:
+  struct FrameState {
+    std::shared_ptr<const Frame> frame;
+    // The topology version and placement revision under which every slice has been sent.
+    std::pair<TopologyVersion, std::int64_t> routed_basis;
+    // By worker.
+    std::map<std::string, std::set<Digest>> sent_plan_digests;
+  };
+
+  void route_frames();
+  void route_frame(FrameState& state);
+
+  Environment& environment_;
+  ClusterView& view_;
+  Trigger trigger_;
+  BlobCache<FeederRoutes> routes_;
+  std::map<std::pair<SnapshotId, Index>, FrameState> frames_;
+  std::size_t byte_count_ = 0;
+  bool is_ready_ = false;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,94 @@
+#include "protocol/gateway/topology_client.h"
+
+#include <fmt/format.h>
+
+#include "protocol/cluster_clock.h"
+#include "protocol/scheduling.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr std::size_t kCallCountLimit = 128;
+constexpr std::size_t kRequestIdSizeLimit = 256;
+// An append carries the record twice, and etcd refuses requests above 1.5 MiB.
+constexpr std::size_t kUpdateSizeLimit = 500'000;
+constexpr Duration kCallTimeout{5000};
+constexpr Duration kResendInterval{200};
+
+}  // namespace
+
+void TopologyClient::submit_change(const TopologyChangeRequest& request, std::int64_t cluster_time_ms,
+                                   Ingest::TopologyChangeCallback callback) {
+  if (const std::optional<std::string> violation = find_violation(request, cluster_time_ms)) {
+    callback({IngestStatus::kInvalid, *violation});
+    return;
+  }
+  if (calls_.size() >= kCallCountLimit) {
+    callback({IngestStatus::kOverloaded, fmt::format("{} topology changes are already pending", kCallCountLimit)});
+    return;
+  }
+  const std::uint64_t call_id = environment_.generate_random_number();
+  Call& call = calls_[call_id] = {.expiry_time = environment_.get_monotonic_time() + kCallTimeout,
+                                  .callback = std::move(callback)};
+  TopologyRequest& message = *call.message.mutable_topology_request();
+  message.set_call_id(call_id);
+  message.set_request_id(request.request_id);
+  message.set_update_json(request.update_json);
+  if (request.effective_time_ms) {
+    message.set_effective_time_ms(*request.effective_time_ms);
+  }
+  send_call(call_id);
+}
+
+std::optional<std::string> TopologyClient::find_violation(const TopologyChangeRequest& request,
+                                                          std::int64_t cluster_time_ms) const {
+  if (request.request_id.empty() || request.request_id.size() > kRequestIdSizeLimit) {
+    return fmt::format("request_id has {} bytes; expected 1 to {}", request.request_id.size(), kRequestIdSizeLimit);
+  }
+  if (request.update_json.size() > kUpdateSizeLimit) {
+    return fmt::format("update has {} bytes; the limit is {}", request.update_json.size(), kUpdateSizeLimit);
+  }
+  const std::int64_t effective_time_ms = request.effective_time_ms.value_or(cluster_time_ms);
+  if (effective_time_ms < 0) {
+    return fmt::format("effective_time_ms {} is negative", effective_time_ms);
+  }
+  if (effective_time_ms > cluster_time_ms + (period_ + kClockLagTolerance).count()) {
+    return fmt::format("effective_time_ms {} is more than one period ({} ms) ahead of the cluster time {}",
+                       effective_time_ms, period_.count(), cluster_time_ms);
+  }
+  return std::nullopt;
+}
+
+void TopologyClient::handle_reply(const TopologyReply& reply) {
+  if (reply.has_record()) {
+    finish_call(reply.call_id(), {.record = reply.record()});
+  } else if (reply.has_conflict_reason()) {
+    finish_call(reply.call_id(), {IngestStatus::kConflict, reply.conflict_reason()});
+  } else {
+    finish_call(reply.call_id(), {IngestStatus::kInvalid, reply.invalid_reason()});
+  }
+}
+
+void TopologyClient::send_call(std::uint64_t call_id) {
+  const auto call = calls_.find(call_id);
+  if (call == calls_.end()) {
+    return;
+  }
+  if (environment_.get_monotonic_time() >= call->second.expiry_time) {
+    finish_call(call_id,
+                {IngestStatus::kUnavailable,
+                 fmt::format("no coordinator confirmed the change within {} ms; repeat it with the same request_id",
+                             kCallTimeout.count())});
+    return;
+  }
+  broadcast_message(environment_, coordinators_, call->second.message);
+  environment_.set_timer(kResendInterval, [this, call_id] { send_call(call_id); });
+}
+
+void TopologyClient::finish_call(std::uint64_t call_id, const TopologyChangeResult& result) {
+  if (const auto call = calls_.extract(call_id)) {
+    call.mapped().callback(result);
+  }
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,43 @@
+#pragma once
+
+// Sends topology changes to all coordinators and repeats them until one answers.
+
+#include <map>
+
+#include "protocol/gateway/ingest.h"
+#include "protocol/messages.pb.h"
+
+namespace gridse::protocol {
+
+class TopologyClient {
+ public:
+  TopologyClient(Environment& environment, const ClusterDescription& cluster)
+      : environment_(environment),
+        period_(cluster.period),
+        coordinators_(cluster.get_node_names(NodeRole::kCoordinator)) {}
+
+  // Checks effective_time_ms against `cluster_time_ms` here, in one node. If the coordinators did, one could refuse a
+  // change that the other records.
+  void submit_change(const TopologyChangeRequest& request, std::int64_t cluster_time_ms,
+                     Ingest::TopologyChangeCallback callback);
+  void handle_reply(const TopologyReply& reply);
+
+ private:
+  struct Call {
+    Envelope message;
+    Duration expiry_time;
+    Ingest::TopologyChangeCallback callback;
+  };
+
+  [[nodiscard]] std::optional<std::string> find_violation(const TopologyChangeRequest& request,
+                                                          std::int64_t cluster_time_ms) const;
+  void send_call(std::uint64_t call_id);
+  void finish_call(std::uint64_t call_id, const TopologyChangeResult& result);
+
+  Environment& environment_;
+  Duration period_;
+  std::vector<std::string> coordinators_;
+  std::map<std::uint64_t, Call> calls_;
+};
+
+}  // namespace gridse::protocol
