@@ -1,0 +1,176 @@
+#include "protocol/coordinator/attempt.h"
+
+#include "estimation/factor_codec.h"
+#include "estimation/substation_solver.h"
+#include "protocol/coordinator/stale_zones.h"
+
+namespace gridse::protocol {
+namespace {
+
+void collect_missing_streams(const FeederLayout& feeder, const FactorReport& report, std::set<Index>& missing_streams) {
+  for (const Index stream : feeder.streams()) {
+    if (std::ranges::find(report.frames(), stream, &FrameIdentity::stream) == report.frames().end()) {
+      missing_streams.insert(stream);
+    }
+  }
+}
+
+}  // namespace
+
+Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
+                 std::size_t missing_count)
+    : context_(context),
+      snapshot_id_(snapshot_id),
+      topology_(std::move(topology)),
+      missing_count_(missing_count),
+      scope_(context.environment) {
+  for (int index = 0; index < std::ssize(selection); ++index) {
+    if (selection[index]) {
+      factors_[topology_.layout->feeders(index).feeder_id()] = std::move(selection[index]);
+    }
+  }
+  scope_.run_task([snapshot_id, version = topology_.version,
+                   factors = factors_] { return solve_borders(snapshot_id, version, factors); },
+                  [this](Solution solution) {
+                    solution_ = std::move(solution);
+                    shard_deadline_ms_ = context_.get_time_ms() + context_.cluster.cutoffs.get_stage_timeout().count();
+                    send_corrections();
+                    context_.trigger.schedule_run();
+                  });
+}
+
+Attempt::Solution Attempt::solve_borders(SnapshotId snapshot_id, TopologyVersion version,
+                                         const std::map<Id, std::shared_ptr<const Factor>>& factors) {
+  std::deque<estimation::BorderFactor> decoded_factors;
+  std::vector<const estimation::BorderFactor*> pointers;
+  pointers.reserve(factors.size());
+  for (const auto& [feeder_id, factor] : factors) {
+    pointers.push_back(&decoded_factors.emplace_back(estimation::decode_factor(factor->report.factor())));
+  }
+  const std::vector<estimation::Correction> corrections = estimation::solve_substation(pointers);
+
+  Solution solution;
+  std::string identity = fmt::format("{} {} ", snapshot_id, version);
+  auto correction = corrections.begin();
+  for (const auto& [feeder_id, factor] : factors) {
+    identity += factor->report.pass_digest();
+    identity += solution.corrections[feeder_id] = estimation::encode_correction(*correction++);
+  }
+  solution.digest = compute_digest(identity);
+  return solution;
+}
+
+void Attempt::send_corrections() {
+  std::map<std::string, Envelope> messages;
+  for (const auto& [feeder_id, correction] : solution_.corrections) {
+    if (shards_.contains(feeder_id)) {
+      continue;
+    }
+    const Factor& factor = *factors_.at(feeder_id);
+    std::set<std::string> workers = factor.workers;
+    std::ranges::copy(context_.view.get_workers(feeder_id), std::inserter(workers, workers.end()));
+    for (const std::string& worker : workers) {
+      CorrectionBatch::Entry& entry = *messages[worker].mutable_correction_batch()->add_entries();
+      entry.set_plan_digest(factor.report.plan_digest());
+      entry.set_pass_digest(factor.report.pass_digest());
+      entry.set_correction(correction);
+    }
+  }
+  for (auto& [worker, message] : messages) {
+    message.mutable_correction_batch()->set_snapshot_id(snapshot_id_);
+    message.mutable_correction_batch()->set_solve_digest(solution_.digest);
+    context_.environment.send_message(worker, message);
+  }
+}
+
+void Attempt::add_shard(const ShardReport& report) {
+  if (report.solve_digest() == solution_.digest && factors_.contains(report.feeder_id()) &&
+      shards_.try_emplace(report.feeder_id(), report.shard()).second) {
+    border_check_.add_report(report.border());
+  }
+}
+
+FactorSelection Attempt::take_overdue_factors(std::int64_t cutoff_ms) {
+  FactorSelection overdue_factors;
+  if (shard_deadline_ms_ && context_.check_time_reached(std::max(cutoff_ms, *shard_deadline_ms_))) {
+    shard_deadline_ms_.reset();
+    for (const auto& [feeder_id, factor] : factors_) {
+      if (!shards_.contains(feeder_id)) {
+        overdue_factors.push_back(factor);
+      }
+    }
+  }
+  return overdue_factors;
+}
+
+std::optional<Publication> Attempt::prepare_publication(const FactorSlots& slots) {
+  const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
+  if (head && shards_.size() == factors_.size() && !border_check_.get_mismatched_bus_id() && !is_manifest_started_) {
+    is_manifest_started_ = true;
+    add_last_fresh_snapshots(context_.blobs, head->record.last_publication(),
+                             context_.cluster.cutoffs.get_stage_timeout(), build_manifest(slots),
+                             scope_.guard_callback([this](Manifest manifest) { store_manifest(std::move(manifest)); }));
+  }
+  return publication_;
+}
+
+Manifest Attempt::build_manifest(const FactorSlots& slots) const {
+  Manifest manifest;
+  manifest.set_snapshot_id(snapshot_id_);
+  manifest.set_topology_version(topology_.version);
+  *manifest.mutable_layout() = topology_.layout_reference;
+  manifest.set_solve_digest(solution_.digest);
+  std::set<Index> missing_streams;
+  for (const FeederLayout& feeder : topology_.layout->feeders()) {
+    FeederManifest& entry = *manifest.add_feeders();
+    entry.set_feeder_id(feeder.feeder_id());
+    const auto factor = factors_.find(feeder.feeder_id());
+    if (factor != factors_.end()) {
+      *entry.mutable_shard() = shards_.at(feeder.feeder_id());
+      collect_missing_streams(feeder, factor->second->report, missing_streams);
+    }
+    for (const Id zone_id : entry.has_shard() ? factor->second->report.stale_zone_ids() : feeder.zone_ids()) {
+      entry.add_stale_zones()->set_zone_id(zone_id);
+    }
+  }
+  for (const Index stream : missing_streams) {
+    manifest.add_missing_streams(topology_.layout->stream_names(static_cast<int>(stream)));
+  }
+  for (const Index stream : slots.get_conflicting_streams()) {
+    manifest.add_conflicting_streams(topology_.layout->stream_names(static_cast<int>(stream)));
+  }
+  return manifest;
+}
+
+void Attempt::store_manifest(Manifest manifest) {
+  const Blob blob = make_blob(encode_record(std::move(manifest)), snapshot_id_,
+                              select_nodes(context_.stores, snapshot_id_, kCopyCount));
+  Publication publication;
+  publication.set_snapshot_id(snapshot_id_);
+  publication.set_topology_version(topology_.version);
+  *publication.mutable_manifest() = blob.reference();
+  *publication.mutable_layout() = topology_.layout_reference;
+  context_.blobs.put_blobs({blob}, context_.cluster.get_frame_lead_limit(),
+                           scope_.guard_callback([this, publication](bool is_durable) {
+                             if (is_durable) {
+                               publication_ = publication;
+                               context_.trigger.schedule_run();
+                             }
+                           }));
+}
+
+std::string Attempt::describe_failure() const {
+  if (const std::optional<Id> bus_id = border_check_.get_mismatched_bus_id()) {
+    return fmt::format("zones reported different values for border bus {}", *bus_id);
+  }
+  if (solution_.digest.empty()) {
+    return "the border solve did not finish before the cutoff";
+  }
+  if (shards_.size() < factors_.size()) {
+    return fmt::format("the results of {} of {} feeders were not durable before the cutoff",
+                       factors_.size() - shards_.size(), factors_.size());
+  }
+  return "the estimate was not committed before the cutoff";
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,61 @@
+#pragma once
+
+// One solve of one snapshot from a fixed selection of factors: it computes the corrections, collects the shards that
+// name its solve digest, compares their border values and stores the manifest.
+
+#include "protocol/border_check.h"
+#include "protocol/coordinator/coordinator_context.h"
+#include "protocol/coordinator/factor_slots.h"
+
+namespace gridse::protocol {
+
+class Attempt {
+ public:
+  // Starts the solve. `missing_count` is the sum of count_missing_parts over `selection`.
+  Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
+          std::size_t missing_count);
+
+  // Sends the corrections of the feeders whose shard has not arrived.
+  void send_corrections();
+  void add_shard(const ShardReport& report);
+
+  // Returns the factors whose shard is missing at `cutoff_ms` and one stage timeout after the corrections were first
+  // sent. Returns them once, and nothing on every other call.
+  FactorSelection take_overdue_factors(std::int64_t cutoff_ms);
+
+  // Returns std::nullopt until all shards and the manifest are durable. The first call after the last shard stores the
+  // manifest, so the snapshot must be the oldest undecided one.
+  std::optional<Publication> prepare_publication(const FactorSlots& slots);
+
+  [[nodiscard]] std::size_t get_missing_count() const { return missing_count_; }
+  [[nodiscard]] std::string describe_failure() const;
+
+ private:
+  struct Solution {
+    Digest digest;
+    // By feeder ID.
+    std::map<Id, std::string> corrections;
+  };
+
+  static Solution solve_borders(SnapshotId snapshot_id, TopologyVersion version,
+                                const std::map<Id, std::shared_ptr<const Factor>>& factors);
+  [[nodiscard]] Manifest build_manifest(const FactorSlots& slots) const;
+  void store_manifest(Manifest manifest);
+
+  CoordinatorContext& context_;
+  SnapshotId snapshot_id_;
+  Topology topology_;
+  std::size_t missing_count_;
+  CancellationScope scope_;
+
+  // Both by feeder ID.
+  std::map<Id, std::shared_ptr<const Factor>> factors_;
+  std::map<Id, BlobReference> shards_;
+  Solution solution_;
+  std::optional<std::int64_t> shard_deadline_ms_;
+  BorderCheck border_check_;
+  bool is_manifest_started_ = false;
+  std::optional<Publication> publication_;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,41 @@
+#pragma once
+
+// Holds the rounds of the undecided snapshots and appends their outcomes, in order and without gaps. A snapshot is
+// published no earlier than its time, and skipped once its cutoff has passed, both by the cluster time.
+
+#include <map>
+
+#include "protocol/coordinator/snapshot_round.h"
+#include "protocol/coordinator/topology_writer.h"
+
+namespace gridse::protocol {
+
+class Committer {
+ public:
+  Committer(CoordinatorContext& context, const TopologyWriter& topology_writer)
+      : context_(context), topology_writer_(topology_writer) {}
+
+  // Records frame notices, factors, shards and attempt notices, and ignores other messages.
+  void record_message(const std::string& sender, const Envelope& message);
+  // The topology log must have its initial version.
+  void advance_committer();
+  // Snapshots up to this one are decided or past their commit cutoff.
+  [[nodiscard]] SnapshotId get_expired_snapshot_id() const;
+
+ private:
+  // Returns nullptr for an expired snapshot.
+  SnapshotRound* find_or_add_round(SnapshotId snapshot_id);
+  void add_pending_skip(SnapshotId snapshot_id, const std::string& reason);
+  std::optional<CommitRecord> prepare_record();
+  std::optional<Publication> prepare_publication(SnapshotId snapshot_id);
+  std::optional<CommitRecord> prepare_skip(SnapshotId snapshot_id);
+
+  CoordinatorContext& context_;
+  const TopologyWriter& topology_writer_;
+  std::map<SnapshotId, SnapshotRound> rounds_;
+  // The rounds that passed their commit cutoff, as disjoint ranges with a reason, by their last snapshot ID.
+  std::map<SnapshotId, CommitRecord> pending_skips_;
+  bool is_append_in_flight_ = false;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,114 @@
+#include "protocol/coordinator/coordinator.h"
+
+#include "protocol/coordinator/committer.h"
+#include "protocol/coordinator/log_archiver.h"
+#include "protocol/coordinator/worker_pool.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr Duration kViewRefreshInterval{500};
+constexpr Duration kEtcdContactTimeout{2000};
+// The logs are checked this many times while one archive's worth of snapshots passes.
+constexpr int kArchiveChecksPerArchive = 4;
+
+class Coordinator final : public Role {
+ public:
+  Coordinator(Environment& environment, const ClusterDescription& cluster, CoordinatorOptions options)
+      : context_(environment, cluster, options.node_name, [this] { advance_parts(); }),
+        archive_record_count_(options.archive_record_count),
+        topology_writer_(context_, std::move(options.network_json)),
+        committer_(context_, topology_writer_),
+        worker_pool_(context_) {}
+
+  void start() override {
+    run_periodically(context_.environment, kViewRefreshInterval, [this] { context_.view.refresh_view(); });
+    run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { start_interval(); });
+    const Duration archive_interval = context_.cluster.period * archive_record_count_ / kArchiveChecksPerArchive;
+    run_periodically(context_.environment, archive_interval, [this] {
+      archive_old_records(context_, kCommitLog, archive_record_count_);
+      archive_old_records(context_, kTopologyLog, archive_record_count_);
+    });
+  }
+
+  void handle_message(const std::string& sender, const Envelope& message) override {
+    context_.blobs.handle_message(sender, message);
+    context_.view.apply_notice(message);
+    if (message.store().has_get_reply() && std::ranges::count(context_.clock_stores, sender) > 0) {
+      context_.clock.add_sample(sender, message.store().store_time_ms());
+    } else if (message.has_heartbeat()) {
+      worker_pool_.record_heartbeat(sender, message.heartbeat());
+      send_heartbeat_reply(sender);
+    } else if (message.has_topology_request()) {
+      topology_writer_.add_request(sender, message.topology_request());
+      context_.trigger.schedule_run();
+    } else if (has_started_) {
+      committer_.record_message(sender, message);
+    }
+  }
+
+ private:
+  void start_interval() {
+    context_.clock.start_interval();
+    Envelope clock_request;
+    clock_request.mutable_store()->mutable_get_request();
+    broadcast_message(context_.environment, context_.clock_stores, clock_request);
+    worker_pool_.start_interval();
+    context_.trigger.schedule_run();
+  }
+
+  void advance_parts() {
+    has_started_ |= context_.clock.get_time_ms() && context_.view.has_contact(kEtcdContactTimeout);
+    if (!has_started_) {
+      return;
+    }
+    if (context_.view.get_heads().topology) {
+      committer_.advance_committer();
+    }
+    topology_writer_.advance_writer();
+    worker_pool_.advance_pool();
+  }
+
+  [[nodiscard]] std::string describe_unreadiness() const {
+    if (!context_.clock.has_quorum()) {
+      return "no majority of the stores answers";
+    }
+    if (!context_.view.has_contact(kEtcdContactTimeout)) {
+      return "etcd does not answer";
+    }
+    if (!context_.view.get_heads().commit) {
+      return "the network model is not stored yet";
+    }
+    return worker_pool_.is_ready() ? "" : "a feeder has no worker that is ready";
+  }
+
+  void send_heartbeat_reply(const std::string& node_name) {
+    Envelope message;
+    HeartbeatReply& reply = *message.mutable_heartbeat_reply();
+    if (const std::optional<std::int64_t> time_ms = context_.clock.get_time_ms()) {
+      reply.set_cluster_time_ms(*time_ms);
+    }
+    reply.set_expired_snapshot_id(committer_.get_expired_snapshot_id());
+    reply.set_topology_version(context_.view.get_topology_version());
+    reply.set_placement_revision(context_.view.get_placement_revision());
+    reply.set_unready_reason(describe_unreadiness());
+    context_.environment.send_message(node_name, message);
+  }
+
+  CoordinatorContext context_;
+  std::size_t archive_record_count_;
+  TopologyWriter topology_writer_;
+  Committer committer_;
+  WorkerPool worker_pool_;
+  // Set once the cluster time and the log heads are known.
+  bool has_started_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Role> make_coordinator(Environment& environment, const ClusterDescription& cluster,
+                                       CoordinatorOptions options) {
+  return std::make_unique<Coordinator>(environment, cluster, std::move(options));
+}
+
+}  // namespace gridse::protocol

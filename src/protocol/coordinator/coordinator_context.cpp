@@ -1,0 +1,35 @@
+#include "protocol/coordinator/coordinator_context.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr std::size_t kClockStoreCount = 5;
+
+}  // namespace
+
+CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescription description,
+                                       const std::string& node_name, Callback advance)
+    : environment(environment),
+      cluster(std::move(description)),
+      stores(cluster.get_nodes(NodeRole::kStore)),
+      clock_stores(select_nodes(stores, 0, kClockStoreCount)),
+      twins(cluster.get_node_names(NodeRole::kCoordinator)),
+      notice_recipients(cluster.get_node_names(NodeRole::kGateway)),
+      trigger(environment, std::move(advance)),
+      blobs(environment),
+      clock(environment, (clock_stores.size() / 2) + 1),
+      view(environment, cluster, blobs, [this] { trigger.schedule_run(); }) {
+  std::erase(twins, node_name);
+  notice_recipients.insert(notice_recipients.end(), twins.begin(), twins.end());
+}
+
+bool CoordinatorContext::check_time_reached(std::int64_t time_ms) {
+  const Duration remaining(time_ms - get_time_ms());
+  if (remaining > Duration(0)) {
+    trigger.schedule_run(remaining);
+    return false;
+  }
+  return true;
+}
+
+}  // namespace gridse::protocol

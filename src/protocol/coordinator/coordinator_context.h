@@ -1,0 +1,38 @@
+#pragma once
+
+// The state that the parts of one coordinator share.
+//
+// The coordinator is level-triggered. A message or completion only records a fact and schedules `trigger`; each part's
+// idempotent advance method then compares the facts with the time and starts whatever is due.
+
+#include "protocol/cluster_clock.h"
+#include "protocol/cluster_view.h"
+#include "protocol/messages.pb.h"
+
+namespace gridse::protocol {
+
+struct CoordinatorContext {
+  CoordinatorContext(Environment& environment, ClusterDescription description, const std::string& node_name,
+                     Callback advance);
+
+  // Valid once `clock` has a time; the coordinator advances nothing before that.
+  [[nodiscard]] std::int64_t get_time_ms() const { return clock.get_time_ms().value_or(0); }
+  // If the cluster time is earlier than `time_ms`, returns false and schedules `trigger` for that time.
+  bool check_time_reached(std::int64_t time_ms);
+
+  Environment& environment;
+  ClusterDescription cluster;
+  std::vector<NodeDescription> stores;
+  // The stores whose clocks define the cluster time.
+  std::vector<std::string> clock_stores;
+  // The other coordinators.
+  std::vector<std::string> twins;
+  // The twins and the gateways.
+  std::vector<std::string> notice_recipients;
+  Trigger trigger;
+  BlobClient blobs;
+  ClusterClock clock;
+  ClusterView view;
+};
+
+}  // namespace gridse::protocol

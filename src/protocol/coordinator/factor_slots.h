@@ -1,0 +1,62 @@
+#pragma once
+
+// The frames and border factors that a coordinator knows for one snapshot. Each feeder plan has one slot, from which
+// exactly one factor is selected. Nothing is accumulated, so duplicates and their order have no effect.
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "common/digest.h"
+#include "grid/types.h"
+#include "protocol/messages.pb.h"
+
+namespace gridse::protocol {
+
+struct Factor {
+  // Never modified, so compute tasks may read it.
+  FactorReport report;
+  // The workers that reported this pass.
+  std::set<std::string> workers;
+};
+
+// One entry per Layout.feeders; nullptr for a feeder without a factor.
+using FactorSelection = std::vector<std::shared_ptr<const Factor>>;
+
+// Returns the number of zones and slices of `feeder` that `factor`, which may be nullptr, lacks.
+std::size_t count_missing_parts(const FeederLayout& feeder, const Factor* factor);
+
+class FactorSlots {
+ public:
+  void add_frame(const std::string& gateway, const FrameIdentity& frame);
+  void add_factor(const std::string& worker, const FactorReport& report);
+  // For a pass whose workers did not deliver its shard.
+  void exclude_pass(const Digest& pass_digest) { excluded_passes_.insert(pass_digest); }
+
+  // Prefers more frames, then fewer stale zones. Of conflicting frames only the one with the smallest digest is
+  // eligible, so the factors of one selection never mix two frames of a stream.
+  [[nodiscard]] std::shared_ptr<const Factor> select_factor(const FeederLayout& feeder) const;
+  // Whether `factor` includes every stream of `feeder` for which any gateway has announced a frame.
+  [[nodiscard]] bool has_all_known_frames(const FeederLayout& feeder, const Factor& factor) const;
+  [[nodiscard]] std::set<std::string> get_gateways(Index stream) const;
+  [[nodiscard]] std::vector<Index> get_conflicting_streams() const;
+  [[nodiscard]] bool has_factors() const { return !slots_.empty(); }
+
+ private:
+  struct Stream {
+    std::set<std::string> gateways;
+    std::set<Digest> known_digests;
+    // Those that occur in a factor.
+    std::set<Digest> used_digests;
+  };
+
+  [[nodiscard]] bool is_eligible(const FactorReport& report) const;
+
+  std::map<Index, Stream> streams_;
+  // By plan digest and pass digest.
+  std::map<Digest, std::map<Digest, std::shared_ptr<Factor>>> slots_;
+  std::set<Digest> excluded_passes_;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,85 @@
+#include "protocol/coordinator/log_writer.h"
+
+#include "protocol/log_keys.h"
+
+namespace gridse::protocol {
+namespace {
+
+template <typename Record>
+struct Log {
+  LogKeys keys;
+  std::optional<LogEntry<Record>> LogHeads::* head;
+  RecordNotice* (Envelope::*get_notice)();
+};
+
+template <typename Record>
+Comparison compare_head(const LogKeys& keys, const std::optional<LogEntry<Record>>& head) {
+  return {keys.get_head_key(), head ? head->revision : 0};
+}
+
+Transaction make_guarded_transaction(const LogHeads& heads) {
+  return {.comparisons = {compare_head(kCommitLog, heads.commit), compare_head(kTopologyLog, heads.topology)},
+          .on_failure = make_head_reads()};
+}
+
+template <typename Record>
+void append_record(CoordinatorContext& context, const Log<Record>& log, Record record, Transaction transaction,
+                   TransactionCallback callback) {
+  const LogHeads compared_heads = context.view.get_heads();
+  if (const std::optional<LogEntry<Record>>& head = compared_heads.*log.head) {
+    record.set_previous_digest(head->digest);
+  }
+  const std::string bytes = encode_record(record);
+  transaction.on_success.emplace_back(PutOperation{log.keys.get_head_key(), bytes});
+  transaction.on_success.emplace_back(PutOperation{log.keys.get_record_key(get_position(record)), bytes});
+  context.environment.run_transaction(std::move(transaction),
+                                      [&context, log, compared_heads, bytes,
+                                       callback = std::move(callback)](const std::optional<TransactionResult>& result) {
+                                        if (result) {
+                                          LogHeads heads = result->succeeded ? compared_heads : decode_heads(*result);
+                                          std::optional<LogEntry<Record>>& head = heads.*log.head;
+                                          if (result->succeeded) {
+                                            head = decode_entry<Record>(bytes, result->revision);
+                                          }
+                                          check_no_record_lost(compared_heads, heads);
+                                          // The loser of a race notifies too, because the winner may have failed before
+                                          // it could.
+                                          if (head) {
+                                            Envelope message;
+                                            (message.*log.get_notice)()->set_record(encode_record(head->record));
+                                            (message.*log.get_notice)()->set_revision(head->revision);
+                                            broadcast_message(context.environment, context.notice_recipients, message);
+                                          }
+                                          context.view.apply_heads(heads);
+                                        }
+                                        callback(result);
+                                      });
+}
+
+}  // namespace
+
+void append_commit(CoordinatorContext& context, CommitRecord record, Callback callback) {
+  append_record<CommitRecord>(context, {kCommitLog, &LogHeads::commit, &Envelope::mutable_commit_notice},
+                              std::move(record), make_guarded_transaction(context.view.get_heads()),
+                              [callback = std::move(callback)](const auto&) { callback(); });
+}
+
+void append_topology(CoordinatorContext& context, TopologyRecord record,
+                     std::function<void(std::optional<TopologyVersion> existing_version)> callback) {
+  const std::string request_key = get_request_key(record.request_id());
+  Transaction transaction = make_guarded_transaction(context.view.get_heads());
+  transaction.comparisons.push_back({request_key, 0});
+  transaction.on_success.emplace_back(PutOperation{request_key, std::to_string(record.version())});
+  transaction.on_failure.emplace_back(RangeOperation{request_key});
+  append_record<TopologyRecord>(context, {kTopologyLog, &LogHeads::topology, &Envelope::mutable_topology_notice},
+                                std::move(record), std::move(transaction),
+                                [callback = std::move(callback)](const std::optional<TransactionResult>& result) {
+                                  std::optional<TopologyVersion> existing_version;
+                                  if (result && !result->succeeded && !result->ranges.back().empty()) {
+                                    existing_version = std::stoll(result->ranges.back().front().value);
+                                  }
+                                  callback(existing_version);
+                                });
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,179 @@
+#include "protocol/coordinator/snapshot_round.h"
+
+#include <algorithm>
+
+namespace gridse::protocol {
+
+void SnapshotRound::add_shard(const ShardReport& report) {
+  for (Attempt& attempt : attempts_) {
+    attempt.add_shard(report);
+  }
+}
+
+void SnapshotRound::add_twin_attempt(const AttemptNotice& notice) {
+  twin_topology_version_ = std::max(twin_topology_version_, notice.topology_version());
+  attempt_start_times_.try_emplace({notice.topology_version(), notice.missing_count()}, context_.get_time_ms());
+}
+
+void SnapshotRound::advance_round() {
+  if (Topology topology = context_.view.find_topology(snapshot_id_).value_or(Topology());
+      topology.version != topology_.version) {
+    adopt_topology(std::move(topology));
+  }
+  if (!topology_.layout) {
+    return;
+  }
+  const Cutoffs& cutoffs = context_.cluster.cutoffs;
+  while (context_.check_time_reached(next_request_time_ms_)) {
+    request_factors();
+    std::ranges::for_each(attempts_, &Attempt::send_corrections);
+    next_request_time_ms_ = context_.get_time_ms() + cutoffs.get_stage_timeout().count();
+  }
+  const bool is_attempt_due =
+      attempts_.empty()
+          ? are_all_feeders_settled() || context_.check_time_reached(get_cutoff_time(cutoffs.feeders))
+          : exclude_overdue_factors() || (attempts_.back().get_missing_count() > 0 && are_all_feeders_settled());
+  if (is_attempt_due) {
+    start_attempt();
+  }
+}
+
+// The slots are kept: the factors of the feeders that the new version leaves unchanged are still valid.
+void SnapshotRound::adopt_topology(Topology topology) {
+  topology_ = std::move(topology);
+  attempts_.clear();
+  unsettled_index_ = 0;
+  if (!topology_.layout) {
+    return;
+  }
+  // After a late first frame or a switch in flight, the remaining frames get half of the usual time.
+  const Cutoffs& cutoffs = context_.cluster.cutoffs;
+  const std::int64_t latest_origin_ms =
+      snapshot_id_ + (cutoffs.skip - cutoffs.shards - cutoffs.get_stage_timeout()).count();
+  origin_ms_ =
+      std::max(snapshot_id_, std::min(context_.get_time_ms() - (cutoffs.frames.count() / 2), latest_origin_ms));
+  next_request_time_ms_ = get_cutoff_time(cutoffs.frames);
+  start_feeders_without_sensors();
+}
+
+void SnapshotRound::start_feeders_without_sensors() {
+  for (const FeederLayout& feeder : topology_.layout->feeders()) {
+    if (feeder.streams().empty()) {
+      Envelope message;
+      message.mutable_slice_batch()->set_snapshot_id(snapshot_id_);
+      *message.mutable_slice_batch()->add_entries()->mutable_feeder() = feeder;
+      broadcast_message(context_.environment, context_.view.get_workers(feeder.feeder_id()), message);
+    }
+  }
+}
+
+void SnapshotRound::request_factors() {
+  std::map<std::string, Envelope> messages;
+  for (const FeederLayout& feeder : topology_.layout->feeders()) {
+    if (count_missing_parts(feeder, slots_.select_factor(feeder).get()) == 0) {
+      continue;
+    }
+    FactorRequest::Entry entry;
+    *entry.mutable_feeder() = feeder;
+    for (const Index stream : feeder.streams()) {
+      for (const std::string& gateway : slots_.get_gateways(stream)) {
+        FactorRequest::FrameSource& source = *entry.add_sources();
+        source.set_stream(stream);
+        source.set_gateway(gateway);
+      }
+    }
+    for (const std::string& worker : context_.view.get_workers(feeder.feeder_id())) {
+      *messages[worker].mutable_factor_request()->add_entries() = entry;
+    }
+  }
+  for (auto& [worker, message] : messages) {
+    message.mutable_factor_request()->set_snapshot_id(snapshot_id_);
+    context_.environment.send_message(worker, message);
+  }
+}
+
+// After the first attempt only complete factors count, so that a trickle of late factors cannot restart the solve.
+bool SnapshotRound::is_settled(const FeederLayout& feeder) const {
+  const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
+  return factor &&
+         (count_missing_parts(feeder, factor.get()) == 0 ||
+          (attempts_.empty() && slots_.has_all_known_frames(feeder, *factor) &&
+           std::ranges::all_of(context_.view.get_workers(feeder.feeder_id()),
+                               [&factor](const std::string& worker) { return factor->workers.contains(worker); })));
+}
+
+bool SnapshotRound::are_all_feeders_settled() {
+  const int feeder_count = topology_.layout->feeders_size();
+  for (int checked_count = 0; checked_count < feeder_count; ++checked_count) {
+    if (!is_settled(topology_.layout->feeders(unsettled_index_))) {
+      return false;
+    }
+    unsettled_index_ = (unsettled_index_ + 1) % feeder_count;
+  }
+  return true;
+}
+
+bool SnapshotRound::exclude_overdue_factors() {
+  const FactorSelection factors =
+      attempts_.back().take_overdue_factors(get_cutoff_time(context_.cluster.cutoffs.shards));
+  for (const std::shared_ptr<const Factor>& factor : factors) {
+    slots_.exclude_pass(factor->report.pass_digest());
+  }
+  return !factors.empty();
+}
+
+void SnapshotRound::start_attempt() {
+  FactorSelection selection;
+  std::size_t missing_count = 0;
+  for (const FeederLayout& feeder : topology_.layout->feeders()) {
+    missing_count += count_missing_parts(feeder, selection.emplace_back(slots_.select_factor(feeder)).get());
+  }
+  if (std::ranges::all_of(selection, [](const auto& factor) { return !factor || factor->report.frames().empty(); })) {
+    return;
+  }
+  attempts_.emplace_back(context_, snapshot_id_, topology_, std::move(selection), missing_count);
+  attempt_start_times_.try_emplace({topology_.version, missing_count}, context_.get_time_ms());
+
+  Envelope message;
+  message.mutable_attempt_notice()->set_snapshot_id(snapshot_id_);
+  message.mutable_attempt_notice()->set_topology_version(topology_.version);
+  message.mutable_attempt_notice()->set_missing_count(missing_count);
+  broadcast_message(context_.environment, context_.twins, message);
+}
+
+std::optional<Publication> SnapshotRound::prepare_publication() {
+  std::map<std::size_t, Publication> publications;
+  for (Attempt& attempt : attempts_) {
+    if (const std::optional<Publication> publication = attempt.prepare_publication(slots_);
+        publication && is_publishable(attempt)) {
+      publications.emplace(attempt.get_missing_count(), *publication);
+    }
+  }
+  return publications.empty() ? std::nullopt : std::optional(publications.begin()->second);
+}
+
+bool SnapshotRound::is_publishable(const Attempt& attempt) {
+  const Cutoffs& cutoffs = context_.cluster.cutoffs;
+  std::int64_t earliest_time_ms = snapshot_id_;
+  if (attempt.get_missing_count() > 0 && !context_.twins.empty() && twin_topology_version_ != topology_.version) {
+    earliest_time_ms = get_cutoff_time(cutoffs.shards);
+  }
+  for (const auto& [key, start_time_ms] : attempt_start_times_) {
+    if (const auto [version, missing_count] = key;
+        version == topology_.version && missing_count < attempt.get_missing_count()) {
+      earliest_time_ms = std::max(earliest_time_ms, start_time_ms + (2 * cutoffs.get_stage_timeout().count()));
+    }
+  }
+  return context_.check_time_reached(
+      std::min(earliest_time_ms, snapshot_id_ + (cutoffs.commit - cutoffs.get_stage_timeout()).count()));
+}
+
+std::string SnapshotRound::describe_failure() const {
+  if (!attempts_.empty()) {
+    return attempts_.back().describe_failure();
+  }
+  return slots_.has_factors() ? "no feeder had a usable result before the cutoff"
+                              : "no worker reported a result before the cutoff";
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,84 @@
+#include "protocol/coordinator/topology_planner.h"
+
+#include <set>
+
+#include "grid/network_json.h"
+#include "grid/planning/plan_codec.h"
+#include "protocol/placement.h"
+#include "protocol/record_codec.h"
+#include "protocol/slices.h"
+
+namespace gridse::protocol {
+namespace {
+
+// The messages, tasks and blobs of one feeder, in units of one bus or sensor.
+constexpr std::uint64_t kFixedFeederCost = 50;
+
+}  // namespace
+
+TopologyPlanner::TopologyPlanner(std::string_view network_json, std::vector<NodeDescription> stores)
+    : network_(grid::parse_network(network_json)),
+      element_index_(network_),
+      catalog_(network_),
+      planner_(network_),
+      stores_(std::move(stores)) {}
+
+void TopologyPlanner::apply_recorded_change(std::string_view update_json) {
+  grid::apply_topology_change(grid::parse_topology_change(update_json, network_, element_index_), element_index_,
+                              network_);
+}
+
+std::vector<Blob> TopologyPlanner::plan_network(const Layout& stored_layout) {
+  std::set<std::string_view> stored_digests;
+  for (const FeederLayout& feeder : stored_layout.feeders()) {
+    stored_digests.insert(feeder.plan().digest());
+  }
+  std::vector<Blob> blobs;
+  Layout layout;
+  layout.mutable_stream_names()->Add(catalog_.get_stream_names().begin(), catalog_.get_stream_names().end());
+  const auto previous_layouts = std::exchange(feeder_layouts_, {});
+  for (const auto& plan : planner_.replan_network(network_).get_feeder_plans()) {
+    FeederLayout& feeder = feeder_layouts_[plan];
+    if (const auto previous = previous_layouts.find(plan);
+        previous != previous_layouts.end() && stored_digests.contains(previous->second.plan().digest())) {
+      feeder = previous->second;
+    } else {
+      EncodedFeeder encoded = encode_feeder(*plan);
+      feeder = std::move(encoded.layout);
+      if (!stored_digests.contains(feeder.plan().digest())) {
+        blobs.push_back(std::move(encoded.plan));
+      }
+    }
+    *layout.add_feeders() = feeder;
+  }
+  blobs.push_back(
+      make_blob(encode_record(std::move(layout)), kPermanentSnapshotId, select_nodes(stores_, 0, kCopyCount)));
+  return blobs;
+}
+
+std::vector<Blob> TopologyPlanner::plan_change(std::string_view update_json, const Layout& stored_layout) {
+  const grid::TopologyChange change = grid::parse_topology_change(update_json, network_, element_index_);
+  const grid::TopologyChange inverse = grid::apply_topology_change(change, element_index_, network_);
+  std::vector<Blob> blobs = plan_network(stored_layout);
+  grid::apply_topology_change(inverse, element_index_, network_);
+  return blobs;
+}
+
+TopologyPlanner::EncodedFeeder TopologyPlanner::encode_feeder(const grid::FeederPlan& plan) const {
+  EncodedFeeder encoded{.plan = make_blob(grid::encode_feeder_plan(plan), kPermanentSnapshotId,
+                                          select_nodes(stores_, plan.id, kCopyCount))};
+  encoded.layout.set_feeder_id(plan.id);
+  *encoded.layout.mutable_plan() = encoded.plan.reference();
+  std::uint64_t cost = kFixedFeederCost;
+  for (const grid::ZonePlan& zone : plan.zones) {
+    encoded.layout.add_zone_ids(zone.id);
+    cost += zone.buses.size() + zone.sensors.size();
+  }
+  encoded.layout.set_cost(cost);
+  for (const Index stream : FeederRoutes(plan, catalog_).get_streams()) {
+    encoded.layout.add_streams(stream);
+  }
+  return encoded;
+}
+
+}  // namespace gridse::protocol

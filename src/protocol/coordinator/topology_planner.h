@@ -1,0 +1,44 @@
+#pragma once
+
+// Holds the network at one topology version and turns it into plan and layout blobs. Its methods are slow, so they run
+// in compute tasks, one at a time.
+
+#include <map>
+
+#include "grid/planning/planner.h"
+#include "grid/sensor_catalog.h"
+#include "protocol/cluster.h"
+#include "protocol/store/blob_client.h"
+
+namespace gridse::protocol {
+
+class TopologyPlanner {
+ public:
+  TopologyPlanner(std::string_view network_json, std::vector<NodeDescription> stores);
+
+  // Advances to the next version in the log.
+  void apply_recorded_change(std::string_view update_json);
+
+  // Returns the plans that `stored_layout` lacks, followed by the layout.
+  std::vector<Blob> plan_network(const Layout& stored_layout);
+  // The same for the network with one more change, which is then undone. Throws InputError for an invalid change.
+  std::vector<Blob> plan_change(std::string_view update_json, const Layout& stored_layout);
+
+ private:
+  struct EncodedFeeder {
+    FeederLayout layout;
+    Blob plan;
+  };
+
+  [[nodiscard]] EncodedFeeder encode_feeder(const grid::FeederPlan& plan) const;
+
+  grid::Network network_;
+  grid::ElementIndex element_index_;
+  grid::SensorCatalog catalog_;
+  grid::Planner planner_;
+  std::vector<NodeDescription> stores_;
+  // The feeders of the last plan, so that only changed ones are encoded and hashed.
+  std::map<std::shared_ptr<const grid::FeederPlan>, FeederLayout> feeder_layouts_;
+};
+
+}  // namespace gridse::protocol

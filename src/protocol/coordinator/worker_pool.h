@@ -1,0 +1,52 @@
+#pragma once
+
+// Tracks which workers are alive, keeps the placement in etcd current, and tells each worker which plans to load.
+// Nothing here is on a snapshot's critical path: a feeder's twin covers a failure until the feeder has been moved.
+
+#include <map>
+#include <set>
+
+#include "protocol/coordinator/coordinator_context.h"
+
+namespace gridse::protocol {
+
+class WorkerPool {
+ public:
+  explicit WorkerPool(CoordinatorContext& context);
+
+  // A worker is alive while this coordinator or a twin hears it, so the coordinators do not undo each other's moves.
+  void record_heartbeat(const std::string& sender, const Heartbeat& heartbeat);
+  // Called once per heartbeat interval.
+  void start_interval();
+  void advance_pool();
+  // Whether every feeder is placed on a live worker that has loaded its plans.
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+
+ private:
+  struct WorkerState {
+    // Intervals since this coordinator, and since any coordinator, heard the worker.
+    int missed_count = 0;
+    int shared_missed_count = 0;
+    bool has_been_heard = false;
+    bool has_loaded_plans = false;
+    Assignment assignment;
+  };
+
+  void update_assignments(const Layout& layout);
+  void send_assignment(const std::string& worker);
+  [[nodiscard]] std::vector<NodeDescription> get_live_workers() const;
+  void update_placement(const Layout& layout);
+  void write_placement(Placement placement);
+
+  CoordinatorContext& context_;
+  int missed_limit_;
+  std::map<std::string, WorkerState> workers_;
+  int twin_missed_count_ = 0;
+  int intervals_since_placement_ = 0;
+  // The placement revision and topology version of the assignments.
+  std::pair<std::int64_t, TopologyVersion> assignment_basis_;
+  bool is_writing_placement_ = false;
+  bool is_ready_ = false;
+};
+
+}  // namespace gridse::protocol
