@@ -1,0 +1,134 @@
+#include "protocol/audit.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "estimation/feeder_estimator.h"
+#include "estimation/substation_solver.h"
+#include "grid/planning/plan_codec.h"
+#include "protocol/record_codec.h"
+#include "protocol/scheduling.h"
+#include "protocol/slices.h"
+#include "results/shard_codec.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr Duration kReadTimeout{10'000};
+
+// The vectors have one entry per feeder with a shard.
+struct StoredEstimate {
+  std::vector<FeederManifest> feeders;
+  std::vector<std::string> plans;
+  std::vector<Shard> shards;
+  std::vector<std::string> inputs;
+};
+
+std::shared_ptr<const estimation::FeederPass> repeat_pass(const estimation::FeederEstimator& estimator,
+                                                          const FeederManifest& feeder, const FeederInputs& inputs) {
+  const std::vector<grid::Reading> readings = assemble_readings(inputs, estimator.get_sensor_count());
+  const std::vector<grid::ZonePlan>& zones = estimator.get_plan().zones;
+  std::vector<std::shared_ptr<const estimation::ZonePass>> zone_passes(zones.size());
+  for (Index zone = 0; zone < zones.size(); ++zone) {
+    if (std::ranges::count(feeder.stale_zones(), zones[zone].id, &StaleZone::zone_id) == 0) {
+      zone_passes[zone] = estimator.estimate_zone(zone, readings);
+    }
+  }
+  return estimator.combine_zones(std::move(zone_passes));
+}
+
+AuditReport recompute_estimate(const StoredEstimate& stored) {
+  AuditReport report{.feeder_count = stored.feeders.size()};
+  std::deque<estimation::FeederEstimator> estimators;
+  std::vector<std::shared_ptr<const estimation::FeederPass>> passes;
+  std::vector<const estimation::BorderFactor*> factors;
+  for (std::size_t index = 0; index < report.feeder_count; ++index) {
+    estimators.emplace_back(std::make_shared<const grid::FeederPlan>(grid::decode_feeder_plan(stored.plans[index])));
+    const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
+    for (const Slice& slice : inputs.slices()) {
+      report.reading_count += slice.positions_size();
+    }
+    passes.push_back(repeat_pass(estimators.back(), stored.feeders[index], inputs));
+    factors.push_back(&estimation::get_border_factor(*passes.back()));
+  }
+  const std::vector<estimation::Correction> corrections = estimation::solve_substation(factors);
+  for (std::size_t index = 0; index < report.feeder_count; ++index) {
+    const estimation::FeederResult result = estimators[index].apply_correction(*passes[index], corrections[index]);
+    if (results::encode_feeder_result(result) != stored.shards[index].result()) {
+      report.mismatched_feeder_ids.push_back(result.id);
+    }
+  }
+  return report;
+}
+
+// Follows the references from the publication to the inputs. Each pending read keeps the object alive.
+class Audit : public std::enable_shared_from_this<Audit> {
+ public:
+  Audit(Environment& environment, BlobClient& blobs, std::function<void(const std::optional<AuditReport>&)> callback)
+      : environment_(environment), blobs_(blobs), callback_(std::move(callback)) {}
+
+  void read_manifest(const Publication& publication) {
+    read_blobs({publication.manifest(), publication.layout()}, &Audit::read_plans);
+  }
+
+ private:
+  void read_plans(std::vector<std::string> manifest_and_layout) {
+    const auto manifest = decode_record<Manifest>(manifest_and_layout.front());
+    const auto layout = decode_record<Layout>(manifest_and_layout.back());
+    std::vector<BlobReference> references;
+    for (int index = 0; index < manifest.feeders_size(); ++index) {
+      if (manifest.feeders(index).has_shard()) {
+        stored_.feeders.push_back(manifest.feeders(index));
+        references.push_back(layout.feeders(index).plan());
+      }
+    }
+    read_blobs(std::move(references), &Audit::read_shards);
+  }
+
+  void read_shards(std::vector<std::string> plans) {
+    stored_.plans = std::move(plans);
+    std::vector<BlobReference> references;
+    std::ranges::transform(stored_.feeders, std::back_inserter(references), &FeederManifest::shard);
+    read_blobs(std::move(references), &Audit::read_inputs);
+  }
+
+  void read_inputs(std::vector<std::string> shards) {
+    std::ranges::transform(shards, std::back_inserter(stored_.shards), decode_record<Shard>);
+    std::vector<BlobReference> references;
+    std::ranges::transform(stored_.shards, std::back_inserter(references), &Shard::inputs);
+    read_blobs(std::move(references), &Audit::start_computation);
+  }
+
+  void start_computation(std::vector<std::string> inputs) {
+    stored_.inputs = std::move(inputs);
+    run_task(environment_, [stored = std::move(stored_)] { return recompute_estimate(stored); }, callback_);
+  }
+
+  void read_blobs(std::vector<BlobReference> references, void (Audit::*next_step)(std::vector<std::string>)) {
+    blobs_.get_blobs(std::move(references), kReadTimeout, [self = shared_from_this(), next_step](auto results) {
+      std::vector<std::string> contents;
+      for (std::optional<std::string>& content : results) {
+        if (!content) {
+          self->callback_(std::nullopt);
+          return;
+        }
+        contents.push_back(std::move(*content));
+      }
+      std::invoke(next_step, self, std::move(contents));
+    });
+  }
+
+  Environment& environment_;
+  BlobClient& blobs_;
+  std::function<void(const std::optional<AuditReport>&)> callback_;
+  StoredEstimate stored_;
+};
+
+}  // namespace
+
+void audit_estimate(Environment& environment, BlobClient& blobs, const Publication& publication,
+                    std::function<void(const std::optional<AuditReport>&)> callback) {
+  std::make_shared<Audit>(environment, blobs, std::move(callback))->read_manifest(publication);
+}
+
+}  // namespace gridse::protocol
