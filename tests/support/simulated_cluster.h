@@ -1,0 +1,63 @@
+#pragma once
+
+// The production stores, coordinators, workers and gateway write paths in a Simulation.
+
+#include <fmt/format.h>
+
+#include "protocol/coordinator/coordinator.h"
+#include "protocol/gateway/ingest.h"
+#include "protocol/store/store_role.h"
+#include "protocol/worker/worker.h"
+#include "support/memory_blob_disk.h"
+#include "support/simulation.h"
+
+namespace gridse::protocol {
+
+// Three stores, two coordinators, two gateways and the workers. Node ROLE-I runs on machine-I.
+inline ClusterDescription describe_test_cluster(Duration period = kDefaultPeriod, int worker_count = 3) {
+  ClusterDescription cluster{.period = period, .cutoffs = scale_cutoffs(period)};
+  const auto add_nodes = [&cluster](std::string_view prefix, NodeRole role, int count) {
+    for (int index = 0; index < count; ++index) {
+      cluster.nodes.push_back({fmt::format("{}-{}", prefix, index), role, fmt::format("machine-{}", index)});
+    }
+  };
+  add_nodes("store", NodeRole::kStore, 3);
+  add_nodes("coordinator", NodeRole::kCoordinator, 2);
+  add_nodes("gateway", NodeRole::kGateway, 2);
+  add_nodes("worker", NodeRole::kWorker, worker_count);
+  return cluster;
+}
+
+struct SimulatedCluster {
+  // Starts the node, or kills and restarts it. A store keeps its disk.
+  void start_node(const NodeDescription& description) {
+    SimulatedNode& node = simulation.start_node(description.name);
+    if (description.role == NodeRole::kStore) {
+      const auto disk = disks.try_emplace(description.name, std::make_shared<MemoryBlobDisk>()).first->second;
+      node.add_role(make_store_role(node, description.name, cluster.get_node_names(NodeRole::kStore), disk));
+    } else if (description.role == NodeRole::kCoordinator) {
+      coordinator_options.node_name = description.name;
+      node.add_role(make_coordinator(node, cluster, coordinator_options));
+    } else if (description.role == NodeRole::kGateway) {
+      gateways[description.name] = &node.add_role(make_ingest(node, cluster));
+    } else {
+      node.add_role(make_worker(node, cluster, worker_options));
+    }
+  }
+
+  void start_all_nodes() {
+    for (const NodeDescription& description : cluster.nodes) {
+      start_node(description);
+    }
+  }
+
+  Simulation simulation;
+  ClusterDescription cluster = describe_test_cluster();
+  CoordinatorOptions coordinator_options;
+  WorkerOptions worker_options;
+  std::map<std::string, std::shared_ptr<MemoryBlobDisk>> disks;
+  // An entry is valid while its node is alive.
+  std::map<std::string, Ingest*> gateways;
+};
+
+}  // namespace gridse::protocol

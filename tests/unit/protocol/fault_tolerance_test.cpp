@@ -1,0 +1,185 @@
+#include "protocol/log_keys.h"
+#include "protocol/placement.h"
+#include "unit/protocol/cluster_fixture.h"
+
+namespace gridse::protocol {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using FaultToleranceTest = ClusterTest;
+
+TEST_F(FaultToleranceTest, OneMachineFailingAtAnyPointAddsNoWait) {
+  for (int failure_time_ms = 0; failure_time_ms < 25; ++failure_time_ms) {
+    SCOPED_TRACE(failure_time_ms);
+    start_cluster();
+    const SnapshotId snapshot_id = begin_snapshot();
+    send_frames(snapshot_id);
+    simulation.run_for(Duration(failure_time_ms));
+    for (const char* name : {"gateway-0", "worker-0", "coordinator-0", "store-0"}) {
+      simulation.get_node(name).kill();
+    }
+    expect_complete_estimate(wait_for_outcome(snapshot_id));
+    expect_complete_estimate(run_snapshot());
+  }
+}
+
+TEST_F(FaultToleranceTest, PausingAnyNodeCostsNoSnapshot) {
+  start_cluster();
+  for (const NodeDescription& node : cluster.nodes) {
+    SCOPED_TRACE(node.name);
+    simulation.get_node(node.name).pause();
+    expect_complete_estimate(run_snapshot());
+    expect_complete_estimate(run_snapshot());
+    simulation.get_node(node.name).resume();
+    expect_complete_estimate(run_snapshot());
+  }
+}
+
+TEST_F(FaultToleranceTest, OneWrongClockChangesNothing) {
+  start_cluster();
+  for (const Duration offset : {Duration(3'600'000), Duration(-3'600'000)}) {
+    for (const char* name : {"gateway-0", "worker-0", "coordinator-0", "store-0"}) {
+      simulation.get_node(name).set_clock_offset(offset);
+    }
+    expect_complete_estimate(run_snapshot());
+    EXPECT_GE(run_snapshot(0).wait, cluster.cutoffs.skip);
+  }
+}
+
+TEST_F(FaultToleranceTest, DuplicatedAndReorderedMessagesCountOnce) {
+  simulation.get_fault_model().get_message_delays = [count = 0](auto&&...) mutable {
+    ++count;
+    return std::vector{Duration(count * 7 % 13), Duration(count * 5 % 17), Duration(2000)};
+  };
+  start_cluster();
+  for (int count = 0; count < 3; ++count) {
+    expect_complete_estimate(run_snapshot(), Duration(200));
+  }
+}
+
+TEST_F(FaultToleranceTest, RetransmitsEveryStage) {
+  start_cluster();
+  for (const auto stage :
+       {Envelope::kSliceBatch, Envelope::kFactorBatch, Envelope::kCorrectionBatch, Envelope::kShardBatch}) {
+    SCOPED_TRACE(stage);
+    drop_messages([this, stage](auto&&, auto&&, const Envelope& message) {
+      return message.body_case() == stage && simulation.get_time_ms() % cluster.period.count() < 100;
+    });
+    expect_complete_estimate(run_snapshot(), cluster.cutoffs.frames + kPromptWait);
+  }
+}
+
+TEST_F(FaultToleranceTest, WorkerWithoutFramesDoesNotBeatItsSlowTwin) {
+  start_cluster();
+  simulation.get_fault_model().get_message_delays = [](const auto& sender, const auto& receiver,
+                                                       const Envelope& message) {
+    const bool is_lost = receiver == "worker-0" && message.has_slice_batch();
+    const bool is_slow = sender != "worker-0" && message.has_factor_batch();
+    return std::vector<Duration>(is_lost ? 0 : 1, Duration(is_slow ? 600 : 1));
+  };
+  expect_complete_estimate(run_snapshot(), Duration(650));
+}
+
+TEST_F(FaultToleranceTest, CoordinatorWithoutFactorsDoesNotBeatItsSlowTwin) {
+  start_cluster();
+  simulation.get_fault_model().get_message_delays = [](const auto& sender, const auto& receiver,
+                                                       const Envelope& message) {
+    const bool is_lost = receiver == "coordinator-0" && sender != "worker-0" && message.has_factor_batch();
+    const bool is_slow = receiver == "coordinator-1" && message.has_factor_batch();
+    const bool is_slow_shard = receiver == "coordinator-1" && message.has_shard_batch();
+    return std::vector<Duration>(is_lost ? 0 : 1, Duration((is_slow ? 650 : 1) + (is_slow_shard ? 100 : 0)));
+  };
+  expect_complete_estimate(run_snapshot(), cluster.cutoffs.shards);
+}
+
+TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
+  std::optional<Id> stalled_zone_id;
+  bool is_task_stalled = false;
+  worker_options.before_zone_estimate = [&](SnapshotId, Id zone_id) { is_task_stalled = zone_id == stalled_zone_id; };
+  simulation.get_fault_model().get_compute_duration = [&](auto&&) {
+    return Duration(std::exchange(is_task_stalled, false) ? 3000 : 1);
+  };
+  start_cluster();
+  const SnapshotOutcome fresh = run_snapshot();
+  const FeederLayout feeder = *decode_record<Layout>(read_blob(fresh.manifest.layout())).feeders().rbegin();
+  ASSERT_GT(feeder.zone_ids_size(), 1);
+
+  stalled_zone_id = feeder.zone_ids(0);
+  for (int count = 0; count < 4; ++count) {
+    const SnapshotOutcome outcome = run_snapshot();
+    EXPECT_THAT(
+        outcome.get_stale_zones(),
+        ElementsAre(testing::AllOf(testing::Property(&StaleZone::zone_id, feeder.zone_ids(0)),
+                                   testing::Property(&StaleZone::last_fresh_snapshot_id, fresh.record.snapshot_id()))));
+    EXPECT_LE(outcome.wait, cluster.cutoffs.zones + kPromptWait);
+    EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, IsEmpty());
+  }
+  stalled_zone_id.reset();
+  expect_complete_estimate(run_snapshot());
+}
+
+TEST_F(FaultToleranceTest, FeederIsStaleWhenBothTwinsFailAfterItsFactor) {
+  start_cluster();
+  const Placement placement = read_placement();
+  const Id feeder_id = placement.feeders().rbegin()->feeder_id();
+  const std::vector<std::string> twins = find_placed_workers(placement, feeder_id);
+  drop_messages([&twins](auto&&, const std::string& receiver, const Envelope& message) {
+    return message.has_correction_batch() && std::ranges::count(twins, receiver) > 0;
+  });
+  const SnapshotOutcome outcome = run_snapshot();
+  ASSERT_TRUE(is_published(outcome.record));
+  EXPECT_FALSE(outcome.manifest.feeders().rbegin()->has_shard());
+  EXPECT_FALSE(outcome.get_stale_zones().at(0).has_last_fresh_snapshot_id());
+  EXPECT_LE(outcome.wait, cluster.cutoffs.shards + kPromptWait);
+  EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, IsEmpty());
+}
+
+TEST_F(FaultToleranceTest, FeedersMoveOffDeadWorkersAndBack) {
+  start_cluster();
+  for (const char* name : {"worker-0", "worker-1"}) {
+    simulation.get_node(name).kill();
+    for (int count = 0; count < 3; ++count) {
+      expect_complete_estimate(run_snapshot());
+    }
+  }
+  EXPECT_THAT(read_placement().workers(), ElementsAre("worker-2"));
+  start_node({"worker-0", NodeRole::kWorker});
+  expect_complete_estimate(run_snapshot());
+  simulation.get_node("worker-2").kill();
+  expect_complete_estimate(run_snapshot());
+}
+
+TEST_F(FaultToleranceTest, SkipsUnlessAMajorityOfStoresHasTheShards) {
+  start_cluster();
+  disks.at("store-0")->set_full(true);
+  expect_complete_estimate(run_snapshot());
+  disks.at("store-1")->set_full(true);
+  EXPECT_THAT(run_snapshot().record.skip_reason(), HasSubstr("not durable"));
+}
+
+TEST_F(FaultToleranceTest, DecidesEverySnapshotAfterAnEtcdOutage) {
+  start_cluster();
+  simulation.get_fault_model().get_transaction_delays = [](auto&&...) {
+    return FaultModel::TransactionDelays{.request = std::nullopt};
+  };
+  for (int count = 0; count < 25; ++count) {
+    send_frames(begin_snapshot());
+  }
+  EXPECT_EQ(gateways.at("gateway-0")->find_unready_reason(), "etcd does not answer");
+  simulation.get_fault_model() = {};
+  expect_complete_estimate(run_snapshot());
+  EXPECT_LT(read_commit_log().size(), 25);
+}
+
+TEST_F(FaultToleranceTest, CoordinatorStopsIfEtcdLosesARecord) {
+  start_cluster();
+  const MemoryKeyValueStore old_contents = simulation.get_key_value_store();
+  run_snapshot();
+  simulation.get_key_value_store() = old_contents;
+  EXPECT_THAT([this] { run_snapshot(); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr("etcd has lost")));
+}
+
+}  // namespace
+}  // namespace gridse::protocol
