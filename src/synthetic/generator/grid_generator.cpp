@@ -29,7 +29,8 @@ void calibrate_extreme_loading(grid::Network& network) {
   // Relative change of a factor per pu of voltage error: small enough to approach the targets from the inside.
   constexpr double kGain = 2.5;
 
-  const PowerFlow power_flow(network, grid::ElementIndex(network));
+  const grid::ElementIndex index(network);
+  const PowerFlow power_flow(network, index);
   double load_factor = 1;
   double generation_factor = 1;
   for (int iteration = 0; iteration < kMaxIterationCount; ++iteration) {

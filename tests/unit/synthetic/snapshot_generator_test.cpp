@@ -1,0 +1,108 @@
+#include "synthetic/generator/snapshot_generator.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace gridse::synthetic {
+namespace {
+
+std::map<Id, grid::SensorValues> index_readings(const GeneratedSnapshot& snapshot) {
+  std::map<Id, grid::SensorValues> readings;
+  for (const grid::SensorUpdate& update : snapshot.scenario.sensors) readings[update.id] = update.phases[0];
+  return readings;
+}
+
+TEST(SnapshotGenerator, DoesNotDependOnEarlierSnapshots) {
+  const GeneratorOptions options{.scale = 0.02,
+                                 .gross_error_fraction = 0.05,
+                                 .sensor_dropout_fraction = 0.05,
+                                 .switching_interval = 1,
+                                 .unreported_switching_interval = 3};
+  SnapshotGenerator sequential(options);
+  for (std::uint64_t index = 0; index < 20; ++index) {
+    const GeneratedSnapshot expected = SnapshotGenerator(options).generate_snapshot(index);
+    const GeneratedSnapshot actual = sequential.generate_snapshot(index);
+    ASSERT_TRUE(actual.scenario == expected.scenario) << index;
+    ASSERT_EQ(actual.truth.voltages, expected.truth.voltages) << index;
+  }
+}
+
+TEST(SnapshotGenerator, ListsExactlyTheSensorsWithGrossErrors) {
+  const auto clean = index_readings(SnapshotGenerator({.scale = 0.2}).generate_snapshot(3));
+  const GeneratedSnapshot snapshot =
+      SnapshotGenerator({.scale = 0.2, .gross_error_fraction = 0.2}).generate_snapshot(3);
+  std::set<Id> changed_ids;
+  for (const auto& [id, values] : index_readings(snapshot)) {
+    if (values != clean.at(id)) changed_ids.insert(id);
+  }
+  std::set<Id> listed_ids;
+  std::set<std::string_view> kinds;
+  for (const GrossError& error : snapshot.errors.gross_errors) {
+    listed_ids.insert(error.sensor_id);
+    kinds.insert(get_gross_error_name(error.kind));
+    ASSERT_TRUE(error.kind != GrossErrorKind::kSpike || (error.normalized_error > 3 && error.normalized_error < 105));
+  }
+  EXPECT_EQ(listed_ids, changed_ids);
+  EXPECT_NEAR(static_cast<double>(listed_ids.size()) / clean.size(), 0.2, 0.02);
+  EXPECT_THAT(kinds, testing::UnorderedElementsAre("spike", "reversed_sign", "ratio_sqrt3", "ratio_1000", "zero",
+                                                   "frozen", "clock_offset"));
+}
+
+TEST(SnapshotGenerator, OmitsExactlyTheListedSensorsAndStreams) {
+  SnapshotGenerator generator({.scale = 0.1, .sensor_dropout_fraction = 0.1, .stream_dropout_fraction = 0.3});
+  const GeneratedSnapshot snapshot = generator.generate_snapshot(1);
+  ASSERT_FALSE(snapshot.errors.dropped_sensor_ids.empty());
+  ASSERT_FALSE(snapshot.errors.dropped_streams.empty());
+
+  auto expected = index_readings(SnapshotGenerator({.scale = 0.1}).generate_snapshot(1));
+  for (const Id id : snapshot.errors.dropped_sensor_ids) ASSERT_EQ(expected.erase(id), 1);
+  for (const std::string& stream : snapshot.errors.dropped_streams) {
+    for (const Id id : generator.get_network().streams.at(stream)) ASSERT_EQ(expected.erase(id), 1);
+  }
+  EXPECT_TRUE(index_readings(snapshot) == expected);
+}
+
+TEST(SnapshotGenerator, AppliesUnreportedSwitchingOnlyToTheTruth) {
+  SnapshotGenerator reference({.scale = 0.05, .switching_interval = 3});
+  SnapshotGenerator generator({.scale = 0.05, .switching_interval = 3, .unreported_switching_interval = 2});
+  for (std::uint64_t index = 0; index < 40; ++index) {
+    const GeneratedSnapshot reported = reference.generate_snapshot(index);
+    const GeneratedSnapshot snapshot = generator.generate_snapshot(index);
+    EXPECT_EQ(snapshot.scenario.topology_change, reported.scenario.topology_change);
+    EXPECT_EQ(snapshot.truth.topology != reported.truth.topology, index % 2 == 1);
+    EXPECT_EQ(snapshot.errors.unreported_switching.has_value(), index % 2 == 1);
+
+    double max_change = 0;
+    for (Index node = 0; node < reported.truth.voltages.size(); ++node) {
+      max_change = std::max(max_change, std::abs(snapshot.truth.voltages[node] - reported.truth.voltages[node]));
+    }
+    const UnreportedSwitching switching = snapshot.errors.unreported_switching.value_or(UnreportedSwitching{});
+    EXPECT_NEAR(switching.max_phasor_change_pu, max_change, 1e-14);
+    EXPECT_LE(switching.max_magnitude_change_pu, max_change + 1e-14);
+  }
+}
+
+TEST(SnapshotGenerator, ConvergesInEverySwitchStateUnderExtremeLoading) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    SnapshotGenerator generator({.seed = seed,
+                                 .scale = seed % 4 < 2 ? kMinScale : 0.02,
+                                 .meshing = seed % 2 == 0 ? Meshing::kNormal : Meshing::kDense,
+                                 .loading = Loading::kExtreme,
+                                 .switching_interval = 1,
+                                 .unreported_switching_interval = 2});
+    for (std::uint64_t index = 0; index < 150; index += 3) {
+      ASSERT_NO_THROW(generator.generate_snapshot(index)) << "seed " << seed << ", snapshot " << index;
+    }
+  }
+}
+
+TEST(PowerFlow, ReportsALoadWithoutASolution) {
+  const grid::Network network = generate_grid({.scale = kMinScale}).network;
+  const grid::ElementIndex index(network);
+  EXPECT_THROW(std::ignore = PowerFlow(network, index).compute_voltages(scale_specified_powers(network, 1000, 1)),
+               std::runtime_error);
+}
+
+}  // namespace
+}  // namespace gridse::synthetic
