@@ -51,8 +51,7 @@ std::optional<double> find_max_loading(std::span<const std::optional<double>> lo
 
 // The zone that owns the bus at this end reports the branch. It holds the voltages of all closed ends.
 const grid::BranchEnd& get_reporting_end(const grid::PlanBranch& branch) {
-  const bool is_leg = branch.kind >= BranchKind::kLeg1;
-  return branch.ends[is_leg || !branch.ends[0].is_closed ? 1 : 0];
+  return branch.ends[is_leg(branch) || !branch.ends[0].is_closed ? 1 : 0];
 }
 
 BranchFlow convert_branch(const grid::ZonePlan& plan, const ZoneState& state, Index index) {
@@ -105,7 +104,7 @@ ZoneFlows compute_flows(const grid::ZonePlan& plan, const estimation::ZoneResult
     if (!is_owned(plan, get_reporting_end(plan.branches[index]))) {
       continue;
     }
-    if (plan.branches[index].kind >= BranchKind::kLeg1) {
+    if (is_leg(plan.branches[index])) {
       add_leg(plan, state, index, flows.three_winding_transformers);
     } else {
       flows.branches.push_back(convert_branch(plan, state, index));

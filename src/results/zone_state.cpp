@@ -67,7 +67,8 @@ Index find_node(const grid::ZonePlan& plan, const grid::BranchEnd& end) {
 void compute_node_outflows(const grid::ZonePlan& plan, ZoneState& state) {
   std::ranges::fill(state.node_outflows, Complex{});
   for (Index branch = 0; branch < plan.branches.size(); ++branch) {
-    for (std::size_t end = 0; end < 2; ++end) {
+    // The to end of a leg is the star point, which has no node.
+    for (std::size_t end = 0; end < (is_leg(plan.branches[branch]) ? 1U : 2U); ++end) {
       if (const grid::BranchEnd& terminal = plan.branches[branch].ends[end]; is_owned(plan, terminal)) {
         add_term(state.node_outflows.at(find_node(plan, terminal)), state.branch_powers[branch][end]);
       }

@@ -23,6 +23,8 @@ constexpr double get_injection_sign(grid::ApplianceKind kind) {
   return kind == grid::ApplianceKind::kSource || kind == grid::ApplianceKind::kGenerator ? 1 : -1;
 }
 
+inline bool is_leg(const grid::PlanBranch& branch) { return branch.kind >= grid::BranchKind::kLeg1; }
+
 inline bool is_owned(const grid::ZonePlan& plan, const grid::BranchEnd& end) {
   return end.bus && *end.bus < plan.owned_bus_count;
 }
