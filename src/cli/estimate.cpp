@@ -1,0 +1,25 @@
+#include "cli/solver_options.h"
+#include "offline/estimate_command.h"
+
+namespace gridse::cli {
+namespace {
+
+void configure_estimate(CLI::App& command) {
+  const auto options = std::make_shared<offline::EstimateOptions>();
+  command.add_option("network", options->network_path, "Network, as a power-grid-model input dataset")->required();
+  command.add_option("--updates", options->updates_path, "Snapshots, as an update dataset");
+  command.add_option("--output", options->output_path, "Path of the sym_output dataset to write")->required();
+  add_solver_options(command, options->solver);
+  command.add_flag("--converge", options->solver.converge, "Repeat the pass until it reaches the centralized optimum");
+  command.add_flag_callback(
+      "--keep-bad-data", [options] { options->solver.estimator.reject_bad_data = false; }, "Reject no reading");
+  command.add_flag("--keep-unlisted-values", options->keep_unlisted_values,
+                   "Reuse the network file's readings where a snapshot gives none");
+  command.callback([options] { offline::run_estimate(*options); });
+}
+
+const SubcommandRegistration kRegistration("estimate", "Estimate snapshots from files, in one process",
+                                           configure_estimate);
+
+}  // namespace
+}  // namespace gridse::cli

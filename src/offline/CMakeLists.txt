@@ -1,0 +1,1 @@
+gridse_add_module(offline gridse_estimation gridse_results)

@@ -1,0 +1,64 @@
+#pragma once
+
+// Estimates snapshots of one network in this process, with the cluster's planner and estimator.
+
+#include "estimation/network_estimator.h"
+#include "grid/planning/planner.h"
+
+namespace gridse::offline {
+
+struct SolverOptions {
+  grid::PlannerOptions planner;
+  estimation::EstimatorOptions estimator;
+  unsigned thread_count = 1;
+  // Repeats the pass until it reaches the centralized optimum.
+  bool converge = false;
+};
+
+// One zone's part of a SnapshotEstimate.
+struct ZoneEstimate {
+  const grid::PlannedFeeder& feeder;
+  const grid::ZonePlan& plan;
+  const estimation::ZoneResult& result;
+  std::span<const grid::Reading> readings;
+
+  // Returns the nodes of the owned buses.
+  [[nodiscard]] std::span<const grid::PlanNode> get_owned_nodes() const;
+};
+
+struct SnapshotEstimate {
+  grid::NetworkPlan plan;
+  // Both have one entry per feeder of `plan`.
+  std::vector<std::vector<grid::Reading>> readings;
+  std::vector<estimation::FeederResult> results;
+
+  // Returns views into this estimate, in ascending feeder ID and then zone ID.
+  [[nodiscard]] std::vector<ZoneEstimate> list_zones() const;
+};
+
+class SnapshotEstimator {
+ public:
+  // `network` is validated. Both references must outlive the estimator.
+  SnapshotEstimator(const grid::Network& network, const grid::ElementIndex& index, const SolverOptions& options);
+
+  // `change` is relative to the network as loaded, and replaces the previous change.
+  void set_topology(const grid::TopologyChange& change);
+
+  // `readings` is by sensor index.
+  [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings) const;
+
+  [[nodiscard]] const grid::NetworkPlan& get_plan() const { return planner_.get_plan(); }
+
+ private:
+  const grid::Network* loaded_network_;
+  const grid::ElementIndex* index_;
+  SolverOptions options_;
+  grid::Planner planner_;
+  estimation::NetworkEstimator estimator_;
+  grid::TopologyChange change_;
+  grid::TopologyChange inverse_change_;
+  // The loaded network with change_ applied. It is copied at the first change.
+  std::optional<grid::Network> changed_network_;
+};
+
+}  // namespace gridse::offline

@@ -1,0 +1,82 @@
+#include "offline/snapshot_report.h"
+
+#include <algorithm>
+
+#include "results/residuals.h"
+#include "results/status_names.h"
+
+namespace gridse::offline {
+namespace {
+
+void write_zone(const ZoneEstimate& zone, JsonWriter& writer) {
+  const estimation::ZoneResult& result = zone.result;
+  writer.begin_object();
+  writer.write_member("id", result.id);
+  writer.write_member("feeder_id", zone.feeder.id);
+  writer.write_member("status", results::get_status_name(result.status));
+  writer.write_member("suspect", result.suspicion.has_value());
+  if (result.suspicion) {
+    writer.write_member("suspect_reason", results::get_reason_name(result.suspicion->reason));
+    writer.write_member("suspect_element_id", result.suspicion->element_id);
+  }
+  writer.write_member("border_disagreement_sigma", result.border_disagreement_sigma);
+  writer.write_member("cost", result.cost);
+  writer.write_member("degrees_of_freedom", result.degrees_of_freedom);
+  writer.write_key("node_ids");
+  writer.begin_array();
+  for (const grid::PlanNode& node : zone.get_owned_nodes()) {
+    writer.write_value(node.id);
+  }
+  writer.end_array();
+  writer.end_object();
+}
+
+void write_rejected_values(std::span<const ZoneEstimate> zones, JsonWriter& writer) {
+  writer.begin_array();
+  for (const ZoneEstimate& zone : zones) {
+    for (const results::RejectedMeasurement& value : results::convert_rejected_values(zone.plan, zone.result)) {
+      writer.begin_line();
+      writer.begin_object();
+      writer.write_member("id", value.sensor_id);
+      writer.write_member("zone_id", zone.plan.id);
+      writer.write_member("quantity", value.quantity);
+      writer.write_member("measured", value.measured);
+      writer.write_member("expected", value.expected);
+      writer.write_member("normalized_residual", value.normalized_residual);
+      writer.end_object();
+    }
+  }
+  writer.end_array();
+}
+
+std::vector<Id> list_unchecked_sensors(std::span<const ZoneEstimate> zones) {
+  std::vector<Id> sensor_ids;
+  for (const ZoneEstimate& zone : zones) {
+    for (const Index sensor : zone.result.unchecked_sensors) {
+      sensor_ids.push_back(zone.plan.sensors[sensor].id);
+    }
+  }
+  std::ranges::sort(sensor_ids);
+  return sensor_ids;
+}
+
+}  // namespace
+
+void write_snapshot_report(std::span<const ZoneEstimate> zones, JsonWriter& writer) {
+  writer.begin_object();
+  writer.write_key("zones");
+  writer.begin_array();
+  for (const ZoneEstimate& zone : zones) {
+    writer.begin_line();
+    write_zone(zone, writer);
+  }
+  writer.end_array();
+  writer.begin_line();
+  writer.write_key("rejected_sensors");
+  write_rejected_values(zones, writer);
+  writer.begin_line();
+  writer.write_member("unchecked_sensors", list_unchecked_sensors(zones));
+  writer.end_object();
+}
+
+}  // namespace gridse::offline

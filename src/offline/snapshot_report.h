@@ -1,0 +1,11 @@
+#pragma once
+
+#include "common/json_writer.h"
+#include "offline/snapshot_estimator.h"
+
+namespace gridse::offline {
+
+// Writes one entry of the output's `gridse.snapshots`: the zones, the rejected values and the unchecked sensors.
+void write_snapshot_report(std::span<const ZoneEstimate> zones, JsonWriter& writer);
+
+}  // namespace gridse::offline
