@@ -1,5 +1,6 @@
 #include "net/address.h"
 
+#include <algorithm>
 #include <boost/asio/ip/address.hpp>
 #include <charconv>
 
@@ -26,6 +27,18 @@ Address parse_address(std::string_view text) {
 std::string format_address(const Address& address) {
   const bool is_ipv6 = address.host.find(':') != std::string::npos;
   return fmt::format("{}:{}", is_ipv6 ? "[" + address.host + "]" : address.host, address.port);
+}
+
+void check_host(const std::string& host) {
+  constexpr std::size_t kMaxNameLength = 253;
+  const auto is_name_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '.' || character == '-' || character == '_';
+  };
+  const bool is_name = host.find_first_not_of(".-") == 0 && host.size() <= kMaxNameLength &&
+                       std::ranges::all_of(host, is_name_character);
+  if (!is_name && !is_ip_address(host)) {
+    throw InputError("host {:?} is neither a DNS name nor an IP address", host);
+  }
 }
 
 bool is_ip_address(const std::string& host) {

@@ -17,6 +17,8 @@ struct Address {
 Address parse_address(std::string_view text);
 std::string format_address(const Address& address);
 
+// Throws InputError unless `host` is an IP address or has the form of a DNS name.
+void check_host(const std::string& host);
 bool is_ip_address(const std::string& host);
 bool is_loopback_host(const std::string& host);
 

@@ -1,0 +1,214 @@
+#include "common/input_error.h"
+#include "net/http_client.h"
+#include "net/http_server.h"
+#include "net/random_bytes.h"
+#include "unit/net/loop_test_support.h"
+
+namespace gridse::net {
+namespace {
+
+using testing::ContainsRegex;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class HttpTest : public LoopTest {
+ protected:
+  // The server echoes the body, except that it leaves requests for /hold to the test.
+  void start_server(HttpServerOptions options = {}) {
+    options.address = {kHost, port_};
+    server_.emplace(loop_, options,
+                    [this](const HttpRequest& request, const std::shared_ptr<HttpResponder>& responder) {
+                      if (request.target == "/hold") {
+                        held_responder_ = responder;
+                      } else {
+                        responder->send_response({.body = request.body});
+                      }
+                    });
+    port_ = server_->get_port();
+    if (!client_) {
+      client_.emplace(loop_, "http://" + format_address({kHost, port_}));
+    }
+  }
+
+  void use_https_client(const TlsFiles& tls) {
+    client_.emplace(loop_, "https://" + format_address({kHost, port_}), HttpClientOptions{.tls = tls});
+  }
+
+  void start_request(const HttpRequest& request, Duration timeout = kTestTimeout) {
+    result_.reset();
+    client_->send_request(request, timeout, [this](HttpResult result) { result_ = std::move(result); });
+  }
+
+  HttpResult wait_for_result() {
+    run_until([this] { return result_.has_value(); });
+    return *result_;
+  }
+
+  HttpResult post_body(const std::string& body) {
+    start_request({.method = "POST", .target = "/", .body = share_bytes(body)});
+    return wait_for_result();
+  }
+
+  std::shared_ptr<HttpResponder> wait_for_responder() {
+    run_until([this] { return held_responder_ != nullptr; });
+    return std::exchange(held_responder_, nullptr);
+  }
+
+  std::string read_until_closed(const std::string& request_bytes) {
+    const auto client = send_raw_bytes(port_, request_bytes);
+    run_until([&] { return client->is_closed(); });
+    return client->received;
+  }
+
+  std::uint16_t port_ = 0;
+  std::optional<HttpServer> server_;
+  std::optional<HttpClient> client_;
+  std::optional<HttpResult> result_;
+  std::shared_ptr<HttpResponder> held_responder_;
+};
+
+TEST_F(HttpTest, EchoesBodiesOfAnySize) {
+  start_server();
+  for (const std::size_t size : {0, 1, 65536, 10'000'000, 3}) {
+    const std::string body = generate_random_bytes(size);
+    EXPECT_TRUE(*post_body(body).response.value().body == body) << size;
+  }
+}
+
+TEST_F(HttpTest, RetriesOnPooledConnectionThatServerClosed) {
+  start_server();
+  ASSERT_TRUE(post_body("a").response);
+  start_server();
+  EXPECT_EQ(*post_body("b").response.value().body, "b");
+}
+
+TEST_F(HttpTest, ReportsTimeoutAndRefusedConnection) {
+  start_server();
+  start_request({.target = "/hold"}, milliseconds(20));
+  EXPECT_THAT(wait_for_result().error, HasSubstr("timeout of 20 ms"));
+  server_.reset();
+  EXPECT_THAT(post_body("").error, HasSubstr("refused"));
+}
+
+TEST_F(HttpTest, AnswersDroppedRequestWith500) {
+  start_server();
+  start_request({.target = "/hold"});
+  wait_for_responder();
+  EXPECT_EQ(wait_for_result().response.value().status, 500);
+}
+
+TEST_F(HttpTest, HeaderValueCannotInjectHeader) {
+  start_server();
+  start_request({.target = "/hold"});
+  wait_for_responder()->send_response({.headers = {{"Name", "a\r\nInjected: b"}}});
+  const HttpHeaders headers = wait_for_result().response.value().headers;
+  EXPECT_EQ(find_header(headers, "name"), "a  Injected: b");
+}
+
+TEST_F(HttpTest, RejectsInvalidRequests) {
+  start_server({.max_header_bytes = 200, .max_body_bytes = 10});
+  EXPECT_EQ(post_body(std::string(10, 'x')).response.value().status, 200);
+  EXPECT_EQ(post_body(std::string(10'000'000, 'x')).response.value().status, 413);
+  EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nb\r\n0123456789a\r\n"),
+              StartsWith("HTTP/1.1 413"));
+  EXPECT_THAT(read_until_closed("GET /" + std::string(300, 'x')), StartsWith("HTTP/1.1 431"));
+  EXPECT_THAT(read_until_closed("\x01\x02\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(HttpTest, ChecksHeadersBeforeBodyArrives) {
+  start_server({.check_headers = [](const HttpRequest&) { return HttpResponse{.status = 401}; }});
+  EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n"), StartsWith("HTTP/1.1 401"));
+}
+
+TEST_F(HttpTest, ClosesConnectionOfSlowRequest) {
+  start_server({.request_timeout = milliseconds(20)});
+  EXPECT_EQ(read_until_closed("GET / HTTP/1.1\r\n"), "");
+}
+
+TEST_F(HttpTest, AnswersPipelinedRequestsInOrder) {
+  start_server();
+  EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nfirst"
+                                "POST / HTTP/1.1\r\nContent-Length: 6\r\nConnection: close\r\n\r\nsecond"),
+              ContainsRegex("firstHTTP/1.1 200.*second$"));
+}
+
+TEST_F(HttpTest, EvictsIdleConnectionAtLimit) {
+  start_server({.max_connections = 1});
+  const auto idle_client = send_raw_bytes(port_, "GET / HTTP/1.1\r\n\r\n");
+  run_until([&] { return !idle_client->received.empty(); });
+  EXPECT_TRUE(post_body("a").response);
+  run_until([&] { return idle_client->is_closed(); });
+}
+
+TEST_F(HttpTest, StreamsDataBeforeResponseEnds) {
+  start_server();
+  std::string received;
+  client_->open_stream(
+      {.target = "/hold"}, kTestTimeout,
+      {.on_headers = [&](const HttpResponse& head) { received += std::to_string(head.status); },
+       .on_data = [&](std::string_view data) { received += data; },
+       .on_end = [&](const std::optional<std::string>& error) { received += error.value_or(" end"); }});
+  auto responder = wait_for_responder();
+  responder->start_stream(200, {}, nullptr);
+  responder->write_stream(share_bytes(" a"));
+  run_until([&] { return received == "200 a"; });
+  responder->write_stream(share_bytes(" b"));
+  responder.reset();
+  run_until([&] { return received == "200 a b end"; });
+  EXPECT_TRUE(post_body("c").response);
+}
+
+TEST_F(HttpTest, DisconnectsStalledStreamReader) {
+  start_server({.max_stream_queue_bytes = 1'000'000});
+  const auto reader = send_raw_bytes(port_, "GET /hold HTTP/1.1\r\n\r\n");
+  reader->set_reading_paused(true);
+  bool is_closed = false;
+  const auto responder = wait_for_responder();
+  responder->start_stream(200, {}, [&] { is_closed = true; });
+  const SharedBytes event = share_bytes(std::string(100'000, 'x'));
+  run_until([&] { return !responder->write_stream(event) && is_closed; });
+  EXPECT_LT(responder->get_queued_bytes(), 1'200'000);
+}
+
+TEST_F(HttpTest, ClientMayBeDestroyedInItsCallback) {
+  start_server();
+  int callback_count = 0;
+  for (int index = 0; index < 3; ++index) {
+    client_->send_request({.target = "/"}, kTestTimeout, [&](const HttpResult&) {
+      ++callback_count;
+      client_.reset();
+    });
+  }
+  run_until([&] { return !client_; });
+  run_for(milliseconds(20));
+  EXPECT_EQ(callback_count, 1);
+}
+
+TEST_F(HttpTest, MutualTlsVerifiesBothEnds) {
+  const TlsFiles tls = create_tls_files("trusted");
+  const TlsFiles other = create_tls_files("other");
+  start_server({.tls = tls});
+  use_https_client(tls);
+  EXPECT_EQ(post_body(std::string(1'000'000, 'x')).response.value().body->size(), 1'000'000);
+  for (const TlsFiles& invalid :
+       {TlsFiles{tls.authority}, TlsFiles{tls.authority, other.certificate, other.private_key},
+        TlsFiles{other.authority, tls.certificate, tls.private_key}}) {
+    use_https_client(invalid);
+    EXPECT_FALSE(post_body("a").response);
+  }
+}
+
+TEST_F(HttpTest, ClientVerifiesHostName) {
+  const TlsFiles tls = create_tls_files("trusted", "127.0.0.2");
+  start_server({.tls = tls});
+  use_https_client(tls);
+  EXPECT_THAT(post_body("a").error, HasSubstr("certificate verify failed"));
+}
+
+TEST_F(HttpTest, ReportsBusyPort) {
+  start_server();
+  EXPECT_THROW(check_address_available({kHost, port_}), InputError);
+}
+
+}  // namespace
+}  // namespace gridse::net
