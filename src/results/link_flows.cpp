@@ -10,7 +10,8 @@ std::vector<OptionalComplex> compute_link_powers(const grid::ZonePlan& plan, con
   if (plan.merged_links.empty()) {
     return {};
   }
-  const auto node_count = static_cast<Index>(plan.nodes.size());
+  // Only owned nodes take part: the zone lacks the links of its overlap, whose nodes would make L singular.
+  const auto node_count = static_cast<Index>(state.node_injections.size());
   std::vector<Eigen::Triplet<double>> entries;
   for (Index node = 0; node < node_count; ++node) {
     if (node == 0 || plan.nodes[node - 1].bus != plan.nodes[node].bus) {
@@ -29,7 +30,7 @@ std::vector<OptionalComplex> compute_link_powers(const grid::ZonePlan& plan, con
 
   Eigen::MatrixX2d surpluses = Eigen::MatrixX2d::Zero(node_count, 2);
   std::vector<bool> is_bus_determined(plan.buses.size(), true);
-  for (Index node = 0; node < state.node_injections.size(); ++node) {
+  for (Index node = 0; node < node_count; ++node) {
     OptionalComplex surplus = state.node_injections[node];
     add_term(surplus, state.node_outflows[node], -1);
     if (surplus) {

@@ -80,18 +80,20 @@ void validate_zone(const ZonePlan& zone) {
   for (const PlanBus& bus : zone.buses) {
     check_stored_enumerator("bus_scope", bus.scope, BusScope::kSubstation);
   }
+  std::size_t owned_node_count = 0;
   for (const PlanNode& node : zone.nodes) {
     check_stored_index("node_bus", node.bus, zone.buses.size());
+    owned_node_count += node.bus < zone.owned_bus_count ? 1 : 0;
   }
   for (const PlanBranch& branch : zone.branches) {
     validate_branch(branch, zone.buses.size());
   }
   for (const MergedLink& link : zone.merged_links) {
-    check_stored_index("link_nodes", std::max(link.nodes[0], link.nodes[1]), zone.nodes.size());
+    check_stored_index("link_nodes", std::max(link.nodes[0], link.nodes[1]), owned_node_count);
   }
   for (const PlanAppliance& appliance : zone.appliances) {
     check_stored_enumerator("appliance_kind", appliance.kind, ApplianceKind::kGenerator);
-    check_stored_index("appliance_node", appliance.node, zone.nodes.size());
+    check_stored_index("appliance_node", appliance.node, owned_node_count);
   }
   for (const PlanSensor& sensor : zone.sensors) {
     check_stored_enumerator("sensor_kind", sensor.kind, SensorKind::kGlobalCurrent);
