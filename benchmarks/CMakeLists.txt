@@ -1,0 +1,3 @@
+find_package(CLI11 REQUIRED)
+add_executable(planning_benchmark EXCLUDE_FROM_ALL planning/planning_benchmark.cpp)
+target_link_libraries(planning_benchmark PRIVATE gridse_synthetic CLI11::CLI11)
