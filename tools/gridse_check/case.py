@@ -1,0 +1,82 @@
+"""Runs the gridse executable on the files of one test case."""
+
+import json
+import shlex
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from gridse_check.estimate import Estimate, get_node_voltages
+from gridse_check.reference.arrays import ComplexArray
+from gridse_check.reference.dataset import (
+    Dataset,
+    apply_snapshot,
+    parse_scenarios,
+    read_dataset,
+    read_scenarios,
+    write_dataset,
+)
+
+
+class CommandError(Exception):
+    """gridse exited with a non-zero status. The message ends with its standard error."""
+
+
+class GeneratedSnapshot(NamedTuple):
+    dataset: Dataset
+    true_voltages: ComplexArray
+    bad_sensor_ids: set[int]
+
+
+class Case:
+    """A directory with input.json and, optionally, updates.json."""
+
+    def __init__(self, executable: Path, directory: Path) -> None:
+        self._executable = executable.resolve()
+        self._last_arguments: list[str] = []
+        self.directory = directory
+
+    def _run_command(self, *arguments: str) -> None:
+        self._last_arguments = list(arguments)
+        process = subprocess.run([self._executable, *arguments], cwd=self.directory, capture_output=True, text=True)
+        if process.returncode != 0:
+            raise CommandError(f"gridse {shlex.join(arguments)} exited with {process.returncode}: {process.stderr}")
+
+    def write_files(self, network: Dataset, updates: list[Dataset] | None = None) -> None:
+        write_dataset(self.directory / "input.json", network)
+        (self.directory / "updates.json").unlink(missing_ok=True)
+        if updates is not None:
+            write_dataset(self.directory / "updates.json", updates, "update")
+
+    def generate_files(self, *options: str) -> None:
+        self._run_command("generate", "--preset=cuvara", "--output=.", *options)
+
+    def read_network(self) -> Dataset:
+        return read_dataset(self.directory / "input.json")
+
+    def iterate_generated_snapshots(self) -> Iterator[GeneratedSnapshot]:
+        network = self.read_network()
+        updates, truths = (read_scenarios(self.directory / name) for name in ("updates.json", "truth.json"))
+        injected_errors = json.loads((self.directory / "errors.json").read_bytes())["snapshots"]
+        for update, truth, errors in zip(updates, truths, injected_errors, strict=True):
+            bad_sensor_ids = {error["sensor_id"] for error in errors["gross_errors"]}
+            yield GeneratedSnapshot(apply_snapshot(network, update), get_node_voltages(truth), bad_sensor_ids)
+
+    def estimate_files(self, *options: str) -> list[Estimate]:
+        updates_options = ["--updates=updates.json"] if (self.directory / "updates.json").exists() else []
+        self._run_command("estimate", "input.json", *updates_options, "--output=output.json", "--threads=2", *options)
+        document = json.loads((self.directory / "output.json").read_bytes())
+        scenarios = zip(parse_scenarios(document), document["gridse"]["snapshots"], strict=True)
+        return [Estimate(output, report) for output, report in scenarios]
+
+    def estimate_network(self, network: Dataset, *options: str) -> Estimate:
+        self.write_files(network)
+        (estimate,) = self.estimate_files(*options)
+        return estimate
+
+    def save_files(self, destination: Path) -> None:
+        """Copies the files to `destination`, with the last command line as command.txt."""
+        shutil.copytree(self.directory, destination, dirs_exist_ok=True)
+        (destination / "command.txt").write_text(f"gridse {shlex.join(self._last_arguments)}\n")

@@ -1,0 +1,66 @@
+"""One scenario of a sym_output dataset, and its comparison with the reference and the truth."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from gridse_check.reference.arrays import BoolArray, ComplexArray, FloatArray, StringArray
+from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements
+from gridse_check.reference.estimator import ReferenceEstimate
+from gridse_check.reference.observability import BusStatus
+
+
+def get_node_column(output: Dataset, attribute: str) -> FloatArray:
+    """Returns `attribute` of each node, NaN where it is null."""
+    return np.array([node.get(attribute, np.nan) for node in output["node"]], dtype=np.float64)
+
+
+def get_node_voltages(output: Dataset) -> ComplexArray:
+    return get_node_column(output, "u_pu") * np.exp(1j * get_node_column(output, "u_angle"))
+
+
+@dataclass(frozen=True)
+class Estimate:
+    """What `gridse estimate` wrote for one snapshot: the elements, and its entry of `gridse.snapshots`."""
+
+    output: Dataset
+    report: Element
+
+    @cached_property
+    def elements(self) -> dict[int, Element]:
+        return {element["id"]: element for element in iterate_elements(self.output, *self.output)}
+
+    @cached_property
+    def statuses(self) -> StringArray:
+        return np.array([node["status"] for node in self.output["node"]])
+
+    @property
+    def has_magnitude(self) -> BoolArray:
+        return np.isin(self.statuses, [BusStatus.ESTIMATED, BusStatus.MAGNITUDE_ONLY])
+
+    @property
+    def rejected_sensor_ids(self) -> set[int]:
+        return {sensor["id"] for sensor in iterate_elements(self.output, *SENSORS) if sensor["rejected"]}
+
+    @property
+    def suspect_zones(self) -> list[Element]:
+        return [zone for zone in self.report["zones"] if zone["suspect"]]
+
+    def compute_distances(self, voltages: ComplexArray, other_voltages: ComplexArray) -> FloatArray:
+        """Returns the distance in pu at each node, over what this estimate publishes: phasor, magnitude or nothing."""
+        return np.select(
+            [self.statuses == BusStatus.ESTIMATED, self.statuses == BusStatus.MAGNITUDE_ONLY],
+            [abs(voltages - other_voltages), abs(abs(voltages) - abs(other_voltages))],
+        )
+
+    def compute_errors(self, expected_voltages: ComplexArray) -> FloatArray:
+        """Returns the distance of the published values from `expected_voltages`."""
+        is_phasor = self.statuses == BusStatus.ESTIMATED
+        voltages = np.where(is_phasor, get_node_voltages(self.output), get_node_column(self.output, "u_pu"))
+        return self.compute_distances(voltages, expected_voltages)
+
+    def find_status_mismatches(self, reference: ReferenceEstimate) -> BoolArray:
+        """Returns whether each node's status differs from the reference's at every limit near the sigma limit."""
+        accepted_statuses = np.array([reference.statuses, *reference.borderline_statuses])
+        return np.asarray(np.all(accepted_statuses != self.statuses, axis=0))
