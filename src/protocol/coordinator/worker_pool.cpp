@@ -11,9 +11,6 @@ namespace {
 
 // Feeders move between live workers only if the peak load falls below this fraction.
 constexpr double kRebalanceThreshold = 0.9;
-// A coordinator that hears neither its twin nor most workers is probably the one that is cut off. It waits this many
-// failure timeouts before it moves feeders.
-constexpr int kIsolationFactor = 5;
 
 }  // namespace
 
@@ -33,20 +30,17 @@ void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& he
     if (!worker.assignment.digest().empty() && worker.assignment.digest() != heartbeat.assignment_digest()) {
       send_assignment(sender);
     }
-  } else if (std::ranges::find(context_.twins, sender) != context_.twins.end()) {
-    twin_missed_count_ = 0;
-    for (const std::string& name : heartbeat.live_workers()) {
-      if (workers_.contains(name)) {
-        workers_[name].shared_missed_count = 0;
-        workers_[name].has_been_heard = true;
-      }
+  }
+  for (const std::string& name : heartbeat.live_workers()) {
+    if (workers_.contains(name)) {
+      workers_[name].shared_missed_count = 0;
+      workers_[name].has_been_heard = true;
     }
   }
 }
 
 void WorkerPool::start_interval() {
-  const auto increment_count = [this](int& count) { count = std::min(count + 1, kIsolationFactor * missed_limit_); };
-  increment_count(twin_missed_count_);
+  const auto increment_count = [this](int& count) { count = std::min(count + 1, missed_limit_ + 1); };
   increment_count(intervals_since_placement_);
   Envelope message;
   Heartbeat& heartbeat = *message.mutable_heartbeat();
@@ -124,10 +118,8 @@ void WorkerPool::update_placement(const Layout& layout) {
   const std::vector<NodeDescription> live_workers = get_live_workers();
   const bool has_settled = intervals_since_placement_ > missed_limit_;
   const bool is_starting = current.workers().empty() && live_workers.size() < workers_.size() && !has_settled;
-  const bool may_be_isolated = 2 * std::ssize(live_workers) < current.workers_size() &&
-                               twin_missed_count_ > missed_limit_ / 2 &&
-                               twin_missed_count_ < kIsolationFactor * missed_limit_;
-  if (is_writing_placement_ || live_workers.empty() || is_starting || may_be_isolated) {
+  // A coordinator that hears no majority of the stores is itself cut off, and must not evict the other workers.
+  if (is_writing_placement_ || live_workers.empty() || is_starting || !context_.clock.has_quorum()) {
     return;
   }
   const bool is_outdated = !std::ranges::equal(current.workers(), live_workers, {}, {}, &NodeDescription::name) ||

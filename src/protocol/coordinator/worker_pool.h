@@ -41,7 +41,6 @@ class WorkerPool {
   CoordinatorContext& context_;
   int missed_limit_;
   std::map<std::string, WorkerState> workers_;
-  int twin_missed_count_ = 0;
   int intervals_since_placement_ = 0;
   // The placement revision and topology version of the assignments.
   std::pair<std::int64_t, TopologyVersion> assignment_basis_;
