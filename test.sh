@@ -11,4 +11,5 @@ readonly CORES_PER_PYTEST_WORKER=4
 
 scripts/build.sh --with-tests
 ctest --test-dir "$BUILD_DIRECTORY" --parallel "$(nproc)" --timeout 900 --output-on-failure --no-tests=error
+export OPENBLAS_NUM_THREADS=1
 "$VENV_DIRECTORY/bin/pytest" --numprocesses=$(($(nproc) / CORES_PER_PYTEST_WORKER)) --dist=loadfile "$@"

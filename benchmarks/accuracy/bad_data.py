@@ -42,9 +42,9 @@ def count_false_positives(metering: str, options: Options, seed: int) -> Counter
 
 def measure_metrics(options: Options) -> Iterator[Metric]:
     for metering in options.metering:
-        # A gross error in a reading that nothing can check goes undetected, so the statuses may differ.
+        # A gross error in a reading that nothing can check goes undetected, so some nodes are necessarily wrong.
         generator_options = f"--metering={metering}", "--gross-errors=0.02"
-        variant = Variant(f"{metering}-gross-errors", generator_options, 1.25, max_status_mismatch_count=math.inf)
+        variant = Variant(f"{metering}-gross-errors", generator_options, 1.25, max_wrong_node_count=math.inf)
         yield from measure_variant(variant, options)
         counts = sum_counters(map_seeds(partial(count_false_positives, metering), options))
         yield from summarize_false_positives(metering, counts)

@@ -5,12 +5,24 @@ from collections.abc import Iterator
 from functools import partial
 from typing import NamedTuple
 
-from harness import Metric, Options, create_preset_parser, generate_case, map_seeds, report_and_exit, report_failure
+import numpy as np
+from harness import (
+    OUTLIER_THRESHOLD,
+    Metric,
+    Options,
+    create_preset_parser,
+    generate_case,
+    map_seeds,
+    report_and_exit,
+    report_failure,
+)
 
 from gridse_check.case import GeneratedSnapshot
-from gridse_check.estimate import Estimate
+from gridse_check.estimate import Estimate, get_node_column, get_node_voltages
+from gridse_check.reference.arrays import FloatArray
 from gridse_check.reference.dataset import remove_elements
 from gridse_check.reference.estimator import compute_reference_estimate
+from gridse_check.reference.observability import BusStatus
 
 
 class Variant(NamedTuple):
@@ -18,7 +30,7 @@ class Variant(NamedTuple):
     generator_options: tuple[str, ...]
     max_ratio: float = 1.1
     max_distance_pu: float = math.inf
-    max_status_mismatch_count: float = 0
+    max_wrong_node_count: float = 0
 
 
 VARIANTS = (
@@ -34,36 +46,51 @@ VARIANTS = (
 
 
 class Comparison(NamedTuple):
-    """Both squared errors are summed over the values that gridse publishes."""
+    """Each squared error is the pair (gridse, reference), summed over the values that both determine."""
 
-    squared_error: float
-    reference_squared_error: float
-    value_count: int
+    squared_magnitude_errors: FloatArray
+    squared_phasor_errors: FloatArray
+    magnitude_count: int
     status_mismatch_count: int
+    outlier_count: int
     max_distance_pu: float
 
 
 def compare_snapshot(estimate: Estimate, snapshot: GeneratedSnapshot) -> Comparison:
     """The reference is given only the sensors that have no gross error."""
     reference = compute_reference_estimate(remove_elements(snapshot.dataset, snapshot.bad_sensor_ids))
+    has_magnitude = estimate.has_magnitude & (reference.statuses != BusStatus.UNOBSERVABLE)
+    has_equal_status = estimate.statuses == reference.statuses
+    has_phasor = has_equal_status & (reference.statuses == BusStatus.ESTIMATED)
+    magnitudes = np.array([get_node_column(estimate.output, "u_pu"), abs(reference.voltages)])
+    phasors = np.array([get_node_voltages(estimate.output), reference.voltages])
+    truth = snapshot.true_voltages
     return Comparison(
-        squared_error=sum(estimate.compute_errors(snapshot.true_voltages) ** 2),
-        reference_squared_error=sum(estimate.compute_distances(reference.voltages, snapshot.true_voltages) ** 2),
-        value_count=int(estimate.has_magnitude.sum()),
+        squared_magnitude_errors=np.sum((magnitudes - abs(truth))[:, has_magnitude] ** 2, axis=1),
+        squared_phasor_errors=np.sum(abs(phasors - truth)[:, has_phasor] ** 2, axis=1),
+        magnitude_count=int(has_magnitude.sum()),
         status_mismatch_count=int(estimate.find_status_mismatches(reference).sum()),
-        max_distance_pu=estimate.compute_errors(reference.voltages).max(),
+        outlier_count=int(np.sum(estimate.compute_normalized_errors(np.abs(truth)) > OUTLIER_THRESHOLD)),
+        max_distance_pu=estimate.compute_errors(reference.voltages)[has_equal_status].max(),
     )
+
+
+def compute_rms_ratio(squared_errors: FloatArray) -> float:
+    return math.sqrt(squared_errors[0] / squared_errors[1])
 
 
 def summarize_comparisons(variant: Variant, comparisons: list[Comparison]) -> list[Metric]:
     total = Comparison._make(map(sum, zip(*comparisons, strict=True)))
-    ratio = math.sqrt(total.squared_error / total.reference_squared_error)
     max_distance = max(comparison.max_distance_pu for comparison in comparisons)
     metrics = [
-        Metric("RMS error, pu", math.sqrt(total.squared_error / total.value_count)),
-        Metric("RMS error / centralized RMS error", ratio, maximum=variant.max_ratio),
+        Metric("RMS magnitude error, pu", math.sqrt(total.squared_magnitude_errors[0] / total.magnitude_count)),
+        Metric(
+            "RMS magnitude error ratio", compute_rms_ratio(total.squared_magnitude_errors), maximum=variant.max_ratio
+        ),
+        Metric("RMS phasor error ratio", compute_rms_ratio(total.squared_phasor_errors), maximum=variant.max_ratio),
         Metric("largest distance from centralized, pu", max_distance, maximum=variant.max_distance_pu),
-        Metric("nodes with a different status", total.status_mismatch_count, maximum=variant.max_status_mismatch_count),
+        Metric("nodes with a different status", total.status_mismatch_count, maximum=variant.max_wrong_node_count),
+        Metric(f"errors above {OUTLIER_THRESHOLD} sigma", total.outlier_count, maximum=variant.max_wrong_node_count),
     ]
     return [metric._replace(name=f"{variant.name}: {metric.name}") for metric in metrics]
 

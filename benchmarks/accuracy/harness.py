@@ -19,6 +19,9 @@ from gridse_check.case import Case
 Result = TypeVar("Result")
 Options = argparse.Namespace
 
+# Among 10 million Gaussian values, an error of this many sigmas has a probability below 1e-4.
+OUTLIER_THRESHOLD = 7
+
 
 class Metric(NamedTuple):
     """A measured value, and the range that it must lie in."""

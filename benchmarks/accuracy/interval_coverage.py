@@ -9,6 +9,7 @@ from functools import partial
 from statistics import NormalDist
 
 from harness import (
+    OUTLIER_THRESHOLD,
     Metric,
     Options,
     create_preset_parser,
@@ -23,17 +24,13 @@ from gridse_check.estimate import get_node_column
 from gridse_check.reference.dataset import read_scenarios
 
 INTERVAL_HALF_WIDTH = NormalDist().inv_cdf(0.975)
-# Among 10 million Gaussian values, one this far out has a probability below 1e-4.
-OUTLIER_THRESHOLD = 7
 
 
 def count_covered_values(metering: str, options: Options, seed: int) -> Counter[str]:
     counts: Counter[str] = Counter()
     with generate_case(options, seed, f"--metering={metering}") as case:
         for estimate, truth in zip(case.estimate_files(), read_scenarios(case.directory / "truth.json"), strict=True):
-            errors = get_node_column(estimate.output, "u_pu") - get_node_column(truth, "u_pu")
-            sigmas = get_node_column(estimate.output, "u_sigma_pu")
-            normalized_errors = abs(errors[estimate.has_magnitude]) / sigmas[estimate.has_magnitude]
+            normalized_errors = estimate.compute_normalized_errors(get_node_column(truth, "u_pu"))
             counts["values"] += len(normalized_errors)
             counts["covered"] += int((normalized_errors <= INTERVAL_HALF_WIDTH).sum())
             counts["outliers"] += int((normalized_errors > OUTLIER_THRESHOLD).sum())

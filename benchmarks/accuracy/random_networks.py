@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 from harness import (
+    OUTLIER_THRESHOLD,
     Metric,
     Options,
     create_case,
@@ -20,6 +21,7 @@ from gridse_check.estimate import Estimate, get_node_column
 from gridse_check.random_network import generate_random_network
 from gridse_check.reference.estimator import ReferenceEstimate, compute_reference_estimate
 from gridse_check.reference.solver import ConvergenceError
+from gridse_check.simulation import PowerFlow
 
 ZONE_SIZES = 2, 7, 25, 1000
 
@@ -69,6 +71,7 @@ def check_network(options: Options, seed: int) -> Counter[str]:
     counts = Counter(reference.statuses.tolist())
     counts["borderline"] = int(np.not_equal(*reference.borderline_statuses).sum())
     counts["regularized"] = int(not reference.is_optimum)
+    true_magnitudes = np.abs(PowerFlow(network).node_voltages)
     with create_case(options) as case:
         for mode in MODES:
             # Without an optimum to converge to, the reference is itself approximate.
@@ -77,7 +80,10 @@ def check_network(options: Options, seed: int) -> Counter[str]:
                 estimate = case.estimate_network(
                     network, "--keep-bad-data", f"--zone-size={zone_size}", *mode.arguments
                 )
-                for attribute, message in find_disagreements(estimate, reference, tolerances).items():
+                disagreements = find_disagreements(estimate, reference, tolerances)
+                if (error := estimate.compute_normalized_errors(true_magnitudes).max(initial=0)) > OUTLIER_THRESHOLD:
+                    disagreements["outlier"] = f"a magnitude is {error:.3g} sigma from the truth"
+                for attribute, message in disagreements.items():
                     counts[f"{mode.name} {attribute}"] = 1
                     report_failure(options, case, f"seed-{seed}-{mode.name}-zone-size-{zone_size}", message)
     return counts
@@ -91,6 +97,8 @@ def measure_metrics(options: Options) -> Iterator[Metric]:
     for status in ("estimated", "magnitude_only", "unobservable", "deenergized", "borderline"):
         yield Metric(f"reference: {status} nodes", counts[status])
     for mode in MODES:
+        outlier_count = counts[f"{mode.name} outlier"]
+        yield Metric(f"{mode.name}: networks with an error above {OUTLIER_THRESHOLD} sigma", outlier_count, maximum=0)
         for attribute in ("status", "voltage", "sigma"):
             yield Metric(
                 f"{mode.name}: networks with a different {attribute}", counts[f"{mode.name} {attribute}"], maximum=0

@@ -5,6 +5,10 @@ from pathlib import Path
 
 import pytest
 
+from gridse_check.case import Case
+
+pytest.register_assert_rewrite("small_networks")
+
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 
 
@@ -50,3 +54,9 @@ def reference_data(pytestconfig):
     if path is None:
         pytest.skip("--reference-data is not set")
     return path.resolve(strict=True)
+
+
+@pytest.fixture
+def case(gridse_binary, tmp_path):
+    """An empty directory in which to run `gridse estimate` and `gridse generate`."""
+    return Case(gridse_binary, tmp_path)

@@ -47,18 +47,20 @@ class Estimate:
     def suspect_zones(self) -> list[Element]:
         return [zone for zone in self.report["zones"] if zone["suspect"]]
 
-    def compute_distances(self, voltages: ComplexArray, other_voltages: ComplexArray) -> FloatArray:
-        """Returns the distance in pu at each node, over what this estimate publishes: phasor, magnitude or nothing."""
-        return np.select(
-            [self.statuses == BusStatus.ESTIMATED, self.statuses == BusStatus.MAGNITUDE_ONLY],
-            [abs(voltages - other_voltages), abs(abs(voltages) - abs(other_voltages))],
-        )
+    @property
+    def suspect_node_ids(self) -> set[int]:
+        return {node_id for zone in self.suspect_zones for node_id in zone["node_ids"]}
 
     def compute_errors(self, expected_voltages: ComplexArray) -> FloatArray:
-        """Returns the distance of the published values from `expected_voltages`."""
-        is_phasor = self.statuses == BusStatus.ESTIMATED
-        voltages = np.where(is_phasor, get_node_voltages(self.output), get_node_column(self.output, "u_pu"))
-        return self.compute_distances(voltages, expected_voltages)
+        """Returns each node's distance in pu from `expected_voltages`, in what it has: phasor, magnitude or nothing."""
+        phasor_errors = abs(get_node_voltages(self.output) - expected_voltages)
+        magnitude_errors = abs(get_node_column(self.output, "u_pu") - abs(expected_voltages))
+        return np.select([self.statuses == BusStatus.ESTIMATED, self.has_magnitude], [phasor_errors, magnitude_errors])
+
+    def compute_normalized_errors(self, true_magnitudes: FloatArray) -> FloatArray:
+        """Returns the error of each published magnitude, in its standard deviations."""
+        errors = abs(get_node_column(self.output, "u_pu") - true_magnitudes)
+        return errors[self.has_magnitude] / get_node_column(self.output, "u_sigma_pu")[self.has_magnitude]
 
     def find_status_mismatches(self, reference: ReferenceEstimate) -> BoolArray:
         """Returns whether each node's status differs from the reference's at every limit near the sigma limit."""

@@ -1,0 +1,40 @@
+"""Compares one pass and --converge with the centralized optimum, on the preset and on the public networks."""
+
+import shutil
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from gridse_check.case import Case
+from gridse_check.estimate import get_node_voltages
+from gridse_check.reference.dataset import read_dataset
+from gridse_check.reference.estimator import compute_reference_estimate
+
+
+@pytest.fixture(scope="module", params=["preset", "case533mt", "mv-oberrhein", "simbench-hv1"])
+def network(request, gridse_binary, tmp_path_factory):
+    case = Case(gridse_binary, tmp_path_factory.mktemp(request.param))
+    if request.param == "preset":
+        case.generate_files("--snapshots=1")
+        directory = case.directory
+        optimum = compute_reference_estimate(case.read_network()).voltages
+    else:
+        directory = request.getfixturevalue("reference_data") / "networks" / request.param
+        shutil.copyfile(directory / "input.json", case.directory / "input.json")
+        optimum = get_node_voltages(read_dataset(directory / "wls.json"))
+    return SimpleNamespace(case=case, optimum=optimum, truth=get_node_voltages(read_dataset(directory / "truth.json")))
+
+
+def test_one_pass_is_as_accurate_as_the_centralized_optimum(network):
+    (estimate,) = network.case.estimate_files()
+
+    voltages = get_node_voltages(estimate.output)
+    assert np.linalg.norm(voltages - network.truth) <= 1.1 * np.linalg.norm(network.optimum - network.truth)
+    assert abs(voltages - network.optimum).max() <= 2e-4
+
+
+def test_converge_reaches_the_centralized_optimum(network):
+    (estimate,) = network.case.estimate_files("--converge", "--keep-bad-data")
+
+    assert abs(get_node_voltages(estimate.output) - network.optimum).max() <= 1e-7
