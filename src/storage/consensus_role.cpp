@@ -123,8 +123,8 @@ class ConsensusRole final : public protocol::Role {
     }
     const std::size_t waiting_count = recovery_.count_peers_awaiting_plan();
     const auto has_timed_out = [this](int ticks) { return stalled_tick_count_ > ticks * (1 + failed_run_count_); };
-    return (waiting_count > 1 && !get_state().has_leader()) ||
-           (waiting_count > 0 && has_timed_out(kRecoveryTimeoutTicks)) ||
+    const bool needs_recovery = waiting_count > 1 || (waiting_count == 1 && has_timed_out(kRecoveryTimeoutTicks));
+    return (needs_recovery && !get_state().has_leader()) ||
            (recovery_.do_others_have_quorum() && has_timed_out(kRejoinTimeoutTicks));
   }
 
@@ -150,6 +150,9 @@ class ConsensusRole final : public protocol::Role {
       spdlog::info("etcd is voting");
       failed_run_count_ = 0;
       data_failure_count_ = 0;
+    }
+    if (has_leader && !get_state().has_leader()) {
+      stalled_tick_count_ = 0;
     }
     recovery_.set_phase(phase, has_leader);
     advance_state();
@@ -210,7 +213,7 @@ class ConsensusRole final : public protocol::Role {
   net::Timer tick_timer_;
   std::optional<MemberRun> run_;  // Empty exactly in phase WAITING.
   std::string sent_state_;
-  std::int64_t stalled_tick_count_ = 0;  // Since the member last served, started or stopped.
+  std::int64_t stalled_tick_count_ = 0;  // Since the member last served, found a leader, started or stopped.
   int failed_run_count_ = 0;
   int data_failure_count_ = 0;
 };

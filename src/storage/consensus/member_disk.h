@@ -4,6 +4,7 @@
 //
 //   etcd/              etcd's data directory
 //   etcd.redundant     present while etcd/ belongs to a learner or to a removed member
+//   etcd.discarded     present from the discarding of a redundant log until the member votes again
 //   etcd.corrupt/      the last etcd/ that was discarded as corrupt
 //   etcd.log           etcd's output; etcd.log.1 is that of the previous run
 //   continue-without   an operator's request that the node has not accepted yet
@@ -29,6 +30,8 @@ class MemberDisk {
   void set_redundant(bool is_redundant);
   // Prepares for a start without a log, whose present condition is `condition`. Call only while etcd is stopped.
   void discard_log(protocol::LogSummary::Condition condition, bool is_learner);
+  // From now on, an empty log is a lost one.
+  void record_voting();
 
   void write_exclusion_request(const std::string& member_name);
   [[nodiscard]] std::optional<std::string> read_exclusion_request() const;

@@ -2,12 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <utility>
+
 #include "storage/etcd/transaction_codec.h"
 
 namespace gridse::storage {
 namespace {
 
-constexpr std::chrono::seconds kCallTimeout{2};
+// Short at first, because a call is lost if the contact forwards it to this member as the former leader.
+constexpr net::Duration kInitialCallTimeout = std::chrono::milliseconds(200);
+constexpr net::Duration kMaxCallTimeout = std::chrono::seconds(5);
 constexpr std::chrono::milliseconds kRetryDelay{100};
 constexpr const char* kQuorumProbeKey = "gridse/quorum-probe";
 
@@ -37,7 +42,8 @@ MemberJoin::MemberJoin(net::EventLoop& loop, const ConsensusOptions& options, co
       peer_url_(options.format_url(options.get_member(options.name).peer_address)),
       client_port_(loop, options.format_url(contact.client_address), options.tls),
       peer_port_(loop, options.format_url(contact.peer_address), options.tls),
-      retry_timer_(loop) {}
+      retry_timer_(loop),
+      call_timeout_(kInitialCallTimeout) {}
 
 void MemberJoin::add_learner(const ReadyCallback& on_ready) {
   retry_ = [this, on_ready] { add_learner(on_ready); };
@@ -69,18 +75,20 @@ void MemberJoin::promote_learner() {
 
 void MemberJoin::wait_for_voter_id(const ReadyCallback& on_ready) {
   retry_ = [this, on_ready] { wait_for_voter_id(on_ready); };
-  peer_port_.get_json("/members", kCallTimeout, [this, on_ready](const GatewayResult& result) {
+  peer_port_.get_json("/members", call_timeout_, [this, on_ready](const GatewayResult& result) {
     const Json* member = result.body ? find_member(*result.body, peer_url_) : nullptr;
-    if (member != nullptr && !member->value("isLearner", false)) {
+    // The list is out of date, and keeps changing, while the contact replays its log.
+    const bool is_stable = std::exchange(previous_members_, result.body) == result.body;
+    if (is_stable && member != nullptr && !member->value("isLearner", false)) {
       on_ready(select_members(options_, *result.body));
     } else {
-      schedule_retry(result.body ? "this member is not a voter" : result.error);
+      schedule_retry(result.body ? "this member is not yet known to be a voter" : result.error);
     }
   });
 }
 
 void MemberJoin::call_contact(const std::string& path, const Json& request, const Step& next_step) {
-  client_port_.post_json(path, request, kCallTimeout, [this, path, next_step](const GatewayResult& result) {
+  client_port_.post_json(path, request, call_timeout_, [this, path, next_step](const GatewayResult& result) {
     if (result.body) {
       next_step(*result.body);
     } else {
@@ -91,6 +99,7 @@ void MemberJoin::call_contact(const std::string& path, const Json& request, cons
 
 void MemberJoin::schedule_retry(const std::string& reason) {
   spdlog::debug("joining etcd: {}", reason);
+  call_timeout_ = std::min(2 * call_timeout_, kMaxCallTimeout);
   retry_timer_.start(kRetryDelay, retry_);
 }
 

@@ -42,7 +42,9 @@ class MemberJoin {
   EtcdGateway peer_port_;
   net::Timer retry_timer_;
   std::function<void()> retry_;
+  net::Duration call_timeout_;
   std::string learner_id_;
+  std::optional<Json> previous_members_;
 };
 
 }  // namespace gridse::storage

@@ -11,6 +11,7 @@ using protocol::ConsensusMessage;
 
 constexpr std::chrono::milliseconds kStartupPollInterval{20};
 constexpr std::chrono::milliseconds kPollInterval{200};
+constexpr std::chrono::milliseconds kLearnerStartTimeout{600};
 constexpr std::chrono::seconds kStatusTimeout{1};
 constexpr std::chrono::minutes kScrubInterval{10};
 
@@ -31,7 +32,11 @@ MemberRun::MemberRun(net::EventLoop& loop, const ConsensusOptions& options, prot
       disk_(options.data_directory),
       gateway_(loop, options.format_url(options.get_member(options.name).client_address), options.tls),
       poll_timer_(loop),
-      scrub_timer_(loop) {}
+      scrub_timer_(loop),
+      restart_timer_(loop),
+      failure_timer_(loop) {
+  poll_status();
+}
 
 void MemberRun::start_voter(const protocol::RecoveryPlan& plan) {
   if (plan.is_bootstrap()) {
@@ -47,7 +52,22 @@ void MemberRun::start_voter(const protocol::RecoveryPlan& plan) {
 void MemberRun::start_learner(const ConsensusMember& contact) {
   phase_ = ConsensusMessage::JOINING;
   join_.emplace(loop_, options_, contact);
-  join_->add_learner([this](const InitialCluster& cluster) { start_etcd(cluster, LogAction::kDiscard); });
+  join_->add_learner([this](const InitialCluster& cluster) {
+    start_etcd(cluster, LogAction::kDiscard);
+    schedule_learner_restart(cluster, kLearnerStartTimeout);
+  });
+}
+
+// A starting member proposes an entry and serves once it has applied it. If a learner receives that entry as part of a
+// snapshot, it never notices, and etcd proposes again only after 5 s. A restart proposes again at once.
+void MemberRun::schedule_learner_restart(const InitialCluster& initial_cluster, net::Duration timeout) {
+  restart_timer_.start(timeout, [this, initial_cluster, timeout] {
+    if (!is_promotion_requested_) {
+      process_.reset();
+      start_etcd(initial_cluster, LogAction::kKeep);
+      schedule_learner_restart(initial_cluster, 2 * timeout);
+    }
+  });
 }
 
 void MemberRun::start_etcd(const InitialCluster& initial_cluster, LogAction log_action) {
@@ -56,23 +76,24 @@ void MemberRun::start_etcd(const InitialCluster& initial_cluster, LogAction log_
       disk_.discard_log(condition_, /*is_learner=*/phase_ == ConsensusMessage::JOINING);
     }
     process_.emplace(loop_, options_, initial_cluster, handlers_.on_exit);
-    poll_status();
   } catch (const std::system_error& error) {
     spdlog::error("cannot start etcd: {}", error.what());
-    poll_timer_.start(kPollInterval, [on_exit = handlers_.on_exit] { on_exit(ExitCause::kEnvironment); });
+    failure_timer_.start(kPollInterval, [on_exit = handlers_.on_exit] { on_exit(ExitCause::kEnvironment); });
   }
 }
 
 // etcd answers only after it has committed and applied an entry of this run, so an answer implies that it has caught
 // up.
 void MemberRun::poll_status() {
-  process_->limit_output_size();
+  if (process_) {
+    process_->limit_output_size();
+  }
   gateway_.post_json("/v3/maintenance/status", Json::object(), kStatusTimeout,
                      [this](const GatewayResult& status) { handle_status(status); });
 }
 
 void MemberRun::handle_status(const GatewayResult& status) {
-  const bool has_leader = status.body && status.body->contains("leader");
+  const bool has_leader = process_ && status.body && status.body->contains("leader");
   const bool is_learner = status.body && status.body->value("isLearner", false);
   if (has_leader && is_learner && join_ && !std::exchange(is_promotion_requested_, true)) {
     disk_.set_redundant(false);  // From the promotion on, this log may hold one of the two copies of an entry.
@@ -93,6 +114,7 @@ void MemberRun::scrub_values() {
       return;
     }
     phase_ = ConsensusMessage::VOTING;
+    disk_.record_voting();
     scrub_timer_.start(kScrubInterval, [this] { scrub_values(); });
   });
 }

@@ -39,6 +39,7 @@ class MemberRun {
   enum class LogAction : std::uint8_t { kKeep, kDiscard };
 
   void start_etcd(const InitialCluster& initial_cluster, LogAction log_action);
+  void schedule_learner_restart(const InitialCluster& initial_cluster, net::Duration timeout);
   void poll_status();
   void handle_status(const GatewayResult& status);
   void scrub_values();
@@ -53,6 +54,8 @@ class MemberRun {
   EtcdGateway gateway_;
   net::Timer poll_timer_;
   net::Timer scrub_timer_;
+  net::Timer restart_timer_;
+  net::Timer failure_timer_;
   std::optional<MemberJoin> join_;
   std::optional<ValueScrub> scrub_;
   std::optional<EtcdProcess> process_;

@@ -8,7 +8,7 @@ namespace gridse::storage {
 namespace {
 
 constexpr std::chrono::seconds kPageTimeout{2};
-constexpr std::int64_t kPageSize = 256;
+constexpr std::int64_t kPageSize = 1024;
 // As a key, the lowest one; as the end of a range, no upper limit.
 constexpr std::string_view kUnboundedKey{"\0", 1};
 
