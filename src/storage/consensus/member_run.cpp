@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace gridse::storage {
@@ -40,12 +41,26 @@ MemberRun::MemberRun(net::EventLoop& loop, const ConsensusOptions& options, prot
 
 void MemberRun::start_voter(const protocol::RecoveryPlan& plan) {
   if (plan.is_bootstrap()) {
-    start_etcd({.members = options_.members, .is_new = true}, LogAction::kDiscard);
+    bootstrap_cluster(plan);
   } else if (condition_ == protocol::LogSummary::READABLE) {
     start_etcd({.members = options_.members}, LogAction::kKeep);
   } else {
     join_.emplace(loop_, options_, options_.get_member(plan.voters(0).name()));
     join_->wait_for_voter_id([this](const InitialCluster& cluster) { start_etcd(cluster, LogAction::kDiscard); });
+  }
+}
+
+// The members start one after another. A new etcd queries its peers before it answers any, so simultaneous ones would
+// each wait 1 s per peer.
+void MemberRun::bootstrap_cluster(const protocol::RecoveryPlan& plan) {
+  const auto start_new_member = [this](const InitialCluster&) {
+    start_etcd({.members = options_.members, .is_new = true}, LogAction::kDiscard);
+  };
+  const auto voter = std::ranges::find(plan.voters(), options_.name, &protocol::RecoveryPlan::Voter::name);
+  if (voter == plan.voters().begin()) {
+    start_new_member({});
+  } else {
+    join_.emplace(loop_, options_, options_.get_member(std::prev(voter)->name())).wait_for_voter_id(start_new_member);
   }
 }
 
@@ -104,7 +119,8 @@ void MemberRun::handle_status(const GatewayResult& status) {
   }
   poll_timer_.start(phase_ == ConsensusMessage::VOTING ? kPollInterval : kStartupPollInterval,
                     [this] { poll_status(); });
-  call_handler(handlers_.on_status, phase_, has_leader);
+  // A learner has no election timeout, so it keeps naming a leader that has failed.
+  call_handler(handlers_.on_status, phase_, has_leader && !is_learner);
 }
 
 void MemberRun::scrub_values() {
