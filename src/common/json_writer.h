@@ -72,8 +72,6 @@ class JsonWriter {
     text_ += json;
   }
 
-  // Discards the text. Directly after begin_line the document can be continued, so that it can be written in chunks.
-  void clear() { text_.clear(); }
   void reserve(std::size_t byte_count) { text_.reserve(byte_count); }
   [[nodiscard]] const std::string& get_text() const { return text_; }
   [[nodiscard]] std::string take_text() { return std::move(text_); }

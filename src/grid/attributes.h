@@ -61,6 +61,30 @@ Attributes bind_attributes(Sensor& sensor);
 Attributes bind_attributes(SensorUpdate& update);
 Attributes bind_attributes(ElementChange& change);
 
+// An element with its attributes. Assigning it each element of a list in turn is much faster than binding each.
+template <typename Element>
+class BoundElement {
+ public:
+  explicit BoundElement(Component component) {
+    if constexpr (requires { element_.component; }) {
+      element_.component = component;
+    }
+    attributes_ = bind_attributes(element_);
+  }
+  BoundElement(const BoundElement&) = delete;
+  BoundElement& operator=(const BoundElement&) = delete;
+  ~BoundElement() = default;
+
+  // `element` must have the same component and phase count, so that the assignment reuses the bound storage.
+  void set_element(const Element& element) { element_ = element; }
+  [[nodiscard]] const Element& get_element() const { return element_; }
+  [[nodiscard]] const Attributes& get_attributes() const { return attributes_; }
+
+ private:
+  Element element_;
+  Attributes attributes_;
+};
+
 bool is_attribute_name(Component component, std::string_view name);
 
 // The members of SensorValues as columns: both measured values, sigma, and both component sigmas.

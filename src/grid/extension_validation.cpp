@@ -69,6 +69,7 @@ bool is_valid_stream_name(std::string_view name) {
 
 void validate_streams(const Network& network, const ElementIndex& index, ViolationList& violations) {
   boost::unordered_flat_map<Id, std::string_view> stream_by_sensor;
+  stream_by_sensor.reserve(network.sensors.size());
   for (const auto& [name, sensor_ids] : network.streams) {
     if (!is_valid_stream_name(name)) {
       violations.add("gridse.streams", quote_text(name),

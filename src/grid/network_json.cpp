@@ -15,7 +15,7 @@ namespace {
 template <typename Element>
 void append_elements(ElementReader& reader, std::vector<Element>& elements) {
   elements.reserve(elements.size() + reader.count_elements());
-  reader.read_elements<Element>([&](Element& element) { elements.push_back(std::move(element)); });
+  reader.read_elements<Element>([&](const Element& element) { elements.push_back(element); });
 }
 
 void read_component(ElementReader& reader, Network& network) {

@@ -27,9 +27,9 @@ std::vector<Id> list_element_ids(const Network& network, Component component) {
 template <typename Update>
 void append_updates(ElementReader& reader, UpdateTargetValidator& targets, std::vector<Update>& updates) {
   updates.reserve(updates.size() + reader.count_elements());
-  reader.read_elements<Update>([&](Update& update) {
+  reader.read_elements<Update>([&](const Update& update) {
     targets.validate_target(update.component, update.id);
-    updates.push_back(std::move(update));
+    updates.push_back(update);
   });
 }
 

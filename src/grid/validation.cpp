@@ -39,16 +39,22 @@ class ElementValidator {
       : network_(&network), index_(&index), violations_(&violations) {}
 
   template <typename Element>
+  void validate_equipment(Component component, const std::vector<Element>& elements) {
+    BoundElement<Element> bound(component);
+    for (Index index = 0; index < elements.size(); ++index) {
+      validate_element({component, index}, elements[index]);
+      bound.set_element(elements[index]);
+      check_node_references(bound.get_attributes());
+    }
+  }
+
+  template <typename Element>
   void validate_element(ElementLocation location, const Element& element) {
     component_ = location.component;
     id_ = element.id;
     const ElementLocation first = index_->get_element(id_);
     if (first.component != location.component || first.index != location.index) {
       report_violation("id", fmt::format("duplicate; another {} has this ID", get_component_name(first.component)));
-    }
-    if constexpr (!std::is_same_v<Element, Sensor>) {
-      Element copy = element;
-      check_node_references(bind_attributes(copy));
     }
     if constexpr (requires { check_parameters(element); }) {
       check_parameters(element);
@@ -167,11 +173,8 @@ void validate_network(const Network& network, ViolationList& violations) {
   }
   const ElementIndex element_index(network);
   ElementValidator validator(network, element_index, violations);
-  visit_equipment(network, [&](Component component, const auto& elements) {
-    for (Index index = 0; index < elements.size(); ++index) {
-      validator.validate_element({component, index}, elements[index]);
-    }
-  });
+  visit_equipment(
+      network, [&](Component component, const auto& elements) { validator.validate_equipment(component, elements); });
   for (Index index = 0; index < network.sensors.size(); ++index) {
     validator.validate_element({network.sensors[index].component, index}, network.sensors[index]);
   }

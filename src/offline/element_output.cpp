@@ -1,9 +1,5 @@
 #include "offline/element_output.h"
 
-#include <variant>
-
-#include "results/flows.h"
-#include "results/residuals.h"
 #include "results/status_names.h"
 
 namespace gridse::offline {
@@ -12,59 +8,6 @@ namespace {
 using estimation::BusStatus;
 using results::TerminalFlow;
 using FlowNames = std::array<std::string_view, 4>;
-
-// Small enough to stay in the L2 cache between formatting and writing.
-constexpr std::size_t kChunkSize = 256 * 1024;
-
-struct NodeOutput {
-  Id id = 0;
-  bool is_energized = false;
-  double u_rated = 0;
-  estimation::BusEstimate bus;
-  std::optional<Complex> injection;
-};
-
-struct ZoneOutputs {
-  results::ZoneFlows flows;
-  std::vector<results::SensorResidual> sensors;
-  std::vector<NodeOutput> nodes;
-};
-
-using ElementOutput = std::variant<const NodeOutput*, const results::BranchFlow*, const results::ThreeWindingFlow*,
-                                   const results::AppliancePower*, const results::SensorResidual*>;
-
-ZoneOutputs compute_zone_outputs(const ZoneEstimate& zone) {
-  ZoneOutputs outputs{results::compute_flows(zone.plan, zone.result, zone.readings),
-                      results::compute_residuals(zone.plan, zone.result, zone.readings)};
-  outputs.nodes.reserve(outputs.flows.nodes.size());
-  for (std::size_t index = 0; const grid::PlanNode& node : zone.get_owned_nodes()) {
-    outputs.nodes.push_back({node.id, zone.plan.buses[node.bus].is_energized, node.u_rated, zone.result.buses[node.bus],
-                             outputs.flows.nodes[index++].power});
-  }
-  return outputs;
-}
-
-// Returns each component's outputs with their indices in the network, in that order.
-auto order_outputs(const grid::ElementIndex& index, const std::vector<ZoneOutputs>& zones) {
-  std::map<grid::Component, std::vector<std::pair<Index, ElementOutput>>> components;
-  const auto add_outputs = [&](const auto& outputs) {
-    for (const auto& output : outputs) {
-      const grid::ElementLocation location = index.get_element(output.id);
-      components[location.component].emplace_back(location.index, &output);
-    }
-  };
-  for (const ZoneOutputs& zone : zones) {
-    add_outputs(zone.nodes);
-    add_outputs(zone.flows.branches);
-    add_outputs(zone.flows.three_winding_transformers);
-    add_outputs(zone.flows.appliances);
-    add_outputs(zone.sensors);
-  }
-  for (auto& [component, outputs] : components) {
-    std::ranges::sort(outputs, {}, &std::pair<Index, ElementOutput>::first);
-  }
-  return components;
-}
 
 void write_if_known(std::string_view name, bool is_known, double value, JsonWriter& writer) {
   writer.write_member(name, is_known ? std::optional(value) : std::nullopt);
@@ -132,37 +75,27 @@ void write_attributes(const results::SensorResidual& sensor, JsonWriter& writer)
   writer.write_member("rejected", sensor.is_rejected);
 }
 
-template <typename Output>
-void write_element(const Output& output, JsonWriter& writer) {
-  writer.begin_object();
-  writer.write_member("id", output.id);
-  writer.write_member("energized", static_cast<int>(output.is_energized));
-  write_attributes(output, writer);
-  writer.end_object();
-}
-
 }  // namespace
 
-void write_element_outputs(const grid::ElementIndex& index, std::span<const ZoneEstimate> zones, JsonWriter& writer,
-                           const ByteSink& sink) {
-  std::vector<ZoneOutputs> zone_outputs(zones.size());
-  std::ranges::transform(zones, zone_outputs.begin(), compute_zone_outputs);
-
-  writer.begin_object();
-  for (const auto& [component, outputs] : order_outputs(index, zone_outputs)) {
-    writer.begin_line();
-    writer.write_key(grid::get_component_name(component));
-    writer.begin_array();
-    for (const auto& [element_index, output] : outputs) {
-      writer.begin_line();
-      if (writer.get_text().size() >= kChunkSize) {
-        sink(writer.get_text());
-        writer.clear();
-      }
-      std::visit([&](const auto* element) { write_element(*element, writer); }, output);
-    }
-    writer.end_array();
+ZoneOutputs compute_zone_outputs(const ZoneEstimate& zone) {
+  ZoneOutputs outputs{results::compute_flows(zone.plan, zone.result, zone.readings),
+                      results::compute_residuals(zone.plan, zone.result, zone.readings)};
+  outputs.nodes.reserve(outputs.flows.nodes.size());
+  for (std::size_t index = 0; const grid::PlanNode& node : zone.get_owned_nodes()) {
+    outputs.nodes.push_back({node.id, zone.plan.buses[node.bus].is_energized, node.u_rated, zone.result.buses[node.bus],
+                             outputs.flows.nodes[index++].power});
   }
+  return outputs;
+}
+
+void write_element(ElementOutput output, JsonWriter& writer) {
+  const auto write_members = [&](const auto* element) {
+    writer.write_member("id", element->id);
+    writer.write_member("energized", static_cast<int>(element->is_energized));
+    write_attributes(*element, writer);
+  };
+  writer.begin_object();
+  std::visit(write_members, output);
   writer.end_object();
 }
 

@@ -1,14 +1,37 @@
 #pragma once
 
-#include "common/file_io.h"
+// The elements of a PGM sym_output dataset.
+
+#include <variant>
+
 #include "common/json_writer.h"
 #include "offline/snapshot_estimator.h"
+#include "results/flows.h"
+#include "results/residuals.h"
 
 namespace gridse::offline {
 
-// Writes one scenario of a PGM sym_output dataset: every element in object form, in the order of the network file.
-// Whenever the writer's text has grown large, it is moved to `sink`.
-void write_element_outputs(const grid::ElementIndex& index, std::span<const ZoneEstimate> zones, JsonWriter& writer,
-                           const ByteSink& sink);
+struct NodeOutput {
+  Id id = 0;
+  bool is_energized = false;
+  double u_rated = 0;
+  estimation::BusEstimate bus;
+  std::optional<Complex> injection;
+};
+
+// Over all zones, every element of the network appears once.
+struct ZoneOutputs {
+  results::ZoneFlows flows;
+  std::vector<results::SensorResidual> sensors;
+  std::vector<NodeOutput> nodes;
+};
+
+ZoneOutputs compute_zone_outputs(const ZoneEstimate& zone);
+
+using ElementOutput = std::variant<const NodeOutput*, const results::BranchFlow*, const results::ThreeWindingFlow*,
+                                   const results::AppliancePower*, const results::SensorResidual*>;
+
+// Writes the element in object form.
+void write_element(ElementOutput output, JsonWriter& writer);
 
 }  // namespace gridse::offline

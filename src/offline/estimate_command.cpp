@@ -3,10 +3,11 @@
 #include <chrono>
 
 #include "common/error_context.h"
+#include "common/parallel_for.h"
 #include "grid/json/dataset_writer.h"
 #include "grid/network_json.h"
 #include "grid/scenario.h"
-#include "offline/element_output.h"
+#include "offline/scenario_writer.h"
 #include "offline/snapshot_report.h"
 
 namespace gridse::offline {
@@ -37,49 +38,47 @@ std::vector<grid::Reading> compute_readings(const grid::SensorCatalog& catalog, 
   });
 }
 
+std::string format_header(bool is_batch) {
+  JsonWriter writer;
+  writer.begin_object();
+  grid::write_dataset_header("sym_output", is_batch, writer);
+  writer.write_raw(R"("attributes":{},"data":)");
+  return writer.take_text() + (is_batch ? "[" : "");
+}
+
 // Writes each scenario as soon as it is solved, so that a long batch holds one estimate at a time.
 void write_estimates(const grid::Network& network, const std::vector<grid::Scenario>& scenarios,
                      const EstimateOptions& options, const ByteSink& sink) {
   const Clock::time_point setup_start = Clock::now();
+  auto pending_catalog =
+      std::async(get_launch_policy(options.solver.thread_count), [&] { return grid::SensorCatalog(network); });
   const grid::ElementIndex index(network);
-  const grid::SensorCatalog catalog(network);
   SnapshotEstimator estimator(network, index, options.solver);
+  const grid::SensorCatalog catalog = pending_catalog.get();
   const double setup_ms = compute_elapsed_ms(setup_start);
 
   const bool is_batch = options.updates_path.has_value();
+  const ScenarioWriter scenario_writer(network, index, options.solver.thread_count);
   std::vector<double> solve_ms;
   JsonWriter reports;
-  JsonWriter writer;
-  writer.begin_object();
-  grid::write_dataset_header("sym_output", is_batch, writer);
-  writer.write_raw(is_batch ? R"("attributes":{},"data":[)" : R"("attributes":{},"data":)");
-  reports.begin_array();
-  for (const grid::Scenario& scenario : scenarios) {
+  sink(format_header(is_batch));
+  for (std::size_t scenario_index = 0; scenario_index < scenarios.size(); ++scenario_index) {
+    const grid::Scenario& scenario = scenarios[scenario_index];
     const Clock::time_point solve_start = Clock::now();
     estimator.set_topology(scenario.topology_change);
     const SnapshotEstimate estimate =
-        estimator.estimate_snapshot(compute_readings(catalog, scenario, solve_ms.size(), options));
+        estimator.estimate_snapshot(compute_readings(catalog, scenario, scenario_index, options));
     solve_ms.push_back(compute_elapsed_ms(solve_start));
 
     const std::vector<ZoneEstimate> zones = estimate.list_zones();
-    write_element_outputs(index, zones, writer, sink);
+    sink(scenario_index == 0 ? "\n" : ",\n");
+    scenario_writer.write_scenario(zones, sink);
     write_snapshot_report(zones, reports);
   }
-  reports.end_array();
-  if (is_batch) {
-    writer.end_array();
-  }
-
-  writer.begin_line();
-  writer.write_key("gridse");
-  writer.begin_object();
-  writer.write_member("setup_ms", setup_ms);
-  writer.write_member("solve_ms", solve_ms);
-  writer.write_key("snapshots");
-  writer.write_raw(reports.get_text());
-  writer.end_object();
-  writer.end_object();
-  sink(writer.take_text() + '\n');
+  sink(is_batch ? "],\n" : ",\n");
+  sink(fmt::format(R"("gridse":{{"setup_ms":{},"solve_ms":[{}],"snapshots":[)", setup_ms, fmt::join(solve_ms, ",")));
+  sink(reports.get_text());
+  sink("]}}\n");
 }
 
 }  // namespace

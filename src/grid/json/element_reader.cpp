@@ -8,15 +8,10 @@
 namespace gridse::grid {
 namespace {
 
-std::optional<double> parse_number(JsonValue value) {
-  if (const auto number = get_as<double>(value)) {
-    return number;
-  }
+bool parse_infinity(JsonValue value, double& number) {
   const auto text = get_as<std::string_view>(value);
-  if (text == "inf" || text == "+inf" || text == "-inf") {
-    return (text == "-inf" ? -1 : 1) * std::numeric_limits<double>::infinity();
-  }
-  return std::nullopt;
+  number = (text == "-inf" ? -1 : 1) * std::numeric_limits<double>::infinity();
+  return text == "inf" || text == "+inf" || text == "-inf";
 }
 
 // Each overload returns whether `value` is valid.
@@ -27,11 +22,12 @@ bool assign_member(Scalar* member, JsonValue value, const Domain& domain) {
       return true;
     }
   }
-  const std::optional<double> number = parse_number(value);
-  if (!number || !domain.contains(*number) || (!std::is_same_v<Scalar, double> && std::trunc(*number) != *number)) {
+  double number = 0;
+  const bool is_number = value.get(number) == simdjson::SUCCESS || parse_infinity(value, number);
+  if (!is_number || !domain.contains(number) || (!std::is_same_v<Scalar, double> && std::trunc(number) != number)) {
     return false;
   }
-  *member = static_cast<Scalar>(*number);
+  *member = static_cast<Scalar>(number);
   return true;
 }
 

@@ -26,16 +26,15 @@ class ElementReader {
   [[nodiscard]] bool omits_ids() const;
   void set_implicit_ids(std::vector<Id> ids);
 
-  // Calls consume(Element&) for each element that has a valid ID. Its invalid attributes keep their defaults.
+  // Calls consume(const Element&) for each element that has a valid ID. Its invalid attributes keep their defaults.
   template <typename Element, typename Consumer>
   void read_elements(Consumer consume) {
+    BoundElement<Element> bound(component_);
+    const Element defaults = bound.get_element();
     for (; next_ != elements_.end(); ++next_, ++index_) {
-      Element element;
-      if constexpr (requires { element.component; }) {
-        element.component = component_;
-      }
-      if (read_element(*next_, bind_attributes(element))) {
-        consume(element);
+      bound.set_element(defaults);
+      if (read_element(*next_, bound.get_attributes())) {
+        consume(bound.get_element());
       }
     }
   }
