@@ -31,7 +31,7 @@ class Feeder(NetworkBuilder):
 
 
 class MeteredFeeder(Feeder):
-    """A feeder with a power sensor on each appliance and line and a voltage sensor on each node, every third a phasor."""
+    """Has a power sensor on each appliance and line and a voltage sensor on each node, every third a phasor."""
 
     def __init__(self):
         super().__init__(node_count=12)
