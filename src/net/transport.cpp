@@ -177,6 +177,9 @@ void Transport::send_message(const std::string& peer_name, SharedBytes payload) 
     });
     return;
   }
+  if (!options.addresses.contains(peer_name)) {  // Stored records can name a node that has since been removed.
+    return;
+  }
   Peer& peer = state_->get_peer(peer_name);
   peer.queued_bytes += payload->size();
   while (!peer.queue.empty() && peer.queued_bytes > options.max_queue_bytes) {

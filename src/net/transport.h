@@ -51,7 +51,7 @@ class Transport {
   Transport(const Transport&) = delete;
   Transport& operator=(const Transport&) = delete;
 
-  // Never blocks. `peer_name` may be this node's name. Throws std::out_of_range if it is not in `addresses`.
+  // Never blocks. `peer_name` may be this node's name. A message to a name that is not in `addresses` is lost.
   void send_message(const std::string& peer_name, SharedBytes payload);
   // Keeps a connection open from now on, so that the first message does not wait for a handshake.
   void connect_peer(const std::string& peer_name);

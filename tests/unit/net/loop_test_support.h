@@ -3,11 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
 #include "common/file_io.h"
 #include "net/certificates.h"
 #include "net/connection.h"
+#include "support/temporary_directory.h"
 
 namespace gridse::net {
 
@@ -29,12 +28,6 @@ struct RawClient : Connection {
 
 class LoopTest : public testing::Test {
  protected:
-  LoopTest() {
-    std::string pattern = testing::TempDir() + "net_test.XXXXXX";
-    directory_ = mkdtemp(pattern.data());
-  }
-  ~LoopTest() override { std::filesystem::remove_all(directory_); }
-
   void run_for(Duration duration) {
     loop_.post_after(duration, [this] { loop_.stop(); });
     loop_.run();
@@ -69,7 +62,8 @@ class LoopTest : public testing::Test {
   }
 
   EventLoop loop_;
-  std::filesystem::path directory_;
+  TemporaryDirectory temporary_directory_;
+  std::filesystem::path directory_ = temporary_directory_.get_path();
 };
 
 }  // namespace gridse::net

@@ -1,0 +1,63 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
+#include <sstream>
+
+#include "cli/subcommand.h"
+#include "common/file_io.h"
+#include "node/deployment.h"
+
+namespace gridse::cli {
+namespace {
+
+std::vector<std::string> read_hosts(const std::string& path) {
+  std::vector<std::string> hosts;
+  std::istringstream lines(read_file(path));
+  for (std::string line; std::getline(lines, line);) {
+    if (std::string host = boost::algorithm::trim_copy(line.substr(0, line.find('#'))); !host.empty()) {
+      hosts.push_back(std::move(host));
+    }
+  }
+  return hosts;
+}
+
+void run_init(const node::DeploymentOptions& options) {
+  const node::ClusterConfig config = node::create_deployment(options);
+  fmt::print("Created a cluster of {} machines, with TLS {}:\n", options.layout.hosts.size(),
+             config.tls ? "on" : "off");
+  for (const auto& [role, name] : node::kRoleNames) {
+    fmt::print("{:>6} {} nodes\n", std::ranges::count(config.nodes, role, &node::NodeConfig::role), name);
+  }
+  fmt::print("Copy {} to each HOST and run `gridse start` on that copy.\nClients use {}.\n",
+             (options.output_directory / "machines/HOST").string(),
+             (options.output_directory / "cluster.json").string());
+}
+
+void configure_init(CLI::App& command) {
+  const auto options = std::make_shared<node::DeploymentOptions>();
+  auto* hosts = command.add_option_group("Hosts", "At least three DNS names or IP addresses")->require_option(1);
+  hosts->add_option("--hosts", options->layout.hosts, "Separated by commas")->delimiter(',');
+  hosts->add_option_function<std::string>(
+      "--hosts-file", [=](const std::string& path) { options->layout.hosts = read_hosts(path); },
+      "One per line; # starts a comment");
+  command.add_option("--network", options->network_path, "The network, as PGM JSON")->required();
+  command.add_option("--output", options->output_directory, "A new or empty directory")->required();
+  command.add_option("--base-port", options->layout.base_port, "The first port on each host")
+      ->check(CLI::Range(1, 65535))
+      ->capture_default_str();
+  command.add_option("--period-ms", options->period_ms, "The time between snapshots")
+      ->check(CLI::Range(node::kMinPeriodMs, node::kMaxPeriodMs))
+      ->capture_default_str();
+  command.add_option("--gateways", options->layout.gateway_count, "Default: one per 20 hosts, at least 2");
+  command.add_option("--stores", options->layout.store_count, "Default: one per 20 hosts, at least 3");
+  command.add_flag("--tls,!--no-tls", options->use_tls, "Mutual TLS and HTTPS. Default: on, except on loopback");
+  command.callback([=] { run_init(*options); });
+}
+
+const SubcommandRegistration kRegistration("init",
+                                           "Create the configuration, certificates and token for a list of hosts",
+                                           configure_init);
+
+}  // namespace
+}  // namespace gridse::cli

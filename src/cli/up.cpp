@@ -1,0 +1,56 @@
+#include "cli/subcommand.h"
+#include "node/layout.h"
+#include "node/local_cluster.h"
+
+namespace gridse::cli {
+namespace {
+
+constexpr const char* kDefaultSwitchInterval = "5";
+
+// Adds an option that is passed on unchanged, by appending it to `arguments`.
+CLI::Option* add_forwarded_option(CLI::App& command, const std::string& name, std::vector<std::string>& arguments,
+                                  const std::string& description) {
+  const auto append = [name, &arguments](const std::string& value) { arguments.push_back(name + "=" + value); };
+  return command.add_option_function<std::string>(name, append, description)->needs("--demo")->group("Demo");
+}
+
+void configure_up(CLI::App& command) {
+  const auto options = std::make_shared<node::LocalClusterOptions>();
+  const auto demo = std::make_shared<node::DemoOptions>(node::DemoOptions{.preset_arguments = {"--preset", "cuvara"}});
+  auto* demo_flag = command.add_flag("--demo")->description("Generate the Cuvara preset and stream its measurements");
+  command.add_option("--network", options->network_path, "The network, as PGM JSON; optional when resuming")
+      ->excludes(demo_flag);
+  command.add_option("--data-dir", options->directory, "Default: gridse-data, or gridse-demo with --demo");
+  command.add_option("--workers", options->worker_count, "The number of worker processes")
+      ->check(CLI::Range(1, 1000))
+      ->default_str(std::to_string(node::kDefaultLocalWorkerCount));
+  command.add_option("--base-port", options->base_port, "The first port, which is the first gateway's")
+      ->check(CLI::Range(1, 65535))
+      ->default_str(std::to_string(node::kDefaultBasePort));
+  command.add_option("--period-ms", options->period_ms, "The time between snapshots")
+      ->check(CLI::Range(node::kMinPeriodMs, node::kMaxPeriodMs))
+      ->default_str(std::to_string(protocol::kDefaultPeriod.count()));
+  add_forwarded_option(command, "--scale", demo->preset_arguments, "The network's size relative to the preset");
+  add_forwarded_option(command, "--seed", demo->preset_arguments, "The generator's seed");
+  add_forwarded_option(command, "--snapshots", demo->replay_arguments, "Stop after this many snapshots");
+  add_forwarded_option(command, "--summary", demo->replay_arguments, "Write the replayer's summary to this JSON file");
+  add_forwarded_option(command, "--switch-every", demo->replay_arguments, "Snapshots between switching operations")
+      ->default_str(kDefaultSwitchInterval);
+  command.callback([=, &command] {
+    if (*demo_flag) {
+      if (command.count("--switch-every") == 0) {
+        demo->replay_arguments.insert(demo->replay_arguments.end(), {"--switch-every", kDefaultSwitchInterval});
+      }
+      options->demo = *demo;
+    }
+    if (options->directory.empty()) {
+      options->directory = options->demo ? "gridse-demo" : "gridse-data";
+    }
+    node::run_local_cluster(*options);
+  });
+}
+
+const SubcommandRegistration kRegistration("up", "Run a whole cluster on this machine", configure_up);
+
+}  // namespace
+}  // namespace gridse::cli

@@ -1,0 +1,56 @@
+#include "node/config.h"
+
+#include <algorithm>
+
+#include "common/input_error.h"
+
+namespace gridse::node {
+
+std::vector<net::Address> NodeConfig::get_addresses() const {
+  std::vector<net::Address> addresses;
+  for (const PortField& field : get_port_fields(role)) {
+    addresses.push_back({host, this->*field.member});
+  }
+  return addresses;
+}
+
+std::vector<PortField> get_port_fields(NodeRole role) {
+  std::vector<PortField> fields = {{"port", &NodeConfig::port}};
+  if (role == NodeRole::kGateway) {
+    fields.push_back({"http_port", &NodeConfig::http_port});
+  } else if (role == NodeRole::kConsensus) {
+    fields.push_back({"etcd_client_port", &NodeConfig::etcd_client_port});
+    fields.push_back({"etcd_peer_port", &NodeConfig::etcd_peer_port});
+  }
+  return fields;
+}
+
+std::string_view get_role_name(NodeRole role) { return std::ranges::find(kRoleNames, role, &RoleName::role)->name; }
+
+const NodeConfig& ClusterConfig::get_node(const std::string& name) const {
+  const auto node = std::ranges::find(nodes, name, &NodeConfig::name);
+  if (node == nodes.end()) {
+    throw InputError("the configuration has no node with name {:?}", name);
+  }
+  return *node;
+}
+
+std::vector<std::string> ClusterConfig::get_urls(NodeRole role, std::uint16_t NodeConfig::* port) const {
+  std::vector<std::string> urls;
+  for (const NodeConfig& node : nodes) {
+    if (node.role == role) {
+      urls.push_back((tls ? "https://" : "http://") + net::format_address({node.host, node.*port}));
+    }
+  }
+  return urls;
+}
+
+protocol::ClusterDescription ClusterConfig::describe_cluster() const {
+  protocol::ClusterDescription cluster{.period = period, .cutoffs = cutoffs.value_or(protocol::scale_cutoffs(period))};
+  for (const NodeConfig& node : nodes) {
+    cluster.nodes.push_back({.name = node.name, .role = node.role, .machine = node.machine});
+  }
+  return cluster;
+}
+
+}  // namespace gridse::node

@@ -1,0 +1,89 @@
+#pragma once
+
+// The contents of cluster.toml, which is identical on every machine (docs/deployment.md).
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "grid/types.h"
+#include "net/address.h"
+#include "net/tls.h"
+#include "protocol/cluster.h"
+
+namespace gridse::node {
+
+using protocol::NodeRole;
+
+inline constexpr std::string_view kConfigFileName = "cluster.toml";
+inline constexpr std::string_view kNetworkFileName = "network.json";
+inline constexpr std::int64_t kMinPeriodMs = 10;
+inline constexpr std::int64_t kMaxPeriodMs = 3'600'000;
+
+struct RoleName {
+  NodeRole role;
+  std::string_view name;
+};
+
+inline constexpr std::array<RoleName, 5> kRoleNames = {{{NodeRole::kGateway, "gateway"},
+                                                        {NodeRole::kWorker, "worker"},
+                                                        {NodeRole::kCoordinator, "coordinator"},
+                                                        {NodeRole::kStore, "store"},
+                                                        {NodeRole::kConsensus, "consensus"}}};
+
+struct NodeConfig {
+  std::string name;
+  NodeRole role = NodeRole::kWorker;
+  std::string machine;  // The failure domain.
+  std::string host;
+  std::uint16_t port = 0;              // For messages from other nodes.
+  std::uint16_t http_port = 0;         // Gateways only.
+  std::uint16_t etcd_client_port = 0;  // Consensus nodes only.
+  std::uint16_t etcd_peer_port = 0;    // Consensus nodes only.
+
+  // Returns every address that the node listens on.
+  [[nodiscard]] std::vector<net::Address> get_addresses() const;
+
+  bool operator==(const NodeConfig&) const = default;
+};
+
+struct PortField {
+  std::string_view key;
+  std::uint16_t NodeConfig::* member;
+};
+
+// Returns the ports that a node with `role` uses.
+std::vector<PortField> get_port_fields(NodeRole role);
+std::string_view get_role_name(NodeRole role);
+
+// Fault injection: every worker sleeps before it estimates the zone, in one snapshot out of `snapshot_interval`.
+struct ZoneStall {
+  Id zone_id = 0;
+  protocol::Duration duration{};
+  std::int64_t snapshot_interval = 1;
+};
+
+struct ClusterConfig {
+  std::string cluster_id;
+  std::string secret;  // Authenticates nodes to each other.
+  std::string token;   // Authenticates HTTP clients.
+  protocol::Duration period = protocol::kDefaultPeriod;
+  std::optional<protocol::Cutoffs> cutoffs;  // Default: scaled to `period`.
+  std::filesystem::path network_path = kNetworkFileName;
+  std::filesystem::path data_directory = "data";  // Each node uses the subdirectory with its name.
+  std::optional<std::filesystem::path> etcd_path;
+  std::optional<net::TlsFiles> tls;
+  std::optional<ZoneStall> zone_stall;
+  std::vector<NodeConfig> nodes;
+
+  // Throws InputError if no node has that name.
+  [[nodiscard]] const NodeConfig& get_node(const std::string& name) const;
+  // Returns the HTTP or HTTPS URL of `port` on every node with `role`.
+  [[nodiscard]] std::vector<std::string> get_urls(NodeRole role, std::uint16_t NodeConfig::* port) const;
+  [[nodiscard]] protocol::ClusterDescription describe_cluster() const;
+};
+
+}  // namespace gridse::node

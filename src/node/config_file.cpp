@@ -1,0 +1,243 @@
+#include "node/config_file.h"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <limits>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <sstream>
+
+#include "common/error_context.h"
+#include "common/file_io.h"
+
+namespace gridse::node {
+namespace {
+
+namespace fs = std::filesystem;
+using protocol::Cutoffs;
+using protocol::Duration;
+
+constexpr std::int64_t kFormatVersion = 1;
+constexpr std::size_t kMinSecretLength = 16;
+constexpr std::size_t kMaxNameLength = 64;
+// In the order of the stages.
+constexpr std::array<std::pair<std::string_view, Duration Cutoffs::*>, 6> kCutoffFields = {{
+    {"frames", &Cutoffs::frames},
+    {"zones", &Cutoffs::zones},
+    {"feeders", &Cutoffs::feeders},
+    {"shards", &Cutoffs::shards},
+    {"skip", &Cutoffs::skip},
+    {"commit", &Cutoffs::commit},
+}};
+
+// Each take_ function removes its key from `table`, so that the keys left at the end are the unknown ones.
+template <typename Value>
+auto take_value(toml::table& table, std::string_view key, std::string_view type_name) {
+  auto* value = table.get_as<Value>(key);
+  if (value == nullptr) {
+    throw InputError("{} is {}, expected {}", key,
+                     table.contains(key) ? (std::ostringstream() << table[key]).str() : "missing", type_name);
+  }
+  auto result = std::move(*value);
+  table.erase(key);
+  return result;
+}
+
+std::string take_string(toml::table& table, std::string_view key, std::size_t min_length = 1) {
+  std::string value = take_value<std::string>(table, key, "a string").get();
+  if (value.size() < min_length) {
+    throw InputError("{} has {} characters, expected at least {}", key, value.size(), min_length);
+  }
+  return value;
+}
+
+template <typename Integer>
+Integer take_integer(toml::table& table, std::string_view key, Integer minimum,
+                     Integer maximum = std::numeric_limits<Integer>::max()) {
+  const std::int64_t value = take_value<std::int64_t>(table, key, "an integer").get();
+  if (value < minimum || value > maximum) {
+    throw InputError("{} is {}, expected {} to {}", key, value, minimum, maximum);
+  }
+  return static_cast<Integer>(value);
+}
+
+// Returns parse(table), with `context` in the message of any error, and checks that it took every key.
+auto parse_table(std::string_view context, toml::table table, auto parse) {
+  return call_with_error_context(context, [&] {
+    auto result = parse(table);
+    if (!table.empty()) {
+      throw InputError("unknown key {:?}", table.begin()->first.str());
+    }
+    return result;
+  });
+}
+
+auto take_optional_table(toml::table& parent, std::string_view key, auto parse) {
+  return parent.contains(key) ? std::optional(parse_table(key, take_value<toml::table>(parent, key, "a table"), parse))
+                              : std::nullopt;
+}
+
+Cutoffs parse_cutoffs(toml::table& table) {
+  Cutoffs cutoffs;
+  Duration previous{1};
+  for (const auto& [key, member] : kCutoffFields) {
+    previous = cutoffs.*member = Duration(take_integer(table, key, previous.count(), kMaxPeriodMs));
+  }
+  return cutoffs;
+}
+
+ZoneStall parse_zone_stall(toml::table& table) {
+  return {.zone_id = take_integer(table, "zone_id", std::numeric_limits<Id>::min()),
+          .duration = Duration(take_integer<std::int64_t>(table, "duration_ms", 0, kMaxPeriodMs)),
+          .snapshot_interval = take_integer<std::int64_t>(table, "snapshot_interval", 1)};
+}
+
+NodeConfig parse_node(toml::table& table) {
+  NodeConfig node{
+      .name = take_string(table, "name"), .machine = take_string(table, "machine"), .host = take_string(table, "host")};
+  // The name becomes a file name and a part of etcd's command line.
+  const auto is_name_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '-';
+  };
+  if (node.name.size() > kMaxNameLength || !std::ranges::all_of(node.name, is_name_character)) {
+    throw InputError("name is {:?}, expected at most {} letters, digits and hyphens", node.name, kMaxNameLength);
+  }
+  net::check_host(node.host);
+  const std::string role_name = take_string(table, "role");
+  const auto* role = std::ranges::find(kRoleNames, role_name, &RoleName::name);
+  if (role == kRoleNames.end()) {
+    throw InputError("role is {:?}, expected gateway, worker, coordinator, store or consensus", role_name);
+  }
+  node.role = role->role;
+  for (const auto& [key, member] : get_port_fields(node.role)) {
+    node.*member = take_integer<std::uint16_t>(table, key, 1);
+  }
+  return node;
+}
+
+void check_nodes(const std::vector<NodeConfig>& nodes) {
+  std::set<std::string> names;
+  std::set<net::Address> addresses;
+  for (const NodeConfig& node : nodes) {
+    if (!names.insert(node.name).second) {
+      throw InputError("node name {:?} is used twice", node.name);
+    }
+    for (const net::Address& address : node.get_addresses()) {
+      if (!addresses.insert(address).second) {
+        throw InputError("node {}: address {} is used twice", node.name, net::format_address(address));
+      }
+    }
+  }
+  for (const auto& [role, name] : kRoleNames) {
+    if (std::ranges::count(nodes, role, &NodeConfig::role) == 0) {
+      throw InputError("no node has role {:?}", name);
+    }
+  }
+}
+
+ClusterConfig parse_cluster(toml::table& root, const fs::path& directory) {
+  const auto take_path = [&](toml::table& table, std::string_view key) { return directory / take_string(table, key); };
+  take_integer<std::int64_t>(root, "format_version", 1, kFormatVersion);
+  ClusterConfig config;
+  config.cluster_id = take_string(root, "cluster_id");
+  config.secret = take_string(root, "secret", kMinSecretLength);
+  config.token = take_string(root, "token", kMinSecretLength);
+  config.period = Duration(take_integer(root, "period_ms", kMinPeriodMs, kMaxPeriodMs));
+  config.network_path = take_path(root, "network");
+  config.data_directory = take_path(root, "data_directory");
+  if (root.contains("etcd_path")) {
+    config.etcd_path = take_path(root, "etcd_path");
+  }
+  config.cutoffs = take_optional_table(root, "cutoffs_ms", parse_cutoffs);
+  config.zone_stall = take_optional_table(root, "inject_zone_stall", parse_zone_stall);
+  config.tls = take_optional_table(root, "tls", [&](toml::table& table) {
+    return net::TlsFiles{take_path(table, "authority"), take_path(table, "certificate"),
+                         take_path(table, "private_key")};
+  });
+  for (toml::node& element : take_value<toml::array>(root, "node", "an array of tables")) {
+    const std::string context = fmt::format("node[{}]", config.nodes.size());
+    if (!element.is_table()) {
+      throw InputError("{} is not a table", context);
+    }
+    config.nodes.push_back(parse_table(context, *element.as_table(), parse_node));
+  }
+  check_nodes(config.nodes);
+  return config;
+}
+
+toml::table format_node(const NodeConfig& node) {
+  toml::table table{
+      {"name", node.name}, {"role", get_role_name(node.role)}, {"machine", node.machine}, {"host", node.host}};
+  for (const auto& [key, member] : get_port_fields(node.role)) {
+    table.insert(key, node.*member);
+  }
+  return table;
+}
+
+}  // namespace
+
+ClusterConfig load_config(const fs::path& path) {
+  try {
+    return parse_table(path.string(), toml::parse(read_file(path)),
+                       [&](toml::table& root) { return parse_cluster(root, fs::absolute(path).parent_path()); });
+  } catch (const toml::parse_error& error) {
+    throw InputError("{}: line {}: {}", path.string(), error.source().begin.line, error.description());
+  }
+}
+
+void save_config(const fs::path& path, const ClusterConfig& config) {
+  toml::array nodes;
+  for (const NodeConfig& node : config.nodes) {
+    nodes.push_back(format_node(node));
+  }
+  toml::table root{{"format_version", kFormatVersion},
+                   {"cluster_id", config.cluster_id},
+                   {"secret", config.secret},
+                   {"token", config.token},
+                   {"period_ms", config.period.count()},
+                   {"network", config.network_path.string()},
+                   {"data_directory", config.data_directory.string()},
+                   {"node", std::move(nodes)}};
+  if (config.etcd_path) {
+    root.insert("etcd_path", config.etcd_path->string());
+  }
+  if (config.cutoffs) {
+    toml::table cutoffs;
+    for (const auto& [key, member] : kCutoffFields) {
+      cutoffs.insert(key, (*config.cutoffs.*member).count());
+    }
+    root.insert("cutoffs_ms", std::move(cutoffs));
+  }
+  if (const auto& tls = config.tls) {
+    root.insert("tls", toml::table{{"authority", tls->authority.string()},
+                                   {"certificate", tls->certificate.string()},
+                                   {"private_key", tls->private_key.string()}});
+  }
+  if (const auto& stall = config.zone_stall) {
+    root.insert("inject_zone_stall", toml::table{{"zone_id", stall->zone_id},
+                                                 {"duration_ms", stall->duration.count()},
+                                                 {"snapshot_interval", stall->snapshot_interval}});
+  }
+  write_file_atomically(path, (std::ostringstream() << root << '\n').str(), {.is_private = true, .is_durable = true});
+}
+
+void save_client_file(const fs::path& path, const ClusterConfig& config, const ProcessIds& process_ids) {
+  nlohmann::ordered_json document = {{"gateways", config.get_urls(NodeRole::kGateway, &NodeConfig::http_port)},
+                                     {"token", config.token},
+                                     {"period_ms", config.period.count()}};
+  if (config.tls) {
+    document["certificate_authority"] = config.tls->authority;
+  }
+  for (const NodeConfig& node : config.nodes) {
+    nlohmann::ordered_json entry = {{"name", node.name}, {"role", get_role_name(node.role)}, {"host", node.host}};
+    if (process_ids.contains(node.name)) {
+      entry["pid"] = process_ids.at(node.name);
+      entry["data_dir"] = config.data_directory / node.name;
+    }
+    document["nodes"].push_back(std::move(entry));
+  }
+  write_file_atomically(path, document.dump(2) + '\n', {.is_private = true});
+}
+
+}  // namespace gridse::node

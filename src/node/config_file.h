@@ -1,0 +1,24 @@
+#pragma once
+
+// Reads and writes cluster.toml, for nodes, and writes cluster.json, for clients. Both hold secrets and get mode 0600.
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "node/config.h"
+
+namespace gridse::node {
+
+// Resolves relative paths against the file's directory. Throws InputError for an unknown key or an invalid value.
+ClusterConfig load_config(const std::filesystem::path& path);
+void save_config(const std::filesystem::path& path, const ClusterConfig& config);
+
+inline constexpr std::string_view kClientFileName = "cluster.json";
+
+using ProcessIds = std::map<std::string, int>;  // By node name.
+
+// Only the nodes in `process_ids` get a `pid` and a `data_dir`.
+void save_client_file(const std::filesystem::path& path, const ClusterConfig& config, const ProcessIds& process_ids);
+
+}  // namespace gridse::node

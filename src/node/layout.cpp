@@ -1,0 +1,127 @@
+#include "node/layout.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <limits>
+#include <map>
+#include <set>
+
+#include "common/digest.h"
+#include "common/input_error.h"
+#include "net/random_bytes.h"
+
+namespace gridse::node {
+namespace {
+
+constexpr std::size_t kConsensusCount = 3;
+constexpr std::size_t kCoordinatorCount = 2;
+constexpr std::size_t kMinStoreCount = 3;
+constexpr std::size_t kMinGatewayCount = 2;
+// With three, every feeder still has two workers after one has failed.
+constexpr std::size_t kMinDedicatedWorkerCount = 3;
+constexpr std::size_t kHostsPerGatewayOrStore = 20;
+constexpr std::size_t kMinHostsForDedicatedConsensus = 16;
+
+std::string generate_hex_string(std::size_t byte_count) { return encode_hex(net::generate_random_bytes(byte_count)); }
+
+// Adds `count` nodes on consecutive hosts from `first_index`, wrapping around. Returns the index after the last.
+std::size_t add_nodes(std::vector<NodeConfig>& nodes, NodeRole role, std::size_t count,
+                      const std::vector<std::string>& hosts, std::size_t first_index = 0) {
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::string& host = hosts[(first_index + index) % hosts.size()];
+    nodes.push_back(
+        {.name = fmt::format("{}-{}", get_role_name(role), index), .role = role, .machine = host, .host = host});
+  }
+  return first_index + count;
+}
+
+// Numbers each host's ports from `base_port`: first the HTTP ports, which users see, then the rest in node order.
+void assign_ports(std::vector<NodeConfig>& nodes, int base_port) {
+  std::map<std::string, int> port_counts;
+  for (const bool is_http_pass : {true, false}) {
+    for (NodeConfig& node : nodes) {
+      for (const PortField& field : get_port_fields(node.role)) {
+        if ((field.member == &NodeConfig::http_port) != is_http_pass) {
+          continue;
+        }
+        const int port = base_port + port_counts[node.host]++;
+        if (port > std::numeric_limits<std::uint16_t>::max()) {
+          throw InputError("--base-port {} is too high: {} would need port {}", base_port, node.name, port);
+        }
+        node.*field.member = static_cast<std::uint16_t>(port);
+      }
+    }
+  }
+}
+
+void check_hosts(const std::vector<std::string>& hosts) {
+  if (hosts.size() < kConsensusCount) {
+    throw InputError("{} hosts are given, expected at least {}; `gridse up` runs a cluster on one machine",
+                     hosts.size(), kConsensusCount);
+  }
+  std::set<std::string> unique_hosts;
+  for (const std::string& host : hosts) {
+    net::check_host(host);
+    if (!unique_hosts.insert(boost::algorithm::to_lower_copy(host)).second) {
+      throw InputError("host {:?} is given twice", host);
+    }
+    if (net::is_loopback_host(host) != net::is_loopback_host(hosts.front())) {
+      throw InputError("hosts {:?} and {:?} cannot reach each other: only one is a loopback address", hosts.front(),
+                       host);
+    }
+  }
+}
+
+std::size_t choose_node_count(std::string_view option, std::optional<std::size_t> requested, std::size_t minimum,
+                              std::size_t host_count) {
+  const std::size_t count = requested.value_or(std::max(minimum, host_count / kHostsPerGatewayOrStore));
+  if (count < minimum || count > host_count) {
+    throw InputError("{} is {}, expected {} to {} (the number of hosts)", option, count, minimum, host_count);
+  }
+  return count;
+}
+
+}  // namespace
+
+ClusterConfig create_cluster_config(protocol::Duration period) {
+  return {.cluster_id = generate_hex_string(8),
+          .secret = generate_hex_string(32),
+          .token = generate_hex_string(32),
+          .period = period};
+}
+
+std::vector<NodeConfig> lay_out_local_nodes(std::size_t worker_count, int base_port) {
+  const std::vector<std::string> hosts = {"127.0.0.1"};
+  std::vector<NodeConfig> nodes;
+  add_nodes(nodes, NodeRole::kConsensus, kConsensusCount, hosts);
+  add_nodes(nodes, NodeRole::kStore, kMinStoreCount, hosts);
+  add_nodes(nodes, NodeRole::kCoordinator, kCoordinatorCount, hosts);
+  add_nodes(nodes, NodeRole::kGateway, kMinGatewayCount, hosts);
+  add_nodes(nodes, NodeRole::kWorker, worker_count, hosts);
+  for (NodeConfig& node : nodes) {
+    node.machine = node.name;
+  }
+  assign_ports(nodes, base_port);
+  return nodes;
+}
+
+std::vector<NodeConfig> lay_out_nodes(const LayoutOptions& options) {
+  const std::vector<std::string>& hosts = options.hosts;
+  check_hosts(hosts);
+  const std::size_t store_count = choose_node_count("--stores", options.store_count, kMinStoreCount, hosts.size());
+  const std::size_t gateway_count =
+      choose_node_count("--gateways", options.gateway_count, kMinGatewayCount, hosts.size());
+
+  std::vector<NodeConfig> nodes;
+  add_nodes(nodes, NodeRole::kConsensus, kConsensusCount, hosts);
+  std::size_t next_index = hosts.size() < kMinHostsForDedicatedConsensus ? 0 : kConsensusCount;
+  next_index = add_nodes(nodes, NodeRole::kStore, store_count, hosts, next_index);
+  next_index = add_nodes(nodes, NodeRole::kCoordinator, kCoordinatorCount, hosts, next_index);
+  next_index = add_nodes(nodes, NodeRole::kGateway, gateway_count, hosts, next_index);
+  const std::size_t first_worker_index = next_index + kMinDedicatedWorkerCount <= hosts.size() ? next_index : 0;
+  add_nodes(nodes, NodeRole::kWorker, hosts.size() - first_worker_index, hosts, first_worker_index);
+  assign_ports(nodes, options.base_port);
+  return nodes;
+}
+
+}  // namespace gridse::node

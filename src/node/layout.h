@@ -1,0 +1,33 @@
+#pragma once
+
+// Assigns roles and ports to machines.
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/config.h"
+
+namespace gridse::node {
+
+inline constexpr int kDefaultBasePort = 7400;
+
+// Returns a configuration with a new ID, secret and token, and no nodes.
+ClusterConfig create_cluster_config(protocol::Duration period);
+
+// Returns a complete cluster on 127.0.0.1 in which each node is its own failure domain. The gateways' HTTP ports are
+// `base_port` and the next one. Only the workers' ports depend on `worker_count`.
+std::vector<NodeConfig> lay_out_local_nodes(std::size_t worker_count, int base_port);
+
+struct LayoutOptions {
+  std::vector<std::string> hosts;
+  int base_port = kDefaultBasePort;
+  std::optional<std::size_t> gateway_count;  // Default: one per 20 hosts, at least 2.
+  std::optional<std::size_t> store_count;    // Default: one per 20 hosts, at least 3.
+};
+
+// No host gets two nodes of one role, so twins and copies never share a machine. Throws InputError.
+std::vector<NodeConfig> lay_out_nodes(const LayoutOptions& options);
+
+}  // namespace gridse::node

@@ -1,0 +1,219 @@
+#include "node/local_cluster.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "common/error_context.h"
+#include "common/file_io.h"
+#include "net/http_client.h"
+#include "node/layout.h"
+#include "node/logging.h"
+#include "node/network_file.h"
+#include "node/resources.h"
+#include "node/supervisor.h"
+
+namespace gridse::node {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr auto kReadinessPollInterval = 50ms;
+constexpr auto kReadinessRequestTimeout = 2s;
+constexpr auto kReadinessWarningInterval = 10s;
+constexpr auto kReplayerStopTimeout = 3s;
+
+// Logs when a gateway first becomes ready and, if that takes long, why it is not.
+class ReadinessReporter {
+ public:
+  ReadinessReporter(net::EventLoop& loop, const std::string& url, const net::TlsFiles& tls)
+      : url_(url), client_(loop, url, {.tls = tls}), timer_(loop) {
+    send_request();
+  }
+
+ private:
+  void send_request() {
+    client_.send_request({.target = "/readyz"}, kReadinessRequestTimeout, [this](const net::HttpResult& result) {
+      if (result.response && result.response->status == 200) {
+        spdlog::info("gateway {} is ready", url_);
+        return;
+      }
+      if (const auto now = std::chrono::steady_clock::now(); now > last_warning_time_ + kReadinessWarningInterval) {
+        last_warning_time_ = now;
+        spdlog::warn("gateway {} is not ready: {}", url_, result.response ? *result.response->body : result.error);
+      }
+      timer_.start(kReadinessPollInterval, [this] { send_request(); });
+    });
+  }
+
+  std::string url_;
+  net::HttpClient client_;
+  net::Timer timer_;
+  std::chrono::steady_clock::time_point last_warning_time_ = std::chrono::steady_clock::now();
+};
+
+// Another gridse subcommand, as a child process. Its exit stops the loop.
+class Subcommand {
+ public:
+  Subcommand(net::EventLoop& loop, const std::string& name,
+             std::initializer_list<std::vector<std::string>> argument_groups)
+      : loop_(loop), name_(name), process_(loop, make_options(name, argument_groups), [this](net::ExitStatus status) {
+          status_ = status;
+          loop_.stop();
+        }) {}
+
+  // Runs the loop until the process has ended. Throws if it failed by itself.
+  void wait_for_exit() {
+    while (!status_) {
+      loop_.run();
+    }
+    if (status_->exit_code != 0 && !is_terminated_) {
+      throw std::runtime_error(fmt::format("gridse {} ended with {}", name_, net::format_exit_status(*status_)));
+    }
+  }
+
+  void terminate_process(net::Duration timeout) {
+    is_terminated_ = !status_;
+    process_.send_signal(SIGTERM);
+    net::Timer kill_timer(loop_);
+    kill_timer.start(timeout, [this] { process_.send_signal(SIGKILL); });
+    wait_for_exit();
+  }
+
+ private:
+  static net::ChildProcessOptions make_options(const std::string& name,
+                                               std::initializer_list<std::vector<std::string>> argument_groups) {
+    net::ChildProcessOptions options{.arguments = {get_executable_path(), name}, .new_process_group = true};
+    for (const auto& group : argument_groups) {
+      options.arguments.insert(options.arguments.end(), group.begin(), group.end());
+    }
+    return options;
+  }
+
+  net::EventLoop& loop_;
+  std::string name_;
+  std::optional<net::ExitStatus> status_;
+  bool is_terminated_ = false;
+  net::ChildProcess process_;
+};
+
+// Returns the validated contents of the network file that `options` select, if they select one.
+std::optional<std::string> read_requested_network(net::EventLoop& loop, const LocalClusterOptions& options) {
+  if (options.demo) {
+    const fs::path output_directory = fs::absolute(options.directory) / ".generated";
+    Subcommand(loop, "generate", {options.demo->preset_arguments, {"--snapshots", "0", "--output", output_directory}})
+        .wait_for_exit();
+    std::string network_json = read_file(output_directory / "input.json");
+    fs::remove_all(output_directory);
+    return network_json;
+  }
+  return options.network_path ? std::optional(read_valid_network(*options.network_path)) : std::nullopt;
+}
+
+void check_local_ports(const std::vector<NodeConfig>& nodes) {
+  try {
+    check_ports_available(nodes);
+  } catch (const InputError& error) {
+    throw InputError("{}; stop the program that uses the port, or pass another --base-port", error.what());
+  }
+}
+
+void create_cluster(const LocalClusterOptions& options, const std::string& network_json) {
+  ClusterConfig config =
+      create_cluster_config(protocol::Duration(options.period_ms.value_or(protocol::kDefaultPeriod.count())));
+  config.nodes = lay_out_local_nodes(options.worker_count.value_or(kDefaultLocalWorkerCount),
+                                     options.base_port.value_or(kDefaultBasePort));
+  check_local_ports(config.nodes);
+  // Not in `options.directory` itself, where the user's own file may have the same name.
+  config.network_path = config.data_directory / kNetworkFileName;
+  fs::create_directories(options.directory / config.data_directory);
+  write_file_atomically(options.directory / config.network_path, network_json, {.is_durable = true});
+  save_config(options.directory / kConfigFileName, config);
+}
+
+// etcd's log records the members' peer addresses, so those cannot move. A node that was assigned one of them gets the
+// port that became free instead.
+void keep_etcd_peer_ports(const ClusterConfig& stored, std::vector<NodeConfig>& nodes) {
+  for (NodeConfig& member : nodes) {
+    if (member.role != NodeRole::kConsensus) {
+      continue;
+    }
+    const std::uint16_t stored_port = stored.get_node(member.name).etcd_peer_port;
+    for (NodeConfig& node : nodes) {
+      for (const PortField& field : get_port_fields(node.role)) {
+        if (node.*field.member == stored_port) {
+          node.*field.member = member.etcd_peer_port;
+        }
+      }
+    }
+    member.etcd_peer_port = stored_port;
+  }
+}
+
+void resume_cluster(const LocalClusterOptions& options, const std::optional<std::string>& network_json) {
+  const std::string directory = options.directory;
+  ClusterConfig config = load_config(options.directory / kConfigFileName);
+  if (network_json && !is_same_network(*network_json, read_file(config.network_path))) {
+    throw InputError(
+        "the cluster in {} was created with a different network ({}); pass that network or another --data-dir",
+        directory, config.network_path.string());
+  }
+  if (options.period_ms && *options.period_ms != config.period.count()) {
+    throw InputError("--period-ms is {}, but the cluster in {} was created with {}", *options.period_ms, directory,
+                     config.period.count());
+  }
+  std::vector<NodeConfig> nodes = config.nodes;
+  if (options.worker_count || options.base_port) {
+    nodes = lay_out_local_nodes(
+        options.worker_count.value_or(std::ranges::count(nodes, NodeRole::kWorker, &NodeConfig::role)),
+        options.base_port.value_or(config.get_node("gateway-0").http_port));
+    keep_etcd_peer_ports(config, nodes);
+  }
+  check_local_ports(nodes);
+  if (std::exchange(config.nodes, nodes) != nodes) {
+    save_config(options.directory / kConfigFileName, config);
+  }
+}
+
+}  // namespace
+
+void run_local_cluster(const LocalClusterOptions& options) {
+  configure_logging();
+  const fs::path directory = fs::absolute(options.directory).lexically_normal();
+  const fs::path config_path = directory / kConfigFileName;
+  if (!options.demo && !options.network_path && !fs::exists(config_path)) {
+    throw InputError("{} holds no cluster; pass --network or --demo to create one", directory.string());
+  }
+  const DirectoryLock lock(directory);
+  net::EventLoop loop;
+  if (const auto network_json = read_requested_network(loop, options); fs::exists(config_path)) {
+    resume_cluster(options, network_json);
+  } else {
+    create_cluster(options, network_json.value());
+  }
+
+  const ClusterConfig config = load_config(config_path);
+  const fs::path client_path = directory / kClientFileName;
+  Supervisor supervisor(loop, directory, config.nodes,
+                        [&](const ProcessIds& process_ids) { save_client_file(client_path, config, process_ids); });
+  spdlog::info("started {} nodes; the access token is in {}", config.nodes.size(), client_path.string());
+  std::list<ReadinessReporter> reporters;
+  for (const std::string& url : config.get_urls(NodeRole::kGateway, &NodeConfig::http_port)) {
+    reporters.emplace_back(loop, url, config.tls.value_or(net::TlsFiles{}));
+  }
+
+  if (options.demo) {
+    Subcommand replayer(loop, "replay",
+                        {options.demo->preset_arguments, options.demo->replay_arguments, {"--cluster", client_path}});
+    loop.run();
+    replayer.terminate_process(kReplayerStopTimeout);
+  } else {
+    loop.run();
+  }
+  supervisor.stop_nodes();
+}
+
+}  // namespace gridse::node

@@ -1,0 +1,33 @@
+#pragma once
+
+// `gridse up`: a complete cluster of processes on loopback.
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace gridse::node {
+
+inline constexpr std::size_t kDefaultLocalWorkerCount = 4;
+
+struct DemoOptions {
+  std::vector<std::string> preset_arguments;  // For both `gridse generate` and `gridse replay`.
+  std::vector<std::string> replay_arguments;
+};
+
+// An unset option keeps its value from the data directory, or else gets its default.
+struct LocalClusterOptions {
+  std::filesystem::path directory;
+  std::optional<std::filesystem::path> network_path;
+  std::optional<DemoOptions> demo;
+  std::optional<std::size_t> worker_count;
+  std::optional<int> base_port;
+  std::optional<std::int64_t> period_ms;
+};
+
+// Creates or resumes the cluster. Returns after a termination signal, or when the demo's replayer has finished.
+void run_local_cluster(const LocalClusterOptions& options);
+
+}  // namespace gridse::node

@@ -1,0 +1,118 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <thread>
+
+#include "common/file_io.h"
+#include "node/config_file.h"
+#include "node/logging.h"
+#include "node/process_environment.h"
+#include "node/resources.h"
+#include "protocol/coordinator/coordinator.h"
+#include "protocol/gateway/ingest.h"
+#include "protocol/store/store_role.h"
+#include "protocol/worker/worker.h"
+#include "storage/blob_disk.h"
+#include "storage/consensus_role.h"
+
+namespace gridse::node {
+namespace {
+
+// The usual soft limit of 1,024 is below the number of connections of a gateway or of a large cluster's coordinator.
+void raise_file_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+protocol::WorkerOptions make_worker_options(const ClusterConfig& config) {
+  if (!config.zone_stall) {
+    return {};
+  }
+  spdlog::warn("fault injection is on: zone {} stalls for {} ms", config.zone_stall->zone_id,
+               config.zone_stall->duration.count());
+  return {.before_zone_estimate = [stall = *config.zone_stall, period = config.period](protocol::SnapshotId snapshot_id,
+                                                                                       Id zone_id) {
+    if (zone_id == stall.zone_id && snapshot_id / period.count() % stall.snapshot_interval == 0) {
+      std::this_thread::sleep_for(stall.duration);
+    }
+  }};
+}
+
+storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, const std::string& name) {
+  storage::ConsensusOptions options{.name = name,
+                                    .cluster_id = config.cluster_id,
+                                    .data_directory = config.data_directory / name,
+                                    .etcd_path = config.etcd_path,
+                                    .tls = config.tls};
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == NodeRole::kConsensus) {
+      options.members.push_back({.name = node.name,
+                                 .client_address = {node.host, node.etcd_client_port},
+                                 .peer_address = {node.host, node.etcd_peer_port}});
+    }
+  }
+  return options;
+}
+
+class Node {
+ public:
+  Node(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node)
+      : cluster_(config.describe_cluster()),
+        environment_(loop, config, node,
+                     [this](const std::string& sender, const protocol::Envelope& message) {
+                       role_->handle_message(sender, message);
+                     }),
+        role_(make_role(loop, config, node)) {}
+
+  ~Node() { environment_.stop_tasks(); }
+
+  void start_role() { role_->start(); }
+
+ private:
+  std::unique_ptr<protocol::Role> make_role(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node) {
+    switch (node.role) {
+      case NodeRole::kGateway:
+        return protocol::make_ingest(environment_, cluster_);
+      case NodeRole::kWorker:
+        return protocol::make_worker(environment_, cluster_, make_worker_options(config));
+      case NodeRole::kCoordinator:
+        return protocol::make_coordinator(environment_, cluster_,
+                                          {.node_name = node.name, .network_json = read_file(config.network_path)});
+      case NodeRole::kStore:
+        return protocol::make_store_role(environment_, node.name, cluster_.get_node_names(NodeRole::kStore),
+                                         storage::open_blob_disk(config.data_directory / node.name));
+      case NodeRole::kConsensus:
+        return storage::make_consensus_role(loop, environment_, make_consensus_options(config, node.name));
+    }
+    throw std::logic_error("invalid NodeRole");
+  }
+
+  protocol::ClusterDescription cluster_;
+  ProcessEnvironment environment_;
+  std::unique_ptr<protocol::Role> role_;
+};
+
+}  // namespace
+
+void run_node(const std::filesystem::path& config_path, const std::string& name) {
+  configure_logging();
+  raise_file_descriptor_limit();
+  const ClusterConfig config = load_config(config_path);
+  const NodeConfig& node_config = config.get_node(name);
+  const DirectoryLock lock(config.data_directory / name);
+  check_ports_available({node_config});
+
+  net::EventLoop loop;
+  loop.handle_termination_signals([&loop] { loop.stop(); });
+  Node node(loop, config, node_config);
+  spdlog::info("starting {} of cluster {}", name, config.cluster_id);
+  node.start_role();
+  loop.run();
+  spdlog::info("stopping on a signal");
+}
+
+}  // namespace gridse::node

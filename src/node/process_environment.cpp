@@ -1,0 +1,133 @@
+#include "node/process_environment.h"
+
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "protocol/messages.pb.h"
+
+namespace gridse::node {
+namespace {
+
+using protocol::Callback;
+using protocol::Duration;
+
+// Increment it for any change of protocol/messages.proto that an older node would misread.
+constexpr std::uint32_t kProtocolVersion = 1;
+constexpr std::ptrdiff_t kMinComputeThreadCount = 4;
+constexpr std::size_t kDiskThreadCount = 4;
+// Above this size, opening every connection that might be used would take a quadratic number of handshakes.
+constexpr std::size_t kMaxFullyConnectedNodeCount = 64;
+
+net::TransportOptions make_transport_options(const ClusterConfig& config, const NodeConfig& node) {
+  net::TransportOptions options{.node_name = node.name,
+                                .cluster_id = config.cluster_id,
+                                .secret = config.secret,
+                                .protocol_version = kProtocolVersion,
+                                .tls = config.tls};
+  for (const NodeConfig& peer : config.nodes) {
+    options.addresses[peer.name] = {peer.host, peer.port};
+  }
+  return options;
+}
+
+net::Transport::MessageHandler make_message_decoder(ProcessEnvironment::MessageHandler on_message) {
+  return [on_message = std::move(on_message)](const std::string& sender, const std::string& payload) {
+    if (protocol::Envelope message; message.ParseFromString(payload)) {
+      on_message(sender, message);
+    } else {
+      spdlog::warn("dropped a malformed message of {} bytes from {}", payload.size(), sender);
+    }
+  };
+}
+
+// A connection carries both directions, so only one end of each pair of roles is listed.
+bool should_connect_in_advance(NodeRole role, NodeRole peer_role, std::size_t node_count) {
+  if (role == NodeRole::kConsensus || peer_role == NodeRole::kConsensus) {
+    return role == peer_role;
+  }
+  const bool is_bulk_data_path =
+      peer_role == NodeRole::kStore || (role == NodeRole::kWorker && peer_role == NodeRole::kGateway);
+  return peer_role == NodeRole::kCoordinator || (is_bulk_data_path && node_count <= kMaxFullyConnectedNodeCount);
+}
+
+// Divides the usable cores among the nodes that have the same role and host, since they are busy at the same time.
+std::size_t choose_compute_thread_count(const ClusterConfig& config, const NodeConfig& node) {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  const auto sibling_count = std::ranges::count_if(
+      config.nodes, [&](const NodeConfig& other) { return other.host == node.host && other.role == node.role; });
+  return std::max(kMinComputeThreadCount, CPU_COUNT(&cores) / sibling_count);
+}
+
+std::uint64_t generate_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+}  // namespace
+
+ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node,
+                                       MessageHandler on_message)
+    : loop_(loop),
+      transport_(loop, make_transport_options(config, node), make_message_decoder(std::move(on_message))),
+      etcd_client_(loop, {.urls = config.get_urls(NodeRole::kConsensus, &NodeConfig::etcd_client_port),
+                          .tls = config.tls.value_or(net::TlsFiles{})}),
+      random_engine_(generate_seed()),
+      compute_pool_(std::make_unique<boost::asio::thread_pool>(choose_compute_thread_count(config, node))),
+      disk_pool_(std::make_unique<boost::asio::thread_pool>(kDiskThreadCount)) {
+  for (const NodeConfig& peer : config.nodes) {
+    if (should_connect_in_advance(node.role, peer.role, config.nodes.size())) {
+      transport_.connect_peer(peer.name);
+    }
+  }
+}
+
+ProcessEnvironment::~ProcessEnvironment() = default;
+
+void ProcessEnvironment::stop_tasks() {
+  for (auto* pool : {compute_pool_.get(), disk_pool_.get()}) {
+    pool->stop();
+    pool->join();
+  }
+}
+
+std::int64_t ProcessEnvironment::get_wall_time_ms() const {
+  return std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+Duration ProcessEnvironment::get_monotonic_time() const {
+  return std::chrono::floor<Duration>(std::chrono::steady_clock::now().time_since_epoch());
+}
+
+void ProcessEnvironment::set_timer(Duration delay, Callback callback) { loop_.post_after(delay, std::move(callback)); }
+
+std::uint64_t ProcessEnvironment::generate_random_number() { return random_engine_(); }
+
+void ProcessEnvironment::send_message(const std::string& node_name, const protocol::Envelope& message) {
+  transport_.send_message(node_name, net::share_bytes(message.SerializeAsString()));
+}
+
+void ProcessEnvironment::run_compute_task(Callback task, Callback completion) {
+  run_task(*compute_pool_, std::move(task), std::move(completion));
+}
+
+void ProcessEnvironment::run_disk_task(Callback task, Callback completion) {
+  run_task(*disk_pool_, std::move(task), std::move(completion));
+}
+
+void ProcessEnvironment::run_transaction(protocol::Transaction transaction, protocol::TransactionCallback callback) {
+  etcd_client_.run_transaction(transaction, std::move(callback));
+}
+
+void ProcessEnvironment::run_task(boost::asio::thread_pool& pool, Callback task, Callback completion) {
+  boost::asio::post(pool, [&loop = loop_, task = std::move(task), completion = std::move(completion)]() mutable {
+    std::exchange(task, nullptr)();  // Releases the task's captures before the completion can run.
+    loop.post(std::move(completion));
+  });
+}
+
+}  // namespace gridse::node

@@ -1,0 +1,53 @@
+#pragma once
+
+// The protocol::Environment of a node process: real clocks, sockets, threads and etcd.
+
+#include <functional>
+#include <memory>
+#include <random>
+#include <string>
+
+#include "net/transport.h"
+#include "node/config.h"
+#include "protocol/environment.h"
+#include "storage/etcd_client.h"
+
+namespace boost::asio {
+class thread_pool;
+}
+
+namespace gridse::node {
+
+class ProcessEnvironment : public protocol::Environment {
+ public:
+  using MessageHandler = std::function<void(const std::string& sender, const protocol::Envelope& message)>;
+
+  // Throws InputError if the node's port is unavailable or a TLS file is invalid.
+  ProcessEnvironment(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node,
+                     MessageHandler on_message);
+  ~ProcessEnvironment() override;
+
+  // Discards the tasks that have not started and waits for the running ones.
+  void stop_tasks();
+
+  [[nodiscard]] std::int64_t get_wall_time_ms() const override;
+  [[nodiscard]] protocol::Duration get_monotonic_time() const override;
+  void set_timer(protocol::Duration delay, protocol::Callback callback) override;
+  std::uint64_t generate_random_number() override;
+  void send_message(const std::string& node_name, const protocol::Envelope& message) override;
+  void run_compute_task(protocol::Callback task, protocol::Callback completion) override;
+  void run_disk_task(protocol::Callback task, protocol::Callback completion) override;
+  void run_transaction(protocol::Transaction transaction, protocol::TransactionCallback callback) override;
+
+ private:
+  void run_task(boost::asio::thread_pool& pool, protocol::Callback task, protocol::Callback completion);
+
+  net::EventLoop& loop_;
+  net::Transport transport_;
+  storage::EtcdClient etcd_client_;
+  std::mt19937_64 random_engine_;
+  std::unique_ptr<boost::asio::thread_pool> compute_pool_;
+  std::unique_ptr<boost::asio::thread_pool> disk_pool_;
+};
+
+}  // namespace gridse::node

@@ -1,0 +1,61 @@
+#include "node/config_file.h"
+
+#include <gmock/gmock.h>
+
+#include "common/file_io.h"
+#include "common/input_error.h"
+#include "node/layout.h"
+#include "support/temporary_directory.h"
+
+namespace gridse::node {
+namespace {
+
+class ConfigFileTest : public ::testing::Test {
+ protected:
+  ConfigFileTest() {
+    config_.nodes = lay_out_local_nodes(2, 7400);
+    config_.cutoffs = {.frames = protocol::Duration(123)};
+    config_.zone_stall = {.zone_id = 7, .duration = protocol::Duration(3000)};
+    config_.tls = {"ca.crt", "machine.crt", "/keys/machine.key"};
+    save_config(path_, config_);
+  }
+
+  void expect_error(const std::string& original, const std::string& replacement, const std::string& message) {
+    save_config(path_, config_);
+    std::string text = read_file(path_);
+    write_file_atomically(path_, text.replace(text.find(original), original.size(), replacement));
+    EXPECT_THAT([&] { load_config(path_); }, ::testing::ThrowsMessage<InputError>(::testing::HasSubstr(message)));
+  }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path path_ = directory_.get_path() / kConfigFileName;
+  ClusterConfig config_ = create_cluster_config(protocol::Duration(500));
+};
+
+TEST_F(ConfigFileTest, RoundTripsAndResolvesRelativePaths) {
+  const ClusterConfig loaded = load_config(path_);
+  EXPECT_EQ(loaded.nodes, config_.nodes);
+  EXPECT_EQ(loaded.secret, config_.secret);
+  EXPECT_EQ(loaded.period.count(), 500);
+  EXPECT_EQ(loaded.describe_cluster().cutoffs.frames.count(), 123);
+  EXPECT_EQ(loaded.zone_stall.value().zone_id, 7);
+  EXPECT_EQ(loaded.tls.value().authority, directory_.get_path() / "ca.crt");
+  EXPECT_EQ(loaded.tls.value().private_key, "/keys/machine.key");
+}
+
+TEST_F(ConfigFileTest, ErrorsNameKeyAndValue) {
+  expect_error("format_version = 1", "format_version = 2", "format_version is 2");
+  expect_error("period_ms = 500", "period_ms = 0.5", "period_ms is 0.5, expected an integer");
+  expect_error("period_ms = 500", "", "period_ms is missing");
+  expect_error("period_ms = 500", "period_ms = 500\nperiod = 1", "unknown key \"period\"");
+  expect_error("period_ms = 500", "period_ms = = 500", "line ");
+  expect_error("zones = 550", "zones = 100", "cutoffs_ms: zones is 100, expected 123 to");
+  expect_error("port = 7402", "port = 70000", "node[0]: port is 70000");
+  expect_error("port = 7402", "port = 7400", "127.0.0.1:7400 is used twice");
+  expect_error("name = 'worker-1'", "name = 'worker-0'", "\"worker-0\" is used twice");
+  expect_error("name = 'worker-1'", "name = '../worker'", "name is \"../worker\"");
+  expect_error("'store'", "'disk'", "role is \"disk\"");
+}
+
+}  // namespace
+}  // namespace gridse::node
