@@ -46,7 +46,7 @@ std::vector<LogEntry<Record>> decode_archive(std::string_view bytes, LogPosition
 
 template <typename Record>
 void read_entries(Environment& environment, BlobClient& blobs, const LogKeys& keys, LogPosition first_position,
-                  std::size_t limit, LogReader::EntriesCallback<Record> callback) {
+                  std::size_t limit, const LogReader::EntriesCallback<Record>& callback) {
   first_position = std::max<LogPosition>(first_position, 0);
   Transaction transaction{
       .on_success = {RangeOperation{keys.get_archive_key(first_position), keys.get_archive_key(kEndPosition), 1},
