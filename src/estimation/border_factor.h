@@ -28,6 +28,9 @@ struct IslandFragment {
 struct BorderFactor {
   std::vector<Id> bus_ids;
   std::vector<Complex> voltages;  // the linearization point, in the sender's own angle frames
+  // The flat start, whose scale and angle are consistent only within a fragment.
+  std::vector<Complex> start_voltages;
+  std::vector<Index> bus_fragments;
   std::vector<Index> bus_parts;
   std::vector<Part> parts;
   std::vector<double> rows;           // [R_bb | d_b], row-major

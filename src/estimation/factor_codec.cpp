@@ -73,6 +73,8 @@ std::string encode_factor(const BorderFactor& factor) {
   wire::BorderFactor message;
   message.mutable_bus_ids()->Assign(factor.bus_ids.begin(), factor.bus_ids.end());
   for (const Complex voltage : factor.voltages) append_complex(message.mutable_voltages(), voltage);
+  for (const Complex voltage : factor.start_voltages) append_complex(message.mutable_start_voltages(), voltage);
+  message.mutable_bus_fragments()->Assign(factor.bus_fragments.begin(), factor.bus_fragments.end());
   message.mutable_bus_parts()->Assign(factor.bus_parts.begin(), factor.bus_parts.end());
   for (const Part& part : factor.parts) {
     wire::Part& entry = *message.add_parts();
@@ -98,15 +100,18 @@ std::string encode_factor(const BorderFactor& factor) {
 BorderFactor decode_factor(std::string_view bytes) {
   const auto message = parse_message<wire::BorderFactor>(bytes);
   BorderFactor factor{.bus_ids = {message.bus_ids().begin(), message.bus_ids().end()},
+                      .bus_fragments = {message.bus_fragments().begin(), message.bus_fragments().end()},
                       .bus_parts = {message.bus_parts().begin(), message.bus_parts().end()},
                       .rows = {message.rows().begin(), message.rows().end()}};
   for (const wire::Part& part : message.parts()) {
     factor.parts.push_back({part.magnitude_count(), part.angle_count(), part.reading_count()});
   }
   require_consistent(factor.bus_parts.size() == factor.bus_ids.size(), "bus_parts");
+  require_consistent(factor.bus_fragments.size() == factor.bus_ids.size(), "bus_fragments");
   for (int bus = 0; bus < message.bus_ids_size(); ++bus) {
     require_consistent(factor.bus_parts[bus] < factor.parts.size(), "bus_parts");
     factor.voltages.push_back(get_complex(message.voltages(), bus));
+    factor.start_voltages.push_back(get_complex(message.start_voltages(), bus));
   }
   for (const std::uint64_t entry : message.generic_rows()) factor.generic_rows.push_back({entry});
   const std::size_t size = factor.get_unknown_count();

@@ -1,6 +1,5 @@
 #include "estimation/feeder_step.h"
 
-#include "estimation/level/down_pass.h"
 #include "estimation/level/start_point.h"
 
 namespace gridse::estimation {
@@ -8,6 +7,7 @@ namespace {
 
 // A zone that disagrees by this much may hide a measurement above the rejection threshold.
 constexpr double kJoinSigmaCount = 3.3;
+constexpr double kWeakBorderSigma = 0.02;
 
 void mark_feeder_border(const FeederModel& model, Problem& problem) {
   for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus) {
@@ -26,6 +26,14 @@ Level stack_factors(const FeederModel& model, std::span<const std::shared_ptr<co
   return {std::move(problem), model.border_tree};
 }
 
+// The noise in a barely determined bus is a large step, which factors from different linearization points turn into
+// errors at well determined buses.
+bool has_weak_border(const Level& level) {
+  const std::size_t size = kUnknownsPerBus * level.get_tree().pattern.border.size();
+  const Posterior given_border(level, std::vector<double>(size), std::vector<double>(size * size));
+  return std::ranges::any_of(given_border.compute_sigmas(), [](double sigma) { return sigma > kWeakBorderSigma; });
+}
+
 void stack_measurements(const FeederModel& model, std::span<const ChiSquare> disagreements, FeederPass& pass) {
   ProblemBuilder builder;
   Index measurement_count = 0;
@@ -37,9 +45,10 @@ void stack_measurements(const FeederModel& model, std::span<const ChiSquare> dis
   }
   Problem problem = builder.take_problem();
   for (std::size_t zone = 0; zone < pass.zones.size(); ++zone) {
-    const std::vector<Complex>& voltages = model.layout.zones[pass.zones[zone]->zone_index].nominal_voltages;
-    for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
-      problem.voltages[pass.joined_zones[zone].buses[bus]] = voltages[bus];
+    const FeederLayout::Zone& layout = model.layout.zones[pass.zones[zone]->zone_index];
+    for (std::size_t bus = 0; bus < layout.bus_ids.size(); ++bus) {
+      problem.voltages[pass.joined_zones[zone].buses[bus]] = layout.nominal_voltages[bus];
+      problem.bus_fragments[pass.joined_zones[zone].buses[bus]] = layout.bus_fragments[bus];
     }
   }
   mark_feeder_border(model, problem);
@@ -62,7 +71,7 @@ FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr
     if (!is_final && zone->consistency != Consistency::kConsistent) is_consistent = false;
     if (model.options.reject_bad_data && disagreements.back().exceeds(kJoinSigmaCount)) is_consistent = false;
   }
-  if (!is_consistent) {
+  if (!is_consistent || has_weak_border(pass.level)) {
     stack_measurements(model, disagreements, pass);
     estimate_level(pass.level, model.select_policy(RejectionPolicy::kMostLikely));
   }
@@ -72,23 +81,6 @@ FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr
     model.mark_phasors(zone->zone_index, zone->level.get_problem().measurements, pass.factor.islands);
   }
   return pass;
-}
-
-FeederPass repeat_feeder_step(const FeederPass& pass, const Correction& correction) {
-  const LevelSolution solution = solve_level(pass.level, correction);
-  FeederPass next = pass;
-  std::vector<const BorderFactor*> factors;
-  for (const Correction& zone_correction : solution.corrections) {
-    auto zone = std::make_shared<ZonePass>(*pass.zones[factors.size()]);
-    zone->level.relinearize(solve_level(zone->level, zone_correction).buses, {});
-    zone->factor = zone->level.build_factor();
-    next.zones[factors.size()] = zone;
-    factors.push_back(&zone->factor);
-  }
-  next.level.relinearize(solution.buses, factors);
-  next.factor = next.level.build_factor();
-  next.factor.islands = pass.factor.islands;
-  return next;
 }
 
 }  // namespace gridse::estimation

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <future>
 
-#include "estimation/feeder_step.h"
+#include "estimation/repeated_step.h"
 #include "estimation/substation_solver.h"
 
 namespace gridse::estimation {
@@ -34,7 +34,14 @@ double compute_largest_change(std::span<const FeederResult> before, std::span<co
 NetworkEstimator::NetworkEstimator(const std::vector<std::shared_ptr<const grid::FeederPlan>>& plans,
                                    const EstimatorOptions& options, unsigned thread_count)
     : options_(options), thread_count_(thread_count) {
-  for (const auto& plan : plans) feeders_.emplace_back(plan, options);
+  update_plans(plans);
+}
+
+void NetworkEstimator::update_plans(const std::vector<std::shared_ptr<const grid::FeederPlan>>& plans) {
+  std::unordered_map<const grid::FeederPlan*, FeederEstimator> previous;
+  for (const FeederEstimator& feeder : feeders_) previous.emplace(&feeder.get_plan(), feeder);
+  feeders_.clear();
+  for (const auto& plan : plans) feeders_.push_back(previous.try_emplace(plan.get(), plan, options_).first->second);
 }
 
 void NetworkEstimator::visit_feeders(const std::function<void(std::size_t)>& visit) const {

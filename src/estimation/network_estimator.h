@@ -13,6 +13,9 @@ class NetworkEstimator {
   NetworkEstimator(const std::vector<std::shared_ptr<const grid::FeederPlan>>& plans, const EstimatorOptions& options,
                    unsigned thread_count);
 
+  // Keeps the compiled state of the feeders whose plan pointer is unchanged.
+  void update_plans(const std::vector<std::shared_ptr<const grid::FeederPlan>>& plans);
+
   // readings[i] belongs to plans[i]. The result does not depend on thread_count.
   [[nodiscard]] std::vector<FeederResult> estimate(std::span<const std::vector<grid::Reading>> readings) const;
 

@@ -5,8 +5,8 @@ namespace gridse::estimation {
 struct EstimatorOptions {
   // When false, no reading is rejected; zones are still marked suspect.
   bool reject_bad_data = true;
-  // A bus whose voltage magnitude has a larger standard deviation is unobservable.
-  double sigma_limit_pu = 0.1;
+  // A magnitude in pu, or an angle in rad, with a larger standard deviation is not published.
+  double sigma_limit_pu = 0.2;
 };
 
 }  // namespace gridse::estimation

@@ -13,7 +13,7 @@ void add_reference_angles(const FeederModel& model, Index zone_index, Problem& p
   std::vector<IslandFragment> fragments = model.layout.fragments;
   model.mark_phasors(zone_index, problem.measurements, fragments);
   for (Index bus = 0; bus < problem.bus_ids.size(); ++bus) {
-    const IslandFragment& fragment = fragments[model.layout.zones[zone_index].bus_fragments[bus]];
+    const IslandFragment& fragment = fragments[problem.bus_fragments[bus]];
     if (fragment.reference_bus == problem.bus_ids[bus] && !fragment.has_phasor) add_reference_angle(problem, bus);
   }
 }
@@ -25,6 +25,7 @@ ZonePass run_zone_step(const FeederModel& model, Index zone_index, std::span<con
   const auto readings = feeder_readings.subspan(model.first_sensors[zone_index], plan.sensors.size());
   Problem problem{.bus_ids = model.layout.zones[zone_index].bus_ids,
                   .voltages = model.layout.zones[zone_index].nominal_voltages,
+                  .bus_fragments = model.layout.zones[zone_index].bus_fragments,
                   .measurements = model.zones[zone_index].build_measurements(readings, model.options)};
   // A zone that holds whole islands has all the information that there is, and finishes by itself.
   const bool is_final = std::ranges::none_of(plan.buses, is_shared);

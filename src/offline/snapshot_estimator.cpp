@@ -42,7 +42,7 @@ void SnapshotEstimator::set_topology(const grid::TopologyChange& change) {
   inverse_change_ = grid::apply_topology_change(change, *index_, *changed_network_);
   change_ = change;
   const grid::NetworkPlan plan = planner_.replan_network(*changed_network_);
-  estimator_ = estimation::NetworkEstimator(plan.get_feeder_plans(), options_.estimator, options_.thread_count);
+  estimator_.update_plans(plan.get_feeder_plans());
 }
 
 SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Reading> readings) const {

@@ -1,5 +1,6 @@
 #include "estimation/level/down_pass.h"
 
+#include "estimation/level/frame_alignment.h"
 #include "estimation/level/posterior.h"
 
 namespace gridse::estimation {
@@ -9,26 +10,6 @@ namespace {
 constexpr double kNoisyAngleSigma = 0.01;
 // A larger difference between two levels' second-order terms comes from a barely determined bus, and is not spread.
 constexpr double kBorderMismatchLimit = 1e-3;
-
-// Returns each part's rotation: the mean angle step of its border buses, or of all its buses if it has no border.
-std::vector<double> compute_rotations(const Problem& problem, std::span<const double> steps) {
-  struct Mean {
-    double sum = 0;
-    double count = 0;
-  };
-  std::vector<std::array<Mean, 2>> means(problem.parts.size());
-  for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus) {
-    Mean& mean = means[problem.bus_parts[bus]][problem.is_border[bus] ? 0 : 1];
-    mean.sum += steps[(kUnknownsPerBus * bus) + 1];
-    ++mean.count;
-  }
-  std::vector<double> rotations;
-  rotations.reserve(means.size());
-  for (const auto& [border, interior] : means) {
-    rotations.push_back(border.count > 0 ? border.sum / border.count : interior.sum / interior.count);
-  }
-  return rotations;
-}
 
 // Inverts the map of frame_alignment.h, then spreads the second-order difference to the given border voltages over the
 // interior, so that the flows through short cables at the border stay consistent.

@@ -72,4 +72,23 @@ void FrameAlignment::linearize_factor(MatrixView<double> rows) const {
   }
 }
 
+std::vector<double> compute_rotations(const Problem& problem, std::span<const double> steps) {
+  struct Mean {
+    double sum = 0;
+    double count = 0;
+  };
+  std::vector<std::array<Mean, 2>> means(problem.parts.size());
+  for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus) {
+    Mean& mean = means[problem.bus_parts[bus]][problem.is_border[bus] ? 0 : 1];
+    mean.sum += steps[(kUnknownsPerBus * bus) + 1];
+    ++mean.count;
+  }
+  std::vector<double> rotations;
+  rotations.reserve(means.size());
+  for (const auto& [border, interior] : means) {
+    rotations.push_back(border.count > 0 ? border.sum / border.count : interior.sum / interior.count);
+  }
+  return rotations;
+}
+
 }  // namespace gridse::estimation

@@ -8,7 +8,7 @@
 // The term j alpha leaves rotation-invariant rows unchanged and is exact for angle readings, so the same map serves
 // factors with and without phasors.
 
-#include "estimation/border_factor.h"
+#include "estimation/level/problem.h"
 
 namespace gridse::estimation {
 
@@ -33,5 +33,8 @@ class FrameAlignment {
   std::vector<double> angles_;      // alpha, by part
   std::vector<double> ratio_sums_;  // the sum of w, which is real, by part
 };
+
+// Returns alpha for each part of a solved problem: the mean angle step of its border buses, or else of all its buses.
+std::vector<double> compute_rotations(const Problem& problem, std::span<const double> steps);
 
 }  // namespace gridse::estimation

@@ -151,8 +151,8 @@ void Level::eliminate_at_start() {
   eliminate_with_prior(1 / kPlausibilitySigma, false);
 }
 
-void Level::relinearize(std::span<const BusSolution> buses, std::span<const BorderFactor* const> factors) {
-  std::ranges::transform(buses, problem_.voltages.begin(), &BusSolution::voltage);
+void Level::relinearize(std::vector<Complex> voltages, std::span<const BorderFactor* const> factors) {
+  problem_.voltages = std::move(voltages);
   for (std::size_t child = 0; child < factors.size(); ++child) problem_.children[child].factor = factors[child];
   eliminate_undamped();
 }
@@ -165,6 +165,8 @@ BorderFactor Level::build_factor() const {
     border_positions[bus] = static_cast<Index>(factor.bus_ids.size());
     factor.bus_ids.push_back(problem_.bus_ids[bus]);
     factor.voltages.push_back(problem_.voltages[bus]);
+    factor.start_voltages.push_back(start_voltages_[bus]);
+    factor.bus_fragments.push_back(problem_.bus_fragments[bus]);
     const auto [entry, is_new] = part_indices.try_emplace(problem_.bus_parts[bus], factor.parts.size());
     if (is_new) factor.parts.push_back(problem_.parts[entry->first]);
     factor.bus_parts.push_back(entry->second);

@@ -43,8 +43,8 @@ class Level {
   // Linearizes at the start point and eliminates with a prior that only excludes impossible voltages.
   void eliminate_at_start();
 
-  // Eliminates again at a solution's voltages, with new factors on the children's same buses.
-  void relinearize(std::span<const BusSolution> buses, std::span<const BorderFactor* const> factors);
+  // Eliminates again at other voltages, with new factors on the children's same buses.
+  void relinearize(std::vector<Complex> voltages, std::span<const BorderFactor* const> factors);
 
   // Requires eliminate_undamped.
   [[nodiscard]] BorderFactor build_factor() const;

@@ -72,6 +72,7 @@ void ProblemBuilder::add_factor(const BorderFactor& factor) {
 Problem ProblemBuilder::take_problem() {
   problem_.is_border.resize(problem_.bus_ids.size());
   problem_.voltages.resize(problem_.bus_ids.size());
+  problem_.bus_fragments.resize(problem_.bus_ids.size());
   return std::move(problem_);
 }
 

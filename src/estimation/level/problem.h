@@ -19,6 +19,7 @@ struct Problem {
   std::vector<Id> bus_ids;
   std::vector<bool> is_border;
   std::vector<Complex> voltages;
+  std::vector<Index> bus_fragments;  // equal for buses that closed branches connect
   MeasurementSet measurements;
   std::vector<ChildFactor> children;
   // Set by find_parts.

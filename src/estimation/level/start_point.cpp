@@ -54,22 +54,26 @@ void join_child_voltages(Problem& problem) {
   }
   std::vector<bool> is_set(holders.size());
   std::vector<Index> queue;
+  Index fragment_count = 0;
   const auto set_voltage = [&](Index bus, Complex voltage) {
     problem.voltages[bus] = voltage;
+    problem.bus_fragments[bus] = fragment_count - 1;
     is_set[bus] = true;
     queue.push_back(bus);
   };
   std::size_t next = 0;
   for (Index root = 0; root < holders.size(); ++root) {
-    if (!is_set[root]) set_voltage(root, holders[root][0].child->factor->voltages[holders[root][0].position]);
+    if (is_set[root]) continue;
+    ++fragment_count;
+    set_voltage(root, holders[root][0].child->factor->start_voltages[holders[root][0].position]);
     for (; next < queue.size(); ++next) {
       const Index bus = queue[next];
       for (const auto [child, position] : holders[bus]) {
         const BorderFactor& factor = *child->factor;
-        const Complex multiplier = problem.voltages[bus] / factor.voltages[position];
+        const Complex multiplier = problem.voltages[bus] / factor.start_voltages[position];
         for (std::size_t other = 0; other < child->buses.size(); ++other) {
-          if (is_set[child->buses[other]] || factor.bus_parts[other] != factor.bus_parts[position]) continue;
-          set_voltage(child->buses[other], multiplier * factor.voltages[other]);
+          if (is_set[child->buses[other]] || factor.bus_fragments[other] != factor.bus_fragments[position]) continue;
+          set_voltage(child->buses[other], multiplier * factor.start_voltages[other]);
         }
       }
     }
@@ -77,11 +81,12 @@ void join_child_voltages(Problem& problem) {
 }
 
 void fit_voltages_to_readings(Problem& problem) {
-  std::vector<Evidence> evidence(problem.parts.size());
+  if (problem.bus_ids.empty()) return;
+  std::vector<Evidence> evidence(std::ranges::max(problem.bus_fragments) + 1);
   for (const Measurement& item : problem.measurements.items) {
     if (item.get_row_count() != 1 || item.state > MeasurementState::kDeferred) continue;
     const Index bus = problem.measurements.get_bus(item);
-    Evidence& part = evidence[problem.bus_parts[bus]];
+    Evidence& part = evidence[problem.bus_fragments[bus]];
     if (item.kind == MeasurementKind::kMagnitude) {
       (item.is_active() ? part.scales : part.unchecked_scales)
           .push_back(item.value.real() / compute_magnitude(problem.voltages[bus]));
@@ -94,7 +99,7 @@ void fit_voltages_to_readings(Problem& problem) {
       const Index bus = child.buses[position];
       const Part& counts = child.factor->parts[child.factor->bus_parts[position]];
       const Complex ratio = child.factor->voltages[position] / problem.voltages[bus];
-      Evidence& part = evidence[problem.bus_parts[bus]];
+      Evidence& part = evidence[problem.bus_fragments[bus]];
       if (counts.magnitude_count > 0) part.scales.push_back(compute_magnitude(ratio));
       if (counts.angle_count > 0) part.rotations.push_back(std::arg(ratio));
     }
@@ -102,7 +107,7 @@ void fit_voltages_to_readings(Problem& problem) {
   std::vector<Complex> multipliers(evidence.size());
   std::ranges::transform(evidence, multipliers.begin(), compute_multiplier);
   for (std::size_t bus = 0; bus < problem.voltages.size(); ++bus) {
-    problem.voltages[bus] *= multipliers[problem.bus_parts[bus]];
+    problem.voltages[bus] *= multipliers[problem.bus_fragments[bus]];
   }
 }
 

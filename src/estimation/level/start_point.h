@@ -7,11 +7,11 @@
 
 namespace gridse::estimation {
 
-// Sets a coordinator's voltages by joining its children's linearization points, each scaled and rotated onto a
+// Sets a coordinator's voltages by joining its children's start points, each scaled and rotated onto a
 // neighbor.
 void join_child_voltages(Problem& problem);
 
-// Scales and rotates each part as a whole to its voltage readings.
+// Scales and rotates each fragment as a whole to its voltage readings.
 void fit_voltages_to_readings(Problem& problem);
 
 }  // namespace gridse::estimation
