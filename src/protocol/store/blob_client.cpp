@@ -128,7 +128,7 @@ class GetBlobsOperation final : public StoreOperation {
     if (!stores.empty() && !reference.digest().empty()) {
       const auto first_index = static_cast<unsigned char>(reference.digest().front()) % std::ssize(stores);
       std::rotate(stores.begin(), stores.begin() + first_index, stores.end());
-      std::stable_partition(stores.begin(), stores.end(), [&](const auto& store) { return !channel_.is_slow(store); });
+      std::partition(stores.begin(), stores.end(), [&](const auto& store) { return !channel_.is_slow(store); });
     }
     return stores;
   }

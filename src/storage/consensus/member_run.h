@@ -38,6 +38,7 @@ class MemberRun {
  private:
   enum class LogAction : std::uint8_t { kKeep, kDiscard };
 
+  void bootstrap_cluster(const protocol::RecoveryPlan& plan);
   void start_etcd(const InitialCluster& initial_cluster, LogAction log_action);
   void schedule_learner_restart(const InitialCluster& initial_cluster, net::Duration timeout);
   void poll_status();

@@ -50,7 +50,7 @@ std::optional<RecoveryPlan> plan_recovery(std::vector<MemberReport> reports, std
   if (empty_count == reports.size()) {
     return make_plan(reports, /*is_bootstrap=*/true);
   }
-  std::ranges::stable_sort(reports, std::greater(), get_log_position);
+  std::ranges::sort(reports, std::greater(), get_log_position);
   const bool had_leader = reports.front().message.log().last_term() > kBootstrapTerm;
   const std::size_t lost_count = count_logs(reports, LogSummary::CORRUPT) + (had_leader ? empty_count : 0);
   if (lost_count > 1 || count_logs(reports, LogSummary::READABLE) == 0) {
