@@ -1,0 +1,83 @@
+#pragma once
+
+// Reads blobs of one type in batches, decodes them off the main thread, and caches them by digest.
+
+#include <fmt/format.h>
+
+#include "common/digest.h"
+#include "protocol/reader/future_cache.h"
+#include "protocol/reader/task_queue.h"
+#include "protocol/scheduling.h"
+#include "protocol/store/blob_client.h"
+
+namespace gridse::protocol {
+
+template <typename Value>
+class BlobLoader {
+ public:
+  using Pointer = std::shared_ptr<const Value>;
+  using Decoder = Value (*)(std::string_view content);
+
+  // `capacity_bytes` limits the stored size of the cached blobs.
+  BlobLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, Decoder decoder, std::size_t capacity_bytes)
+      : blobs_(blobs),
+        tasks_(tasks),
+        decoder_(decoder),
+        cache_(environment, capacity_bytes),
+        misses_(environment, Duration(0), [this](const std::vector<Miss>& misses) { read_blobs(misses); }) {}
+
+  // Fails with UnavailableError if no store returns the blob.
+  Future<Pointer> load_blob(const BlobReference& reference) {
+    return cache_.find_or_load(reference.digest(), [&] {
+      Future<SizedValue<Pointer>> future;
+      misses_.add_item({reference, future});
+      return future;
+    });
+  }
+
+ private:
+  static constexpr Duration kReadTimeout{3000};
+
+  struct Miss {
+    BlobReference reference;
+    Future<SizedValue<Pointer>> future;
+  };
+  using Contents = std::vector<std::optional<std::string>>;
+  using Batch = std::vector<SizedValue<Pointer>>;
+
+  void read_blobs(const std::vector<Miss>& misses) {
+    std::vector<BlobReference> references(misses.size());
+    std::ranges::transform(misses, references.begin(), &Miss::reference);
+    blobs_.get_blobs(std::move(references), kReadTimeout, [this, misses](Contents contents) {
+      const Future<Batch> batch = tasks_.run_task(
+          [decoder = decoder_, contents = std::move(contents)] { return decode_blobs(decoder, contents); });
+      for (std::size_t index = 0; index < misses.size(); ++index) {
+        misses[index].future.set_result(batch.then([index, reference = misses[index].reference](const Batch& values) {
+          if (!values[index].value) {
+            throw UnavailableError(fmt::format("none of the stores {} returned blob {}",
+                                               fmt::join(reference.stores(), ", "), encode_hex(reference.digest())));
+          }
+          return values[index];
+        }));
+      }
+    });
+  }
+
+  static Batch decode_blobs(Decoder decoder, const Contents& contents) {
+    Batch values(contents.size());
+    for (std::size_t index = 0; index < contents.size(); ++index) {
+      if (const std::optional<std::string>& content = contents[index]) {
+        values[index] = {std::make_shared<const Value>(decoder(*content)), content->size()};
+      }
+    }
+    return values;
+  }
+
+  BlobClient& blobs_;
+  TaskQueue& tasks_;
+  Decoder decoder_;
+  FutureCache<Pointer> cache_;
+  Batcher<Miss> misses_;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,26 @@
+#pragma once
+
+// Loads the parts of published estimates. Every blob is reached by its digest from one Publication, so a result cannot
+// mix snapshots or topology versions. A blob that cannot be read fails the whole read.
+
+#include "protocol/reader/plan_loader.h"
+
+namespace gridse::protocol {
+
+class EstimateLoader {
+ public:
+  EstimateLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, PlanLoader& plans);
+
+  // Reads only the shards of the feeders that `filter` can match.
+  Future<Estimate> load_estimate(const Publication& publication, const EstimateFilter& filter);
+  // Returns `estimate` with the inputs of each feeder that has a shard.
+  Future<Estimate> add_inputs(const Estimate& estimate);
+
+ private:
+  PlanLoader& plans_;
+  BlobLoader<Manifest> manifests_;
+  BlobLoader<DecodedShard> shards_;
+  BlobLoader<FeederInputs> inputs_;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,206 @@
+#include "protocol/reader/log_follower.h"
+
+#include "protocol/log_keys.h"
+#include "protocol/messages.pb.h"
+#include "protocol/reader/read_error.h"
+#include "protocol/scheduling.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr std::size_t kRecentRecordLimit = 4096;
+constexpr std::size_t kRecordsPerRead = 512;
+// Both apply only while a reader waits. A poll writes nothing, but may reach an etcd member that lags.
+constexpr Duration kPollInterval{100};
+constexpr Duration kBarrierInterval{1000};
+
+template <typename Record>
+void check_hash_chain(const LogEntry<Record>& previous, const LogEntry<Record>& next) {
+  if (next.record.previous_digest() != previous.digest) {
+    throw std::runtime_error(fmt::format("the {} at position {} does not continue the hash chain from position {}",
+                                         next.record.GetTypeName(), get_position(next.record),
+                                         get_position(previous.record)));
+  }
+}
+
+// Returns the callback for a read of records of which at least one exists.
+template <typename Record>
+LogReader::EntriesCallback<Record> forward_records(const Future<std::vector<Record>>& future) {
+  return [future](const std::optional<std::vector<LogEntry<Record>>>& entries) {
+    if (!entries || entries->empty()) {
+      future.set_error(std::make_exception_ptr(UnavailableError("etcd or the stores did not return the log records")));
+      return;
+    }
+    std::vector<Record> records{entries->front().record};
+    for (std::size_t index = 1; index < entries->size(); ++index) {
+      check_hash_chain((*entries)[index - 1], (*entries)[index]);
+      records.push_back((*entries)[index].record);
+    }
+    future.set_result(std::move(records));
+  };
+}
+
+// Appends the versions from `first_version` to `last_version` to `records`.
+Future<std::monostate> append_topologies(LogReader& log_reader, TopologyVersion first_version,
+                                         TopologyVersion last_version,
+                                         const std::shared_ptr<std::vector<TopologyRecord>>& records) {
+  if (first_version > last_version) {
+    return Future(std::monostate());
+  }
+  const Future<std::vector<TopologyRecord>> page;
+  log_reader.read_topologies(first_version, std::min<std::size_t>(last_version - first_version + 1, kRecordsPerRead),
+                             forward_records(page));
+  return page.then([&log_reader, last_version, records](const std::vector<TopologyRecord>& versions) {
+    records->insert(records->end(), versions.begin(), versions.end());
+    return append_topologies(log_reader, versions.back().version() + 1, last_version, records);
+  });
+}
+
+}  // namespace
+
+void LogFollower::start_polling() {
+  run_periodically(environment_, kBarrierInterval, [this] {
+    if (recent_.empty() || !waiters_.empty()) {
+      read_heads();
+    }
+  });
+  run_periodically(environment_, kPollInterval, [this] {
+    if (!waiters_.empty() || observed_id_ > get_followed_id()) {
+      fetch_next_commits();
+    }
+  });
+}
+
+void LogFollower::handle_message(const Envelope& message) {
+  if (message.has_commit_notice()) {
+    observe_commit(decode_entry<CommitRecord>(message.commit_notice().record(), message.commit_notice().revision()));
+  }
+}
+
+Future<LogHeads> LogFollower::read_heads() {
+  Future<LogHeads> future;
+  log_reader_.read_heads([this, future](const std::optional<LogHeads>& heads) {
+    if (!heads) {
+      future.set_error(std::make_exception_ptr(UnavailableError("the gateway cannot reach a quorum of etcd")));
+      return;
+    }
+    if (heads->commit) {
+      observe_commit(*heads->commit);
+    }
+    future.set_result(*heads);
+  });
+  return future;
+}
+
+Future<Publication> LogFollower::read_latest_publication() {
+  return read_heads().then([](const LogHeads& heads) {
+    if (!heads.commit || !heads.commit->record.has_last_publication()) {
+      throw NotFoundError("no estimate has been published yet");
+    }
+    return heads.commit->record.last_publication();
+  });
+}
+
+Future<std::vector<CommitRecord>> LogFollower::read_commits(SnapshotId first_id, std::size_t limit, Duration wait) {
+  return wait_for_commit(first_id, wait).then([=, this](std::monostate) {
+    if (!recent_.empty() && first_id <= observed_id_) {
+      return read_observed_commits(first_id, limit);
+    }
+    return read_heads().then([=, this](const LogHeads&) { return read_observed_commits(first_id, limit); });
+  });
+}
+
+Future<TopologyRecord> LogFollower::read_topology(std::optional<TopologyVersion> version) {
+  return read_heads().then([this, version](const LogHeads& heads) {
+    if (!heads.topology) {
+      throw UnavailableError("the coordinators have not stored the network yet");
+    }
+    const TopologyRecord& newest = heads.topology->record;
+    if (!version || version == newest.version()) {
+      return Future(newest);
+    }
+    if (version < kInitialTopologyVersion || version > newest.version()) {
+      throw NotFoundError(fmt::format("topology version {} does not exist; the versions are {} to {}", *version,
+                                      kInitialTopologyVersion, newest.version()));
+    }
+    return read_topologies(*version, *version).then([](const auto& records) { return records.front(); });
+  });
+}
+
+Future<std::vector<TopologyRecord>> LogFollower::read_topologies(TopologyVersion first_version,
+                                                                 TopologyVersion last_version) {
+  const auto records = std::make_shared<std::vector<TopologyRecord>>();
+  return append_topologies(log_reader_, first_version, last_version, records).then([records](std::monostate) {
+    return std::move(*records);
+  });
+}
+
+void LogFollower::observe_commit(const CommitEntry& entry) {
+  const SnapshotId snapshot_id = entry.record.snapshot_id();
+  observed_id_ = std::max(observed_id_, snapshot_id);
+  if (recent_.empty() || entry.record.previous_digest() == recent_.rbegin()->second.digest) {
+    append_commit(entry);
+  } else if (snapshot_id > get_followed_id()) {
+    fetch_next_commits();
+  } else if (snapshot_id >= recent_.begin()->first && recent_.lower_bound(snapshot_id)->second.digest != entry.digest) {
+    throw std::runtime_error(fmt::format("the commit log has two different records for snapshot {}", snapshot_id));
+  }
+}
+
+void LogFollower::append_commit(const CommitEntry& entry) {
+  recent_.emplace(entry.record.snapshot_id(), entry);
+  if (recent_.size() > kRecentRecordLimit) {
+    recent_.erase(recent_.begin());
+  }
+  while (!waiters_.empty() && waiters_.begin()->first.first <= get_followed_id()) {
+    waiters_.extract(waiters_.begin()).mapped().set_result(std::monostate());
+  }
+}
+
+void LogFollower::fetch_next_commits() {
+  if (recent_.empty() || std::exchange(is_fetching_, true)) {
+    return;
+  }
+  log_reader_.read_commits(get_followed_id() + 1, kRecordsPerRead,
+                           [this, previous = recent_.rbegin()->second](const auto& entries) {
+                             is_fetching_ = false;
+                             if (!entries || entries->empty()) {
+                               return;
+                             }
+                             check_hash_chain(previous, entries->front());
+                             for (const CommitEntry& entry : *entries) {
+                               observe_commit(entry);
+                             }
+                           });
+}
+
+Future<std::monostate> LogFollower::wait_for_commit(SnapshotId snapshot_id, Duration timeout) {
+  if (timeout == Duration(0) || (!recent_.empty() && snapshot_id <= get_followed_id())) {
+    return Future(std::monostate());
+  }
+  const std::pair key(snapshot_id, waiter_count_++);
+  environment_.set_timer(timeout, [this, key] {
+    if (const auto waiter = waiters_.extract(key)) {
+      waiter.mapped().set_result(std::monostate());
+    }
+  });
+  return waiters_[key];
+}
+
+Future<std::vector<CommitRecord>> LogFollower::read_observed_commits(SnapshotId first_id, std::size_t limit) {
+  std::vector<CommitRecord> records;
+  if (recent_.empty() || first_id > observed_id_) {
+    return Future(records);
+  }
+  if (first_id < recent_.begin()->second.record.first_snapshot_id() || first_id > get_followed_id()) {
+    Future<std::vector<CommitRecord>> future;
+    log_reader_.read_commits(first_id, limit, forward_records(future));
+    return future;
+  }
+  for (auto entry = recent_.lower_bound(first_id); entry != recent_.end() && records.size() < limit; ++entry) {
+    records.push_back(entry->second.record);
+  }
+  return Future(std::move(records));
+}
+
+}  // namespace gridse::protocol

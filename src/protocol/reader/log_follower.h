@@ -1,0 +1,58 @@
+#pragma once
+
+// A gateway's access to the commit log and the topology log. It follows the commit log through the coordinators'
+// notices, and polls etcd in case a notice is lost. A record that does not continue the hash chain throws
+// std::runtime_error on the main thread, which stops the node.
+//
+// Every read reflects all records that were acknowledged before the call, or fails with UnavailableError.
+
+#include <map>
+
+#include "protocol/log_reader.h"
+#include "protocol/reader/future.h"
+
+namespace gridse::protocol {
+
+class LogFollower {
+ public:
+  LogFollower(Environment& environment, BlobClient& blobs)
+      : environment_(environment), log_reader_(environment, blobs) {}
+
+  void start_polling();
+  void handle_message(const Envelope& message);
+
+  // A barrier through etcd's log.
+  Future<LogHeads> read_heads();
+  // Fails with NotFoundError before the first publication.
+  Future<Publication> read_latest_publication();
+  // Returns up to `limit` consecutive records, starting with the first whose snapshot_id is at least `first_id`. The
+  // result is empty only if no such record exists after `wait`.
+  Future<std::vector<CommitRecord>> read_commits(SnapshotId first_id, std::size_t limit, Duration wait = Duration(0));
+
+  // Returns the newest version if `version` is empty. Fails with NotFoundError if the version does not exist.
+  Future<TopologyRecord> read_topology(std::optional<TopologyVersion> version);
+  // Returns every version from `first_version` to `last_version`, which must exist.
+  Future<std::vector<TopologyRecord>> read_topologies(TopologyVersion first_version, TopologyVersion last_version);
+
+ private:
+  [[nodiscard]] SnapshotId get_followed_id() const { return recent_.empty() ? 0 : recent_.rbegin()->first; }
+  void observe_commit(const CommitEntry& entry);
+  void append_commit(const CommitEntry& entry);
+  void fetch_next_commits();
+  // Ready when the followed records reach `snapshot_id`, or after `timeout`.
+  Future<std::monostate> wait_for_commit(SnapshotId snapshot_id, Duration timeout);
+  Future<std::vector<CommitRecord>> read_observed_commits(SnapshotId first_id, std::size_t limit);
+
+  Environment& environment_;
+  LogReader log_reader_;
+  // The end of the verified hash chain, by snapshot_id, without gaps.
+  std::map<SnapshotId, CommitEntry> recent_;
+  // The snapshot_id of the newest record seen. It exceeds get_followed_id() while a gap is being fetched.
+  SnapshotId observed_id_ = 0;
+  bool is_fetching_ = false;
+  // By awaited snapshot ID and sequence number.
+  std::map<std::pair<SnapshotId, std::uint64_t>, Future<std::monostate>> waiters_;
+  std::uint64_t waiter_count_ = 0;
+};
+
+}  // namespace gridse::protocol

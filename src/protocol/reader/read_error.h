@@ -1,0 +1,19 @@
+#pragma once
+
+#include <stdexcept>
+
+namespace gridse::protocol {
+
+// The requested snapshot, version or element does not exist, or is not decided yet.
+class NotFoundError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// etcd or the stores did not answer, or the gateway is overloaded. The read may succeed later or on another gateway.
+class UnavailableError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,33 @@
+#pragma once
+
+// The gateway's read path. Reads use at most three compute threads, which leaves at least one for frames. Bulk reads
+// (histories and network models) have their own thread and caches, so that they neither delay nor evict live estimates.
+
+#include "protocol/reader/estimate_loader.h"
+#include "protocol/reader/log_follower.h"
+
+namespace gridse::protocol {
+
+struct Reader final : Role {
+  explicit Reader(Environment& node_environment) : environment(node_environment) {}
+
+  void start() override { log.start_polling(); }
+  void handle_message(const std::string& sender, const Envelope& message) override {
+    blobs.handle_message(sender, message);
+    log.handle_message(message);
+  }
+
+  Environment& environment;
+  BlobClient blobs{environment};
+  LogFollower log{environment, blobs};
+  TaskQueue tasks{environment, 2};
+  TaskQueue bulk_tasks{environment, 1};
+  PlanLoader plans{environment, blobs, tasks};
+  EstimateLoader estimates{environment, blobs, tasks, plans};
+  EstimateLoader bulk_estimates{environment, blobs, bulk_tasks, plans};
+  // Network files. With a capacity of 0, only the last one is kept.
+  BlobLoader<std::string> models{environment, blobs, bulk_tasks,
+                                 [](std::string_view json) { return std::string(json); }, 0};
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,58 @@
+#pragma once
+
+// Runs tasks on a limited number of the compute threads, so that the others stay free for frames.
+
+#include <deque>
+#include <future>
+
+#include "protocol/environment.h"
+#include "protocol/reader/future.h"
+#include "protocol/reader/read_error.h"
+
+namespace gridse::protocol {
+
+class TaskQueue {
+ public:
+  static constexpr std::size_t kQueuedTaskLimit = 4096;
+
+  TaskQueue(Environment& environment, int thread_limit) : environment_(environment), idle_thread_count_(thread_limit) {}
+
+  // `task` must own all that it reads. Fails with UnavailableError if the queue is full.
+  template <typename Task, typename Result = std::invoke_result_t<Task>>
+  Future<Result> run_task(Task task) {
+    const auto packaged = std::make_shared<std::packaged_task<Result()>>(std::move(task));
+    const Future<std::monostate> completion;
+    if (queue_.size() < kQueuedTaskLimit) {
+      queue_.push_back({[packaged] { (*packaged)(); }, completion});
+      start_next_task();
+    } else {
+      completion.set_error(std::make_exception_ptr(UnavailableError("the gateway's queue of read tasks is full")));
+    }
+    return completion.then([packaged](std::monostate) { return packaged->get_future().get(); });
+  }
+
+ private:
+  struct QueuedTask {
+    Callback task;
+    Future<std::monostate> completion;
+  };
+
+  void start_next_task() {
+    if (queue_.empty() || idle_thread_count_ == 0) {
+      return;
+    }
+    --idle_thread_count_;
+    environment_.run_compute_task(std::move(queue_.front().task), [this, completion = queue_.front().completion] {
+      ++idle_thread_count_;
+      start_next_task();
+      completion.set_result(std::monostate());
+    });
+    queue_.pop_front();
+  }
+
+  Environment& environment_;
+  int idle_thread_count_;
+  std::deque<QueuedTask> queue_;
+};
+
+}  // namespace gridse::protocol
