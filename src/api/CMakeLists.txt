@@ -1,0 +1,1 @@
+gridse_add_module(api gridse_net gridse_protocol gridse_results)

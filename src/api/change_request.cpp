@@ -1,0 +1,80 @@
+#include "api/change_request.h"
+
+#include <map>
+
+#include "common/input_error.h"
+#include "common/json_writer.h"
+#include "grid/json/document.h"
+
+namespace gridse::api {
+namespace {
+
+using Members = std::map<std::string_view, grid::JsonValue>;
+
+Members sort_members(grid::JsonObject object) {
+  Members members;
+  for (const auto [key, value] : object) {
+    if (!members.emplace(key, value).second) {
+      throw InputError("{}: the key occurs twice in one object", key);
+    }
+  }
+  return members;
+}
+
+// JsonDocument limits the depth of the recursion.
+void write_canonical_json(grid::JsonValue value, JsonWriter& writer) {
+  if (const auto object = grid::get_as<grid::JsonObject>(value)) {
+    writer.begin_object();
+    for (const auto& [key, member] : sort_members(*object)) {
+      writer.write_escaped_key(key);
+      write_canonical_json(member, writer);
+    }
+    writer.end_object();
+  } else if (const auto array = grid::get_as<grid::JsonArray>(value)) {
+    writer.begin_array();
+    for (const grid::JsonValue element : *array) {
+      write_canonical_json(element, writer);
+    }
+    writer.end_array();
+  } else {
+    writer.write_raw(simdjson::minify(value));
+  }
+}
+
+template <typename Value>
+Value convert_value(std::string_view name, std::string_view expected, grid::JsonValue value) {
+  const std::optional<Value> converted = grid::get_as<Value>(value);
+  if (!converted) {
+    throw InputError("{}: {}", name, grid::describe_mismatch(expected, value));
+  }
+  return *converted;
+}
+
+}  // namespace
+
+protocol::TopologyChangeRequest parse_change_request(std::string_view body) {
+  const grid::JsonDocument document(body);
+  const Members members = sort_members(convert_value<grid::JsonObject>("the body", "an object", document.get_root()));
+  protocol::TopologyChangeRequest request;
+  for (const auto& [key, value] : members) {
+    if (key == "request_id") {
+      request.request_id = convert_value<std::string_view>(key, "a string", value);
+    } else if (key == "update") {
+      JsonWriter writer;
+      write_canonical_json(value, writer);
+      request.update_json = writer.take_text();
+    } else if (key != "effective_time_ms") {
+      throw InputError("unknown field \"{}\"; expected request_id, effective_time_ms or update", key);
+    } else if (!value.is_null()) {
+      request.effective_time_ms = convert_value<std::int64_t>(key, "an integer", value);
+    }
+  }
+  for (const std::string_view key : {"request_id", "update"}) {
+    if (!members.contains(key)) {
+      throw InputError("{}: the field is required", key);
+    }
+  }
+  return request;
+}
+
+}  // namespace gridse::api

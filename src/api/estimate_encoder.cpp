@@ -1,0 +1,63 @@
+#include "api/estimate_encoder.h"
+
+namespace gridse::api {
+namespace {
+
+std::string make_cache_key(const protocol::Publication& publication, const EstimateQuery& query) {
+  return fmt::format("estimate/{}/{}/{}/{}/{}{}", publication.snapshot_id(), query.view.name, query.format.media_type,
+                     format_filter(query.filter), query.table_name.has_value(), query.table_name.value_or(""));
+}
+
+Report make_report(const protocol::Publication& publication, const protocol::Estimate& estimate,
+                   const EstimateQuery& query) {
+  Report report{describe_publication(publication),
+                query.view.make_tables(select_zones(estimate, query.filter), query.filter)};
+  report.metadata["missing_streams"] = estimate.manifest->missing_streams();
+  report.metadata["conflicting_streams"] = estimate.manifest->conflicting_streams();
+  if (query.table_name) {
+    report.tables = {report.get_table(*query.table_name)};
+  }
+  return report;
+}
+
+}  // namespace
+
+protocol::EstimateFilter parse_filter(const Request& request) {
+  return {request.get_ids("feeder"), request.get_ids("zone"), request.get_ids("bus")};
+}
+
+std::string format_filter(const protocol::EstimateFilter& filter) {
+  return fmt::format("{};{};{};{}", fmt::join(filter.feeder_ids, ","), fmt::join(filter.zone_ids, ","),
+                     fmt::join(filter.bus_ids, ","), filter.allows_absent_ids);
+}
+
+Json describe_publication(const protocol::Publication& publication) {
+  return {{"snapshot_id", publication.snapshot_id()},
+          {"topology_version", publication.topology_version()},
+          {"status", "published"}};
+}
+
+Json describe_skip(protocol::SnapshotId snapshot_id, const protocol::CommitRecord& record) {
+  return {{"snapshot_id", snapshot_id}, {"status", "skipped"}, {"reason", record.skip_reason()}};
+}
+
+protocol::SizedValue<net::SharedBytes> make_cached_body(std::string body) {
+  const std::size_t byte_count = body.capacity();
+  return {net::share_bytes(std::move(body)), byte_count};
+}
+
+Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Publication& publication,
+                                                          const EstimateQuery& query) {
+  return bodies_.find_or_load(make_cache_key(publication, query), [&] {
+    Future<protocol::Estimate> loaded = reader_.estimates.load_estimate(publication, query.filter);
+    if (query.view.needs_inputs) {
+      loaded = loaded.then([this](const auto& estimate) { return reader_.estimates.add_inputs(estimate); });
+    }
+    return loaded.then([this, publication, query](const protocol::Estimate& estimate) {
+      return reader_.tasks.run_task(
+          [=] { return make_cached_body(query.format.encode_report(make_report(publication, estimate, query))); });
+    });
+  });
+}
+
+}  // namespace gridse::api

@@ -1,0 +1,51 @@
+#pragma once
+
+// Encodes published estimates off the main thread. Readers with equal queries share one encoding and one buffer. The
+// bytes are a pure function of the publication and the query.
+
+#include "api/http/report_format.h"
+#include "api/http/router.h"
+#include "api/report/voltage_tables.h"
+#include "protocol/reader/reader.h"
+
+namespace gridse::api {
+
+// One set of tables that can be derived from an estimate.
+struct EstimateView {
+  std::string_view name;
+  std::vector<Table> (*make_tables)(const std::vector<SelectedZone>&, const protocol::EstimateFilter&) = nullptr;
+  bool needs_inputs = false;
+};
+
+inline constexpr EstimateView kVoltageView{"voltages", make_voltage_tables};
+
+struct EstimateQuery {
+  EstimateView view = kVoltageView;
+  protocol::EstimateFilter filter;
+  std::optional<std::string> table_name;  // all tables if empty
+  ReportFormat format = kJsonFormat;
+};
+
+// Reads the parameters `feeder`, `zone` and `bus`.
+protocol::EstimateFilter parse_filter(const Request& request);
+// Returns different text for different filters, for use in a cache key.
+std::string format_filter(const protocol::EstimateFilter& filter);
+
+Json describe_publication(const protocol::Publication& publication);
+Json describe_skip(protocol::SnapshotId snapshot_id, const protocol::CommitRecord& record);
+
+using BodyCache = protocol::FutureCache<net::SharedBytes>;
+protocol::SizedValue<net::SharedBytes> make_cached_body(std::string body);
+
+class EstimateEncoder {
+ public:
+  EstimateEncoder(protocol::Reader& reader, BodyCache& bodies) : reader_(reader), bodies_(bodies) {}
+
+  Future<net::SharedBytes> encode_estimate(const protocol::Publication& publication, const EstimateQuery& query);
+
+ private:
+  protocol::Reader& reader_;
+  BodyCache& bodies_;
+};
+
+}  // namespace gridse::api

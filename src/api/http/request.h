@@ -1,0 +1,44 @@
+#pragma once
+
+// A request with its target decoded. Every accessor throws an InputError that names the parameter and its value.
+
+#include <limits>
+#include <map>
+#include <set>
+
+#include "grid/types.h"
+#include "net/http_message.h"
+
+namespace gridse::api {
+
+// Both ends are inclusive. The default covers the integers that every JSON parser represents exactly.
+struct IntegerRange {
+  std::int64_t minimum = 0;
+  std::int64_t maximum = (std::int64_t{1} << 53) - 1;
+};
+inline constexpr IntegerRange kIdRange{std::numeric_limits<Id>::min(), std::numeric_limits<Id>::max()};
+inline constexpr std::size_t kIdListLimit = 1000;
+
+std::int64_t parse_integer(std::string_view name, std::string_view text, IntegerRange range = {});
+// Splits at every `separator`, and trims spaces from the parts.
+std::vector<std::string> split_text(std::string_view text, char separator);
+
+struct Request {
+  explicit Request(net::HttpRequest http_request);
+
+  // These three refuse a repeated parameter.
+  [[nodiscard]] std::optional<std::string> find_text(const std::string& name) const;
+  [[nodiscard]] std::optional<std::int64_t> find_integer(const std::string& name, IntegerRange range = {}) const;
+  [[nodiscard]] bool get_flag(const std::string& name) const;
+  // Returns std::nullopt for the value "latest".
+  [[nodiscard]] std::optional<std::int64_t> get_integer_or_latest(const std::string& name) const;
+  // Accepts comma-separated values and repetition.
+  [[nodiscard]] std::set<Id> get_ids(const std::string& name) const;
+
+  net::HttpRequest message;
+  std::vector<std::string> path_segments;
+  // The query parameters, to which the router adds the path parameters.
+  std::multimap<std::string, std::string> parameters;
+};
+
+}  // namespace gridse::api

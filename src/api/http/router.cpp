@@ -1,0 +1,86 @@
+#include "api/http/router.h"
+
+#include "api/http/response.h"
+
+namespace gridse::api {
+namespace {
+
+bool is_parameter(const std::string& segment) { return segment.starts_with('{'); }
+
+void check_query_parameters(const Route& route, const Request& request) {
+  for (const auto& [name, value] : request.parameters) {
+    if (std::ranges::find(route.query_parameters, name) == route.query_parameters.end()) {
+      throw InputError("unknown query parameter \"{}\"; {} takes [{}]", name, route.path,
+                       fmt::join(route.query_parameters, ", "));
+    }
+  }
+}
+
+}  // namespace
+
+void Router::add_route(Route route) {
+  entries_.push_back({split_text(std::string_view(route.path).substr(1), '/'), std::move(route)});
+}
+
+std::optional<net::HttpResponse> Router::check_headers(const net::HttpRequest& message) const {
+  try {
+    Request request(message);
+    resolve_route(request);
+    return std::nullopt;
+  } catch (const std::exception&) {
+    return make_problem_response(std::current_exception());
+  }
+}
+
+void Router::handle_request(net::HttpRequest message, const Responder& responder) const {
+  try {
+    Request request(std::move(message));
+    const Route& route = resolve_route(request);
+    if (const auto* start_stream = std::get_if<Route::StreamHandler>(&route.handler)) {
+      (*start_stream)(request, responder);
+      return;
+    }
+    std::get<Route::Handler>(route.handler)(request).on_ready([responder](const Future<net::HttpResponse>& ready) {
+      responder->send_response(ready.get_error() ? make_problem_response(ready.get_error()) : ready.get_value());
+    });
+  } catch (const std::exception&) {
+    responder->send_response(make_problem_response(std::current_exception()));
+  }
+}
+
+const Route& Router::resolve_route(Request& request) const {
+  const auto& [path_segments, route] = find_entry(request);
+  if (route.role) {
+    check_role(access_.authenticate_client(request.message.headers), *route.role);
+  }
+  check_query_parameters(route, request);
+  for (std::size_t index = 0; index < path_segments.size(); ++index) {
+    if (const std::string& segment = path_segments[index]; is_parameter(segment)) {
+      request.parameters.emplace(segment.substr(1, segment.size() - 2), request.path_segments[index]);
+    }
+  }
+  return route;
+}
+
+const Router::Entry& Router::find_entry(const Request& request) const {
+  const auto matches_segment = [](const std::string& pattern, const std::string& segment) {
+    return is_parameter(pattern) ? !segment.empty() : pattern == segment;
+  };
+  std::set<std::string_view> allowed_methods;
+  for (const Entry& entry : entries_) {
+    if (std::ranges::equal(entry.path_segments, request.path_segments, matches_segment)) {
+      if (entry.route.method == request.message.method) {
+        return entry;
+      }
+      allowed_methods.insert(entry.route.method);
+    }
+  }
+  if (allowed_methods.empty()) {
+    throw HttpError(404, fmt::format("no route matches the path /{}", fmt::join(request.path_segments, "/")));
+  }
+  const std::string allow = fmt::format("{}", fmt::join(allowed_methods, ", "));
+  throw HttpError(405, fmt::format("expected the method {}, got {}", allow, request.message.method),
+                  {{"Allow", allow}});
+}
+
+}  // namespace gridse::api

@@ -1,0 +1,50 @@
+#include "api/report/selected_zone.h"
+
+#include "protocol/slices.h"
+
+namespace gridse::api {
+namespace {
+
+bool matches_filter(const SelectedZone& zone, const protocol::EstimateFilter& filter) {
+  const auto is_selected = [&](const grid::PlanNode& node) {
+    return zone.owns_node(node) && filter.bus_ids.contains(node.id);
+  };
+  return (filter.zone_ids.empty() || filter.zone_ids.contains(zone.plan->id)) &&
+         (filter.bus_ids.empty() || std::ranges::any_of(zone.plan->nodes, is_selected));
+}
+
+void attach_readings(const protocol::FeederInputs& inputs, std::span<SelectedZone> feeder_zones) {
+  std::size_t sensor_count = 0;
+  for (const SelectedZone& zone : feeder_zones) {
+    sensor_count += zone.plan->sensors.size();
+  }
+  const std::vector<grid::Reading> readings = protocol::assemble_readings(inputs, sensor_count);
+  auto first = readings.begin();
+  for (SelectedZone& zone : feeder_zones) {
+    const auto last = first + std::ssize(zone.plan->sensors);
+    if (!zone.is_stale()) {
+      zone.readings.assign(first, last);
+    }
+    first = last;
+  }
+}
+
+}  // namespace
+
+std::vector<SelectedZone> select_zones(const protocol::Estimate& estimate, const protocol::EstimateFilter& filter) {
+  static const estimation::ZoneResult stale_result{.status = estimation::ZoneStatus::kStale};
+  std::vector<SelectedZone> zones;
+  for (const protocol::FeederEstimate& feeder : estimate.feeders) {
+    const std::vector<grid::ZonePlan>& plans = feeder.plan->zones;
+    for (std::size_t index = 0; index < plans.size(); ++index) {
+      zones.push_back({&feeder, &plans[index], feeder.shard ? &feeder.shard->result.zones.at(index) : &stale_result});
+    }
+    if (feeder.inputs) {
+      attach_readings(*feeder.inputs, std::span(zones).last(plans.size()));
+    }
+  }
+  std::erase_if(zones, [&filter](const SelectedZone& zone) { return !matches_filter(zone, filter); });
+  return zones;
+}
+
+}  // namespace gridse::api

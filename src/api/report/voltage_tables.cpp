@@ -1,0 +1,98 @@
+#include "api/report/voltage_tables.h"
+
+namespace gridse::api {
+namespace {
+
+struct BusRow {
+  Id id = 0;
+  Id zone_id = 0;
+  bool is_owned = false;
+  bool is_border = false;
+  estimation::BusEstimate bus;
+};
+
+// Returns the rows for which is_selected(zone, node) holds, ascending by ID.
+template <typename Predicate>
+std::vector<BusRow> collect_bus_rows(const std::vector<SelectedZone>& zones, Predicate is_selected) {
+  std::vector<BusRow> rows;
+  for (const SelectedZone& zone : zones) {
+    for (const grid::PlanNode& node : zone.plan->nodes) {
+      if (is_selected(zone, node)) {
+        rows.push_back({node.id, zone.plan->id, zone.owns_node(node),
+                        zone.plan->buses[node.bus].scope != grid::BusScope::kZone, zone.get_bus_estimate(node)});
+      }
+    }
+  }
+  std::ranges::sort(rows, {}, [](const BusRow& row) { return row.id; });
+  return rows;
+}
+
+TableBuilder<BusRow> start_bus_table(const std::vector<BusRow>& rows) {
+  TableBuilder table("buses", rows);
+  table.add_column("id", &BusRow::id);
+  table.add_column("status", [](const BusRow& row) { return results::get_status_name(row.bus.status); });
+  add_voltage_columns(table);
+  return table;
+}
+
+std::optional<std::int64_t> find_last_fresh_snapshot_id(const SelectedZone& zone) {
+  for (const protocol::StaleZone& stale_zone : zone.feeder->manifest->stale_zones()) {
+    if (stale_zone.zone_id() == zone.plan->id && stale_zone.has_last_fresh_snapshot_id()) {
+      return stale_zone.last_fresh_snapshot_id();
+    }
+  }
+  return std::nullopt;
+}
+
+Table make_zone_table(const std::vector<SelectedZone>& zones) {
+  TableBuilder table("zones", zones, JsonLayout::kRows);
+  table.add_column("id", [](const SelectedZone& zone) { return zone.plan->id; });
+  table.add_column("feeder_id", [](const SelectedZone& zone) { return zone.feeder->plan->id; });
+  table.add_column("status", [](const SelectedZone& zone) { return results::get_status_name(zone.result->status); });
+  table.add_column("suspect", [](const SelectedZone& zone) { return zone.result->suspicion.has_value(); });
+  table.add_column("suspect_reason", [](const SelectedZone& zone) {
+    return zone.result->suspicion ? results::get_reason_name(zone.result->suspicion->reason) : "";
+  });
+  table.add_column("suspect_element_id", [](const SelectedZone& zone) {
+    return zone.result->suspicion ? zone.result->suspicion->element_id : std::nullopt;
+  });
+  const auto add_statistic = [&table](std::string name, double estimation::ZoneResult::* member) {
+    table.add_column(std::move(name), [member](const SelectedZone& zone) {
+      return zone.is_stale() ? std::nullopt : std::optional(zone.result->*member);
+    });
+  };
+  add_statistic("border_disagreement_sigma", &estimation::ZoneResult::border_disagreement_sigma);
+  add_statistic("cost", &estimation::ZoneResult::cost);
+  add_statistic("degrees_of_freedom", &estimation::ZoneResult::degrees_of_freedom);
+  table.add_column("last_fresh_snapshot_id", find_last_fresh_snapshot_id);
+  return table.take_table();
+}
+
+std::vector<Table> append_zone_table(Table buses, const std::vector<SelectedZone>& zones) {
+  std::vector<Table> tables;
+  tables.push_back(std::move(buses));
+  tables.push_back(make_zone_table(zones));
+  return tables;
+}
+
+}  // namespace
+
+std::vector<Table> make_voltage_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter) {
+  const std::vector<BusRow> rows = collect_bus_rows(zones, [&](const SelectedZone& zone, const grid::PlanNode& node) {
+    return zone.owns_node(node) && (filter.bus_ids.empty() || filter.bus_ids.contains(node.id));
+  });
+  TableBuilder table = start_bus_table(rows);
+  table.add_column("zone_id", &BusRow::zone_id);
+  return append_zone_table(table.take_table(), zones);
+}
+
+std::vector<Table> make_zone_tables(const std::vector<SelectedZone>& zones,
+                                    const protocol::EstimateFilter& /*filter*/) {
+  const std::vector<BusRow> rows = collect_bus_rows(zones, [](const auto&, const auto&) { return true; });
+  TableBuilder table = start_bus_table(rows);
+  table.add_column("owned", &BusRow::is_owned);
+  table.add_column("border", &BusRow::is_border);
+  return append_zone_table(table.take_table(), zones);
+}
+
+}  // namespace gridse::api

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "api/report/report.h"
+#include "api/report/selected_zone.h"
+#include "results/status_names.h"
+
+namespace gridse::api {
+
+// Returns the tables `buses`, with each selected bus once from the zone that owns it, ascending by ID, and `zones`.
+std::vector<Table> make_voltage_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter);
+
+// The same with every bus that the zones hold, as each zone itself reported it, and the columns `owned` and `border`.
+std::vector<Table> make_zone_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter);
+
+// Adds the published values of `Row::bus`, an estimation::BusEstimate.
+template <typename Row>
+void add_voltage_columns(TableBuilder<Row>& table) {
+  using Status = estimation::BusStatus;
+  const auto add_value = [&table](std::string name, double estimation::BusEstimate::* member, bool needs_angle) {
+    table.add_column(std::move(name), [=](const Row& row) {
+      const bool is_known = row.bus.status == Status::kEstimated || row.bus.status == Status::kDeenergized ||
+                            (row.bus.status == Status::kMagnitudeOnly && !needs_angle);
+      return is_known ? std::optional(row.bus.*member) : std::nullopt;
+    });
+  };
+  add_value("u_pu", &estimation::BusEstimate::u_pu, false);
+  add_value("u_angle", &estimation::BusEstimate::u_angle, true);
+  add_value("u_sigma_pu", &estimation::BusEstimate::u_sigma_pu, false);
+  table.add_column("reason", [](const Row& row) {
+    return row.bus.reason == estimation::StatusReason::kNone ? "" : results::get_reason_name(row.bus.reason);
+  });
+}
+
+}  // namespace gridse::api

@@ -1,0 +1,158 @@
+// Server-sent events. A subscription is a cursor into the commit log that advances only when the client's socket has
+// accepted the previous event, so a slow client misses no outcome and occupies the memory of one event.
+
+#include "api/routes/routes.h"
+
+namespace gridse::api {
+namespace {
+
+using protocol::CommitRecord;
+using protocol::SnapshotId;
+
+constexpr protocol::Duration kKeepAliveInterval{3000};
+constexpr int kSkipsPerWrite = 256;
+
+std::string format_event(SnapshotId snapshot_id, const Json& data) {
+  return fmt::format("id: {}\ndata: {}\n\n", snapshot_id, format_json(data));
+}
+
+class Subscription : public std::enable_shared_from_this<Subscription> {
+ public:
+  Subscription(Services& services, Responder responder, std::optional<EstimateQuery> query, SnapshotId after_id,
+               std::function<void(const std::shared_ptr<Subscription>&)> on_end)
+      : services_(services),
+        responder_(std::move(responder)),
+        query_(std::move(query)),
+        next_id_(services.cluster.round_up_to_snapshot(after_id + 1)),
+        on_end_(std::move(on_end)) {}
+
+  void start_stream() {
+    responder_->start_stream(200, make_headers("text/event-stream"), bind_weakly(&Subscription::end_stream));
+    responder_->set_drain_handler(bind_weakly(&Subscription::read_next_outcome));
+    responder_->write_stream(net::share_bytes(": connected\n\n"));
+  }
+
+ private:
+  using Buffers = std::vector<net::SharedBytes>;
+
+  template <typename... Arguments>
+  std::function<void(Arguments...)> bind_weakly(void (Subscription::*method)(Arguments...)) {
+    return [weak = weak_from_this(), method](Arguments... arguments) {
+      if (const auto self = weak.lock()) {
+        (*self.*method)(arguments...);
+      }
+    };
+  }
+
+  void read_next_outcome() {
+    if (!std::exchange(is_reading_, true)) {
+      services_.reader.log.read_commits(next_id_, 1, kKeepAliveInterval)
+          .on_ready(bind_weakly(&Subscription::handle_records));
+    }
+  }
+
+  void handle_records(const Future<std::vector<CommitRecord>>& ready) {
+    ready.then([this](const auto& records) { return encode_events(records); })
+        .on_ready(bind_weakly(&Subscription::write_events));
+  }
+
+  // Advances the cursor past the events that it returns.
+  Future<Buffers> encode_events(const std::vector<CommitRecord>& records) {
+    if (records.empty()) {
+      return Future(Buffers{net::share_bytes(": keep-alive\n\n")});
+    }
+    if (!protocol::is_published(records.front())) {
+      return Future(Buffers{net::share_bytes(encode_skips(records.front()))});
+    }
+    const protocol::Publication& publication = records.front().last_publication();
+    const SnapshotId snapshot_id = publication.snapshot_id();
+    next_id_ = snapshot_id + services_.cluster.period.count();
+    if (!query_) {
+      return Future(Buffers{net::share_bytes(format_event(snapshot_id, describe_publication(publication)))});
+    }
+    return services_.encoder.encode_estimate(publication, *query_).then([snapshot_id](const net::SharedBytes& body) {
+      return Buffers{net::share_bytes(fmt::format("id: {}\ndata: ", snapshot_id)), body, net::share_bytes("\n\n")};
+    });
+  }
+
+  std::string encode_skips(const CommitRecord& record) {
+    std::string events;
+    next_id_ = std::max(next_id_, record.first_snapshot_id());
+    for (int count = 0; count < kSkipsPerWrite && next_id_ <= record.snapshot_id(); ++count) {
+      events += format_event(next_id_, describe_skip(next_id_, record));
+      next_id_ += services_.cluster.period.count();
+    }
+    return events;
+  }
+
+  void write_events(const Future<Buffers>& ready) {
+    if (ready.get_error()) {
+      // A comment, so that every `data` line of the stream is an outcome.
+      const net::SharedBytes problem = make_problem_response(ready.get_error()).body;
+      responder_->write_stream(net::share_bytes(fmt::format(": error {}\n\n", *problem)));
+      end_stream();
+      return;
+    }
+    for (const net::SharedBytes& buffer : ready.get_value()) {
+      responder_->write_stream(buffer);
+    }
+    is_reading_ = false;
+  }
+
+  void end_stream() { on_end_(shared_from_this()); }
+
+  Services& services_;
+  Responder responder_;
+  std::optional<EstimateQuery> query_;  // empty if the events carry no values
+  SnapshotId next_id_;
+  std::function<void(const std::shared_ptr<Subscription>&)> on_end_;
+  bool is_reading_ = false;
+};
+
+using Subscriptions = std::set<std::shared_ptr<Subscription>>;
+
+std::optional<EstimateQuery> parse_value_query(const Request& request) {
+  protocol::EstimateFilter filter = parse_filter(request);
+  // A switch may remove a feeder or a zone for some snapshots, which must not end the stream.
+  filter.allows_absent_ids = !filter.feeder_ids.empty() || !filter.zone_ids.empty();
+  if (request.get_flag("values")) {
+    return EstimateQuery{.filter = std::move(filter)};
+  }
+  return std::nullopt;
+}
+
+void subscribe_to_events(Services& services, Subscriptions& subscriptions, const Request& request,
+                         const Responder& responder) {
+  std::optional<SnapshotId> after_id = request.find_integer("after");
+  if (const auto header = net::find_header(request.message.headers, "Last-Event-ID"); header && !header->empty()) {
+    after_id = parse_integer("Last-Event-ID", *header);
+  }
+  services.reader.log.read_heads().on_ready(
+      [&services, &subscriptions, responder, after_id, query = parse_value_query(request)](const auto& heads) {
+        if (heads.get_error()) {
+          responder->send_response(make_problem_response(heads.get_error()));
+          return;
+        }
+        const std::optional<protocol::CommitEntry>& head = heads.get_value().commit;
+        const auto subscription = std::make_shared<Subscription>(
+            services, responder, query, after_id.value_or(head ? head->record.snapshot_id() : 0),
+            [&subscriptions](const std::shared_ptr<Subscription>& ended) { subscriptions.erase(ended); });
+        subscriptions.insert(subscription);
+        subscription->start_stream();
+      });
+}
+
+}  // namespace
+
+void add_event_routes(Router& router, Services& services) {
+  const auto subscriptions = std::make_shared<Subscriptions>();
+  router.add_route({"GET",
+                    "/v1/events",
+                    AccessRole::kViewer,
+                    {"after", "values", "feeder", "zone", "bus"},
+                    [&services, subscriptions](const Request& request, const Responder& responder) {
+                      subscribe_to_events(services, *subscriptions, request, responder);
+                    }});
+}
+
+}  // namespace gridse::api

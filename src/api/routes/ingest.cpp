@@ -1,0 +1,75 @@
+#include "api/change_request.h"
+#include "api/routes/routes.h"
+
+namespace gridse::api {
+namespace {
+
+using protocol::IngestStatus;
+
+constexpr std::size_t kChangeSizeLimit = std::size_t{1} << 20;
+
+// `result` is a FrameResult or a TopologyChangeResult.
+template <typename Result>
+void throw_if_refused(const Result& result) {
+  switch (result.status) {
+    case IngestStatus::kAccepted:
+    case IngestStatus::kLate:
+      return;
+    case IngestStatus::kInvalid:
+      throw HttpError(400, result.message);
+    case IngestStatus::kConflict:
+      throw HttpError(409, result.message);
+    case IngestStatus::kOverloaded:
+      throw HttpError(429, result.message);
+    case IngestStatus::kUnavailable:
+      throw HttpError(503, result.message);
+  }
+}
+
+Future<net::HttpResponse> post_frame(Services& services, const Request& request) {
+  const protocol::SnapshotId snapshot_id = request.find_integer("snapshot_id").value();
+  const std::string stream = request.find_text("stream").value();
+  const Future<protocol::FrameResult> submitted;
+  services.ingest->submit_frame(snapshot_id, stream, *request.message.body,
+                                [submitted](const protocol::FrameResult& result) { submitted.set_result(result); });
+  return submitted.then([=](const protocol::FrameResult& result) {
+    throw_if_refused(result);
+    const char* status = result.status == IngestStatus::kLate ? "late" : "received";
+    return make_json_response({{"snapshot_id", snapshot_id}, {"stream", stream}, {"status", status}}, 202);
+  });
+}
+
+Future<net::HttpResponse> post_topology_change(Services& services, const Request& request) {
+  if (const std::size_t size = request.message.body->size(); size > kChangeSizeLimit) {
+    throw HttpError(413, fmt::format("the body has {} bytes; the limit is {}", size, kChangeSizeLimit));
+  }
+  const Future<protocol::TopologyChangeResult> submitted;
+  services.ingest->submit_topology_change(parse_change_request(*request.message.body),
+                                          [submitted](const auto& result) { submitted.set_result(result); });
+  return submitted.then([](const protocol::TopologyChangeResult& result) {
+    throw_if_refused(result);
+    return make_json_response(describe_topology_record(result.record));
+  });
+}
+
+Future<net::HttpResponse> get_readiness(Services& services, const Request& /*request*/) {
+  if (const std::optional<std::string> reason = services.ingest->find_unready_reason()) {
+    throw HttpError(503, *reason);
+  }
+  return Future(make_json_response({{"status", "ready"}}));
+}
+
+}  // namespace
+
+void add_ingest_routes(Router& router, Services& services) {
+  router.add_route({"GET", "/readyz", std::nullopt, {}, bind_services(get_readiness, services)});
+  router.add_route({"POST",
+                    "/v1/snapshots/{snapshot_id}/streams/{stream}",
+                    AccessRole::kIngest,
+                    {},
+                    bind_services(post_frame, services)});
+  router.add_route(
+      {"POST", "/v1/topology/changes", AccessRole::kOperator, {}, bind_services(post_topology_change, services)});
+}
+
+}  // namespace gridse::api

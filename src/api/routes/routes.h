@@ -1,0 +1,44 @@
+#pragma once
+
+// The routes of docs/openapi.yaml, one file per resource.
+
+#include "api/estimate_encoder.h"
+#include "protocol/gateway/ingest.h"
+
+namespace gridse::api {
+
+// The state that the routes share. It outlives the router and every pending callback.
+struct Services {
+  static constexpr std::size_t kBodyCacheBytes = std::size_t{64} << 20;
+
+  Services(protocol::Environment& environment, protocol::ClusterDescription description)
+      : cluster(std::move(description)), ingest(protocol::make_ingest(environment, cluster)), reader(environment) {}
+
+  protocol::ClusterDescription cluster;
+  std::unique_ptr<protocol::Ingest> ingest;
+  protocol::Reader reader;
+  BodyCache bodies{reader.environment, kBodyCacheBytes};
+  EstimateEncoder encoder{reader, bodies};
+};
+
+inline Future<net::HttpResponse> respond_with_body(const Future<net::SharedBytes>& body,
+                                                   std::string_view media_type = kJsonMediaType) {
+  return body.then(
+      [media_type](const net::SharedBytes& bytes) { return net::HttpResponse{200, make_headers(media_type), bytes}; });
+}
+
+// Returns `handler` with `services` as its first argument.
+template <typename Result, typename... Arguments>
+std::function<Result(Arguments...)> bind_services(Result (*handler)(Services&, Arguments...), Services& services) {
+  return std::bind_front(handler, std::ref(services));
+}
+
+// Returns the members of a topology version that come from its log record.
+Json describe_topology_record(const protocol::TopologyRecord& record);
+
+void add_ingest_routes(Router& router, Services& services);
+void add_estimate_routes(Router& router, Services& services);
+void add_event_routes(Router& router, Services& services);
+void add_topology_routes(Router& router, Services& services);
+
+}  // namespace gridse::api

@@ -1,0 +1,159 @@
+#include "api/routes/routes.h"
+#include "grid/network_json.h"
+#include "grid/topology_change.h"
+
+namespace gridse::api {
+namespace {
+
+using protocol::TopologyRecord;
+
+constexpr std::int64_t kChangesPerPage = 1000;
+
+void write_feeder(const protocol::Layout& layout, const protocol::FeederLayout& feeder, JsonWriter& writer) {
+  writer.begin_object();
+  writer.write_member("id", feeder.feeder_id());
+  writer.write_member("zone_ids", feeder.zone_ids());
+  writer.write_key("streams");
+  writer.begin_array();
+  for (const std::uint32_t stream : feeder.streams()) {
+    writer.write_value(layout.stream_names().at(stream));
+  }
+  writer.end_array();
+  writer.end_object();
+}
+
+void write_zone(Id feeder_id, const grid::ZonePlan& zone, JsonWriter& writer) {
+  std::set<Id> owned_ids;
+  std::set<Id> border_ids;
+  for (const grid::PlanNode& node : zone.nodes) {
+    if (node.bus < zone.owned_bus_count) {
+      owned_ids.insert(node.id);
+    }
+    if (zone.buses[node.bus].scope != grid::BusScope::kZone) {
+      border_ids.insert(node.id);
+    }
+  }
+  writer.begin_object();
+  writer.write_member("id", zone.id);
+  writer.write_member("feeder_id", feeder_id);
+  writer.write_member("bus_ids", owned_ids);
+  writer.write_member("border_bus_ids", border_ids);
+  writer.end_object();
+}
+
+std::string encode_topology(const TopologyRecord& record, const protocol::Layout& layout,
+                            const protocol::PlanList& plans) {
+  JsonWriter writer;
+  writer.begin_object();
+  write_members(describe_topology_record(record), writer);
+  writer.write_member("period_ms", record.period_ms());
+  writer.write_member("streams", layout.stream_names());
+  writer.write_key("feeders");
+  writer.begin_array();
+  auto next_plan = plans.begin();
+  for (const protocol::FeederLayout& feeder : layout.feeders()) {
+    if (next_plan != plans.end() && (*next_plan)->plan.id == feeder.feeder_id()) {
+      write_feeder(layout, feeder, writer);
+      ++next_plan;
+    }
+  }
+  writer.end_array();
+  writer.write_key("zones");
+  writer.begin_array();
+  for (const auto& indexed : plans) {
+    for (const grid::ZonePlan& zone : indexed->plan.zones) {
+      write_zone(indexed->plan.id, zone, writer);
+    }
+  }
+  writer.end_array();
+  writer.end_object();
+  return writer.take_text();
+}
+
+std::string encode_network(const std::string& model, const std::vector<TopologyRecord>& changes) {
+  grid::Network network = grid::parse_network(model);
+  const grid::ElementIndex index(network);
+  for (const TopologyRecord& change : changes) {
+    grid::apply_topology_change(grid::parse_topology_change(change.update_json(), network, index), index, network);
+  }
+  return grid::format_network(network);
+}
+
+Future<net::SharedBytes> load_topology(Services& services, const protocol::EstimateFilter& filter,
+                                       const TopologyRecord& record) {
+  return services.bodies.find_or_load(fmt::format("topology/{}/{}", record.version(), format_filter(filter)), [&] {
+    protocol::Reader& reader = services.reader;
+    return reader.plans.load_plans(record.layout(), filter).then([&reader, record](const protocol::PlanList& plans) {
+      return reader.plans.load_layout(record.layout()).then([&reader, record, plans](const auto& layout) {
+        return reader.tasks.run_task([=] { return make_cached_body(encode_topology(record, *layout, plans)); });
+      });
+    });
+  });
+}
+
+Future<net::SharedBytes> load_network(Services& services, const TopologyRecord& record) {
+  return services.bodies.find_or_load(fmt::format("network/{}", record.version()), [&] {
+    protocol::Reader& reader = services.reader;
+    const auto changes = reader.log.read_topologies(protocol::kInitialTopologyVersion + 1, record.version());
+    return reader.models.load_blob(record.model()).then([&reader, changes](const net::SharedBytes& model) {
+      return changes.then([&reader, model](const std::vector<TopologyRecord>& records) {
+        return reader.bulk_tasks.run_task([=] { return make_cached_body(encode_network(*model, records)); });
+      });
+    });
+  });
+}
+
+Future<net::HttpResponse> get_topology(Services& services, const Request& request) {
+  const auto load_body = std::bind_front(load_topology, std::ref(services), parse_filter(request));
+  return respond_with_body(services.reader.log.read_topology(request.get_integer_or_latest("version")).then(load_body));
+}
+
+Future<net::HttpResponse> get_network(Services& services, const Request& request) {
+  return respond_with_body(services.reader.log.read_topology(request.get_integer_or_latest("version"))
+                               .then(bind_services(load_network, services)));
+}
+
+Future<net::HttpResponse> get_changes(Services& services, const Request& request) {
+  const protocol::TopologyVersion after =
+      std::max(request.find_integer("after").value_or(0), protocol::kInitialTopologyVersion);
+  protocol::Reader& reader = services.reader;
+  return reader.log.read_topology(std::nullopt).then([&reader, after](const TopologyRecord& newest) {
+    return reader.log.read_topologies(after + 1, std::min(newest.version(), after + kChangesPerPage))
+        .then([&reader, newest_version = newest.version()](const std::vector<TopologyRecord>& records) {
+          return reader.bulk_tasks.run_task([=] {
+            Json::array_t changes(records.size());
+            std::ranges::transform(records, changes.begin(), describe_topology_record);
+            return make_json_response({{"latest_topology_version", newest_version}, {"changes", changes}});
+          });
+        });
+  });
+}
+
+}  // namespace
+
+Json describe_topology_record(const TopologyRecord& record) {
+  Json json = {{"topology_version", record.version()}, {"effective_snapshot_id", record.effective_snapshot_id()}};
+  if (!record.update_json().empty()) {
+    json["request_id"] = record.request_id();
+    json["recorded_time_ms"] = record.recorded_time_ms();
+    json["update"] = Json::parse(record.update_json());
+  }
+  if (record.has_effective_time_ms()) {
+    json["effective_time_ms"] = record.effective_time_ms();
+  }
+  if (record.has_too_late_for()) {
+    json["too_late_for"] = {{"first_snapshot_id", record.too_late_for().first_snapshot_id()},
+                            {"last_snapshot_id", record.too_late_for().last_snapshot_id()}};
+  }
+  return json;
+}
+
+void add_topology_routes(Router& router, Services& services) {
+  constexpr AccessRole kRole = AccessRole::kViewer;
+  router.add_route({"GET", "/v1/topology/changes", kRole, {"after"}, bind_services(get_changes, services)});
+  router.add_route(
+      {"GET", "/v1/topology/{version}", kRole, {"feeder", "zone", "bus"}, bind_services(get_topology, services)});
+  router.add_route({"GET", "/v1/topology/{version}/network", kRole, {}, bind_services(get_network, services)});
+}
+
+}  // namespace gridse::api

@@ -1,0 +1,49 @@
+#include "api/service.h"
+
+#include "api/routes/routes.h"
+
+namespace gridse::api {
+namespace {
+
+class RoutedService final : public Service {
+ public:
+  RoutedService(protocol::Environment& environment, const protocol::ClusterDescription& cluster,
+                const std::vector<AccessToken>& tokens)
+      : services_(environment, cluster), router_(tokens) {
+    add_ingest_routes(router_, services_);
+    add_estimate_routes(router_, services_);
+    add_event_routes(router_, services_);
+    add_topology_routes(router_, services_);
+  }
+
+  void start() override {
+    services_.ingest->start();
+    services_.reader.start();
+  }
+
+  void handle_message(const std::string& sender, const protocol::Envelope& message) override {
+    services_.reader.handle_message(sender, message);
+    services_.ingest->handle_message(sender, message);
+  }
+
+  [[nodiscard]] std::optional<net::HttpResponse> check_headers(const net::HttpRequest& request) const override {
+    return router_.check_headers(request);
+  }
+
+  void handle_request(net::HttpRequest request, const Responder& responder) override {
+    router_.handle_request(std::move(request), responder);
+  }
+
+ private:
+  Services services_;
+  Router router_;
+};
+
+}  // namespace
+
+std::unique_ptr<Service> make_service(protocol::Environment& environment, const protocol::ClusterDescription& cluster,
+                                      const std::vector<AccessToken>& tokens) {
+  return std::make_unique<RoutedService>(environment, cluster, tokens);
+}
+
+}  // namespace gridse::api

@@ -1,0 +1,21 @@
+#pragma once
+
+// The gateway role with its HTTP API, but without a socket: a server or a simulator passes it the requests.
+
+#include "api/http/access.h"
+#include "net/http_server.h"
+#include "protocol/cluster.h"
+
+namespace gridse::api {
+
+class Service : public protocol::Role {
+ public:
+  // Returns the error response for a request that fails whatever its body is.
+  [[nodiscard]] virtual std::optional<net::HttpResponse> check_headers(const net::HttpRequest& request) const = 0;
+  virtual void handle_request(net::HttpRequest request, const std::shared_ptr<net::HttpResponder>& responder) = 0;
+};
+
+std::unique_ptr<Service> make_service(protocol::Environment& environment, const protocol::ClusterDescription& cluster,
+                                      const std::vector<AccessToken>& tokens);
+
+}  // namespace gridse::api
