@@ -88,7 +88,7 @@ BranchFlow convert_merged_link(const grid::ZonePlan& plan, const ZoneState& stat
   const grid::PlanNode& from = plan.nodes[link.nodes[0]];
   BranchFlow flow{.id = link.id, .kind = BranchKind::kLink, .is_energized = is_energized(plan, from)};
   if (power) {
-    flow.ends = {convert_node_flow(*power, from, state), convert_node_flow(-*power, plan.nodes[link.nodes[1]], state)};
+    flow.ends = {convert_node_flow(power, from, state), convert_node_flow(-*power, plan.nodes[link.nodes[1]], state)};
     flow.loading = 0;
   }
   return flow;

@@ -3,7 +3,8 @@
 namespace gridse::results {
 namespace {
 
-// The switches have no default, so that the compiler reports an enumerator without a name.
+// The switches have no default, so that the compiler reports an enumerator without a name. A new enumerator also
+// raises a limit in shard_codec.cpp.
 constexpr std::string_view kUnknownName = "unknown";
 
 }  // namespace

@@ -54,7 +54,7 @@ std::vector<FeederAssignment::StateChange> FeederAssignment::update_states(std::
   return changes;
 }
 
-void FeederAssignment::collect_vertices(boost::unordered_flat_map<Id, std::vector<Index>>& vertices_by_feeder) const {
+void FeederAssignment::collect_vertices(VerticesByFeeder& vertices_by_feeder) const {
   for (const Section& section : sections_) {
     if (const auto entry = vertices_by_feeder.find(section.supply.feeder->id); entry != vertices_by_feeder.end()) {
       entry->second.insert(entry->second.end(), section.vertices.begin(), section.vertices.end());

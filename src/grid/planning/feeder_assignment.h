@@ -15,6 +15,8 @@
 
 namespace gridse::grid {
 
+using VerticesByFeeder = boost::unordered_flat_map<Id, std::vector<Index>>;
+
 struct VertexState {
   FeederLabel feeder;
   bool is_energized = false;
@@ -38,7 +40,7 @@ class FeederAssignment {
 
   [[nodiscard]] const VertexState& get_state(Index vertex) const { return states_[vertex]; }
   // Appends its vertices, in unspecified order, to the entry of each feeder ID that `vertices_by_feeder` holds.
-  void collect_vertices(boost::unordered_flat_map<Id, std::vector<Index>>& vertices_by_feeder) const;
+  void collect_vertices(VerticesByFeeder& vertices_by_feeder) const;
 
  private:
   struct Supply {

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "grid/plan.h"
+#include "grid/planning/sensor_locations.h"
 #include "grid/reading.h"
 
 namespace gridse::grid {
@@ -26,19 +27,12 @@ struct PlannedFeeder {
   std::shared_ptr<const std::vector<Index>> sensor_indices;
 };
 
-struct SensorLocation {
-  Id feeder_id = 0;
-  Index offset = 0;  // into the feeder's readings
-
-  bool operator==(const SensorLocation&) const = default;
-};
-
 // The plans of all feeders under one topology version. Copies share the immutable bulk data.
 struct NetworkPlan {
   // Ascending by ID. Switching can remove a feeder, by transferring all of its buses, and can add one.
   std::vector<PlannedFeeder> feeders;
-  // By index into Network::sensors. Every sensor is in exactly one feeder.
-  std::shared_ptr<const std::vector<SensorLocation>> sensor_locations;
+  // Every sensor is in exactly one feeder.
+  SensorLocations sensor_locations;
 
   // Returns an index into `feeders`.
   [[nodiscard]] std::optional<Index> find_feeder(Id feeder_id) const;

@@ -1,6 +1,7 @@
 #include "grid/planning/planner.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "common/input_error.h"
 #include "grid/planning/feeder_builder.h"
@@ -15,24 +16,14 @@ void share_if_equal(std::shared_ptr<const Value>& current, const std::shared_ptr
   }
 }
 
-// Returns the sensor locations of `previous`, copied and updated if a feeder of `rebuilt` has other sensors than
-// before.
-std::shared_ptr<const std::vector<SensorLocation>> update_sensor_locations(const NetworkPlan& previous,
-                                                                           std::span<const PlannedFeeder> rebuilt) {
-  std::shared_ptr<std::vector<SensorLocation>> locations;
-  for (const PlannedFeeder& feeder : rebuilt) {
-    const std::optional<Index> index = previous.find_feeder(feeder.id);
-    if (index && previous.feeders[*index].sensor_indices == feeder.sensor_indices) {
-      continue;
-    }
-    if (!locations) {
-      locations = std::make_shared<std::vector<SensorLocation>>(*previous.sensor_locations);
-    }
+// Calls visit(sensor index, location) for each sensor of `feeders`.
+template <typename Visitor>
+void visit_sensors(std::span<const PlannedFeeder> feeders, Visitor visit) {
+  for (const PlannedFeeder& feeder : feeders) {
     for (Index offset = 0; const Index sensor : *feeder.sensor_indices) {
-      (*locations)[sensor] = {feeder.id, offset++};
+      visit(sensor, SensorLocation{feeder.id, offset++});
     }
   }
-  return locations ? locations : previous.sensor_locations;
 }
 
 }  // namespace
@@ -40,10 +31,12 @@ std::shared_ptr<const std::vector<SensorLocation>> update_sensor_locations(const
 class Planner::State {
  public:
   State(const Network& loaded, const PlannerOptions& options) : topology_(loaded, options.target_zone_size) {
-    plan_.sensor_locations = std::make_shared<const std::vector<SensorLocation>>(loaded.sensors.size());
     std::vector<Index> vertices(topology_.graph.get_vertex_count());
     std::iota(vertices.begin(), vertices.end(), 0U);
-    update_plan(loaded, vertices);
+    plan_.feeders = build_feeders(loaded, topology_.apply_changes(vertices));
+    std::vector<SensorLocation> locations(loaded.sensors.size());
+    visit_sensors(plan_.feeders, [&](Index sensor, SensorLocation location) { locations[sensor] = location; });
+    plan_.sensor_locations = SensorLocations(std::move(locations));
   }
 
   [[nodiscard]] const NetworkPlan& get_plan() const { return plan_; }
@@ -51,28 +44,35 @@ class Planner::State {
 
   // Rebuilds the feeders that the refresh of the graph at the vertices `touched` affects.
   const NetworkPlan& update_plan(const Network& network, std::span<const Index> touched) {
-    auto dirty_feeders = topology_.apply_changes(touched);
-    std::vector<PlannedFeeder> rebuilt;
-    for (auto& [feeder_id, buses] : dirty_feeders) {
+    const VerticesByFeeder dirty_feeders = topology_.apply_changes(touched);
+    const std::vector<PlannedFeeder> rebuilt = build_feeders(network, dirty_feeders);
+    visit_sensors(rebuilt, std::bind_front(&SensorLocations::set_location, &plan_.sensor_locations));
+    std::erase_if(plan_.feeders, [&](const PlannedFeeder& feeder) { return dirty_feeders.contains(feeder.id); });
+    std::vector<PlannedFeeder> feeders(plan_.feeders.size() + rebuilt.size());
+    std::ranges::merge(plan_.feeders, rebuilt, feeders.begin(), {}, &PlannedFeeder::id, &PlannedFeeder::id);
+    plan_.feeders = std::move(feeders);
+    return plan_;
+  }
+
+ private:
+  // Returns the feeders that have buses, ascending by ID. They share whatever is equal with the previous plan.
+  [[nodiscard]] std::vector<PlannedFeeder> build_feeders(const Network& network,
+                                                         const VerticesByFeeder& buses_by_feeder) const {
+    std::vector<PlannedFeeder> feeders;
+    for (const auto& [feeder_id, buses] : buses_by_feeder) {
       if (buses.empty()) {
         continue;
       }
-      PlannedFeeder& feeder = rebuilt.emplace_back(build_feeder(network, topology_, std::move(buses)));
+      PlannedFeeder& feeder = feeders.emplace_back(build_feeder(network, topology_, buses));
       if (const std::optional<Index> index = plan_.find_feeder(feeder_id)) {
         share_if_equal(feeder.plan, plan_.feeders[*index].plan);
         share_if_equal(feeder.sensor_indices, plan_.feeders[*index].sensor_indices);
       }
     }
-    plan_.sensor_locations = update_sensor_locations(plan_, rebuilt);
-
-    std::ranges::sort(rebuilt, {}, &PlannedFeeder::id);
-    std::erase_if(plan_.feeders, [&](const PlannedFeeder& feeder) { return dirty_feeders.contains(feeder.id); });
-    const auto first_rebuilt = plan_.feeders.insert(plan_.feeders.end(), rebuilt.begin(), rebuilt.end());
-    std::ranges::inplace_merge(plan_.feeders, first_rebuilt, {}, &PlannedFeeder::id);
-    return plan_;
+    std::ranges::sort(feeders, {}, &PlannedFeeder::id);
+    return feeders;
   }
 
- private:
   Topology topology_;
   NetworkPlan plan_;
 };

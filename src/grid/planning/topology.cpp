@@ -2,8 +2,8 @@
 
 namespace gridse::grid {
 
-boost::unordered_flat_map<Id, std::vector<Index>> Topology::apply_changes(std::span<const Index> touched) {
-  boost::unordered_flat_map<Id, std::vector<Index>> dirty_feeders;
+VerticesByFeeder Topology::apply_changes(std::span<const Index> touched) {
+  VerticesByFeeder dirty_feeders;
   std::vector<Index> changed_vertices = buses.update_buses(touched);
   for (const auto& [vertex, previous_feeder_id] : feeders.update_states(touched)) {
     changed_vertices.push_back(vertex);

@@ -16,7 +16,7 @@ struct Topology {
 
   // Updates `buses` and `feeders` after `graph` was refreshed at the vertices `touched`. Returns the buses, possibly
   // none, of every feeder whose plan may have changed.
-  boost::unordered_flat_map<Id, std::vector<Index>> apply_changes(std::span<const Index> touched);
+  VerticesByFeeder apply_changes(std::span<const Index> touched);
 
   // Returns the feeder that owns the bus of `vertex`.
   [[nodiscard]] const FeederLabel& get_owner(Index vertex) const {

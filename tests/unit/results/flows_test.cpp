@@ -24,8 +24,7 @@ Element get_by_id(const std::vector<Element>& elements, Id id) {
 }
 
 // A source at 1 pu sends a current of 1 pu through a resistive line to a node at 0.99 pu, where 990 kW arrive.
-class LineFlowTest : public testing::Test, public grid::planning_test::NetworkBuilder {
- protected:
+struct LineFlowTest : testing::Test, grid::planning_test::NetworkBuilder {
   LineFlowTest() {
     network.lines[0] = {.id = line, .from_node = source_node, .to_node = load_node, .r1 = 1, .i_n = 2 * kBaseCurrent};
   }

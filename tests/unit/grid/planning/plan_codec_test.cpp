@@ -10,8 +10,7 @@
 namespace gridse::grid::planning_test {
 namespace {
 
-class PlanCodecTest : public testing::Test {
- protected:
+struct PlanCodecTest : testing::Test {
   PlanCodecTest() {
     NetworkBuilder builder;
     builder.add_sensor(Component::kSymVoltageSensor, builder.add_chain(builder.add_node(), 1).back());

@@ -177,7 +177,7 @@ void expect_sensor_locations(const Network& network, const NetworkPlan& plan) {
     for (const PlanSensor& sensor : zone.sensors) {
       const SensorLocation location{feeder.id, offsets_by_feeder[feeder.id]++};
       const Index index = feeder.sensor_indices->at(location.offset);
-      EXPECT_EQ(plan.sensor_locations->at(index), location);
+      EXPECT_EQ(plan.sensor_locations.get_location(index), location);
       EXPECT_EQ(sensor.id, network.sensors[index].id);
       EXPECT_EQ(get_measured_id(zone, sensor), network.sensors[index].measured_object);
       ++sensor_count;
@@ -250,7 +250,7 @@ TEST(PlanPropertiesTest, PlanDoesNotDependOnSwitchingOrder) {
       const NetworkPlan incremental = planner.replan_network(random.network, change, index);
       const NetworkPlan direct = Planner(loaded, options).replan_network(random.network);
       ASSERT_EQ(encode_network_plan(incremental), encode_network_plan(direct));
-      ASSERT_EQ(*incremental.sensor_locations, *direct.sensor_locations);
+      expect_sensor_locations(random.network, incremental);
     }
     EXPECT_EQ(encode_network_plan(planner.replan_network(loaded)), encode_network_plan(initial));
   });

@@ -49,8 +49,7 @@ std::vector<Id> list_changed_feeders(const NetworkPlan& before, const NetworkPla
 }
 
 // Two substations on one high-voltage line. An open tie joins the ends of the feeders `west` and `east`.
-class TwoSubstationTest : public testing::Test, public NetworkBuilder {
- protected:
+struct TwoSubstationTest : testing::Test, NetworkBuilder {
   static constexpr PlannerOptions kOptions{.target_zone_size = 4};
 
   TwoSubstationTest() { set_status(tie, false); }
