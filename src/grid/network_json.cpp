@@ -1,7 +1,5 @@
 #include "grid/network_json.h"
 
-#include <algorithm>
-
 #include "common/error_context.h"
 #include "common/file_io.h"
 #include "grid/json/dataset_reader.h"
@@ -41,10 +39,6 @@ Network parse_network(std::string_view json, std::size_t violation_limit) {
   ViolationList violations(violation_limit);
   read_components(dataset.scenarios.front(), dataset.columns, UnknownKeys::kIgnore, violations,
                   [&](ElementReader& reader) { read_component(reader, network); });
-  // Sensor indices must not depend on the order of the keys in a JSON object.
-  if (!std::ranges::is_sorted(network.sensors, {}, &Sensor::component)) {
-    std::ranges::stable_sort(network.sensors, {}, &Sensor::component);
-  }
   if (const auto extension = find_member(document.get_root(), "gridse")) {
     read_extension(*extension, network, violations);
   }

@@ -97,21 +97,25 @@ Dataset read_dataset(JsonValue root, std::string_view type) {
 
 void read_components(JsonValue scenario, const CompactColumns& columns, UnknownKeys unknown_keys,
                      ViolationList& violations, const std::function<void(ElementReader&)>& read_component) {
+  std::map<Component, JsonArray> lists;
   for (const auto [name, list] : require_type<JsonObject>(scenario, "update", "an object of components")) {
     const auto component = find_component(name);
     const auto elements = get_as<JsonArray>(list);
     const bool is_empty = list.is_null() || (elements && elements->begin() == elements->end());
     if (!component) {
       check_skipped_component(name, is_empty, unknown_keys, violations);
-    } else if (elements && !is_empty) {
-      const auto names = columns.find(*component);
-      ElementReader reader(*component, *elements,
-                           names == columns.end() ? std::span<const std::string_view>() : names->second, unknown_keys,
-                           violations);
-      read_component(reader);
-    } else if (!is_empty) {
+    } else if (!elements && !is_empty) {
       violations.add(name, "", describe_mismatch("an array of elements", list));
+    } else if (!is_empty && !lists.emplace(*component, *elements).second) {
+      violations.add(name, "", "duplicate key");
     }
+  }
+  for (const auto& [component, elements] : lists) {
+    const auto names = columns.find(component);
+    ElementReader reader(component, elements,
+                         names == columns.end() ? std::span<const std::string_view>() : names->second, unknown_keys,
+                         violations);
+    read_component(reader);
   }
 }
 

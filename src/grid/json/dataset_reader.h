@@ -22,7 +22,8 @@ struct Dataset {
 // Throws InputError unless `root` has the root keys of a dataset of `type`. The result points into the document.
 Dataset read_dataset(JsonValue root, std::string_view type);
 
-// Calls `read_component` for each component of `scenario` that has elements.
+// Calls `read_component` for each component of `scenario` that has elements. The order is that of Component, so
+// that sensor indices do not depend on the order of the keys.
 void read_components(JsonValue scenario, const CompactColumns& columns, UnknownKeys unknown_keys,
                      ViolationList& violations, const std::function<void(ElementReader&)>& read_component);
 

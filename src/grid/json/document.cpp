@@ -14,6 +14,8 @@ constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 [[noreturn]] void throw_depth_error() { throw InputError("JSON is nested deeper than {} levels", kMaxDepth); }
 
+std::string describe_byte(char byte) { return (byte & 0x80) == 0 ? quote_text({&byte, 1}) : "non-ASCII character"; }
+
 // simdjson reports no position, so nlohmann-json parses the rejected text again, discarding every value.
 std::string locate_syntax_error(std::string_view json) {
   try {
@@ -32,7 +34,8 @@ std::string locate_syntax_error(std::string_view json) {
     const bool is_non_finite = suffix.starts_with("NaN") || suffix.starts_with("Infinity");
     return fmt::format(" at line {}, column {}{}", std::ranges::count(prefix, '\n') + 1,
                        prefix.size() - prefix.rfind('\n'),
-                       is_non_finite ? R"(: write null for NaN and "inf" for Infinity)" : "");
+                       is_non_finite ? R"(: write null for NaN and "inf" for Infinity)"
+                                     : ": unexpected " + describe_byte(suffix.front()));
   } catch (const nlohmann::json::out_of_range&) {
     return ": a number exceeds the range of a double";
   }

@@ -97,6 +97,7 @@ TEST_F(FrameTest, RejectsInvalidJsonFrames) {
       {R"({"sym_voltage_sensor": [{"u_measured": 1}]})", "a list without IDs must have all 2 elements, got 1"},
       {R"({"sym_voltage_sensor": [{"u_measured": 1}, {"id": 30}]})", "sym_voltage_sensor[0]: id: missing"},
       {R"({"line": [{"id": 10, "to_status": 1}]})", "line: a frame holds only sensors"},
+      {R"({"sym_voltage_sensor": [{"id": 30}], "sym_voltage_sensor": [{"id": 31}]})", "sensor: duplicate key"},
       {"[{}]", "is_batch: expected false"},
   };
   for (const auto& test_case : cases) {

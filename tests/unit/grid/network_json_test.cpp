@@ -122,7 +122,8 @@ TEST(NetworkJson, ReportsAllViolationsButNotTheirConsequences) {
 }
 
 TEST(NetworkJson, LocatesSyntaxErrors) {
-  EXPECT_THAT([] { parse_network("{\n \"a\": [1,,2]}"); }, throws_input_error("at line 2, column 10"));
+  EXPECT_THAT([] { parse_network("{\n \"a\": [1,,2]}"); },
+              throws_input_error(R"(at line 2, column 10: unexpected ",")"));
   EXPECT_THAT([] { parse_network(R"({"a": NaN})"); }, throws_input_error("line 1, column 7: write null for NaN"));
   EXPECT_THAT([] { parse_network(kSampleNetwork.substr(0, 300)); }, throws_input_error("unexpected end of input"));
   EXPECT_THAT([] { parse_network(""); }, throws_input_error("unexpected end of input"));
