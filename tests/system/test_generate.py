@@ -100,10 +100,12 @@ def normalize_current_errors(network, result, sensors, readings):
     is_global = sensors["angle_measurement_type"] == 1
     expected = np.where(is_global, np.conj(local) * np.exp(1j * nodes["u_angle"]), local)
 
-    radial = sensors["i_sigma"] ** 2 + np.abs(expected) ** 2 * sensors["i_angle_sigma"] ** 4 / 2
-    tangential = (np.abs(expected) ** 2 + sensors["i_sigma"] ** 2) * sensors["i_angle_sigma"] ** 2
-    real_variance = radial * np.cos(np.angle(expected)) ** 2 + tangential * np.sin(np.angle(expected)) ** 2
-    errors = readings["i_measured"] * np.exp(1j * readings["i_angle_measured"]) - expected
+    # PGM derives the variances from the reading, not from the true current.
+    angle = readings["i_angle_measured"]
+    radial = sensors["i_sigma"] ** 2 + readings["i_measured"] ** 2 * sensors["i_angle_sigma"] ** 4 / 2
+    tangential = (readings["i_measured"] ** 2 + sensors["i_sigma"] ** 2) * sensors["i_angle_sigma"] ** 2
+    real_variance = radial * np.cos(angle) ** 2 + tangential * np.sin(angle) ** 2
+    errors = readings["i_measured"] * np.exp(1j * angle) - expected
     parts = errors.real / np.sqrt(real_variance), errors.imag / np.sqrt(radial + tangential - real_variance)
     return [part[:, mask] for part in parts for mask in (is_global, ~is_global)]
 
@@ -123,6 +125,7 @@ def test_noise_is_gaussian_with_the_sigmas_of_the_file(generate_files, component
     readings = select_elements(json_deserialize_from_file(directory / "updates.json")[component], sensors["id"])
     for errors in normalize_errors(network, compute_reference_power_flow(directory), sensors, readings):
         assert errors.size >= 500
+        assert np.abs(errors).max() < 5.5
         assert stats.kstest(errors.ravel(), "norm").pvalue > 1e-4
         assert np.mean(errors**2) == pytest.approx(1, abs=4 * np.sqrt(2 / errors.size))
 
@@ -143,7 +146,7 @@ def test_bytes_are_equal_on_every_machine(generate_files):
     directory = generate_files(f"--snapshots 6 --scale 0.02 --seed 3 --loading extreme {ALL_ERRORS}")
     content = b"".join(path.read_bytes() for path in sorted(directory.iterdir()))
     # An intended change to the generator or to the file layout changes this digest.
-    assert hashlib.sha256(content).hexdigest()[:16] == "05277b843f58b750"
+    assert hashlib.sha256(content).hexdigest()[:16] == "267bffcda191ae16"
 
 
 def test_error_list_describes_each_snapshot(generate_files):

@@ -10,13 +10,21 @@ using grid::Quantity;
 Quantity get_quantity(const grid::Sensor& sensor) { return grid::get_quantity(sensor.component); }
 bool has_two_values(const grid::Sensor& sensor) { return sensor.phases[0].measured[1].has_value(); }
 
+Complex multiply_parts(Complex first, Complex second) {
+  return {first.real() * second.real(), first.imag() * second.imag()};
+}
+
+double compute_cosine_squared(Complex phasor) {
+  return phasor == 0.0 ? 1 : phasor.real() * phasor.real() / std::norm(phasor);
+}
+
 // PGM's second-order conversion of polar sigmas to the sigmas of the real and imaginary parts.
-Complex compute_current_sigmas(double magnitude_sigma, double angle_sigma, Complex current) {
-  const double magnitude_variance = magnitude_sigma * magnitude_sigma;
-  const double angle_variance = angle_sigma * angle_sigma;
-  const double radial = magnitude_variance + std::norm(current) * angle_variance * angle_variance / 2;
-  const double tangential = (std::norm(current) + magnitude_variance) * angle_variance;
-  const double cosine_squared = current == 0.0 ? 1 : current.real() * current.real() / std::norm(current);
+Complex compute_current_sigmas(const grid::Sensor& sensor, double magnitude_squared, double cosine_squared) {
+  const auto [magnitude_sigma, angle_sigma] = sensor.phases[0].component_sigma;
+  const double magnitude_variance = magnitude_sigma.value() * magnitude_sigma.value();
+  const double angle_variance = angle_sigma.value() * angle_sigma.value();
+  const double radial = magnitude_variance + magnitude_squared * angle_variance * angle_variance / 2;
+  const double tangential = (magnitude_squared + magnitude_variance) * angle_variance;
   return {std::sqrt(radial * cosine_squared + tangential * (1 - cosine_squared)),
           std::sqrt(tangential * cosine_squared + radial * (1 - cosine_squared))};
 }
@@ -26,16 +34,35 @@ Complex compute_sigmas(const grid::Sensor& sensor, double u_rated, Complex value
   const auto& [measured, sigma, component_sigma] = sensor.phases[0];
   if (get_quantity(sensor) == Quantity::kVoltage) return {sigma.value(), sigma.value() / u_rated};
   if (get_quantity(sensor) == Quantity::kCurrent) {
-    return compute_current_sigmas(component_sigma[0].value(), component_sigma[1].value(), value);
+    return compute_current_sigmas(sensor, std::norm(value), compute_cosine_squared(value));
   }
   if (sigma) return Complex(*sigma, *sigma) / std::numbers::sqrt2;
   return {component_sigma[0].value(), component_sigma[1].value()};
 }
 
+// PGM derives a current's sigmas from the reading, whose angle is far from the true one if the current is small. So
+// this solves reading = current + sigmas(reading) * normalized_errors, by bisection on the reading's squared cosine.
+// The sigmas depend only weakly on the reading's magnitude, which a fixed-point iteration finds.
+Complex add_current_errors(const grid::Sensor& sensor, Complex current, Complex normalized_errors) {
+  constexpr int kBisectionCount = 32;
+  constexpr int kMagnitudeIterationCount = 4;
+  Complex reading = current;
+  double lower = 0;
+  double upper = 1;
+  for (int bisection = 0; bisection < kBisectionCount; ++bisection) {
+    const double middle = (lower + upper) / 2;
+    for (int iteration = 0; iteration < kMagnitudeIterationCount; ++iteration) {
+      reading = current + multiply_parts(compute_current_sigmas(sensor, std::norm(reading), middle), normalized_errors);
+    }
+    (compute_cosine_squared(reading) > middle ? lower : upper) = middle;
+  }
+  return reading;
+}
+
 Complex add_normalized_errors(const grid::Sensor& sensor, double u_rated, Complex value, Complex normalized_errors) {
-  const Complex sigmas = compute_sigmas(sensor, u_rated, value);
-  const Complex errors(normalized_errors.real() * sigmas.real(), normalized_errors.imag() * sigmas.imag());
-  if (get_quantity(sensor) != Quantity::kVoltage) return value + errors;
+  if (get_quantity(sensor) == Quantity::kCurrent) return add_current_errors(sensor, value, normalized_errors);
+  const Complex errors = multiply_parts(compute_sigmas(sensor, u_rated, value), normalized_errors);
+  if (get_quantity(sensor) == Quantity::kPower) return value + errors;
   const double magnitude = compute_magnitude(value) + errors.real();
   return has_two_values(sensor) ? magnitude * make_unit_phasor(compute_angle(value) + errors.imag()) : magnitude;
 }
@@ -52,7 +79,7 @@ double compute_normalized_error(const grid::Sensor& sensor, double u_rated, Comp
     errors = {compute_magnitude(value) - compute_magnitude(true_value),
               has_two_values(sensor) ? wrap_angle(compute_angle(value) - compute_angle(true_value)) : 0};
   }
-  const Complex sigmas = compute_sigmas(sensor, u_rated, true_value);
+  const Complex sigmas = compute_sigmas(sensor, u_rated, value);
   return std::max(std::abs(errors.real()) / sigmas.real(), std::abs(errors.imag()) / sigmas.imag());
 }
 
@@ -86,7 +113,7 @@ Complex add_gross_error(GrossErrorKind kind, const grid::Sensor& sensor, double 
   switch (kind) {
     case GrossErrorKind::kSpike: {
       const Complex direction = get_quantity(sensor) == Quantity::kVoltage ? sign : random.draw_unit_phasor();
-      return add_normalized_errors(sensor, u_rated, value, direction * random.draw_uniform(10, 100));
+      return add_normalized_errors(sensor, u_rated, value, direction * random.draw_uniform(10, 50));
     }
     case GrossErrorKind::kReversedSign:
       return -value;

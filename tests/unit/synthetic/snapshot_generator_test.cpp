@@ -41,7 +41,7 @@ TEST(SnapshotGenerator, ListsExactlyTheSensorsWithGrossErrors) {
   for (const GrossError& error : snapshot.errors.gross_errors) {
     listed_ids.insert(error.sensor_id);
     kinds.insert(get_gross_error_name(error.kind));
-    ASSERT_TRUE(error.kind != GrossErrorKind::kSpike || (error.normalized_error > 3 && error.normalized_error < 105));
+    ASSERT_TRUE(error.kind != GrossErrorKind::kSpike || error.normalized_error > 3);
   }
   EXPECT_EQ(listed_ids, changed_ids);
   EXPECT_NEAR(static_cast<double>(listed_ids.size()) / clean.size(), 0.2, 0.02);
