@@ -1,0 +1,109 @@
+#include <fmt/format.h>
+
+#include "cli/generator_arguments.h"
+#include "cli/subcommand.h"
+#include "common/file_io.h"
+#include "common/input_error.h"
+#include "synthetic/replay/replayer.h"
+#include "synthetic/replay/report.h"
+
+namespace gridse::cli {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr int kMaxDurationMs = 3'600'000;
+constexpr double kDefaultDeadlineInPeriods = 0.75;
+
+struct ReplayArguments {
+  std::filesystem::path cluster_file;
+  std::filesystem::path summary_file;
+  synthetic::ReplayFiles files;
+  synthetic::GeneratorOptions generator;
+  synthetic::ReplayOptions options;
+  std::optional<int> period_ms;
+  std::optional<int> deadline_ms;
+  std::optional<int> switching_lead_ms;
+  int startup_timeout_ms = 120'000;
+};
+
+synthetic::ReplayOptions resolve_options(const ReplayArguments& arguments, milliseconds period) {
+  synthetic::ReplayOptions options = arguments.options;
+  options.startup_timeout = milliseconds(arguments.startup_timeout_ms);
+  options.hit_criteria.deadline_ms =
+      arguments.deadline_ms ? *arguments.deadline_ms : kDefaultDeadlineInPeriods * static_cast<double>(period.count());
+  options.switching_lead = arguments.switching_lead_ms ? milliseconds(*arguments.switching_lead_ms) : period / 2;
+  if (std::chrono::abs(options.switching_lead) >= period) {
+    throw InputError("--switch-lead-ms: the magnitude of {} must be below the period of {} ms",
+                     options.switching_lead.count(), period.count());
+  }
+  return options;
+}
+
+void print_line(const std::string& line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
+void run_replay(const ReplayArguments& arguments) {
+  synthetic::ClusterAccess cluster = synthetic::load_cluster_access(arguments.cluster_file);
+  if (arguments.period_ms) cluster.period = milliseconds(*arguments.period_ms);
+  synthetic::ReplayOptions options = resolve_options(arguments, cluster.period);
+  const auto source = arguments.files.network.empty() ? synthetic::make_generated_source(arguments.generator)
+                                                      : synthetic::make_file_source(arguments.files);
+  if (!options.snapshot_count) options.snapshot_count = source->get_cycle_length();
+
+  synthetic::ReplaySummary summary;
+  synthetic::replay_snapshots(*source, cluster, options, [&](const synthetic::SnapshotRecord& record) {
+    summary.add_record(record);
+    print_line(synthetic::format_snapshot_line(record));
+  });
+  print_line(summary.format_text());
+  if (!arguments.summary_file.empty()) write_file_atomically(arguments.summary_file, summary.format_json() + "\n");
+}
+
+void add_timing_options(CLI::App& command, ReplayArguments& arguments) {
+  const CLI::Range duration_range(1, kMaxDurationMs);
+  command.add_option("--period-ms", arguments.period_ms, "Snapshot period (default: that of cluster.json)")
+      ->check(duration_range);
+  command.add_option("--deadline-ms", arguments.deadline_ms, "Longest wait of a hit (default: 0.75 periods)")
+      ->check(duration_range);
+  command.add_option("--switch-lead-ms", arguments.switching_lead_ms,
+                     "How long before its snapshot a topology change is sent; negative sends it after the frames "
+                     "(default: 0.5 periods)");
+  command.add_option("--startup-timeout-ms", arguments.startup_timeout_ms, "How long to wait for a ready cluster")
+      ->check(duration_range)
+      ->capture_default_str();
+}
+
+void configure_replay(CLI::App& command) {
+  const auto arguments = std::make_shared<ReplayArguments>();
+  synthetic::ReplayOptions& options = arguments->options;
+  command.add_option("--cluster", arguments->cluster_file, "The cluster's cluster.json")->required();
+  CLI::Option* network = command.add_option("network", arguments->files.network, "The cluster's network file");
+  network->needs(command.add_option("--updates", arguments->files.updates, "PGM update dataset")->needs(network));
+  command.add_option("--truth", arguments->files.truth, "PGM sym_output dataset of true voltages")->needs(network);
+  command
+      .add_option("--snapshots", options.snapshot_count,
+                  "Number of snapshots (default: those of --updates, else unlimited)")
+      ->check(CLI::Range(1, std::numeric_limits<int>::max()));
+  const std::map<std::string, synthetic::WireFormat> formats{{"binary", synthetic::WireFormat::kBinary},
+                                                             {"json", synthetic::WireFormat::kJson}};
+  add_choice_option(command, "--frames", options.frame_format, formats, "Format of the frames sent");
+  add_choice_option(command, "--estimates", options.estimate_format, formats, "Format of the estimates read");
+  command.add_flag("--allow-unobservable", options.hit_criteria.allow_unobservable,
+                   "Count a snapshot as a hit even if it has unobservable buses");
+  command.add_option("--summary", arguments->summary_file, "Also write the summary to this JSON file");
+  add_timing_options(command, *arguments);
+  const CLI::Option* preset = add_generator_options(command, arguments->generator)->excludes(network);
+  command.callback([arguments, preset] {
+    if (preset->empty() && arguments->files.network.empty()) throw InputError("a network file or --preset is required");
+    run_replay(*arguments);
+  });
+}
+
+const SubcommandRegistration kRegistration("replay", "Stream snapshots to a cluster and measure its estimates",
+                                           configure_replay);
+
+}  // namespace
+}  // namespace gridse::cli

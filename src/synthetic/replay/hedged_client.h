@@ -1,0 +1,74 @@
+#pragma once
+
+// Sends each idempotent request to two gateways at once, and reports the first success.
+//
+// A copy that fails is repeated until the call has a result. If the cluster has more than two gateways, one that is
+// unreachable or unavailable is replaced by the next. Both copies are sent even if the first succeeds at once.
+
+#include <deque>
+
+#include "net/http_client.h"
+#include "synthetic/replay/cluster_file.h"
+
+namespace gridse::synthetic {
+
+enum class CallStatus : std::uint8_t {
+  kSucceeded,
+  kRefused,  // every copy got a client error that repeating would not cure
+  kTimedOut,
+};
+
+struct CallResult {
+  CallStatus status = CallStatus::kTimedOut;
+  net::SharedBytes body;  // of the successful response
+  std::string error;      // otherwise the most recent failure
+};
+
+class HedgedClient {
+ public:
+  using Callback = std::function<void(const CallResult&)>;
+
+  // `attempt_timeout` limits one exchange with one gateway. `loop` must not run after this object is destroyed.
+  HedgedClient(net::EventLoop& loop, const ClusterAccess& access, net::Duration attempt_timeout);
+
+  // Calls `callback` exactly once, at the latest after `timeout`.
+  void send_request(net::HttpRequest request, net::Duration timeout, Callback callback);
+
+ private:
+  struct Call {
+    net::HttpRequest request;
+    std::chrono::steady_clock::time_point deadline;
+    Callback callback;  // empty once called
+    std::string error = "no response";
+    std::size_t refusal_count = 0;
+
+    void report_result(CallStatus status, net::SharedBytes body = {});
+  };
+
+  struct Attempt {
+    std::shared_ptr<Call> call;
+    std::size_t copy = 0;  // index into active_gateways_
+  };
+
+  struct Gateway {
+    std::string url;
+    std::unique_ptr<net::HttpClient> client;
+    std::deque<Attempt> queue;
+    std::size_t in_flight_count = 0;
+  };
+
+  void enqueue_attempt(const Attempt& attempt);
+  void send_queued_attempts(std::size_t gateway_index);
+  void handle_result(const Attempt& attempt, std::size_t gateway_index, const net::HttpResult& result);
+  void replace_gateway(std::size_t gateway_index);
+
+  net::EventLoop& loop_;
+  std::string authorization_;
+  net::Duration attempt_timeout_;
+  std::deque<Gateway> gateways_;
+  // Both index gateways_.
+  std::vector<std::size_t> active_gateways_;
+  std::deque<std::size_t> spare_gateways_;
+};
+
+}  // namespace gridse::synthetic

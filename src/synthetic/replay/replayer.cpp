@@ -1,0 +1,214 @@
+#include "synthetic/replay/replayer.h"
+
+#include <future>
+#include <thread>
+
+#include "common/input_error.h"
+#include "synthetic/replay/frame_encoder.h"
+#include "synthetic/replay/topology_sender.h"
+
+namespace gridse::synthetic {
+namespace {
+
+using std::chrono::milliseconds;
+using Clock = std::chrono::system_clock;
+using SnapshotTime = std::chrono::time_point<Clock, milliseconds>;
+
+constexpr milliseconds kLongPollDuration{4000};
+constexpr milliseconds kAttemptTimeout{5000};
+// How long after its deadline a snapshot counts as not received.
+constexpr milliseconds kOutcomeTimeout{8000};
+
+double measure_elapsed_ms(SnapshotTime time) {
+  return std::chrono::duration<double, std::milli>(Clock::now() - time).count();
+}
+
+struct PreparedSnapshot {
+  grid::TopologyChange topology;
+  std::vector<EncodedFrame> frames;
+  std::vector<Complex> true_voltages;
+};
+
+class Replayer {
+ public:
+  Replayer(SnapshotSource& source, const ClusterAccess& cluster, const ReplayOptions& options,
+           const std::function<void(const SnapshotRecord&)>& on_record)
+      : source_(source),
+        options_(options),
+        on_record_(on_record),
+        period_(cluster.period),
+        index_(source.get_network()),
+        catalog_(source.get_network()),
+        frame_client_(loop_, cluster, cluster.period),
+        control_client_(loop_, cluster, kAttemptTimeout),
+        topology_sender_(control_client_, source.get_network(), index_) {}
+
+  void run_replay() {
+    loop_.handle_termination_signals([this] { stop_replay(); });
+    fetch_at_startup("/readyz", [this](std::string_view) { read_topology_log(); });
+    loop_.run();
+  }
+
+ private:
+  void fetch_at_startup(const std::string& target, std::function<void(std::string_view)> on_body) {
+    control_client_.send_request({.target = target}, options_.startup_timeout,
+                                 [target, on_body = std::move(on_body)](const CallResult& result) {
+                                   if (!result.body)
+                                     throw std::runtime_error(fmt::format("GET {} failed: {}", target, result.error));
+                                   on_body(*result.body);
+                                 });
+  }
+
+  // Reads the cluster's topology log page by page, then starts the first snapshot.
+  void read_topology_log() {
+    fetch_at_startup(topology_sender_.get_next_log_target(), [this](std::string_view page) {
+      if (topology_sender_.record_log_page(page)) {
+        read_topology_log();
+      } else {
+        prepare_snapshot(0);
+      }
+    });
+  }
+
+  // Produces and encodes a snapshot on another thread, so that it delays no request and no measurement of a wait.
+  void prepare_snapshot(std::uint64_t index) {
+    const auto task = std::make_shared<std::packaged_task<PreparedSnapshot()>>([this, index] {
+      auto [scenario, true_voltages] = source_.produce_snapshot(index);
+      return PreparedSnapshot{std::move(scenario.topology_change),
+                              encode_frames(catalog_, std::move(scenario.sensors), options_.frame_format),
+                              std::move(true_voltages)};
+    });
+    preparation_thread_ = std::jthread([this, index, task] {
+      (*task)();
+      loop_.post([this, index, task] { schedule_snapshot(index, task->get_future().get()); });
+    });
+  }
+
+  void schedule_snapshot(std::uint64_t index, PreparedSnapshot snapshot) {
+    if (index == 0) {
+      const auto earliest = Clock::now() + std::max(options_.switching_lead, period_ / 2);
+      first_time_ = SnapshotTime((earliest.time_since_epoch() / period_ + 1) * period_);
+    }
+    const SnapshotTime time = get_snapshot_time(index);
+    post_at(time - options_.switching_lead, [this, index, topology = std::move(snapshot.topology)] {
+      topology_sender_.send_state(get_snapshot_id(index), topology);
+    });
+    post_at(time, [this, index, frames = std::move(snapshot.frames),
+                   true_voltages = std::move(snapshot.true_voltages)]() mutable {
+      for (const EncodedFrame& frame : frames) send_frame(index, frame, frames.size());
+      read_estimate(index, std::move(true_voltages));
+    });
+    schedule_preparation(index + 1);
+  }
+
+  // A snapshot is prepared 1.4 periods early: the cluster is then normally idle, and a whole period is available.
+  void schedule_preparation(std::uint64_t index) {
+    for (; index != options_.snapshot_count && is_overdue(index); ++index) {
+      finish_snapshot(index, {.snapshot_id = get_snapshot_id(index), .reason = "the replayer was too late to send it"});
+    }
+    if (index == options_.snapshot_count) return;
+    post_at(get_snapshot_time(index) - period_ * 7 / 5, [this, index] { prepare_snapshot(index); });
+  }
+
+  void send_frame(std::uint64_t index, const EncodedFrame& frame, std::size_t frame_count) {
+    const bool is_json = options_.frame_format == WireFormat::kJson;
+    frame_client_.send_request(
+        {.method = "POST",
+         .target = fmt::format("/v1/snapshots/{}/streams/{}", get_snapshot_id(index), frame.stream),
+         .headers = {{"Content-Type", is_json ? "application/json" : "application/octet-stream"}},
+         .body = frame.body},
+        period_, [this, index, frame_count](const CallResult& result) {
+          if (result.status == CallStatus::kSucceeded) return;
+          if (index == 0 && result.status == CallStatus::kRefused && ++first_refusal_count_ == frame_count) {
+            throw InputError("the cluster refused every frame; check its network and period: {}", result.error);
+          }
+          if (std::exchange(last_warning_index_, index) == index) return;
+          fmt::print(stderr, "warning: a frame of snapshot {} was not delivered: {}\n", get_snapshot_id(index),
+                     result.error);
+        });
+  }
+
+  void read_estimate(std::uint64_t index, std::vector<Complex> true_voltages) {
+    const milliseconds deadline(static_cast<std::int64_t>(options_.hit_criteria.deadline_ms));
+    control_client_.send_request(
+        {.target = fmt::format("/v1/estimates/{}?wait_ms={}", get_snapshot_id(index), kLongPollDuration.count()),
+         .headers = {{"Accept", std::string(get_estimate_media_type(options_.estimate_format))}}},
+        deadline + kOutcomeTimeout, [this, index, true_voltages = std::move(true_voltages)](const CallResult& result) {
+          finish_snapshot(index, assess_result(index, result, true_voltages));
+        });
+  }
+
+  [[nodiscard]] SnapshotRecord assess_result(std::uint64_t index, const CallResult& result,
+                                             std::span<const Complex> true_voltages) const {
+    const std::int64_t snapshot_id = get_snapshot_id(index);
+    if (!result.body) return {.snapshot_id = snapshot_id, .reason = result.error};
+    const ReceivedEstimate estimate = decode_estimate(*result.body, options_.estimate_format);
+    const double wait_ms = measure_elapsed_ms(get_snapshot_time(index));
+    if (estimate.snapshot_id != snapshot_id) {
+      throw std::runtime_error(
+          fmt::format("requested snapshot {}, but received {}", snapshot_id, estimate.snapshot_id));
+    }
+    return assess_estimate(estimate, wait_ms, options_.hit_criteria, source_.get_network(), index_, true_voltages);
+  }
+
+  void finish_snapshot(std::uint64_t index, SnapshotRecord record) {
+    unreported_records_.emplace(index, std::move(record));
+    for (; const auto entry = unreported_records_.extract(reported_count_); ++reported_count_) {
+      on_record_(entry.mapped());
+    }
+    if (reported_count_ == options_.snapshot_count) loop_.stop();
+  }
+
+  // Snapshots that have already missed the deadline still count.
+  void stop_replay() {
+    while (first_time_ && reported_count_ != options_.snapshot_count && is_overdue(reported_count_)) {
+      finish_snapshot(reported_count_,
+                      {.snapshot_id = get_snapshot_id(reported_count_), .reason = "the replay was stopped"});
+    }
+    loop_.stop();
+  }
+
+  void post_at(SnapshotTime time, std::function<void()> callback) {
+    loop_.post_after(time - Clock::now(), std::move(callback));
+  }
+
+  [[nodiscard]] SnapshotTime get_snapshot_time(std::uint64_t index) const {
+    return first_time_.value() + static_cast<std::int64_t>(index) * period_;
+  }
+
+  [[nodiscard]] std::int64_t get_snapshot_id(std::uint64_t index) const {
+    return get_snapshot_time(index).time_since_epoch().count();
+  }
+
+  [[nodiscard]] bool is_overdue(std::uint64_t index) const {
+    return measure_elapsed_ms(get_snapshot_time(index)) > options_.hit_criteria.deadline_ms;
+  }
+
+  SnapshotSource& source_;
+  const ReplayOptions& options_;
+  const std::function<void(const SnapshotRecord&)>& on_record_;
+  const milliseconds period_;
+  const grid::ElementIndex index_;
+  const grid::SensorCatalog catalog_;
+
+  net::EventLoop loop_;
+  HedgedClient frame_client_;
+  HedgedClient control_client_;  // separate, so that reads and topology changes never queue behind frames
+  TopologySender topology_sender_;
+
+  std::optional<SnapshotTime> first_time_;
+  std::size_t first_refusal_count_ = 0;  // of the first snapshot's frames
+  std::optional<std::uint64_t> last_warning_index_;
+  std::uint64_t reported_count_ = 0;
+  std::map<std::uint64_t, SnapshotRecord> unreported_records_;
+  std::jthread preparation_thread_;  // last, so that it is joined before the members that it uses are destroyed
+};
+
+}  // namespace
+
+void replay_snapshots(SnapshotSource& source, const ClusterAccess& cluster, const ReplayOptions& options,
+                      const std::function<void(const SnapshotRecord&)>& on_record) {
+  Replayer(source, cluster, options, on_record).run_replay();
+}
+
+}  // namespace gridse::synthetic

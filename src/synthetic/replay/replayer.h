@@ -1,0 +1,32 @@
+#pragma once
+
+// Feeds a cluster and reads its estimates through the public HTTP API only.
+//
+// The load is open-loop: each snapshot's frames leave at the snapshot's time, whatever became of earlier snapshots,
+// and its wait is measured from that time. If the replayer itself is late, that adds to the wait.
+
+#include <functional>
+
+#include "synthetic/replay/cluster_file.h"
+#include "synthetic/replay/snapshot_record.h"
+#include "synthetic/replay/snapshot_source.h"
+
+namespace gridse::synthetic {
+
+struct ReplayOptions {
+  std::optional<std::uint64_t> snapshot_count;  // positive; unlimited if empty
+  WireFormat frame_format = WireFormat::kBinary;
+  WireFormat estimate_format = WireFormat::kBinary;
+  // How long before its first snapshot a topology change is sent; negative for a change while that snapshot is in
+  // flight. Its magnitude must be below the period.
+  std::chrono::milliseconds switching_lead{1000};
+  std::chrono::milliseconds startup_timeout{120'000};
+  HitCriteria hit_criteria;
+};
+
+// Passes each snapshot's record to `on_record`, in order. Returns after the last snapshot, or on SIGINT or SIGTERM.
+// Throws if the cluster does not become ready, or refuses the token, the first frames or a topology change.
+void replay_snapshots(SnapshotSource& source, const ClusterAccess& cluster, const ReplayOptions& options,
+                      const std::function<void(const SnapshotRecord&)>& on_record);
+
+}  // namespace gridse::synthetic

@@ -1,0 +1,61 @@
+#pragma once
+
+// The replayer's assessment of one snapshot.
+
+#include <limits>
+#include <span>
+
+#include "grid/network.h"
+#include "synthetic/replay/received_estimate.h"
+
+namespace gridse::synthetic {
+
+class ErrorStatistics {
+ public:
+  void add_sample(double error);
+  void merge_samples(const ErrorStatistics& other);
+  // Both are empty without samples.
+  [[nodiscard]] std::optional<double> get_rms() const;
+  [[nodiscard]] std::optional<double> get_maximum() const;
+
+ private:
+  std::uint64_t sample_count_ = 0;
+  double sum_of_squares_ = 0;
+  double maximum_ = 0;
+};
+
+enum class Outcome : std::uint8_t { kPublished, kSkipped, kNotReceived };
+
+struct SnapshotRecord {
+  std::int64_t snapshot_id = 0;
+  Outcome outcome = Outcome::kNotReceived;
+  std::string reason;  // unless published
+  bool is_hit = false;
+  // From the snapshot's time until the reader holds all decoded values. Infinite unless published.
+  double wait_ms = std::numeric_limits<double>::infinity();
+
+  std::int64_t topology_version = 0;
+  Index zone_count = 0;
+  Index stale_zone_count = 0;
+  Index suspect_zone_count = 0;
+  Index bus_count = 0;
+  Index withheld_bus_count = 0;  // nodes of the network without a magnitude or without an angle
+
+  // Over the energized buses, in per unit.
+  ErrorStatistics magnitude_errors;
+  ErrorStatistics phasor_errors;
+  ErrorStatistics published_sigmas;
+};
+
+struct HitCriteria {
+  double deadline_ms = 1500;
+  // Set when the measurements may not determine every bus.
+  bool allow_unobservable = false;
+};
+
+// `true_voltages` is by node index, or empty.
+SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms, const HitCriteria& criteria,
+                               const grid::Network& network, const grid::ElementIndex& index,
+                               std::span<const Complex> true_voltages);
+
+}  // namespace gridse::synthetic

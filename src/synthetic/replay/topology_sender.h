@@ -1,0 +1,37 @@
+#pragma once
+
+// Keeps the cluster's switch state equal to that of the replayed snapshots.
+
+#include "synthetic/replay/hedged_client.h"
+#include "synthetic/replay/topology_tracker.h"
+
+namespace gridse::synthetic {
+
+class TopologySender {
+ public:
+  // All arguments must outlive this object.
+  TopologySender(HedgedClient& client, const grid::Network& network, const grid::ElementIndex& index);
+
+  // Returns the request target of the first page of the cluster's topology log that is not yet recorded.
+  [[nodiscard]] std::string get_next_log_target() const;
+  // Records changes that the cluster already has. Returns false if the page is empty. Throws InputError if a change
+  // does not fit the network.
+  bool record_log_page(std::string_view json);
+
+  // Sends the change, if any, that gives the cluster the network with `deviation` from `snapshot_id` on. Changes are
+  // sent one at a time, in order, each until it is acknowledged. A refusal throws InputError from the event loop.
+  void send_state(std::int64_t snapshot_id, const grid::TopologyChange& deviation);
+
+ private:
+  void send_first_request();
+
+  HedgedClient& client_;
+  const grid::Network& network_;
+  const grid::ElementIndex& index_;
+  TopologyTracker tracker_;
+  std::int64_t last_recorded_version_ = 0;
+  std::string request_id_prefix_;  // unique to this process
+  std::deque<net::SharedBytes> request_bodies_;
+};
+
+}  // namespace gridse::synthetic

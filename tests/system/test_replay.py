@@ -1,0 +1,154 @@
+"""Checks what `gridse replay` sends and reports, against mock gateways."""
+
+import json
+import subprocess
+
+import numpy as np
+import pytest
+from mock_gateway import TOKEN, MockCluster, MockGateway
+from power_grid_model.utils import json_deserialize, json_deserialize_from_file
+
+GENERATOR_ARGUMENTS = ["--preset", "cuvara", "--scale", "0.005", "--switch-every", "1"]
+SNAPSHOT_COUNT = 4
+PERIOD_MS = 500
+
+
+@pytest.fixture(scope="module")
+def dataset(run_gridse, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("dataset")
+    run_gridse("generate", *GENERATOR_ARGUMENTS, "--snapshots", SNAPSHOT_COUNT, "--output", directory)
+    return directory
+
+
+@pytest.fixture
+def mock_cluster(dataset):
+    cluster = MockCluster(json_deserialize_from_file(dataset / "input.json")["node"]["id"].tolist())
+    cluster.estimate_delay_s = 0.5  # the replayer exits on the last estimate, so that must follow the frames
+    return cluster
+
+
+@pytest.fixture
+def gateways(mock_cluster):
+    servers = [MockGateway(mock_cluster) for _ in range(3)]
+    yield servers
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+@pytest.fixture
+def replay_command(gateways, tmp_path):
+    cluster = {"gateways": [gateway.url for gateway in gateways], "token": TOKEN, "period_ms": PERIOD_MS}
+    (tmp_path / "cluster.json").write_text(json.dumps(cluster))
+    paths = ["--cluster", tmp_path / "cluster.json", "--summary", tmp_path / "summary.json"]
+    return ["replay", *paths, "--estimates", "json", "--deadline-ms", "30000"]
+
+
+@pytest.fixture
+def run_replay(run_gridse, replay_command, tmp_path):
+    def run_to_summary(*arguments):
+        run_gridse(*replay_command, *(arguments or [*GENERATOR_ARGUMENTS, "--snapshots", SNAPSHOT_COUNT]))
+        return json.loads((tmp_path / "summary.json").read_text())
+
+    return run_to_summary
+
+
+def get_snapshot_ids(gateway):
+    return sorted({snapshot_id for snapshot_id, _ in gateway.frames})
+
+
+def test_files_reach_two_gateways_and_errors_are_measured(run_replay, gateways, dataset):
+    files = [dataset / "input.json", "--updates", dataset / "updates.json", "--truth", dataset / "truth.json"]
+    summary = run_replay(*files, "--frames", "json")
+    assert gateways[0].frames == gateways[1].frames
+    assert not gateways[2].frames
+
+    updates = json_deserialize_from_file(dataset / "updates.json")["sym_voltage_sensor"]
+    for snapshot_id, expected in zip(get_snapshot_ids(gateways[0]), updates, strict=True):
+        frames = [json_deserialize(body) for key, body in gateways[0].frames.items() if key[0] == snapshot_id]
+        sent = {row["id"]: row["u_measured"] for frame in frames for row in frame.get("sym_voltage_sensor", [])}
+        assert sent == {row["id"]: row["u_measured"] for row in expected}
+
+    truth = json_deserialize_from_file(dataset / "truth.json")["node"]["u_pu"]
+    assert summary["hit_count"] == SNAPSHOT_COUNT
+    assert summary["rms_error_pu"] == pytest.approx(np.sqrt(np.mean((truth - 1) ** 2)))
+
+
+def test_slow_estimates_do_not_reduce_the_load(run_replay, mock_cluster, gateways):
+    mock_cluster.estimate_delay_s = 3 * PERIOD_MS / 1000
+    summary = run_replay()
+    assert list(np.diff(get_snapshot_ids(gateways[0]))) == [PERIOD_MS] * (SNAPSHOT_COUNT - 1)
+    assert summary["wait_p50_ms"] >= 3 * PERIOD_MS
+
+
+def test_stalled_and_stopped_gateways_are_replaced(run_replay, mock_cluster, gateways):
+    gateways[0].response_delay_s = 600
+    gateways[1].shutdown()
+    gateways[1].server_close()
+    assert run_replay()["hit_count"] == SNAPSHOT_COUNT
+    assert len(get_snapshot_ids(gateways[2])) == SNAPSHOT_COUNT
+    assert len(mock_cluster.changes_by_request_id) == SNAPSHOT_COUNT - 1
+
+
+def test_second_replay_first_restores_the_initial_topology(run_replay, mock_cluster, dataset):
+    run_replay()
+    run_replay(*GENERATOR_ARGUMENTS, "--snapshots", 1)
+    assert len(mock_cluster.changes_by_request_id) == SNAPSHOT_COUNT
+    final_states = {
+        (component, element["id"]): element
+        for change in mock_cluster.changes_by_request_id.values()
+        for component, elements in change["update"].items()
+        for element in elements
+    }
+    network = json_deserialize_from_file(dataset / "input.json")
+    for (component, element_id), state in final_states.items():
+        (initial,) = network[component][network[component]["id"] == element_id]
+        assert state == {attribute: initial[attribute] for attribute in state}
+
+
+@pytest.mark.parametrize(
+    ("overrides", "counter"),
+    [
+        ({"status": "skipped", "reason": "no quorum"}, "skipped_count"),
+        ({"zones": [{"id": 1, "status": "stale", "suspect": False}]}, "stale_zone_count"),
+    ],
+)
+def test_degraded_outcome_is_a_miss(run_replay, mock_cluster, overrides, counter):
+    mock_cluster.estimate_overrides = overrides
+    summary = run_replay(*GENERATOR_ARGUMENTS, "--snapshots", 1)
+    assert (summary["hit_rate"], summary[counter]) == (0, 1)
+
+
+def test_sigterm_ends_an_unlimited_replay_with_the_summary(gridse_binary, replay_command):
+    command = [gridse_binary, *replay_command, *GENERATOR_ARGUMENTS]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        first_line = process.stdout.readline()
+        process.terminate()
+        remainder = process.stdout.read()
+    assert process.returncode == 0
+    assert "200 buses" in first_line
+    assert "hit rate: 100.00%" in remainder
+
+
+@pytest.mark.parametrize(
+    ("attribute", "value", "message"),
+    [("frame_status", 400, "refused every frame"), ("is_available", False, "/readyz failed")],
+)
+def test_unusable_cluster_is_an_error(run_gridse, replay_command, gateways, attribute, value, message):
+    for gateway in gateways:
+        setattr(gateway, attribute, value)
+    process = run_gridse(*replay_command, *GENERATOR_ARGUMENTS, "--startup-timeout-ms", 2000, check=False)
+    assert process.returncode != 0
+    assert message in process.stderr
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [("[", "JSON object"), ("{}", "gateways"), ('{"gateways": 3}', "gateways"), ('{"token": 1}', "token")],
+)
+def test_invalid_cluster_file_is_named(run_gridse, tmp_path, content, message):
+    (tmp_path / "cluster.json").write_text(content)
+    process = run_gridse("replay", "--cluster", tmp_path / "cluster.json", *GENERATOR_ARGUMENTS, check=False)
+    assert process.returncode == 2
+    assert "cluster.json" in process.stderr
+    assert message in process.stderr

@@ -1,0 +1,116 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/input_error.h"
+#include "synthetic/generator/grid_generator.h"
+#include "synthetic/replay/report.h"
+#include "synthetic/replay/topology_tracker.h"
+#include "synthetic/replay/truth_file.h"
+
+namespace gridse::synthetic {
+namespace {
+
+using testing::HasSubstr;
+
+grid::Network make_three_node_network() { return {.nodes = {{.id = 7}, {.id = 3}, {.id = 5}}}; }
+
+class EstimateAssessment : public testing::Test {
+ protected:
+  [[nodiscard]] SnapshotRecord assess_snapshot(double wait_ms, const HitCriteria& criteria = {}) const {
+    const std::vector<Complex> true_voltages{1, {0, 1}, 0};
+    return assess_estimate(estimate_, wait_ms, criteria, network_, grid::ElementIndex(network_), true_voltages);
+  }
+
+  grid::Network network_ = make_three_node_network();
+  ReceivedEstimate estimate_{.snapshot_id = 2500,
+                             .topology_version = 4,
+                             .zone_count = 2,
+                             .buses = {{3, 1.04, std::numbers::pi / 2, 0.01}, {5, 0, 0, 0}, {7, 0.97, 0, 0.01}}};
+};
+
+TEST_F(EstimateAssessment, MeasuresErrorsOverEnergizedBusesMatchedById) {
+  const SnapshotRecord record = assess_snapshot(20);
+  EXPECT_NEAR(record.magnitude_errors.get_rms().value(), 0.05 / std::numbers::sqrt2, 1e-12);
+  EXPECT_NEAR(record.phasor_errors.get_maximum().value(), 0.04, 1e-12);
+  EXPECT_NEAR(record.published_sigmas.get_rms().value(), 0.01, 1e-12);
+  EXPECT_EQ(format_snapshot_line(record),
+            "00:00:02.500Z  snapshot 2500  hit   wait   20.0 ms  topology 4  2 zones  3 buses  error 3.5e-02 pu");
+}
+
+TEST_F(EstimateAssessment, MissesAfterTheDeadline) {
+  EXPECT_TRUE(assess_snapshot(1500).is_hit);
+  EXPECT_FALSE(assess_snapshot(1500.1).is_hit);
+}
+
+TEST_F(EstimateAssessment, MissesWithAStaleZone) {
+  estimate_.stale_zone_count = 1;
+  EXPECT_FALSE(assess_snapshot(20, {.allow_unobservable = true}).is_hit);
+}
+
+TEST_F(EstimateAssessment, MissesWithAWithheldOrAbsentBusUnlessAllowed) {
+  estimate_.buses.pop_back();
+  estimate_.buses[0].u_angle.reset();
+  EXPECT_EQ(assess_snapshot(20).withheld_bus_count, 2);
+  EXPECT_FALSE(assess_snapshot(20).is_hit);
+  EXPECT_TRUE(assess_snapshot(20, {.allow_unobservable = true}).is_hit);
+}
+
+TEST(ReplaySummary, CountsASkippedSnapshotAsAMissWithAnInfiniteWait) {
+  ReplaySummary summary;
+  for (int wait_ms = 99; wait_ms > 0; --wait_ms) {
+    summary.add_record({.outcome = Outcome::kPublished, .is_hit = true, .wait_ms = static_cast<double>(wait_ms)});
+  }
+  summary.add_record({.outcome = Outcome::kSkipped});
+  EXPECT_THAT(summary.format_text(),
+              testing::EndsWith("hit rate: 99.00% (99 of 100)\nwait: p50 50.0 ms, p99 99.0 ms, max inf ms"));
+  const auto json = nlohmann::json::parse(summary.format_json());
+  EXPECT_EQ(json.at("skipped_count"), 1);
+  EXPECT_EQ(json.at("wait_p99_ms"), 99);
+  EXPECT_TRUE(json.at("wait_max_ms").is_null());
+}
+
+TEST(ReplaySummary, IsValidWithoutSnapshots) {
+  EXPECT_EQ(ReplaySummary().format_text(), "snapshots: 0 (0 published, 0 skipped, 0 not received)");
+  EXPECT_TRUE(nlohmann::json::parse(ReplaySummary().format_json()).at("wait_p50_ms").is_null());
+}
+
+TEST(TopologyTracker, ReachesEachStateFromAnAlreadyChangedCluster) {
+  const auto [network, operations] = generate_grid({.scale = 0.02});
+  const grid::ElementIndex index(network);
+  TopologyTracker tracker(network, index);
+  grid::Network cluster = network;
+  grid::apply_topology_change(get_switching_state(operations, 13), index, cluster);
+  tracker.record_change(get_switching_state(operations, 13));
+
+  for (std::uint64_t event_count = 0; event_count < 40; ++event_count) {
+    const grid::TopologyChange deviation = get_switching_state(operations, event_count);
+    grid::Network expected = network;
+    grid::apply_topology_change(deviation, index, expected);
+    grid::apply_topology_change(tracker.advance_to_state(deviation), index, cluster);
+    ASSERT_TRUE(cluster == expected) << event_count;
+    EXPECT_TRUE(tracker.advance_to_state(deviation).empty());
+  }
+}
+
+std::vector<Complex> parse_truth_nodes(std::string_view nodes, std::size_t scenario_count = 1) {
+  const std::string json = fmt::format(R"({{"version": "1.0", "type": "sym_output", "is_batch": false,
+      "attributes": {{"node": ["u_angle", "id", "u_pu"]}}, "data": {{"node": [{}]}}}})",
+                                       nodes);
+  return parse_true_voltages(json, make_three_node_network(), scenario_count).at(0);
+}
+
+TEST(TruthFile, ReadsCompactAndObjectElementsInAnyOrder) {
+  EXPECT_THAT(parse_truth_nodes(R"([0, 3, 0.9], {"id": 5, "u_pu": 1.1, "u_angle": 0}, [0, 7, 1])"),
+              testing::ElementsAre(1.0, 0.9, 1.1));
+}
+
+TEST(TruthFile, NamesWhatIsMissing) {
+  const auto throws_message = [](const char* text) { return testing::ThrowsMessage<InputError>(HasSubstr(text)); };
+  EXPECT_THAT([] { parse_truth_nodes("[0, 7, 1]"); }, throws_message("node 3 is missing"));
+  EXPECT_THAT([] { parse_truth_nodes("[0, 7, null]"); }, throws_message("node 7: u_pu"));
+  EXPECT_THAT([] { parse_truth_nodes("", 2); }, throws_message("expected 2 scenarios, got 1"));
+}
+
+}  // namespace
+}  // namespace gridse::synthetic
