@@ -60,3 +60,9 @@ def reference_data(pytestconfig):
 def case(gridse_binary, tmp_path):
     """An empty directory in which to run `gridse estimate` and `gridse generate`."""
     return Case(gridse_binary, tmp_path)
+
+
+@pytest.fixture(params=[1, 4, 1000], ids="zone_size_{}".format)
+def zone_option(request):
+    """Runs a test on a small network with the smallest zones, with a few zones and with one."""
+    return f"--zone-size={request.param}"

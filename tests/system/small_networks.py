@@ -62,5 +62,5 @@ def assert_matches_reference(estimate, network):
 
 def assert_inaccurate_nodes_are_suspect(estimate, feeder):
     errors = estimate.compute_errors(PowerFlow(feeder.dataset).node_voltages)
-    inaccurate_nodes = {node for node, error in zip(feeder.nodes, errors, strict=True) if not error < 5e-3}
+    inaccurate_nodes = {feeder.dataset["node"][index]["id"] for index in np.flatnonzero(~(errors < 5e-3))}
     assert inaccurate_nodes <= estimate.suspect_node_ids

@@ -8,8 +8,6 @@ from gridse_check.reference.dataset import remove_elements
 from gridse_check.reference.estimator import compute_reference_estimate
 from small_networks import Feeder, MeteredFeeder, assert_inaccurate_nodes_are_suspect, find_element
 
-pytestmark = pytest.mark.parametrize("zone_option", ["--zone-size=1", "--zone-size=4", "--zone-size=1000"])
-
 SCALE_FACTORS = {
     "spike": 1.2,
     "sqrt3": math.sqrt(3),

@@ -15,8 +15,6 @@ from small_networks import (
     find_element,
 )
 
-pytestmark = pytest.mark.parametrize("zone_option", ["--zone-size=1", "--zone-size=4", "--zone-size=1000"])
-
 
 def estimate_and_check_batch(case, feeder, snapshots, zone_option):
     case.write_files(feeder.simulate_network(), snapshots)
