@@ -13,6 +13,7 @@ class RoutedService final : public Service {
     add_ingest_routes(router_, services_);
     add_estimate_routes(router_, services_);
     add_event_routes(router_, services_);
+    add_history_routes(router_, services_);
     add_topology_routes(router_, services_);
   }
 

@@ -18,6 +18,18 @@ void check_query_parameters(const Route& route, const Request& request) {
 
 }  // namespace
 
+Route::Handler limit_concurrency(int limit, Route::Handler handler) {
+  return [limit, handler = std::move(handler), active_count = std::make_shared<int>(0)](const Request& request) {
+    if (*active_count == limit) {
+      throw HttpError(429, fmt::format("the limit of {} concurrent requests to this route is reached", limit));
+    }
+    Future<net::HttpResponse> response = handler(request);
+    ++*active_count;
+    response.on_ready([active_count](const Future<net::HttpResponse>&) { --*active_count; });
+    return response;
+  };
+}
+
 void Router::add_route(Route route) {
   entries_.push_back({split_text(std::string_view(route.path).substr(1), '/'), std::move(route)});
 }

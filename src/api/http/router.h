@@ -28,6 +28,9 @@ struct Route {
   std::variant<Handler, StreamHandler> handler;
 };
 
+// Returns a handler that answers 429 while `limit` of its requests are in progress.
+Route::Handler limit_concurrency(int limit, Route::Handler handler);
+
 class Router {
  public:
   explicit Router(const std::vector<AccessToken>& tokens) : access_(tokens) {}

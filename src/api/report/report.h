@@ -126,6 +126,19 @@ class TableBuilder {
   Table table_;
 };
 
+// Moves the tables, which an initializer list would copy.
+template <typename... Tables>
+std::vector<Table> list_tables(Tables... tables) {
+  std::vector<Table> list;
+  (list.push_back(std::move(tables)), ...);
+  return list;
+}
+
+template <typename Row>
+void sort_by_id(std::vector<Row>& rows) {
+  std::ranges::stable_sort(rows, {}, [](const Row& row) { return row.id; });
+}
+
 // Returns compact JSON. Invalid UTF-8, which an error message may quote from a request, becomes U+FFFD.
 inline std::string format_json(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 

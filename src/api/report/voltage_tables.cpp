@@ -23,7 +23,7 @@ std::vector<BusRow> collect_bus_rows(const std::vector<SelectedZone>& zones, Pre
       }
     }
   }
-  std::ranges::sort(rows, {}, [](const BusRow& row) { return row.id; });
+  sort_by_id(rows);
   return rows;
 }
 
@@ -43,6 +43,8 @@ std::optional<std::int64_t> find_last_fresh_snapshot_id(const SelectedZone& zone
   }
   return std::nullopt;
 }
+
+}  // namespace
 
 Table make_zone_table(const std::vector<SelectedZone>& zones) {
   TableBuilder table("zones", zones, JsonLayout::kRows);
@@ -68,31 +70,22 @@ Table make_zone_table(const std::vector<SelectedZone>& zones) {
   return table.take_table();
 }
 
-std::vector<Table> append_zone_table(Table buses, const std::vector<SelectedZone>& zones) {
-  std::vector<Table> tables;
-  tables.push_back(std::move(buses));
-  tables.push_back(make_zone_table(zones));
-  return tables;
-}
-
-}  // namespace
-
 std::vector<Table> make_voltage_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter) {
   const std::vector<BusRow> rows = collect_bus_rows(zones, [&](const SelectedZone& zone, const grid::PlanNode& node) {
     return zone.owns_node(node) && (filter.bus_ids.empty() || filter.bus_ids.contains(node.id));
   });
   TableBuilder table = start_bus_table(rows);
   table.add_column("zone_id", &BusRow::zone_id);
-  return append_zone_table(table.take_table(), zones);
+  return list_tables(table.take_table(), make_zone_table(zones));
 }
 
-std::vector<Table> make_zone_tables(const std::vector<SelectedZone>& zones,
+std::vector<Table> make_overlap_tables(const std::vector<SelectedZone>& zones,
                                     const protocol::EstimateFilter& /*filter*/) {
   const std::vector<BusRow> rows = collect_bus_rows(zones, [](const auto&, const auto&) { return true; });
   TableBuilder table = start_bus_table(rows);
   table.add_column("owned", &BusRow::is_owned);
   table.add_column("border", &BusRow::is_border);
-  return append_zone_table(table.take_table(), zones);
+  return list_tables(table.take_table(), make_zone_table(zones));
 }
 
 }  // namespace gridse::api

@@ -6,11 +6,14 @@
 
 namespace gridse::api {
 
+// Returns the table `zones`.
+Table make_zone_table(const std::vector<SelectedZone>& zones);
+
 // Returns the tables `buses`, with each selected bus once from the zone that owns it, ascending by ID, and `zones`.
 std::vector<Table> make_voltage_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter);
 
 // The same with every bus that the zones hold, as each zone itself reported it, and the columns `owned` and `border`.
-std::vector<Table> make_zone_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter);
+std::vector<Table> make_overlap_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter);
 
 // Adds the published values of `Row::bus`, an estimation::BusEstimate.
 template <typename Row>

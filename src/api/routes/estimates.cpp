@@ -1,4 +1,7 @@
+#include "api/report/flow_tables.h"
+#include "api/report/sensor_tables.h"
 #include "api/routes/routes.h"
+#include "protocol/audit.h"
 
 namespace gridse::api {
 namespace {
@@ -6,7 +9,7 @@ namespace {
 using protocol::CommitRecord;
 
 constexpr IntegerRange kWaitRangeMs{0, 60'000};
-constexpr EstimateView kZoneView{"zone", make_zone_tables};
+constexpr EstimateView kZoneView{"zone", make_overlap_tables};
 
 // A publication, or the description of a skip.
 using Outcome = std::variant<protocol::Publication, Json>;
@@ -53,6 +56,30 @@ Future<net::HttpResponse> get_zone(Services& services, const Request& request) {
   return get_view(services, request, kZoneView, {.zone_ids = {zone_id}});
 }
 
+net::HttpResponse make_audit_response(protocol::SnapshotId snapshot_id, const std::optional<protocol::AuditReport>& report) {
+  if (!report) {
+    throw protocol::UnavailableError(fmt::format("the stores did not return every blob of snapshot {}", snapshot_id));
+  }
+  return make_json_response({{"snapshot_id", snapshot_id},
+                             {"confirmed", report->mismatched_feeder_ids.empty()},
+                             {"feeder_count", report->feeder_count},
+                             {"reading_count", report->reading_count},
+                             {"mismatched_feeder_ids", report->mismatched_feeder_ids}});
+}
+
+Future<net::HttpResponse> get_audit(Services& services, const Request& request) {
+  return read_outcome(services, request).then([&reader = services.reader](const Outcome& outcome) {
+    if (const auto* skip = std::get_if<Json>(&outcome)) {
+      throw HttpError(409, fmt::format("snapshot {} was skipped, so it has no estimate", skip->at("snapshot_id").dump()));
+    }
+    const auto& publication = std::get<protocol::Publication>(outcome);
+    const Future<std::optional<protocol::AuditReport>> audited;
+    protocol::audit_estimate(reader.environment, reader.blobs, publication,
+                             [audited](const auto& report) { audited.set_result(report); });
+    return audited.then(std::bind_front(make_audit_response, publication.snapshot_id()));
+  });
+}
+
 }  // namespace
 
 void add_estimate_routes(Router& router, Services& services) {
@@ -67,6 +94,10 @@ void add_estimate_routes(Router& router, Services& services) {
                       }});
   };
   add_view(path, kVoltageView);
+  add_view(path + "/sensors", {.name = "sensors", .make_tables = make_sensor_tables});
+  add_view(path + "/flows", {.name = "flows", .make_tables = make_flow_tables, .needs_inputs = true});
+  add_view(path + "/inputs", {.name = "inputs", .make_tables = make_input_tables, .needs_inputs = true});
+  router.add_route({"GET", path + "/audit", AccessRole::kOperator, {}, limit_concurrency(1, bind_services(get_audit, services))});
   router.add_route(
       {"GET", path + "/zones/{zone_id}", AccessRole::kViewer, {"table", "wait_ms"}, bind_services(get_zone, services)});
 }

@@ -39,6 +39,7 @@ Json describe_topology_record(const protocol::TopologyRecord& record);
 void add_ingest_routes(Router& router, Services& services);
 void add_estimate_routes(Router& router, Services& services);
 void add_event_routes(Router& router, Services& services);
+void add_history_routes(Router& router, Services& services);
 void add_topology_routes(Router& router, Services& services);
 
 }  // namespace gridse::api

@@ -1,0 +1,100 @@
+#include "api/report/sensor_tables.h"
+
+#include "api/report/voltage_tables.h"
+#include "results/residuals.h"
+
+namespace gridse::api {
+namespace {
+
+template <typename Details>
+struct SensorRow {
+  Id id = 0;
+  Id zone_id = 0;
+  Details details;
+};
+
+struct InputValue {
+  std::string_view quantity;
+  double value = 0;
+  double variance = 0;
+};
+
+template <typename Row>
+TableBuilder<Row> start_sensor_table(std::string name, std::vector<Row>& rows, JsonLayout json_layout) {
+  sort_by_id(rows);
+  TableBuilder table(std::move(name), rows, json_layout);
+  table.add_column("id", &Row::id);
+  table.add_column("zone_id", &Row::zone_id);
+  return table;
+}
+
+Table make_rejected_table(const std::vector<SelectedZone>& zones) {
+  std::vector<SensorRow<results::RejectedMeasurement>> rows;
+  for (const SelectedZone& zone : zones) {
+    for (const results::RejectedMeasurement& value : results::convert_rejected_values(*zone.plan, *zone.result)) {
+      rows.push_back({value.sensor_id, zone.plan->id, value});
+    }
+  }
+  TableBuilder table = start_sensor_table("rejected", rows, JsonLayout::kRows);
+  table.add_column("quantity", [](const auto& row) { return row.details.quantity; });
+  table.add_column("measured", [](const auto& row) { return row.details.measured; });
+  table.add_column("expected", [](const auto& row) { return row.details.expected; });
+  table.add_column("normalized_residual", [](const auto& row) { return row.details.normalized_residual; });
+  return table.take_table();
+}
+
+Table make_unchecked_table(const std::vector<SelectedZone>& zones) {
+  std::vector<SensorRow<std::monostate>> rows;
+  for (const SelectedZone& zone : zones) {
+    for (const Index sensor : zone.result->unchecked_sensors) {
+      rows.push_back({zone.plan->sensors.at(sensor).id, zone.plan->id});
+    }
+  }
+  return start_sensor_table("unchecked", rows, JsonLayout::kColumns).take_table();
+}
+
+// By component of a grid::Reading.
+std::array<std::string_view, 2> get_quantity_names(grid::SensorKind kind) {
+  using enum grid::SensorKind;
+  if (kind == kVoltage) {
+    return {"u_pu", "u_angle"};
+  }
+  if (kind == kLocalCurrent || kind == kGlobalCurrent) {
+    return {"i_real_pu", "i_imag_pu"};
+  }
+  return {"p_pu", "q_pu"};
+}
+
+Table make_reading_table(const std::vector<SelectedZone>& zones) {
+  std::vector<SensorRow<InputValue>> rows;
+  for (const SelectedZone& zone : zones) {
+    for (std::size_t index = 0; index < zone.readings.size(); ++index) {
+      const grid::PlanSensor& sensor = zone.plan->sensors[index];
+      for (const std::size_t component : {0, 1}) {
+        if (const grid::Reading& reading = zone.readings[index]; reading.is_usable(component)) {
+          const std::string_view quantity = get_quantity_names(sensor.kind)[component];
+          rows.push_back({sensor.id, zone.plan->id, {quantity, reading.value[component], reading.variance[component]}});
+        }
+      }
+    }
+  }
+  TableBuilder table = start_sensor_table("readings", rows, JsonLayout::kColumns);
+  table.add_column("quantity", [](const auto& row) { return row.details.quantity; });
+  table.add_column("value", [](const auto& row) { return row.details.value; });
+  table.add_column("variance", [](const auto& row) { return row.details.variance; });
+  return table.take_table();
+}
+
+}  // namespace
+
+std::vector<Table> make_sensor_tables(const std::vector<SelectedZone>& zones,
+                                      const protocol::EstimateFilter& /*filter*/) {
+  return list_tables(make_rejected_table(zones), make_unchecked_table(zones), make_zone_table(zones));
+}
+
+std::vector<Table> make_input_tables(const std::vector<SelectedZone>& zones,
+                                     const protocol::EstimateFilter& /*filter*/) {
+  return list_tables(make_reading_table(zones), make_zone_table(zones));
+}
+
+}  // namespace gridse::api

@@ -1,0 +1,16 @@
+#pragma once
+
+// Tables about sensors, ascending by sensor ID. A stale zone contributes no rows, so each set also has the table `zones`.
+
+#include "api/report/report.h"
+#include "api/report/selected_zone.h"
+
+namespace gridse::api {
+
+// Returns `rejected`, with one row per value that was removed as bad data, and `unchecked`.
+std::vector<Table> make_sensor_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter);
+
+// Returns `readings`, with one row per value that the estimator used or rejected: its exact per-unit input.
+std::vector<Table> make_input_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter);
+
+}  // namespace gridse::api

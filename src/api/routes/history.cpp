@@ -1,0 +1,125 @@
+#include "api/routes/routes.h"
+
+namespace gridse::api {
+namespace {
+
+using protocol::CommitRecord;
+using protocol::SnapshotId;
+
+constexpr std::int64_t kSnapshotLimit = 50'000;
+constexpr std::int64_t kDefaultSnapshotCount = 300;
+constexpr std::int64_t kRecordsPerPage = 128;
+constexpr int kConcurrentHistoryLimit = 32;
+
+struct HistoryRow {
+  SnapshotId snapshot_id = 0;
+  std::optional<protocol::TopologyVersion> topology_version;  // empty if the snapshot was skipped
+  estimation::BusEstimate bus;
+};
+
+// Reads the commit log page by page, so that its memory does not grow with the number of estimates that it opens.
+class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
+ public:
+  HistoryScan(Services& services, Id bus_id, SnapshotId last_id)
+      : services_(services), bus_id_(bus_id), last_id_(last_id) {}
+
+  Future<std::vector<HistoryRow>> scan_from(SnapshotId first_id) {
+    if (first_id > last_id_) {
+      return Future(std::move(rows_));
+    }
+    const std::int64_t limit = std::min(kRecordsPerPage, ((last_id_ - first_id) / get_period_ms()) + 1);
+    return services_.reader.log.read_commits(first_id, limit)
+        .then(std::bind_front(&HistoryScan::scan_page, shared_from_this(), first_id));
+  }
+
+ private:
+  [[nodiscard]] std::int64_t get_period_ms() const { return services_.cluster.period.count(); }
+
+  Future<std::vector<HistoryRow>> scan_page(SnapshotId first_id, const std::vector<CommitRecord>& records) {
+    std::vector<Future<HistoryRow>> rows;
+    for (const CommitRecord& record : records) {
+      const SnapshotId last_id = std::min(record.snapshot_id(), last_id_);
+      for (SnapshotId id = std::max(record.first_snapshot_id(), first_id); id <= last_id; id += get_period_ms()) {
+        rows.push_back(protocol::is_published(record) ? load_row(record.last_publication()) : Future(HistoryRow{id}));
+      }
+    }
+    const SnapshotId next_id = (records.empty() ? last_id_ : records.back().snapshot_id()) + get_period_ms();
+    return join_futures(rows).then([self = shared_from_this(), next_id](const std::vector<HistoryRow>& page) {
+      self->rows_.insert(self->rows_.end(), page.begin(), page.end());
+      return self->scan_from(next_id);
+    });
+  }
+
+  Future<HistoryRow> load_row(const protocol::Publication& publication) {
+    const protocol::EstimateFilter filter{.bus_ids = {bus_id_}};
+    const auto extract_row = [filter, bus_id = bus_id_](const protocol::Estimate& estimate) {
+      const SelectedZone zone = select_zones(estimate, filter).at(0);
+      return HistoryRow{estimate.manifest->snapshot_id(), estimate.manifest->topology_version(),
+                        zone.get_bus_estimate(*std::ranges::find(zone.plan->nodes, bus_id, &grid::PlanNode::id))};
+    };
+    return services_.reader.bulk_estimates.load_estimate(publication, filter).then(extract_row);
+  }
+
+  Services& services_;
+  Id bus_id_;
+  SnapshotId last_id_;
+  std::vector<HistoryRow> rows_;
+};
+
+Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows) {
+  TableBuilder table("history", rows);
+  table.add_column("snapshot_id", &HistoryRow::snapshot_id);
+  table.add_column("topology_version", &HistoryRow::topology_version);
+  table.add_column("status", [](const HistoryRow& row) {
+    return row.topology_version ? results::get_status_name(row.bus.status) : "skipped";
+  });
+  add_voltage_columns(table);
+  return {{{"bus_id", bus_id}}, list_tables(table.take_table())};
+}
+
+Future<std::vector<HistoryRow>> read_history(Services& services, Id bus_id, std::optional<std::int64_t> from_ms,
+                                             std::optional<std::int64_t> to_ms) {
+  if (from_ms && to_ms && *from_ms > *to_ms) {
+    throw InputError("from: expected at most the value of to, {}, got {}", *to_ms, *from_ms);
+  }
+  return services.reader.log.read_heads().then([=, &services](const protocol::LogHeads& heads) {
+    if (!heads.commit || !heads.topology) {
+      return Future(std::vector<HistoryRow>());
+    }
+    const std::int64_t period_ms = services.cluster.period.count();
+    const SnapshotId decided_id = heads.commit->record.snapshot_id();
+    const SnapshotId last_id = services.cluster.round_down_to_snapshot(std::min(to_ms.value_or(decided_id), decided_id));
+    const SnapshotId first_id =
+        from_ms ? services.cluster.round_up_to_snapshot(*from_ms) : last_id - ((kDefaultSnapshotCount - 1) * period_ms);
+    if (const std::int64_t count = ((last_id - first_id) / period_ms) + 1; count > kSnapshotLimit) {
+      throw InputError("from: the range from {} to {} has {} snapshots; the limit is {}", first_id, last_id, count,
+                       kSnapshotLimit);
+    }
+    // Loading the plan refuses an unknown bus even if the range has no published snapshot.
+    return services.reader.plans.load_plans(heads.topology->record.layout(), {.bus_ids = {bus_id}})
+        .then([=, &services](const protocol::PlanList&) {
+          return std::make_shared<HistoryScan>(services, bus_id, last_id)->scan_from(first_id);
+        });
+  });
+}
+
+Future<net::HttpResponse> get_history(Services& services, const Request& request) {
+  const auto bus_id = static_cast<Id>(request.find_integer("bus_id", kIdRange).value());
+  const ReportFormat format = negotiate_format(request.message.headers);
+  const auto encode_rows = [&services, bus_id, format](const std::vector<HistoryRow>& rows) {
+    return services.reader.bulk_tasks.run_task(
+        [=] { return net::share_bytes(format.encode_report(make_history_report(bus_id, rows))); });
+  };
+  return respond_with_body(
+      read_history(services, bus_id, request.find_integer("from"), request.find_integer("to")).then(encode_rows),
+      format.media_type);
+}
+
+}  // namespace
+
+void add_history_routes(Router& router, Services& services) {
+  router.add_route({"GET", "/v1/buses/{bus_id}/history", AccessRole::kViewer, {"from", "to"},
+                    limit_concurrency(kConcurrentHistoryLimit, bind_services(get_history, services))});
+}
+
+}  // namespace gridse::api
