@@ -1,6 +1,7 @@
 #pragma once
 
-// Tables about sensors, ascending by sensor ID. A stale zone contributes no rows, so each set also has the table `zones`.
+// Tables about sensors, ascending by sensor ID. A stale zone contributes no rows, so each set also has the table
+// `zones`.
 
 #include "api/report/report.h"
 #include "api/report/selected_zone.h"

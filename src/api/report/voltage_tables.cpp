@@ -80,7 +80,7 @@ std::vector<Table> make_voltage_tables(const std::vector<SelectedZone>& zones, c
 }
 
 std::vector<Table> make_overlap_tables(const std::vector<SelectedZone>& zones,
-                                    const protocol::EstimateFilter& /*filter*/) {
+                                       const protocol::EstimateFilter& /*filter*/) {
   const std::vector<BusRow> rows = collect_bus_rows(zones, [](const auto&, const auto&) { return true; });
   TableBuilder table = start_bus_table(rows);
   table.add_column("owned", &BusRow::is_owned);

@@ -56,7 +56,8 @@ Future<net::HttpResponse> get_zone(Services& services, const Request& request) {
   return get_view(services, request, kZoneView, {.zone_ids = {zone_id}});
 }
 
-net::HttpResponse make_audit_response(protocol::SnapshotId snapshot_id, const std::optional<protocol::AuditReport>& report) {
+net::HttpResponse make_audit_response(protocol::SnapshotId snapshot_id,
+                                      const std::optional<protocol::AuditReport>& report) {
   if (!report) {
     throw protocol::UnavailableError(fmt::format("the stores did not return every blob of snapshot {}", snapshot_id));
   }
@@ -70,7 +71,8 @@ net::HttpResponse make_audit_response(protocol::SnapshotId snapshot_id, const st
 Future<net::HttpResponse> get_audit(Services& services, const Request& request) {
   return read_outcome(services, request).then([&reader = services.reader](const Outcome& outcome) {
     if (const auto* skip = std::get_if<Json>(&outcome)) {
-      throw HttpError(409, fmt::format("snapshot {} was skipped, so it has no estimate", skip->at("snapshot_id").dump()));
+      throw HttpError(409,
+                      fmt::format("snapshot {} was skipped, so it has no estimate", skip->at("snapshot_id").dump()));
     }
     const auto& publication = std::get<protocol::Publication>(outcome);
     const Future<std::optional<protocol::AuditReport>> audited;
@@ -97,7 +99,8 @@ void add_estimate_routes(Router& router, Services& services) {
   add_view(path + "/sensors", {.name = "sensors", .make_tables = make_sensor_tables});
   add_view(path + "/flows", {.name = "flows", .make_tables = make_flow_tables, .needs_inputs = true});
   add_view(path + "/inputs", {.name = "inputs", .make_tables = make_input_tables, .needs_inputs = true});
-  router.add_route({"GET", path + "/audit", AccessRole::kOperator, {}, limit_concurrency(1, bind_services(get_audit, services))});
+  router.add_route(
+      {"GET", path + "/audit", AccessRole::kOperator, {}, limit_concurrency(1, bind_services(get_audit, services))});
   router.add_route(
       {"GET", path + "/zones/{zone_id}", AccessRole::kViewer, {"table", "wait_ms"}, bind_services(get_zone, services)});
 }

@@ -88,7 +88,8 @@ Future<std::vector<HistoryRow>> read_history(Services& services, Id bus_id, std:
     }
     const std::int64_t period_ms = services.cluster.period.count();
     const SnapshotId decided_id = heads.commit->record.snapshot_id();
-    const SnapshotId last_id = services.cluster.round_down_to_snapshot(std::min(to_ms.value_or(decided_id), decided_id));
+    const SnapshotId last_id =
+        services.cluster.round_down_to_snapshot(std::min(to_ms.value_or(decided_id), decided_id));
     const SnapshotId first_id =
         from_ms ? services.cluster.round_up_to_snapshot(*from_ms) : last_id - ((kDefaultSnapshotCount - 1) * period_ms);
     if (const std::int64_t count = ((last_id - first_id) / period_ms) + 1; count > kSnapshotLimit) {
@@ -118,7 +119,10 @@ Future<net::HttpResponse> get_history(Services& services, const Request& request
 }  // namespace
 
 void add_history_routes(Router& router, Services& services) {
-  router.add_route({"GET", "/v1/buses/{bus_id}/history", AccessRole::kViewer, {"from", "to"},
+  router.add_route({"GET",
+                    "/v1/buses/{bus_id}/history",
+                    AccessRole::kViewer,
+                    {"from", "to"},
                     limit_concurrency(kConcurrentHistoryLimit, bind_services(get_history, services))});
 }
 
