@@ -113,13 +113,14 @@ void LogReader::start_barrier() {
   });
 }
 
-void LogReader::read_commits(SnapshotId first_snapshot_id, std::size_t limit, EntriesCallback<CommitRecord> callback) {
-  read_entries<CommitRecord>(environment_, blobs_, kCommitLog, first_snapshot_id, limit, std::move(callback));
+void LogReader::read_commits(SnapshotId first_snapshot_id, std::size_t limit,
+                             const EntriesCallback<CommitRecord>& callback) {
+  read_entries<CommitRecord>(environment_, blobs_, kCommitLog, first_snapshot_id, limit, callback);
 }
 
 void LogReader::read_topologies(TopologyVersion first_version, std::size_t limit,
-                                EntriesCallback<TopologyRecord> callback) {
-  read_entries<TopologyRecord>(environment_, blobs_, kTopologyLog, first_version, limit, std::move(callback));
+                                const EntriesCallback<TopologyRecord>& callback) {
+  read_entries<TopologyRecord>(environment_, blobs_, kTopologyLog, first_version, limit, callback);
 }
 
 }  // namespace gridse::protocol

@@ -58,8 +58,9 @@ class LogReader {
 
   // Both return up to `limit` consecutive records, starting with the first whose snapshot_id or version is at least
   // the given one. Neither is a barrier: the result may end before the head, and may be empty.
-  void read_commits(SnapshotId first_snapshot_id, std::size_t limit, EntriesCallback<CommitRecord> callback);
-  void read_topologies(TopologyVersion first_version, std::size_t limit, EntriesCallback<TopologyRecord> callback);
+  void read_commits(SnapshotId first_snapshot_id, std::size_t limit, const EntriesCallback<CommitRecord>& callback);
+  void read_topologies(TopologyVersion first_version, std::size_t limit,
+                       const EntriesCallback<TopologyRecord>& callback);
 
  private:
   void start_barrier();
