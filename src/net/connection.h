@@ -17,7 +17,7 @@
 #include "net/tls.h"
 
 namespace boost::asio::ssl {
-class context;
+class context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace gridse::net {

@@ -13,7 +13,7 @@
 #include "storage/etcd_client.h"
 
 namespace boost::asio {
-class thread_pool;
+class thread_pool;  // NOLINT(readability-identifier-naming)
 }
 
 namespace gridse::node {

@@ -108,7 +108,7 @@ TEST_F(HttpTest, HeaderValueCannotInjectHeader) {
 TEST_F(HttpTest, RejectsInvalidRequests) {
   start_server({.max_header_bytes = 200, .max_body_bytes = 10});
   EXPECT_EQ(post_body(std::string(10, 'x')).response.value().status, 200);
-  EXPECT_EQ(post_body(std::string(10'000'000, 'x')).response.value().status, 413);
+  EXPECT_EQ(post_body(generate_random_bytes(10'000'000)).response.value().status, 413);
   EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nb\r\n0123456789a\r\n"),
               StartsWith("HTTP/1.1 413"));
   EXPECT_THAT(read_until_closed("GET /" + std::string(300, 'x')), StartsWith("HTTP/1.1 431"));
