@@ -5,13 +5,13 @@
 
 #include <thread>
 
+#include "api/gateway.h"
 #include "common/file_io.h"
 #include "node/config_file.h"
 #include "node/logging.h"
 #include "node/process_environment.h"
 #include "node/resources.h"
 #include "protocol/coordinator/coordinator.h"
-#include "protocol/gateway/ingest.h"
 #include "protocol/store/store_role.h"
 #include "protocol/worker/worker.h"
 #include "storage/blob_disk.h"
@@ -26,6 +26,14 @@ void raise_file_descriptor_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+api::GatewayOptions make_gateway_options(const ClusterConfig& config, const NodeConfig& node) {
+  net::HttpServerOptions server{.address = {node.host, node.http_port}};
+  if (config.tls) {  // Without an authority, because clients authenticate with the token.
+    server.tls = {.certificate = config.tls->certificate, .private_key = config.tls->private_key};
+  }
+  return {.server = std::move(server), .tokens = {{config.token, api::AccessRole::kAdmin}}};
 }
 
 protocol::WorkerOptions make_worker_options(const ClusterConfig& config) {
@@ -76,7 +84,7 @@ class Node {
   std::unique_ptr<protocol::Role> make_role(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node) {
     switch (node.role) {
       case NodeRole::kGateway:
-        return protocol::make_ingest(environment_, cluster_);
+        return api::make_gateway(loop, environment_, cluster_, make_gateway_options(config, node));
       case NodeRole::kWorker:
         return protocol::make_worker(environment_, cluster_, make_worker_options(config));
       case NodeRole::kCoordinator:
