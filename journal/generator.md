@@ -1,0 +1,78 @@
+# The generator and the replayer
+
+Every accuracy and latency figure rests on these two, so an error here looks like an error of the estimator. Timings are
+from one thread of a 32-core AMD EPYC machine at a load average of about 20.
+
+## The same bytes on every machine
+
+Several replayer processes must later agree on one truth without communicating, and a failing seed must reproduce on
+another machine. Three things prevent that by default.
+
+- **libm.** glibc picks its `exp`, `sin` and `log` by CPU feature. On one machine, with and without
+  `GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2`, a million arguments gave 721, 670 and 85 different results. Rounding the
+  output would hide most of that, but the power flow amplifies a last-bit change and the truth is written to 1e-11.
+  Chosen: power series in exactly rounded operations, within 4e-15 of libm.
+- **`<random>` distributions** differ between standard libraries, and a sequential engine makes each value depend on all
+  earlier draws. Chosen: SplitMix64 keyed by (seed, purpose, snapshot, element). It also means that `--gross-errors`
+  changes no other reading, so a run with bad data can be compared with its clean twin.
+- **Switch state.** A random walk over switches needs the whole history. Chosen: a fixed list of operations with disjoint
+  elements, and a sliding window over it. Two load transfers between the same feeders could form an island, so each feeder
+  takes part in at most one.
+
+A test pins the digest of a small case. It has run on x86-64 only; the branch models use libgcc's complex division, which
+may round differently on other architectures.
+
+## The power flow
+
+| Option | Result |
+|---|---|
+| Backward-forward sweep | Not built: the network has 62 loops, or 447 with dense meshing. |
+| Newton-Raphson | power-grid-model 1.12 takes 137 ms per snapshot with a switch in each. |
+| Current injection with a library's sparse LU | Not built: supernodal kernels depend on cache size and BLAS. |
+| **Current injection with a fixed-order LU** | 15 ms per solve, plus 4.5 ms to refactorize after a switch. |
+
+The symbolic pattern includes open branches, so switching never repeats the ordering. Each solve starts from the no-load
+voltages. A warm start would be faster, but a snapshot's last bits would then depend on its predecessor. The largest
+distance from power-grid-model over ten switched snapshots is 2.9e-11 pu on the preset, and 1.6e-11 with dense meshing at
+0.84 pu. The generator shares its branch models with the estimator, so that comparison is their outside check too.
+
+power-grid-model 1.12.110 crashed with a segmentation fault on the preset. It does so only when the power flow's output
+includes `sym_current_sensor`, so the tests name the output components.
+
+## A wrong guess: noise of current sensors
+
+power-grid-model treats a current as two independent rectangular values. Polar noise would correlate them, so the first
+version drew rectangular noise with PGM's variances at the true phasor. Its test passed, because the test made the same
+assumption. The estimator then rejected about 7 clean current sensors per snapshot.
+
+A reader derives the variances from the *reading*. Where the current is not much larger than `i_sigma`, the radial sigma
+is up to 100 times the tangential one, and the noise turns the reading so that the small sigma lands on the noisy axis.
+With the test corrected, the worst clean value was off by 102 sigma.
+
+- Sigmas proportional to each line's nominal current, and no sensor on idle lines: not built. Switching and solar
+  generation still take currents through zero.
+- **Solve `reading = truth + sigma(reading) * n`** by bisection on the reading's angle. The normalized error is then `n`
+  by construction, at any current. All groups pass the Kolmogorov-Smirnov test and stay under 5.5 sigma.
+
+## Layout
+
+Substations sit on a jittered triangular lattice. Each feeder owns a sector of its substation's Voronoi cell, and grows by
+routing from its nearest node to a random point in it. That fills the map with few crossings, line lengths follow from
+the coordinates, and ties are short because neighbors really are adjacent. The file gives no feeders or zones: the
+planner finds 190 feeders and 697 zones by itself, and 19,000 and 69,748 at scale 100.
+
+## The replayer
+
+- The wait starts at the snapshot's time, not at the send, so a late replayer cannot improve the figure.
+- Snapshots are prepared on a second thread 1.4 periods ahead. Preparing at the previous snapshot's time would compete with
+  the cluster on a shared machine exactly while it is being measured.
+- Frames, reads and topology changes share one primitive: two copies, retries, first success wins. Reads use a long poll
+  for one snapshot, which needs no resumption state, unlike an event stream.
+- A restarted replayer reads the topology log and sends the difference. Resetting only its own switches would miss those
+  that a run with other files had changed.
+
+## Open
+
+At scale 100 one process needs 60 s for the network and 11 to 16 s per encoded snapshot. Restricting a process to its own
+streams removes the sensor and encoding share, but the network-wide power flow alone takes 3.3 to 5.8 s with a switch.
+A distributed replayer needs a partitioned power flow or a precomputed cycle of states.
