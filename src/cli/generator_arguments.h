@@ -13,8 +13,11 @@ CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Enume
                                const std::map<std::string, Enumeration>& values, const std::string& description) {
   const auto store_value = [&target, values](const std::string& key) { target = values.at(key); };
   const auto default_entry = std::ranges::find(values, target, [](const auto& entry) { return entry.second; });
-  return command.add_option_function<std::string>(name, store_value, description)
+  return command.add_option(name)
+      ->description(description)
+      ->type_name("TEXT")
       ->check(CLI::IsMember(values))
+      ->each(store_value)
       ->default_str(default_entry->first);
 }
 

@@ -5,8 +5,9 @@ import subprocess
 
 import numpy as np
 import pytest
-from mock_gateway import TOKEN, MockCluster, MockGateway
 from power_grid_model.utils import json_deserialize, json_deserialize_from_file
+
+from mock_gateway import TOKEN, MockCluster, MockGateway
 
 GENERATOR_ARGUMENTS = ["--preset", "cuvara", "--scale", "0.005", "--switch-every", "1"]
 SNAPSHOT_COUNT = 4

@@ -49,7 +49,9 @@ class SensorInstaller {
     for (const grid::Transformer& transformer : network_.transformers) equip_transformer(transformer);
     for (const auto& load : network_.sym_loads) equip_appliance(load, TerminalType::kLoad);
     for (const auto& generator : network_.sym_generators) equip_appliance(generator, TerminalType::kGenerator);
-    std::ranges::stable_sort(network_.sensors, {}, &grid::Sensor::component);
+    for (auto& [component, sensors] : sensors_by_component_) {
+      std::ranges::move(sensors, std::back_inserter(network_.sensors));
+    }
   }
 
  private:
@@ -121,7 +123,8 @@ class SensorInstaller {
   void add_sensor(grid::Sensor sensor, StreamKind stream_kind, const Site& site) {
     sensor.id = builder_.allocate_id();
     network_.streams[make_stream_name(stream_kind, site)].push_back(sensor.id);
-    network_.sensors.push_back(std::move(sensor));
+    std::vector<grid::Sensor>& sensors = sensors_by_component_[sensor.component];
+    sensors.push_back(std::move(sensor));
   }
 
   [[nodiscard]] std::string make_stream_name(StreamKind kind, const Site& site) const {
@@ -139,6 +142,7 @@ class SensorInstaller {
   GridBuilder& builder_;
   grid::Network& network_;
   grid::ElementIndex index_;
+  std::map<Component, std::vector<grid::Sensor>> sensors_by_component_;
 };
 
 }  // namespace

@@ -30,7 +30,7 @@ HedgedClient::HedgedClient(net::EventLoop& loop, const ClusterAccess& access, ne
     } else {
       spare_gateways_.push_back(gateways_.size());
     }
-    gateways_.push_back({.url = url, .client = std::make_unique<net::HttpClient>(loop, url, options)});
+    gateways_.emplace_back(url, std::make_unique<net::HttpClient>(loop, url, options));
   }
 }
 
