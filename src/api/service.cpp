@@ -14,6 +14,7 @@ class RoutedService final : public Service {
     add_estimate_routes(router_, services_);
     add_event_routes(router_, services_);
     add_history_routes(router_, services_);
+    add_status_routes(router_, services_);
     add_topology_routes(router_, services_);
   }
 

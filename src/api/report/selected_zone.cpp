@@ -32,12 +32,11 @@ void attach_readings(const protocol::FeederInputs& inputs, std::span<SelectedZon
 }  // namespace
 
 std::vector<SelectedZone> select_zones(const protocol::Estimate& estimate, const protocol::EstimateFilter& filter) {
-  static const estimation::ZoneResult stale_result{.status = estimation::ZoneStatus::kStale};
   std::vector<SelectedZone> zones;
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
     const std::vector<grid::ZonePlan>& plans = feeder.plan->zones;
     for (std::size_t index = 0; index < plans.size(); ++index) {
-      zones.push_back({&feeder, &plans[index], feeder.shard ? &feeder.shard->result.zones.at(index) : &stale_result});
+      zones.push_back({&feeder, &plans[index], &feeder.shard->result.zones.at(index)});
     }
     if (feeder.inputs) {
       attach_readings(*feeder.inputs, std::span(zones).last(plans.size()));

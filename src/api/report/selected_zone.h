@@ -9,7 +9,7 @@ namespace gridse::api {
 struct SelectedZone {
   const protocol::FeederEstimate* feeder = nullptr;
   const grid::ZonePlan* plan = nullptr;
-  const estimation::ZoneResult* result = nullptr;  // has the status kStale if the feeder has no shard
+  const estimation::ZoneResult* result = nullptr;
   // One per ZonePlan::sensors. Empty if the zone is stale or the inputs were not loaded.
   std::vector<grid::Reading> readings;
 

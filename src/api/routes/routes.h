@@ -40,6 +40,7 @@ void add_ingest_routes(Router& router, Services& services);
 void add_estimate_routes(Router& router, Services& services);
 void add_event_routes(Router& router, Services& services);
 void add_history_routes(Router& router, Services& services);
+void add_status_routes(Router& router, Services& services);
 void add_topology_routes(Router& router, Services& services);
 
 }  // namespace gridse::api

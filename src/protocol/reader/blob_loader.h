@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "common/digest.h"
+#include "common/input_error.h"
 #include "protocol/reader/future_cache.h"
 #include "protocol/reader/task_queue.h"
 #include "protocol/scheduling.h"
@@ -63,7 +64,7 @@ class BlobLoader {
     });
   }
 
-  static Batch decode_blobs(Decoder decoder, const Contents& contents) {
+  static Batch decode_blobs(Decoder decoder, const Contents& contents) try {
     Batch values(contents.size());
     for (std::size_t index = 0; index < contents.size(); ++index) {
       if (const std::optional<std::string>& content = contents[index]) {
@@ -71,6 +72,9 @@ class BlobLoader {
       }
     }
     return values;
+  } catch (const InputError& error) {
+    // Not the reader's input, so not an InputError.
+    throw std::runtime_error(fmt::format("cannot decode a stored blob: {}", error.what()));
   }
 
   BlobClient& blobs_;

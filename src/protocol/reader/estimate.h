@@ -29,9 +29,9 @@ struct FeederEstimate {
   // Points into Estimate::manifest.
   const FeederManifest* manifest = nullptr;
   std::shared_ptr<const grid::FeederPlan> plan;
-  // Null if the whole feeder is stale.
+  // If the manifest has no shard, every zone in it is stale.
   std::shared_ptr<const DecodedShard> shard;
-  // Null without a shard, and until EstimateLoader::add_inputs.
+  // Null if the manifest has no shard, and until EstimateLoader::add_inputs.
   std::shared_ptr<const FeederInputs> inputs;
 };
 

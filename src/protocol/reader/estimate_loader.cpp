@@ -15,6 +15,14 @@ DecodedShard decode_shard(std::string_view bytes) {
   return {results::decode_feeder_result(shard.result()), shard.inputs()};
 }
 
+std::shared_ptr<const DecodedShard> make_stale_shard(const grid::FeederPlan& plan) {
+  DecodedShard shard{.result = {.id = plan.id}};
+  for (const grid::ZonePlan& zone : plan.zones) {
+    shard.result.zones.push_back({.id = zone.id, .status = estimation::ZoneStatus::kStale});
+  }
+  return std::make_shared<const DecodedShard>(std::move(shard));
+}
+
 const FeederManifest& get_feeder_manifest(const Manifest& manifest, Id feeder_id) {
   const auto feeder =
       std::partition_point(manifest.feeders().begin(), manifest.feeders().end(),
@@ -26,7 +34,7 @@ const FeederManifest& get_feeder_manifest(const Manifest& manifest, Id feeder_id
   return *feeder;
 }
 
-// Sets `member` of each feeder to the blob that find_reference(feeder) points to, or to null.
+// Sets `member` of each feeder to the blob that find_reference(feeder) points to, unless that is null.
 template <typename Value>
 Future<Estimate> attach_blobs(Estimate estimate, BlobLoader<Value>& loader,
                               std::shared_ptr<const Value> FeederEstimate::* member,
@@ -35,7 +43,7 @@ Future<Estimate> attach_blobs(Estimate estimate, BlobLoader<Value>& loader,
   std::vector<Future<Pointer>> blobs;
   for (const FeederEstimate& feeder : estimate.feeders) {
     const BlobReference* reference = find_reference(feeder);
-    blobs.push_back(reference != nullptr ? loader.load_blob(*reference) : Future(Pointer()));
+    blobs.push_back(reference != nullptr ? loader.load_blob(*reference) : Future(feeder.*member));
   }
   return join_futures(blobs).then([estimate = std::move(estimate), member](const std::vector<Pointer>& values) mutable {
     for (std::size_t index = 0; index < values.size(); ++index) {
@@ -59,7 +67,9 @@ Future<Estimate> EstimateLoader::load_estimate(const Publication& publication, c
     return manifest.then([this, plans](const std::shared_ptr<const Manifest>& loaded) {
       Estimate estimate{loaded};
       for (const auto& indexed : plans) {
-        estimate.feeders.push_back({&get_feeder_manifest(*loaded, indexed->plan.id), {indexed, &indexed->plan}});
+        const FeederManifest& feeder = get_feeder_manifest(*loaded, indexed->plan.id);
+        estimate.feeders.push_back(
+            {&feeder, {indexed, &indexed->plan}, feeder.has_shard() ? nullptr : make_stale_shard(indexed->plan)});
       }
       return attach_blobs(std::move(estimate), shards_, &FeederEstimate::shard, [](const FeederEstimate& feeder) {
         return feeder.manifest->has_shard() ? &feeder.manifest->shard() : nullptr;
@@ -69,8 +79,9 @@ Future<Estimate> EstimateLoader::load_estimate(const Publication& publication, c
 }
 
 Future<Estimate> EstimateLoader::add_inputs(const Estimate& estimate) {
-  return attach_blobs(estimate, inputs_, &FeederEstimate::inputs,
-                      [](const FeederEstimate& feeder) { return feeder.shard ? &feeder.shard->inputs : nullptr; });
+  return attach_blobs(estimate, inputs_, &FeederEstimate::inputs, [](const FeederEstimate& feeder) {
+    return feeder.manifest->has_shard() ? &feeder.shard->inputs : nullptr;
+  });
 }
 
 }  // namespace gridse::protocol

@@ -4,7 +4,7 @@
 // (histories and network models) have their own thread and caches, so that they neither delay nor evict live estimates.
 
 #include "protocol/reader/estimate_loader.h"
-#include "protocol/reader/log_follower.h"
+#include "protocol/reader/status_probe.h"
 
 namespace gridse::protocol {
 
@@ -15,11 +15,13 @@ struct Reader final : Role {
   void handle_message(const std::string& sender, const Envelope& message) override {
     blobs.handle_message(sender, message);
     log.handle_message(message);
+    status.handle_message(sender, message);
   }
 
   Environment& environment;
   BlobClient blobs{environment};
   LogFollower log{environment, blobs};
+  StatusProbe status{environment, blobs, log};
   TaskQueue tasks{environment, 2};
   TaskQueue bulk_tasks{environment, 1};
   PlanLoader plans{environment, blobs, tasks};

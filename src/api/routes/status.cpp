@@ -1,0 +1,125 @@
+#include "api/routes/routes.h"
+#include "protocol/placement.h"
+
+namespace gridse::api {
+namespace {
+
+using protocol::ClusterStatus;
+
+// By enumerator of protocol::NodeRole.
+constexpr std::array<std::string_view, 5> kRoleNames = {"gateway", "worker", "coordinator", "store", "consensus"};
+
+std::map<std::string, std::vector<Id>> group_feeders_by_worker(const protocol::Placement& placement) {
+  std::map<std::string, std::vector<Id>> feeder_ids;
+  for (const protocol::FeederPlacement& feeder : placement.feeders()) {
+    for (const std::uint32_t worker : feeder.workers()) {
+      feeder_ids[placement.workers().at(worker)].push_back(feeder.feeder_id());
+    }
+  }
+  return feeder_ids;
+}
+
+Json describe_store(const protocol::StoreStatus& store) {
+  return {
+      {"available_bytes", store.available_bytes()},         {"unsynchronized_stores", store.unsynchronized_stores()},
+      {"repaired_blob_count", store.repaired_blob_count()}, {"corrupt_blob_count", store.corrupt_blob_count()},
+      {"lost_file_count", store.lost_file_count()},         {"completed_scrub_count", store.completed_scrub_count()}};
+}
+
+Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterStatus& status) {
+  auto feeder_ids = group_feeders_by_worker(status.placement.value_or(protocol::Placement()));
+  Json nodes = Json::array();
+  for (const protocol::NodeDescription& node : cluster.nodes) {
+    nodes.push_back({{"name", node.name},
+                     {"role", kRoleNames.at(static_cast<std::size_t>(node.role))},
+                     {"machine", node.machine},
+                     {"reachable", status.reachable_nodes.contains(node.name)}});
+    if (node.role == protocol::NodeRole::kWorker && status.placement) {
+      nodes.back()["feeder_ids"] = feeder_ids[node.name];
+    } else if (const auto store = status.stores.find(node.name); store != status.stores.end()) {
+      nodes.back()["store"] = describe_store(store->second);
+    }
+  }
+  return nodes;
+}
+
+// Returns the smallest number of reachable workers that any feeder has.
+std::size_t count_workers_per_feeder(const protocol::Placement& placement, const ClusterStatus& status) {
+  std::size_t minimum = protocol::kTwinCount;
+  for (const protocol::FeederPlacement& feeder : placement.feeders()) {
+    const std::size_t count = std::ranges::count_if(feeder.workers(), [&](std::uint32_t worker) {
+      return status.reachable_nodes.contains(placement.workers().at(worker));
+    });
+    minimum = std::min(minimum, count);
+  }
+  return minimum;
+}
+
+std::vector<std::string> list_problems(const Services& services, const ClusterStatus& status) {
+  std::vector<std::string> problems;
+  if (const std::optional<std::string> reason = services.ingest->find_unready_reason()) {
+    problems.push_back("not ready: " + *reason);
+  }
+  if (!status.heads) {
+    problems.emplace_back("no quorum of etcd is reachable");
+  }
+  for (const protocol::NodeDescription& node : services.cluster.nodes) {
+    if (!status.reachable_nodes.contains(node.name)) {
+      problems.push_back(node.name + " is unreachable");
+    }
+  }
+  for (const auto& [name, store] : status.stores) {
+    if (!store.write_error().empty()) {
+      problems.push_back(fmt::format("{} cannot write: {}", name, store.write_error()));
+    }
+    if (!store.unsynchronized_stores().empty()) {
+      problems.push_back(fmt::format("{} may lack blobs of {}", name, fmt::join(store.unsynchronized_stores(), ", ")));
+    }
+  }
+  const std::size_t expected_count =
+      std::min(protocol::kTwinCount, services.cluster.get_nodes(protocol::NodeRole::kWorker).size());
+  if (status.placement && count_workers_per_feeder(*status.placement, status) < expected_count) {
+    problems.push_back(fmt::format("a feeder has fewer than {} reachable workers", expected_count));
+  }
+  return problems;
+}
+
+Json describe_redundancy(const ClusterStatus& status) {
+  const auto is_synchronized = [](const auto& store) { return store.second.unsynchronized_stores().empty(); };
+  Json redundancy = {{"etcd_quorum", status.heads.has_value()},
+                     {"synchronized_store_count", std::ranges::count_if(status.stores, is_synchronized)}};
+  if (status.placement) {
+    redundancy["workers_per_feeder"] = count_workers_per_feeder(*status.placement, status);
+  }
+  return redundancy;
+}
+
+net::HttpResponse make_status_response(Services& services, const ClusterStatus& status) {
+  const std::vector<std::string> problems = list_problems(services, status);
+  Json json = {{"healthy", problems.empty()}, {"problems", problems}, {"period_ms", services.cluster.period.count()}};
+  const auto [commit, topology] = status.heads.value_or(protocol::LogHeads());
+  if (topology) {
+    json["topology_version"] = topology->record.version();
+  }
+  if (commit) {
+    json["decided_snapshot_id"] = commit->record.snapshot_id();
+  }
+  if (commit && commit->record.has_last_publication()) {
+    json["published_snapshot_id"] = commit->record.last_publication().snapshot_id();
+  }
+  json["redundancy"] = describe_redundancy(status);
+  json["nodes"] = describe_nodes(services.cluster, status);
+  return make_json_response(json);
+}
+
+Future<net::HttpResponse> get_status(Services& services, const Request& /*request*/) {
+  return services.reader.status.probe_cluster(services.cluster).then(bind_services(make_status_response, services));
+}
+
+}  // namespace
+
+void add_status_routes(Router& router, Services& services) {
+  router.add_route({"GET", "/v1/status", AccessRole::kViewer, {}, bind_services(get_status, services)});
+}
+
+}  // namespace gridse::api
