@@ -1,0 +1,452 @@
+openapi: 3.1.0
+info:
+  title: gridse
+  version: "1"
+  description: The API of every gateway. http-api.md defines the columns, the formats and the limits.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - token: [viewer]
+
+paths:
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Whether a snapshot sent now would be published
+      security: []
+      responses:
+        "200": {description: Ready}
+        default: &problem {$ref: "#/components/responses/Problem"}
+
+  /v1/snapshots/{snapshot_id}/streams/{stream}:
+    post:
+      operationId: postFrame
+      summary: Send all that one stream has for one snapshot
+      security:
+        - token: [ingest]
+      parameters:
+        - {name: snapshot_id, in: path, required: true, schema: &snapshot_id {$ref: "#/components/schemas/SnapshotId"}}
+        - {name: stream, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, description: A non-batch power-grid-model update dataset of sensors}
+          application/octet-stream: {}
+      responses:
+        "202":
+          description: Received, not saved
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  snapshot_id: *snapshot_id
+                  stream: {type: string}
+                  status: {enum: [received, late]}
+        default: *problem
+
+  /v1/estimates/{snapshot_id}:
+    get:
+      operationId: getEstimate
+      summary: Bus voltages and zone statuses
+      parameters: &estimate_parameters
+        - &snapshot {$ref: "#/components/parameters/Snapshot"}
+        - &feeder {$ref: "#/components/parameters/Feeder"}
+        - &zone {$ref: "#/components/parameters/Zone"}
+        - &bus {$ref: "#/components/parameters/Bus"}
+        - &table {$ref: "#/components/parameters/Table"}
+        - &wait {$ref: "#/components/parameters/Wait"}
+      responses: &estimate_responses
+        "200":
+          description: The snapshot's outcome
+          content:
+            application/json:
+              schema: {oneOf: [$ref: "#/components/schemas/Estimate", &skip {$ref: "#/components/schemas/Skip"}]}
+            text/csv: {}
+            application/vnd.gridse.columns: {}
+        default: *problem
+
+  /v1/estimates/{snapshot_id}/zones/{zone_id}:
+    get:
+      operationId: getZoneEstimate
+      summary: What one zone reported, its border buses included
+      parameters: [*snapshot, {name: zone_id, in: path, required: true, schema: {type: integer}}, *table, *wait]
+      responses: *estimate_responses
+
+  /v1/estimates/{snapshot_id}/flows:
+    get:
+      operationId: getFlows
+      summary: Powers, currents, loading and injections
+      parameters: *estimate_parameters
+      responses:
+        "200":
+          description: The snapshot's outcome
+          content:
+            application/json:
+              schema: {oneOf: [$ref: "#/components/schemas/Flows", *skip]}
+            text/csv: {}
+            application/vnd.gridse.columns: {}
+        default: *problem
+
+  /v1/estimates/{snapshot_id}/sensors:
+    get:
+      operationId: getSensors
+      summary: Rejected and unchecked sensors
+      parameters: *estimate_parameters
+      responses:
+        "200":
+          description: The snapshot's outcome
+          content:
+            application/json:
+              schema: {oneOf: [$ref: "#/components/schemas/Sensors", *skip]}
+            text/csv: {}
+            application/vnd.gridse.columns: {}
+        default: *problem
+
+  /v1/estimates/{snapshot_id}/inputs:
+    get:
+      operationId: getInputs
+      summary: The stored per-unit readings
+      parameters: *estimate_parameters
+      responses:
+        "200":
+          description: The snapshot's outcome
+          content:
+            application/json:
+              schema: {oneOf: [$ref: "#/components/schemas/Inputs", *skip]}
+            text/csv: {}
+            application/vnd.gridse.columns: {}
+        default: *problem
+
+  /v1/estimates/{snapshot_id}/audit:
+    get:
+      operationId: auditEstimate
+      summary: Recompute an estimate from its stored inputs and compare the bits
+      security: &operator
+        - token: [operator]
+      parameters: [*snapshot]
+      responses:
+        "200":
+          description: The comparison
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  snapshot_id: *snapshot_id
+                  confirmed: {type: boolean}
+                  feeder_count: {type: integer}
+                  reading_count: {type: integer}
+                  mismatched_feeder_ids: &ids {$ref: "#/components/schemas/Ids"}
+        default: *problem
+
+  /v1/events:
+    get:
+      operationId: subscribeToEvents
+      summary: Every outcome in order
+      parameters:
+        - {name: after, in: query, description: Defaults to the newest outcome, schema: *snapshot_id}
+        - {name: Last-Event-ID, in: header, description: Overrides `after`, schema: *snapshot_id}
+        - {name: values, in: query, schema: {type: boolean, default: false}}
+        - *feeder
+        - *zone
+        - *bus
+      responses:
+        "200":
+          description: Each event's data is a Skip, a Publication, or with `values` an Estimate
+          content:
+            text/event-stream: {}
+        default: *problem
+
+  /v1/buses/{bus_id}/history:
+    get:
+      operationId: getBusHistory
+      summary: One row per decided snapshot in an inclusive time range
+      parameters:
+        - {name: bus_id, in: path, required: true, schema: {type: integer}}
+        - {name: from, in: query, schema: &time {type: integer, format: int64, description: Unix milliseconds}}
+        - {name: to, in: query, schema: *time}
+      responses:
+        "200":
+          description: The history
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  bus_id: {type: integer}
+                  history:
+                    $ref: &columns "#/components/schemas/Columns"
+                    required: [snapshot_id, topology_version, status, u_pu, u_angle, u_sigma_pu, reason]
+            text/csv: {}
+            application/vnd.gridse.columns: {}
+        default: *problem
+
+  /v1/topology/changes:
+    post:
+      operationId: postTopologyChange
+      summary: Set statuses and tap positions
+      security: *operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [request_id, update]
+              additionalProperties: false
+              properties:
+                request_id: {type: string, minLength: 1, maxLength: 256}
+                effective_time_ms: *time
+                update: {type: object, examples: [{line: [{id: 7, from_status: 1, to_status: 1}]}]}
+      responses:
+        "200":
+          description: The change is durable
+          content:
+            application/json:
+              schema: &change {$ref: "#/components/schemas/TopologyChange"}
+        default: *problem
+    get:
+      operationId: listTopologyChanges
+      summary: Up to 1,000 changes after a version
+      parameters:
+        - {name: after, in: query, schema: {type: integer, default: 1}}
+      responses:
+        "200":
+          description: The changes in order
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  latest_topology_version: {type: integer}
+                  changes: {type: array, items: *change}
+        default: *problem
+
+  /v1/topology/{version}:
+    get:
+      operationId: getTopology
+      summary: A version's change, streams, feeders and zones
+      parameters: [&version {$ref: "#/components/parameters/Version"}, *feeder, *zone, *bus]
+      responses:
+        "200":
+          description: The version
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Topology"}
+        default: *problem
+
+  /v1/topology/{version}/network:
+    get:
+      operationId: getNetwork
+      summary: The network under a version
+      parameters: [*version]
+      responses:
+        "200":
+          description: A power-grid-model input dataset
+          content:
+            application/json:
+              schema: {type: object}
+        default: *problem
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Nodes, placement and redundancy
+      responses:
+        "200":
+          description: The cluster as this gateway sees it
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+        default: *problem
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    Snapshot: {name: snapshot_id, in: path, required: true, schema: {oneOf: [*snapshot_id, const: latest]}}
+    Version: {name: version, in: path, required: true, schema: {oneOf: [type: integer, const: latest]}}
+    Feeder: {name: feeder, in: query, explode: false, schema: *ids}
+    Zone: {name: zone, in: query, explode: false, schema: *ids}
+    Bus: {name: bus, in: query, explode: false, schema: *ids}
+    Table: {name: table, in: query, description: The only table to return, schema: {type: string}}
+    Wait:
+      name: wait_ms
+      in: query
+      description: How long to wait for an undecided snapshot
+      schema: {type: integer, minimum: 0, maximum: 60000, default: 0}
+
+  responses:
+    Problem:
+      description: An error
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            required: [title, status, detail]
+            properties:
+              title: {type: string}
+              status: {type: integer}
+              detail: {type: string}
+
+  schemas:
+    SnapshotId: {type: integer, format: int64, description: "Unix milliseconds, a multiple of the period"}
+    Ids: {type: array, items: {type: integer, format: int32}}
+    Strings: {type: array, items: {type: string}}
+    Numbers: {type: array, items: &number {type: [number, "null"]}}
+    Columns: {type: object, description: A table as arrays of equal length, additionalProperties: {type: array}}
+
+    Skip:
+      type: object
+      required: [snapshot_id, status, reason]
+      properties:
+        snapshot_id: *snapshot_id
+        status: {const: skipped}
+        reason: {type: string}
+
+    Publication:
+      type: object
+      required: [snapshot_id, topology_version, status]
+      properties:
+        snapshot_id: *snapshot_id
+        topology_version: {type: integer}
+        status: {const: published}
+        missing_streams: &strings {$ref: "#/components/schemas/Strings"}
+        conflicting_streams: *strings
+
+    Zone:
+      type: object
+      required: [id, feeder_id, status, suspect]
+      properties:
+        id: {type: integer}
+        feeder_id: {type: integer}
+        status: {enum: [fresh, stale, unobservable, deenergized]}
+        suspect: {type: boolean}
+        suspect_reason: {enum: [residuals, border_disagreement, linearization, switch_state, tap_position, null]}
+        suspect_element_id: {type: [integer, "null"]}
+        border_disagreement_sigma: *number
+        cost: *number
+        degrees_of_freedom: *number
+        last_fresh_snapshot_id: {type: [integer, "null"], format: int64}
+
+    Estimate:
+      $ref: &publication "#/components/schemas/Publication"
+      properties:
+        zones: &zones {type: array, items: {$ref: "#/components/schemas/Zone"}}
+        buses:
+          $ref: *columns
+          required: [id, status, u_pu, u_angle, u_sigma_pu, reason]
+          properties:
+            id: *ids
+            status: {items: {enum: [estimated, magnitude_only, stale, unobservable, deenergized]}}
+            u_pu: &numbers {$ref: "#/components/schemas/Numbers"}
+            u_angle: *numbers
+            u_sigma_pu: *numbers
+            reason:
+              items:
+                enum: [no_readings, no_voltage_reading, underdetermined, sigma_above_limit, no_angle_reference,
+                       diverged, null]
+            zone_id: *ids
+            owned: &zone_flags {description: Only in the estimate of one zone, items: {type: boolean}}
+            border: *zone_flags
+
+    Flows:
+      $ref: *publication
+      properties:
+        branches:
+          $ref: *columns
+          required: [id, kind, energized, loading, p_from, q_from, i_from, s_from, p_to, q_to, i_to, s_to]
+        three_winding_transformers:
+          $ref: *columns
+          required: [id, energized, loading, loading_1, p_1, q_1, i_1, s_1, loading_2, p_2, q_2, i_2, s_2,
+                     loading_3, p_3, q_3, i_3, s_3]
+        injections: {$ref: *columns, required: [id, p, q]}
+        appliances: {$ref: *columns, required: [id, kind, energized, p, q, i, s]}
+
+    Sensors:
+      $ref: *publication
+      properties:
+        zones: *zones
+        unchecked: {$ref: *columns, required: [id, zone_id]}
+        rejected:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: integer}
+              zone_id: {type: integer}
+              quantity: {enum: [u, u_angle, p, q, i_real, i_imag]}
+              measured: {type: number}
+              expected: *number
+              normalized_residual: *number
+
+    Inputs:
+      $ref: *publication
+      properties:
+        zones: *zones
+        readings: {$ref: *columns, required: [id, zone_id, quantity, value, variance]}
+
+    TopologyChange:
+      type: object
+      required: [topology_version, effective_snapshot_id]
+      properties:
+        topology_version: {type: integer}
+        effective_snapshot_id: *snapshot_id
+        request_id: {type: string}
+        effective_time_ms: *time
+        recorded_time_ms: *time
+        update: {type: object}
+        too_late_for:
+          type: object
+          properties: {first_snapshot_id: *snapshot_id, last_snapshot_id: *snapshot_id}
+
+    Topology:
+      $ref: "#/components/schemas/TopologyChange"
+      required: [period_ms, streams, feeders, zones]
+      properties:
+        period_ms: {type: integer}
+        streams: *strings
+        feeders:
+          type: array
+          items: {type: object, properties: {id: {type: integer}, zone_ids: *ids, streams: *strings}}
+        zones:
+          type: array
+          items:
+            type: object
+            properties: {id: {type: integer}, feeder_id: {type: integer}, bus_ids: *ids, border_bus_ids: *ids}
+
+    Status:
+      type: object
+      required: [healthy, problems, period_ms, redundancy, nodes]
+      properties:
+        healthy: {type: boolean}
+        problems: *strings
+        period_ms: {type: integer}
+        topology_version: {type: integer}
+        decided_snapshot_id: *snapshot_id
+        published_snapshot_id: *snapshot_id
+        redundancy:
+          type: object
+          properties:
+            etcd_quorum: {type: boolean}
+            synchronized_store_count: {type: integer}
+            workers_per_feeder: {type: integer}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name, role, machine, reachable]
+            properties:
+              name: {type: string}
+              role: {enum: [gateway, worker, coordinator, store, consensus]}
+              machine: {type: string}
+              reachable: {type: boolean}
+              feeder_ids: *ids
+              store:
+                type: object
+                properties: {unsynchronized_stores: *strings}
+                additionalProperties: {type: integer, format: int64}
