@@ -51,5 +51,6 @@ def test_standard_deviations_match_the_spread_of_repeated_estimates():
 
     sigmas = system.compute_sigmas(magnitude_columns)
 
-    np.testing.assert_allclose(np.std([abs(solve_wls(problem)) for problem in problems], axis=0), sigmas, rtol=0.15)
+    magnitudes = [abs(solve_wls(problem, problem.flat_start)) for problem in problems]
+    np.testing.assert_allclose(np.std(magnitudes, axis=0), sigmas, rtol=0.15)
     np.testing.assert_allclose(system.sample_sigmas(20_000)[magnitude_columns], sigmas, rtol=0.02)

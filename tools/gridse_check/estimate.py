@@ -63,6 +63,6 @@ class Estimate:
         return errors[self.has_magnitude] / get_node_column(self.output, "u_sigma_pu")[self.has_magnitude]
 
     def find_status_mismatches(self, reference: ReferenceEstimate) -> BoolArray:
-        """Returns whether each node's status differs from the reference's at every limit near the sigma limit."""
-        accepted_statuses = np.array([reference.statuses, *reference.borderline_statuses])
+        """Returns whether each node's status is none of those that `reference` gives it."""
+        accepted_statuses = np.array([reference.statuses, *reference.borderline_statuses, reference.no_load_statuses])
         return np.asarray(np.all(accepted_statuses != self.statuses, axis=0))

@@ -6,7 +6,8 @@ import numpy as np
 
 from gridse_check.reference.arrays import ComplexArray, FloatArray, StringArray
 from gridse_check.reference.dataset import Dataset
-from gridse_check.reference.observability import SIGMA_LIMIT_PU, classify_buses, compute_dense_sigmas
+from gridse_check.reference.network import Network
+from gridse_check.reference.observability import classify_buses, compute_dense_sigmas
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.solver import AugmentedSystem, ConvergenceError, solve_regularized_wls, solve_wls
 
@@ -19,33 +20,52 @@ BORDERLINE_FACTOR = 2
 class ReferenceEstimate:
     """One entry per node, in the dataset's order.
 
-    A standard deviation depends on the linearization point, so a status is ambiguous when one is close to the limit.
-    `borderline_statuses` are the statuses with the limit divided, and multiplied, by BORDERLINE_FACTOR.
-    `is_optimum` is false if the voltages come from solve_regularized_wls.
+    Attributes:
+        borderline_statuses: The statuses with the sigma limit divided, and multiplied, by BORDERLINE_FACTOR.
+        no_load_statuses: The statuses without the unknowns that only losses or shunt currents determine.
+        is_optimum: False if the voltages come from solve_regularized_wls.
     """
 
     voltages: ComplexArray
     sigmas: FloatArray
     statuses: StringArray
     borderline_statuses: tuple[StringArray, StringArray]
+    no_load_statuses: StringArray
     is_optimum: bool
 
 
-def compute_reference_estimate(dataset: Dataset, frequency_hz: float = 50) -> ReferenceEstimate:
-    """Above MAX_DENSE_BUS_COUNT buses, the standard deviations are sampled, and accurate to about 12%."""
-    problem = Problem(dataset, frequency_hz)
-    try:
-        voltages, is_optimum = solve_wls(problem), True
-    except ConvergenceError:
-        voltages, is_optimum = solve_regularized_wls(problem), False
+def _compute_sigmas(problem: Problem, voltages: ComplexArray) -> FloatArray:
     if len(voltages) <= MAX_DENSE_BUS_COUNT:
-        sigmas = compute_dense_sigmas(problem, voltages)
-    else:
-        sigmas = AugmentedSystem(problem, voltages).sample_sigmas(SIGMA_SAMPLE_COUNT)
+        return compute_dense_sigmas(problem, voltages)
+    return AugmentedSystem(problem, voltages).sample_sigmas(SIGMA_SAMPLE_COUNT)
+
+
+def compute_reference_estimate(
+    dataset: Dataset, frequency_hz: float = 50, initial_bus_voltages: ComplexArray | None = None
+) -> ReferenceEstimate:
+    """Above MAX_DENSE_BUS_COUNT buses, the standard deviations are sampled, and accurate to about 12%.
+
+    `initial_bus_voltages` replaces the flat start. It matters only where the optimum is not unique.
+    """
+    problem = Problem(dataset, Network(dataset, frequency_hz))
+    start = problem.flat_start if initial_bus_voltages is None else problem.align_voltages(initial_bus_voltages)
+    try:
+        voltages, is_optimum = solve_wls(problem, start), True
+    except ConvergenceError:
+        voltages, is_optimum = solve_regularized_wls(problem, start), False
+    sigmas = _compute_sigmas(problem, voltages)
+    no_load_problem = Problem(dataset, Network(dataset, frequency_hz, is_idealized=True))
+    no_load_sigmas = _compute_sigmas(no_load_problem, no_load_problem.flat_start)
     buses = problem.network.node_buses
-    statuses, strict_statuses, lenient_statuses = (
-        classify_buses(problem, sigmas, SIGMA_LIMIT_PU * factor)[buses]
-        for factor in (1, 1 / BORDERLINE_FACTOR, BORDERLINE_FACTOR)
+
+    def classify_nodes(sigmas: FloatArray) -> StringArray:
+        return classify_buses(problem, sigmas)[buses]
+
+    return ReferenceEstimate(
+        voltages=np.where(problem.network.is_energized, voltages, 0)[buses],
+        sigmas=sigmas[buses],
+        statuses=classify_nodes(sigmas),
+        borderline_statuses=(classify_nodes(sigmas * BORDERLINE_FACTOR), classify_nodes(sigmas / BORDERLINE_FACTOR)),
+        no_load_statuses=classify_nodes(np.maximum(sigmas, no_load_sigmas)),
+        is_optimum=is_optimum,
     )
-    node_voltages = np.where(problem.network.is_energized, voltages, 0)[buses]
-    return ReferenceEstimate(node_voltages, sigmas[buses], statuses, (strict_statuses, lenient_statuses), is_optimum)

@@ -32,9 +32,9 @@ def compute_dense_sigmas(problem: Problem, voltages: ComplexArray) -> FloatArray
     return np.where(np.linalg.norm(null_space, axis=1) > NULL_SPACE_TOLERANCE, np.inf, sigmas)
 
 
-def classify_buses(problem: Problem, sigmas: FloatArray, sigma_limit: float = SIGMA_LIMIT_PU) -> StringArray:
-    """Returns the BusStatus of each bus. An unknown is determined if its sigma is at most `sigma_limit`."""
-    has_magnitude, has_angle = np.split(sigmas <= sigma_limit, 2)
+def classify_buses(problem: Problem, sigmas: FloatArray) -> StringArray:
+    """Returns the BusStatus of each bus. An unknown is determined if its sigma is at most SIGMA_LIMIT_PU."""
+    has_magnitude, has_angle = np.split(sigmas <= SIGMA_LIMIT_PU, 2)
     return np.select(
         [~problem.network.is_energized, ~has_magnitude, has_angle & problem.has_angle_reference],
         [BusStatus.DEENERGIZED, BusStatus.UNOBSERVABLE, BusStatus.ESTIMATED],

@@ -39,22 +39,23 @@ class Problem:
     variances: Variance of each row; 0 for an exact constraint.
     """
 
-    def __init__(self, dataset: Dataset, frequency_hz: float = 50) -> None:
-        self.network = Network(dataset, frequency_hz)
+    def __init__(self, dataset: Dataset, network: Network | None = None) -> None:
+        self.network = network or Network(dataset)
         rows = build_rows(dataset, self.network)
         self._subnetworks = _label_subnetworks(rows, self.network.bus_count)
         phasor_buses = [row.bus for row in rows if row.quantity == Quantity.ANGLE]
         has_phasor = self._select_subnetworks(phasor_buses)
         rows = [row for row in rows if has_phasor[row.bus] or not row.needs_voltage_phasor]
         self._subnetworks = _label_subnetworks(rows, self.network.bus_count)
-        has_voltage = self._select_subnetworks([row.bus for row in rows if row.quantity == Quantity.MAGNITUDE])
+        has_voltage = self._select_subnetworks([row.bus for row in rows if row.measures_magnitude])
         source_buses = self.network.source_buses
         reference_sources = sorted(set(source_buses.values()) - {source_buses[bus] for bus in phasor_buses})
 
         self.flat_start = _get_flat_start(self.network, rows)
         self.has_angle_reference = self._select_subnetworks(phasor_buses + reference_sources)
         first_buses = np.unique(self._subnetworks, return_index=True)[1]
-        for bus in [*reference_sources, *first_buses[~self.has_angle_reference[first_buses]]]:
+        self._fixed_angle_buses = [*reference_sources, *first_buses[~self.has_angle_reference[first_buses]]]
+        for bus in self._fixed_angle_buses:
             rows.append(Row(Quantity.ANGLE, bus, [], float(np.angle(self.flat_start[bus])), variance=0))
         rows = [row for row in rows if has_voltage[row.bus]]
 
@@ -67,6 +68,13 @@ class Problem:
 
     def _select_subnetworks(self, buses: list[int]) -> BoolArray:
         return np.isin(self._subnetworks, self._subnetworks[buses])
+
+    def align_voltages(self, voltages: ComplexArray) -> ComplexArray:
+        """Returns `voltages` with each subnetwork rotated to its exact angle, and the flat start where they are 0."""
+        voltages = np.where(voltages == 0, self.flat_start, voltages)
+        buses, rotations = self._fixed_angle_buses, np.zeros(len(voltages))
+        rotations[self._subnetworks[buses]] = np.angle(self.flat_start[buses] / voltages[buses])
+        return voltages * np.exp(1j * rotations[self._subnetworks])
 
     def compute_residuals(self, voltages: ComplexArray) -> FloatArray:
         """Returns measured minus computed for each row."""

@@ -32,6 +32,11 @@ class Row(NamedTuple):
     is_imaginary: bool = False
 
     @property
+    def measures_magnitude(self) -> bool:
+        """True for a voltage magnitude, and for the power of a shunt."""
+        return self.quantity == Quantity.MAGNITUDE or (self.quantity == Quantity.POWER and len(self.admittances) == 1)
+
+    @property
     def needs_voltage_phasor(self) -> bool:
         return self.quantity == Quantity.GLOBAL_CURRENT and self.variance > 0
 

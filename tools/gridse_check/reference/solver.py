@@ -82,9 +82,9 @@ def _apply_step(problem: Problem, voltages: ComplexArray, damping: float) -> Com
     return voltages
 
 
-def solve_wls(problem: Problem) -> ComplexArray:
+def solve_wls(problem: Problem, initial_voltages: ComplexArray) -> ComplexArray:
     """Returns the optimal voltage of each bus. That of an unobservable or de-energized bus is arbitrary."""
-    voltages = problem.flat_start
+    voltages = initial_voltages
     for _ in range(MAX_ITERATIONS):
         previous, voltages = voltages, _apply_step(problem, voltages, STEP_DAMPING)
         if abs(voltages - previous).max() < STEP_TOLERANCE_PU:
@@ -92,13 +92,13 @@ def solve_wls(problem: Problem) -> ComplexArray:
     raise ConvergenceError(f"the step is {abs(voltages - previous).max():.1e} pu after {MAX_ITERATIONS} iterations")
 
 
-def solve_regularized_wls(problem: Problem) -> ComplexArray:
+def solve_regularized_wls(problem: Problem, initial_voltages: ComplexArray) -> ComplexArray:
     """Iterated Tikhonov regularization, for problems that determine some direction only through losses or charging.
 
     Noise puts the optimum far along such a direction, if there is one, and solve_wls fails. Growing damping freezes it.
     A direction with a sigma of 0.1 pu covers 99% of its distance to the optimum, and one of 0.03 pu all but 3e-14.
     """
-    voltages = problem.flat_start
+    voltages = initial_voltages
     for damping in REGULARIZATION_SCHEDULE:
         voltages = _apply_step(problem, voltages, damping)
     return voltages
