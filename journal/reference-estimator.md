@@ -51,6 +51,16 @@ Rank alone is not a usable definition either, since it calls an angle with a sig
 limit applies to angles too. Near the limit the status depends on the linearization point, so the comparison accepts either
 status within a factor of 2. That factor was fixed before the first comparison with gridse, and covers 1.4% of the nodes.
 
+Two more allowances came after the first failures, so each had to follow from the reference alone:
+
+| Allowance | Evidence | Nodes, of 43,105 |
+|---|---|---|
+| The spread between two optima | Started from the truth, the reference gives another status, or moves by over 0.1 sigma | 203 |
+| Withholding what only losses or shunt currents determine | The status differs at the no-load Jacobian | 406 |
+
+The second is a choice of definition: gridse withholds those values on purpose. With both allowances, the unfixed estimator still
+failed the voltage comparison on 190 networks. The 7-sigma comparison with the truth has no allowance.
+
 ## A metric that favored gridse
 
 The first RMS ratio summed phasor errors over every value that gridse published. With 2% gross errors it gave 0.63: better
