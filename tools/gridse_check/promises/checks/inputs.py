@@ -1,0 +1,77 @@
+"""Checks an estimate's stored inputs against the frames that the writer sent for that snapshot."""
+
+import math
+from collections import defaultdict
+from urllib.parse import unquote
+
+from gridse_check.promises.checks.findings import Check, Findings
+from gridse_check.promises.checks.zones import get_bus_values
+from gridse_check.promises.grid import Grid
+from gridse_check.promises.record import Document, Kind, Record
+from gridse_check.reference.dataset import SENSORS, Dataset, iterate_elements
+
+UNIT_CONVERSION_TOLERANCE = 1e-12
+
+FramesByStream = dict[str, list[Dataset]]
+
+
+def read_sent_frames(record: Record, snapshot_id: int) -> FramesByStream:
+    """Returns each stream's distinct frames, whether or not a gateway confirmed them."""
+    operations = record.read_operations(Kind.FRAME, snapshot_id=snapshot_id)
+    frames: FramesByStream = {}
+    for path, digest in sorted({(operation.path, operation.request_digest) for operation in operations}):
+        frames.setdefault(unquote(path.rpartition("/")[2]), []).append(record.read_document(digest)["data"])
+    return frames
+
+
+def _get_sensor_ids(frame: Dataset) -> set[int]:
+    """Returns the sensors that have a value and are not disabled by an infinite sigma in the frame."""
+    return {
+        reading["id"]
+        for reading in iterate_elements(frame, *SENSORS)
+        if any(name.endswith("_measured") for name in reading) and "inf" not in reading.values()
+    }
+
+
+def _contains_inputs(grid: Grid, frame: Dataset, sensor_ids: set[int], magnitudes: dict[int, float]) -> bool:
+    for reading in iterate_elements(frame, "sym_voltage_sensor"):
+        if (magnitude := magnitudes.get(reading["id"])) is not None:
+            voltage = magnitude * grid.elements[grid.elements[reading["id"]]["measured_object"]]["u_rated"]
+            if not math.isclose(voltage, reading.get("u_measured", math.inf), rel_tol=UNIT_CONVERSION_TOLERANCE):
+                return False
+    return sensor_ids <= {reading["id"] for reading in iterate_elements(frame, *SENSORS)}
+
+
+def check_inputs(grid: Grid, frames: FramesByStream, inputs: Document, findings: Findings) -> None:
+    """All inputs of a stream must come from one frame of this snapshot. The voltage magnitudes identify the frame."""
+    sensors_by_stream: dict[str, set[int]] = defaultdict(set)
+    magnitudes = {}
+    columns = (inputs["readings"][name] for name in ("id", "quantity", "value"))
+    for sensor_id, quantity, value in zip(*columns, strict=True):
+        sensors_by_stream[grid.stream_by_sensor[sensor_id]].add(sensor_id)
+        if quantity == "u_pu":
+            magnitudes[sensor_id] = value
+    for stream, sensor_ids in sensors_by_stream.items():
+        is_sent = any(_contains_inputs(grid, frame, sensor_ids, magnitudes) for frame in frames.get(stream, []))
+        message = f"the inputs of stream {stream} match none of its {len(frames.get(stream, []))} frames"
+        findings.add_result(Check.INPUTS, is_sent, f"snapshot {inputs['snapshot_id']}: {message}", len(sensor_ids))
+    findings.coverage["estimates with conflicting frames"] += any(len(bodies) > 1 for bodies in frames.values())
+
+
+def check_missing_streams(
+    grid: Grid, frames: FramesByStream, estimate: Document, inputs: Document, findings: Findings
+) -> None:
+    """A sensor that the inputs lack must be in a stream that the estimate names, or at a stale or de-energized bus."""
+    values = get_bus_values(estimate)
+    flagged_nodes = {bus_id for bus_id, value in values.items() if value.status in ("stale", "deenergized")}
+    expected_ids = {sensor_id for sensor_id, stream in grid.stream_by_sensor.items() if stream not in frames}
+    expected_ids.update(*(_get_sensor_ids(bodies[0]) for bodies in frames.values()))
+    incomplete_streams = {
+        grid.stream_by_sensor[sensor_id]
+        for sensor_id in expected_ids - set(inputs["readings"]["id"])
+        if not grid.get_sensor_nodes(sensor_id) & flagged_nodes
+    }
+    unreported = sorted(incomplete_streams - set(estimate["missing_streams"]))
+    message = f"snapshot {estimate['snapshot_id']} lacks readings of {unreported}, which are not in missing_streams"
+    findings.add_result(Check.MISSING_STREAMS, not unreported, message, len(expected_ids))
+    findings.coverage["estimates with a missing stream"] += bool(estimate["missing_streams"])

@@ -1,0 +1,94 @@
+"""Checks of the topology log against the operator's requests and the estimates' labels."""
+
+import bisect
+import itertools
+from collections import Counter
+
+from gridse_check.promises.checks.findings import Check, Findings
+from gridse_check.promises.checks.history import History
+from gridse_check.promises.grid import SwitchState, extract_switch_state
+from gridse_check.promises.record import FINAL_READER, Document, Kind, Record
+
+INITIAL_VERSION = 1
+
+
+def _get_effective_time(change: Document) -> int:
+    return change["effective_time_ms" if "effective_time_ms" in change else "effective_snapshot_id"]
+
+
+class TopologyLog:
+    """The log as the final reader received it. Version INITIAL_VERSION is the network file, and has no change."""
+
+    def __init__(self, record: Record) -> None:
+        self.changes: list[Document] = [
+            change
+            for read in record.read_operations(Kind.TOPOLOGY_LOG)
+            if read.client == FINAL_READER and read.is_ok
+            for change in record.read_document(read.response_digest)["changes"]
+        ]
+        state: SwitchState = {}
+        self.states = {INITIAL_VERSION: state}
+        for change in self.changes:
+            state = self.states[change["topology_version"]] = state | extract_switch_state(change["update"])
+
+    def find_version(self, snapshot_id: int) -> int:
+        count = bisect.bisect_right(self.changes, snapshot_id, key=lambda change: change["effective_snapshot_id"])
+        return INITIAL_VERSION + count
+
+    def has_late_change(self, snapshot_id: int) -> bool:
+        """Returns whether the snapshot was measured after a switching that its topology version lacks."""
+        later_changes = self.changes[self.find_version(snapshot_id) - INITIAL_VERSION :]
+        return any(_get_effective_time(change) <= snapshot_id for change in later_changes)
+
+
+def _check_log_structure(log: TopologyLog, findings: Findings) -> None:
+    initial = {"topology_version": INITIAL_VERSION, "effective_snapshot_id": 0}
+    for previous, change in itertools.pairwise([initial, *log.changes]):
+        is_consecutive = change["topology_version"] == previous["topology_version"] + 1
+        if not is_consecutive or change["effective_snapshot_id"] < previous["effective_snapshot_id"]:
+            findings.add_violation(Check.TOPOLOGY_LOG, f"in the log, {change} follows {previous}")
+    for request_id, count in Counter(change["request_id"] for change in log.changes).items():
+        if count > 1:
+            findings.add_violation(Check.TOPOLOGY_LOG, f"request_id {request_id} has {count} versions")
+
+
+def _check_acknowledgements(record: Record, log: TopologyLog, findings: Findings) -> None:
+    changes = {change["request_id"]: change for change in log.changes}
+    for operation in record.read_operations(Kind.CHANGE):
+        if not operation.is_ok:
+            continue
+        request, reply = map(record.read_document, (operation.request_digest, operation.response_digest))
+        logged = changes.get(request["request_id"])
+        message = f"{operation}: the request is {request}, the reply {reply}, and the log has {logged}"
+        findings.add_result(Check.TOPOLOGY_LOG, reply == logged == reply | request, message)
+
+
+def _check_effective_ids(log: TopologyLog, history: History, findings: Findings) -> None:
+    """A change applies to no snapshot before its time, and names every later estimate that lacks it."""
+    published_ids = sorted(publication.label.snapshot_id for publication in history.publications)
+    for change in log.changes:
+        time_ms, effective_id = _get_effective_time(change), change["effective_snapshot_id"]
+        start, end = (bisect.bisect_left(published_ids, bound) for bound in (time_ms, effective_id))
+        named = change.get("too_late_for", {"first_snapshot_id": 0, "last_snapshot_id": 0})
+        named_ids = range(named["first_snapshot_id"], named["last_snapshot_id"] + 1)
+        if effective_id < time_ms or any(missed_id not in named_ids for missed_id in published_ids[start:end]):
+            findings.add_violation(Check.TOPOLOGY_LOG, f"{change} missed the estimates {published_ids[start:end]}")
+
+
+def _count_change_timings(record: Record, log: TopologyLog, findings: Findings) -> None:
+    first_attempts = {change.snapshot_id: change for change in reversed(record.read_operations(Kind.CHANGE))}
+    for snapshot_id, attempt in first_attempts.items():
+        assert snapshot_id is not None
+        timing = "mid-flight" if attempt.end_ms > snapshot_id else "before their snapshot"
+        findings.coverage[f"changes applied {'late' if log.has_late_change(snapshot_id) else timing}"] += 1
+
+
+def check_topology(record: Record, log: TopologyLog, history: History, findings: Findings) -> None:
+    _check_log_structure(log, findings)
+    _check_acknowledgements(record, log, findings)
+    _check_effective_ids(log, history, findings)
+    _count_change_timings(record, log, findings)
+    for operation, label, _ in history.publications:
+        expected_version = log.find_version(label.snapshot_id)
+        message = f"{operation} has {label}; the log assigns version {expected_version}"
+        findings.add_result(Check.TOPOLOGY_VERSION, label.topology_version == expected_version, message)

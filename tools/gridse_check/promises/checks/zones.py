@@ -1,0 +1,85 @@
+"""Checks of the statuses in an estimate, and of each zone's own report against it."""
+
+from typing import NamedTuple
+
+from gridse_check.promises.checks.findings import Check, Findings
+from gridse_check.promises.record import Document
+
+BUS_STATUSES_BY_ZONE_STATUS = {
+    "fresh": {"estimated", "magnitude_only", "unobservable", "deenergized"},
+    "stale": {"stale", "deenergized"},
+    "unobservable": {"unobservable", "deenergized"},
+    "deenergized": {"deenergized"},
+}
+
+
+class BusValue(NamedTuple):
+    status: str
+    u_pu: float | None
+    u_angle: float | None
+    u_sigma_pu: float | None
+
+    @property
+    def matches_status(self) -> bool:
+        if self.status == "deenergized":
+            return self.u_pu == self.u_angle == 0
+        has_magnitude, has_angle = self.status in ("estimated", "magnitude_only"), self.status == "estimated"
+        return [value is not None for value in self[1:]] == [has_magnitude, has_angle, has_magnitude]
+
+
+def get_bus_values(estimate: Document) -> dict[int, BusValue]:
+    columns = (estimate["buses"][name] for name in ("id", *BusValue._fields))
+    return {bus_id: BusValue(*values) for bus_id, *values in zip(*columns, strict=True)}
+
+
+def check_flags(estimate: Document, node_ids: list[int], findings: Findings) -> None:
+    prefix = f"snapshot {estimate['snapshot_id']}"
+    if sorted(estimate["buses"]["id"]) != sorted(node_ids):
+        findings.add_violation(Check.FLAGS, f"{prefix} does not list every bus of the network exactly once")
+        return
+    zone_statuses = {zone["id"]: zone["status"] for zone in estimate["zones"]}
+    errors = [
+        f"bus {bus_id} of the {zone_statuses.get(zone_id)} zone {zone_id} has {value}"
+        for (bus_id, value), zone_id in zip(get_bus_values(estimate).items(), estimate["buses"]["zone_id"], strict=True)
+        if not value.matches_status
+        or value.status not in BUS_STATUSES_BY_ZONE_STATUS.get(zone_statuses.get(zone_id, ""), ())
+    ]
+    findings.add_result(Check.FLAGS, not errors, f"{prefix}: {len(errors)} buses, such as {errors[:1]}", len(node_ids))
+    findings.coverage["estimates with a stale zone"] += "stale" in zone_statuses.values()
+    findings.coverage["estimates with an unobservable bus"] += "unobservable" in estimate["buses"]["status"]
+
+
+def check_zone_reports(estimate: Document, zone_reports: list[Document], findings: Findings) -> None:
+    """Every zone must report the estimate's own values, and so those of its neighbors. A stale zone reports none."""
+    expected_values = get_bus_values(estimate)
+    for report in zone_reports:
+        (zone,) = report["zones"]
+        prefix = f"snapshot {estimate['snapshot_id']}: zone {zone['id']}"
+        values = get_bus_values(report)
+        if zone not in estimate["zones"]:
+            findings.add_violation(Check.FLAGS, f"{prefix} reports {zone}, which the estimate does not list")
+        if zone["status"] == "stale":
+            if any(value.u_pu for value in values.values()):
+                findings.add_violation(Check.FLAGS, f"{prefix} is stale and has values")
+            continue
+        errors = [
+            f"bus {bus_id} as {value}; the estimate has {expected_values.get(bus_id)}"
+            for bus_id, value in values.items()
+            if value != expected_values.get(bus_id)
+        ]
+        findings.add_result(Check.BORDERS, not errors, f"{prefix} reports {errors[:1]}", sum(report["buses"]["border"]))
+
+
+def check_last_fresh_ids(zones_by_snapshot: dict[int, list[Document]], first_id: int, findings: Findings) -> None:
+    """`zones_by_snapshot` has the zones of every estimate from `first_id` on, in ascending order of snapshot ID."""
+    last_fresh_ids: dict[int, int] = {}
+    for snapshot_id, zones in zones_by_snapshot.items():
+        findings.evidence[Check.LAST_FRESH] += len(zones)
+        for zone in zones:
+            actual_id, expected_id = zone.get("last_fresh_snapshot_id"), last_fresh_ids.get(zone["id"])
+            is_correct = actual_id == expected_id if expected_id else (actual_id or 0) < first_id
+            if zone["status"] == "fresh":
+                last_fresh_ids[zone["id"]] = snapshot_id
+            elif zone["status"] == "stale" and not is_correct:
+                message = f"zone {zone['id']} has last_fresh_snapshot_id {actual_id}; expected {expected_id}"
+                findings.add_violation(Check.LAST_FRESH, f"snapshot {snapshot_id}: {message}")

@@ -1,0 +1,147 @@
+"""An HTTP client that adds every request and every event to the record."""
+
+import contextlib
+import itertools
+import json
+import queue
+import random
+import ssl
+import time
+from collections.abc import Generator, Iterable
+from http import HTTPStatus
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from pathlib import Path
+from typing import NamedTuple
+from urllib.parse import urlsplit
+
+from gridse_check.promises.record import Kind, Operation, Record
+
+# Longer than the 5 s after which a gateway answers a topology change with 503.
+REQUEST_TIMEOUT_S = 6
+RETRY_DELAY_S = 0.05
+_CLOCK_OFFSET_S = time.time() - time.monotonic()
+
+
+def get_time_ms() -> float:
+    """Returns the Unix time. It does not follow steps of the system clock, so it orders operations."""
+    return 1000 * (time.monotonic() + _CLOCK_OFFSET_S)
+
+
+class WorkloadError(Exception):
+    """The cluster refused, or did not answer, a request without which the workload cannot continue."""
+
+
+class Request(NamedTuple):
+    """A POST if it has a `body`, else a GET."""
+
+    client: str
+    kind: Kind
+    path: str
+    snapshot_id: int | None = None
+    body: bytes = b""
+
+
+class Response(NamedTuple):
+    """Without a `status`, `body` is the text of the connection error."""
+
+    status: int | None
+    body: bytes
+
+
+class ClusterClient:
+    """A thread-safe client of the gateways in a cluster.json file."""
+
+    def __init__(self, cluster_path: Path, record: Record) -> None:
+        cluster = json.loads(cluster_path.read_bytes())
+        self.period_ms: int = cluster["period_ms"]
+        self.gateway_indices = range(len(cluster["gateways"]))
+        self._record = record
+        self._urls = [urlsplit(url) for url in cluster["gateways"]]
+        self._headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
+        authority = cluster.get("certificate_authority")
+        self._tls_context = ssl.create_default_context(cafile=authority and cluster_path.parent / authority)
+        self._idle_connections = [queue.LifoQueue[HTTPConnection]() for _ in self._urls]
+        self._last_success_ms = [0.0] * len(self._urls)
+
+    def shuffle_gateways(self, rng: random.Random) -> list[int]:
+        """Returns the gateway indices in random order, except that those without a 200 for one period are last."""
+        indices = rng.sample(self.gateway_indices, len(self.gateway_indices))
+        return sorted(indices, key=lambda index: self._last_success_ms[index] < get_time_ms() - self.period_ms)
+
+    def _create_connection(self, gateway_index: int) -> HTTPConnection:
+        url = self._urls[gateway_index]
+        if url.scheme == "https":
+            return HTTPSConnection(url.netloc, timeout=REQUEST_TIMEOUT_S, context=self._tls_context)
+        return HTTPConnection(url.netloc, timeout=REQUEST_TIMEOUT_S)
+
+    def _close_idle_connections(self, gateway_index: int) -> None:
+        with contextlib.suppress(queue.Empty):
+            while True:
+                self._idle_connections[gateway_index].get_nowait().close()
+
+    def close(self) -> None:
+        for gateway_index in self.gateway_indices:
+            self._close_idle_connections(gateway_index)
+
+    def _record_operation(self, request: Request, gateway_index: int, start_ms: float, response: Response) -> None:
+        end_ms = get_time_ms()
+        client, kind, path, snapshot_id, request_body = request
+        if response.status == HTTPStatus.OK:
+            self._last_success_ms[gateway_index] = end_ms
+            if kind == Kind.LATEST:
+                snapshot_id = json.loads(response.body)["snapshot_id"]
+        digests = self._record.add_body(request_body), self._record.add_body(response.body)
+        self._record.add_operation(
+            Operation(client, kind, gateway_index, path, start_ms, end_ms, response.status, snapshot_id, *digests)
+        )
+
+    def send_request(self, request: Request, gateway_index: int) -> Response:
+        try:
+            connection = self._idle_connections[gateway_index].get_nowait()
+        except queue.Empty:
+            connection = self._create_connection(gateway_index)
+        start_ms = get_time_ms()
+        try:
+            connection.request("POST" if request.body else "GET", request.path, request.body or None, self._headers)
+            http_response = connection.getresponse()
+            response = Response(http_response.status, http_response.read())
+            self._idle_connections[gateway_index].put(connection)
+        except (OSError, HTTPException) as error:
+            response = Response(None, repr(error).encode())
+            connection.close()
+            self._close_idle_connections(gateway_index)
+        self._record_operation(request, gateway_index, start_ms, response)
+        return response
+
+    def retry_request(self, request: Request, gateway_indices: Iterable[int], timeout_s: float) -> bytes:
+        """Tries `gateway_indices` in rotation, and returns the body of the first response with status 200."""
+        deadline = time.monotonic() + timeout_s
+        rotation = itertools.cycle(gateway_indices)
+        while (response := self.send_request(request, next(rotation))).status != HTTPStatus.OK:
+            is_refused = response.status in (HTTPStatus.BAD_REQUEST, HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN)
+            if is_refused or time.monotonic() > deadline:
+                status = f"status {response.status}" if response.status else "no response"
+                raise WorkloadError(f"{request.path}: {status}: {response.body.decode(errors='replace')}")
+            time.sleep(RETRY_DELAY_S)
+        return response.body
+
+    def iterate_events(self, request: Request, gateway_index: int, headers: dict[str, str]) -> Generator[int | None]:
+        """Yields the ID of each server-sent event, and None for each comment, until the connection fails."""
+        start_ms = get_time_ms()
+        connection = self._create_connection(gateway_index)
+        with contextlib.closing(connection), contextlib.suppress(OSError, HTTPException):
+            connection.request("GET", request.path, headers=self._headers | headers)
+            http_response = connection.getresponse()
+            self._record_operation(request, gateway_index, start_ms, Response(http_response.status, b""))
+            fields: dict[bytes, bytes] = {}
+            for line in http_response:
+                if line.strip():
+                    name, _, value = line.partition(b":")
+                    fields[name] = value.strip()
+                elif data := fields.pop(b"data", None):
+                    event_id = int(fields[b"id"])
+                    event = request._replace(kind=Kind.EVENT, snapshot_id=event_id)
+                    self._record_operation(event, gateway_index, start_ms, Response(http_response.status, data))
+                    yield event_id
+                else:
+                    yield None

@@ -1,0 +1,82 @@
+"""Runs all clients against a cluster."""
+
+import contextlib
+import json
+import random
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from gridse_check.promises.grid import Grid
+from gridse_check.promises.record import FINAL_READER, Run, create_record, open_record
+from gridse_check.promises.workload import readers
+from gridse_check.promises.workload.client import ClusterClient
+from gridse_check.promises.workload.frame_writer import write_frames
+from gridse_check.promises.workload.scenarios import load_scenarios
+from gridse_check.promises.workload.schedule import Schedule
+from gridse_check.promises.workload.switch_operator import read_switch_state, read_topology_log, report_switching
+
+Task = Callable[[ClusterClient, Schedule, random.Random], None]
+
+
+@dataclass(frozen=True)
+class WorkloadOptions:
+    """`recovery_timeout_s` limits the retries of one topology change, and of one read after the load has ended."""
+
+    cluster_path: Path
+    network_path: Path
+    updates_path: Path
+    record_path: Path
+    seed: int = 1
+    recovery_timeout_s: float = 120
+
+
+def _list_reader_tasks(gateway_indices: range) -> list[Task]:
+    tasks: list[Task] = [
+        readers.race_gateways,
+        partial(readers.poll_latest, name="rotating poller", gateways=list(gateway_indices)),
+        partial(readers.follow_events, name="outcome subscriber", query="values=false"),
+        partial(readers.follow_events, name="value subscriber", query="values=true"),
+    ]
+    for index in gateway_indices:
+        tasks.append(partial(readers.poll_latest, name=f"poller {index}", gateways=[index]))
+        tasks.append(partial(readers.reread_history, gateway_index=index))
+    return tasks
+
+
+@contextlib.contextmanager
+def run_workload(options: WorkloadOptions) -> Iterator[Schedule]:
+    """Loads the cluster while the body runs, then reads every outcome again and completes the record.
+
+    A client that fails sets the schedule's `stop_event`, and its exception is raised when the body ends.
+    """
+    network_bytes = options.network_path.read_bytes()
+    grid = Grid(json.loads(network_bytes))
+    scenarios = load_scenarios(grid, options.updates_path)
+    timeout_s = options.recovery_timeout_s
+    create_record(options.record_path)
+    with (
+        open_record(options.record_path) as record,
+        contextlib.closing(ClusterClient(options.cluster_path, record)) as client,
+    ):
+        operator = partial(report_switching, grid=grid, state=read_switch_state(client, timeout_s), timeout_s=timeout_s)
+        tasks: list[Task] = [write_frames, operator, *_list_reader_tasks(client.gateway_indices)]
+        schedule = Schedule(client.period_ms, scenarios)
+        with ThreadPoolExecutor(len(tasks)) as pool:
+            seeds = random.Random(options.seed)
+            futures = [pool.submit(task, client, schedule, random.Random(seeds.random())) for task in tasks]
+            for future in futures:
+                future.add_done_callback(lambda _: schedule.stop_event.set())
+            try:
+                yield schedule
+            finally:
+                id_range = schedule.first_snapshot_id, schedule.get_current_snapshot_id()
+                schedule.stop_event.set()
+                run = Run(client.period_ms, len(client.gateway_indices), *id_range, record.add_body(network_bytes))
+                record.add_run(run)
+        for future in futures:
+            future.result()
+        readers.read_all_outcomes(client, run.snapshot_ids, timeout_s)
+        read_topology_log(client, FINAL_READER, timeout_s)

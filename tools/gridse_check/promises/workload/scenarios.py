@@ -1,0 +1,55 @@
+"""Turns the scenarios of an updates file into encoded frames and switch states."""
+
+import json
+from collections import defaultdict
+from pathlib import Path
+from typing import NamedTuple
+
+from gridse_check.promises.grid import Grid, SwitchState, extract_switch_state, parse_datasets
+from gridse_check.reference.dataset import SENSORS, Dataset
+
+# Large enough to identify the frame in the stored inputs, and too small to change an estimate measurably.
+CONFLICT_FACTOR = 1 + 1e-9
+# A value from another snapshot is undetectable if both snapshots have the same scenario.
+MIN_SCENARIO_COUNT = 5
+
+
+class Scenario(NamedTuple):
+    """The frames are by stream. A conflicting frame has its voltage magnitudes multiplied by CONFLICT_FACTOR."""
+
+    switch_state: SwitchState
+    frames: dict[str, bytes]
+    conflicting_frames: dict[str, bytes]
+
+
+def _encode_frame(readings: Dataset, voltage_factor: float) -> bytes:
+    voltages = [
+        reading | {"u_measured": reading["u_measured"] * voltage_factor} if "u_measured" in reading else reading
+        for reading in readings.get("sym_voltage_sensor", [])
+    ]
+    data = readings | {"sym_voltage_sensor": voltages} if voltages else readings
+    document = {"version": "1.0", "type": "update", "is_batch": False, "data": data}
+    return json.dumps(document, separators=(",", ":")).replace("Infinity", '"inf"').encode()
+
+
+def _build_scenario(grid: Grid, update: Dataset) -> Scenario:
+    readings_by_stream: dict[str, Dataset] = defaultdict(dict)
+    for component, elements in update.items():
+        for index, element in enumerate(elements):
+            element_id = element.setdefault("id", grid.dataset[component][index]["id"])
+            if element_id not in grid.elements:
+                raise ValueError(f"{component} {element_id} of the updates is not in the network")
+            if component in SENSORS:
+                readings_by_stream[grid.stream_by_sensor[element_id]].setdefault(component, []).append(element)
+    frames, conflicting_frames = (
+        {stream: _encode_frame(readings, factor) for stream, readings in readings_by_stream.items()}
+        for factor in (1, CONFLICT_FACTOR)
+    )
+    return Scenario(extract_switch_state(update), frames, conflicting_frames)
+
+
+def load_scenarios(grid: Grid, updates_path: Path) -> list[Scenario]:
+    updates = parse_datasets(json.loads(updates_path.read_bytes()))
+    if len(updates) < MIN_SCENARIO_COUNT:
+        raise ValueError(f"{updates_path}: expected at least {MIN_SCENARIO_COUNT} scenarios, got {len(updates)}")
+    return [_build_scenario(grid, update) for update in updates]
