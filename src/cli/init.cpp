@@ -38,9 +38,7 @@ void configure_init(CLI::App& command) {
   const auto options = std::make_shared<node::DeploymentOptions>();
   auto* hosts = command.add_option_group("Hosts", "At least three DNS names or IP addresses")->require_option(1);
   hosts->add_option("--hosts", options->layout.hosts, "Separated by commas")->delimiter(',');
-  hosts->add_option_function<std::string>(
-      "--hosts-file", [=](const std::string& path) { options->layout.hosts = read_hosts(path); },
-      "One per line; # starts a comment");
+  const auto* hosts_file = hosts->add_option("--hosts-file", "One per line; # starts a comment")->type_name("FILE");
   command.add_option("--network", options->network_path, "The network, as PGM JSON")->required();
   command.add_option("--output", options->output_directory, "A new or empty directory")->required();
   command.add_option("--base-port", options->layout.base_port, "The first port on each host")
@@ -51,8 +49,17 @@ void configure_init(CLI::App& command) {
       ->capture_default_str();
   command.add_option("--gateways", options->layout.gateway_count, "Default: one per 20 hosts, at least 2");
   command.add_option("--stores", options->layout.store_count, "Default: one per 20 hosts, at least 3");
-  command.add_flag("--tls,!--no-tls", options->use_tls, "Mutual TLS and HTTPS. Default: on, except on loopback");
-  command.callback([=] { run_init(*options); });
+  const auto* tls_flag =
+      command.add_flag("--tls,!--no-tls")->description("Mutual TLS and HTTPS. Default: on, except on loopback");
+  command.callback([=] {
+    if (*hosts_file) {
+      options->layout.hosts = read_hosts(hosts_file->as<std::string>());
+    }
+    if (*tls_flag) {
+      options->use_tls = tls_flag->as<bool>();
+    }
+    run_init(*options);
+  });
 }
 
 const SubcommandRegistration kRegistration("init",

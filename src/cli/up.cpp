@@ -11,7 +11,7 @@ constexpr const char* kDefaultSwitchInterval = "5";
 CLI::Option* add_forwarded_option(CLI::App& command, const std::string& name, std::vector<std::string>& arguments,
                                   const std::string& description) {
   const auto append = [name, &arguments](const std::string& value) { arguments.push_back(name + "=" + value); };
-  return command.add_option_function<std::string>(name, append, description)->needs("--demo")->group("Demo");
+  return command.add_option(name, description)->type_name("VALUE")->each(append)->needs("--demo")->group("Demo");
 }
 
 void configure_up(CLI::App& command) {

@@ -12,6 +12,7 @@
 #include "node/process_environment.h"
 #include "node/resources.h"
 #include "protocol/coordinator/coordinator.h"
+#include "protocol/messages.pb.h"
 #include "protocol/store/store_role.h"
 #include "protocol/worker/worker.h"
 #include "storage/blob_disk.h"
@@ -70,10 +71,7 @@ class Node {
  public:
   Node(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node)
       : cluster_(config.describe_cluster()),
-        environment_(loop, config, node,
-                     [this](const std::string& sender, const protocol::Envelope& message) {
-                       role_->handle_message(sender, message);
-                     }),
+        environment_(loop, config, node, std::bind_front(&Node::handle_message, this)),
         role_(make_role(loop, config, node)) {}
 
   ~Node() { environment_.stop_tasks(); }
@@ -81,6 +79,16 @@ class Node {
   void start_role() { role_->start(); }
 
  private:
+  void handle_message(const std::string& sender, const protocol::Envelope& message) {
+    if (message.has_ping()) {
+      protocol::Envelope reply;
+      reply.set_pong(message.ping());
+      environment_.send_message(sender, reply);
+    } else {
+      role_->handle_message(sender, message);
+    }
+  }
+
   std::unique_ptr<protocol::Role> make_role(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node) {
     switch (node.role) {
       case NodeRole::kGateway:

@@ -1,0 +1,1 @@
+"""Tests that run a cluster of real processes."""

@@ -1,0 +1,53 @@
+"""Fixtures for tests that need a running cluster."""
+
+import contextlib
+
+import pytest
+
+from .harness import SMALL_PRESET, Supervisor, reserve_ports
+
+
+@pytest.fixture(scope="session")
+def network_file(run_gridse, tmp_path_factory):
+    """The network of SMALL_PRESET."""
+    output_directory = tmp_path_factory.mktemp("network")
+    run_gridse("generate", *SMALL_PRESET, "--snapshots", 0, "--output", output_directory)
+    return output_directory / "input.json"
+
+
+@pytest.fixture
+def base_port():
+    with reserve_ports() as port:
+        yield port
+
+
+@pytest.fixture
+def start_supervisor(gridse_binary, base_port):
+    """A function that starts a Supervisor. It is killed when the test ends, before `base_port` is released."""
+    with contextlib.ExitStack() as stack:
+
+        def start_process(directory, *arguments):
+            return stack.enter_context(contextlib.closing(Supervisor(gridse_binary, directory, arguments)))
+
+        yield start_process
+
+
+@pytest.fixture
+def start_cluster(start_supervisor, network_file, base_port, tmp_path):
+    """A function that runs `gridse up` with further arguments and returns its Supervisor once it is ready."""
+
+    def run_up(*arguments, network=network_file, port=base_port):
+        directory = tmp_path / "cluster"
+        cluster = start_supervisor(
+            directory, "up", "--network", network, "--data-dir", directory, "--base-port", port, *arguments
+        )
+        cluster.wait_until_ready()
+        return cluster
+
+    return run_up
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A ready cluster for SMALL_PRESET, with default options."""
+    return start_cluster()
