@@ -33,7 +33,7 @@ Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology t
                    factors = factors_] { return solve_borders(snapshot_id, version, factors); },
                   [this](Solution solution) {
                     solution_ = std::move(solution);
-                    shard_deadline_ms_ = context_.get_time_ms() + context_.cluster.cutoffs.get_stage_timeout().count();
+                    last_progress_time_ms_ = context_.get_time_ms();
                     send_corrections();
                     context_.trigger.schedule_run();
                   });
@@ -87,13 +87,15 @@ void Attempt::add_shard(const ShardReport& report) {
   if (report.solve_digest() == solution_.digest && factors_.contains(report.feeder_id()) &&
       shards_.try_emplace(report.feeder_id(), report.shard()).second) {
     border_check_.add_report(report.border());
+    last_progress_time_ms_ = context_.get_time_ms();
   }
 }
 
 FactorSelection Attempt::take_overdue_factors(std::int64_t cutoff_ms) {
   FactorSelection overdue_factors;
-  if (shard_deadline_ms_ && context_.check_time_reached(std::max(cutoff_ms, *shard_deadline_ms_))) {
-    shard_deadline_ms_.reset();
+  const std::int64_t stall_time_ms = last_progress_time_ms_ + context_.cluster.cutoffs.get_stage_timeout().count();
+  if (!has_timed_out_ && !solution_.digest.empty() && context_.check_time_reached(std::max(cutoff_ms, stall_time_ms))) {
+    has_timed_out_ = true;
     for (const auto& [feeder_id, factor] : factors_) {
       if (!shards_.contains(feeder_id)) {
         overdue_factors.push_back(factor);

@@ -19,8 +19,9 @@ class Attempt {
   void send_corrections();
   void add_shard(const ShardReport& report);
 
-  // Returns the factors whose shard is missing at `cutoff_ms` and one stage timeout after the corrections were first
-  // sent. Returns them once, and nothing on every other call.
+  // Returns the factors whose shard is missing at `cutoff_ms` and after one stage timeout without progress. Returns
+  // them
+  // once, and nothing on every other call.
   FactorSelection take_overdue_factors(std::int64_t cutoff_ms);
 
   // Returns std::nullopt until all shards and the manifest are durable. The first call after the last shard stores the
@@ -52,7 +53,9 @@ class Attempt {
   std::map<Id, std::shared_ptr<const Factor>> factors_;
   std::map<Id, BlobReference> shards_;
   Solution solution_;
-  std::optional<std::int64_t> shard_deadline_ms_;
+  // When the solve ended or the newest shard arrived.
+  std::int64_t last_progress_time_ms_ = 0;
+  bool has_timed_out_ = false;
   BorderCheck border_check_;
   bool is_manifest_started_ = false;
   std::optional<Publication> publication_;

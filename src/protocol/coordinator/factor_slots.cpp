@@ -11,13 +11,16 @@ std::size_t count_missing_parts(const FeederLayout& feeder, const Factor* factor
   return factor->report.stale_zone_ids_size() + feeder.streams_size() - factor->report.frames_size();
 }
 
-void FactorSlots::add_frame(const std::string& gateway, const FrameIdentity& frame) {
+bool FactorSlots::add_frame(const std::string& gateway, const FrameIdentity& frame) {
+  const bool is_first = !streams_.contains(frame.stream());
   Stream& stream = streams_[frame.stream()];
   stream.gateways.insert(gateway);
   stream.known_digests.insert(frame.digest());
+  return is_first;
 }
 
-void FactorSlots::add_factor(const std::string& worker, const FactorReport& report) {
+bool FactorSlots::add_factor(const std::string& worker, const FactorReport& report) {
+  const bool is_first = !slots_.contains(report.plan_digest());
   std::shared_ptr<Factor>& factor = slots_[report.plan_digest()][report.pass_digest()];
   if (!factor) {
     factor = std::make_shared<Factor>(Factor{.report = report});
@@ -28,6 +31,7 @@ void FactorSlots::add_factor(const std::string& worker, const FactorReport& repo
     }
   }
   factor->workers.insert(worker);
+  return is_first;
 }
 
 std::shared_ptr<const Factor> FactorSlots::select_factor(const FeederLayout& feeder) const {

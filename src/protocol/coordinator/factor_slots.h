@@ -29,8 +29,9 @@ std::size_t count_missing_parts(const FeederLayout& feeder, const Factor* factor
 
 class FactorSlots {
  public:
-  void add_frame(const std::string& gateway, const FrameIdentity& frame);
-  void add_factor(const std::string& worker, const FactorReport& report);
+  // Both return whether this is the first frame of the stream, or the first factor of the plan.
+  bool add_frame(const std::string& gateway, const FrameIdentity& frame);
+  bool add_factor(const std::string& worker, const FactorReport& report);
   // For a pass whose workers did not deliver its shard.
   void exclude_pass(const Digest& pass_digest) { excluded_passes_.insert(pass_digest); }
 

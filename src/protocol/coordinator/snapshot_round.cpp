@@ -4,6 +4,28 @@
 
 namespace gridse::protocol {
 
+void SnapshotRound::add_frame(const std::string& gateway, const FrameIdentity& frame) {
+  if (const Cutoffs& cutoffs = context_.cluster.cutoffs; slots_.add_frame(gateway, frame)) {
+    postpone_cutoff(cutoffs.frames, cutoffs.get_stage_timeout());
+  }
+}
+
+void SnapshotRound::add_factor(const std::string& worker, const FactorReport& report) {
+  // A worker needs up to two stage timeouts after its last progress to give up on a stalled zone.
+  if (const Cutoffs& cutoffs = context_.cluster.cutoffs;
+      slots_.add_factor(worker, report) && report.stale_zone_ids().empty()) {
+    postpone_cutoff(cutoffs.zones, 2 * cutoffs.get_stage_timeout());
+  }
+}
+
+// Moves all cutoffs so that `cutoff` is at least `remaining_time` away, while one stage timeout remains for the commit.
+void SnapshotRound::postpone_cutoff(Duration cutoff, Duration remaining_time) {
+  const Cutoffs& cutoffs = context_.cluster.cutoffs;
+  const Duration required_delay = Duration(context_.get_time_ms() - snapshot_id_) + remaining_time - cutoff;
+  cutoff_delay_ =
+      std::max(cutoff_delay_, std::min(required_delay, cutoffs.skip - cutoffs.shards - cutoffs.get_stage_timeout()));
+}
+
 void SnapshotRound::add_shard(const ShardReport& report) {
   for (Attempt& attempt : attempts_) {
     attempt.add_shard(report);
@@ -24,7 +46,7 @@ void SnapshotRound::advance_round() {
     return;
   }
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  while (context_.check_time_reached(next_request_time_ms_)) {
+  while (context_.check_time_reached(std::max(next_request_time_ms_, get_cutoff_time(cutoffs.frames)))) {
     request_factors();
     std::ranges::for_each(attempts_, &Attempt::send_corrections);
     next_request_time_ms_ = context_.get_time_ms() + cutoffs.get_stage_timeout().count();
@@ -46,13 +68,7 @@ void SnapshotRound::adopt_topology(Topology topology) {
   if (!topology_.layout) {
     return;
   }
-  // After a late first frame or a switch in flight, the remaining frames get half of the usual time.
-  const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  const std::int64_t latest_origin_ms =
-      snapshot_id_ + (cutoffs.skip - cutoffs.shards - cutoffs.get_stage_timeout()).count();
-  origin_ms_ =
-      std::max(snapshot_id_, std::min(context_.get_time_ms() - (cutoffs.frames.count() / 2), latest_origin_ms));
-  next_request_time_ms_ = get_cutoff_time(cutoffs.frames);
+  postpone_cutoff(context_.cluster.cutoffs.frames, context_.cluster.cutoffs.get_stage_timeout());
   start_feeders_without_sensors();
 }
 

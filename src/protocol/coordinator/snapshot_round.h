@@ -19,7 +19,8 @@ class SnapshotRound {
  public:
   SnapshotRound(CoordinatorContext& context, SnapshotId snapshot_id) : context_(context), snapshot_id_(snapshot_id) {}
 
-  FactorSlots& get_slots() { return slots_; }
+  void add_frame(const std::string& gateway, const FrameIdentity& frame);
+  void add_factor(const std::string& worker, const FactorReport& report);
   void add_shard(const ShardReport& report);
   void add_twin_attempt(const AttemptNotice& notice);
 
@@ -33,6 +34,7 @@ class SnapshotRound {
 
  private:
   void adopt_topology(Topology topology);
+  void postpone_cutoff(Duration cutoff, Duration remaining_time);
   void start_feeders_without_sensors();
   void request_factors();
   [[nodiscard]] bool is_settled(const FeederLayout& feeder) const;
@@ -40,7 +42,9 @@ class SnapshotRound {
   bool exclude_overdue_factors();
   void start_attempt();
   bool is_publishable(const Attempt& attempt);
-  [[nodiscard]] std::int64_t get_cutoff_time(Duration cutoff) const { return origin_ms_ + cutoff.count(); }
+  [[nodiscard]] std::int64_t get_cutoff_time(Duration cutoff) const {
+    return snapshot_id_ + (cutoff + cutoff_delay_).count();
+  }
 
   CoordinatorContext& context_;
   SnapshotId snapshot_id_;
@@ -49,8 +53,10 @@ class SnapshotRound {
   // Has no layout while the snapshot's version is unknown. Every attempt belongs to this version.
   Topology topology_;
   std::list<Attempt> attempts_;
-  // The time from which the cutoffs up to `shards` count: the snapshot's, or later if the round started late.
-  std::int64_t origin_ms_ = 0;
+  // Added to the cutoffs up to `shards`. It grows while inputs keep arriving: a complete estimate that is late but
+  // within
+  // the deadline is better than an incomplete one (journal/cutoffs.md).
+  Duration cutoff_delay_{0};
   std::int64_t next_request_time_ms_ = 0;
   // The feeder at which the last search for an unsettled one stopped.
   int unsettled_index_ = 0;

@@ -53,7 +53,8 @@ void FeederTask::start_pass_if_due() {
   for (const auto& [stream, slice] : slices_) {
     *inputs.add_slices() = slice;
   }
-  PassExecution& pass = passes_.emplace_back(context_, estimator, std::move(inputs), [this] { advance_task(); });
+  PassExecution& pass =
+      passes_.emplace_back(context_, progress_, estimator, std::move(inputs), [this] { advance_task(); });
   if (is_factor_requested_) {
     pass.start_zone_timeout();
   }

@@ -14,8 +14,13 @@ using EstimatorCache = BlobCache<estimation::FeederEstimator>;
 
 class FeederTask {
  public:
-  FeederTask(WorkerContext& context, EstimatorCache& estimators, SnapshotId snapshot_id, FeederLayout feeder)
-      : context_(context), estimators_(estimators), snapshot_id_(snapshot_id), feeder_(std::move(feeder)) {}
+  FeederTask(WorkerContext& context, EstimatorCache& estimators, ZoneProgress& progress, SnapshotId snapshot_id,
+             FeederLayout feeder)
+      : context_(context),
+        estimators_(estimators),
+        progress_(progress),
+        snapshot_id_(snapshot_id),
+        feeder_(std::move(feeder)) {}
 
   // Of different frames of one stream, the one with the smallest digest stands, so that all workers converge on it.
   void add_slice(const Slice& slice);
@@ -31,6 +36,7 @@ class FeederTask {
 
   WorkerContext& context_;
   EstimatorCache& estimators_;
+  ZoneProgress& progress_;
   SnapshotId snapshot_id_;
   FeederLayout feeder_;
 

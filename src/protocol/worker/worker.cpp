@@ -46,20 +46,27 @@ class Worker final : public Role {
   }
 
  private:
+  struct SnapshotState {
+    ZoneProgress progress;
+    // By plan digest.
+    std::map<Digest, FeederTask> tasks;
+  };
+
   // Returns false for an expired snapshot. Without a coordinator to expire them, the oldest snapshots are dropped.
   bool admit_snapshot(SnapshotId snapshot_id) {
     if (snapshot_id > expired_snapshot_id_) {
-      tasks_.try_emplace(snapshot_id);
+      snapshots_.try_emplace(snapshot_id);
     }
-    if (tasks_.size() > context_.cluster.get_snapshot_window()) {
-      tasks_.erase(tasks_.begin());
+    if (snapshots_.size() > context_.cluster.get_snapshot_window()) {
+      snapshots_.erase(snapshots_.begin());
     }
-    return tasks_.contains(snapshot_id);
+    return snapshots_.contains(snapshot_id);
   }
 
   FeederTask& get_task(SnapshotId snapshot_id, const FeederLayout& feeder) {
-    return tasks_.at(snapshot_id)
-        .try_emplace(feeder.plan().digest(), context_, estimators_, snapshot_id, feeder)
+    SnapshotState& snapshot = snapshots_.at(snapshot_id);
+    return snapshot.tasks
+        .try_emplace(feeder.plan().digest(), context_, estimators_, snapshot.progress, snapshot_id, feeder)
         .first->second;
   }
 
@@ -98,12 +105,12 @@ class Worker final : public Role {
   }
 
   void handle_corrections(const CorrectionBatch& batch) {
-    const auto snapshot = tasks_.find(batch.snapshot_id());
-    if (snapshot == tasks_.end()) {
+    const auto snapshot = snapshots_.find(batch.snapshot_id());
+    if (snapshot == snapshots_.end()) {
       return;
     }
     for (const CorrectionBatch::Entry& entry : batch.entries()) {
-      if (const auto task = snapshot->second.find(entry.plan_digest()); task != snapshot->second.end()) {
+      if (const auto task = snapshot->second.tasks.find(entry.plan_digest()); task != snapshot->second.tasks.end()) {
         task->second.add_correction(batch.solve_digest(), entry);
       }
     }
@@ -111,7 +118,7 @@ class Worker final : public Role {
 
   void handle_heartbeat_reply(const HeartbeatReply& reply) {
     expired_snapshot_id_ = std::max(expired_snapshot_id_, reply.expired_snapshot_id());
-    tasks_.erase(tasks_.begin(), tasks_.upper_bound(expired_snapshot_id_));
+    snapshots_.erase(snapshots_.begin(), snapshots_.upper_bound(expired_snapshot_id_));
   }
 
   void load_assigned_plans() {
@@ -132,8 +139,8 @@ class Worker final : public Role {
   }
 
   void advance_tasks() {
-    for (auto& [snapshot_id, tasks] : tasks_) {
-      for (auto& [plan_digest, task] : tasks) {
+    for (auto& [snapshot_id, snapshot] : snapshots_) {
+      for (auto& [plan_digest, task] : snapshot.tasks) {
         task.advance_task();
       }
     }
@@ -145,8 +152,7 @@ class Worker final : public Role {
   Assignment assignment_;
   bool has_loaded_plans_ = false;
   SnapshotId expired_snapshot_id_ = 0;
-  // By snapshot ID and plan digest.
-  std::map<SnapshotId, std::map<Digest, FeederTask>> tasks_;
+  std::map<SnapshotId, SnapshotState> snapshots_;
 };
 
 }  // namespace
