@@ -19,8 +19,10 @@ another machine. Three things prevent that by default.
   elements, and a sliding window over it. Two load transfers between the same feeders could form an island, so each feeder
   takes part in at most one.
 
-A test pins the digest of a small case. It has run on x86-64 only; the branch models use libgcc's complex division, which
-may round differently on other architectures.
+A test pins the digest of a small case. Four snapshots of the full preset gave equal bytes from the release build (also with
+glibc's FMA variants disabled), `g++ -O0` and `clang++ -O2 -march=native`. The guess that `-ffp-contract=off` suffices was
+wrong: with `-march=native`, g++ 12 vectorizes complex products into `vfmaddsub` anyway, and `-O2` and `-O3` each gave other
+bytes. Adding `-fno-tree-vectorize` restores them. Only x86-64 has been tried.
 
 ## The power flow
 
