@@ -21,6 +21,7 @@ class ReferenceEstimate:
     """One entry per node, in the dataset's order.
 
     Attributes:
+        sigmas: Standard deviations of the magnitudes.
         borderline_statuses: The statuses with the sigma limit divided, and multiplied, by BORDERLINE_FACTOR.
         no_load_statuses: The statuses without the unknowns that only losses or shunt currents determine.
         is_optimum: False if the voltages come from solve_regularized_wls.
@@ -28,6 +29,7 @@ class ReferenceEstimate:
 
     voltages: ComplexArray
     sigmas: FloatArray
+    angle_sigmas: FloatArray
     statuses: StringArray
     borderline_statuses: tuple[StringArray, StringArray]
     no_load_statuses: StringArray
@@ -64,6 +66,7 @@ def compute_reference_estimate(
     return ReferenceEstimate(
         voltages=np.where(problem.network.is_energized, voltages, 0)[buses],
         sigmas=sigmas[buses],
+        angle_sigmas=sigmas[len(voltages) + buses] / abs(voltages[buses]),
         statuses=classify_nodes(sigmas),
         borderline_statuses=(classify_nodes(sigmas * BORDERLINE_FACTOR), classify_nodes(sigmas / BORDERLINE_FACTOR)),
         no_load_statuses=classify_nodes(np.maximum(sigmas, no_load_sigmas)),
