@@ -14,6 +14,12 @@ struct Part {
   Index magnitude_count = 0;
   Index angle_count = 0;
   Index reading_count = 0;
+
+  void add_counts(const Part& other) {
+    magnitude_count += other.magnitude_count;
+    angle_count += other.angle_count;
+    reading_count += other.reading_count;
+  }
 };
 
 // The buses of one island inside one feeder that closed branches connect.
@@ -33,15 +39,20 @@ struct BorderFactor {
   std::vector<Index> bus_fragments;
   std::vector<Index> bus_parts;
   std::vector<Part> parts;
-  std::vector<double> rows;           // [R_bb | d_b], row-major
+  std::vector<Part> fragments;  // the same counts for each whole fragment
+  std::vector<double> rows;     // [R_bb | d_b], row-major
+  // If injections are unmeasured, the same with their steps damped; else empty. Voltages follow from these, so that
+  // noise cannot drive an impossible flow between two such injections. Statuses, sigmas and tests follow from `rows`.
+  std::vector<double> damped_rows;
   std::vector<Residue> generic_rows;  // the same for the observability model
   // Measurements on the border buses that are not in the rows, so that the receiver can test them.
   MeasurementSet deferred;
   std::vector<IslandFragment> islands;  // in a feeder's factor only
 
   [[nodiscard]] std::size_t get_unknown_count() const { return kUnknownsPerBus * bus_ids.size(); }
-  [[nodiscard]] MatrixView<const double> get_rows() const {
-    return {rows.data(), rows.size() / (get_unknown_count() + 1), get_unknown_count() + 1};
+  [[nodiscard]] MatrixView<const double> get_rows(bool is_damped = false) const {
+    const std::vector<double>& entries = is_damped && !damped_rows.empty() ? damped_rows : rows;
+    return {entries.data(), entries.size() / (get_unknown_count() + 1), get_unknown_count() + 1};
   }
 };
 
@@ -55,6 +66,12 @@ struct BusSolution {
   Residue null_angle;
   StatusReason reason_if_undetermined = StatusReason::kUnderdetermined;
 };
+
+inline std::vector<Complex> extract_voltages(std::span<const BusSolution> buses) {
+  std::vector<Complex> voltages(buses.size());
+  std::ranges::transform(buses, voltages.begin(), &BusSolution::voltage);
+  return voltages;
+}
 
 // The final state of a measurement, from the level that used or rejected it.
 struct Verdict {
@@ -71,7 +88,7 @@ struct Verdict {
 // The answer to one BorderFactor.
 struct Correction {
   std::vector<BusSolution> buses;
-  std::vector<double> steps;            // the solution in the factor's unknowns
+  std::vector<double> steps;            // the linear solution in the factor's unknowns, for residual tests
   std::vector<double> covariance_root;  // square and row-major; covariance = U' U
   std::vector<Verdict> verdicts;        // one per deferred measurement
 };

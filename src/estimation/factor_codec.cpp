@@ -31,6 +31,16 @@ Complex get_complex(const Doubles& field, int index) {
   return {field[2 * index], field[(2 * index) + 1]};
 }
 
+void encode_part(const Part& part, wire::Part& message) {
+  message.set_magnitude_count(part.magnitude_count);
+  message.set_angle_count(part.angle_count);
+  message.set_reading_count(part.reading_count);
+}
+
+Part decode_part(const wire::Part& message) {
+  return {message.magnitude_count(), message.angle_count(), message.reading_count()};
+}
+
 void encode_measurement(const MeasurementSet& set, const Measurement& item, wire::Measurement& message) {
   message.set_kind(static_cast<std::uint32_t>(item.kind));
   append_complex(message.mutable_value(), item.value);
@@ -76,12 +86,9 @@ std::string encode_factor(const BorderFactor& factor) {
   for (const Complex voltage : factor.start_voltages) append_complex(message.mutable_start_voltages(), voltage);
   message.mutable_bus_fragments()->Assign(factor.bus_fragments.begin(), factor.bus_fragments.end());
   message.mutable_bus_parts()->Assign(factor.bus_parts.begin(), factor.bus_parts.end());
-  for (const Part& part : factor.parts) {
-    wire::Part& entry = *message.add_parts();
-    entry.set_magnitude_count(part.magnitude_count);
-    entry.set_angle_count(part.angle_count);
-    entry.set_reading_count(part.reading_count);
-  }
+  for (const Part& part : factor.parts) encode_part(part, *message.add_parts());
+  for (const Part& part : factor.fragments) encode_part(part, *message.add_fragments());
+  message.mutable_damped_rows()->Assign(factor.damped_rows.begin(), factor.damped_rows.end());
   message.mutable_rows()->Assign(factor.rows.begin(), factor.rows.end());
   for (const Residue entry : factor.generic_rows) message.add_generic_rows(entry.value);
   for (const Measurement& item : factor.deferred.items) {
@@ -102,20 +109,22 @@ BorderFactor decode_factor(std::string_view bytes) {
   BorderFactor factor{.bus_ids = {message.bus_ids().begin(), message.bus_ids().end()},
                       .bus_fragments = {message.bus_fragments().begin(), message.bus_fragments().end()},
                       .bus_parts = {message.bus_parts().begin(), message.bus_parts().end()},
-                      .rows = {message.rows().begin(), message.rows().end()}};
-  for (const wire::Part& part : message.parts()) {
-    factor.parts.push_back({part.magnitude_count(), part.angle_count(), part.reading_count()});
-  }
+                      .rows = {message.rows().begin(), message.rows().end()},
+                      .damped_rows = {message.damped_rows().begin(), message.damped_rows().end()}};
+  std::ranges::transform(message.parts(), std::back_inserter(factor.parts), decode_part);
+  std::ranges::transform(message.fragments(), std::back_inserter(factor.fragments), decode_part);
   require_consistent(factor.bus_parts.size() == factor.bus_ids.size(), "bus_parts");
   require_consistent(factor.bus_fragments.size() == factor.bus_ids.size(), "bus_fragments");
   for (int bus = 0; bus < message.bus_ids_size(); ++bus) {
     require_consistent(factor.bus_parts[bus] < factor.parts.size(), "bus_parts");
+    require_consistent(factor.bus_fragments[bus] < factor.fragments.size(), "bus_fragments");
     factor.voltages.push_back(get_complex(message.voltages(), bus));
     factor.start_voltages.push_back(get_complex(message.start_voltages(), bus));
   }
   for (const std::uint64_t entry : message.generic_rows()) factor.generic_rows.push_back({entry});
   const std::size_t size = factor.get_unknown_count();
   require_consistent(factor.rows.size() % (size + 1) == 0, "rows");
+  require_consistent(factor.damped_rows.size() % (size + 1) == 0, "damped_rows");
   require_consistent(factor.generic_rows.empty() || (size > 0 && factor.generic_rows.size() % size == 0),
                      "generic_rows");
   for (const wire::Measurement& item : message.deferred()) decode_measurement(item, factor);

@@ -1,17 +1,26 @@
 #include "estimation/feeder_layout.h"
 
+#include <numeric>
 #include <unordered_map>
 
 namespace gridse::estimation {
 namespace {
 
+struct Edge {
+  Index neighbor = 0;
+  Complex ratio;  // of the neighbor's voltage to this bus's
+  double impedance = 0;
+};
+
 struct Vertex {
   grid::PlanBus bus;
   bool is_owned = false;
-  std::vector<std::pair<Index, Complex>> neighbors;  // with the ratio of the neighbor's voltage to this bus's
+  double u_rated = 0;
+  std::vector<Edge> neighbors;
   bool is_visited = false;
   Index fragment = 0;
   Complex voltage;
+  double path_impedance = 0;
 };
 
 // Visits the buses connected to `root`, and scales their voltages to a mean magnitude of 1.
@@ -23,10 +32,11 @@ IslandFragment trace_fragment(std::vector<Vertex>& vertices, Index root, Index f
   for (std::size_t next = 0; next < members.size(); ++next) {
     const Vertex& vertex = vertices[members[next]];
     magnitude_sum += compute_magnitude(vertex.voltage);
-    for (const auto& [neighbor, ratio] : vertex.neighbors) {
+    for (const auto& [neighbor, ratio, impedance] : vertex.neighbors) {
       if (vertices[neighbor].is_visited) continue;
       vertices[neighbor].is_visited = true;
       vertices[neighbor].voltage = ratio * vertex.voltage;
+      vertices[neighbor].path_impedance = vertex.path_impedance + impedance;
       members.push_back(neighbor);
     }
   }
@@ -60,15 +70,23 @@ FeederLayout::FeederLayout(const grid::FeederPlan& plan) {
         border_ids.insert(bus.id);
       }
     }
+    for (const grid::PlanNode& node : zone.nodes) vertices[indices[node.bus]].u_rated = node.u_rated;
     for (const grid::PlanBranch& branch : zone.branches) {
       const std::optional<Index> from = branch.ends[0].bus;
       const std::optional<Index> to = branch.ends[1].bus;
       if (!from || !to || !branch.is_closed()) continue;
-      vertices[indices[*from]].neighbors.emplace_back(indices[*to], 1.0 / branch.ratio);
-      vertices[indices[*to]].neighbors.emplace_back(indices[*from], branch.ratio);
+      const double impedance = 1 / compute_magnitude(branch.admittance[1][0]);
+      vertices[indices[*from]].neighbors.push_back({indices[*to], 1.0 / branch.ratio, impedance});
+      vertices[indices[*to]].neighbors.push_back({indices[*from], branch.ratio, impedance});
     }
   }
-  for (Index root = 0; root < vertices.size(); ++root) {
+  // A fragment's root is the bus that most likely supplies it.
+  std::vector<Index> roots(vertices.size());
+  std::iota(roots.begin(), roots.end(), 0);
+  std::ranges::stable_sort(roots, std::greater(), [&](Index root) {
+    return std::tuple(vertices[root].bus.is_angle_reference, vertices[root].u_rated, !vertices[root].is_owned);
+  });
+  for (const Index root : roots) {
     if (!vertices[root].is_visited) {
       fragments.push_back(trace_fragment(vertices, root, static_cast<Index>(fragments.size())));
     }
@@ -78,6 +96,7 @@ FeederLayout::FeederLayout(const grid::FeederPlan& plan) {
     for (const Index index : indices) {
       zone.bus_ids.push_back(vertices[index].bus.id);
       zone.nominal_voltages.push_back(vertices[index].voltage);
+      zone.path_impedances.push_back(vertices[index].path_impedance);
       zone.bus_fragments.push_back(vertices[index].fragment);
     }
   }

@@ -17,6 +17,7 @@ struct FeederLayout {
     // The flat start: the voltages without load, with the transformers' ratios and shifts.
     std::vector<Complex> nominal_voltages;
     std::vector<Index> bus_fragments;
+    std::vector<double> path_impedances;  // to the fragment's root, in pu
   };
   std::vector<Zone> zones;
   std::vector<IslandFragment> fragments;  // has_phasor is false

@@ -1,5 +1,6 @@
 #include "estimation/feeder_step.h"
 
+#include "estimation/level/down_pass.h"
 #include "estimation/level/start_point.h"
 
 namespace gridse::estimation {
@@ -7,7 +8,6 @@ namespace {
 
 // A zone that disagrees by this much may hide a measurement above the rejection threshold.
 constexpr double kJoinSigmaCount = 3.3;
-constexpr double kWeakBorderSigma = 0.02;
 
 void mark_feeder_border(const FeederModel& model, Problem& problem) {
   for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus) {
@@ -20,18 +20,10 @@ Level stack_factors(const FeederModel& model, std::span<const std::shared_ptr<co
   ProblemBuilder builder;
   for (const auto& zone : zones) builder.add_factor(zone->factor);
   Problem problem = builder.take_problem();
-  mark_feeder_border(model, problem);
   join_child_voltages(problem);
+  mark_feeder_border(model, problem);
   fit_voltages_to_readings(problem);
   return {std::move(problem), model.border_tree};
-}
-
-// The noise in a barely determined bus is a large step, which factors from different linearization points turn into
-// errors at well determined buses.
-bool has_weak_border(const Level& level) {
-  const std::size_t size = kUnknownsPerBus * level.get_tree().pattern.border.size();
-  const Posterior given_border(level, std::vector<double>(size), std::vector<double>(size * size));
-  return std::ranges::any_of(given_border.compute_sigmas(), [](double sigma) { return sigma > kWeakBorderSigma; });
 }
 
 void stack_measurements(const FeederModel& model, std::span<const ChiSquare> disagreements, FeederPass& pass) {
@@ -71,7 +63,7 @@ FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr
     if (!is_final && zone->consistency != Consistency::kConsistent) is_consistent = false;
     if (model.options.reject_bad_data && disagreements.back().exceeds(kJoinSigmaCount)) is_consistent = false;
   }
-  if (!is_consistent || has_weak_border(pass.level)) {
+  if (!is_consistent) {
     stack_measurements(model, disagreements, pass);
     estimate_level(pass.level, model.select_policy(RejectionPolicy::kMostLikely));
   }
@@ -81,6 +73,24 @@ FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr
     model.mark_phasors(zone->zone_index, zone->level.get_problem().measurements, pass.factor.islands);
   }
   return pass;
+}
+
+FeederPass repeat_feeder_step(const FeederPass& pass, const Correction& correction, double damping_scale) {
+  const LevelSolution solution = solve_level(pass.level, correction);
+  FeederPass next = pass;
+  std::vector<const BorderFactor*> factors;
+  for (std::size_t child = 0; child < solution.corrections.size(); ++child) {
+    auto zone = std::make_shared<ZonePass>(*pass.zones[child]);
+    zone->level.relinearize(extract_voltages(solve_level(zone->level, solution.corrections[child]).buses), {},
+                            damping_scale);
+    zone->factor = zone->level.build_factor();
+    factors.push_back(&zone->factor);
+    next.zones[child] = std::move(zone);
+  }
+  next.level.relinearize(extract_voltages(solution.buses), factors, damping_scale);
+  next.factor = next.level.build_factor();
+  next.factor.islands = pass.factor.islands;
+  return next;
 }
 
 }  // namespace gridse::estimation

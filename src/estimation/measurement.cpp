@@ -111,6 +111,8 @@ void write_generic_rows(const Measurement& item, std::span<const Term> terms, Ma
     rows[1][column] = terms[index].generic_susceptance;
     rows[0][column + 1] = -terms[index].generic_susceptance;
   }
+  if (terms.size() == 1 && terms[0].admittance != Complex())
+    rows[0][0] = rows[1][0] = {1};  // a shunt's power gives |V|
   if (item.kind == MeasurementKind::kGlobalCurrent) {
     // The current turns with the voltages. Cubes are generic, and change sign between the two ends like the current.
     const auto compute_cube = [](Residue value) { return value * value * value; };

@@ -31,7 +31,7 @@ enum class MeasurementState : std::uint8_t {
   kDeferred,     // sent to the next level beside the factor, since this level cannot check it
   kRejected,     // contradicts the other measurements
   kImplausible,  // outside the physically possible range
-  kUnused,       // not evidently wrong, but not usable
+  kUnused,       // absent, or not evidently wrong but not usable
 };
 
 // What most likely made a rejected measurement fail.
@@ -66,6 +66,9 @@ struct Measurement {
   FaultCause cause = FaultCause::kSensor;
   Complex value;
   std::array<double, 2> weights{};  // 1 / sigma of the real and imaginary part; 0 where absent
+  // For an injection: the impedance, in pu, between its bus and the feeder's root. It scales the step control that
+  // replaces the injection's absent or rejected rows.
+  double path_impedance = 0;
   Index first_term = 0;
   Index term_count = 0;
   Index first_contribution = 0;
@@ -100,6 +103,10 @@ struct MeasurementSet {
 // |value| without std::abs's overflow protection, which costs ten times as much.
 inline double compute_magnitude(Complex value) {
   return std::sqrt((value.real() * value.real()) + (value.imag() * value.imag()));
+}
+
+inline Complex get_bus_step(std::span<const double> steps, std::size_t bus) {
+  return {steps[kUnknownsPerBus * bus], steps[(kUnknownsPerBus * bus) + 1]};
 }
 
 // Returns measured minus computed. Angles are wrapped.

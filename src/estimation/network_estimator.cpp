@@ -1,16 +1,26 @@
 #include "estimation/network_estimator.h"
 
-#include <atomic>
-#include <future>
-
-#include "estimation/repeated_step.h"
+#include "common/parallel_for.h"
+#include "estimation/feeder_step.h"
 #include "estimation/substation_solver.h"
 
 namespace gridse::estimation {
 namespace {
 
 constexpr double kConvergenceTolerance = 1e-10;
-constexpr int kPassLimit = 30;
+constexpr int kPassLimit = 50;
+constexpr int kDiscardLimit = 3;
+constexpr double kTrustRadius = 0.05;
+constexpr double kRelaxation = 2;
+constexpr double kSmallestDampingScale = 0.1;
+
+double compute_cost(std::span<const FeederResult> results) {
+  double cost = 0;
+  for (const FeederResult& feeder : results) {
+    for (const ZoneResult& zone : feeder.zones) cost += zone.cost;
+  }
+  return cost;
+}
 
 // Returns the largest change of a published voltage, in pu.
 double compute_largest_change(std::span<const FeederResult> before, std::span<const FeederResult> after) {
@@ -40,21 +50,13 @@ NetworkEstimator::NetworkEstimator(const std::vector<std::shared_ptr<const grid:
 void NetworkEstimator::update_plans(const std::vector<std::shared_ptr<const grid::FeederPlan>>& plans) {
   std::unordered_map<const grid::FeederPlan*, FeederEstimator> previous;
   for (const FeederEstimator& feeder : feeders_) previous.emplace(&feeder.get_plan(), feeder);
+  std::vector<std::optional<FeederEstimator>> compiled(plans.size());
+  visit_in_parallel(plans.size(), thread_count_, [&](std::size_t feeder) {
+    const auto match = previous.find(plans[feeder].get());
+    compiled[feeder] = match == previous.end() ? FeederEstimator(plans[feeder], options_) : match->second;
+  });
   feeders_.clear();
-  for (const auto& plan : plans) feeders_.push_back(previous.try_emplace(plan.get(), plan, options_).first->second);
-}
-
-void NetworkEstimator::visit_feeders(const std::function<void(std::size_t)>& visit) const {
-  std::atomic<std::size_t> next = 0;
-  const auto visit_remaining = [&] {
-    for (std::size_t feeder = next++; feeder < feeders_.size(); feeder = next++) visit(feeder);
-  };
-  std::vector<std::future<void>> threads;
-  while (threads.size() + 1 < std::min<std::size_t>(thread_count_, feeders_.size())) {
-    threads.push_back(std::async(std::launch::async, visit_remaining));
-  }
-  visit_remaining();
-  for (std::future<void>& thread : threads) thread.get();
+  for (auto& feeder : compiled) feeders_.push_back(std::move(*feeder));
 }
 
 NetworkEstimator::Pass NetworkEstimator::run_pass(
@@ -63,12 +65,12 @@ NetworkEstimator::Pass NetworkEstimator::run_pass(
   pass.feeders.resize(feeders_.size());
   pass.results.resize(feeders_.size());
   std::vector<const BorderFactor*> factors(feeders_.size());
-  visit_feeders([&](std::size_t feeder) {
+  visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t feeder) {
     pass.feeders[feeder] = run_feeder(feeder);
     factors[feeder] = &get_border_factor(*pass.feeders[feeder]);
   });
   pass.corrections = solve_substation(factors, options_);
-  visit_feeders([&](std::size_t feeder) {
+  visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t feeder) {
     pass.results[feeder] = feeders_[feeder].apply_correction(*pass.feeders[feeder], pass.corrections[feeder]);
   });
   return pass;
@@ -91,13 +93,23 @@ std::vector<FeederResult> NetworkEstimator::estimate(std::span<const std::vector
 std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
     std::span<const std::vector<grid::Reading>> readings) const {
   Pass pass = run_first_pass(readings);
-  for (int count = 1; count < kPassLimit; ++count) {
+  // A trust region: the damping falls while steps stay short, and one that is long or fits worse is discarded.
+  double damping_scale = 1;
+  int discarded_count = 0;
+  for (int count = 1; count < kPassLimit && discarded_count < kDiscardLimit; ++count) {
     Pass next = run_pass([&](std::size_t feeder) {
-      return std::make_shared<FeederPass>(repeat_feeder_step(*pass.feeders[feeder], pass.corrections[feeder]));
+      return std::make_shared<FeederPass>(
+          repeat_feeder_step(*pass.feeders[feeder], pass.corrections[feeder], damping_scale));
     });
     const double change = compute_largest_change(pass.results, next.results);
+    if (change > kTrustRadius || compute_cost(next.results) > compute_cost(pass.results) + 1) {
+      ++discarded_count;
+      damping_scale *= kRelaxation * kRelaxation;
+      continue;
+    }
     pass = std::move(next);
     if (change < kConvergenceTolerance) break;
+    if (discarded_count == 0) damping_scale = std::max(damping_scale / kRelaxation, kSmallestDampingScale);
   }
   return std::move(pass.results);
 }

@@ -30,7 +30,6 @@ class NetworkEstimator {
     std::vector<FeederResult> results;
   };
 
-  void visit_feeders(const std::function<void(std::size_t)>& visit) const;
   [[nodiscard]] Pass run_pass(const std::function<std::shared_ptr<const FeederPass>(std::size_t)>& run_feeder) const;
   [[nodiscard]] Pass run_first_pass(std::span<const std::vector<grid::Reading>> readings) const;
 

@@ -10,7 +10,7 @@
 namespace gridse::estimation {
 namespace {
 
-constexpr double kBorderTolerance = 1e-4;
+constexpr RefinementOptions kBorderRefinement{.tolerance = 1e-9, .iteration_limit = 12};
 
 // Returns the reference buses of the islands without a phasor. Fragments that end at a missing feeder may be joined
 // through it, so they count as one island: its angles are never published in two frames.
@@ -53,14 +53,15 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
   for (Index bus = 0; bus < problem.bus_ids.size(); ++bus) {
     if (references.contains(problem.bus_ids[bus])) add_reference_angle(problem, bus);
   }
-  defer_measurements(problem);
   join_child_voltages(problem);
+  defer_measurements(problem);
   fit_voltages_to_readings(problem);
 
   thread_local EliminationTreeCache cache;
   Level level(std::move(problem), cache);
   estimate_level(level, options.reject_bad_data ? RejectionPolicy::kMostLikely : RejectionPolicy::kNone);
-  level.converge_to_optimum(kBorderTolerance);
+  level.refine_voltages({}, kBorderRefinement);
+  level.eliminate_undamped();
   return solve_level(level, {}).corrections;
 }
 

@@ -69,7 +69,8 @@ void append_reading(MeasurementKind kind, const Reading& reading, std::span<cons
                     std::span<const Contribution> contributions, MeasurementSet& set) {
   Measurement item{.kind = kind, .weights = {compute_weight(reading.variance[0]), compute_weight(reading.variance[1])}};
   for (const Contribution& contribution : contributions) item.value += contribution.value;
-  if (item.weights[0] > 0 || item.weights[1] > 0) set.append_measurement(item, terms, contributions);
+  if (item.weights[0] == 0 && item.weights[1] == 0) item.state = MeasurementState::kUnused;
+  set.append_measurement(item, terms, contributions);
 }
 
 void append_scalar(MeasurementKind kind, Index bus, Index sensor, double value, double variance, MeasurementSet& set) {
@@ -91,8 +92,9 @@ IndexLists flatten_lists(std::span<const std::vector<Index>> lists) {
 
 }  // namespace
 
-ZoneModel::ZoneModel(const grid::ZonePlan& plan)
+ZoneModel::ZoneModel(const grid::ZonePlan& plan, std::vector<double> path_impedances)
     : plan_(&plan),
+      path_impedances_(std::move(path_impedances)),
       has_open_branch_(plan.buses.size()),
       is_busbar_zone_(2 * std::ranges::count(plan.buses, grid::BusScope::kSubstation, &grid::PlanBus::scope) >
                       std::ssize(plan.buses)) {
@@ -110,6 +112,7 @@ ZoneModel::ZoneModel(const grid::ZonePlan& plan)
     const grid::PlanAppliance& appliance = plan.appliances[index];
     const Index bus = plan.nodes[appliance.node].bus;
     if (!appliance.is_connected) continue;
+    if (appliance.kind == ApplianceKind::kSource) path_impedances_[bus] = 0;
     if (appliance.kind == ApplianceKind::kShunt) {
       terms[bus][0].admittance += appliance.admittance;
     } else {
@@ -190,7 +193,7 @@ void ZoneModel::append_injections(Index bus, std::span<const Reading> readings, 
     }
   };
   append_sensors(node_power_sensors_[bus], 1);
-  if (appliances.size() == 1) {
+  if (appliances.size() == 1 && !appliance_sensors_[appliances[0]].empty()) {
     append_sensors(appliance_sensors_[appliances[0]], get_sign(appliances[0]));
     return;
   }
@@ -236,8 +239,10 @@ MeasurementSet ZoneModel::build_measurements(std::span<const Reading> readings, 
     append_voltages(bus, readings, !options.reject_bad_data, set);
     const std::size_t first_injection = set.items.size();
     append_injections(bus, readings, set);
-    for (Measurement& item : std::span(set.items).subspan(first_injection))
+    for (Measurement& item : std::span(set.items).subspan(first_injection)) {
       item.is_at_open_branch = has_open_branch_[bus];
+      item.path_impedance = path_impedances_[bus];
+    }
   }
   for (const Index sensor : flow_sensors_) append_flow(sensor, readings[sensor], set);
 
@@ -248,7 +253,7 @@ MeasurementSet ZoneModel::build_measurements(std::span<const Reading> readings, 
                                bus < plan_->owned_bus_count && plan_->buses[bus].scope == grid::BusScope::kSubstation;
     // An angle follows its magnitude, and shares its verdict.
     if (item.kind != MeasurementKind::kAngle) was_plausible = is_plausible(item, options);
-    if (!was_plausible) item.state = MeasurementState::kImplausible;
+    if (!was_plausible && item.is_active()) item.state = MeasurementState::kImplausible;
   }
   return set;
 }

@@ -12,7 +12,7 @@ namespace gridse::estimation {
 class ZoneModel {
  public:
   // The plan must outlive the model.
-  explicit ZoneModel(const grid::ZonePlan& plan);
+  ZoneModel(const grid::ZonePlan& plan, std::vector<double> path_impedances);
 
   // `readings` has one entry per sensor of the plan.
   [[nodiscard]] MeasurementSet build_measurements(std::span<const grid::Reading> readings,
@@ -30,6 +30,7 @@ class ZoneModel {
   IndexLists injecting_appliances_;
   std::vector<Index> first_injection_terms_{0};
   std::vector<Term> injection_terms_;
+  std::vector<double> path_impedances_;
   std::vector<bool> has_open_branch_;
   // By appliance.
   IndexLists appliance_sensors_;

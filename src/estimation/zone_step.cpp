@@ -5,7 +5,7 @@
 namespace gridse::estimation {
 namespace {
 
-constexpr double kIslandTolerance = 1e-10;
+constexpr RefinementOptions kIslandRefinement{.tolerance = 1e-12, .iteration_limit = 30};
 
 bool is_shared(const grid::PlanBus& bus) { return bus.is_energized && bus.scope != grid::BusScope::kZone; }
 
@@ -40,7 +40,10 @@ ZonePass run_zone_step(const FeederModel& model, Index zone_index, std::span<con
       zone_index, {readings.begin(), readings.end()}, Level(std::move(problem), model.zone_trees[zone_index])};
   pass.consistency = estimate_level(
       pass.level, model.select_policy(is_final ? RejectionPolicy::kMostLikely : RejectionPolicy::kCertain));
-  if (is_final) pass.level.converge_to_optimum(kIslandTolerance);
+  if (is_final) {
+    pass.level.refine_voltages({}, kIslandRefinement);
+    pass.level.eliminate_undamped();
+  }
   pass.factor = pass.level.build_factor();
   return pass;
 }

@@ -1,49 +1,57 @@
 #include "estimation/level/down_pass.h"
 
-#include "estimation/level/frame_alignment.h"
 #include "estimation/level/posterior.h"
 
 namespace gridse::estimation {
 namespace {
 
-// An angle step with a larger standard deviation is mostly noise, whose square must not add to the magnitude.
-constexpr double kNoisyAngleSigma = 0.01;
-// A larger difference between two levels' second-order terms comes from a barely determined bus, and is not spread.
-constexpr double kBorderMismatchLimit = 1e-3;
+// Above this standard deviation, the noise in a linear step is large enough for its square to matter.
+constexpr double kWeakSigma = 0.01;
 
-// Inverts the map of frame_alignment.h, then spreads the second-order difference to the given border voltages over the
-// interior, so that the flows through short cables at the border stay consistent.
-std::vector<Complex> compute_voltages(const Level& level, const Correction& correction, std::span<const double> steps,
-                                      std::span<const double> sigmas) {
+// Returns the mean ratio of the given border voltages to the linearization point, for each fragment; 1 without a
+// border.
+std::vector<Complex> compute_border_ratios(const Level& level, std::span<const Complex> border_voltages) {
   const Problem& problem = level.get_problem();
-  const std::vector<double> rotations = compute_rotations(problem, steps);
-  std::vector<Complex> rotors(rotations.size());
-  std::ranges::transform(rotations, rotors.begin(), [](double angle) { return std::polar(1.0, angle); });
-  const auto get_origin = [&](std::size_t bus) { return rotors[problem.bus_parts[bus]] * problem.voltages[bus]; };
-
-  std::vector<Complex> voltages(problem.bus_ids.size());
-  for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
-    const std::size_t angle = (kUnknownsPerBus * bus) + 1;
-    const Complex ratio(1 + steps[angle - 1], steps[angle] - rotations[problem.bus_parts[bus]]);
-    const double signal = ratio.imag() / compute_magnitude({1, sigmas[angle] / kNoisyAngleSigma});
-    voltages[bus] = get_origin(bus) * ratio * (compute_magnitude({ratio.real(), signal}) / compute_magnitude(ratio));
+  std::vector<Complex> ratios(problem.fragments.size(), 1);
+  std::vector<double> counts(ratios.size());
+  for (std::size_t position = 0; position < border_voltages.size(); ++position) {
+    const Index bus = level.get_tree().pattern.border[position];
+    const Index fragment = problem.bus_fragments[bus];
+    ratios[fragment] += (border_voltages[position] / problem.voltages[bus] - ratios[fragment]) / ++counts[fragment];
   }
+  return ratios;
+}
 
-  const std::vector<Index>& border = level.get_tree().pattern.border;
-  std::vector<double> border_steps = correction.steps;
-  for (std::size_t position = 0; position < border.size(); ++position) {
-    const Complex mismatch =
-        (correction.buses[position].voltage - voltages[border[position]]) / get_origin(border[position]);
-    if (compute_magnitude(mismatch) > kBorderMismatchLimit) return voltages;
-    border_steps[kUnknownsPerBus * position] += mismatch.real();
-    border_steps[(kUnknownsPerBus * position) + 1] += mismatch.imag();
+// Back-substitution through the map of frame_alignment.h and its inverse.
+std::vector<Complex> substitute_voltages(const Level& level, std::span<const Complex> border_voltages) {
+  const Problem& problem = level.get_problem();
+  std::vector<Complex> rotors = compute_border_ratios(level, border_voltages);
+  std::vector<Complex> offsets;
+  for (Complex& rotor : rotors) {
+    rotor /= compute_magnitude(rotor);
+    offsets.emplace_back(1, -std::arg(rotor));
   }
-  const std::vector<double> matched = level.get_elimination().substitute_back(border_steps);
+  std::vector<Complex> voltages = problem.voltages;
+  for (std::size_t bus = 0; bus < voltages.size(); ++bus) voltages[bus] *= rotors[problem.bus_fragments[bus]];
+
+  std::vector<double> border_steps;
+  for (std::size_t position = 0; position < border_voltages.size(); ++position) {
+    const Index bus = level.get_tree().pattern.border[position];
+    const Complex step = border_voltages[position] / voltages[bus] - offsets[problem.bus_fragments[bus]];
+    border_steps.insert(border_steps.end(), {step.real(), step.imag()});
+  }
+  const std::vector<double> steps = level.get_elimination().substitute_back(border_steps);
   for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
-    const std::size_t first = kUnknownsPerBus * bus;
-    voltages[bus] += get_origin(bus) * Complex(matched[first] - steps[first], matched[first + 1] - steps[first + 1]);
+    voltages[bus] *= offsets[problem.bus_fragments[bus]] + get_bus_step(steps, bus);
   }
   return voltages;
+}
+
+// Back-substitution with step control, for a level with barely determined buses.
+std::vector<Complex> iterate_voltages(Level level, std::span<const Complex> border_voltages) {
+  level.scale_fragments(compute_border_ratios(level, border_voltages));
+  level.refine_voltages(border_voltages, {.tolerance = 1e-5, .iteration_limit = 4, .relaxes_damping = false});
+  return level.get_problem().voltages;
 }
 
 std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction, const Posterior& posterior) {
@@ -62,7 +70,11 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
   }
   const auto null_vector = level.get_rank_analysis().extend_null_vector(border_null_vector, problem.bus_ids);
   const std::vector<double> sigmas = posterior.compute_sigmas();
-  const std::vector<Complex> voltages = compute_voltages(level, correction, posterior.get_steps(), sigmas);
+  const bool is_weak = !level.get_rank_analysis().get_free_unknowns().empty() || level.has_damped_children() ||
+                       std::ranges::any_of(sigmas, [](double sigma) { return sigma > kWeakSigma; });
+  const std::vector<Complex> border_voltages = extract_voltages(correction.buses);
+  const std::vector<Complex> voltages =
+      is_weak ? iterate_voltages(level, border_voltages) : substitute_voltages(level, border_voltages);
 
   std::vector<BusSolution> buses(voltages.size());
   for (std::size_t bus = 0; bus < buses.size(); ++bus) {

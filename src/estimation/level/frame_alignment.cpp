@@ -5,35 +5,35 @@ namespace gridse::estimation {
 FrameAlignment::FrameAlignment(const BorderFactor& factor, std::span<const Index> buses,
                                std::span<const Complex> voltages)
     : factor_(&factor), ratios_(buses.size()) {
-  std::vector<Complex> sums(factor.parts.size());
+  std::vector<Complex> sums(factor.fragments.size());
   for (std::size_t bus = 0; bus < buses.size(); ++bus) {
     ratios_[bus] = voltages[buses[bus]] / factor.voltages[bus];
-    sums[factor.bus_parts[bus]] += ratios_[bus];
+    sums[factor.bus_fragments[bus]] += ratios_[bus];
   }
   for (const Complex sum : sums) {
     angles_.push_back(std::arg(sum));
     ratio_sums_.push_back(compute_magnitude(sum));
   }
   for (std::size_t bus = 0; bus < buses.size(); ++bus) {
-    const Index part = factor.bus_parts[bus];
-    ratios_[bus] *= std::conj(sums[part]) / ratio_sums_[part];
+    const Index fragment = factor.bus_fragments[bus];
+    ratios_[bus] *= std::conj(sums[fragment]) / ratio_sums_[fragment];
   }
 }
 
 Complex FrameAlignment::get_offset(std::size_t bus) const {
-  return ratios_[bus] + Complex(-1, angles_[factor_->bus_parts[bus]]);
+  return ratios_[bus] + Complex(-1, angles_[factor_->bus_fragments[bus]]);
 }
 
 // For a change x of the receiver's unknowns: d step = w x - j (w - 1) d alpha, and d alpha = Im(sum of w x) / sum of w.
 void FrameAlignment::transform_direction(std::span<double> values) const {
   std::vector<double> rotations(angles_.size());
-  const auto get_change = [&](std::size_t bus) {
-    return ratios_[bus] * Complex(values[kUnknownsPerBus * bus], values[(kUnknownsPerBus * bus) + 1]);
-  };
-  for (std::size_t bus = 0; bus < ratios_.size(); ++bus) rotations[factor_->bus_parts[bus]] += get_change(bus).imag();
+  const auto get_change = [&](std::size_t bus) { return ratios_[bus] * get_bus_step(values, bus); };
+  for (std::size_t bus = 0; bus < ratios_.size(); ++bus)
+    rotations[factor_->bus_fragments[bus]] += get_change(bus).imag();
   for (std::size_t bus = 0; bus < ratios_.size(); ++bus) {
-    const Index part = factor_->bus_parts[bus];
-    const Complex change = get_change(bus) - (ratios_[bus] - 1.0) * Complex(0, rotations[part] / ratio_sums_[part]);
+    const Index fragment = factor_->bus_fragments[bus];
+    const Complex change =
+        get_change(bus) - (ratios_[bus] - 1.0) * Complex(0, rotations[fragment] / ratio_sums_[fragment]);
     values[kUnknownsPerBus * bus] = change.real();
     values[(kUnknownsPerBus * bus) + 1] = change.imag();
   }
@@ -48,8 +48,8 @@ void FrameAlignment::transform_step(std::span<double> values) const {
 }
 
 // The transpose of transform_direction. A row's entries (p, q) for a bus act on its step as Re((p - j q) step).
-void FrameAlignment::linearize_factor(MatrixView<double> rows) const {
-  const auto source = factor_->get_rows();
+void FrameAlignment::linearize_factor(MatrixView<const double> source, Linearization linearization,
+                                      MatrixView<double> rows) const {
   std::vector<double> rotation_gradients(angles_.size());
   for (std::size_t row = 0; row < source.row_count; ++row) {
     const auto get_coefficient = [&](std::size_t bus) {
@@ -59,36 +59,18 @@ void FrameAlignment::linearize_factor(MatrixView<double> rows) const {
     double residual = source[row][source.column_count - 1];
     for (std::size_t bus = 0; bus < ratios_.size(); ++bus) {
       residual -= (get_coefficient(bus) * get_offset(bus)).real();
-      rotation_gradients[factor_->bus_parts[bus]] += (get_coefficient(bus) * (ratios_[bus] - 1.0)).imag();
+      if (linearization == Linearization::kWithoutCurrents) continue;
+      rotation_gradients[factor_->bus_fragments[bus]] += (get_coefficient(bus) * (ratios_[bus] - 1.0)).imag();
     }
     for (std::size_t bus = 0; bus < ratios_.size(); ++bus) {
-      const Index part = factor_->bus_parts[bus];
+      const Index fragment = factor_->bus_fragments[bus];
       const Complex entry =
-          (get_coefficient(bus) - Complex(0, rotation_gradients[part] / ratio_sums_[part])) * ratios_[bus];
+          (get_coefficient(bus) - Complex(0, rotation_gradients[fragment] / ratio_sums_[fragment])) * ratios_[bus];
       rows[row][kUnknownsPerBus * bus] = entry.real();
       rows[row][(kUnknownsPerBus * bus) + 1] = -entry.imag();
     }
     rows[row][source.column_count - 1] = residual;
   }
-}
-
-std::vector<double> compute_rotations(const Problem& problem, std::span<const double> steps) {
-  struct Mean {
-    double sum = 0;
-    double count = 0;
-  };
-  std::vector<std::array<Mean, 2>> means(problem.parts.size());
-  for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus) {
-    Mean& mean = means[problem.bus_parts[bus]][problem.is_border[bus] ? 0 : 1];
-    mean.sum += steps[(kUnknownsPerBus * bus) + 1];
-    ++mean.count;
-  }
-  std::vector<double> rotations;
-  rotations.reserve(means.size());
-  for (const auto& [border, interior] : means) {
-    rotations.push_back(border.count > 0 ? border.sum / border.count : interior.sum / interior.count);
-  }
-  return rotations;
 }
 
 }  // namespace gridse::estimation

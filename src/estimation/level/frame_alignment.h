@@ -1,14 +1,15 @@
 #pragma once
 
 // A factor is linear in rectangular steps, which is accurate for any flow through its buses but not for a rotation.
-// So the rotation of each of its parts is taken out exactly. For voltages X, with V0 the factor's linearization point:
+// So the rotation of each of its fragments is taken out exactly. For voltages X, with V0 the factor's linearization
+// point:
 //
-//   alpha = arg(sum of X / V0 over the part)     w = exp(-j alpha) X / V0     step = w - 1 + j alpha
+//   alpha = arg(sum of X / V0 over the fragment)     w = exp(-j alpha) X / V0     step = w - 1 + j alpha
 //
 // The term j alpha leaves rotation-invariant rows unchanged and is exact for angle readings, so the same map serves
 // factors with and without phasors.
 
-#include "estimation/level/problem.h"
+#include "estimation/border_factor.h"
 
 namespace gridse::estimation {
 
@@ -17,8 +18,8 @@ class FrameAlignment {
   // The factor's bus i has the voltage voltages[buses[i]].
   FrameAlignment(const BorderFactor& factor, std::span<const Index> buses, std::span<const Complex> voltages);
 
-  // Writes the factor's rows in the receiver's unknowns.
-  void linearize_factor(MatrixView<double> rows) const;
+  // Writes the factor's rows `source` in the receiver's unknowns.
+  void linearize_factor(MatrixView<const double> source, Linearization linearization, MatrixView<double> rows) const;
 
   // Replaces a change of the receiver's unknowns by the change of the factor's.
   void transform_direction(std::span<double> values) const;
@@ -30,11 +31,8 @@ class FrameAlignment {
 
   const BorderFactor* factor_;
   std::vector<Complex> ratios_;     // w, by bus
-  std::vector<double> angles_;      // alpha, by part
-  std::vector<double> ratio_sums_;  // the sum of w, which is real, by part
+  std::vector<double> angles_;      // alpha, by fragment
+  std::vector<double> ratio_sums_;  // the sum of w, which is real, by fragment
 };
-
-// Returns alpha for each part of a solved problem: the mean angle step of its border buses, or else of all its buses.
-std::vector<double> compute_rotations(const Problem& problem, std::span<const double> steps);
 
 }  // namespace gridse::estimation

@@ -7,18 +7,38 @@ namespace {
 
 // Damping selects the linearization point only; it is never part of a factor or of a published value.
 // A common step of all buses of a zone has this standard deviation, in pu.
-constexpr double kDampingSigma = 0.01;
+constexpr double kDampingSigma = 0.003;
 constexpr double kMaximumDampingSigmaPerBus = 0.1;
+// The voltage drop that one unmeasured injection causes at the linearization point, and that one step of it adds.
+constexpr double kStartInjectionSigma = 0.02;
+constexpr double kInjectionStepSigma = 0.1;
 constexpr double kPlausibilitySigma = 0.3;
 // A step below this size leaves an error of about its square times the voltage drop.
 constexpr double kLinearizationTolerance = 5e-3;
 constexpr int kDampedIterationLimit = 12;
-constexpr int kConvergenceIterationLimit = 30;
+
+// Below this damping weight, the free unknowns are fixed instead.
+constexpr double kPinningWeight = 0.1;
+// A refinement step up to this size may be larger than the previous one.
+constexpr double kSafeStep = 0.02;
+constexpr double kRelaxation = 3;
 // Voltages are implausible beyond this distance from the start point, relative to it.
 constexpr double kPlausibleMagnitudeChange = 0.4;
 
 double compute_damping_weight(std::size_t bus_count) {
   return 1 / std::min(kDampingSigma * std::sqrt(static_cast<double>(bus_count)), kMaximumDampingSigmaPerBus);
+}
+
+bool is_unmeasured_injection(const Measurement& item) {
+  return item.path_impedance > 0 &&
+         (item.is_active() ? std::ranges::min(item.weights) == 0 : item.state != MeasurementState::kDeferred);
+}
+
+double compute_distance(std::span<const Complex> first, std::span<const Complex> second) {
+  double largest = 0;
+  for (std::size_t bus = 0; bus < first.size(); ++bus)
+    largest = std::max(largest, compute_magnitude(first[bus] - second[bus]));
+  return largest;
 }
 
 SparsityPattern build_pattern(const Problem& problem) {
@@ -61,17 +81,41 @@ void Level::set_child_active(std::size_t child, bool is_active) {
   is_rank_current_ = false;
 }
 
-void Level::linearize_blocks(Linearization linearization) {
-  blocks_.clear();
-  for (const Measurement& item : problem_.measurements.items) {
-    linearize_measurement(item, problem_.measurements.get_terms(item), problem_.voltages, linearization,
-                          blocks_.append_matrix(item.get_row_count(), (kUnknownsPerBus * item.term_count) + 1));
+bool Level::has_damped_children() const {
+  return std::ranges::any_of(problem_.children,
+                             [](const ChildFactor& child) { return !child.factor->damped_rows.empty(); });
+}
+
+std::vector<bool> Level::linearize_blocks(Linearization linearization, const Damping& damping,
+                                          MatrixList<double>& blocks) const {
+  std::vector<bool> is_active = is_block_active_;
+  blocks.clear();
+  for (std::size_t index = 0; index < problem_.measurements.items.size(); ++index) {
+    const Measurement& item = problem_.measurements.items[index];
+    const auto terms = problem_.measurements.get_terms(item);
+    const auto rows = blocks.append_matrix(item.get_row_count(), (kUnknownsPerBus * item.term_count) + 1);
+    if (damping.injection_weight == 0 || !is_unmeasured_injection(item)) {
+      linearize_measurement(item, terms, problem_.voltages, linearization, rows);
+      continue;
+    }
+    is_active[index] = true;
+    const std::array is_measured{item.is_active() && item.weights[0] > 0, item.is_active() && item.weights[1] > 0};
+    const double weight = damping.injection_weight * item.path_impedance;
+    const Measurement damped{
+        .kind = item.kind,
+        .value = {is_measured[0] ? item.value.real() : 0, is_measured[1] ? item.value.imag() : 0},
+        .weights = {is_measured[0] ? item.weights[0] : weight, is_measured[1] ? item.weights[1] : weight}};
+    linearize_measurement(damped, terms, problem_.voltages, linearization, rows);
+    for (std::size_t row = 0; row < 2; ++row) {
+      if (!is_measured[row] && !damping.pulls_injections_to_zero) rows[row][rows.column_count - 1] = 0;
+    }
   }
   for (const ChildFactor& child : problem_.children) {
-    const auto rows = child.factor->get_rows();
+    const auto rows = child.factor->get_rows(damping.injection_weight > 0);
     FrameAlignment(*child.factor, child.buses, problem_.voltages)
-        .linearize_factor(blocks_.append_matrix(rows.row_count, rows.column_count));
+        .linearize_factor(rows, linearization, blocks.append_matrix(rows.row_count, rows.column_count));
   }
+  return is_active;
 }
 
 void Level::analyze_rank() {
@@ -90,36 +134,39 @@ void Level::analyze_rank() {
   is_rank_current_ = true;
 }
 
-void Level::eliminate_with_prior(double weight, bool fix_free_unknowns) {
-  std::vector<double> weights(kUnknownsPerBus * problem_.bus_ids.size(), weight);
-  if (fix_free_unknowns) {
+void Level::eliminate_blocks(Linearization linearization, const Damping& damping) {
+  const std::vector<bool> is_active = linearize_blocks(linearization, damping, blocks_);
+  std::vector<double> weights(kUnknownsPerBus * problem_.bus_ids.size(), damping.bus_weight);
+  if (damping.bus_weight < kPinningWeight) {
     if (!is_rank_current_) analyze_rank();
     for (const std::size_t unknown : rank_analysis_.get_free_unknowns()) weights[unknown] = kConstraintWeight;
   }
-  elimination_.eliminate_interior(*tree_, blocks_, is_block_active_, weights);
+  elimination_.eliminate_interior(*tree_, blocks_, is_active, weights);
 }
 
-std::optional<double> Level::apply_step(double border_weight) {
-  const std::vector<double> steps =
-      elimination_.substitute_back(DampedBorder(elimination_.get_border_rows(), border_weight).compute_values());
-  double largest_step = 0;
-  for (std::size_t bus = 0; bus < problem_.voltages.size(); ++bus) {
-    const Complex step(steps[kUnknownsPerBus * bus], steps[(kUnknownsPerBus * bus) + 1]);
-    problem_.voltages[bus] += problem_.voltages[bus] * step;
-    largest_step = std::max(largest_step, compute_magnitude(step));
-    const double change = compute_magnitude(problem_.voltages[bus] / start_voltages_[bus]) - 1;
+std::optional<double> Level::apply_step(std::span<const double> border_steps, double step_limit) {
+  const std::vector<double> steps = elimination_.substitute_back(border_steps);
+  std::vector<Complex> voltages = problem_.voltages;
+
+  for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
+    voltages[bus] += voltages[bus] * get_bus_step(steps, bus);
+    const double change = (compute_magnitude(voltages[bus]) / compute_magnitude(start_voltages_[bus])) - 1;
     if (std::isnan(change) || std::abs(change) > kPlausibleMagnitudeChange) return std::nullopt;
   }
-  return largest_step;
+  const double distance = compute_distance(voltages, problem_.voltages);
+  if (distance > step_limit) return std::nullopt;
+  problem_.voltages = std::move(voltages);
+  return distance;
 }
 
 bool Level::find_linearization_point() {
   const double weight = compute_damping_weight(problem_.bus_ids.size());
   problem_.voltages = start_voltages_;
   for (int iteration = 0; iteration < kDampedIterationLimit; ++iteration) {
-    linearize_blocks(iteration == 0 ? Linearization::kWithoutCurrents : Linearization::kExact);
-    eliminate_with_prior(weight, false);
-    const std::optional<double> step = apply_step(weight);
+    eliminate_blocks(iteration == 0 ? Linearization::kWithoutCurrents : Linearization::kExact,
+                     {weight, 1 / kStartInjectionSigma, true});
+    const std::optional<double> step =
+        apply_step(DampedBorder(elimination_.get_border_rows(), weight).compute_values(), 1);
     if (!step) break;
     const bool is_last = iteration + 1 == kDampedIterationLimit;
     if (*step < (is_last ? 4 * kLinearizationTolerance : kLinearizationTolerance)) return true;
@@ -128,30 +175,48 @@ bool Level::find_linearization_point() {
   return false;
 }
 
-void Level::converge_to_optimum(double tolerance) {
-  const std::vector<Complex> damped_voltages = problem_.voltages;
-  std::optional<double> step;
-  for (int iteration = 0; iteration < kConvergenceIterationLimit; ++iteration) {
-    if (iteration > 0) eliminate_undamped();
-    step = apply_step(1 / kDampingSigma);
-    if (!step || *step < tolerance) break;
+void Level::refine_voltages(std::span<const Complex> border_voltages, const RefinementOptions& options) {
+  Damping damping{damping_scale_ / kPlausibilitySigma, damping_scale_ / kInjectionStepSigma};
+  double previous_step = std::numeric_limits<double>::infinity();
+  bool is_contracting = true;
+  for (int iteration = 0; iteration < options.iteration_limit; ++iteration) {
+    std::vector<double> border_steps;
+    for (std::size_t position = 0; position < border_voltages.size(); ++position) {
+      const Complex step = border_voltages[position] / problem_.voltages[tree_->pattern.border[position]] - 1.0;
+      border_steps.insert(border_steps.end(), {step.real(), step.imag()});
+    }
+    eliminate_blocks(Linearization::kExact, damping);
+    const std::optional<double> step = apply_step(border_steps, std::max(previous_step, kSafeStep));
+    if (step && *step < options.tolerance && iteration > 0) return;
+    previous_step = step.value_or(previous_step);
+    // As the damping falls, steps shrink along determined directions and grow along barely determined ones.
+    is_contracting = is_contracting && step && options.relaxes_damping;
+    if (is_contracting) {
+      damping = {damping.bus_weight / kRelaxation, damping.injection_weight / kRelaxation};
+    } else {
+      damping = {std::clamp(damping.bus_weight * kRelaxation, 1 / kPlausibilitySigma, 1 / kDampingSigma),
+                 std::clamp(damping.injection_weight * kRelaxation, 1 / kInjectionStepSigma, 1 / kDampingSigma)};
+    }
   }
-  if (!step || *step > kLinearizationTolerance) problem_.voltages = damped_voltages;
-  eliminate_undamped();
 }
 
-void Level::eliminate_undamped() {
-  linearize_blocks(Linearization::kExact);
-  eliminate_with_prior(0, true);
+void Level::scale_fragments(std::span<const Complex> multipliers) {
+  for (std::size_t bus = 0; bus < problem_.voltages.size(); ++bus) {
+    problem_.voltages[bus] *= multipliers[problem_.bus_fragments[bus]];
+  }
 }
+
+void Level::eliminate_undamped() { eliminate_blocks(Linearization::kExact, {}); }
 
 void Level::eliminate_at_start() {
   problem_.voltages = start_voltages_;
-  linearize_blocks(Linearization::kWithoutCurrents);
-  eliminate_with_prior(1 / kPlausibilitySigma, false);
+  eliminate_blocks(Linearization::kWithoutCurrents, {1 / kPlausibilitySigma});
 }
 
-void Level::relinearize(std::vector<Complex> voltages, std::span<const BorderFactor* const> factors) {
+void Level::relinearize(std::vector<Complex> voltages, std::span<const BorderFactor* const> factors,
+                        double damping_scale) {
+  damping_scale_ = damping_scale;
+  start_voltages_ = voltages;
   problem_.voltages = std::move(voltages);
   for (std::size_t child = 0; child < factors.size(); ++child) problem_.children[child].factor = factors[child];
   eliminate_undamped();
@@ -161,18 +226,32 @@ BorderFactor Level::build_factor() const {
   BorderFactor factor;
   std::vector<Index> border_positions(problem_.bus_ids.size());
   std::unordered_map<Index, Index> part_indices;
+  std::unordered_map<Index, Index> fragment_indices;
   for (const Index bus : tree_->pattern.border) {
     border_positions[bus] = static_cast<Index>(factor.bus_ids.size());
     factor.bus_ids.push_back(problem_.bus_ids[bus]);
     factor.voltages.push_back(problem_.voltages[bus]);
     factor.start_voltages.push_back(start_voltages_[bus]);
-    factor.bus_fragments.push_back(problem_.bus_fragments[bus]);
+    const auto [fragment, is_first] =
+        fragment_indices.try_emplace(problem_.bus_fragments[bus], factor.fragments.size());
+    if (is_first) factor.fragments.push_back(problem_.fragments[fragment->first]);
+    factor.bus_fragments.push_back(fragment->second);
     const auto [entry, is_new] = part_indices.try_emplace(problem_.bus_parts[bus], factor.parts.size());
     if (is_new) factor.parts.push_back(problem_.parts[entry->first]);
     factor.bus_parts.push_back(entry->second);
   }
   const auto rows = elimination_.get_border_rows().get_entries();
   factor.rows.assign(rows.begin(), rows.end());
+  if (has_damped_children() || std::ranges::any_of(problem_.measurements.items, is_unmeasured_injection)) {
+    MatrixList<double> blocks;
+    const std::vector<bool> is_active =
+        linearize_blocks(Linearization::kExact, {0, damping_scale_ / kInjectionStepSigma}, blocks);
+    Elimination damped;
+    damped.eliminate_interior(*tree_, blocks, is_active,
+                              std::vector<double>(kUnknownsPerBus * problem_.bus_ids.size()));
+    const auto damped_rows = damped.get_border_rows().get_entries();
+    factor.damped_rows.assign(damped_rows.begin(), damped_rows.end());
+  }
   const auto generic_rows = rank_analysis_.get_border_rows().get_entries();
   factor.generic_rows.assign(generic_rows.begin(), generic_rows.end());
   for (const Measurement& item : problem_.measurements.items) {

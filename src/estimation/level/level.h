@@ -9,6 +9,12 @@
 
 namespace gridse::estimation {
 
+struct RefinementOptions {
+  double tolerance = 0;
+  int iteration_limit = 0;
+  bool relaxes_damping = true;
+};
+
 class Level {
  public:
   // The problem's parts must be set, and its voltages must be the start point.
@@ -24,6 +30,8 @@ class Level {
     return problem_.measurements.items.size() + child;
   }
 
+  [[nodiscard]] bool has_damped_children() const;
+
   void set_measurement_state(std::size_t index, MeasurementState state, FaultCause cause = FaultCause::kSensor);
   void set_measurement_weight(std::size_t index, double weight);
   void set_child_active(std::size_t child, bool is_active);
@@ -32,9 +40,12 @@ class Level {
   // Returns false, and stays at the start point, if the steps reach no plausible voltages.
   bool find_linearization_point();
 
-  // Continues from eliminate_undamped to the optimum of this level's own measurements. Stays where it is if that does
-  // not converge.
-  void converge_to_optimum(double tolerance);
+  // Levenberg-Marquardt steps toward the optimum for the given border voltages. The damping vanishes unless a barely
+  // determined direction would carry the voltages far away. Invalidates the elimination.
+  void refine_voltages(std::span<const Complex> border_voltages, const RefinementOptions& options);
+
+  // Multiplies the voltages of each fragment. Invalidates the elimination.
+  void scale_fragments(std::span<const Complex> multipliers);
 
   // Linearizes and eliminates without damping. One unknown per dimension of the null space is fixed, which changes no
   // determined unknown.
@@ -44,17 +55,28 @@ class Level {
   void eliminate_at_start();
 
   // Eliminates again at other voltages, with new factors on the children's same buses.
-  void relinearize(std::vector<Complex> voltages, std::span<const BorderFactor* const> factors);
+  // Later steps have `damping_scale` times the usual damping.
+  void relinearize(std::vector<Complex> voltages, std::span<const BorderFactor* const> factors, double damping_scale);
 
   // Requires eliminate_undamped.
   [[nodiscard]] BorderFactor build_factor() const;
 
  private:
-  void linearize_blocks(Linearization linearization);
-  void eliminate_with_prior(double weight, bool fix_free_unknowns);
+  // Each weight is 1 / sigma of a step in pu of voltage; 0 disables it.
+  struct Damping {
+    double bus_weight = 0;
+    double injection_weight = 0;            // for the unmeasured injections; also selects the children's damped rows
+    bool pulls_injections_to_zero = false;  // instead of to their present values
+  };
+
+  // Returns which blocks take part.
+  std::vector<bool> linearize_blocks(Linearization linearization, const Damping& damping,
+                                     MatrixList<double>& blocks) const;
+  void eliminate_blocks(Linearization linearization, const Damping& damping);
   void analyze_rank();
-  // Returns the largest change, or nothing if the new voltages are implausible.
-  std::optional<double> apply_step(double border_weight);
+  // Returns the largest change. If it exceeds `step_limit` or the new voltages would be implausible, changes nothing
+  // and returns nothing.
+  std::optional<double> apply_step(std::span<const double> border_steps, double step_limit);
 
   Problem problem_;
   std::vector<Complex> start_voltages_;
@@ -64,6 +86,7 @@ class Level {
   Elimination elimination_;
   RankAnalysis rank_analysis_;
   bool is_rank_current_ = false;
+  double damping_scale_ = 1;
 };
 
 }  // namespace gridse::estimation

@@ -27,23 +27,27 @@ bool is_checkable(const Measurement& item, const Part& part) {
   }
 }
 
+// Adds the counts of a child's groups to the groups that contain them.
+void add_child_counts(std::vector<Part> child_groups, std::span<const Index> child_bus_groups, const ChildFactor& child,
+                      std::span<const Index> bus_groups, std::vector<Part>& groups) {
+  for (std::size_t bus = 0; bus < child.buses.size(); ++bus) {
+    groups[bus_groups[child.buses[bus]]].add_counts(std::exchange(child_groups[child_bus_groups[bus]], {}));
+  }
+}
+
 void count_measurements(Problem& problem) {
   for (const Measurement& item : problem.measurements.items) {
     if (!item.is_active() || item.is_constraint()) continue;
-    Part& part = problem.parts[problem.bus_parts[problem.measurements.get_bus(item)]];
-    ++part.reading_count;
-    if (item.kind == MeasurementKind::kMagnitude) ++part.magnitude_count;
-    if (item.kind == MeasurementKind::kAngle) ++part.angle_count;
+    const Part counts{item.kind == MeasurementKind::kMagnitude ? 1U : 0U,
+                      item.kind == MeasurementKind::kAngle ? 1U : 0U, 1};
+    const Index bus = problem.measurements.get_bus(item);
+    problem.parts[problem.bus_parts[bus]].add_counts(counts);
+    problem.fragments[problem.bus_fragments[bus]].add_counts(counts);
   }
   for (const ChildFactor& child : problem.children) {
-    std::vector<Part> uncounted = child.factor->parts;
-    for (std::size_t bus = 0; bus < child.buses.size(); ++bus) {
-      const Part counts = std::exchange(uncounted[child.factor->bus_parts[bus]], {});
-      Part& part = problem.parts[problem.bus_parts[child.buses[bus]]];
-      part.magnitude_count += counts.magnitude_count;
-      part.angle_count += counts.angle_count;
-      part.reading_count += counts.reading_count;
-    }
+    add_child_counts(child.factor->parts, child.factor->bus_parts, child, problem.bus_parts, problem.parts);
+    add_child_counts(child.factor->fragments, child.factor->bus_fragments, child, problem.bus_fragments,
+                     problem.fragments);
   }
 }
 
@@ -98,6 +102,7 @@ void find_parts(Problem& problem) {
   }
   for (Index bus = 0; bus < bus_count; ++bus) problem.bus_parts[bus] = problem.bus_parts[sets.find_root(bus)];
   problem.parts.assign(part_count, {});
+  problem.fragments.assign(bus_count == 0 ? 0 : std::ranges::max(problem.bus_fragments) + 1, {});
   count_measurements(problem);
 }
 

@@ -25,6 +25,7 @@ struct Problem {
   // Set by find_parts.
   std::vector<Index> bus_parts;
   std::vector<Part> parts;
+  std::vector<Part> fragments;
 };
 
 // Joins the problems or factors of a lower level at their common buses. No bus is a border, and no voltage is set.

@@ -81,8 +81,7 @@ void join_child_voltages(Problem& problem) {
 }
 
 void fit_voltages_to_readings(Problem& problem) {
-  if (problem.bus_ids.empty()) return;
-  std::vector<Evidence> evidence(std::ranges::max(problem.bus_fragments) + 1);
+  std::vector<Evidence> evidence(problem.fragments.size());
   for (const Measurement& item : problem.measurements.items) {
     if (item.get_row_count() != 1 || item.state > MeasurementState::kDeferred) continue;
     const Index bus = problem.measurements.get_bus(item);
@@ -97,7 +96,7 @@ void fit_voltages_to_readings(Problem& problem) {
   for (const ChildFactor& child : problem.children) {
     for (std::size_t position = 0; position < child.buses.size(); ++position) {
       const Index bus = child.buses[position];
-      const Part& counts = child.factor->parts[child.factor->bus_parts[position]];
+      const Part& counts = child.factor->fragments[child.factor->bus_fragments[position]];
       const Complex ratio = child.factor->voltages[position] / problem.voltages[bus];
       Evidence& part = evidence[problem.bus_fragments[bus]];
       if (counts.magnitude_count > 0) part.scales.push_back(compute_magnitude(ratio));

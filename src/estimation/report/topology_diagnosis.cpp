@@ -161,7 +161,7 @@ std::optional<Suspicion> find_wrong_tap(const ZoneSolution& solution, const Zone
   }
   std::erase_if(branches, [](const ClosedBranch& entry) { return entry.branch->tap_step == 0; });
 
-  const std::vector<Complex> voltages = solution.get_voltages();
+  const std::vector<Complex> voltages = extract_voltages(solution.buses);
   std::vector<Mean> means(voltages.size());
   for (const Measurement& item : solution.measurements->items) {
     if (item.kind != MeasurementKind::kMagnitude || item.state == MeasurementState::kImplausible) continue;

@@ -74,7 +74,7 @@ void report_rejection(const ZoneSolution& solution, const Measurement& item, con
 }
 
 void report_measurements(const ZoneSolution& solution, ZoneResult& result) {
-  const std::vector<Complex> voltages = solution.get_voltages();
+  const std::vector<Complex> voltages = extract_voltages(solution.buses);
   const auto is_published = [&](const Term& term) {
     const StatusReason reason = result.buses[term.bus].reason;
     return reason == StatusReason::kNone || reason == StatusReason::kNoAngleReference;

@@ -15,12 +15,6 @@ struct ZoneSolution {
   const MeasurementSet* measurements = nullptr;
   std::vector<BusSolution> buses;  // one per bus of the plan
   std::vector<Verdict> verdicts;   // one per measurement
-
-  [[nodiscard]] std::vector<Complex> get_voltages() const {
-    std::vector<Complex> voltages(buses.size());
-    std::ranges::transform(buses, voltages.begin(), &BusSolution::voltage);
-    return voltages;
-  }
 };
 
 // Leaves border_disagreement_sigma, and the suspicions that need more than this zone's residuals, to the caller.
