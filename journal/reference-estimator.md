@@ -41,11 +41,11 @@ network a direction has full rank only through losses, charging or a difference 
 | Damping 1e4, 200 iterations | 6 |
 | **Damping from 200, growing by 10% for 50 iterations** | 1, and 0 after the scaling fix |
 
-Growing damping needs no stopping rule, and its bias is known in closed form. 126 of the 1,000 networks use it. No
+Growing damping needs no stopping rule, and its bias is known in closed form. 135 of the 1,000 networks use it. No
 magnitude that the reference publishes on those networks is more than 6 sigma from the truth.
 
 Leaving those networks out would have been simpler, and would have hidden half of the worst failures: gridse's first
-version published a magnitude over 6 sigma from the truth on 87 of them, and on 74 of the other 874.
+version published a magnitude over 6 sigma from the truth on 87 of them, and on 74 others.
 
 Rank alone is not a usable definition either, since it calls an angle with a sigma of many radians determined. So the sigma
 limit applies to angles too. Near the limit the status depends on the linearization point, so the comparison accepts either
@@ -55,11 +55,11 @@ Two more allowances came after the first failures, so each had to follow from th
 
 | Allowance | Evidence | Nodes, of 43,105 |
 |---|---|---|
-| The spread between two optima | Started from the truth, the reference gives another status, or moves by over 0.1 sigma | 203 |
+| The spread between two optima | Started from the truth, the reference gives another status, or moves by more than the tolerance | 102 |
 | Withholding what only losses or shunt currents determine | The status differs at the no-load Jacobian | 406 |
 
 The second is a choice of definition: gridse withholds those values on purpose. With both allowances, the unfixed estimator still
-failed the voltage comparison on 190 networks. The 7-sigma comparison with the truth has no allowance.
+failed the magnitude comparison on 182 networks. The 7-sigma comparison with the truth has no allowance.
 
 ## A metric that favored gridse
 
