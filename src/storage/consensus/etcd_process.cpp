@@ -64,6 +64,9 @@ std::vector<std::string> make_arguments(const ConsensusOptions& options, const I
       "--log-level=warn",
   };
   if (options.tls) {
+    // A peer still needs a certificate from the cluster's own authority. Its source address need not be in it, which
+    // would fail on a host with several addresses or behind NAT.
+    arguments.emplace_back("--experimental-peer-skip-client-san-verification");
     for (const std::string prefix : {"--", "--peer-"}) {
       arguments.push_back(prefix + "client-cert-auth");
       arguments.push_back(prefix + "trusted-ca-file=" + options.tls->authority.string());
