@@ -5,7 +5,6 @@ An outcome counts as acknowledged when any client has received it. A request tha
 
 import bisect
 import itertools
-from collections import defaultdict
 from functools import cache
 from http import HTTPStatus
 from typing import NamedTuple
@@ -46,6 +45,7 @@ class History:
             label = Label(body["snapshot_id"], body["status"], body.get("topology_version"), body.get("reason"))
             return label, "buses" in body
 
+        self.stream_operations = record.read_operations(Kind.SUBSCRIPTION, Kind.EVENT)
         self.reads = record.read_operations(*READ_KINDS)
         self.observations = [Observation(read, *read_label(read.response_digest)) for read in self.reads if read.is_ok]
         self.acknowledgements: dict[int, Observation] = {}
@@ -104,13 +104,17 @@ def _check_latest_order(history: History, findings: Findings) -> None:
 
 
 def _check_event_order(history: History, run: Run, findings: Findings) -> None:
-    expected_ids: dict[str, int] = defaultdict(lambda: run.first_snapshot_id)
-    for operation, label, _ in history.observations:
+    """The `snapshot_id` of a subscription is the ID after which it resumes."""
+    previous_ids: dict[str, int] = {}
+    for operation in history.stream_operations:
+        assert operation.snapshot_id is not None
         if operation.kind == Kind.EVENT:
-            expected_id = expected_ids[operation.client]
-            message = f"{operation} delivered snapshot {label.snapshot_id}; expected {expected_id}"
-            findings.add_result(Check.EVENT_ORDER, label.snapshot_id == expected_id, message)
-            expected_ids[operation.client] = label.snapshot_id + run.period_ms
+            expected_id = previous_ids[operation.client] + run.period_ms
+            message = f"{operation} delivered snapshot {operation.snapshot_id}; expected {expected_id}"
+            findings.add_result(Check.EVENT_ORDER, operation.snapshot_id == expected_id, message)
+        else:
+            findings.coverage["subscriptions"] += operation.is_ok
+        previous_ids[operation.client] = operation.snapshot_id
 
 
 def _check_outcomes(history: History, run: Run, findings: Findings) -> None:

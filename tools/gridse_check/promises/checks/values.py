@@ -17,6 +17,7 @@ from gridse_check.promises.record import Document
 from gridse_check.reference.arrays import ComplexArray, FloatArray, IntArray
 from gridse_check.reference.dataset import SENSORS, Dataset, apply_snapshot
 from gridse_check.reference.estimator import SIGMA_SAMPLE_COUNT
+from gridse_check.reference.network import Network
 from gridse_check.reference.observability import SIGMA_LIMIT_PU
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.solver import AugmentedSystem, ConvergenceError, solve_regularized_wls, solve_wls
@@ -66,9 +67,9 @@ def _select_sigma_nodes(grid: Grid, estimate: Document, sigmas: FloatArray) -> I
 
 def _solve_problem(problem: Problem) -> ComplexArray:
     try:
-        return solve_wls(problem)
+        return solve_wls(problem, problem.flat_start)
     except ConvergenceError:
-        return solve_regularized_wls(problem)
+        return solve_regularized_wls(problem, problem.flat_start)
 
 
 def check_values(grid: Grid, dataset: Dataset, estimate: Document, findings: Findings) -> None:
@@ -84,7 +85,7 @@ def check_values(grid: Grid, dataset: Dataset, estimate: Document, findings: Fin
         findings.add_result(check, ratios[worst] <= 1, message, len(nodes))
         findings.add_margin(check, ratios[worst])
 
-    problem = Problem(dataset, grid.frequency_hz)
+    problem = Problem(dataset, Network(dataset, grid.frequency_hz))
     try:
         voltages = _solve_problem(problem)
     except ConvergenceError:
