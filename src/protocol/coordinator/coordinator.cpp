@@ -17,7 +17,7 @@ class Coordinator final : public Role {
   Coordinator(Environment& environment, const ClusterDescription& cluster, CoordinatorOptions options)
       : context_(environment, cluster, options.node_name, [this] { advance_parts(); }),
         archive_record_count_(options.archive_record_count),
-        topology_writer_(context_, std::move(options.network_json)),
+        topology_writer_(context_, std::move(options.network_json), options.planner_options),
         committer_(context_, topology_writer_),
         worker_pool_(context_) {}
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "grid/planning/planner.h"
 #include "protocol/cluster.h"
 
 namespace gridse::protocol {
@@ -19,6 +20,8 @@ struct CoordinatorOptions {
   std::optional<std::string> network_json;
   // The number of log records per archive. etcd holds between one and two times as many per log.
   std::size_t archive_record_count = 256;
+  // Must be equal on all coordinators.
+  grid::PlannerOptions planner_options;
 };
 
 std::unique_ptr<Role> make_coordinator(Environment& environment, const ClusterDescription& cluster,

@@ -16,11 +16,12 @@ constexpr std::uint64_t kFixedFeederCost = 50;
 
 }  // namespace
 
-TopologyPlanner::TopologyPlanner(std::string_view network_json, std::vector<NodeDescription> stores)
+TopologyPlanner::TopologyPlanner(std::string_view network_json, std::vector<NodeDescription> stores,
+                                 const grid::PlannerOptions& options)
     : network_(grid::parse_network(network_json)),
       element_index_(network_),
       catalog_(network_),
-      planner_(network_),
+      planner_(network_, options),
       stores_(std::move(stores)) {}
 
 void TopologyPlanner::apply_recorded_change(std::string_view update_json) {

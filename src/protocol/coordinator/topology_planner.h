@@ -14,7 +14,8 @@ namespace gridse::protocol {
 
 class TopologyPlanner {
  public:
-  TopologyPlanner(std::string_view network_json, std::vector<NodeDescription> stores);
+  TopologyPlanner(std::string_view network_json, std::vector<NodeDescription> stores,
+                  const grid::PlannerOptions& options);
 
   // Advances to the next version in the log.
   void apply_recorded_change(std::string_view update_json);

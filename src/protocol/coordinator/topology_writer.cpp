@@ -38,8 +38,9 @@ bool is_record_of_request(const TopologyRecord& record, const TopologyRequest& r
 
 }  // namespace
 
-TopologyWriter::TopologyWriter(CoordinatorContext& context, std::optional<std::string> network_json)
-    : context_(context) {
+TopologyWriter::TopologyWriter(CoordinatorContext& context, std::optional<std::string> network_json,
+                               const grid::PlannerOptions& planner_options)
+    : context_(context), planner_options_(planner_options) {
   if (network_json) {
     model_ = std::make_shared<const Blob>(
         make_blob(std::move(*network_json), kPermanentSnapshotId, select_nodes(context.stores, 0, kCopyCount)));
@@ -107,8 +108,8 @@ void TopologyWriter::create_planner(std::shared_ptr<const Blob> model) {
   is_step_in_flight_ = true;
   run_task(
       context_.environment,
-      [model = std::move(model), stores = context_.stores] {
-        return std::make_shared<TopologyPlanner>(model->content(), stores);
+      [model = std::move(model), stores = context_.stores, options = planner_options_] {
+        return std::make_shared<TopologyPlanner>(model->content(), stores, options);
       },
       [this](std::shared_ptr<TopologyPlanner> planner) {
         planner_ = std::move(planner);

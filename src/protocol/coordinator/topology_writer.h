@@ -13,7 +13,8 @@ namespace gridse::protocol {
 
 class TopologyWriter {
  public:
-  TopologyWriter(CoordinatorContext& context, std::optional<std::string> network_json);
+  TopologyWriter(CoordinatorContext& context, std::optional<std::string> network_json,
+                 const grid::PlannerOptions& planner_options);
 
   void add_request(const std::string& gateway, const TopologyRequest& request);
   // Starts the next step unless one is in flight. The view must have been read from etcd at least once.
@@ -42,6 +43,7 @@ class TopologyWriter {
   void finish_step(Duration delay = Duration(0));
 
   CoordinatorContext& context_;
+  grid::PlannerOptions planner_options_;
   // The network file that this node was started with; released once the log has an initial version.
   std::shared_ptr<const Blob> model_;
   std::shared_ptr<TopologyPlanner> planner_;
