@@ -27,6 +27,7 @@ class MemoryKeyValueStore {
   }
 
   [[nodiscard]] const std::map<std::string, KeyValue>& get_entries() const { return entries_; }
+  [[nodiscard]] std::int64_t get_revision() const { return revision_; }
 
  private:
   auto find_range(const std::string& key, const std::string& range_end) {

@@ -29,6 +29,8 @@ struct FaultModel {
     // Until etcd applies the transaction, and from then until the result arrives. Empty if that message is lost.
     std::optional<Duration> request = Duration(1);
     std::optional<Duration> reply = Duration(1);
+    // If set, this copy evaluates the transaction, which must not write.
+    std::shared_ptr<MemoryKeyValueStore> lagging_replica;
   };
 
   // One delay per delivered copy of the message: none loses it, two duplicate it.
@@ -108,6 +110,7 @@ class SimulatedNode final : public Environment {
   bool is_alive_ = true;
   bool is_paused_ = false;
   Duration clock_offset_{0};
+  Duration monotonic_offset_{generate_random_number() >> 40U};
   std::vector<std::unique_ptr<Role>> roles_;
   std::vector<MessageHandler> handlers_;
   std::vector<Callback> deferred_callbacks_;
@@ -174,7 +177,7 @@ inline std::int64_t SimulatedNode::get_wall_time_ms() const {
   return simulation_.get_time_ms() + clock_offset_.count();
 }
 
-inline Duration SimulatedNode::get_monotonic_time() const { return simulation_.elapsed_time_; }
+inline Duration SimulatedNode::get_monotonic_time() const { return simulation_.elapsed_time_ + monotonic_offset_; }
 
 inline void SimulatedNode::set_timer(Duration delay, Callback callback) {
   simulation_.schedule_event(
@@ -224,13 +227,14 @@ inline void SimulatedNode::run_transaction(Transaction transaction, TransactionC
   if (!delays.request) {
     return;
   }
-  simulation_.schedule_event(*delays.request,
-                             [this, delays, transaction = std::move(transaction), callback = std::move(callback)] {
-                               TransactionResult result = simulation_.key_value_store_.apply_transaction(transaction);
-                               if (delays.reply) {
-                                 set_timer(*delays.reply, [callback, result = std::move(result)] { callback(result); });
-                               }
-                             });
+  simulation_.schedule_event(
+      *delays.request, [this, delays, transaction = std::move(transaction), callback = std::move(callback)] {
+        MemoryKeyValueStore& store = delays.lagging_replica ? *delays.lagging_replica : simulation_.key_value_store_;
+        TransactionResult result = store.apply_transaction(transaction);
+        if (delays.reply) {
+          set_timer(*delays.reply, [callback, result = std::move(result)] { callback(result); });
+        }
+      });
 }
 
 }  // namespace gridse::protocol

@@ -1,0 +1,67 @@
+#include "simulation/checks/blob_inspection.h"
+
+#include "common/digest.h"
+
+namespace gridse::simulation {
+namespace {
+
+constexpr std::size_t kExpectedCopyCount = 3;
+
+std::optional<std::string> find_written_blob(Context& context, const std::string& store,
+                                             const protocol::BlobReference& reference) {
+  std::optional<std::string> content = read_intact_blob(*context.cluster.disks.at(store), reference);
+  if (!content && context.destroyed_disks.contains(store)) {
+    for (protocol::MemoryBlobDisk& disk : context.destroyed_disks.at(store)) {
+      content = content ? content : read_intact_blob(disk, reference);
+    }
+  }
+  return content;
+}
+
+std::string describe_blob(const protocol::BlobReference& reference) {
+  return fmt::format("blob {:.6} of snapshot {}", encode_hex(reference.digest()), reference.snapshot_id());
+}
+
+}  // namespace
+
+std::optional<std::string> read_intact_blob(protocol::MemoryBlobDisk& disk, const protocol::BlobReference& reference) {
+  std::optional<std::string> content = disk.read_blob(reference);
+  return content && compute_digest(*content) == reference.digest() ? content : std::nullopt;
+}
+
+const std::string& AcknowledgedBlobs::add_blob(const protocol::BlobReference& reference) {
+  protocol::Blob& blob = blobs_[reference.SerializeAsString()];
+  if (blob.has_reference()) {
+    return blob.content();
+  }
+  *blob.mutable_reference() = reference;
+  std::set<std::string> machines;
+  std::size_t written_count = 0;
+  for (const std::string& store : reference.stores()) {
+    machines.insert(
+        std::ranges::find(context_.scenario.cluster.nodes, store, &protocol::NodeDescription::name)->machine);
+    if (std::optional<std::string> content = find_written_blob(context_, store, reference)) {
+      blob.set_content(std::move(*content));
+      ++written_count;
+    }
+  }
+  const std::size_t copy_count = std::min(kExpectedCopyCount, context_.cluster.disks.size());
+  check_property(machines.size() == copy_count && 2 * written_count > copy_count, kDurability,
+                 "{} is acknowledged with {} written copies, of {} on different machines", describe_blob(reference),
+                 written_count, machines.size());
+  context_.log.increment_counter("disk: blob acknowledged without its third copy", written_count < copy_count);
+  return blob.content();
+}
+
+std::optional<std::string> AcknowledgedBlobs::find_missing_copy() const {
+  for (const auto& [key, blob] : blobs_) {
+    for (const std::string& store : blob.reference().stores()) {
+      if (context_.cluster.disks.at(store)->read_blob(blob.reference()) != blob.content()) {
+        return fmt::format("{} on {}", describe_blob(blob.reference()), store);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace gridse::simulation

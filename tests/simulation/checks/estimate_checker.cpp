@@ -1,0 +1,189 @@
+#include "simulation/checks/estimate_checker.h"
+
+#include "estimation/substation_solver.h"
+#include "grid/topology_change.h"
+#include "protocol/record_codec.h"
+#include "results/shard_codec.h"
+
+namespace gridse::simulation {
+namespace {
+
+using protocol::decode_record;
+
+// Returns the ID of the feeder that owns each bus.
+std::map<Id, Id> map_bus_owners(const grid::NetworkPlan& plan) {
+  std::map<Id, Id> owners;
+  for (const grid::PlannedFeeder& feeder : plan.feeders) {
+    for (const grid::ZonePlan& zone : feeder.plan->zones) {
+      for (Index bus = 0; bus < zone.owned_bus_count; ++bus) {
+        owners[zone.buses[bus].id] = feeder.id;
+      }
+    }
+  }
+  return owners;
+}
+
+void check_borders(SnapshotId snapshot_id, const ExpectedEstimate& estimate) {
+  std::map<Id, estimation::BusEstimate> values;
+  estimate.visit_zones([&](const grid::ZonePlan& plan, const estimation::ZoneResult& zone) {
+    for (std::size_t bus = 0; bus < zone.buses.size(); ++bus) {
+      const auto& [bus_id, first] = *values.try_emplace(plan.buses.at(bus).id, zone.buses[bus]).first;
+      check_property(first == zone.buses[bus], kBorderAgreement,
+                     "snapshot {}: bus {} has u_pu {} in zone {} and {} in another zone", snapshot_id, bus_id,
+                     zone.buses[bus].u_pu, zone.id, first.u_pu);
+    }
+  });
+}
+
+}  // namespace
+
+void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
+  blobs_.add_blob(record.model());
+  const auto layout = decode_record<protocol::Layout>(blobs_.add_blob(record.layout()));
+  for (const protocol::FeederLayout& feeder : layout.feeders()) {
+    blobs_.add_blob(feeder.plan());
+  }
+  const grid::NetworkPlan previous = planner_.get_plan();
+  if (record.version() > protocol::kInitialTopologyVersion) {
+    const std::string& update_json = history_.sent_changes.at(record.request_id()).update_json;
+    grid::apply_topology_change(grid::parse_topology_change(update_json, network_, element_index_), element_index_,
+                                network_);
+  }
+  const grid::NetworkPlan& plan = plans_[record.version()] = planner_.replan_network(network_);
+  context_.log.increment_counter("topology: buses moved between feeders",
+                                 map_bus_owners(plan) != map_bus_owners(previous));
+  context_.log.increment_counter("topology: feeder added or removed", plan.feeders.size() != previous.feeders.size());
+}
+
+ExpectedEstimate EstimateChecker::check_publication(const protocol::Publication& publication) {
+  const TopologyVersion version = publication.topology_version();
+  Recomputation recomputation{decode_record<protocol::Manifest>(blobs_.add_blob(publication.manifest())),
+                              {version, plans_.at(version)}};
+  const protocol::Manifest& manifest = recomputation.manifest;
+  check_property(manifest.snapshot_id() == publication.snapshot_id() && manifest.topology_version() == version &&
+                     manifest.feeders_size() == std::ssize(plans_.at(version).feeders),
+                 kProvenance, "snapshot {}, version {}: the manifest has snapshot {}, version {} and {} feeders",
+                 publication.snapshot_id(), version, manifest.snapshot_id(), manifest.topology_version(),
+                 manifest.feeders_size());
+  std::vector<FeederPass> passes(manifest.feeders_size());
+  recomputation.estimate.feeders.resize(passes.size());
+  for (int index = 0; index < manifest.feeders_size(); ++index) {
+    passes[index] = repeat_upward_pass(index, recomputation);
+  }
+  check_borders(manifest.snapshot_id(), recomputation.estimate);
+  check_gap_labels(recomputation);
+  check_downward_pass(passes, recomputation);
+  context_.log.increment_counter("published: with conflicting frames", !manifest.conflicting_streams().empty());
+  return std::move(recomputation.estimate);
+}
+
+EstimateChecker::FeederPass EstimateChecker::repeat_upward_pass(int feeder_index, Recomputation& recomputation) {
+  const protocol::FeederManifest& label = recomputation.manifest.feeders(feeder_index);
+  const grid::PlannedFeeder& feeder = recomputation.estimate.plan.feeders[feeder_index];
+  const std::vector<grid::ZonePlan>& zones = feeder.plan->zones;
+  estimation::FeederResult& published = recomputation.estimate.feeders[feeder_index];
+  std::vector<grid::Reading> readings;
+  if (label.has_shard()) {
+    const auto shard = decode_record<protocol::Shard>(blobs_.add_blob(label.shard()));
+    published = results::decode_feeder_result(shard.result());
+    readings = collect_sent_readings(feeder, decode_record<protocol::FeederInputs>(blobs_.add_blob(shard.inputs())),
+                                     recomputation);
+  } else {
+    std::ranges::transform(zones, std::back_inserter(published.zones),
+                           [](const grid::ZonePlan& zone) { return estimation::ZoneResult{zone.id}; });
+  }
+  const SnapshotId snapshot_id = recomputation.manifest.snapshot_id();
+  check_property(std::ranges::equal(published.zones, zones,
+                                    [](const estimation::ZoneResult& result, const grid::ZonePlan& plan) {
+                                      return result.id == plan.id &&
+                                             (result.buses.empty() || result.buses.size() == plan.buses.size());
+                                    }),
+                 kProvenance, "snapshot {}: feeder {} has the zones of another topology", snapshot_id, feeder.id);
+
+  std::vector<std::shared_ptr<const estimation::ZonePass>> zone_passes(zones.size());
+  for (Index zone = 0; zone < zones.size(); ++zone) {
+    const bool is_stale = std::ranges::count(label.stale_zones(), zones[zone].id, &protocol::StaleZone::zone_id) > 0;
+    check_property(is_stale == published.zones[zone].buses.empty(), kExplicitGaps,
+                   "snapshot {}: zone {} has {} values, and its stale flag is {}", snapshot_id, zones[zone].id,
+                   published.zones[zone].buses.size(), is_stale);
+    zone_passes[zone] = is_stale ? nullptr : get_estimator(feeder).estimate_zone(zone, readings);
+  }
+  recomputation.estimate.stale_zone_count += label.stale_zones_size();
+  context_.log.increment_counter(label.has_shard() ? "published: feeder partly stale" : "published: feeder stale",
+                                 label.stale_zones_size() > 0);
+  return label.has_shard() ? get_estimator(feeder).combine_zones(std::move(zone_passes)) : nullptr;
+}
+
+std::vector<grid::Reading> EstimateChecker::collect_sent_readings(const grid::PlannedFeeder& feeder,
+                                                                  const protocol::FeederInputs& inputs,
+                                                                  Recomputation& recomputation) {
+  const SnapshotId snapshot_id = recomputation.manifest.snapshot_id();
+  const auto sent = history_.sent_snapshots.find(snapshot_id);
+  std::vector<grid::Reading> readings_by_sensor(network_.sensors.size());
+  for (const protocol::Slice& slice : inputs.slices()) {
+    const std::pair key(slice.stream(), slice.frame_digest());
+    check_property(sent != history_.sent_snapshots.end() && sent->second.frames.contains(key), kProvenance,
+                   "snapshot {}: feeder {} used a frame of stream {} that was not sent for it", snapshot_id, feeder.id,
+                   slice.stream());
+    check_property(recomputation.frame_digests.insert(key).first->second == slice.frame_digest(), kProvenance,
+                   "snapshot {}: the feeders used different frames of stream {}", snapshot_id, slice.stream());
+    for (const auto& [sensor, reading] : sent->second.frames.at(key)) {
+      readings_by_sensor[sensor] = reading;
+    }
+  }
+  std::vector<grid::Reading> readings;
+  for (const Index sensor : *feeder.sensor_indices) {
+    readings.push_back(readings_by_sensor[sensor]);
+    const Index stream = context_.catalog.get_entries()[sensor].stream;
+    if (std::ranges::count(inputs.slices(), stream, &protocol::Slice::stream) == 0) {
+      recomputation.estimate.missing_streams.insert(context_.catalog.get_stream_names()[stream]);
+    }
+  }
+  return readings;
+}
+
+void EstimateChecker::check_downward_pass(const std::vector<FeederPass>& passes, const Recomputation& recomputation) {
+  std::vector<const estimation::BorderFactor*> factors;
+  for (const FeederPass& pass : passes) {
+    if (pass) {
+      factors.push_back(&estimation::get_border_factor(*pass));
+    }
+  }
+  const std::vector<estimation::Correction> corrections = estimation::solve_substation(factors);
+  const ExpectedEstimate& published = recomputation.estimate;
+  auto correction = corrections.begin();
+  for (std::size_t index = 0; index < passes.size(); ++index) {
+    const grid::PlannedFeeder& feeder = published.plan.feeders[index];
+    check_property(!passes[index] || get_estimator(feeder).apply_correction(*passes[index], *correction++) ==
+                                         published.feeders[index],
+                   kProvenance, "snapshot {}: feeder {} differs from its recomputation under topology version {}",
+                   recomputation.manifest.snapshot_id(), feeder.id, published.topology_version);
+  }
+}
+
+void EstimateChecker::check_gap_labels(const Recomputation& recomputation) {
+  const protocol::Manifest& manifest = recomputation.manifest;
+  const ExpectedEstimate& estimate = recomputation.estimate;
+  check_property(std::ranges::equal(manifest.missing_streams(), estimate.missing_streams), kExplicitGaps,
+                 "snapshot {}: missing_streams is [{}], expected [{}]", manifest.snapshot_id(),
+                 fmt::join(manifest.missing_streams(), ", "), fmt::join(estimate.missing_streams, ", "));
+  for (const protocol::FeederManifest& feeder : manifest.feeders()) {
+    for (const protocol::StaleZone& zone : feeder.stale_zones()) {
+      const SnapshotId expected_id = last_fresh_ids_[zone.zone_id()];
+      check_property(!zone.has_last_fresh_snapshot_id() || zone.last_fresh_snapshot_id() == expected_id, kExplicitGaps,
+                     "snapshot {}: zone {} has last_fresh_snapshot_id {}, expected {}", manifest.snapshot_id(),
+                     zone.zone_id(), zone.last_fresh_snapshot_id(), expected_id);
+    }
+  }
+  estimate.visit_zones([&](const grid::ZonePlan&, const estimation::ZoneResult& zone) {
+    if (zone.status != estimation::ZoneStatus::kStale) {
+      last_fresh_ids_[zone.id] = manifest.snapshot_id();
+    }
+  });
+}
+
+const estimation::FeederEstimator& EstimateChecker::get_estimator(const grid::PlannedFeeder& feeder) {
+  return estimators_.try_emplace(feeder.plan, feeder.plan).first->second;
+}
+
+}  // namespace gridse::simulation

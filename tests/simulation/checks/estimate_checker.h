@@ -1,0 +1,53 @@
+#pragma once
+
+// Recomputes each published estimate in one process, from the frames that the source sent and the changes that the
+// operator sent. Only labels are taken from the publication: the topology version, the stale zones, and the digests of
+// the frames that each feeder used.
+
+#include "estimation/feeder_estimator.h"
+#include "grid/planning/planner.h"
+#include "simulation/checks/blob_inspection.h"
+#include "simulation/history.h"
+
+namespace gridse::simulation {
+
+class EstimateChecker {
+ public:
+  EstimateChecker(Context& context, const History& history, AcknowledgedBlobs& blobs)
+      : context_(context), history_(history), blobs_(blobs) {}
+
+  // Both are called in the order of the logs.
+  void add_version(const protocol::TopologyRecord& record);
+  ExpectedEstimate check_publication(const protocol::Publication& publication);
+
+ private:
+  using FeederPass = std::shared_ptr<const estimation::FeederPass>;
+
+  struct Recomputation {
+    protocol::Manifest manifest;
+    ExpectedEstimate estimate;
+    // By stream.
+    std::map<Index, Digest> frame_digests;
+  };
+
+  // Sets the feeder's entry of `recomputation.estimate` to the published result. Returns nullptr if it has no shard.
+  FeederPass repeat_upward_pass(int feeder_index, Recomputation& recomputation);
+  std::vector<grid::Reading> collect_sent_readings(const grid::PlannedFeeder& feeder,
+                                                   const protocol::FeederInputs& inputs, Recomputation& recomputation);
+  void check_downward_pass(const std::vector<FeederPass>& passes, const Recomputation& recomputation);
+  void check_gap_labels(const Recomputation& recomputation);
+  const estimation::FeederEstimator& get_estimator(const grid::PlannedFeeder& feeder);
+
+  Context& context_;
+  const History& history_;
+  AcknowledgedBlobs& blobs_;
+  grid::Network network_ = context_.network;
+  grid::ElementIndex element_index_{network_};
+  grid::Planner planner_{network_, {.target_zone_size = context_.scenario.zone_size}};
+  std::map<TopologyVersion, grid::NetworkPlan> plans_;
+  std::map<std::shared_ptr<const grid::FeederPlan>, estimation::FeederEstimator> estimators_;
+  // By zone ID.
+  std::map<Id, SnapshotId> last_fresh_ids_;
+};
+
+}  // namespace gridse::simulation

@@ -1,0 +1,128 @@
+#include "simulation/checks/log_checker.h"
+
+#include "protocol/record_codec.h"
+
+namespace gridse::simulation {
+namespace {
+
+using protocol::CommitRecord;
+using protocol::TopologyRecord;
+
+std::string mask_digits(std::string text) {
+  std::ranges::replace_if(text, [](char character) { return character >= '0' && character <= '9'; }, 'N');
+  return text;
+}
+
+}  // namespace
+
+void LogChecker::check_new_records() {
+  if (std::exchange(checked_revision_, etcd_.get_revision()) == etcd_.get_revision()) {
+    return;
+  }
+  if (const auto record = read_new_head<TopologyRecord>(protocol::kTopologyLog, topology_head_bytes_)) {
+    check_version(*record);
+  }
+  if (const auto record = read_new_head<CommitRecord>(protocol::kCommitLog, commit_head_bytes_)) {
+    check_commit(*record);
+  }
+  check_new_archives(protocol::kTopologyLog);
+  check_new_archives(protocol::kCommitLog);
+}
+
+template <typename Record>
+std::optional<Record> LogChecker::read_new_head(const protocol::LogKeys& keys, std::string& previous_bytes) {
+  const auto head = etcd_.get_entries().find(keys.get_head_key());
+  if (head == etcd_.get_entries().end() || head->second.value == previous_bytes) {
+    return std::nullopt;
+  }
+  auto record = protocol::decode_record<Record>(head->second.value);
+  check_property(record.previous_digest() == (previous_bytes.empty() ? "" : compute_digest(previous_bytes)),
+                 kSingleOutcome, "record {} of {} does not continue the hash chain", protocol::get_position(record),
+                 keys.prefix);
+  previous_bytes = head->second.value;
+  return record;
+}
+
+void LogChecker::check_new_archives(const protocol::LogKeys& keys) {
+  const auto end = etcd_.get_entries().lower_bound(keys.get_archive_key(protocol::kEndPosition));
+  for (auto entry = etcd_.get_entries().lower_bound(keys.get_archive_key(0)); entry != end; ++entry) {
+    if (entry->second.mod_revision == checked_revision_) {
+      blobs_.add_blob(protocol::decode_record<protocol::ArchiveRecord>(entry->second.value).archive());
+      context_.log.increment_counter(fmt::format("etcd: {} archived", keys.prefix));
+    }
+  }
+}
+
+void LogChecker::check_version(const TopologyRecord& record) {
+  const TopologyVersion version = record.version();
+  const SnapshotId effective_id = record.effective_snapshot_id();
+  context_.log.add_line("topology version {} from snapshot {} for \"{}\"", version, effective_id, record.request_id());
+  check_property(version == std::ssize(history_.versions) + 1 && effective_id >= history_.last_decided_id &&
+                     !history_.outcomes.contains(effective_id),
+                 kTopologyLog, "version {} from snapshot {} follows version {} and the outcome of snapshot {}", version,
+                 effective_id, history_.versions.size(), history_.last_decided_id);
+  for (const auto& [earlier_version, earlier] : history_.versions) {
+    check_property(earlier.request_id() != record.request_id() && earlier.effective_snapshot_id() <= effective_id,
+                   kTopologyLog, "version {} repeats the request of version {}, or starts before it", version,
+                   earlier_version);
+  }
+  if (version > protocol::kInitialTopologyVersion) {
+    const auto sent = history_.sent_changes.find(record.request_id());
+    check_property(sent != history_.sent_changes.end() && sent->second.effective_time_ms <= effective_id, kTopologyLog,
+                   "version {} has no valid request, or starts before its effective_time_ms", version);
+    context_.log.increment_counter("topology: switch in flight", effective_id <= context_.get_time_ms());
+    context_.log.increment_counter("topology: switch too late", record.has_too_late_for());
+  }
+  history_.versions[version] = record;
+  append_times_ms_[version] = context_.get_time_ms();
+  estimates_.add_version(record);
+}
+
+void LogChecker::check_commit(const CommitRecord& record) {
+  const protocol::ClusterDescription& cluster = context_.scenario.cluster;
+  const SnapshotId first_id = record.first_snapshot_id();
+  const SnapshotId last_id = record.snapshot_id();
+  const bool is_published = protocol::is_published(record);
+  check_property((history_.outcomes.empty() || first_id == history_.last_decided_id + cluster.period.count()) &&
+                     (is_published ? first_id == last_id : first_id <= last_id),
+                 kSingleOutcome, "the record of snapshots {} to {} follows snapshot {}", first_id, last_id,
+                 history_.last_decided_id);
+  const Duration minimum_age = (is_published ? Duration(0) : cluster.cutoffs.skip) - context_.scenario.clock_skew;
+  check_property(context_.get_time_ms() - last_id >= minimum_age.count(), kClockSafety,
+                 "snapshot {} is decided after {} ms, expected at least {} ms", last_id,
+                 context_.get_time_ms() - last_id, minimum_age.count());
+  history_.last_decided_id = last_id;
+  history_.last_published_id = is_published ? last_id : history_.last_published_id;
+  check_property(record.last_publication().snapshot_id() == history_.last_published_id, kReadOrder,
+                 "the record of snapshot {} names {} as the latest estimate, expected {}", last_id,
+                 record.last_publication().snapshot_id(), history_.last_published_id);
+  if (is_published) {
+    history_.outcomes[last_id] = check_publication(record.last_publication());
+    return;
+  }
+  context_.log.add_line("skipped snapshots {} to {}: {}", first_id, last_id, record.skip_reason());
+  context_.log.increment_counter("skipped: " + mask_digits(record.skip_reason()));
+  for (SnapshotId snapshot_id = first_id; snapshot_id <= last_id; snapshot_id += cluster.period.count()) {
+    history_.outcomes[snapshot_id].skip_reason = record.skip_reason();
+  }
+}
+
+Outcome LogChecker::check_publication(const protocol::Publication& publication) {
+  const SnapshotId snapshot_id = publication.snapshot_id();
+  for (const auto& [version, record] : history_.versions) {
+    const bool is_included = version <= publication.topology_version();
+    check_property(is_included == (record.effective_snapshot_id() <= snapshot_id), kProvenance,
+                   "snapshot {} has topology version {}, but version {} starts at snapshot {}", snapshot_id,
+                   publication.topology_version(), version, record.effective_snapshot_id());
+  }
+  ExpectedEstimate estimate = estimates_.check_publication(publication);
+  context_.log.add_line("published snapshot {} under version {} with {} stale zones and missing streams [{}]",
+                        snapshot_id, estimate.topology_version, estimate.stale_zone_count,
+                        fmt::join(estimate.missing_streams, ", "));
+  context_.log.increment_counter("published: recomputed");
+  context_.log.increment_counter("published: with missing streams", !estimate.missing_streams.empty());
+  return {.estimate = std::move(estimate),
+          .has_switch_in_flight = append_times_ms_.at(publication.topology_version()) >= snapshot_id};
+}
+
+}  // namespace gridse::simulation

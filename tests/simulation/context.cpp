@@ -1,0 +1,37 @@
+#include "simulation/context.h"
+
+#include "grid/network_json.h"
+
+namespace gridse::simulation {
+
+Context::Context(std::uint64_t seed, bool traces_messages)
+    : random(seed),
+      network(grid::parse_network(grid::format_network(generator.get_network()))),
+      cluster{.simulation = protocol::Simulation(seed), .cluster = scenario.cluster},
+      log(simulation, traces_messages) {
+  cluster.coordinator_options.network_json = grid::format_network(network);
+  cluster.coordinator_options.archive_record_count = scenario.archive_record_count;
+  cluster.coordinator_options.planner_options.target_zone_size = scenario.zone_size;
+  for (const std::string& name : scenario.get_all_nodes()) {
+    clock_offsets[name] = random.draw_duration(2 * scenario.clock_skew) - scenario.clock_skew;
+  }
+}
+
+void Context::start_node(const std::string& name) {
+  const auto description = std::ranges::find(scenario.cluster.nodes, name, &protocol::NodeDescription::name);
+  if (description->role == NodeRole::kGateway) {
+    protocol::SimulatedNode& node = simulation.start_node(name);
+    services[name] =
+        &node.add_role(api::make_service(node, scenario.cluster, {{kAccessToken, api::AccessRole::kAdmin}}));
+  } else {
+    cluster.start_node(*description);
+  }
+  set_clock_offset(name, clock_offsets.at(name));
+}
+
+void Context::set_clock_offset(const std::string& name, Duration offset) {
+  clock_offsets[name] = offset;
+  simulation.get_node(name).set_clock_offset(offset);
+}
+
+}  // namespace gridse::simulation

@@ -1,0 +1,74 @@
+#pragma once
+
+// What the clients sent and received, and what etcd recorded. The checkers compare these with each other.
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/digest.h"
+#include "estimation/result.h"
+#include "grid/frame.h"
+#include "grid/planning/network_plan.h"
+#include "protocol/records.pb.h"
+#include "simulation/scenario.h"
+
+namespace gridse::simulation {
+
+struct SentSnapshot {
+  // By stream and frame digest.
+  std::map<std::pair<Index, Digest>, std::vector<grid::SensorReading>> frames;
+  // The streams whose frame was sent no later than a few milliseconds after the time of the snapshot.
+  std::set<std::string> punctual_streams;
+};
+
+struct SentChange {
+  std::string update_json;
+  std::optional<std::int64_t> effective_time_ms;
+  bool is_acknowledged = false;
+};
+
+// A published estimate, recomputed from the frames that were sent.
+struct ExpectedEstimate {
+  TopologyVersion topology_version = 0;
+  grid::NetworkPlan plan;
+  // One per feeder of `plan`.
+  std::vector<estimation::FeederResult> feeders;
+  std::set<std::string> missing_streams;
+  std::size_t stale_zone_count = 0;
+
+  // Calls visit(const grid::ZonePlan&, const estimation::ZoneResult&) for each zone.
+  template <typename Visitor>
+  void visit_zones(Visitor visit) const {
+    for (std::size_t feeder = 0; feeder < feeders.size(); ++feeder) {
+      for (std::size_t zone = 0; zone < feeders[feeder].zones.size(); ++zone) {
+        visit(plan.feeders[feeder].plan->zones.at(zone), feeders[feeder].zones[zone]);
+      }
+    }
+  }
+};
+
+struct Outcome {
+  // Empty for a skipped snapshot.
+  std::optional<ExpectedEstimate> estimate;
+  std::string skip_reason;
+  // Whether a topology version that applies to the snapshot was appended after the snapshot's time.
+  bool has_switch_in_flight = false;
+  // When the first subscriber held the outcome with its values.
+  std::optional<std::int64_t> delivery_time_ms;
+};
+
+struct History {
+  std::map<SnapshotId, SentSnapshot> sent_snapshots;
+  // By request ID. Valid changes only.
+  std::map<std::string, SentChange> sent_changes;
+  std::map<TopologyVersion, protocol::TopologyRecord> versions;
+  std::map<SnapshotId, Outcome> outcomes;
+  // Both are 0 before the first.
+  SnapshotId last_decided_id = 0;
+  SnapshotId last_published_id = 0;
+};
+
+}  // namespace gridse::simulation

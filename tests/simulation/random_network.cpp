@@ -1,0 +1,114 @@
+#include "simulation/random_network.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "grid/topology_change.h"
+
+namespace gridse::simulation {
+namespace {
+
+constexpr double kRatedVoltage = 10e3;
+constexpr double kVoltageSigma = 20;
+constexpr double kPowerSigma = 1e3;
+
+grid::ElementChange switch_line(Id line_id, bool is_closed) {
+  return {.id = line_id, .component = grid::Component::kLine, .statuses = {is_closed}};
+}
+
+}  // namespace
+
+RandomNetwork::RandomNetwork(Random random) : random_(random) {
+  std::vector<Id> busbars(random_.draw_integer(1, 2));
+  for (Id& busbar : busbars) {
+    busbar = add_node();
+    network_.sources.push_back({.id = next_id_++, .node = busbar, .u_ref = 1});
+    if (random_.draw_bernoulli(0.5)) {
+      add_voltage_sensor(busbar, 0);
+    }
+  }
+  std::vector<std::vector<Id>> feeders(random_.draw_integer(2, 4));
+  for (int feeder = 0; feeder < std::ssize(feeders); ++feeder) {
+    feeders[feeder] = add_feeder(busbars[feeder % busbars.size()], feeder);
+  }
+  for (std::size_t feeder = 1; feeder < feeders.size(); ++feeder) {
+    const Id from_node = random_.draw_element(feeders[feeder - 1]);
+    const Id to_node = random_.draw_element(feeders[feeder]);
+    add_line(from_node, to_node, random_.draw_bernoulli(0.2));
+    ties_.push_back(network_.lines.back());
+  }
+}
+
+Id RandomNetwork::add_node() { return network_.nodes.emplace_back(grid::Node{next_id_++, kRatedVoltage}).id; }
+
+void RandomNetwork::add_line(Id from_node, Id to_node, bool is_closed) {
+  const double resistance = random_.draw_uniform(0.02, 0.2);
+  network_.lines.push_back({next_id_++, from_node, to_node, is_closed, true, resistance, resistance / 2});
+}
+
+void RandomNetwork::add_sensor(grid::Sensor sensor, double sigma, int feeder) {
+  sensor.id = next_id_++;
+  sensor.phases.front().sigma = sigma;
+  const int stream = has_stream_per_feeder_ ? feeder % stream_count_ : random_.draw_integer(0, stream_count_ - 1);
+  network_.streams[fmt::format("stream-{}", stream)].push_back(sensor.id);
+  network_.sensors.push_back(std::move(sensor));
+}
+
+void RandomNetwork::add_voltage_sensor(Id node, int feeder) {
+  add_sensor({.component = grid::Component::kSymVoltageSensor, .measured_object = node}, kVoltageSigma, feeder);
+}
+
+std::vector<Id> RandomNetwork::add_feeder(Id busbar, int feeder) {
+  std::vector<Id> nodes;
+  for (int remaining_count = random_.draw_integer(2, 8); remaining_count > 0; --remaining_count) {
+    Id parent = busbar;
+    if (!nodes.empty()) {
+      parent = random_.draw_bernoulli(0.7) ? nodes.back() : random_.draw_element(nodes);
+    }
+    const Id node = nodes.emplace_back(add_node());
+    add_line(parent, node, true);
+    const Id load = next_id_++;
+    network_.sym_loads.push_back({.id = load, .node = node});
+    add_sensor({0, grid::Component::kSymPowerSensor, load, grid::TerminalType::kLoad}, kPowerSigma, feeder);
+    if (nodes.size() == 1 || random_.draw_bernoulli(0.2)) {
+      add_voltage_sensor(node, feeder);
+    }
+  }
+  return nodes;
+}
+
+std::vector<grid::SensorUpdate> RandomNetwork::draw_frame(const std::string& stream, Random& random) const {
+  std::vector<grid::SensorUpdate> updates;
+  for (const Id id : network_.streams.at(stream)) {
+    if (!updates.empty() && random.draw_bernoulli(0.02)) {
+      continue;
+    }
+    const grid::Component component = std::ranges::find(network_.sensors, id, &grid::Sensor::id)->component;
+    auto& measured = updates.emplace_back(grid::SensorUpdate{id, component}).phases.front().measured;
+    const Complex noise = random.draw_normal_pair();
+    if (component == grid::Component::kSymPowerSensor) {
+      measured = {kPowerSigma * (20 + noise.real()), kPowerSigma * (5 + noise.imag())};
+    } else {
+      measured = {kRatedVoltage + (kVoltageSigma * noise.real()),
+                  has_phasors_ ? std::optional(kVoltageSigma / kRatedVoltage * noise.imag()) : std::nullopt};
+    }
+  }
+  return updates;
+}
+
+std::string RandomNetwork::draw_update(Random& random) const {
+  const grid::Line tie = random.draw_element(ties_);
+  const bool is_closed = random.draw_bernoulli(0.6);
+  grid::TopologyChange change{switch_line(tie.id, is_closed)};
+  if (random.draw_bernoulli(0.5)) {
+    const Id transferred_node = random.draw_choice({tie.from_node, tie.to_node});
+    change.push_back(
+        switch_line(std::ranges::find(network_.lines, transferred_node, &grid::Line::to_node)->id, !is_closed));
+  } else if (random.draw_bernoulli(0.5)) {
+    change.front().id = random.draw_element(network_.lines).id;
+  }
+  return grid::format_topology_change(change);
+}
+
+}  // namespace gridse::simulation

@@ -1,0 +1,44 @@
+#pragma once
+
+// A distribution network of 5 to 34 buses: one or two substations, radial feeders, ties between them, and streams that
+// either follow the feeders or cut across them.
+
+#include <string>
+#include <vector>
+
+#include "grid/frame.h"
+#include "grid/network.h"
+#include "simulation/random.h"
+
+namespace gridse::simulation {
+
+class RandomNetwork {
+ public:
+  explicit RandomNetwork(Random random);
+
+  [[nodiscard]] const grid::Network& get_network() const { return network_; }
+
+  // Every call returns different readings.
+  std::vector<grid::SensorUpdate> draw_frame(const std::string& stream, Random& random) const;
+
+  // Returns the `update` of a topology change that opens or closes a line, or transfers buses across a tie.
+  std::string draw_update(Random& random) const;
+
+ private:
+  Id add_node();
+  void add_line(Id from_node, Id to_node, bool is_closed);
+  void add_sensor(grid::Sensor sensor, double sigma, int feeder);
+  void add_voltage_sensor(Id node, int feeder);
+  // Returns the IDs of the feeder's nodes.
+  std::vector<Id> add_feeder(Id busbar, int feeder);
+
+  Random random_;
+  int stream_count_ = random_.draw_integer(1, 4);
+  bool has_stream_per_feeder_ = random_.draw_bernoulli(0.5);
+  bool has_phasors_ = random_.draw_bernoulli(0.5);
+  grid::Network network_;
+  std::vector<grid::Line> ties_;
+  Id next_id_ = 1;
+};
+
+}  // namespace gridse::simulation

@@ -1,0 +1,20 @@
+#pragma once
+
+// One simulated run. Its result is a pure function of the seed and of the code.
+
+#include <optional>
+
+#include "simulation/run_log.h"
+
+namespace gridse::simulation {
+
+struct RunResult {
+  std::optional<Violation> violation;
+  std::string trace;
+  Counters counters;
+};
+
+// Thread-safe. `traces_messages` changes only the trace.
+RunResult run_seed(std::uint64_t seed, bool traces_messages);
+
+}  // namespace gridse::simulation

@@ -1,0 +1,58 @@
+#pragma once
+
+// The parameters that a seed fixes before the run: the cluster's shape, the fault mode and the timeline.
+//
+//   start_time_ms ... fault_start_ms ... fault_end_ms ... recovery_time_ms ... last_snapshot_id
+
+#include <set>
+#include <string>
+
+#include "protocol/cluster.h"
+#include "simulation/random.h"
+
+namespace gridse::simulation {
+
+using protocol::NodeRole;
+using protocol::SnapshotId;
+using protocol::TopologyVersion;
+using NodeSet = std::set<std::string>;
+
+enum class FaultMode : std::uint8_t {
+  kNone,
+  // Any number of faults, all on `faulty_machine`. They must not cost a snapshot.
+  kSingleMachine,
+  // Faults on any nodes at once. They may cost snapshots until `recovery_time_ms`.
+  kOverlapping,
+};
+
+struct Scenario {
+  FaultMode fault_mode = FaultMode::kNone;
+  protocol::ClusterDescription cluster;
+  // Also the only machine on which a store's clock jumps. Empty under FaultMode::kNone.
+  std::string faulty_machine;
+  std::size_t archive_record_count = 0;
+  Index zone_size = 0;
+  // Upper bounds without a fault: on the duration of one message or task, and on the error of a clock.
+  Duration latency{};
+  Duration clock_skew{};
+  // The probability that a frame is late or is never sent.
+  double late_frame_probability = 0;
+
+  std::int64_t start_time_ms = 0;
+  std::int64_t fault_start_ms = 0;
+  std::int64_t fault_end_ms = 0;
+  std::int64_t recovery_time_ms = 0;
+  SnapshotId last_snapshot_id = 0;
+
+  [[nodiscard]] NodeSet get_all_nodes() const;
+  [[nodiscard]] NodeSet get_machine_nodes(const std::string& machine) const;
+  // Returns a time in [fault_start_ms, fault_end_ms), most often one at which a snapshot is in flight.
+  std::int64_t draw_event_time(Random& random) const;
+  [[nodiscard]] std::string format_parameters() const;
+};
+
+std::string_view get_mode_name(FaultMode mode);
+
+Scenario draw_scenario(Random random);
+
+}  // namespace gridse::simulation
