@@ -1,23 +1,37 @@
 """Runs each command of benchmarks/accuracy, with its full-size limits, on fewer or smaller networks."""
 
+import os
 import subprocess
 import sys
 
 import pytest
 
-BENCHMARK_OPTIONS = {
-    "random_networks": ["--networks=100"],
-    "interval_coverage": ["--scale=0.02", "--networks=20", "--snapshots=25"],
-    "bad_data": ["--scale=0.1", "--networks=10"],
-    "switch_states": ["--scale=0.1", "--networks=8"],
-    "error_ratio": ["--scale=0.05", "--networks=4"],
-}
+CORE_COUNT = len(os.sched_getaffinity(0))
+ERROR_RATIO_VARIANTS = [
+    "default",
+    "sparse-metering",
+    "dense-meshing",
+    "extreme-loading",
+    "sensor-dropout",
+    "stream-dropout",
+    "switching",
+    "combined",
+]
+COMMANDS = [
+    "random_networks.py --networks=100",
+    "interval_coverage.py --scale=0.02 --networks=20 --snapshots=25",
+    "gross_errors.py --scale=0.1 --networks=10",
+    "false_positives.py --scale=0.1 --networks=10",
+    "switch_states.py --scale=0.1 --networks=8",
+    *(f"error_ratio.py --scale=0.05 --networks=4 --variant={variant}" for variant in ERROR_RATIO_VARIANTS),
+]
 
 
-@pytest.mark.parametrize("name", BENCHMARK_OPTIONS)
-def test_benchmark_meets_its_limits(pytestconfig, gridse_binary, tmp_path, name):
-    script = pytestconfig.rootpath / f"benchmarks/accuracy/{name}.py"
-    options = [f"--gridse={gridse_binary}", f"--save-failures={tmp_path}", "--jobs=2", *BENCHMARK_OPTIONS[name]]
+@pytest.mark.parametrize("command", COMMANDS)
+def test_benchmark_meets_its_limits(pytestconfig, gridse_binary, tmp_path, command):
+    script_name, *options = command.split()
+    script = pytestconfig.rootpath / "benchmarks/accuracy" / script_name
+    options += [f"--gridse={gridse_binary}", f"--save-failures={tmp_path}", f"--jobs={max(2, CORE_COUNT // 4)}"]
 
     process = subprocess.run([sys.executable, script, *options], capture_output=True, text=True)
 

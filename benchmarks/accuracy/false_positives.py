@@ -1,11 +1,9 @@
-"""Measures the error with 2% of the sensors grossly wrong, and the false positive rates on clean data."""
+"""Measures how many sensors are rejected and how many zones are suspect on clean data."""
 
-import math
 from collections import Counter
 from collections.abc import Iterator
 from functools import partial
 
-from error_ratio import Variant, measure_variant
 from harness import (
     Metric,
     Options,
@@ -41,16 +39,10 @@ def count_false_positives(metering: str, options: Options, seed: int) -> Counter
 
 
 def measure_metrics(options: Options) -> Iterator[Metric]:
-    for metering in options.metering:
-        # A gross error in a reading that nothing can check goes undetected, so some nodes are necessarily wrong.
-        generator_options = f"--metering={metering}", "--gross-errors=0.02"
-        variant = Variant(f"{metering}-gross-errors", generator_options, 1.25, max_wrong_node_count=math.inf)
-        yield from measure_variant(variant, options)
+    for metering in ("dense", "sparse"):
         counts = sum_counters(map_seeds(partial(count_false_positives, metering), options))
         yield from summarize_false_positives(metering, counts)
 
 
 if __name__ == "__main__":
-    parser = create_preset_parser(__doc__, seed_count=10, snapshot_count=3)
-    parser.add_argument("--metering", nargs="+", choices=["dense", "sparse"], default=["dense"])
-    report_and_exit(measure_metrics(parser.parse_args()))
+    report_and_exit(measure_metrics(create_preset_parser(__doc__, seed_count=10, snapshot_count=3).parse_args()))
