@@ -50,8 +50,8 @@ Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Public
                                                           const EstimateQuery& query) {
   return bodies_.find_or_load(make_cache_key(publication, query), [&] {
     Future<protocol::Estimate> loaded = reader_.estimates.load_estimate(publication, query.filter);
-    if (query.view.needs_inputs) {
-      loaded = loaded.then([this](const auto& estimate) { return reader_.estimates.add_inputs(estimate); });
+    if (query.view.extend_estimate != nullptr) {
+      loaded = loaded.then(std::bind_front(query.view.extend_estimate, &reader_.estimates));
     }
     return loaded.then([this, publication, query](const protocol::Estimate& estimate) {
       return reader_.tasks.run_task(

@@ -14,7 +14,8 @@ namespace gridse::api {
 struct EstimateView {
   std::string_view name;
   std::vector<Table> (*make_tables)(const std::vector<SelectedZone>&, const protocol::EstimateFilter&) = nullptr;
-  bool needs_inputs = false;
+  // Loads what make_tables needs besides the results, if anything.
+  Future<protocol::Estimate> (protocol::EstimateLoader::*extend_estimate)(const protocol::Estimate&) = nullptr;
 };
 
 inline constexpr EstimateView kVoltageView{"voltages", make_voltage_tables};

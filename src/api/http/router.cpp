@@ -61,13 +61,14 @@ void Router::handle_request(net::HttpRequest message, const Responder& responder
 }
 
 const Route& Router::resolve_route(Request& request) const {
-  const auto& [path_segments, route] = find_entry(request);
+  const Entry& entry = find_entry(request);
+  const Route& route = entry.route;
   if (route.role) {
     check_role(access_.authenticate_client(request.message.headers), *route.role);
   }
   check_query_parameters(route, request);
-  for (std::size_t index = 0; index < path_segments.size(); ++index) {
-    if (const std::string& segment = path_segments[index]; is_parameter(segment)) {
+  for (std::size_t index = 0; index < entry.path_segments.size(); ++index) {
+    if (const std::string& segment = entry.path_segments[index]; is_parameter(segment)) {
       request.parameters.emplace(segment.substr(1, segment.size() - 2), request.path_segments[index]);
     }
   }

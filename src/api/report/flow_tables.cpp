@@ -1,5 +1,6 @@
 #include "api/report/flow_tables.h"
 
+#include "api/report/sort_by_id.h"
 #include "results/flows.h"
 
 namespace gridse::api {
@@ -31,9 +32,9 @@ std::vector<Row> merge_rows(const std::vector<ZoneFlows>& zones, std::vector<Row
 template <typename Row, typename Projection>
 void add_terminal_columns(TableBuilder<Row>& table, std::string_view suffix, Projection get_flow) {
   for (const auto& [symbol, member] : kQuantities) {
-    table.add_column(fmt::format("{}{}", symbol, suffix), [&](const Row& row) {
+    table.add_column(fmt::format("{}{}", symbol, suffix), [get_flow, quantity = member](const Row& row) {
       const std::optional<TerminalFlow>& flow = std::invoke(get_flow, row);
-      return flow ? std::optional(*flow.*member) : std::nullopt;
+      return flow ? std::optional(*flow.*quantity) : std::nullopt;
     });
   }
 }

@@ -134,11 +134,6 @@ std::vector<Table> list_tables(Tables... tables) {
   return list;
 }
 
-template <typename Row>
-void sort_by_id(std::vector<Row>& rows) {
-  std::ranges::stable_sort(rows, {}, [](const Row& row) { return row.id; });
-}
-
 // Returns compact JSON. Invalid UTF-8, which an error message may quote from a request, becomes U+FFFD.
 inline std::string format_json(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 

@@ -36,7 +36,7 @@ std::vector<SelectedZone> select_zones(const protocol::Estimate& estimate, const
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
     const std::vector<grid::ZonePlan>& plans = feeder.plan->zones;
     for (std::size_t index = 0; index < plans.size(); ++index) {
-      zones.push_back({&feeder, &plans[index], &feeder.shard->result.zones.at(index)});
+      zones.push_back({&estimate, &feeder, &plans[index], &feeder.shard->result.zones.at(index)});
     }
     if (feeder.inputs) {
       attach_readings(*feeder.inputs, std::span(zones).last(plans.size()));

@@ -7,6 +7,7 @@ namespace gridse::api {
 
 // One zone of an Estimate, into which the pointers point.
 struct SelectedZone {
+  const protocol::Estimate* estimate = nullptr;
   const protocol::FeederEstimate* feeder = nullptr;
   const grid::ZonePlan* plan = nullptr;
   const estimation::ZoneResult* result = nullptr;
@@ -15,9 +16,10 @@ struct SelectedZone {
 
   [[nodiscard]] bool is_stale() const { return result->status == estimation::ZoneStatus::kStale; }
   [[nodiscard]] bool owns_node(const grid::PlanNode& node) const { return node.bus < plan->owned_bus_count; }
+  // A border bus that a stale zone owns is stale in every zone, even if a neighbor's readings determine it.
   [[nodiscard]] const estimation::BusEstimate& get_bus_estimate(const grid::PlanNode& node) const {
     static constexpr estimation::BusEstimate kStaleBus{.status = estimation::BusStatus::kStale};
-    return is_stale() ? kStaleBus : result->buses.at(node.bus);
+    return is_stale() || estimate->stale_border_bus_ids.contains(node.id) ? kStaleBus : result->buses.at(node.bus);
   }
 };
 

@@ -1,5 +1,6 @@
 #include "api/report/sensor_tables.h"
 
+#include "api/report/sort_by_id.h"
 #include "api/report/voltage_tables.h"
 #include "results/residuals.h"
 

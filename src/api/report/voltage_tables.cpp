@@ -1,5 +1,7 @@
 #include "api/report/voltage_tables.h"
 
+#include "api/report/sort_by_id.h"
+
 namespace gridse::api {
 namespace {
 

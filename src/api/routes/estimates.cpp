@@ -9,7 +9,7 @@ namespace {
 using protocol::CommitRecord;
 
 constexpr IntegerRange kWaitRangeMs{0, 60'000};
-constexpr EstimateView kZoneView{"zone", make_overlap_tables};
+constexpr EstimateView kZoneView{"zone", make_overlap_tables, &protocol::EstimateLoader::add_stale_borders};
 
 // A publication, or the description of a skip.
 using Outcome = std::variant<protocol::Publication, Json>;
@@ -96,9 +96,9 @@ void add_estimate_routes(Router& router, Services& services) {
                       }});
   };
   add_view(path, kVoltageView);
-  add_view(path + "/sensors", {.name = "sensors", .make_tables = make_sensor_tables});
-  add_view(path + "/flows", {.name = "flows", .make_tables = make_flow_tables, .needs_inputs = true});
-  add_view(path + "/inputs", {.name = "inputs", .make_tables = make_input_tables, .needs_inputs = true});
+  add_view(path + "/sensors", {"sensors", make_sensor_tables});
+  add_view(path + "/flows", {"flows", make_flow_tables, &protocol::EstimateLoader::add_inputs});
+  add_view(path + "/inputs", {"inputs", make_input_tables, &protocol::EstimateLoader::add_inputs});
   router.add_route(
       {"GET", path + "/audit", AccessRole::kOperator, {}, limit_concurrency(1, bind_services(get_audit, services))});
   router.add_route(

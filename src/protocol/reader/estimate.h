@@ -39,6 +39,8 @@ struct Estimate {
   std::shared_ptr<const Manifest> manifest;
   // The feeders that the filter can match, ascending by ID.
   std::vector<FeederEstimate> feeders;
+  // The border buses that a stale zone of any feeder owns. Empty until EstimateLoader::add_stale_borders.
+  std::set<Id> stale_border_bus_ids;
 };
 
 }  // namespace gridse::protocol

@@ -34,6 +34,14 @@ const FeederManifest& get_feeder_manifest(const Manifest& manifest, Id feeder_id
   return *feeder;
 }
 
+void insert_owned_border_buses(const grid::ZonePlan& zone, std::set<Id>& bus_ids) {
+  for (const grid::PlanNode& node : zone.nodes) {
+    if (node.bus < zone.owned_bus_count && zone.buses[node.bus].scope != grid::BusScope::kZone) {
+      bus_ids.insert(node.id);
+    }
+  }
+}
+
 // Sets `member` of each feeder to the blob that find_reference(feeder) points to, unless that is null.
 template <typename Value>
 Future<Estimate> attach_blobs(Estimate estimate, BlobLoader<Value>& loader,
@@ -81,6 +89,29 @@ Future<Estimate> EstimateLoader::load_estimate(const Publication& publication, c
 Future<Estimate> EstimateLoader::add_inputs(const Estimate& estimate) {
   return attach_blobs(estimate, inputs_, &FeederEstimate::inputs, [](const FeederEstimate& feeder) {
     return feeder.manifest->has_shard() ? &feeder.shard->inputs : nullptr;
+  });
+}
+
+Future<Estimate> EstimateLoader::add_stale_borders(const Estimate& estimate) {
+  EstimateFilter stale;
+  for (const FeederManifest& feeder : estimate.manifest->feeders()) {
+    for (const StaleZone& zone : feeder.stale_zones()) {
+      stale.zone_ids.insert(zone.zone_id());
+    }
+  }
+  if (stale.zone_ids.empty()) {
+    return Future(estimate);
+  }
+  return plans_.load_plans(estimate.manifest->layout(), stale).then([estimate, stale](const PlanList& plans) {
+    Estimate extended = estimate;
+    for (const auto& indexed : plans) {
+      for (const grid::ZonePlan& zone : indexed->plan.zones) {
+        if (stale.zone_ids.contains(zone.id)) {
+          insert_owned_border_buses(zone, extended.stale_border_bus_ids);
+        }
+      }
+    }
+    return extended;
   });
 }
 

@@ -15,6 +15,8 @@ class EstimateLoader {
   Future<Estimate> load_estimate(const Publication& publication, const EstimateFilter& filter);
   // Returns `estimate` with the inputs of each feeder that has a shard.
   Future<Estimate> add_inputs(const Estimate& estimate);
+  // Returns `estimate` with its stale_border_bus_ids. Reads only the plans of feeders that have a stale zone.
+  Future<Estimate> add_stale_borders(const Estimate& estimate);
 
  private:
   PlanLoader& plans_;

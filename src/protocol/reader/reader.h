@@ -1,7 +1,8 @@
 #pragma once
 
-// The gateway's read path. Reads use at most three compute threads, which leaves at least one for frames. Bulk reads
-// (histories and network models) have their own thread and caches, so that they neither delay nor evict live estimates.
+// The gateway's read path. Reads other than an audit use at most three compute threads, which leaves at least one for
+// frames. Bulk reads (histories and network models) have their own thread and caches, so that they neither delay nor
+// evict live estimates.
 
 #include "protocol/reader/estimate_loader.h"
 #include "protocol/reader/status_probe.h"

@@ -89,9 +89,16 @@ TEST_F(EstimatesTest, FilterReadsOnlyManifestAndOneShard) {
 TEST_F(EstimatesTest, StaleFeederHasNoValues) {
   const SnapshotId fresh_id = publish_snapshot();
   const Id feeder_id = get_json(make_target(fresh_id))["zones"].back()["feeder_id"];
-  lose_messages([feeder_id](const auto&, const protocol::Envelope& message) {
-    return std::ranges::any_of(message.shard_batch().reports(),
-                               [feeder_id](const auto& report) { return report.feeder_id() == feeder_id; });
+  // Replaces a batch by a copy without the feeder's report, so that the other feeders in it stay fresh.
+  lose_messages([this, feeder_id](const auto& receiver, protocol::Envelope message) {
+    auto& reports = *message.mutable_shard_batch()->mutable_reports();
+    const auto report = std::ranges::find(reports, feeder_id, &protocol::ShardReport::feeder_id);
+    if (report == reports.end()) {
+      return false;
+    }
+    reports.erase(report);
+    simulation.get_node("worker-0").send_message(receiver, message);
+    return true;
   });
   const SnapshotId stale_id = publish_snapshot();
   const std::string query = fmt::format("?feeder={}", feeder_id);
@@ -103,6 +110,11 @@ TEST_F(EstimatesTest, StaleFeederHasNoValues) {
   EXPECT_THAT(estimate["buses"]["status"], Each("stale"));
   EXPECT_THAT(estimate["buses"]["u_pu"], Each(Json()));
   EXPECT_THAT(get_json(make_target(stale_id, "/flows" + query))["branches"]["p_from"], Each(Json()));
+
+  const Json busbar_zone_id = get_json(make_target(stale_id))["buses"]["zone_id"][0];
+  const Json neighbor = get_json(make_target(stale_id, "/zones/" + busbar_zone_id.dump()))["buses"];
+  EXPECT_EQ(neighbor["id"].back(), estimate["buses"]["id"].front());
+  EXPECT_EQ(neighbor["status"], Json({"estimated", "estimated", "estimated", "stale"}));
 }
 
 TEST_F(EstimatesTest, HistoryFollowsBusThroughSkipAndTransfer) {

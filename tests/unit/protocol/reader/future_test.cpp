@@ -11,7 +11,7 @@ namespace {
 using testing::ElementsAre;
 
 TEST(FutureTest, ThenUnwrapsNestedFuture) {
-  const Future<int> inner;
+  Future<int> inner;
   const Future<int> result = Future(1).then([inner](int) { return inner; }).then([](int value) { return value + 1; });
   EXPECT_FALSE(result.is_ready());
   inner.set_result(4);
