@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -174,5 +175,6 @@ class Supervisor(ClusterClient):
         """Kill the processes, and print the end of each log, which pytest shows for a failed test."""
         self.process.kill()
         self.process.wait()
+        shutil.rmtree(self.directory / "data", ignore_errors=True)  # Each etcd member preallocates 128 MB.
         for path in sorted(self.directory.glob("logs/*.log")):
             print(f"==> {path} <==", *path.read_text(errors="replace").splitlines()[-20:], sep="\n")

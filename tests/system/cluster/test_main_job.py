@@ -24,7 +24,8 @@ def test_acknowledged_estimates_survive_sigkill_of_every_process(cluster):
     with cluster.start_replay("--switch-every", 2) as replay:
         for _ in range(4):
             line = replay.stdout.readline()
-            assert (match := re.search(r"snapshot (\d+) +hit", line)), line
+            match = re.search(r"snapshot (\d+) +hit", line)
+            assert match, line
             acknowledged[match[1]] = cluster.read_estimate(match[1]).content
         cluster.kill_all_processes()
 
