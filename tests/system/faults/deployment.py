@@ -1,0 +1,139 @@
+"""A three-machine deployment with TLS on loopback addresses, under the promise checker's workload."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import requests
+
+from cluster.harness import TIMEOUT_S, ClusterClient, Supervisor, reserve_ports, wait_until
+from gridse_check.promises.checks.runner import check_record
+from gridse_check.promises.workload.runner import WorkloadOptions, run_workload
+
+HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
+PERIOD_MS = 500
+CHECKER_PROCESS_COUNT = 2
+
+
+class Machine(Supervisor):
+    """A `gridse start` process. With `has_fake_clock`, its nodes read the time through libfaketime; etcd does not."""
+
+    def __init__(self, binary, directory, has_fake_clock):
+        self.data_directory = directory / "data"
+        self._clock_file = directory / "clock-offset"
+        self.set_clock_offset(0)
+        variables = []
+        if has_fake_clock:
+            (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+            variables = [f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={self._clock_file}"]
+            variables += ["FAKETIME_NO_CACHE=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_DISABLE_SHM=1"]
+        super().__init__("env", directory, [*variables, binary, "start", directory])
+
+    def set_clock_offset(self, offset_s):
+        temporary_file = self._clock_file.with_suffix(".new")
+        temporary_file.write_text(f"{offset_s:+}\n")
+        temporary_file.replace(self._clock_file)
+
+    def get_node_names(self, role=None):
+        return [name for name in self.get_pids() if role in (None, name.partition("-")[0])]
+
+    @contextlib.contextmanager
+    def keep_stopped(self):
+        self.kill_all_processes()
+        yield
+        self.start_process()
+
+    def back_up_disk(self):
+        """Returns a crash-consistent copy of the data directory."""
+        with pause_processes(self.get_pids().values()):
+            return shutil.copytree(self.data_directory, self.directory / "backup")
+
+    def replace_disk(self, backup_directory=None):
+        """Replaces the data of a stopped machine with `backup_directory`, or with an empty directory."""
+        shutil.rmtree(self.data_directory)
+        self.data_directory.mkdir()
+        if backup_directory:
+            backup_directory.replace(self.data_directory)
+
+
+@contextlib.contextmanager
+def pause_processes(group_ids):
+    for group_id in group_ids:
+        os.killpg(group_id, signal.SIGSTOP)
+    yield
+    for group_id in group_ids:
+        os.killpg(group_id, signal.SIGCONT)
+
+
+class Deployment(ClusterClient):
+    def __init__(self, binary, directory, workload_directory, machines):
+        super().__init__(binary, directory)
+        self.machines = machines
+        self.record_path = directory / "record.sqlite"
+        workload_files = workload_directory / "input.json", workload_directory / "updates.json"
+        self._options = WorkloadOptions(self.cluster_file, *workload_files, self.record_path, 1, TIMEOUT_S)
+
+    def find_nodes(self, role):
+        """Returns the machine and the name of each node with `role`."""
+        return [(machine, name) for machine in self.machines for name in machine.get_node_names(role)]
+
+    def get_group_ids(self, role):
+        return [machine.get_pids()[name] for machine, name in self.find_nodes(role)]
+
+    def _read_document(self, path):
+        """Returns the response of the first gateway that has one, else an empty dictionary."""
+        for gateway_index in range(len(self.read_cluster_file()["gateways"])):
+            with contextlib.suppress(requests.RequestException):
+                if (response := self.send_request("GET", path, gateway_index)).ok:
+                    return response.json()
+        return {}
+
+    def wait_for_complete_estimate(self):
+        """Waits for a future snapshot whose estimate has every zone and every stream."""
+        start_ms = 1000 * time.time()
+
+        def is_latest_complete():
+            estimate = self._read_document("/v1/estimates/latest")
+            is_new = estimate.get("snapshot_id", 0) > start_ms
+            return is_new and not estimate["missing_streams"] and "stale" not in estimate["buses"]["status"]
+
+        wait_until(is_latest_complete, "a complete estimate is published")
+
+    def wait_for_recovery(self):
+        self.wait_until_ready()
+        self.wait_for_complete_estimate()
+        wait_until(lambda: self._read_document("/v1/status").get("healthy"), "the cluster is healthy")
+
+    @contextlib.contextmanager
+    def expect_promises_kept(self, *expected_situations):
+        """Runs the workload around the body. Then the cluster must recover, and the record must pass every check.
+
+        Each of `expected_situations` is a key of the checker's coverage that the body's faults must have caused.
+        """
+        with run_workload(self._options):
+            self.wait_for_recovery()
+            yield
+            self.wait_for_recovery()
+        findings = check_record(self.record_path, CHECKER_PROCESS_COUNT)
+        print(findings.format_report())
+        assert findings.has_passed, findings.violations[:3]
+        assert [situation for situation in expected_situations if not findings.coverage[situation]] == []
+
+
+@contextlib.contextmanager
+def start_deployment(binary, workload_directory, directory, has_fake_clocks=False):
+    with reserve_ports() as base_port, contextlib.ExitStack() as stack:
+        options = [f"--hosts={','.join(HOSTS)}", f"--base-port={base_port}", f"--period-ms={PERIOD_MS}", "--tls"]
+        paths = [f"--network={workload_directory / 'input.json'}", f"--output={directory}"]
+        subprocess.run([binary, "init", *options, *paths], check=True)
+        machines = [
+            stack.enter_context(contextlib.closing(Machine(binary, directory / "machines" / host, has_fake_clocks)))
+            for host in HOSTS
+        ]
+        deployment = Deployment(binary, directory, workload_directory, machines)
+        deployment.wait_until_ready()
+        yield deployment

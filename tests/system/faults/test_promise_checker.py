@@ -1,0 +1,255 @@
+"""The checker passes a correct run, and fails the same record after it is edited to show each kind of bug."""
+
+import json
+import math
+import shutil
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from gridse_check.promises.checks.findings import Check
+from gridse_check.promises.checks.inputs import read_sent_frames
+from gridse_check.promises.checks.runner import check_record
+from gridse_check.promises.checks.topology import TopologyLog
+from gridse_check.promises.checks.values import build_dataset
+from gridse_check.promises.grid import Grid
+from gridse_check.promises.record import FINAL_READER, Kind, open_record
+from gridse_check.reference.dataset import SENSORS, iterate_elements
+
+from .deployment import CHECKER_PROCESS_COUNT, PERIOD_MS, start_deployment
+
+VALUE_COLUMNS = ("u_pu", "u_angle", "u_sigma_pu")
+ESTIMATE_KINDS = (Kind.ESTIMATE, Kind.LATEST, Kind.EVENT, Kind.ZONE, Kind.INPUTS, Kind.SENSORS)
+
+
+def run_checker(*arguments):
+    command = [sys.executable, "-m", "gridse_check.promises", *arguments, f"--jobs={CHECKER_PROCESS_COUNT}"]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+@pytest.fixture(scope="module")
+def correct_record_path(gridse_binary, workload_directory, tmp_path_factory):
+    with start_deployment(gridse_binary, workload_directory, tmp_path_factory.mktemp("deployment")) as deployment:
+        inputs = workload_directory / "input.json", f"--updates={workload_directory / 'updates.json'}"
+        options = f"--cluster={deployment.cluster_file}", f"--record={deployment.record_path}", "--snapshots=16"
+        process = run_checker("run", *inputs, *options)
+        assert process.returncode == 0, process.stdout + process.stderr
+        assert "File exists" in run_checker("run", *inputs, *options).stderr
+    return deployment.record_path
+
+
+class RecordEditor:
+    """Edits the responses of one complete estimate, `estimate`. `earlier_estimate` has an older topology version."""
+
+    def __init__(self, path, record):
+        self._path = path
+        self.record = record
+        self.log = TopologyLog(record)
+        estimates = [
+            estimate
+            for estimate in sorted(record.read_responses(Kind.ESTIMATE), key=lambda body: body["snapshot_id"])
+            if estimate.get("missing_streams") == [] and "stale" not in estimate["buses"]["status"]
+            if not self.log.has_late_change(estimate["snapshot_id"])
+            if estimate["snapshot_id"] in record.read_run().snapshot_ids
+        ]
+        self.earlier_estimate, *_, self.estimate = estimates
+        self.snapshot_id = self.estimate["snapshot_id"]
+        zone_ids = self.estimate["buses"]["zone_id"]
+        self.zone_id = max(zone_ids, key=zone_ids.count)
+        self.zone_bus_ids = np.array(self.estimate["buses"]["id"])[np.equal(zone_ids, self.zone_id)].tolist()
+        # Only this snapshot is solved again.
+        record.execute_sql("UPDATE run SET first_snapshot_id = ?1, last_snapshot_id = ?1", self.snapshot_id)
+
+    def edit_operation(self, operation, **columns):
+        assignments = ", ".join(f"{name} = ?" for name in columns)
+        statement = f"UPDATE operations SET {assignments} WHERE path = ? AND end_ms = ?"
+        self.record.execute_sql(statement, *columns.values(), operation.path, operation.end_ms)
+
+    def edit_response(self, operation, edit_body):
+        edit_body(body := self.record.read_document(operation.response_digest))
+        self.edit_operation(operation, response_digest=self.record.add_body(json.dumps(body).encode()))
+
+    def edit_responses(self, edit_body, kinds=ESTIMATE_KINDS):
+        """Edits every view of the estimate alike, so that the views do not contradict each other."""
+        for operation in self.record.read_operations(*kinds, snapshot_id=self.snapshot_id):
+            if operation.is_ok:
+                self.edit_response(operation, edit_body)
+
+    def set_bus_values(self, values_by_bus, kinds=ESTIMATE_KINDS):
+        def edit_body(body):
+            for index, bus_id in enumerate(body.get("buses", {}).get("id", [])):
+                for name in values_by_bus.get(bus_id, {}).keys() & {"status", *VALUE_COLUMNS}:
+                    body["buses"][name][index] = values_by_bus[bus_id][name]
+
+        self.edit_responses(edit_body, kinds)
+
+    def set_zone_stale(self, last_fresh_snapshot_id):
+        def edit_body(body):
+            for zone in body.get("zones", []):
+                if zone["id"] == self.zone_id:
+                    zone.update(status="stale", last_fresh_snapshot_id=last_fresh_snapshot_id)
+
+        self.edit_responses(edit_body)
+
+    def get_final_read(self):
+        return self.record.read_operations(Kind.ESTIMATE, snapshot_id=self.snapshot_id)[-1]
+
+    def read_view(self, kind, snapshot_id=None):
+        return self.record.read_responses(kind, snapshot_id or self.snapshot_id)[0]
+
+    def build_dataset(self, topology_version):
+        grid = Grid(self.record.read_document(self.record.read_run().network_digest))
+        views = self.estimate, self.read_view(Kind.INPUTS), self.read_view(Kind.SENSORS)
+        frames = read_sent_frames(self.record, self.snapshot_id)
+        return build_dataset(grid, self.log.states[topology_version], frames, *views)
+
+    def find_violated_checks(self):
+        self.record.execute_sql("COMMIT")
+        return check_record(self._path, process_count=1).violated_checks
+
+
+@pytest.fixture
+def editor(correct_record_path, tmp_path):
+    path = tmp_path / "edited.sqlite"
+    shutil.copy(correct_record_path, path)
+    with open_record(path) as record:
+        yield RecordEditor(path, record)
+
+
+def get_bus_rows(estimate, bus_ids):
+    buses = estimate["buses"]
+    return {bus_id: {name: buses[name][buses["id"].index(bus_id)] for name in VALUE_COLUMNS} for bus_id in bus_ids}
+
+
+def test_recomputed_values_are_accepted(editor, case):
+    """The control for the tests that replace the values with those of `gridse estimate` on wrong inputs."""
+    editor.set_bus_values(case.estimate_network(editor.build_dataset(editor.estimate["topology_version"])).elements)
+    assert editor.find_violated_checks() == set()
+
+
+def test_zone_from_another_snapshot(editor):
+    editor.set_bus_values(get_bus_rows(editor.earlier_estimate, editor.zone_bus_ids))
+    assert Check.VOLTAGES in editor.find_violated_checks()
+
+
+def test_values_from_another_topology_version(editor, case):
+    dataset = editor.build_dataset(editor.earlier_estimate["topology_version"])
+    editor.set_bus_values(case.estimate_network(dataset).elements)
+    assert Check.VOLTAGES in editor.find_violated_checks()
+
+
+def test_label_of_another_topology_version(editor):
+    editor.edit_responses(lambda body: body.update(topology_version=body["topology_version"] - 1))
+    assert Check.TOPOLOGY_VERSION in editor.find_violated_checks()
+
+
+def test_inputs_from_another_snapshot(editor):
+    readings = editor.read_view(Kind.INPUTS, editor.earlier_estimate["snapshot_id"])["readings"]
+    editor.edit_responses(lambda body: body.update(readings=readings), [Kind.INPUTS])
+    assert Check.INPUTS in editor.find_violated_checks()
+
+
+def test_zone_counted_twice(editor, case):
+    """Counting readings twice is equivalent to dividing their standard deviations by the square root of 2."""
+    dataset = editor.build_dataset(editor.estimate["topology_version"])
+    readings = editor.read_view(Kind.INPUTS)["readings"]
+    zone_by_sensor = dict(zip(readings["id"], readings["zone_id"], strict=True))
+    for sensor in iterate_elements(dataset, *SENSORS):
+        if zone_by_sensor.get(sensor["id"]) == editor.zone_id:
+            sensor.update({name: value / math.sqrt(2) for name, value in sensor.items() if name.endswith("_sigma")})
+    editor.set_bus_values(case.estimate_network(dataset, "--keep-bad-data").elements)
+    assert Check.STANDARD_DEVIATIONS in editor.find_violated_checks()
+
+
+def test_border_value_that_differs_in_the_last_bit(editor):
+    buses = next(
+        report["buses"]
+        for report in editor.record.read_responses(Kind.ZONE, editor.snapshot_id)
+        if any(report["buses"]["border"])
+    )
+    index = buses["border"].index(True)
+    editor.set_bus_values({buses["id"][index]: {"u_pu": math.nextafter(buses["u_pu"][index], 2)}}, [Kind.ZONE])
+    assert editor.find_violated_checks() == {Check.BORDERS}
+
+
+@pytest.mark.parametrize("status", [404, 503, None])
+def test_estimate_that_is_unreadable_after_recovery(editor, status):
+    assert editor.get_final_read().client == FINAL_READER
+    editor.edit_operation(editor.get_final_read(), status=status)
+    assert editor.find_violated_checks() == {Check.DURABILITY}
+
+
+def test_estimate_that_reads_back_with_other_bytes(editor):
+    editor.edit_response(editor.get_final_read(), lambda body: None)
+    assert Check.SAME_BYTES in editor.find_violated_checks()
+
+
+def test_estimate_that_becomes_a_skip(editor):
+    editor.edit_response(editor.get_final_read(), lambda body: body.update(status="skipped", reason="downtime"))
+    assert editor.find_violated_checks() == {Check.LABELS, Check.SAME_BYTES}
+
+
+def test_latest_that_goes_back(editor):
+    first, *_, last = (read for read in editor.record.read_operations(Kind.LATEST) if read.is_ok)
+    editor.edit_operation(last, snapshot_id=first.snapshot_id, response_digest=first.response_digest)
+    assert editor.find_violated_checks() == {Check.LATEST_ORDER}
+
+
+def test_repeated_event(editor):
+    editor.record.add_operation(editor.record.read_operations(Kind.EVENT)[0])
+    assert editor.find_violated_checks() == {Check.EVENT_ORDER}
+
+
+def test_stale_zone_with_values(editor):
+    editor.set_zone_stale(last_fresh_snapshot_id=None)
+    assert editor.find_violated_checks() == {Check.FLAGS}
+
+
+def test_wrong_last_fresh_snapshot_id(editor):
+    editor.set_zone_stale(last_fresh_snapshot_id=editor.snapshot_id + PERIOD_MS)
+    assert Check.LAST_FRESH in editor.find_violated_checks()
+
+
+def test_zone_without_inputs_that_is_filled_in(editor):
+    def remove_zone_readings(body):
+        is_kept = np.not_equal(body["readings"]["zone_id"], editor.zone_id)
+        body["readings"] = {name: np.array(column)[is_kept].tolist() for name, column in body["readings"].items()}
+
+    editor.edit_responses(remove_zone_readings, [Kind.INPUTS])
+    assert editor.find_violated_checks() >= {Check.MISSING_STREAMS, Check.STANDARD_DEVIATIONS}
+
+
+def test_snapshot_without_outcome(editor):
+    editor.record.execute_sql("UPDATE operations SET status = 404 WHERE snapshot_id = ?", editor.snapshot_id)
+    assert Check.OUTCOMES in editor.find_violated_checks()
+
+
+def test_acknowledged_change_that_the_log_lacks(editor):
+    change = next(operation for operation in editor.record.read_operations(Kind.CHANGE) if operation.is_ok)
+    request = editor.record.read_document(change.request_digest) | {"request_id": "lost"}
+    editor.edit_operation(change, request_digest=editor.record.add_body(json.dumps(request).encode()))
+    editor.edit_response(change, lambda body: body.update(request_id="lost"))
+    assert editor.find_violated_checks() == {Check.TOPOLOGY_LOG}
+
+
+def test_outcome_before_the_snapshot_time(editor):
+    editor.edit_operation(editor.get_final_read(), end_ms=editor.snapshot_id - PERIOD_MS)
+    assert Check.NOT_EARLY in editor.find_violated_checks()
+
+
+def test_audit_mismatch(editor):
+    editor.edit_response(editor.record.read_operations(Kind.AUDIT)[-1], lambda body: body.update(confirmed=False))
+    assert editor.find_violated_checks() == {Check.AUDIT}
+
+
+def test_check_without_evidence_fails_the_run(correct_record_path, tmp_path):
+    path = tmp_path / "edited.sqlite"
+    shutil.copy(correct_record_path, path)
+    with open_record(path) as record:
+        record.execute_sql("DELETE FROM operations WHERE kind = ?", Kind.ZONE)
+    process = run_checker("check", path)
+    assert process.returncode == 1
+    assert "VIOLATED" not in process.stdout
+    assert [line.split()[1] for line in process.stdout.splitlines() if "NO EVIDENCE" in line] == ["borders"]
