@@ -11,7 +11,7 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kHedgeDelay{25};
+constexpr Duration kClockTolerance{25};
 constexpr Duration kResendDelay{100};
 // A large request is not resent before a slow link and disk could have processed it.
 constexpr std::size_t kSlowPathBytesPerMs = 20'000;
@@ -101,9 +101,13 @@ class PutBlobsOperation final : public StoreOperation {
 
 class GetBlobsOperation final : public StoreOperation {
  public:
-  GetBlobsOperation(StoreChannel& channel, std::vector<BlobReference> references, Duration timeout,
-                    BlobClient::GetCallback callback)
-      : StoreOperation(channel), contents_(references.size()), timeout_(timeout), callback_(std::move(callback)) {
+  GetBlobsOperation(StoreChannel& channel, std::vector<BlobReference> references, Duration hedge_delay,
+                    Duration timeout, BlobClient::GetCallback callback)
+      : StoreOperation(channel),
+        contents_(references.size()),
+        timeout_(timeout),
+        callback_(std::move(callback)),
+        retry_delay_(hedge_delay) {
     for (BlobReference& reference : references) {
       std::vector<std::string> stores = order_stores(reference);
       reads_.push_back({.reference = std::move(reference), .stores = std::move(stores)});
@@ -217,7 +221,7 @@ class GetBlobsOperation final : public StoreOperation {
   std::vector<std::optional<std::string>> contents_;
   Duration timeout_;
   BlobClient::GetCallback callback_;
-  Duration retry_delay_ = kHedgeDelay;
+  Duration retry_delay_;
 };
 
 using StatusReplies = std::map<std::string, StoreMessage>;
@@ -286,7 +290,8 @@ void BlobClient::put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallbac
 }
 
 void BlobClient::get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback) {
-  std::make_shared<GetBlobsOperation>(channel_, std::move(references), timeout, std::move(callback))->start(timeout);
+  std::make_shared<GetBlobsOperation>(channel_, std::move(references), hedge_delay_, timeout, std::move(callback))
+      ->start(timeout);
 }
 
 void BlobClient::get_majority_time(const std::vector<std::string>& stores, Duration timeout,
@@ -295,7 +300,7 @@ void BlobClient::get_majority_time(const std::vector<std::string>& stores, Durat
   // If a majority agrees this closely, the remaining replies could raise the result by no more than that.
   const auto do_clocks_agree = [majority_count](const StatusReplies& replies) {
     const auto times_ms = get_latest_times(replies, majority_count);
-    return !times_ms.empty() && times_ms.front() - times_ms.back() <= kHedgeDelay.count();
+    return !times_ms.empty() && times_ms.front() - times_ms.back() <= kClockTolerance.count();
   };
   const auto deliver_time = [majority_count, callback = std::move(callback)](const StatusReplies& replies) {
     const auto times_ms = get_latest_times(replies, majority_count);

@@ -30,7 +30,9 @@ class BlobClient {
   // does not mean that the blob does not exist.
   using GetCallback = std::function<void(std::vector<std::optional<std::string>> contents)>;
 
-  explicit BlobClient(Environment& environment) : channel_(environment) {}
+  // A read goes to a second store after `hedge_delay`.
+  explicit BlobClient(Environment& environment, Duration hedge_delay = Duration(25))
+      : channel_(environment), hedge_delay_(hedge_delay) {}
 
   // Sends each blob to all of its stores, one message per store, with retries. Succeeds as soon as every blob is
   // fsynced on a majority of its stores, and fails after `timeout`.
@@ -55,6 +57,7 @@ class BlobClient {
 
  private:
   StoreChannel channel_;
+  Duration hedge_delay_;
 };
 
 }  // namespace gridse::protocol

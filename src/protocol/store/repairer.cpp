@@ -12,10 +12,10 @@ constexpr Duration kMinPollInterval{1000};
 // Limits a store to 20 polls per second in a large cluster.
 constexpr Duration kPollIntervalPerPeer{50};
 constexpr int kMaxMissedPolls = 4;
+constexpr Duration kHedgeDelay{250};
 constexpr Duration kFetchTimeout{10'000};
-constexpr std::size_t kBatchSize = 64;
-// After a batch, repair waits this many times as long as the batch took.
-constexpr int kIdleFactor = 2;
+constexpr std::size_t kBatchSize = 256;
+// After a batch, repair waits as long as the batch took, up to this limit.
 constexpr Duration kMaxIdleTime{1000};
 
 }  // namespace
@@ -25,7 +25,7 @@ Repairer::Repairer(Environment& environment, BlobDisk& disk, BlobWriter& writer,
     : environment_(environment),
       disk_(disk),
       writer_(writer),
-      client_(environment),
+      client_(environment, kHedgeDelay),
       poll_interval_(std::max<Duration>(kMinPollInterval, kPollIntervalPerPeer * std::ssize(peer_names))) {
   for (const std::string& name : peer_names) {
     peers_[name] = {};
@@ -138,7 +138,7 @@ void Repairer::find_missing_blobs() {
 
 void Repairer::schedule_next_batch(Duration start_time) {
   const Duration busy_time = environment_.get_monotonic_time() - start_time;
-  environment_.set_timer(std::min(kIdleFactor * busy_time, kMaxIdleTime), [this] { fetch_next_batch(); });
+  environment_.set_timer(std::min(busy_time, kMaxIdleTime), [this] { fetch_next_batch(); });
 }
 
 void Repairer::fetch_next_batch() {

@@ -1,0 +1,92 @@
+"""Stores and consensus members recover from lost and corrupt disks without an operator."""
+
+import random
+import re
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from .harness import wait_until
+
+
+def get_data_directory(cluster, name):
+    return next(Path(node["data_dir"]) for node in cluster.read_cluster_file()["nodes"] if node["name"] == name)
+
+
+def corrupt_files(directory):
+    """Overwrite 100 random bytes in the first megabyte of every file."""
+    generator = random.Random(0)
+    for path in sorted(directory.rglob("*")):
+        if path.is_file() and (size := min(path.stat().st_size, 1 << 20)):
+            with path.open("r+b") as file:
+                for _ in range(100):
+                    file.seek(generator.randrange(size))
+                    file.write(generator.randbytes(1))
+
+
+def restart_with_disk_fault(cluster, name, inject_fault):
+    cluster.signal_node(name, signal.SIGSTOP)
+    inject_fault(get_data_directory(cluster, name))
+    cluster.kill_node(name)
+
+
+def wait_until_synchronized(cluster):
+    def count_synchronized_stores():
+        return cluster.send_request("GET", "/v1/status").json()["redundancy"]["synchronized_store_count"]
+
+    wait_until(lambda: count_synchronized_stores() == 3, "all stores are synchronized")
+
+
+def read_next_hits(cluster, replay, count):
+    estimates = {}
+    for _ in range(count):
+        line = replay.stdout.readline()
+        assert (match := re.search(r"snapshot (\d+) +hit", line)), line
+        estimates[match[1]] = cluster.read_estimate(match[1]).content
+    return estimates
+
+
+def assert_estimates_are_on_disk(cluster, expected):
+    cluster.kill_all_processes()
+    cluster.start_process()
+    cluster.wait_until_ready()
+    assert {snapshot_id: cluster.read_estimate(snapshot_id).content for snapshot_id in expected} == expected
+
+
+def test_destroying_every_store_disk_in_turn_loses_nothing(cluster):
+    with cluster.start_replay("--switch-every", 2) as replay:
+        acknowledged = read_next_hits(cluster, replay, 2)
+        for name in ("store-0", "store-1", "store-2"):
+            restart_with_disk_fault(cluster, name, shutil.rmtree)
+            acknowledged |= read_next_hits(cluster, replay, 1)
+            wait_until_synchronized(cluster)
+    assert_estimates_are_on_disk(cluster, acknowledged)
+
+
+@pytest.mark.parametrize("inject_fault", [shutil.rmtree, corrupt_files])
+def test_crash_of_everything_with_one_faulty_machine_loses_nothing(cluster, inject_fault):
+    with cluster.start_replay() as replay:
+        acknowledged = read_next_hits(cluster, replay, 2)
+        cluster.kill_all_processes()
+    for name in ("store-0", "consensus-0"):
+        inject_fault(get_data_directory(cluster, name))
+    assert_estimates_are_on_disk(cluster, acknowledged)
+    cluster.publish_snapshots(1)
+    wait_until_synchronized(cluster)
+
+
+def test_operator_continues_without_an_unreachable_member(cluster, run_gridse):
+    def continue_without(name):
+        data_directory = get_data_directory(cluster, "consensus-1")
+        return run_gridse("consensus", "continue-without", name, "--data-dir", data_directory, check=False)
+
+    cluster.signal_node("consensus-0", signal.SIGSTOP)
+    cluster.kill_node("consensus-1")
+    assert "not accepted" in continue_without("consensus-9").stderr
+    assert not cluster.is_ready()
+
+    assert continue_without("consensus-0").returncode == 0
+    cluster.wait_until_ready()
+    cluster.publish_snapshots(1)
