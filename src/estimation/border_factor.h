@@ -48,7 +48,12 @@ struct BorderFactor {
   // Measurements on the border buses that are not in the rows, so that the receiver can test them.
   MeasurementSet deferred;
   std::vector<IslandFragment> islands;  // in a feeder's factor only
+  bool has_model_error = false;         // its rejections point to a wrong switch state
 
+  // Whether its rows are mostly zero injections, as a substation's are.
+  [[nodiscard]] bool is_mostly_constraints() const {
+    return std::ranges::all_of(parts, [&](const Part& part) { return part.reading_count < bus_ids.size(); });
+  }
   [[nodiscard]] std::size_t get_unknown_count() const { return kUnknownsPerBus * bus_ids.size(); }
   [[nodiscard]] MatrixView<const double> get_rows(bool is_damped = false) const {
     const std::vector<double>& entries = is_damped && !damped_rows.empty() ? damped_rows : rows;
@@ -91,6 +96,8 @@ struct Correction {
   std::vector<double> steps;            // the linear solution in the factor's unknowns, for residual tests
   std::vector<double> covariance_root;  // square and row-major; covariance = U' U
   std::vector<Verdict> verdicts;        // one per deferred measurement
+  // A feeder that shares a bus with this one contradicts the rest of the network, or its own switch states.
+  bool has_suspect_neighbor = false;
 };
 
 }  // namespace gridse::estimation

@@ -43,6 +43,9 @@ Part decode_part(const wire::Part& message) {
 
 void encode_measurement(const MeasurementSet& set, const Measurement& item, wire::Measurement& message) {
   message.set_kind(static_cast<std::uint32_t>(item.kind));
+  message.set_path_impedance(item.path_impedance);
+  message.set_is_outsized(item.is_outsized);
+  message.set_is_at_open_branch(item.is_at_open_branch);
   append_complex(message.mutable_value(), item.value);
   message.mutable_weights()->Assign(item.weights.begin(), item.weights.end());
   for (const Term& term : set.get_terms(item)) {
@@ -71,8 +74,11 @@ void decode_measurement(const wire::Measurement& message, BorderFactor& factor) 
   }
   const Complex weights = get_complex(message.weights(), 0);
   const Measurement item{.kind = static_cast<MeasurementKind>(message.kind()),
+                         .is_outsized = message.is_outsized(),
+                         .is_at_open_branch = message.is_at_open_branch(),
                          .value = get_complex(message.value(), 0),
-                         .weights = {weights.real(), weights.imag()}};
+                         .weights = {weights.real(), weights.imag()},
+                         .path_impedance = message.path_impedance()};
   require_consistent(item.get_row_count() == 1 ? terms.size() == 1 : !terms.empty(), "term_buses");
   factor.deferred.append_measurement(item, terms, contributions);
 }
@@ -81,6 +87,7 @@ void decode_measurement(const wire::Measurement& message, BorderFactor& factor) 
 
 std::string encode_factor(const BorderFactor& factor) {
   wire::BorderFactor message;
+  message.set_has_model_error(factor.has_model_error);
   message.mutable_bus_ids()->Assign(factor.bus_ids.begin(), factor.bus_ids.end());
   for (const Complex voltage : factor.voltages) append_complex(message.mutable_voltages(), voltage);
   for (const Complex voltage : factor.start_voltages) append_complex(message.mutable_start_voltages(), voltage);
@@ -110,7 +117,8 @@ BorderFactor decode_factor(std::string_view bytes) {
                       .bus_fragments = {message.bus_fragments().begin(), message.bus_fragments().end()},
                       .bus_parts = {message.bus_parts().begin(), message.bus_parts().end()},
                       .rows = {message.rows().begin(), message.rows().end()},
-                      .damped_rows = {message.damped_rows().begin(), message.damped_rows().end()}};
+                      .damped_rows = {message.damped_rows().begin(), message.damped_rows().end()},
+                      .has_model_error = message.has_model_error()};
   std::ranges::transform(message.parts(), std::back_inserter(factor.parts), decode_part);
   std::ranges::transform(message.fragments(), std::back_inserter(factor.fragments), decode_part);
   require_consistent(factor.bus_parts.size() == factor.bus_ids.size(), "bus_parts");
@@ -139,6 +147,7 @@ BorderFactor decode_factor(std::string_view bytes) {
 
 std::string encode_correction(const Correction& correction) {
   wire::Correction message;
+  message.set_has_suspect_neighbor(correction.has_suspect_neighbor);
   for (const BusSolution& bus : correction.buses) {
     wire::BusSolution& entry = *message.add_buses();
     entry.set_voltage_real(bus.voltage.real());
@@ -166,7 +175,8 @@ std::string encode_correction(const Correction& correction) {
 Correction decode_correction(std::string_view bytes) {
   const auto message = parse_message<wire::Correction>(bytes);
   Correction correction{.steps = {message.steps().begin(), message.steps().end()},
-                        .covariance_root = {message.covariance_root().begin(), message.covariance_root().end()}};
+                        .covariance_root = {message.covariance_root().begin(), message.covariance_root().end()},
+                        .has_suspect_neighbor = message.has_suspect_neighbor()};
   for (const wire::BusSolution& entry : message.buses()) {
     correction.buses.push_back({Complex(entry.voltage_real(), entry.voltage_imaginary()), entry.magnitude_sigma(),
                                 entry.angle_sigma(), Residue{entry.null_magnitude()}, Residue{entry.null_angle()},

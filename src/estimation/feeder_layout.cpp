@@ -91,8 +91,10 @@ FeederLayout::FeederLayout(const grid::FeederPlan& plan) {
       fragments.push_back(trace_fragment(vertices, root, static_cast<Index>(fragments.size())));
     }
   }
+  vertex_count = static_cast<Index>(vertices.size());
   for (const std::vector<Index>& indices : zone_vertices) {
     Zone& zone = zones.emplace_back();
+    zone.vertices = indices;
     for (const Index index : indices) {
       zone.bus_ids.push_back(vertices[index].bus.id);
       zone.nominal_voltages.push_back(vertices[index].voltage);

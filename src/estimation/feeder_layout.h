@@ -14,12 +14,14 @@ struct FeederLayout {
 
   struct Zone {
     std::vector<Id> bus_ids;
+    std::vector<Index> vertices;  // each bus's index among the feeder's distinct buses
     // The flat start: the voltages without load, with the transformers' ratios and shifts.
     std::vector<Complex> nominal_voltages;
     std::vector<Index> bus_fragments;
     std::vector<double> path_impedances;  // to the fragment's root, in pu
   };
   std::vector<Zone> zones;
+  Index vertex_count = 0;
   std::vector<IslandFragment> fragments;  // has_phasor is false
   // The buses that the substation coordinator solves: those shared with other feeders, and the angle references.
   std::unordered_set<Id> border_ids;

@@ -26,29 +26,29 @@ Level stack_factors(const FeederModel& model, std::span<const std::shared_ptr<co
   return {std::move(problem), model.border_tree};
 }
 
-void stack_measurements(const FeederModel& model, std::span<const ChiSquare> disagreements, FeederPass& pass) {
+}  // namespace
+
+JoinedProblem join_measurements(const FeederModel& model, std::span<const ZoneMeasurements> zones) {
   ProblemBuilder builder;
+  JoinedProblem joined;
   Index measurement_count = 0;
-  for (const auto& zone : pass.zones) {
-    const Problem& own = zone->level.get_problem();
-    pass.joined_zones.push_back({builder.add_measurements(own.bus_ids, own.measurements), measurement_count,
-                                 disagreements[pass.joined_zones.size()]});
-    measurement_count += own.measurements.items.size();
+  for (const auto [zone_index, measurements] : zones) {
+    joined.zones.push_back(
+        {builder.add_measurements(model.layout.zones[zone_index].bus_ids, *measurements), measurement_count});
+    measurement_count += measurements->items.size();
   }
-  Problem problem = builder.take_problem();
-  for (std::size_t zone = 0; zone < pass.zones.size(); ++zone) {
-    const FeederLayout::Zone& layout = model.layout.zones[pass.zones[zone]->zone_index];
+  joined.problem = builder.take_problem();
+  for (std::size_t zone = 0; zone < zones.size(); ++zone) {
+    const FeederLayout::Zone& layout = model.layout.zones[zones[zone].zone_index];
     for (std::size_t bus = 0; bus < layout.bus_ids.size(); ++bus) {
-      problem.voltages[pass.joined_zones[zone].buses[bus]] = layout.nominal_voltages[bus];
-      problem.bus_fragments[pass.joined_zones[zone].buses[bus]] = layout.bus_fragments[bus];
+      joined.problem.voltages[joined.zones[zone].buses[bus]] = layout.nominal_voltages[bus];
+      joined.problem.bus_fragments[joined.zones[zone].buses[bus]] = layout.bus_fragments[bus];
     }
   }
-  mark_feeder_border(model, problem);
-  fit_voltages_to_readings(problem);
-  pass.level = Level(std::move(problem), model.joined_tree);
+  mark_feeder_border(model, joined.problem);
+  fit_voltages_to_readings(joined.problem);
+  return joined;
 }
-
-}  // namespace
 
 FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr<const ZonePass>> zones) {
   FeederPass pass{.level = stack_factors(model, zones)};
@@ -56,15 +56,19 @@ FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr
   bool is_consistent =
       estimate_level(pass.level, model.select_policy(RejectionPolicy::kCertain)) == Consistency::kConsistent;
   const Posterior posterior = Posterior::solve_locally(pass.level);
-  std::vector<ChiSquare> disagreements;
+  std::vector<ChiSquare>& disagreements = pass.disagreements;
+  std::vector<ZoneMeasurements> measurements;
   for (const auto& zone : pass.zones) {
     disagreements.push_back(posterior.compute_child_disagreement(disagreements.size()));
+    measurements.push_back({zone->zone_index, &zone->level.get_problem().measurements});
     const bool is_final = zone->factor.bus_ids.empty();
     if (!is_final && zone->consistency != Consistency::kConsistent) is_consistent = false;
     if (model.options.reject_bad_data && disagreements.back().exceeds(kJoinSigmaCount)) is_consistent = false;
   }
   if (!is_consistent) {
-    stack_measurements(model, disagreements, pass);
+    JoinedProblem joined = join_measurements(model, measurements);
+    pass.level = Level(std::move(joined.problem), model.joined_tree);
+    pass.joined_zones = std::move(joined.zones);
     estimate_level(pass.level, model.select_policy(RejectionPolicy::kMostLikely));
   }
   pass.factor = pass.level.build_factor();

@@ -11,13 +11,26 @@ namespace gridse::estimation {
 struct JoinedZone {
   std::vector<Index> buses;  // the coordinator's index of each of the zone's buses
   Index first_measurement = 0;
-  ChiSquare disagreement;  // of its factor with the other zones' factors
 };
+
+struct ZoneMeasurements {
+  Index zone_index = 0;
+  const MeasurementSet* measurements = nullptr;
+};
+
+struct JoinedProblem {
+  Problem problem;
+  std::vector<JoinedZone> zones;
+};
+
+// Returns the feeder's problem over all these measurements, at its start point.
+JoinedProblem join_measurements(const FeederModel& model, std::span<const ZoneMeasurements> zones);
 
 struct FeederPass {
   std::vector<std::shared_ptr<const ZonePass>> zones;  // those that arrived
   Level level;
   std::vector<JoinedZone> joined_zones;  // empty if the level holds the zones' factors
+  std::vector<ChiSquare> disagreements;  // of each zone's factor with the other zones' factors
   BorderFactor factor;
 };
 

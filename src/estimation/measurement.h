@@ -59,8 +59,10 @@ struct Contribution {
 struct Measurement {
   MeasurementKind kind = MeasurementKind::kMagnitude;
   MeasurementState state = MeasurementState::kActive;
-  // Lies on a border between feeders, where only the substation coordinator sees the readings that check it.
-  bool is_on_feeder_border = false;
+  // Only the substation coordinator sees the readings that check it.
+  bool needs_substation = false;
+  // So unlike its neighbors that it is left out until the substation coordinator has found it consistent.
+  bool is_outsized = false;
   // An injection at a bus where a branch with an open end is attached.
   bool is_at_open_branch = false;
   FaultCause cause = FaultCause::kSensor;

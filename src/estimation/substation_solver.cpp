@@ -10,6 +10,9 @@
 namespace gridse::estimation {
 namespace {
 
+// Stricter than kSuspectSigmaCount, because one busbar makes a whole substation suspect.
+constexpr double kSpreadSigmaCount = 5.5;
+constexpr double kSmallestRatioError = 0.002;
 constexpr RefinementOptions kBorderRefinement{.tolerance = 1e-9, .iteration_limit = 12};
 
 // Returns the reference buses of the islands without a phasor. Fragments that end at a missing feeder may be joined
@@ -42,6 +45,38 @@ std::unordered_set<Id> find_reference_buses(std::span<const BorderFactor* const>
   return references;
 }
 
+// Whether a rejected flow differs from the estimate by what a wrong tap would drive through its branch: a voltage in
+// phase with the bus's.
+bool indicates_wrong_ratio(const Problem& problem, const Measurement& item) {
+  const auto terms = problem.measurements.get_terms(item);
+  if (item.state != MeasurementState::kRejected || item.kind != MeasurementKind::kPower || item.path_impedance > 0)
+    return false;
+  const Complex voltage = std::conj(compute_residual(item, terms, problem.voltages)) / terms[0].admittance;
+  return std::abs(voltage.real()) > std::max(kSmallestRatioError, 3 * std::abs(voltage.imag()));
+}
+
+void mark_suspect_neighbors(const Problem& problem, std::span<Correction> corrections) {
+  std::vector<bool> is_suspect(problem.bus_ids.size());
+  for (const Measurement& item : problem.measurements.items) {
+    if (item.cause == FaultCause::kClosedSwitch) is_suspect[problem.measurements.get_bus(item)] = true;
+  }
+  for (std::size_t index = 0; index < corrections.size(); ++index) {
+    const ChildFactor& child = problem.children[index];
+    const bool has_wrong_ratio = std::ranges::any_of(
+        std::span(problem.measurements.items).subspan(child.first_measurement, child.factor->deferred.items.size()),
+        [&](const Measurement& item) { return indicates_wrong_ratio(problem, item); });
+    if (has_wrong_ratio || child.factor->has_model_error || child.weight < 1 ||
+        compute_disagreement(child.factor->get_rows(), corrections[index]).exceeds(kSpreadSigmaCount)) {
+      for (const Index bus : child.buses) is_suspect[bus] = true;
+    }
+  }
+  for (std::size_t index = 0; index < corrections.size(); ++index) {
+    // A busbar alone joins feeders that hardly affect each other. A tie or a feeder's head joins two buses.
+    corrections[index].has_suspect_neighbor =
+        std::ranges::count_if(problem.children[index].buses, [&](Index bus) { return is_suspect[bus]; }) >= 2;
+  }
+}
+
 }  // namespace
 
 std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors,
@@ -55,6 +90,9 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
   }
   join_child_voltages(problem);
   defer_measurements(problem);
+  for (Measurement& item : problem.measurements.items) {
+    if (item.is_outsized) item.state = MeasurementState::kRejected;
+  }
   fit_voltages_to_readings(problem);
 
   thread_local EliminationTreeCache cache;
@@ -62,7 +100,9 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
   estimate_level(level, options.reject_bad_data ? RejectionPolicy::kMostLikely : RejectionPolicy::kNone);
   level.refine_voltages({}, kBorderRefinement);
   level.eliminate_undamped();
-  return solve_level(level, {}).corrections;
+  std::vector<Correction> corrections = solve_level(level, {}).corrections;
+  mark_suspect_neighbors(level.get_problem(), corrections);
+  return corrections;
 }
 
 }  // namespace gridse::estimation

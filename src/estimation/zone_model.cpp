@@ -2,6 +2,8 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "estimation/median.h"
+
 namespace gridse::estimation {
 namespace {
 
@@ -15,6 +17,9 @@ constexpr double kHighestPlausibleVoltage = 1.4;
 // These limits hold even when bad data is kept, because larger values overflow the arithmetic of other zones.
 constexpr double kVoltageRatioLimit = 10;
 constexpr double kFlowLimit = 1e7;
+// An outsized injection is this many times the zone's median, counted in sigmas, and drops this voltage by itself.
+constexpr double kOutsizedRatio = 100;
+constexpr double kOutsizedVoltageDrop = 0.003;
 
 double compute_weight(double variance) { return std::min(1 / std::sqrt(variance), kConstraintWeight); }
 
@@ -84,6 +89,26 @@ bool is_plausible(const Measurement& item, const EstimatorOptions& options) {
          item.value.real() < (options.reject_bad_data ? kHighestPlausibleVoltage : kVoltageRatioLimit);
 }
 
+// A load read in kW as W looks plausible to its feeder if a tie could supply it, and would ruin the linearization.
+void mark_outsized_injections(MeasurementSet& set) {
+  const auto count_sigmas = [](const Measurement& item) { return compute_magnitude(item.value) * item.weights[0]; };
+  const auto is_injection = [](const Measurement& item) {
+    return item.is_active() && item.kind == MeasurementKind::kPower && item.path_impedance > 0;
+  };
+  std::vector<double> sizes;
+  for (const Measurement& item : set.items) {
+    if (is_injection(item)) sizes.push_back(std::max(1.0, count_sigmas(item)));
+  }
+  if (sizes.empty()) return;
+  const double limit = kOutsizedRatio * compute_median(sizes);
+  for (Measurement& item : set.items) {
+    if (is_injection(item) && count_sigmas(item) > limit &&
+        compute_magnitude(item.value) * item.path_impedance > kOutsizedVoltageDrop) {
+      item.is_outsized = item.needs_substation = true;
+    }
+  }
+}
+
 IndexLists flatten_lists(std::span<const std::vector<Index>> lists) {
   IndexLists flat;
   for (const std::vector<Index>& list : lists) flat.append_list(list);
@@ -92,12 +117,13 @@ IndexLists flatten_lists(std::span<const std::vector<Index>> lists) {
 
 }  // namespace
 
-ZoneModel::ZoneModel(const grid::ZonePlan& plan, std::vector<double> path_impedances)
+ZoneModel::ZoneModel(const grid::ZonePlan& plan, const FeederLayout& layout, Index zone_index)
     : plan_(&plan),
-      path_impedances_(std::move(path_impedances)),
+      path_impedances_(layout.zones[zone_index].path_impedances),
       has_open_branch_(plan.buses.size()),
-      is_busbar_zone_(2 * std::ranges::count(plan.buses, grid::BusScope::kSubstation, &grid::PlanBus::scope) >
-                      std::ssize(plan.buses)) {
+      is_busbar_zone_(2 * layout.border_ids.size() > layout.vertex_count),
+      has_tie_(std::ranges::any_of(layout.fragments,
+                                   [](const IslandFragment& fragment) { return fragment.overlap_buses.size() > 1; })) {
   std::vector<std::vector<Term>> terms(plan.buses.size());
   for (Index bus = 0; bus < terms.size(); ++bus) terms[bus].push_back({.bus = bus});
   for (const grid::PlanBranch& branch : plan.branches) {
@@ -229,6 +255,12 @@ void ZoneModel::append_flow(Index sensor, const Reading& reading, MeasurementSet
   append_reading(kind, reading, terms, std::array{Contribution{sensor, get_usable_value(reading)}}, set);
 }
 
+bool ZoneModel::needs_substation(const Measurement& item, std::span<const Term> terms) const {
+  const auto is_shared = [&](const Term& term) { return plan_->buses[term.bus].scope == grid::BusScope::kSubstation; };
+  if (item.is_constraint() || !is_shared(terms[0])) return false;
+  return is_busbar_zone_ || item.get_row_count() == 1 || (has_tie_ && std::ranges::all_of(terms, is_shared));
+}
+
 MeasurementSet ZoneModel::build_measurements(std::span<const Reading> readings, const EstimatorOptions& options) const {
   MeasurementSet set;
   set.items.reserve(readings.size() + plan_->owned_bus_count);
@@ -248,13 +280,12 @@ MeasurementSet ZoneModel::build_measurements(std::span<const Reading> readings, 
 
   bool was_plausible = true;
   for (Measurement& item : set.items) {
-    const Index bus = set.get_bus(item);
-    item.is_on_feeder_border = !item.is_constraint() && (is_busbar_zone_ || item.get_row_count() == 1) &&
-                               bus < plan_->owned_bus_count && plan_->buses[bus].scope == grid::BusScope::kSubstation;
+    item.needs_substation = needs_substation(item, set.get_terms(item));
     // An angle follows its magnitude, and shares its verdict.
     if (item.kind != MeasurementKind::kAngle) was_plausible = is_plausible(item, options);
     if (!was_plausible && item.is_active()) item.state = MeasurementState::kImplausible;
   }
+  if (options.reject_bad_data) mark_outsized_injections(set);
   return set;
 }
 

@@ -2,7 +2,7 @@
 
 // Turns a zone's readings into measurements on its buses, by power-grid-model's rules for combining sensors.
 
-#include "estimation/measurement.h"
+#include "estimation/feeder_layout.h"
 #include "estimation/options.h"
 #include "grid/plan.h"
 #include "grid/reading.h"
@@ -12,13 +12,14 @@ namespace gridse::estimation {
 class ZoneModel {
  public:
   // The plan must outlive the model.
-  ZoneModel(const grid::ZonePlan& plan, std::vector<double> path_impedances);
+  ZoneModel(const grid::ZonePlan& plan, const FeederLayout& layout, Index zone_index);
 
   // `readings` has one entry per sensor of the plan.
   [[nodiscard]] MeasurementSet build_measurements(std::span<const grid::Reading> readings,
                                                   const EstimatorOptions& options) const;
 
  private:
+  [[nodiscard]] bool needs_substation(const Measurement& item, std::span<const Term> terms) const;
   void append_voltages(Index bus, std::span<const grid::Reading> readings, bool combine, MeasurementSet& set) const;
   void append_injections(Index bus, std::span<const grid::Reading> readings, MeasurementSet& set) const;
   void append_flow(Index sensor, const grid::Reading& reading, MeasurementSet& set) const;
@@ -36,8 +37,10 @@ class ZoneModel {
   IndexLists appliance_sensors_;
   // On closed branches and connected shunts.
   std::vector<Index> flow_sensors_;
-  // Most of its buses are shared with other feeders, so it cannot check its own flows.
+  // Most of its feeder's buses are shared with other feeders, so it cannot check its own flows.
   bool is_busbar_zone_ = false;
+  // Its feeder has a closed tie, so the feeder's injections cannot check the flow at its head.
+  bool has_tie_ = false;
 };
 
 }  // namespace gridse::estimation

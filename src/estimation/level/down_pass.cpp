@@ -107,6 +107,11 @@ std::vector<Verdict> judge_measurements(const Level& level, const Correction& co
                          .residual_variances = {statistics.covariance(0, 0), statistics.covariance(1, 1)},
                          .linear_cost = statistics.residuals.squaredNorm(),
                          .chi_square = statistics.compute_chi_square()};
+      // Differences between linearization points make it seem that flows check a part's only voltage reading.
+      const Problem& problem = level.get_problem();
+      const Part& part = problem.parts[problem.bus_parts[problem.measurements.get_bus(item)]];
+      if (item.kind == MeasurementKind::kMagnitude && part.magnitude_count == 1)
+        verdicts[index].residual_variances = {};
     }
   }
   return verdicts;

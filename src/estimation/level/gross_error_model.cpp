@@ -10,6 +10,7 @@ constexpr double kFaultRatioProbability = 0.1;
 // A working sensor almost never reads exactly zero.
 constexpr double kZeroReadingOdds = 100;
 constexpr double kSmallestGrossErrorSigmas = 20;
+constexpr double kUnexplainedErrorMultiple = 6;
 constexpr double kTypicalVoltageError = 0.1;  // pu or rad
 
 // Any other error is normal, with one of these multiples of the typical error as its standard deviation.
@@ -45,6 +46,15 @@ class Mixture {
 };
 
 }  // namespace
+
+bool is_unexplained_error(const Measurement& item, Complex error) {
+  const double size = compute_magnitude(error);
+  const double typical_error =
+      std::max(compute_magnitude(item.value), kSmallestGrossErrorSigmas / std::ranges::max(item.weights));
+  const auto is_matched = [&](double ratio) { return compute_magnitude(error - (1 - ratio) * item.value) < size / 2; };
+  return size * item.path_impedance > kHarmlessVoltageChange && size > kUnexplainedErrorMultiple * typical_error &&
+         std::ranges::none_of(kFaultRatios, is_matched);
+}
 
 FaultAssessment assess_fault(const Measurement& item, std::span<const Contribution> contributions,
                              const ResidualStatistics& statistics, double variance_scale) {

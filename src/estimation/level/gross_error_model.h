@@ -13,6 +13,12 @@ namespace gridse::estimation {
 // Ratios of the true value to the reading under common wiring and scaling faults.
 inline constexpr std::array<double, 5> kFaultRatios{-1, std::numbers::sqrt3, std::numbers::inv_sqrt3, 1e-3, 1e3};
 
+// An injection's error that moves no voltage by this much, in pu, is harmless whatever its cause.
+inline constexpr double kHarmlessVoltageChange = 0.003;
+
+// Whether an injection's error is harmful, and larger than any fault of its sensor would make it.
+bool is_unexplained_error(const Measurement& item, Complex error);
+
 struct FaultAssessment {
   // The logarithm of the likelihood ratio of "this measurement is wrong" to "none is", up to a common constant.
   double score = 0;

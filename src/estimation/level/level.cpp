@@ -1,5 +1,7 @@
 #include "estimation/level/level.h"
 
+#include <numeric>
+
 #include "estimation/level/frame_alignment.h"
 
 namespace gridse::estimation {
@@ -12,6 +14,7 @@ constexpr double kMaximumDampingSigmaPerBus = 0.1;
 // The voltage drop that one unmeasured injection causes at the linearization point, and that one step of it adds.
 constexpr double kStartInjectionSigma = 0.02;
 constexpr double kInjectionStepSigma = 0.1;
+constexpr double kWeakenedConstraintSigma = 0.01;
 constexpr double kPlausibilitySigma = 0.3;
 // A step below this size leaves an error of about its square times the voltage drop.
 constexpr double kLinearizationTolerance = 5e-3;
@@ -32,6 +35,23 @@ double compute_damping_weight(std::size_t bus_count) {
 bool is_unmeasured_injection(const Measurement& item) {
   return item.path_impedance > 0 &&
          (item.is_active() ? std::ranges::min(item.weights) == 0 : item.state != MeasurementState::kDeferred);
+}
+
+// Constraints are so heavy that they survive the weight. If the child has nothing else, they are what is wrong.
+void weaken_rows(const ChildFactor& child, MatrixView<double> rows) {
+  for (std::size_t index = 0; index < rows.row_count; ++index) {
+    const std::span row(rows[index], rows.column_count);
+    const double norm = std::sqrt(std::inner_product(row.begin(), row.end() - 1, row.begin(), 0.0));
+    const double weight =
+        child.factor->is_mostly_constraints() ? 1 / (1 + (kWeakenedConstraintSigma * norm)) : child.weight;
+    for (double& entry : row) entry *= weight;
+  }
+}
+
+bool has_model_error(const MeasurementSet& measurements) {
+  const auto rejected_count = std::ranges::count(measurements.items, MeasurementState::kRejected, &Measurement::state);
+  return rejected_count > 2 + (std::ssize(measurements.items) / 8) ||
+         std::ranges::count(measurements.items, FaultCause::kClosedSwitch, &Measurement::cause) > 0;
 }
 
 double compute_distance(std::span<const Complex> first, std::span<const Complex> second) {
@@ -76,9 +96,14 @@ void Level::set_measurement_weight(std::size_t index, double weight) {
   problem_.measurements.items[index].weights.fill(weight);
 }
 
-void Level::set_child_active(std::size_t child, bool is_active) {
-  is_block_active_[get_child_block(child)] = is_active;
-  is_rank_current_ = false;
+void Level::set_child_weight(std::size_t child, double weight) { problem_.children[child].weight = weight; }
+
+void Level::defer_to_parent(std::span<const std::size_t> indices) {
+  for (const std::size_t index : indices) problem_.measurements.items[index].needs_substation = true;
+  problem_.voltages = start_voltages_;
+  defer_measurements(problem_);
+  EliminationTreeCache cache;
+  *this = Level(std::move(problem_), cache);
 }
 
 bool Level::has_damped_children() const {
@@ -112,8 +137,9 @@ std::vector<bool> Level::linearize_blocks(Linearization linearization, const Dam
   }
   for (const ChildFactor& child : problem_.children) {
     const auto rows = child.factor->get_rows(damping.injection_weight > 0);
-    FrameAlignment(*child.factor, child.buses, problem_.voltages)
-        .linearize_factor(rows, linearization, blocks.append_matrix(rows.row_count, rows.column_count));
+    const auto block = blocks.append_matrix(rows.row_count, rows.column_count);
+    FrameAlignment(*child.factor, child.buses, problem_.voltages).linearize_factor(rows, linearization, block);
+    if (child.weight < 1) weaken_rows(child, block);
   }
   return is_active;
 }
@@ -223,7 +249,7 @@ void Level::relinearize(std::vector<Complex> voltages, std::span<const BorderFac
 }
 
 BorderFactor Level::build_factor() const {
-  BorderFactor factor;
+  BorderFactor factor{.has_model_error = has_model_error(problem_.measurements)};
   std::vector<Index> border_positions(problem_.bus_ids.size());
   std::unordered_map<Index, Index> part_indices;
   std::unordered_map<Index, Index> fragment_indices;

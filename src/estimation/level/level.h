@@ -34,7 +34,9 @@ class Level {
 
   void set_measurement_state(std::size_t index, MeasurementState state, FaultCause cause = FaultCause::kSensor);
   void set_measurement_weight(std::size_t index, double weight);
-  void set_child_active(std::size_t child, bool is_active);
+  void set_child_weight(std::size_t child, double weight);
+  // Defers more measurements, which adds border buses, and returns to the start point.
+  void defer_to_parent(std::span<const std::size_t> indices);
 
   // Selects the linearization point by damped Gauss-Newton steps from the start point.
   // Returns false, and stays at the start point, if the steps reach no plausible voltages.

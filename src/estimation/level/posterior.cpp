@@ -91,33 +91,38 @@ ResidualStatistics Posterior::compute_residual_statistics(std::size_t measuremen
   return statistics;
 }
 
+Correction Posterior::select_block_solution(std::size_t block) const {
+  const EliminationTree& tree = level_->get_tree();
+  const auto buses = tree.pattern.block_buses[block];
+  const std::size_t size = kUnknownsPerBus * buses.size();
+  Correction solution{.steps = std::vector<double>(size), .covariance_root = std::vector<double>(size * size)};
+  for (std::size_t column = 0; column < size; ++column) solution.steps[column] = steps_[get_unknown(buses, column)];
+  select_covariance_root(get_root(tree.block_fronts[block]), tree.positions_in_front[block],
+                         {solution.covariance_root.data(), size, size});
+  return solution;
+}
+
 Correction Posterior::build_child_correction(std::size_t child) const {
   const ChildFactor& entry = level_->get_problem().children[child];
   const FrameAlignment alignment(*entry.factor, entry.buses, level_->get_problem().voltages);
-  const std::size_t size = entry.factor->get_unknown_count();
-  Correction correction{.steps = std::vector<double>(size), .covariance_root = std::vector<double>(size * size)};
-  for (std::size_t column = 0; column < size; ++column) {
-    correction.steps[column] = steps_[get_unknown(entry.buses, column)];
-  }
+  Correction correction = select_block_solution(level_->get_child_block(child));
   alignment.transform_step(correction.steps);
-
-  const EliminationTree& tree = level_->get_tree();
-  const std::size_t block = level_->get_child_block(child);
-  const MatrixView<double> root{correction.covariance_root.data(), size, size};
-  select_covariance_root(get_root(tree.block_fronts[block]), tree.positions_in_front[block], root);
-  for (std::size_t row = 0; row < size; ++row) alignment.transform_direction({root[row], size});
+  const std::size_t size = correction.steps.size();
+  for (std::size_t row = 0; row < size; ++row)
+    alignment.transform_direction({&correction.covariance_root[row * size], size});
   return correction;
 }
 
 ChiSquare Posterior::compute_child_disagreement(std::size_t child) const {
-  return compute_disagreement(*level_->get_problem().children[child].factor, build_child_correction(child));
+  const std::size_t block = level_->get_child_block(child);
+  return compute_disagreement(level_->get_block(block), select_block_solution(block));
 }
 
-ChiSquare compute_disagreement(const BorderFactor& factor, const Correction& correction) {
-  const auto size = static_cast<Eigen::Index>(factor.get_unknown_count());
-  const auto row_count = static_cast<Eigen::Index>(factor.get_rows().row_count);
+ChiSquare compute_disagreement(MatrixView<const double> factor_rows, const Correction& correction) {
+  const auto size = std::ssize(correction.steps);
+  const auto row_count = static_cast<Eigen::Index>(factor_rows.row_count);
   if (row_count == 0) return {};
-  const RowMajorMap rows(factor.rows.data(), row_count, size + 1);
+  const RowMajorMap rows(factor_rows.data, row_count, size + 1);
   // Coefficient-wise products, because the blocking of Eigen's general product depends on the CPU's cache sizes.
   const Eigen::MatrixXd responses =
       rows.leftCols(size).lazyProduct(RowMajorMap(correction.covariance_root.data(), size, size).transpose());

@@ -49,6 +49,7 @@ class Posterior {
   [[nodiscard]] Correction build_child_correction(std::size_t child) const;
 
  private:
+  [[nodiscard]] Correction select_block_solution(std::size_t block) const;
   [[nodiscard]] MatrixView<const double> get_root(Index front) const;
 
   const Level* level_;
@@ -57,6 +58,6 @@ class Posterior {
 };
 
 // How far a factor is from what the rest of the network says about its buses, given the solution that includes it.
-ChiSquare compute_disagreement(const BorderFactor& factor, const Correction& correction);
+ChiSquare compute_disagreement(MatrixView<const double> factor_rows, const Correction& correction);
 
 }  // namespace gridse::estimation

@@ -109,7 +109,7 @@ void find_parts(Problem& problem) {
 void defer_measurements(Problem& problem) {
   const bool has_border = std::ranges::find(problem.is_border, true) != problem.is_border.end();
   for (Measurement& item : problem.measurements.items) {
-    if (has_border && item.is_active() && item.is_on_feeder_border) defer_measurement(problem, item);
+    if (has_border && item.is_active() && item.needs_substation) defer_measurement(problem, item);
   }
   find_parts(problem);
   std::vector<bool> part_has_border(problem.parts.size());

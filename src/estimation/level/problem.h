@@ -13,6 +13,7 @@ struct ChildFactor {
   const BorderFactor* factor = nullptr;
   std::vector<Index> buses;     // this problem's index of each of the factor's buses
   Index first_measurement = 0;  // where its deferred measurements begin in this problem's
+  double weight = 1;            // below 1 if it contradicts the others
 };
 
 struct Problem {

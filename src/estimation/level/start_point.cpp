@@ -2,6 +2,8 @@
 
 #include <numbers>
 
+#include "estimation/median.h"
+
 namespace gridse::estimation {
 namespace {
 
@@ -13,12 +15,6 @@ struct Evidence {
   std::vector<double> unchecked_scales;
   std::vector<double> rotations;
 };
-
-double compute_median(std::vector<double>& values) {
-  const auto middle = values.begin() + (std::ssize(values) / 2);
-  std::ranges::nth_element(values, middle);
-  return *middle;
-}
 
 double compute_circular_median(std::vector<double>& angles) {
   Complex sum;

@@ -1,7 +1,9 @@
 #include "estimation/report/feeder_report.h"
 
 #include "estimation/level/down_pass.h"
-#include "estimation/report/topology_diagnosis.h"
+#include "estimation/report/switch_diagnosis.h"
+#include "estimation/report/tap_diagnosis.h"
+#include "estimation/report/trial_diagnosis.h"
 
 namespace gridse::estimation {
 namespace {
@@ -34,34 +36,47 @@ FeederResult build_feeder_result(const FeederModel& model, const FeederPass& pas
   for (const grid::ZonePlan& zone : model.plan->zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
 
   const LevelSolution feeder = solve_level(pass.level, correction);
-  const ChiSquare feeder_disagreement = compute_disagreement(pass.factor, correction);
+  const ChiSquare feeder_disagreement = compute_disagreement(pass.factor.get_rows(), correction);
   const bool does_feeder_disagree = feeder_disagreement.exceeds(kSuspectSigmaCount);
-  // A wrong flow moves the voltages of the whole feeder, wherever the evidence for it is.
-  std::optional<Suspicion> feeder_suspicion;
-  if (does_feeder_disagree) feeder_suspicion = {SuspectReason::kBorderDisagreement};
+  FeederEvidence evidence(model.layout);
+  bool has_suspect_zone = false;
   for (std::size_t child = 0; child < pass.zones.size(); ++child) {
     const ZoneSolution solution = solve_zone(model, pass, feeder, child);
     ZoneResult& zone = result.zones[pass.zones[child]->zone_index] = build_zone_result(solution, model.options);
     double chi_square = 0;
     if (pass.joined_zones.empty()) {
-      const ChiSquare disagreement = compute_disagreement(pass.zones[child]->factor, feeder.corrections[child]);
+      const ChiSquare disagreement =
+          compute_disagreement(pass.zones[child]->factor.get_rows(), feeder.corrections[child]);
       if (disagreement.exceeds(kSuspectSigmaCount)) zone.suspicion = {SuspectReason::kBorderDisagreement};
       chi_square = disagreement.value;
     } else {
-      chi_square = std::max(pass.joined_zones[child].disagreement.value, feeder_disagreement.value);
+      chi_square = std::max(pass.disagreements[child].value, feeder_disagreement.value);
     }
     zone.border_disagreement_sigma = std::sqrt(limit_statistic(chi_square));
 
-    if (std::ranges::count(solution.verdicts, FaultCause::kUnclear, &Verdict::cause) > 0) {
-      merge_suspicion(feeder_suspicion, Suspicion{SuspectReason::kResiduals});
-    }
-    merge_suspicion(feeder_suspicion, find_closed_switch(solution));
-    if (does_feeder_disagree) merge_suspicion(feeder_suspicion, find_open_tie(solution, pass.factor));
-    merge_suspicion(zone.suspicion, find_wrong_energization(solution));
-    merge_suspicion(zone.suspicion, find_wrong_tap(solution, zone));
+    evidence.add_zone(solution, model.layout.zones[pass.zones[child]->zone_index].vertices);
+    has_suspect_zone = has_suspect_zone || zone.suspicion;
+  }
+
+  const bool is_unexplained =
+      has_rejection_cluster(evidence) ||
+      std::ranges::count(evidence.rejections, FaultCause::kUnclear, &FeederEvidence::Rejection::cause) > 0;
+  // A wrong flow moves the voltages of the whole feeder, wherever the evidence for it is.
+  std::optional<Suspicion> suspicion = find_wrong_energization(evidence);
+  merge_suspicion(
+      suspicion, find_wrong_tap(evidence, has_suspect_zone || does_feeder_disagree || correction.has_suspect_neighbor));
+  merge_suspicion(suspicion, find_closed_switch(evidence));
+  if (does_feeder_disagree) merge_suspicion(suspicion, find_open_tie(evidence, pass.factor));
+  if (does_feeder_disagree || correction.has_suspect_neighbor)
+    merge_suspicion(suspicion, Suspicion{SuspectReason::kBorderDisagreement});
+
+  if (is_unexplained) {
+    if (!suspicion || !suspicion->element_id)
+      merge_suspicion(suspicion, find_model_error_by_trial(model, pass, evidence));
+    merge_suspicion(suspicion, Suspicion{SuspectReason::kResiduals});
   }
   for (ZoneResult& zone : result.zones) {
-    if (zone.status == ZoneStatus::kFresh) merge_suspicion(zone.suspicion, feeder_suspicion);
+    if (zone.status != ZoneStatus::kStale) merge_suspicion(zone.suspicion, suspicion);
   }
   return result;
 }

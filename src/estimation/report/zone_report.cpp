@@ -8,6 +8,8 @@ namespace {
 
 // Below this residual variance, an error would have to exceed 4,000 sigma to be noticed.
 constexpr double kUncheckedVariance = 1e-6;
+// The relative error of a flow that one linearization may leave, however precise its sensor is.
+constexpr double kFlowTolerance = 0.01;
 // A kept measurement makes its zone suspect above this multiple of the rejection threshold.
 constexpr double kSuspectThresholdMultiple = 1.5;
 
@@ -80,6 +82,7 @@ void report_measurements(const ZoneSolution& solution, ZoneResult& result) {
     return reason == StatusReason::kNone || reason == StatusReason::kNoAngleReference;
   };
   double linear_cost = 0;
+  double linearization_cost = 0;
   bool has_failed_measurement = false;
   for (std::size_t index = 0; index < solution.verdicts.size(); ++index) {
     const Measurement& item = solution.measurements->items[index];
@@ -96,6 +99,9 @@ void report_measurements(const ZoneSolution& solution, ZoneResult& result) {
     const double distance = compute_magnitude({item.weights[0] * residual.real(), item.weights[1] * residual.imag()});
     result.cost += is_evaluable ? distance * distance : verdict.linear_cost;
     linear_cost += verdict.linear_cost;
+    const bool is_close =
+        item.get_row_count() == 2 && compute_magnitude(residual) < kFlowTolerance * compute_magnitude(item.value);
+    if (is_evaluable && !is_close) linearization_cost += distance * distance;
     const double variance = (item.weights[0] > 0 ? verdict.residual_variances[0] : 0) +
                             (item.weights[1] > 0 ? verdict.residual_variances[1] : 0);
     result.degrees_of_freedom += variance;
@@ -116,7 +122,7 @@ void report_measurements(const ZoneSolution& solution, ZoneResult& result) {
   const auto tolerated_cost = result.degrees_of_freedom + static_cast<double>(solution.verdicts.size());
   if (has_failed_measurement || ChiSquare{linear_cost, result.degrees_of_freedom}.exceeds(kSuspectSigmaCount)) {
     result.suspicion = {SuspectReason::kResiduals};
-  } else if (ChiSquare{result.cost, tolerated_cost}.exceeds(kSuspectSigmaCount)) {
+  } else if (ChiSquare{linearization_cost, tolerated_cost}.exceeds(kSuspectSigmaCount)) {
     result.suspicion = {SuspectReason::kLinearization};
   }
 }

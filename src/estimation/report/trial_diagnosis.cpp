@@ -1,0 +1,128 @@
+#include "estimation/report/trial_diagnosis.h"
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "common/disjoint_sets.h"
+
+namespace gridse::estimation {
+namespace {
+
+constexpr int kClusterSize = 3;
+// Bounds the number of trial solutions times the feeder's buses, to about 30 ms.
+constexpr std::size_t kTrialBusLimit = 10'000;
+constexpr double kExplainedCostFraction = 0.25;
+
+// Removes leaves until only the loops, and the paths between them, remain.
+std::vector<Id> find_loop_branches(const FeederEvidence& evidence) {
+  std::map<std::pair<Id, grid::BranchKind>, FeederEvidence::ClosedBranch> branches;
+  std::vector<std::vector<Index>> neighbors(evidence.buses.size());
+  for (const FeederEvidence::ClosedBranch& entry : evidence.closed_branches) {
+    if (!branches.try_emplace({entry.branch->id, entry.branch->kind}, entry).second) continue;
+    neighbors[entry.from].push_back(entry.to);
+    neighbors[entry.to].push_back(entry.from);
+  }
+  for (Index first = 0; first < neighbors.size(); ++first) {
+    for (Index leaf = first; neighbors[leaf].size() == 1;) {
+      const Index parent = neighbors[leaf][0];
+      neighbors[leaf].clear();
+      std::erase(neighbors[parent], leaf);
+      leaf = parent;
+    }
+  }
+  std::vector<Id> ids;
+  for (const auto& [key, entry] : branches) {
+    if (!neighbors[entry.from].empty() && !neighbors[entry.to].empty()) ids.push_back(key.first);
+  }
+  return ids;
+}
+
+// Returns the cost of all plausible readings, after `edit_branch` has changed the model.
+double compute_trial_cost(const FeederModel& model, const FeederPass& pass,
+                          const std::function<void(grid::PlanBranch&)>& edit_branch) {
+  std::deque<MeasurementSet> sets;
+  std::vector<ZoneMeasurements> zones;
+  for (const auto& zone : pass.zones) {
+    grid::ZonePlan plan = model.plan->zones[zone->zone_index];
+    std::ranges::for_each(plan.branches, edit_branch);
+    sets.push_back(ZoneModel(plan, model.layout, zone->zone_index).build_measurements(zone->readings, model.options));
+    zones.push_back({zone->zone_index, &sets.back()});
+  }
+  EliminationTreeCache cache;
+  Level level(join_measurements(model, zones).problem, cache);
+  estimate_level(level, RejectionPolicy::kNone);
+  const Posterior posterior = Posterior::solve_locally(level);
+  double cost = 0;
+  for (std::size_t index = 0; index < level.get_problem().measurements.items.size(); ++index) {
+    if (level.is_block_active(index)) cost += posterior.compute_residual_statistics(index).residuals.squaredNorm();
+  }
+  return cost;
+}
+
+struct Trial {
+  double cost = 0;
+  std::optional<Suspicion> suspicion;
+};
+
+Trial try_open_branch(const FeederModel& model, const FeederPass& pass, Id id) {
+  const auto open_branch = [&](grid::PlanBranch& branch) {
+    if (branch.id == id) branch.ends[0].is_closed = branch.ends[1].is_closed = false;
+  };
+  return {compute_trial_cost(model, pass, open_branch), Suspicion{SuspectReason::kSwitchState, id}};
+}
+
+// The cost is a parabola in the tap position, so two more points give its minimum.
+Trial try_other_taps(const FeederModel& model, const FeederPass& pass, Id id, double reported_cost) {
+  const auto compute_cost = [&](int steps) {
+    return compute_trial_cost(model, pass, [&](grid::PlanBranch& branch) {
+      const double scale = branch.id == id ? 1 + (steps * branch.tap_step) : 1;
+      branch.admittance[0][0] /= scale * scale;
+      branch.admittance[0][1] /= scale;
+      branch.admittance[1][0] /= scale;
+    });
+  };
+  const double lower = compute_cost(-1);
+  const double higher = compute_cost(1);
+  const double slope = (higher - lower) / 2;
+  const double curvature = higher + lower - (2 * reported_cost);
+  const double steps = curvature > 1 ? std::round(-slope / curvature) : 0;
+  return {reported_cost + (steps * (slope + (curvature * steps / 2))), Suspicion{SuspectReason::kTapPosition, id}};
+}
+
+}  // namespace
+
+bool has_rejection_cluster(const FeederEvidence& evidence) {
+  if (evidence.rejections.size() < kClusterSize) return false;
+  DisjointSets clusters(evidence.buses.size());
+  std::vector<int> counts(evidence.buses.size());
+  // A phasor unit's angle and current fail together with its magnitude or its clock, which is one fault.
+  for (const auto& [kind, cause, vertex] : evidence.rejections) {
+    if (kind != MeasurementKind::kAngle && kind != MeasurementKind::kGlobalCurrent) ++counts[vertex];
+  }
+  for (const auto& [branch, from, to] : evidence.closed_branches) {
+    if (counts[from] > 0 && counts[to] > 0) clusters.merge_sets(from, to);
+  }
+  std::vector<int> totals(counts.size());
+  for (Index vertex = 0; vertex < counts.size(); ++vertex) totals[clusters.find_root(vertex)] += counts[vertex];
+  return std::ranges::max(totals) >= kClusterSize;
+}
+
+std::optional<Suspicion> find_model_error_by_trial(const FeederModel& model, const FeederPass& pass,
+                                                   const FeederEvidence& evidence) {
+  const std::vector<Id> loop_ids = find_loop_branches(evidence);
+  std::set<Id> tap_ids;
+  for (const auto& [branch, from, to] : evidence.closed_branches) {
+    if (branch->tap_step != 0) tap_ids.insert(branch->id);
+  }
+  const std::size_t trial_count = loop_ids.size() + (2 * tap_ids.size());
+  if (trial_count == 0 || trial_count * evidence.buses.size() > kTrialBusLimit) return std::nullopt;
+
+  const double reported_cost = compute_trial_cost(model, pass, [](grid::PlanBranch&) {});
+  std::vector<Trial> trials{{kExplainedCostFraction * reported_cost}};
+  for (const Id id : loop_ids) trials.push_back(try_open_branch(model, pass, id));
+  for (const Id id : tap_ids) trials.push_back(try_other_taps(model, pass, id, reported_cost));
+  return std::ranges::min(trials, {}, &Trial::cost).suspicion;
+}
+
+}  // namespace gridse::estimation
