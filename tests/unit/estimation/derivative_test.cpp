@@ -48,8 +48,8 @@ TEST(Measurement, JacobianOfEveryKindMatchesFiniteDifferences) {
 BorderFactor make_factor() {
   return {.bus_ids = {7, 8},
           .voltages = {std::polar(1.0, -0.4), std::polar(1.01, -0.45)},
-          .bus_parts = {0, 0},
-          .parts = {{}},
+          .bus_fragments = {0, 0},
+          .fragments = {{}},
           .rows = {1, 2, 3, 4, 5, 0, -2, 7, 1, 3}};
 }
 
@@ -59,7 +59,8 @@ TEST(FrameAlignment, JacobianMatchesFiniteDifferences) {
   const BorderFactor factor = make_factor();
   expect_exact_jacobian([&](const Voltages& voltages) {
     Rows rows{};
-    FrameAlignment(factor, kBuses, voltages).linearize_factor({rows.data(), 2, 5});
+    FrameAlignment(factor, kBuses, voltages)
+        .linearize_factor(factor.get_rows(), Linearization::kExact, {rows.data(), 2, 5});
     return rows;
   });
 }
