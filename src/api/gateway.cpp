@@ -1,17 +1,27 @@
 #include "api/gateway.h"
 
+#include <spdlog/spdlog.h>
+
 #include <limits>
 
 namespace gridse::api {
 namespace {
 
+constexpr protocol::Duration kTokenReloadInterval{1000};
+
 class Gateway final : public protocol::Role {
  public:
-  Gateway(net::EventLoop& loop, std::unique_ptr<Service> service, const net::HttpServerOptions& options)
-      : service_(std::move(service)),
-        server_(loop, complete_options(options), std::bind_front(&Service::handle_request, service_.get())) {}
+  Gateway(net::EventLoop& loop, protocol::Environment& environment, std::unique_ptr<Service> service,
+          const GatewayOptions& options)
+      : environment_(environment),
+        reload_tokens_(options.reload_tokens),
+        service_(std::move(service)),
+        server_(loop, complete_options(options.server), std::bind_front(&Service::handle_request, service_.get())) {}
 
-  void start() override { service_->start(); }
+  void start() override {
+    service_->start();
+    schedule_token_reload();
+  }
   void handle_message(const std::string& sender, const protocol::Envelope& message) override {
     service_->handle_message(sender, message);
   }
@@ -24,6 +34,22 @@ class Gateway final : public protocol::Role {
     return options;
   }
 
+  void schedule_token_reload() {
+    environment_.set_timer(kTokenReloadInterval, [this] {
+      const auto tokens = std::make_shared<TokenReloader::result_type>();
+      const auto apply_tokens = [this, tokens] {
+        if (*tokens) {
+          service_->set_tokens(**tokens);
+          spdlog::info("loaded {} access tokens", (*tokens)->size());
+        }
+        schedule_token_reload();
+      };
+      environment_.run_disk_task([this, tokens] { *tokens = reload_tokens_(); }, apply_tokens);
+    });
+  }
+
+  protocol::Environment& environment_;
+  TokenReloader reload_tokens_;
   std::unique_ptr<Service> service_;
   net::HttpServer server_;
 };
@@ -33,7 +59,7 @@ class Gateway final : public protocol::Role {
 std::unique_ptr<protocol::Role> make_gateway(net::EventLoop& loop, protocol::Environment& environment,
                                              const protocol::ClusterDescription& cluster,
                                              const GatewayOptions& options) {
-  return std::make_unique<Gateway>(loop, make_service(environment, cluster, options.tokens), options.server);
+  return std::make_unique<Gateway>(loop, environment, make_service(environment, cluster, options.tokens), options);
 }
 
 }  // namespace gridse::api

@@ -4,9 +4,13 @@
 
 namespace gridse::api {
 
+// Returns the tokens that replace the current ones, if any. Must not throw.
+using TokenReloader = std::function<std::optional<std::vector<AccessToken>>()>;
+
 struct GatewayOptions {
   net::HttpServerOptions server;
   std::vector<AccessToken> tokens;
+  TokenReloader reload_tokens;  // called every second, on a disk thread
 };
 
 // Returns the gateway role, which listens for HTTP requests at once. `loop` is the main thread of `environment`.

@@ -9,8 +9,10 @@ class RoutedService final : public Service {
  public:
   RoutedService(protocol::Environment& environment, const protocol::ClusterDescription& cluster,
                 const std::vector<AccessToken>& tokens)
-      : services_(environment, cluster), router_(tokens) {
+      : services_(environment, cluster), router_(services_.access) {
+    services_.access.set_tokens(tokens);
     add_ingest_routes(router_, services_);
+    add_alarm_routes(router_, services_);
     add_estimate_routes(router_, services_);
     add_event_routes(router_, services_);
     add_history_routes(router_, services_);
@@ -21,6 +23,7 @@ class RoutedService final : public Service {
   void start() override {
     services_.ingest->start();
     services_.reader.start();
+    services_.alarm_monitor.schedule_poll();
   }
 
   void handle_message(const std::string& sender, const protocol::Envelope& message) override {
@@ -31,6 +34,8 @@ class RoutedService final : public Service {
   [[nodiscard]] std::optional<net::HttpResponse> check_headers(const net::HttpRequest& request) const override {
     return router_.check_headers(request);
   }
+
+  void set_tokens(const std::vector<AccessToken>& tokens) override { services_.access.set_tokens(tokens); }
 
   void handle_request(net::HttpRequest request, const Responder& responder) override {
     router_.handle_request(std::move(request), responder);

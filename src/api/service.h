@@ -10,6 +10,8 @@ namespace gridse::api {
 
 class Service : public protocol::Role {
  public:
+  // Replaces the valid tokens. An event stream whose token is no longer valid ends before its next event.
+  virtual void set_tokens(const std::vector<AccessToken>& tokens) = 0;
   // Returns the error response for a request that fails whatever its body is.
   [[nodiscard]] virtual std::optional<net::HttpResponse> check_headers(const net::HttpRequest& request) const = 0;
   virtual void handle_request(net::HttpRequest request, const std::shared_ptr<net::HttpResponder>& responder) = 0;

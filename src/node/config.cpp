@@ -45,6 +45,12 @@ std::vector<std::string> ClusterConfig::get_urls(NodeRole role, std::uint16_t No
   return urls;
 }
 
+std::vector<api::AccessToken> ClusterConfig::list_tokens() const {
+  std::vector<api::AccessToken> tokens = access_tokens;
+  tokens.push_back({token, api::AccessRole::kAdmin, "admin"});
+  return tokens;
+}
+
 protocol::ClusterDescription ClusterConfig::describe_cluster() const {
   protocol::ClusterDescription cluster{.period = period, .cutoffs = cutoffs.value_or(protocol::scale_cutoffs(period))};
   for (const NodeConfig& node : nodes) {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "api/http/access.h"
 #include "grid/types.h"
 #include "net/address.h"
 #include "net/tls.h"
@@ -67,9 +68,11 @@ struct ZoneStall {
 };
 
 struct ClusterConfig {
+  std::filesystem::path path;  // The file that the configuration was loaded from.
   std::string cluster_id;
-  std::string secret;  // Authenticates nodes to each other.
-  std::string token;   // Authenticates HTTP clients.
+  std::string secret;                           // Authenticates nodes to each other.
+  std::string token;                            // The admin token of cluster.json.
+  std::vector<api::AccessToken> access_tokens;  // Further tokens of HTTP clients.
   protocol::Duration period = protocol::kDefaultPeriod;
   std::optional<protocol::Cutoffs> cutoffs;  // Default: scaled to `period`.
   std::filesystem::path network_path = kNetworkFileName;
@@ -83,6 +86,8 @@ struct ClusterConfig {
   [[nodiscard]] const NodeConfig& get_node(const std::string& name) const;
   // Returns the HTTP or HTTPS URL of `port` on every node with `role`.
   [[nodiscard]] std::vector<std::string> get_urls(NodeRole role, std::uint16_t NodeConfig::* port) const;
+  // Returns `access_tokens` and `token`, which has the name "admin".
+  [[nodiscard]] std::vector<api::AccessToken> list_tokens() const;
   [[nodiscard]] protocol::ClusterDescription describe_cluster() const;
 };
 

@@ -78,6 +78,18 @@ auto take_optional_table(toml::table& parent, std::string_view key, auto parse) 
                               : std::nullopt;
 }
 
+auto take_table_array(toml::table& parent, std::string_view key, auto parse) {
+  std::vector<decltype(parse(parent))> results;
+  for (toml::node& element : take_value<toml::array>(parent, key, "an array of tables")) {
+    const std::string context = fmt::format("{}[{}]", key, results.size());
+    if (!element.is_table()) {
+      throw InputError("{} is not a table", context);
+    }
+    results.push_back(parse_table(context, *element.as_table(), parse));
+  }
+  return results;
+}
+
 Cutoffs parse_cutoffs(toml::table& table) {
   Cutoffs cutoffs;
   Duration previous{1};
@@ -91,6 +103,25 @@ ZoneStall parse_zone_stall(toml::table& table) {
   return {.zone_id = take_integer(table, "zone_id", std::numeric_limits<Id>::min()),
           .duration = Duration(take_integer<std::int64_t>(table, "duration_ms", 0, kMaxPeriodMs)),
           .snapshot_interval = take_integer<std::int64_t>(table, "snapshot_interval", 1)};
+}
+
+api::AccessToken parse_access_token(toml::table& table) {
+  api::AccessToken token{.secret = take_string(table, "secret", kMinSecretLength),
+                         .role = api::parse_role_name(take_string(table, "role")),
+                         .name = take_string(table, "name")};
+  if (token.name.size() > kMaxNameLength) {
+    throw InputError("name has {} bytes, expected at most {}", token.name.size(), kMaxNameLength);
+  }
+  return token;
+}
+
+void check_tokens(const std::vector<api::AccessToken>& tokens) {
+  std::map<std::string, std::string> names_by_secret;
+  for (const api::AccessToken& token : tokens) {
+    if (const auto [entry, is_new] = names_by_secret.emplace(token.secret, token.name); !is_new) {
+      throw InputError("the tokens {:?} and {:?} have the same secret", entry->second, token.name);
+    }
+  }
 }
 
 NodeConfig parse_node(toml::table& table) {
@@ -136,10 +167,11 @@ void check_nodes(const std::vector<NodeConfig>& nodes) {
   }
 }
 
-ClusterConfig parse_cluster(toml::table& root, const fs::path& directory) {
+ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
+  const fs::path directory = path.parent_path();
   const auto take_path = [&](toml::table& table, std::string_view key) { return directory / take_string(table, key); };
   take_integer<std::int64_t>(root, "format_version", 1, kFormatVersion);
-  ClusterConfig config;
+  ClusterConfig config{.path = path};
   config.cluster_id = take_string(root, "cluster_id");
   config.secret = take_string(root, "secret", kMinSecretLength);
   config.token = take_string(root, "token", kMinSecretLength);
@@ -155,13 +187,11 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& directory) {
     return net::TlsFiles{take_path(table, "authority"), take_path(table, "certificate"),
                          take_path(table, "private_key")};
   });
-  for (toml::node& element : take_value<toml::array>(root, "node", "an array of tables")) {
-    const std::string context = fmt::format("node[{}]", config.nodes.size());
-    if (!element.is_table()) {
-      throw InputError("{} is not a table", context);
-    }
-    config.nodes.push_back(parse_table(context, *element.as_table(), parse_node));
+  if (root.contains("access_token")) {
+    config.access_tokens = take_table_array(root, "access_token", parse_access_token);
   }
+  check_tokens(config.list_tokens());
+  config.nodes = take_table_array(root, "node", parse_node);
   check_nodes(config.nodes);
   return config;
 }
@@ -180,7 +210,7 @@ toml::table format_node(const NodeConfig& node) {
 ClusterConfig load_config(const fs::path& path) {
   try {
     return parse_table(path.string(), toml::parse(read_file(path)),
-                       [&](toml::table& root) { return parse_cluster(root, fs::absolute(path).parent_path()); });
+                       [&](toml::table& root) { return parse_cluster(root, fs::absolute(path)); });
   } catch (const toml::parse_error& error) {
     throw InputError("{}: line {}: {}", path.string(), error.source().begin.line, error.description());
   }
@@ -199,6 +229,12 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
                    {"network", config.network_path.string()},
                    {"data_directory", config.data_directory.string()},
                    {"node", std::move(nodes)}};
+  for (const api::AccessToken& token : config.access_tokens) {
+    root.emplace<toml::array>("access_token")
+        .first->second.as_array()
+        ->push_back(
+            toml::table{{"name", token.name}, {"role", api::get_role_name(token.role)}, {"secret", token.secret}});
+  }
   if (config.etcd_path) {
     root.insert("etcd_path", config.etcd_path->string());
   }

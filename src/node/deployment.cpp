@@ -7,6 +7,7 @@
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "net/certificates.h"
+#include "node/config_watcher.h"
 #include "node/logging.h"
 #include "node/network_file.h"
 #include "node/resources.h"
@@ -85,9 +86,9 @@ void run_machine(const fs::path& machine_directory) {
   lock.sync_files();  // The tool that copied them probably did not, and the nodes need them after a power loss.
 
   net::EventLoop loop;
-  Supervisor supervisor(loop, fs::absolute(machine_directory), nodes, [&](const ProcessIds& process_ids) {
-    save_client_file(machine_directory / kClientFileName, config, process_ids);
-  });
+  ClientFileWriter client_file(loop, machine_directory / kClientFileName, config);
+  Supervisor supervisor(loop, fs::absolute(machine_directory), nodes,
+                        std::bind_front(&ClientFileWriter::set_process_ids, &client_file));
   spdlog::info("started the {} nodes of machine {}", nodes.size(), machine);
   loop.run();
   supervisor.stop_nodes();

@@ -9,6 +9,7 @@
 #include "common/error_context.h"
 #include "common/file_io.h"
 #include "net/http_client.h"
+#include "node/config_watcher.h"
 #include "node/layout.h"
 #include "node/logging.h"
 #include "node/network_file.h"
@@ -197,8 +198,9 @@ void run_local_cluster(const LocalClusterOptions& options) {
 
   const ClusterConfig config = load_config(config_path);
   const fs::path client_path = directory / kClientFileName;
+  ClientFileWriter client_file(loop, client_path, config);
   Supervisor supervisor(loop, directory, config.nodes,
-                        [&](const ProcessIds& process_ids) { save_client_file(client_path, config, process_ids); });
+                        std::bind_front(&ClientFileWriter::set_process_ids, &client_file));
   spdlog::info("started {} nodes; the access token is in {}", config.nodes.size(), client_path.string());
   std::list<ReadinessReporter> reporters;
   for (const std::string& url : config.get_urls(NodeRole::kGateway, &NodeConfig::http_port)) {

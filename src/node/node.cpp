@@ -7,7 +7,7 @@
 
 #include "api/gateway.h"
 #include "common/file_io.h"
-#include "node/config_file.h"
+#include "node/config_watcher.h"
 #include "node/logging.h"
 #include "node/process_environment.h"
 #include "node/resources.h"
@@ -29,12 +29,20 @@ void raise_file_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+api::TokenReloader make_token_reloader(const std::filesystem::path& config_path) {
+  return [watcher = ConfigWatcher(config_path)]() mutable {
+    const std::optional<ClusterConfig> config = watcher.reload_config();
+    return config ? std::optional(config->list_tokens()) : std::nullopt;
+  };
+}
+
 api::GatewayOptions make_gateway_options(const ClusterConfig& config, const NodeConfig& node) {
   net::HttpServerOptions server{.address = {node.host, node.http_port}};
   if (config.tls) {  // Without an authority, because clients authenticate with the token.
     server.tls = {.certificate = config.tls->certificate, .private_key = config.tls->private_key};
   }
-  return {.server = std::move(server), .tokens = {{config.token, api::AccessRole::kAdmin}}};
+  return {
+      .server = std::move(server), .tokens = config.list_tokens(), .reload_tokens = make_token_reloader(config.path)};
 }
 
 protocol::WorkerOptions make_worker_options(const ClusterConfig& config) {

@@ -11,42 +11,10 @@ namespace {
 
 constexpr std::string_view kScheme = "Bearer ";
 
-std::string_view get_role_name(AccessRole role) {
-  constexpr std::array<std::string_view, 4> kNames = {"viewer", "ingest", "operator", "admin"};
-  return kNames.at(static_cast<std::size_t>(role));
-}
+constexpr std::array<std::string_view, 4> kRoleNames = {"viewer", "ingest", "operator", "admin"};
 
 [[noreturn]] void throw_unauthorized(const std::string& detail) {
   throw HttpError(401, detail, {{"WWW-Authenticate", "Bearer realm=\"gridse\""}});
-}
-
-}  // namespace
-
-AccessControl::AccessControl(const std::vector<AccessToken>& tokens) {
-  for (const AccessToken& token : tokens) {
-    if (token.secret.empty()) {
-      throw InputError("the token of the role {} is empty", get_role_name(token.role));
-    }
-    roles_by_digest_.emplace_back(compute_digest(token.secret), token.role);
-  }
-}
-
-AccessRole AccessControl::authenticate_client(const net::HttpHeaders& headers) const {
-  const std::string_view credentials = net::find_header(headers, "Authorization").value_or("");
-  if (!boost::istarts_with(credentials, kScheme)) {
-    throw_unauthorized("the request has no header \"Authorization: Bearer TOKEN\"");
-  }
-  const Digest presented = compute_digest(boost::trim_copy(std::string(credentials.substr(kScheme.size()))));
-  std::optional<AccessRole> granted;
-  for (const auto& [digest, role] : roles_by_digest_) {
-    if (CRYPTO_memcmp(digest.data(), presented.data(), digest.size()) == 0) {
-      granted = role;
-    }
-  }
-  if (!granted) {
-    throw_unauthorized("the bearer token is not valid");
-  }
-  return *granted;
 }
 
 void check_role(AccessRole granted, AccessRole required) {
@@ -55,6 +23,48 @@ void check_role(AccessRole granted, AccessRole required) {
     throw HttpError(403, fmt::format("the request requires the role {}, but the token has the role {}",
                                      get_role_name(required), get_role_name(granted)));
   }
+}
+
+}  // namespace
+
+std::string_view get_role_name(AccessRole role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
+
+AccessRole parse_role_name(std::string_view name) {
+  const auto* found = std::ranges::find(kRoleNames, name);
+  if (found == kRoleNames.end()) {
+    throw InputError("role is {:?}, expected one of {}", name, fmt::join(kRoleNames, ", "));
+  }
+  return static_cast<AccessRole>(found - kRoleNames.begin());
+}
+
+void AccessControl::set_tokens(const std::vector<AccessToken>& tokens) {
+  std::vector<std::pair<Digest, AccessToken>> tokens_by_digest;
+  for (const AccessToken& token : tokens) {
+    if (token.secret.empty()) {
+      throw InputError("the token of the role {} is empty", get_role_name(token.role));
+    }
+    tokens_by_digest.emplace_back(compute_digest(token.secret), token);
+  }
+  tokens_by_digest_ = std::move(tokens_by_digest);
+}
+
+std::string AccessControl::authorize_client(const net::HttpHeaders& headers, AccessRole required) const {
+  const std::string_view credentials = net::find_header(headers, "Authorization").value_or("");
+  if (!boost::istarts_with(credentials, kScheme)) {
+    throw_unauthorized("the request has no header \"Authorization: Bearer TOKEN\"");
+  }
+  const Digest presented = compute_digest(boost::trim_copy(std::string(credentials.substr(kScheme.size()))));
+  const AccessToken* granted = nullptr;
+  for (const auto& [digest, token] : tokens_by_digest_) {
+    if (CRYPTO_memcmp(digest.data(), presented.data(), digest.size()) == 0) {
+      granted = &token;
+    }
+  }
+  if (granted == nullptr) {
+    throw_unauthorized("the bearer token is not valid");
+  }
+  check_role(granted->role, required);
+  return granted->name;
 }
 
 }  // namespace gridse::api

@@ -15,21 +15,25 @@ enum class AccessRole : std::uint8_t { kViewer, kIngest, kOperator, kAdmin };
 struct AccessToken {
   std::string secret;
   AccessRole role = AccessRole::kViewer;
+  // Recorded as the author of changes. Several tokens may share a name.
+  std::string name;
 };
+
+std::string_view get_role_name(AccessRole role);
+// Throws InputError for an unknown name.
+AccessRole parse_role_name(std::string_view name);
 
 class AccessControl {
  public:
-  // Throws InputError if a secret is empty.
-  explicit AccessControl(const std::vector<AccessToken>& tokens);
+  // Replaces the valid tokens. Throws InputError, and changes nothing, if a secret is empty.
+  void set_tokens(const std::vector<AccessToken>& tokens);
 
-  // Returns the role of the bearer token, or throws HttpError 401. Its duration does not depend on the secrets.
-  [[nodiscard]] AccessRole authenticate_client(const net::HttpHeaders& headers) const;
+  // Returns the name of the bearer token. Throws HttpError 401 if it is not valid, and 403 if its role does not include
+  // `required`. The duration does not depend on the secrets.
+  [[nodiscard]] std::string authorize_client(const net::HttpHeaders& headers, AccessRole required) const;
 
  private:
-  std::vector<std::pair<Digest, AccessRole>> roles_by_digest_;
+  std::vector<std::pair<Digest, AccessToken>> tokens_by_digest_;
 };
-
-// Throws HttpError 403 unless `granted` includes `required`.
-void check_role(AccessRole granted, AccessRole required);
 
 }  // namespace gridse::api

@@ -64,7 +64,7 @@ const Route& Router::resolve_route(Request& request) const {
   const Entry& entry = find_entry(request);
   const Route& route = entry.route;
   if (route.role) {
-    check_role(access_.authenticate_client(request.message.headers), *route.role);
+    request.client_name = access_.authorize_client(request.message.headers, *route.role);
   }
   check_query_parameters(route, request);
   for (std::size_t index = 0; index < entry.path_segments.size(); ++index) {

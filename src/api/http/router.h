@@ -33,7 +33,7 @@ Route::Handler limit_concurrency(int limit, Route::Handler handler);
 
 class Router {
  public:
-  explicit Router(const std::vector<AccessToken>& tokens) : access_(tokens) {}
+  explicit Router(const AccessControl& access) : access_(access) {}
 
   // Of several routes that match a request, the first one added applies.
   void add_route(Route route);
@@ -48,11 +48,12 @@ class Router {
     Route route;
   };
 
-  // Returns the route that the client may use for `request`, and adds its path parameters. Throws otherwise.
+  // Returns the route that the client may use for `request`, and adds its path parameters and client name. Throws
+  // otherwise.
   const Route& resolve_route(Request& request) const;
   [[nodiscard]] const Entry& find_entry(const Request& request) const;
 
-  AccessControl access_;
+  const AccessControl& access_;
   std::vector<Entry> entries_;
 };
 

@@ -18,10 +18,11 @@ std::string format_event(SnapshotId snapshot_id, const Json& data) {
 
 class Subscription : public std::enable_shared_from_this<Subscription> {
  public:
-  Subscription(Services& services, Responder responder, std::optional<EstimateQuery> query, SnapshotId after_id,
-               std::function<void(const std::shared_ptr<Subscription>&)> on_end)
+  Subscription(Services& services, Responder responder, net::HttpHeaders headers, std::optional<EstimateQuery> query,
+               SnapshotId after_id, std::function<void(const std::shared_ptr<Subscription>&)> on_end)
       : services_(services),
         responder_(std::move(responder)),
+        headers_(std::move(headers)),
         query_(std::move(query)),
         next_id_(services.cluster.round_up_to_snapshot(after_id + 1)),
         on_end_(std::move(on_end)) {}
@@ -52,7 +53,11 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   }
 
   void handle_records(const Future<std::vector<CommitRecord>>& ready) {
-    ready.then([this](const auto& records) { return encode_events(records); })
+    ready
+        .then([this](const auto& records) {
+          std::ignore = services_.access.authorize_client(headers_, AccessRole::kViewer);  // The token may be revoked.
+          return encode_events(records);
+        })
         .on_ready(bind_weakly(&Subscription::write_events));
   }
 
@@ -103,6 +108,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
 
   Services& services_;
   Responder responder_;
+  net::HttpHeaders headers_;
   std::optional<EstimateQuery> query_;  // empty if the events carry no values
   SnapshotId next_id_;
   std::function<void(const std::shared_ptr<Subscription>&)> on_end_;
@@ -127,19 +133,20 @@ void subscribe_to_events(Services& services, Subscriptions& subscriptions, const
   if (const auto header = net::find_header(request.message.headers, "Last-Event-ID"); header && !header->empty()) {
     after_id = parse_integer("Last-Event-ID", *header);
   }
-  services.reader.log.read_heads().on_ready(
-      [&services, &subscriptions, responder, after_id, query = parse_value_query(request)](const auto& heads) {
-        if (heads.get_error()) {
-          responder->send_response(make_problem_response(heads.get_error()));
-          return;
-        }
-        const std::optional<protocol::CommitEntry>& head = heads.get_value().commit;
-        const auto subscription = std::make_shared<Subscription>(
-            services, responder, query, after_id.value_or(head ? head->record.snapshot_id() : 0),
-            [&subscriptions](const std::shared_ptr<Subscription>& ended) { subscriptions.erase(ended); });
-        subscriptions.insert(subscription);
-        subscription->start_stream();
-      });
+  services.reader.log.read_heads().on_ready([&services, &subscriptions, responder, after_id,
+                                             headers = request.message.headers,
+                                             query = parse_value_query(request)](const auto& heads) {
+    if (heads.get_error()) {
+      responder->send_response(make_problem_response(heads.get_error()));
+      return;
+    }
+    const std::optional<protocol::CommitEntry>& head = heads.get_value().commit;
+    const auto subscription = std::make_shared<Subscription>(
+        services, responder, headers, query, after_id.value_or(head ? head->record.snapshot_id() : 0),
+        [&subscriptions](const std::shared_ptr<Subscription>& ended) { subscriptions.erase(ended); });
+    subscriptions.insert(subscription);
+    subscription->start_stream();
+  });
 }
 
 }  // namespace

@@ -40,12 +40,9 @@ Future<net::HttpResponse> post_frame(Services& services, const Request& request)
 }
 
 Future<net::HttpResponse> post_topology_change(Services& services, const Request& request) {
-  if (const std::size_t size = request.message.body->size(); size > kChangeSizeLimit) {
-    throw HttpError(413, fmt::format("the body has {} bytes; the limit is {}", size, kChangeSizeLimit));
-  }
+  protocol::TopologyChangeRequest change = parse_change_request(request.get_body(kChangeSizeLimit));
   const Future<protocol::TopologyChangeResult> submitted;
-  services.ingest->submit_topology_change(parse_change_request(*request.message.body),
-                                          [submitted](const auto& result) { submitted.set_result(result); });
+  services.ingest->submit_topology_change(change, [submitted](const auto& result) { submitted.set_result(result); });
   return submitted.then([](const protocol::TopologyChangeResult& result) {
     throw_if_refused(result);
     return make_json_response(describe_topology_record(result.record));

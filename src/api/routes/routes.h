@@ -2,6 +2,7 @@
 
 // The routes of docs/openapi.yaml, one file per resource.
 
+#include "alarms/monitor.h"
 #include "api/estimate_encoder.h"
 #include "protocol/gateway/ingest.h"
 
@@ -19,6 +20,9 @@ struct Services {
   protocol::Reader reader;
   BodyCache bodies{reader.environment, kBodyCacheBytes};
   EstimateEncoder encoder{reader, bodies};
+  alarms::AlarmStore alarm_store{reader.environment};
+  alarms::Monitor alarm_monitor{reader, alarm_store, cluster.period};
+  AccessControl access;
 };
 
 inline Future<net::HttpResponse> respond_with_body(const Future<net::SharedBytes>& body,
@@ -37,6 +41,7 @@ std::function<Result(Arguments...)> bind_services(Result (*handler)(Services&, A
 Json describe_topology_record(const protocol::TopologyRecord& record);
 
 void add_ingest_routes(Router& router, Services& services);
+void add_alarm_routes(Router& router, Services& services);
 void add_estimate_routes(Router& router, Services& services);
 void add_event_routes(Router& router, Services& services);
 void add_history_routes(Router& router, Services& services);

@@ -16,6 +16,10 @@ TEST_F(AccessTest, EveryRouteRequiresItsRole) {
       {"POST", "/v1/snapshots/2000/streams/stream-0", {"ingest", "admin"}},
       {"POST", "/v1/topology/changes", {"operator", "admin"}},
       {"GET", "/v1/estimates/latest/audit", {"operator", "admin"}},
+      {"PUT", "/v1/alarms/settings", {"operator", "admin"}},
+      {"POST", "/v1/alarms/1/acknowledgement", {"operator", "admin"}},
+      {"GET", "/v1/alarms"},
+      {"GET", "/v1/alarms/settings"},
       {"GET", "/v1/topology/changes"},
       {"GET", "/v1/topology/1"},
       {"GET", "/v1/topology/1/network"},
@@ -44,7 +48,9 @@ TEST_F(AccessTest, EveryRouteRequiresItsRole) {
   }
 }
 
-TEST(AccessControlTest, RefusesEmptySecret) { EXPECT_THROW(AccessControl({{"", AccessRole::kAdmin}}), InputError); }
+TEST(AccessControlTest, RefusesEmptySecret) {
+  EXPECT_THROW(AccessControl().set_tokens({{"", AccessRole::kAdmin}}), InputError);
+}
 
 }  // namespace
 }  // namespace gridse::api

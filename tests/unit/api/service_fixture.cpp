@@ -68,7 +68,8 @@ void ServiceTest::start_gateway(int gateway) {
   using enum AccessRole;
   protocol::SimulatedNode& node = simulation.start_node(fmt::format("gateway-{}", gateway));
   services_.at(gateway) = &node.add_role(make_service(
-      node, cluster, {{"viewer", kViewer}, {"ingest", kIngest}, {"operator", kOperator}, {"admin", kAdmin}}));
+      node, cluster,
+      {{"viewer", kViewer}, {"ingest", kIngest}, {"operator", kOperator, "desk-1"}, {"admin", kAdmin, "admin"}}));
 }
 
 Exchange& ServiceTest::send_request(net::HttpRequest request, int gateway) {

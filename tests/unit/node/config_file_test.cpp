@@ -16,6 +16,7 @@ class ConfigFileTest : public ::testing::Test {
     config_.nodes = lay_out_local_nodes(2, 7400);
     config_.cutoffs = {.frames = protocol::Duration(123)};
     config_.zone_stall = {.zone_id = 7, .duration = protocol::Duration(3000)};
+    config_.access_tokens = {{"0123456789abcdef", api::AccessRole::kOperator, "desk-1"}};
     config_.tls = {"ca.crt", "machine.crt", "/keys/machine.key"};
     save_config(path_, config_);
   }
@@ -36,6 +37,8 @@ TEST_F(ConfigFileTest, RoundTripsAndResolvesRelativePaths) {
   const ClusterConfig loaded = load_config(path_);
   EXPECT_EQ(loaded.nodes, config_.nodes);
   EXPECT_EQ(loaded.secret, config_.secret);
+  ASSERT_EQ(loaded.access_tokens.size(), 1);
+  EXPECT_EQ(loaded.access_tokens[0].role, api::AccessRole::kOperator);
   EXPECT_EQ(loaded.period.count(), 500);
   EXPECT_EQ(loaded.describe_cluster().cutoffs.frames.count(), 123);
   EXPECT_EQ(loaded.zone_stall.value().zone_id, 7);
@@ -54,6 +57,9 @@ TEST_F(ConfigFileTest, ErrorsNameKeyAndValue) {
   expect_error("port = 7402", "port = 7400", "127.0.0.1:7400 is used twice");
   expect_error("name = 'worker-1'", "name = 'worker-0'", "\"worker-0\" is used twice");
   expect_error("name = 'worker-1'", "name = '../worker'", "name is \"../worker\"");
+  expect_error("'operator'", "'root'", "access_token[0]: role is \"root\"");
+  expect_error("0123456789abcdef", "0123", "access_token[0]: secret has 4 characters");
+  expect_error("0123456789abcdef", config_.token, "have the same secret");
   expect_error("'store'", "'disk'", "role is \"disk\"");
 }
 

@@ -1,0 +1,1 @@
+gridse_add_module(alarms gridse_protocol gridse_results)

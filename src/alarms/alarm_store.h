@@ -1,0 +1,47 @@
+#pragma once
+
+// The AlarmState in etcd. Every write is a compare-and-swap, so an evaluation cannot overwrite an acknowledgement or a
+// newer evaluation. Each operation fails with UnavailableError if etcd does not answer.
+
+#include "alarms/alarms.pb.h"
+#include "protocol/environment.h"
+#include "protocol/reader/future.h"
+
+namespace gridse::alarms {
+
+using protocol::Future;
+
+struct StoredState {
+  AlarmState state;
+  std::int64_t revision = 0;
+  // The end of the commit log at the time of the read; 0 if the log is empty.
+  std::int64_t decided_snapshot_id = 0;
+};
+
+enum class Consistency : std::uint8_t {
+  kLinearizable,  // writes a barrier through etcd's log
+  kSerializable,  // may be out of date
+};
+
+class AlarmStore {
+ public:
+  using Update = std::function<void(AlarmState&)>;
+
+  explicit AlarmStore(protocol::Environment& environment) : environment_(environment) {}
+
+  Future<StoredState> read_state(Consistency consistency);
+  // Returns false if the stored state's revision is not `revision`.
+  Future<bool> replace_state(std::int64_t revision, AlarmState state);
+  // Returns the updated state once it is durable. `update` runs again after a conflict, so it must be idempotent. If it
+  // throws, nothing is written. The updates of one store run in sequence, so that they do not conflict with each other.
+  Future<AlarmState> update_state(Update update);
+
+ private:
+  Future<AlarmState> apply_update(const Update& update, int remaining_attempt_count);
+  Future<protocol::TransactionResult> run_transaction(protocol::Transaction transaction);
+
+  protocol::Environment& environment_;
+  Future<std::monostate> last_update_{std::monostate()};
+};
+
+}  // namespace gridse::alarms

@@ -1,0 +1,200 @@
+#include "alarms/evaluation.h"
+
+#include <algorithm>
+#include <map>
+#include <unordered_map>
+
+#include "alarms/settings.h"
+#include "results/flows.h"
+
+namespace gridse::alarms {
+namespace {
+
+using estimation::BusStatus;
+
+// One known value of a bus or branch, and the limit of one kind of alarm.
+struct Observation {
+  Kind kind = UNDERVOLTAGE;
+  Id element_id = 0;
+  double value = 0;
+  double limit = 0;
+  bool is_energized = true;
+  bool is_suspect = false;
+
+  // Positive beyond the limit.
+  [[nodiscard]] double get_excess() const { return kind == UNDERVOLTAGE ? limit - value : value - limit; }
+};
+
+// An open alarm, and what the current estimate says about its elements.
+struct Tracker {
+  Alarm alarm;
+  std::set<Id> element_ids;
+  std::size_t observed_count = 0;
+  std::optional<Observation> worst;
+};
+
+const VoltageLevel& get_voltage_level(const Settings& settings, double u_rated) {
+  return *std::prev(std::partition_point(settings.voltage_levels().begin(), settings.voltage_levels().end(),
+                                         [=](const VoltageLevel& level) { return level.min_u_rated() <= u_rated; }));
+}
+
+void record_worst(const Observation& worst, std::int64_t snapshot_id, Alarm& alarm) {
+  const bool is_peak = worst.kind == UNDERVOLTAGE ? worst.value < alarm.peak_value() : worst.value > alarm.peak_value();
+  if (is_peak || alarm.observed_snapshot_id() == 0) {
+    alarm.set_peak_value(worst.value);
+  }
+  alarm.set_observed_snapshot_id(snapshot_id);
+  alarm.set_element_id(worst.element_id);
+  alarm.set_value(worst.value);
+  alarm.set_limit(worst.limit);
+  alarm.set_suspect(worst.is_suspect);
+}
+
+// At the limit, evicts the oldest acknowledged alarm, or else the oldest.
+void append_cleared_alarm(Alarm alarm, AlarmState& state) {
+  auto& cleared = *state.mutable_cleared_alarms();
+  if (cleared.size() >= kClearedAlarmLimit) {
+    const auto acknowledged = std::find_if(cleared.begin(), cleared.end(), std::mem_fn(&Alarm::has_acknowledged_by));
+    cleared.erase(acknowledged == cleared.end() ? cleared.begin() : acknowledged);
+  }
+  cleared.Add(std::move(alarm));
+}
+
+class Evaluation {
+ public:
+  Evaluation(std::int64_t snapshot_id, AlarmState& state)
+      : snapshot_id_(snapshot_id), settings_(complete_settings(state.settings())), state_(state) {
+    for (const Alarm& alarm : state.open_alarms()) {
+      Tracker& tracker = trackers_[{alarm.feeder_id(), alarm.kind()}] = {alarm};
+      for (const Id element_id : alarm.element_ids()) {
+        tracker.element_ids.insert(element_id);
+        trackers_by_element_.at(alarm.kind())[element_id] = &tracker;
+      }
+      element_count_ += tracker.element_ids.size();
+    }
+    state.clear_open_alarms();
+    state.clear_untracked_element_count();
+  }
+
+  void observe_zone(Id feeder_id, const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+    const bool is_suspect = result.suspicion.has_value();
+    for (const grid::PlanNode& node : plan.nodes) {
+      const estimation::BusEstimate& bus = result.buses.at(node.bus);
+      if (node.bus < plan.owned_bus_count && bus.status != BusStatus::kStale &&
+          bus.status != BusStatus::kUnobservable) {
+        const bool is_energized = bus.status != BusStatus::kDeenergized;
+        const VoltageLevel& level = get_voltage_level(settings_, node.u_rated);
+        observe_element(feeder_id, {UNDERVOLTAGE, node.id, bus.u_pu, level.low_pu(), is_energized, is_suspect});
+        observe_element(feeder_id, {OVERVOLTAGE, node.id, bus.u_pu, level.high_pu(), is_energized, is_suspect});
+      }
+    }
+    const auto observe_flow = [&](const auto& flow) {
+      if (flow.loading) {
+        observe_element(feeder_id,
+                        {OVERLOAD, flow.id, *flow.loading, settings_.loading_limit(), flow.is_energized, is_suspect});
+      }
+    };
+    const results::ZoneFlows flows = results::compute_flows(plan, result);
+    std::ranges::for_each(flows.branches, observe_flow);
+    std::ranges::for_each(flows.three_winding_transformers, observe_flow);
+  }
+
+  void store_alarms() {
+    for (auto& [key, tracker] : trackers_) {
+      store_alarm(tracker);
+    }
+  }
+
+ private:
+  void observe_element(Id feeder_id, const Observation& observation) {
+    const auto& tracked = trackers_by_element_[observation.kind];
+    Tracker* tracker = nullptr;
+    if (const auto entry = tracked.find(observation.element_id); entry == tracked.end()) {
+      if (observation.is_energized && observation.get_excess() > 0) {
+        tracker = track_element(feeder_id, observation);
+      }
+    } else if (has_recovered(entry->second->alarm, observation)) {
+      entry->second->element_ids.erase(observation.element_id);
+    } else {
+      tracker = entry->second;
+    }
+    if (tracker != nullptr && observation.is_energized) {
+      ++tracker->observed_count;
+      if (!tracker->worst || observation.get_excess() > tracker->worst->get_excess()) {
+        tracker->worst = observation;
+      }
+    }
+  }
+
+  // The deadband does not apply to a pending alarm, whose violation must persist for the whole delay.
+  [[nodiscard]] bool has_recovered(const Alarm& alarm, const Observation& observation) const {
+    const double deadband = alarm.kind() == OVERLOAD ? settings_.loading_deadband() : settings_.voltage_deadband_pu();
+    return !observation.is_suspect &&
+           (!observation.is_energized || observation.get_excess() <= (alarm.has_id() ? -deadband : 0));
+  }
+
+  // Returns null at a size limit.
+  Tracker* track_element(Id feeder_id, const Observation& observation) {
+    const std::pair key(feeder_id, observation.kind);
+    const bool is_new = !trackers_.contains(key);
+    if (element_count_ >= kTrackedElementLimit || (is_new && trackers_.size() >= kOpenAlarmLimit)) {
+      state_.set_untracked_element_count(state_.untracked_element_count() + 1);
+      return nullptr;
+    }
+    Tracker& tracker = trackers_[key];
+    if (is_new) {
+      tracker.alarm.set_kind(observation.kind);
+      tracker.alarm.set_feeder_id(feeder_id);
+      tracker.alarm.set_first_snapshot_id(snapshot_id_);
+    }
+    tracker.element_ids.insert(observation.element_id);
+    ++element_count_;
+    return &tracker;
+  }
+
+  void store_alarm(Tracker& tracker) {
+    Alarm& alarm = tracker.alarm;
+    alarm.mutable_element_ids()->Assign(tracker.element_ids.begin(), tracker.element_ids.end());
+    alarm.set_data_missing(tracker.observed_count < tracker.element_ids.size());
+    if (tracker.worst) {
+      record_worst(*tracker.worst, snapshot_id_, alarm);
+      if (!alarm.has_id() && tracker.worst->get_excess() > 0 &&
+          snapshot_id_ - alarm.first_snapshot_id() >= settings_.delay_ms()) {
+        state_.set_last_alarm_id(state_.last_alarm_id() + 1);
+        alarm.set_id(state_.last_alarm_id());
+        alarm.set_raised_snapshot_id(snapshot_id_);
+      }
+    }
+    if (!tracker.element_ids.empty()) {
+      *state_.add_open_alarms() = std::move(alarm);
+    } else if (alarm.has_id()) {
+      alarm.set_cleared_snapshot_id(snapshot_id_);
+      append_cleared_alarm(std::move(alarm), state_);
+    }
+  }
+
+  std::int64_t snapshot_id_;
+  Settings settings_;
+  AlarmState& state_;
+  std::map<std::pair<Id, Kind>, Tracker> trackers_;  // by feeder ID and kind
+  // By kind and element ID: the alarm that held the element before this estimate.
+  std::array<std::unordered_map<Id, Tracker*>, Kind_ARRAYSIZE> trackers_by_element_;
+  std::size_t element_count_ = 0;
+};
+
+}  // namespace
+
+void evaluate_estimate(const protocol::Estimate& estimate, AlarmState& state) {
+  Evaluation evaluation(estimate.manifest->snapshot_id(), state);
+  for (const protocol::FeederEstimate& feeder : estimate.feeders) {
+    for (std::size_t index = 0; index < feeder.plan->zones.size(); ++index) {
+      const estimation::ZoneResult& result = feeder.shard->result.zones.at(index);
+      if (result.status != estimation::ZoneStatus::kStale) {
+        evaluation.observe_zone(feeder.plan->id, feeder.plan->zones[index], result);
+      }
+    }
+  }
+  evaluation.store_alarms();
+}
+
+}  // namespace gridse::alarms

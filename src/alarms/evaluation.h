@@ -1,0 +1,22 @@
+#pragma once
+
+// The alarm rules of docs/alarms.md, as a pure function of the previous state and one published estimate.
+//
+// An alarm holds the elements that violated a limit. An element leaves it only when a zone that is neither stale nor
+// suspect reports it recovered or de-energized, and the alarm clears when none is left. So missing data cannot clear an
+// alarm, even if switching has moved its elements to another feeder.
+
+#include "alarms/alarms.pb.h"
+#include "protocol/reader/estimate.h"
+
+namespace gridse::alarms {
+
+// These keep an AlarmState below 1 MB; etcd's default request limit is 1.5 MiB.
+inline constexpr std::size_t kOpenAlarmLimit = 2500;
+inline constexpr std::size_t kTrackedElementLimit = 120'000;
+inline constexpr int kClearedAlarmLimit = 200;
+
+// `estimate` must have all feeders, and be newer than every estimate that `state` reflects.
+void evaluate_estimate(const protocol::Estimate& estimate, AlarmState& state);
+
+}  // namespace gridse::alarms

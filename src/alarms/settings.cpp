@@ -1,0 +1,77 @@
+#include "alarms/settings.h"
+
+#include <google/protobuf/util/json_util.h>
+
+#include <cmath>
+
+#include "common/input_error.h"
+
+namespace gridse::alarms {
+namespace {
+
+constexpr std::string_view kDefaultSettings = R"({
+  "voltage_levels": [{"min_u_rated": 0, "low_pu": 0.95, "high_pu": 1.05},
+                     {"min_u_rated": 60000, "low_pu": 0.9, "high_pu": 1.1}],
+  "voltage_deadband_pu": 0.005, "loading_limit": 1, "loading_deadband": 0.05, "delay_ms": 10000})";
+
+Settings decode_json(std::string_view json) {
+  Settings settings;
+  if (const auto status = google::protobuf::util::JsonStringToMessage(std::string(json), &settings); !status.ok()) {
+    throw InputError("invalid alarm settings: {}", std::string(status.message()));
+  }
+  return settings;
+}
+
+void check_range(std::string_view field, double value, double minimum, double maximum) {
+  if (std::isnan(value) || value < minimum || value > maximum) {
+    throw InputError("{}: expected {:g} to {:g}, got {}", field, minimum, maximum, value);
+  }
+}
+
+void check_settings(const Settings& settings) {
+  check_range("loading_limit", settings.loading_limit(), 0, 100);
+  check_range("loading_deadband", settings.loading_deadband(), 0, settings.loading_limit());
+  check_range("delay_ms", settings.delay_ms(), 0, 86'400'000);
+  for (int index = 0; index < settings.voltage_levels_size(); ++index) {
+    const VoltageLevel& level = settings.voltage_levels(index);
+    const std::string prefix = fmt::format("voltage_levels[{}].", index);
+    if (index > 0) {
+      check_range(prefix + "min_u_rated", level.min_u_rated(), settings.voltage_levels(index - 1).min_u_rated() + 1,
+                  1e7);
+    } else if (level.min_u_rated() != 0) {
+      throw InputError("{}min_u_rated: expected 0, so that every bus has limits, got {}", prefix, level.min_u_rated());
+    }
+    check_range(prefix + "low_pu", level.low_pu(), 0.01, 2);
+    check_range(prefix + "high_pu", level.high_pu(), level.low_pu(), 2);
+    check_range("voltage_deadband_pu", settings.voltage_deadband_pu(), 0, level.high_pu() - level.low_pu());
+  }
+}
+
+}  // namespace
+
+Settings complete_settings(const Settings& settings) {
+  static const Settings defaults = decode_json(kDefaultSettings);
+  Settings complete = defaults;
+  if (!settings.voltage_levels().empty()) {
+    complete.clear_voltage_levels();
+  }
+  complete.MergeFrom(settings);
+  return complete;
+}
+
+Settings parse_settings(std::string_view json) {
+  Settings settings = complete_settings(decode_json(json));
+  check_settings(settings);
+  return settings;
+}
+
+std::string format_settings(const Settings& settings) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  options.always_print_primitive_fields = true;
+  std::string json;
+  google::protobuf::util::MessageToJsonString(complete_settings(settings), &json, options);
+  return json;
+}
+
+}  // namespace gridse::alarms

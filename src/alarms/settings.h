@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+#include "alarms/alarms.pb.h"
+
+namespace gridse::alarms {
+
+// Returns `settings` with the default in each absent field.
+Settings complete_settings(const Settings& settings);
+
+// Returns complete settings. Throws InputError for malformed JSON, an unknown field or an invalid value.
+Settings parse_settings(std::string_view json);
+std::string format_settings(const Settings& settings);
+
+}  // namespace gridse::alarms

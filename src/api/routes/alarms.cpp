@@ -1,0 +1,127 @@
+#include <spdlog/spdlog.h>
+
+#include "alarms/settings.h"
+#include "api/routes/routes.h"
+
+namespace gridse::api {
+namespace {
+
+using alarms::Alarm;
+using alarms::AlarmState;
+using alarms::StoredState;
+
+constexpr std::size_t kSettingsSizeLimit = std::size_t{16} << 10;
+constexpr int kConcurrentUpdateLimit = 128;
+// By enumerator of alarms::Kind.
+constexpr std::array<std::string_view, 3> kKindNames = {"undervoltage", "overvoltage", "overload"};
+
+Json make_nullable(bool is_present, Json value) { return is_present ? std::move(value) : Json(); }
+
+Json describe_alarm(const Alarm& alarm) {
+  return {{"id", alarm.id()},
+          {"kind", kKindNames.at(alarm.kind())},
+          {"feeder_id", alarm.feeder_id()},
+          {"state", alarm.has_cleared_snapshot_id() ? "cleared" : "active"},
+          {"raised_snapshot_id", alarm.raised_snapshot_id()},
+          {"cleared_snapshot_id", make_nullable(alarm.has_cleared_snapshot_id(), alarm.cleared_snapshot_id())},
+          {"observed_snapshot_id", alarm.observed_snapshot_id()},
+          {"element_id", alarm.element_id()},
+          {"value", alarm.value()},
+          {"limit", alarm.limit()},
+          {"peak_value", alarm.peak_value()},
+          {"element_count", alarm.element_ids_size()},
+          {"data_missing", alarm.data_missing()},
+          {"suspect", alarm.suspect()},
+          {"acknowledged", alarm.has_acknowledged_by()},
+          {"acknowledged_by", make_nullable(alarm.has_acknowledged_by(), alarm.acknowledged_by())},
+          {"acknowledged_time_ms", make_nullable(alarm.has_acknowledged_by(), alarm.acknowledged_time_ms())}};
+}
+
+// Returns the active and the cleared alarms by ID, newest first.
+std::map<std::int64_t, Alarm*, std::greater<>> index_alarms(AlarmState& state) {
+  std::map<std::int64_t, Alarm*, std::greater<>> index;
+  for (auto* list : {state.mutable_open_alarms(), state.mutable_cleared_alarms()}) {
+    for (Alarm& alarm : *list) {
+      if (alarm.has_id()) {
+        index[alarm.id()] = &alarm;
+      }
+    }
+  }
+  return index;
+}
+
+Alarm& get_alarm(AlarmState& state, std::int64_t alarm_id) {
+  const auto index = index_alarms(state);
+  if (!index.contains(alarm_id)) {
+    throw protocol::NotFoundError(fmt::format("alarm {} does not exist", alarm_id));
+  }
+  return *index.at(alarm_id);
+}
+
+net::HttpResponse make_list_response(AlarmState state) {
+  Json::array_t list;
+  for (const auto& [id, alarm] : index_alarms(state)) {
+    list.push_back(describe_alarm(*alarm));
+  }
+  const protocol::SnapshotId evaluated_id = state.evaluated_snapshot_id();
+  return make_json_response({{"evaluated_snapshot_id", make_nullable(evaluated_id != 0, evaluated_id)},
+                             {"untracked_element_count", state.untracked_element_count()},
+                             {"alarms", std::move(list)}});
+}
+
+Future<net::HttpResponse> get_alarms(Services& services, const Request& /*request*/) {
+  return services.alarm_store.read_state(alarms::Consistency::kLinearizable).then([&](const StoredState& stored) {
+    return services.reader.bulk_tasks.run_task([stored] { return make_list_response(stored.state); });
+  });
+}
+
+Future<net::HttpResponse> post_acknowledgement(Services& services, const Request& request) {
+  const std::int64_t alarm_id = request.find_integer("alarm_id").value();
+  const auto acknowledge_alarm = [alarm_id, author = request.client_name,
+                                  time_ms = services.reader.environment.get_wall_time_ms()](AlarmState& state) {
+    if (Alarm& alarm = get_alarm(state, alarm_id); !alarm.has_acknowledged_by()) {
+      alarm.set_acknowledged_by(author);
+      alarm.set_acknowledged_time_ms(time_ms);
+    }
+  };
+  return services.alarm_store.update_state(acknowledge_alarm).then([alarm_id](AlarmState state) {
+    return make_json_response(describe_alarm(get_alarm(state, alarm_id)));
+  });
+}
+
+net::HttpResponse make_settings_response(const AlarmState& state) {
+  return {200, make_headers(kJsonMediaType), net::share_bytes(alarms::format_settings(state.settings()))};
+}
+
+Future<net::HttpResponse> get_settings(Services& services, const Request& /*request*/) {
+  return services.alarm_store.read_state(alarms::Consistency::kLinearizable).then([](const StoredState& stored) {
+    return make_settings_response(stored.state);
+  });
+}
+
+Future<net::HttpResponse> put_settings(Services& services, const Request& request) {
+  const alarms::Settings settings = alarms::parse_settings(request.get_body(kSettingsSizeLimit));
+  return services.alarm_store.update_state([settings](AlarmState& state) { *state.mutable_settings() = settings; })
+      .then([author = request.client_name](const AlarmState& state) {
+        spdlog::info("{} set the alarm settings to {}", author, alarms::format_settings(state.settings()));
+        return make_settings_response(state);
+      });
+}
+
+}  // namespace
+
+void add_alarm_routes(Router& router, Services& services) {
+  const auto add_update_route = [&](const char* method, const char* path, auto handler) {
+    router.add_route({method,
+                      path,
+                      AccessRole::kOperator,
+                      {},
+                      limit_concurrency(kConcurrentUpdateLimit, bind_services(handler, services))});
+  };
+  router.add_route({"GET", "/v1/alarms", AccessRole::kViewer, {}, bind_services(get_alarms, services)});
+  router.add_route({"GET", "/v1/alarms/settings", AccessRole::kViewer, {}, bind_services(get_settings, services)});
+  add_update_route("PUT", "/v1/alarms/settings", put_settings);
+  add_update_route("POST", "/v1/alarms/{alarm_id}/acknowledgement", post_acknowledgement);
+}
+
+}  // namespace gridse::api

@@ -1,0 +1,79 @@
+#include "unit/api/service_fixture.h"
+
+namespace gridse::api {
+namespace {
+
+class AlarmsTest : public ServiceTest {
+ public:
+  // Every bus of the network is near 1 pu.
+  void set_high_limit(double high_pu, int delay_ms = 0) {
+    const Json settings = {{"voltage_levels", {{{"low_pu", 0.5}, {"high_pu", high_pu}}}}, {"delay_ms", delay_ms}};
+    const Exchange& exchange = send_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes(settings.dump())});
+    EXPECT_EQ(exchange.status, 200) << exchange.body;
+  }
+
+  // Returns the alarms once they reflect `snapshot_id`.
+  Json wait_for_alarms(SnapshotId snapshot_id) {
+    simulation.run_for(4 * cluster.period);
+    const Json list = get_json("/v1/alarms");
+    EXPECT_GE(list.at("evaluated_snapshot_id"), snapshot_id);
+    EXPECT_EQ(send_request({.target = "/v1/alarms"}, 1).parse_body().at("alarms"), list.at("alarms"));
+    return list.at("alarms");
+  }
+};
+
+TEST_F(AlarmsTest, SurviveGatewayRestartsAndSkippedSnapshots) {
+  set_high_limit(0.99);
+  const std::size_t alarm_count = wait_for_alarms(publish_snapshot()).size();
+  ASSERT_EQ(alarm_count, get_json("/v1/topology/1").at("feeders").size());
+  const std::string target = "/v1/alarms/1/acknowledgement";
+  const Json acknowledged = send_request({"POST", target, {{"Authorization", "Bearer operator"}}}).parse_body();
+  EXPECT_EQ(acknowledged.at("acknowledged_by"), "desk-1");
+  EXPECT_EQ(acknowledged.at("state"), "active");
+  EXPECT_EQ(acknowledged.at("data_missing"), true);
+
+  start_gateway(0);
+  start_gateway(1);
+  EXPECT_EQ(wait_for_alarms(simulation.get_time_ms()).back(), acknowledged);
+  EXPECT_EQ(post_body(target, "").parse_body(), acknowledged);
+  EXPECT_EQ(get_json("/v1/alarms/settings").at("voltage_levels").at(0).at("high_pu"), 0.99);
+
+  set_high_limit(1.1);
+  const Json alarms = wait_for_alarms(publish_snapshot());
+  ASSERT_EQ(alarms.size(), alarm_count);
+  for (const Json& alarm : alarms) {
+    EXPECT_EQ(alarm.at("state"), "cleared");
+    EXPECT_EQ(alarm.at("acknowledged"), alarm.at("id") == 1);
+  }
+}
+
+TEST_F(AlarmsTest, FailoverNeitherRestartsTheDelayNorOmitsSnapshots) {
+  set_high_limit(0.99, 3 * cluster.period.count());
+  const SnapshotId first_id = publish_snapshot();
+  publish_snapshot();
+  // Either gateway may be the evaluator.
+  for (const char* gateway : {"gateway-0", "gateway-1"}) {
+    disconnect_etcd(gateway);
+    for (int count = 0; count < 5; ++count) {
+      publish_snapshot();
+    }
+    const int connected_gateway = gateway == std::string_view("gateway-0") ? 1 : 0;
+    const Json list = send_request({.target = "/v1/alarms"}, connected_gateway).parse_body();
+    EXPECT_GE(list.at("evaluated_snapshot_id"), simulation.get_time_ms() - (2 * cluster.period.count()));
+    EXPECT_EQ(list.at("alarms").at(0).at("raised_snapshot_id"), first_id + (3 * cluster.period.count()));
+  }
+}
+
+TEST_F(AlarmsTest, RefuseInvalidRequests) {
+  const Json defaults = get_json("/v1/alarms/settings");
+  EXPECT_EQ(defaults.at("delay_ms"), 10'000);
+  EXPECT_EQ(post_body("/v1/alarms/0/acknowledgement", "").status, 404);
+  EXPECT_EQ(send_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes("{")}).status, 400);
+  EXPECT_EQ(send_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes(std::string(20'000, ' '))}).status, 413);
+  EXPECT_EQ(get_json("/v1/alarms/settings"), defaults);
+  disconnect_etcd("gateway-0");
+  EXPECT_EQ(send_request({.target = "/v1/alarms"}).status, 503);
+}
+
+}  // namespace
+}  // namespace gridse::api
