@@ -20,7 +20,7 @@ namespace gridse::simulation {
 struct SentSnapshot {
   // By stream and frame digest.
   std::map<std::pair<Index, Digest>, std::vector<grid::SensorReading>> frames;
-  // The streams whose frame was sent no later than a few milliseconds after the time of the snapshot.
+  // The streams that a hit must include: each was sent before the frame cutoff, to a gateway that is not faulty.
   std::set<std::string> punctual_streams;
 };
 

@@ -16,6 +16,8 @@ struct Options {
   std::uint64_t first_seed = 0;
   std::size_t seed_count = 1;
   unsigned thread_count = 1;
+  // Empty selects every mode.
+  std::string mode;
   bool prints_trace = false;
   bool checks_replay = false;
 };
@@ -55,11 +57,22 @@ class Summary {
   std::size_t violation_count_ = 0;
 };
 
+std::vector<std::uint64_t> select_seeds(const Options& options) {
+  std::vector<std::uint64_t> seeds;
+  for (std::uint64_t seed = options.first_seed; seeds.size() < options.seed_count; ++seed) {
+    if (options.mode.empty() || options.mode == get_seed_mode(seed)) {
+      seeds.push_back(seed);
+    }
+  }
+  return seeds;
+}
+
 int run_seeds(const Options& options) {
   spdlog::set_level(spdlog::level::off);
+  const std::vector<std::uint64_t> seeds = select_seeds(options);
   Summary summary;
   visit_in_parallel(options.seed_count, options.thread_count, [&](std::size_t index) {
-    const std::uint64_t seed = options.first_seed + index;
+    const std::uint64_t seed = seeds[index];
     RunResult result = run_seed(seed, options.prints_trace || options.checks_replay);
     if (options.checks_replay &&
         (run_seed(seed, true).trace != result.trace || run_seed(seed, false).counters != result.counters)) {
@@ -83,6 +96,8 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.first_seed, "The first seed")->capture_default_str();
   app.add_option("--seeds", options.seed_count, "The number of consecutive seeds")->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count, "The number of seeds that run at once")->check(CLI::PositiveNumber);
+  app.add_option("--mode", options.mode, "Run only the seeds with this fault mode")
+      ->check(CLI::IsMember({"none", "single", "overlapping"}));
   app.add_flag("--trace", options.prints_trace, "Print every fault, message, transaction and outcome");
   app.add_flag("--check-replay", options.checks_replay, "Repeat each seed and compare the traces");
   CLI11_PARSE(app, argc, argv);

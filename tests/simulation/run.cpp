@@ -106,6 +106,10 @@ class Run {
 
 }  // namespace
 
+std::string_view get_seed_mode(std::uint64_t seed) {
+  return get_mode_name(draw_scenario(Random(seed).split_stream()).fault_mode);
+}
+
 RunResult run_seed(std::uint64_t seed, bool traces_messages) {
   Context context(seed, traces_messages);
   context.log.increment_counter(fmt::format("mode: {}", get_mode_name(context.scenario.fault_mode)));

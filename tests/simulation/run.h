@@ -14,6 +14,8 @@ struct RunResult {
   Counters counters;
 };
 
+std::string_view get_seed_mode(std::uint64_t seed);
+
 // Thread-safe. `traces_messages` changes only the trace.
 RunResult run_seed(std::uint64_t seed, bool traces_messages);
 

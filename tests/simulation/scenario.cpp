@@ -87,7 +87,7 @@ std::string Scenario::format_parameters() const {
 }
 
 std::string_view get_mode_name(FaultMode mode) {
-  return std::array{"no faults", "single machine", "overlapping"}.at(static_cast<std::size_t>(mode));
+  return std::array{"none", "single", "overlapping"}.at(static_cast<std::size_t>(mode));
 }
 
 Scenario draw_scenario(Random random) {

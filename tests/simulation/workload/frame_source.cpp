@@ -15,38 +15,54 @@ void FrameSource::schedule_frames() {
   }
 }
 
+bool FrameSource::draw_anomaly(SnapshotId snapshot_id, double probability) {
+  return snapshot_id < context_.scenario.fault_end_ms && random_.draw_bernoulli(probability);
+}
+
+std::optional<Duration> FrameSource::draw_send_delay(SnapshotId snapshot_id, Index stream) {
+  const Scenario& scenario = context_.scenario;
+  if (draw_anomaly(snapshot_id, has_silent_stream_ && stream == 0 ? 1 : scenario.late_frame_probability / 3)) {
+    return std::nullopt;
+  }
+  if (draw_anomaly(snapshot_id, scenario.late_frame_probability)) {
+    return random_.draw_duration(
+        random_.draw_choice({scenario.cluster.cutoffs.frames, scenario.cluster.cutoffs.commit}));
+  }
+  if (draw_anomaly(snapshot_id, early_probability_)) {
+    return -std::min(Duration(snapshot_id - scenario.fault_start_ms),
+                     random_.draw_log_duration(2 * scenario.cluster.period));
+  }
+  return Duration(0);
+}
+
 void FrameSource::schedule_frame(SnapshotId snapshot_id, Index stream) {
   const Scenario& scenario = context_.scenario;
   const std::string& stream_name = context_.catalog.get_stream_names()[stream];
-  const auto draw_anomaly = [&](double probability) {
-    return snapshot_id < scenario.fault_end_ms && random_.draw_bernoulli(probability);
-  };
-  std::int64_t time_ms = snapshot_id;
-  if (draw_anomaly(scenario.late_frame_probability)) {
-    if (random_.draw_bernoulli(0.3)) {
-      return;
-    }
-    time_ms += random_.draw_duration(scenario.cluster.cutoffs.commit).count();
-  } else {
+  const std::optional<Duration> send_delay = draw_send_delay(snapshot_id, stream);
+  if (!send_delay) {
+    return;
+  }
+  const std::int64_t time_ms = snapshot_id + send_delay->count();
+  const bool is_punctual = *send_delay <= scenario.cluster.cutoffs.frames * 3 / 4 &&
+                           !draw_anomaly(snapshot_id, scenario.late_frame_probability / 3);
+  if (is_punctual) {
     history_.sent_snapshots[snapshot_id].punctual_streams.insert(stream_name);
-    if (draw_anomaly(early_probability_)) {
-      time_ms =
-          std::max(scenario.fault_start_ms, time_ms - random_.draw_log_duration(2 * scenario.cluster.period).count());
-    }
   }
 
   std::vector<std::pair<std::string, std::int64_t>> deliveries;
-  for (const std::string& gateway : draw_gateways(draw_anomaly(single_gateway_probability_))) {
+  for (const std::string& gateway :
+       draw_gateways(draw_anomaly(snapshot_id, is_punctual ? single_gateway_probability_ : 0.5), is_punctual)) {
     deliveries.emplace_back(gateway, time_ms + random_.draw_duration(3 * scenario.latency).count());
   }
-  if (draw_anomaly(repeat_probability_)) {
+  if (draw_anomaly(snapshot_id, repeat_probability_)) {
     const Duration delay = random_.draw_log_duration(2 * scenario.cluster.period);
     deliveries.emplace_back(random_.draw_element(context_.gateways), time_ms + delay.count());
   }
   const std::string target = fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream_name);
   const std::string first_body = draw_body(snapshot_id, stream);
   for (const auto& [gateway, send_time_ms] : deliveries) {
-    const std::string body = draw_anomaly(conflict_probability_) ? draw_body(snapshot_id, stream) : first_body;
+    const std::string body =
+        draw_anomaly(snapshot_id, conflict_probability_) ? draw_body(snapshot_id, stream) : first_body;
     context_.schedule_at(send_time_ms, [this, gateway, target, body] {
       // A gateway whose cluster time lags answers 400, because the frame seems too early.
       send_request(context_, gateway, target, body, {202, 400, 409}, [this](int status, const std::string&) {
@@ -56,10 +72,10 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, Index stream) {
   }
 }
 
-std::vector<std::string> FrameSource::draw_gateways(bool is_single_gateway) {
+std::vector<std::string> FrameSource::draw_gateways(bool is_single_gateway, bool is_punctual) {
   const Scenario& scenario = context_.scenario;
   std::vector<std::string> gateways = context_.gateways;
-  if (is_single_gateway && scenario.fault_mode == FaultMode::kSingleMachine) {
+  if (is_single_gateway && is_punctual && scenario.fault_mode == FaultMode::kSingleMachine) {
     const NodeSet faulty_nodes = scenario.get_machine_nodes(scenario.faulty_machine);
     std::erase_if(gateways, [&](const std::string& gateway) { return faulty_nodes.contains(gateway); });
   }
