@@ -12,6 +12,8 @@ namespace {
 constexpr double kRatedVoltage = 10e3;
 constexpr double kVoltageSigma = 20;
 constexpr double kPowerSigma = 1e3;
+constexpr Complex kLoadPower{20e3, 5e3};
+constexpr double kGrossErrorProbability = 0.005;
 
 grid::ElementChange switch_line(Id line_id, bool is_closed) {
   return {.id = line_id, .component = grid::Component::kLine, .statuses = {is_closed}};
@@ -75,6 +77,11 @@ std::vector<Id> RandomNetwork::add_feeder(Id busbar, int feeder) {
       add_voltage_sensor(node, feeder);
     }
   }
+  if (random_.draw_bernoulli(0.5)) {
+    load_counts_[next_id_] = nodes.size();
+    const Id head_line = network_.lines[network_.lines.size() - nodes.size()].id;
+    add_sensor({0, grid::Component::kSymPowerSensor, head_line, grid::TerminalType::kBranchFrom}, kPowerSigma, feeder);
+  }
   return nodes;
 }
 
@@ -88,7 +95,10 @@ std::vector<grid::SensorUpdate> RandomNetwork::draw_frame(const std::string& str
     auto& measured = updates.emplace_back(grid::SensorUpdate{id, component}).phases.front().measured;
     const Complex noise = random.draw_normal_pair();
     if (component == grid::Component::kSymPowerSensor) {
-      measured = {kPowerSigma * (20 + noise.real()), kPowerSigma * (5 + noise.imag())};
+      const double load_count = load_counts_.contains(id) ? load_counts_.at(id) : 1;
+      const double sign = random.draw_bernoulli(kGrossErrorProbability) ? -1 : 1;
+      const Complex power = (sign * load_count * kLoadPower) + (kPowerSigma * noise);
+      measured = {power.real(), power.imag()};
     } else {
       measured = {kRatedVoltage + (kVoltageSigma * noise.real()),
                   has_phasors_ ? std::optional(kVoltageSigma / kRatedVoltage * noise.imag()) : std::nullopt};

@@ -38,6 +38,8 @@ class RandomNetwork {
   bool has_phasors_ = random_.draw_bernoulli(0.5);
   grid::Network network_;
   std::vector<grid::Line> ties_;
+  // By the ID of a feeder head's sensor. Its reading ignores switching, which gives the estimator bad data to reject.
+  std::map<Id, std::size_t> load_counts_;
   Id next_id_ = 1;
 };
 

@@ -13,6 +13,8 @@ using Json = nlohmann::json;
 // By bus ID: the status, u_pu, u_angle and u_sigma_pu. By zone ID: the status.
 using Rows = std::map<Id, Json>;
 
+constexpr estimation::BusEstimate kStaleBus{BusStatus::kStale};
+
 Json make_bus_row(const estimation::BusEstimate& bus) {
   const bool has_angle = bus.status == BusStatus::kEstimated || bus.status == BusStatus::kDeenergized;
   const bool has_magnitude = has_angle || bus.status == BusStatus::kMagnitudeOnly;
@@ -30,7 +32,21 @@ void check_row(const Rows& expected_rows, std::string_view table, const Json& id
   }
 }
 
+// Returns the value of each node in the zone that owns it.
+std::map<Id, estimation::BusEstimate> collect_owner_values(const ExpectedEstimate& estimate) {
+  std::map<Id, estimation::BusEstimate> values;
+  estimate.visit_zones([&](const grid::ZonePlan& plan, const estimation::ZoneResult& zone) {
+    for (const grid::PlanNode& node : plan.nodes) {
+      if (node.bus < plan.owned_bus_count) {
+        values[node.id] = zone.buses.empty() ? kStaleBus : zone.buses[node.bus];
+      }
+    }
+  });
+  return values;
+}
+
 void check_values(const Json& response, const ExpectedEstimate& estimate, std::optional<Id> zone_id) {
+  const std::map<Id, estimation::BusEstimate> owner_values = collect_owner_values(estimate);
   Rows expected_zones;
   Rows expected_buses;
   estimate.visit_zones([&](const grid::ZonePlan& plan, const estimation::ZoneResult& zone) {
@@ -40,8 +56,7 @@ void check_values(const Json& response, const ExpectedEstimate& estimate, std::o
     expected_zones[plan.id] = Json::array({results::get_status_name(zone.status)});
     for (const grid::PlanNode& node : plan.nodes) {
       if (zone_id || node.bus < plan.owned_bus_count) {
-        expected_buses[node.id] =
-            make_bus_row(zone.buses.empty() ? estimation::BusEstimate{BusStatus::kStale} : zone.buses[node.bus]);
+        expected_buses[node.id] = make_bus_row(zone.buses.empty() ? kStaleBus : owner_values.at(node.id));
       }
     }
   });
