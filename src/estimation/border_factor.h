@@ -88,6 +88,10 @@ struct Verdict {
   double linear_cost = 0;
   // The decrease of the whole network's cost if the measurement were left out.
   double chi_square = 0;
+
+  [[nodiscard]] double sum_residual_variances(const Measurement& item) const {
+    return (item.weights[0] > 0 ? residual_variances[0] : 0) + (item.weights[1] > 0 ? residual_variances[1] : 0);
+  }
 };
 
 // The answer to one BorderFactor.

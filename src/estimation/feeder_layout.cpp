@@ -23,6 +23,17 @@ struct Vertex {
   double path_impedance = 0;
 };
 
+void add_edges(const grid::ZonePlan& zone, std::span<const Index> indices, std::vector<Vertex>& vertices) {
+  for (const grid::PlanBranch& branch : zone.branches) {
+    const std::optional<Index> from = branch.ends[0].bus;
+    const std::optional<Index> to = branch.ends[1].bus;
+    if (!from || !to || !branch.is_closed()) continue;
+    const double impedance = 1 / compute_magnitude(branch.admittance[1][0]);
+    vertices[indices[*from]].neighbors.push_back({indices[*to], 1.0 / branch.ratio, impedance});
+    vertices[indices[*to]].neighbors.push_back({indices[*from], branch.ratio, impedance});
+  }
+}
+
 // Visits the buses connected to `root`, and scales their voltages to a mean magnitude of 1.
 IslandFragment trace_fragment(std::vector<Vertex>& vertices, Index root, Index fragment_index) {
   std::vector<Index> members{root};
@@ -71,14 +82,7 @@ FeederLayout::FeederLayout(const grid::FeederPlan& plan) {
       }
     }
     for (const grid::PlanNode& node : zone.nodes) vertices[indices[node.bus]].u_rated = node.u_rated;
-    for (const grid::PlanBranch& branch : zone.branches) {
-      const std::optional<Index> from = branch.ends[0].bus;
-      const std::optional<Index> to = branch.ends[1].bus;
-      if (!from || !to || !branch.is_closed()) continue;
-      const double impedance = 1 / compute_magnitude(branch.admittance[1][0]);
-      vertices[indices[*from]].neighbors.push_back({indices[*to], 1.0 / branch.ratio, impedance});
-      vertices[indices[*to]].neighbors.push_back({indices[*from], branch.ratio, impedance});
-    }
+    add_edges(zone, indices, vertices);
   }
   // A fragment's root is the bus that most likely supplies it.
   std::vector<Index> roots(vertices.size());

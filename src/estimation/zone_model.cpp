@@ -150,6 +150,10 @@ ZoneModel::ZoneModel(const grid::ZonePlan& plan, const FeederLayout& layout, Ind
     first_injection_terms_.push_back(static_cast<Index>(injection_terms_.size()));
   }
 
+  index_sensors(plan);
+}
+
+void ZoneModel::index_sensors(const grid::ZonePlan& plan) {
   std::vector<std::vector<Index>> voltage_sensors(plan.buses.size());
   std::vector<std::vector<Index>> node_power_sensors(plan.buses.size());
   std::vector<std::vector<Index>> appliance_sensors(plan.appliances.size());

@@ -19,6 +19,7 @@ class ZoneModel {
                                                   const EstimatorOptions& options) const;
 
  private:
+  void index_sensors(const grid::ZonePlan& plan);
   [[nodiscard]] bool needs_substation(const Measurement& item, std::span<const Term> terms) const;
   void append_voltages(Index bus, std::span<const grid::Reading> readings, bool combine, MeasurementSet& set) const;
   void append_injections(Index bus, std::span<const grid::Reading> readings, MeasurementSet& set) const;

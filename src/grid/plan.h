@@ -3,8 +3,8 @@
 // A plan is all that a worker knows about one feeder under one topology version. It is self-contained and per unit.
 //
 // A node is a power-grid-model node. A bus is one voltage unknown: a node, a group of nodes merged by closed links, or
-// the star point of a three-winding transformer. Every bus is owned by one zone. A zone also holds, as overlap, each bus
-// that a closed branch joins to a bus that it owns. A bus held by several zones is a border bus.
+// the star point of a three-winding transformer. Every bus is owned by one zone. A zone also holds, as overlap, each
+// bus that a closed branch joins to a bus that it owns. A bus held by several zones is a border bus.
 
 #include <array>
 #include <optional>

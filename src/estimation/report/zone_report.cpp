@@ -87,11 +87,13 @@ void report_measurements(const ZoneSolution& solution, ZoneResult& result) {
   for (std::size_t index = 0; index < solution.verdicts.size(); ++index) {
     const Measurement& item = solution.measurements->items[index];
     const Verdict& verdict = solution.verdicts[index];
-    if (item.is_constraint() || verdict.state == MeasurementState::kUnused) continue;
+    if (item.is_constraint() || verdict.state == MeasurementState::kUnused ||
+        verdict.cause == FaultCause::kClosedSwitch)
+      continue;
     const auto terms = solution.measurements->get_terms(item);
     const Complex residual = compute_residual(item, terms, voltages);
     if (verdict.state != MeasurementState::kActive) {
-      if (verdict.cause != FaultCause::kClosedSwitch) report_rejection(solution, item, verdict, residual, result);
+      report_rejection(solution, item, verdict, residual, result);
       continue;
     }
     // The voltages of unpublished buses are arbitrary, so only the linear residuals next to them have a meaning.
@@ -102,8 +104,7 @@ void report_measurements(const ZoneSolution& solution, ZoneResult& result) {
     const bool is_close =
         item.get_row_count() == 2 && compute_magnitude(residual) < kFlowTolerance * compute_magnitude(item.value);
     if (is_evaluable && !is_close) linearization_cost += distance * distance;
-    const double variance = (item.weights[0] > 0 ? verdict.residual_variances[0] : 0) +
-                            (item.weights[1] > 0 ? verdict.residual_variances[1] : 0);
+    const double variance = verdict.sum_residual_variances(item);
     result.degrees_of_freedom += variance;
     if (variance < kUncheckedVariance) {
       for (const Contribution& source : solution.measurements->get_contributions(item)) {
