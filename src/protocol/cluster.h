@@ -39,6 +39,8 @@ struct Cutoffs {
 
   // The time that one stage is given when it starts late, and the interval between retransmissions.
   [[nodiscard]] Duration get_stage_timeout() const { return zones - frames; }
+  // How far the cutoffs up to `shards` may be postponed, so that one stage timeout remains for the commit.
+  [[nodiscard]] Duration get_delay_limit() const { return skip - shards - get_stage_timeout(); }
 };
 
 inline constexpr Duration kDefaultPeriod{2000};

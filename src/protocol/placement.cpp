@@ -14,7 +14,11 @@ constexpr double kLoadTolerance = 1.05;
 class PlacementBuilder {
  public:
   PlacementBuilder(const Layout& layout, std::span<const NodeDescription> workers)
-      : layout_(layout), workers_(workers), twin_count_(std::min(kTwinCount, workers.size())), loads_(workers.size()) {
+      : layout_(layout),
+        workers_(workers),
+        twin_count_(std::min(kTwinCount, workers.size())),
+        loads_(workers.size()),
+        primary_loads_(workers.size()) {
     for (Index worker = 0; worker < workers.size(); ++worker) {
       placement_.add_workers(workers[worker].name);
       worker_indices_[workers[worker].name] = worker;
@@ -53,6 +57,13 @@ class PlacementBuilder {
     }
   }
 
+  void choose_primary_worker(int feeder) {
+    auto& twins = *placement_.mutable_feeders(feeder)->mutable_workers();
+    std::ranges::sort(std::span(twins.mutable_data(), twins.size()), {},
+                      [this](Index worker) { return std::pair(primary_loads_[worker], worker); });
+    primary_loads_[twins[0]] += layout_.feeders(feeder).cost();
+  }
+
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
 
  private:
@@ -73,6 +84,7 @@ class PlacementBuilder {
   std::span<const NodeDescription> workers_;
   std::size_t twin_count_;
   std::vector<std::uint64_t> loads_;
+  std::vector<std::uint64_t> primary_loads_;
   std::set<std::pair<std::uint64_t, Index>> workers_by_load_;
   std::map<std::string, Index> worker_indices_;
   bool has_several_machines_ = false;
@@ -110,6 +122,7 @@ Placement compute_placement(const Layout& layout, std::span<const NodeDescriptio
   }
   for (const int feeder : feeders) {
     builder.add_missing_workers(feeder);
+    builder.choose_primary_worker(feeder);
   }
   return builder.get_placement();
 }

@@ -38,7 +38,7 @@ class Coordinator final : public Role {
       context_.clock.add_sample(sender, message.store().store_time_ms());
     } else if (message.has_heartbeat()) {
       worker_pool_.record_heartbeat(sender, message.heartbeat());
-      send_heartbeat_reply(sender);
+      send_heartbeat_reply({sender});
     } else if (message.has_topology_request()) {
       topology_writer_.add_request(sender, message.topology_request());
       context_.trigger.schedule_run();
@@ -67,6 +67,12 @@ class Coordinator final : public Role {
     }
     topology_writer_.advance_writer();
     worker_pool_.advance_pool();
+    // The slower twins stop at once, which frees their cores for the next snapshot or for a gateway on the same
+    // machine.
+    if (const SnapshotId expired_id = committer_.get_expired_snapshot_id(); expired_id > announced_expired_id_) {
+      announced_expired_id_ = expired_id;
+      send_heartbeat_reply(context_.cluster.get_node_names(NodeRole::kWorker));
+    }
   }
 
   [[nodiscard]] std::string describe_unreadiness() const {
@@ -82,7 +88,7 @@ class Coordinator final : public Role {
     return worker_pool_.is_ready() ? "" : "a feeder has no worker that is ready";
   }
 
-  void send_heartbeat_reply(const std::string& node_name) {
+  void send_heartbeat_reply(const std::vector<std::string>& node_names) {
     Envelope message;
     HeartbeatReply& reply = *message.mutable_heartbeat_reply();
     if (const std::optional<std::int64_t> time_ms = context_.clock.get_time_ms()) {
@@ -92,7 +98,7 @@ class Coordinator final : public Role {
     reply.set_topology_version(context_.view.get_topology_version());
     reply.set_placement_revision(context_.view.get_placement_revision());
     reply.set_unready_reason(describe_unreadiness());
-    context_.environment.send_message(node_name, message);
+    broadcast_message(context_.environment, node_names, message);
   }
 
   CoordinatorContext context_;
@@ -102,6 +108,7 @@ class Coordinator final : public Role {
   WorkerPool worker_pool_;
   // Set once the cluster time and the log heads are known.
   bool has_started_ = false;
+  SnapshotId announced_expired_id_ = 0;
 };
 
 }  // namespace

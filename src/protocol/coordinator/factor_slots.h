@@ -42,7 +42,7 @@ class FactorSlots {
   [[nodiscard]] bool has_all_known_frames(const FeederLayout& feeder, const Factor& factor) const;
   [[nodiscard]] std::set<std::string> get_gateways(Index stream) const;
   [[nodiscard]] std::vector<Index> get_conflicting_streams() const;
-  [[nodiscard]] bool has_factors() const { return !slots_.empty(); }
+  [[nodiscard]] std::ptrdiff_t get_slot_count() const { return std::ssize(slots_); }
 
  private:
   struct Stream {

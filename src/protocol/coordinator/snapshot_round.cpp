@@ -5,25 +5,30 @@
 namespace gridse::protocol {
 
 void SnapshotRound::add_frame(const std::string& gateway, const FrameIdentity& frame) {
-  if (const Cutoffs& cutoffs = context_.cluster.cutoffs; slots_.add_frame(gateway, frame)) {
-    postpone_cutoff(cutoffs.frames, cutoffs.get_stage_timeout());
+  if (slots_.add_frame(gateway, frame)) {
+    postpone_cutoff(context_.cluster.cutoffs.frames);
   }
 }
 
 void SnapshotRound::add_factor(const std::string& worker, const FactorReport& report) {
-  // A worker needs up to two stage timeouts after its last progress to give up on a stalled zone.
-  if (const Cutoffs& cutoffs = context_.cluster.cutoffs;
-      slots_.add_factor(worker, report) && report.stale_zone_ids().empty()) {
-    postpone_cutoff(cutoffs.zones, 2 * cutoffs.get_stage_timeout());
+  if (!slots_.add_factor(worker, report) || !topology_.layout) {
+    return;
+  }
+  // Waiting is useful only if, at the rate so far, the last factor arrives before the latest feeder cutoff.
+  const Cutoffs& cutoffs = context_.cluster.cutoffs;
+  const Duration expected_end =
+      Duration(context_.get_time_ms() - snapshot_id_) * topology_.layout->feeders_size() / slots_.get_slot_count();
+  if (expected_end <= cutoffs.feeders + cutoffs.get_delay_limit()) {
+    postpone_cutoff(cutoffs.feeders);
   }
 }
 
-// Moves all cutoffs so that `cutoff` is at least `remaining_time` away, while one stage timeout remains for the commit.
-void SnapshotRound::postpone_cutoff(Duration cutoff, Duration remaining_time) {
+// Moves all cutoffs so that `cutoff` is at least one stage timeout away.
+void SnapshotRound::postpone_cutoff(Duration cutoff) {
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  const Duration required_delay = Duration(context_.get_time_ms() - snapshot_id_) + remaining_time - cutoff;
-  cutoff_delay_ =
-      std::max(cutoff_delay_, std::min(required_delay, cutoffs.skip - cutoffs.shards - cutoffs.get_stage_timeout()));
+  const Duration required_delay =
+      Duration(context_.get_time_ms() - snapshot_id_) + cutoffs.get_stage_timeout() - cutoff;
+  cutoff_delay_ = std::max(cutoff_delay_, std::min(required_delay, cutoffs.get_delay_limit()));
 }
 
 void SnapshotRound::add_shard(const ShardReport& report) {
@@ -68,7 +73,7 @@ void SnapshotRound::adopt_topology(Topology topology) {
   if (!topology_.layout) {
     return;
   }
-  postpone_cutoff(context_.cluster.cutoffs.frames, context_.cluster.cutoffs.get_stage_timeout());
+  postpone_cutoff(context_.cluster.cutoffs.frames);
   start_feeders_without_sensors();
 }
 
@@ -188,8 +193,8 @@ std::string SnapshotRound::describe_failure() const {
   if (!attempts_.empty()) {
     return attempts_.back().describe_failure();
   }
-  return slots_.has_factors() ? "no feeder had a usable result before the cutoff"
-                              : "no worker reported a result before the cutoff";
+  return slots_.get_slot_count() > 0 ? "no feeder had a usable result before the cutoff"
+                                     : "no worker reported a result before the cutoff";
 }
 
 }  // namespace gridse::protocol

@@ -34,7 +34,7 @@ class SnapshotRound {
 
  private:
   void adopt_topology(Topology topology);
-  void postpone_cutoff(Duration cutoff, Duration remaining_time);
+  void postpone_cutoff(Duration cutoff);
   void start_feeders_without_sensors();
   void request_factors();
   [[nodiscard]] bool is_settled(const FeederLayout& feeder) const;

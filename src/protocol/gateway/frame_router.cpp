@@ -11,6 +11,7 @@ namespace {
 struct Delivery {
   FeederLayout feeder;
   std::shared_ptr<const FeederRoutes> routes;
+  std::string primary_worker;
   std::vector<std::string> workers;
 };
 
@@ -28,6 +29,7 @@ std::map<std::string, Envelope> build_slice_batches(const Frame& frame, const st
     for (const std::string& worker : delivery.workers) {
       SliceBatch& batch = *messages[worker].mutable_slice_batch();
       batch.set_snapshot_id(frame.snapshot_id);
+      entry.set_is_backup(worker != delivery.primary_worker);
       *batch.add_entries() = entry;
     }
   }
@@ -104,7 +106,7 @@ void FrameRouter::route_frame(FrameState& state) {
       return !state.sent_plan_digests[worker].insert(feeder.plan().digest()).second;
     });
     if (!workers.empty()) {
-      deliveries.push_back({feeder, routes, std::move(workers)});
+      deliveries.push_back({feeder, routes, view_.get_workers(feeder.feeder_id()).front(), std::move(workers)});
     }
   }
   run_task(

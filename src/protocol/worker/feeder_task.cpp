@@ -4,7 +4,8 @@
 
 namespace gridse::protocol {
 
-void FeederTask::add_slice(const Slice& slice) {
+void FeederTask::add_slice(const Slice& slice, bool is_backup) {
+  is_backup_ = is_backup;
   const auto existing = slices_.find(slice.stream());
   if (existing == slices_.end() || slice.frame_digest() < existing->second.frame_digest()) {
     slices_[slice.stream()] = slice;
@@ -36,16 +37,23 @@ void FeederTask::advance_task() {
       entry = pending_corrections_.erase(entry);
     }
   }
-  start_pass_if_due();
+  enqueue_pass_if_due();
 }
 
-void FeederTask::start_pass_if_due() {
-  const auto estimator = estimators_.find_or_load(feeder_.plan());
-  const bool is_due = is_factor_requested_ || std::ssize(slices_) == feeder_.streams_size();
-  const bool is_running = !passes_.empty() && !passes_.back().has_factor();
-  if (!estimator || !is_due || is_running || !have_inputs_changed_) {
-    return;
+void FeederTask::enqueue_pass_if_due() {
+  if (!estimator_) {
+    estimator_ = estimators_.find_or_load(feeder_.plan());
   }
+  const bool is_due = is_factor_requested_ || std::ssize(slices_) == feeder_.streams_size();
+  if (estimator_ && is_due && have_inputs_changed_ && !is_pass_pending_) {
+    is_pass_pending_ = true;
+    queue_.waiting_tasks.emplace(std::pair(is_backup_, context_.environment.generate_random_number()), this);
+    queue_.trigger.schedule_run();
+  }
+}
+
+void FeederTask::start_pass() {
+  ++queue_.running_count;
   have_inputs_changed_ = false;
   FeederInputs inputs;
   inputs.set_snapshot_id(snapshot_id_);
@@ -53,8 +61,12 @@ void FeederTask::start_pass_if_due() {
   for (const auto& [stream, slice] : slices_) {
     *inputs.add_slices() = slice;
   }
-  PassExecution& pass =
-      passes_.emplace_back(context_, progress_, estimator, std::move(inputs), [this] { advance_task(); });
+  PassExecution& pass = passes_.emplace_back(context_, estimator_, std::move(inputs), [this] {
+    is_pass_pending_ = false;
+    --queue_.running_count;
+    queue_.trigger.schedule_run();
+    advance_task();
+  });
   if (is_factor_requested_) {
     pass.start_zone_timeout();
   }

@@ -12,35 +12,53 @@ namespace gridse::protocol {
 
 using EstimatorCache = BlobCache<estimation::FeederEstimator>;
 
+class FeederTask;
+
+// The upward passes of one snapshot on one worker.
+struct PassQueue {
+  // Runs the worker's scheduler.
+  Trigger& trigger;
+  // Backups come last, so twins compute different feeders first. The random number lets an overloaded worker serve
+  // other feeders in each snapshot.
+  std::multimap<std::pair<bool, std::uint64_t>, FeederTask*> waiting_tasks;
+  std::size_t running_count = 0;
+};
+
 class FeederTask {
  public:
-  FeederTask(WorkerContext& context, EstimatorCache& estimators, ZoneProgress& progress, SnapshotId snapshot_id,
+  FeederTask(WorkerContext& context, EstimatorCache& estimators, PassQueue& queue, SnapshotId snapshot_id,
              FeederLayout feeder)
       : context_(context),
         estimators_(estimators),
-        progress_(progress),
+        queue_(queue),
         snapshot_id_(snapshot_id),
         feeder_(std::move(feeder)) {}
 
   // Of different frames of one stream, the one with the smallest digest stands, so that all workers converge on it.
-  void add_slice(const Slice& slice);
+  void add_slice(const Slice& slice, bool is_backup);
   [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
   // Stops waiting for slices and starts the zone timeout. Repeats the newest factor, if there is one.
   void request_factor();
   void add_correction(const Digest& solve_digest, const CorrectionBatch::Entry& correction);
   // Idempotent. The worker calls it after adding a slice or loading a plan.
   void advance_task();
+  // Called by the scheduler when it takes this task from the queue.
+  void start_pass();
 
  private:
-  void start_pass_if_due();
+  void enqueue_pass_if_due();
 
   WorkerContext& context_;
   EstimatorCache& estimators_;
-  ZoneProgress& progress_;
+  PassQueue& queue_;
   SnapshotId snapshot_id_;
   FeederLayout feeder_;
 
+  EstimatorCache::Pointer estimator_;
   std::map<Index, Slice> slices_;
+  bool is_backup_ = false;
+  // A pass is waiting or running.
+  bool is_pass_pending_ = false;
   bool have_inputs_changed_ = true;
   bool is_factor_requested_ = false;
   std::list<PassExecution> passes_;

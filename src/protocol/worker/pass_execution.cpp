@@ -10,9 +10,6 @@
 namespace gridse::protocol {
 namespace {
 
-// A worker keeps waiting if, at its current rate, it finishes all zones within this many stage timeouts.
-constexpr std::size_t kZoneTimeoutHorizon = 2;
-
 FactorReport describe_inputs(const FeederInputs& inputs) {
   FactorReport report;
   report.set_snapshot_id(inputs.snapshot_id());
@@ -46,17 +43,14 @@ std::pair<Blob, ShardReport> encode_shard(const grid::FeederPlan& plan, const es
 
 }  // namespace
 
-PassExecution::PassExecution(WorkerContext& context, ZoneProgress& progress,
-                             std::shared_ptr<const estimation::FeederEstimator> estimator, FeederInputs inputs,
-                             Callback on_factor)
+PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estimation::FeederEstimator> estimator,
+                             FeederInputs inputs, Callback on_factor)
     : context_(context),
-      progress_(progress),
       estimator_(std::move(estimator)),
       on_factor_(std::move(on_factor)),
       scope_(context.environment),
       zone_scope_(context.environment),
       factor_report_(describe_inputs(inputs)) {
-  progress_.total_count += estimator_->get_plan().zones.size();
   scope_.run_task(
       [inputs = std::move(inputs), sensor_count = estimator_->get_sensor_count(),
        snapshot_id = factor_report_.snapshot_id(),
@@ -114,7 +108,6 @@ void PassExecution::start_zone(Index zone, const Readings& readings) {
   const Callback collect_zone = zone_scope_.guard_callback([this, zone, zone_pass] {
     zone_passes_[zone] = *zone_pass;
     --running_zone_count_;
-    ++progress_.finished_count;
     combine_zones_if_due();
   });
   ++running_zone_count_;
@@ -127,14 +120,9 @@ void PassExecution::start_zone(Index zone, const Readings& readings) {
 }
 
 void PassExecution::start_zone_timeout() {
-  scope_.set_timer(context_.cluster.cutoffs.get_stage_timeout(), [this, earlier_count = progress_.finished_count] {
-    const std::size_t zones_per_timeout = progress_.finished_count - earlier_count;
-    if (progress_.finished_count + (kZoneTimeoutHorizon * zones_per_timeout) > progress_.total_count) {
-      start_zone_timeout();
-    } else {
-      has_timed_out_ = true;
-      combine_zones_if_due();
-    }
+  scope_.set_timer(context_.cluster.cutoffs.get_stage_timeout(), [this] {
+    has_timed_out_ = true;
+    combine_zones_if_due();
   });
 }
 

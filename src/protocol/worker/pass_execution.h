@@ -12,20 +12,13 @@
 
 namespace gridse::protocol {
 
-// The zones of all passes of one snapshot on one worker.
-struct ZoneProgress {
-  std::size_t total_count = 0;
-  std::size_t finished_count = 0;
-};
-
 class PassExecution {
  public:
   // Starts the upward pass. `on_factor` runs when it has ended.
-  PassExecution(WorkerContext& context, ZoneProgress& progress,
-                std::shared_ptr<const estimation::FeederEstimator> estimator, FeederInputs inputs, Callback on_factor);
+  PassExecution(WorkerContext& context, std::shared_ptr<const estimation::FeederEstimator> estimator,
+                FeederInputs inputs, Callback on_factor);
 
-  // Zones that are unfinished one stage timeout from now are stale, unless the worker is about to finish all zones of
-  // the snapshot, in which case the timeout starts again.
+  // Zones that are unfinished one stage timeout from now are stale.
   void start_zone_timeout();
   // Does nothing before the upward pass has ended, or if every zone is stale.
   void report_factor();
@@ -47,7 +40,6 @@ class PassExecution {
   void report_shard(const Digest& solve_digest);
 
   WorkerContext& context_;
-  ZoneProgress& progress_;
   std::shared_ptr<const estimation::FeederEstimator> estimator_;
   Callback on_factor_;
   CancellationScope scope_;

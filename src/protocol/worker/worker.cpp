@@ -6,6 +6,10 @@
 namespace gridse::protocol {
 namespace {
 
+// Keeps the compute queue short, so that feeders finish one after another and a correction waits behind few tasks. An
+// overloaded worker then completes some feeders instead of starting all (journal/overload.md).
+constexpr std::size_t kRunningPassLimit = 8;
+
 EstimatorCache::Pointer compile_plan(const std::string& bytes) {
   return std::make_shared<const estimation::FeederEstimator>(
       std::make_shared<const grid::FeederPlan>(grid::decode_feeder_plan(bytes)));
@@ -15,6 +19,7 @@ class Worker final : public Role {
  public:
   Worker(Environment& environment, const ClusterDescription& cluster, const WorkerOptions& options)
       : context_(environment, cluster, options),
+        pass_trigger_(environment, [this] { start_waiting_passes(); }),
         plan_trigger_(environment, [this] { advance_tasks(); }),
         estimators_(environment, context_.blobs, compile_plan, [this] { plan_trigger_.schedule_run(); }) {}
 
@@ -47,7 +52,8 @@ class Worker final : public Role {
 
  private:
   struct SnapshotState {
-    ZoneProgress progress;
+    PassQueue queue;
+    bool has_corrections = false;
     // By plan digest.
     std::map<Digest, FeederTask> tasks;
   };
@@ -55,7 +61,7 @@ class Worker final : public Role {
   // Returns false for an expired snapshot. Without a coordinator to expire them, the oldest snapshots are dropped.
   bool admit_snapshot(SnapshotId snapshot_id) {
     if (snapshot_id > expired_snapshot_id_) {
-      snapshots_.try_emplace(snapshot_id);
+      snapshots_.try_emplace(snapshot_id, PassQueue{pass_trigger_});
     }
     if (snapshots_.size() > context_.cluster.get_snapshot_window()) {
       snapshots_.erase(snapshots_.begin());
@@ -66,7 +72,7 @@ class Worker final : public Role {
   FeederTask& get_task(SnapshotId snapshot_id, const FeederLayout& feeder) {
     SnapshotState& snapshot = snapshots_.at(snapshot_id);
     return snapshot.tasks
-        .try_emplace(feeder.plan().digest(), context_, estimators_, snapshot.progress, snapshot_id, feeder)
+        .try_emplace(feeder.plan().digest(), context_, estimators_, snapshot.queue, snapshot_id, feeder)
         .first->second;
   }
 
@@ -75,7 +81,7 @@ class Worker final : public Role {
       for (const SliceBatch::Entry& entry : batch.entries()) {
         FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
         if (entry.has_slice()) {
-          task.add_slice(entry.slice());
+          task.add_slice(entry.slice(), entry.is_backup());
         }
         task.advance_task();
       }
@@ -109,6 +115,7 @@ class Worker final : public Role {
     if (snapshot == snapshots_.end()) {
       return;
     }
+    snapshot->second.has_corrections = true;
     for (const CorrectionBatch::Entry& entry : batch.entries()) {
       if (const auto task = snapshot->second.tasks.find(entry.plan_digest()); task != snapshot->second.tasks.end()) {
         task->second.add_correction(batch.solve_digest(), entry);
@@ -138,6 +145,23 @@ class Worker final : public Role {
     broadcast_message(context_.environment, context_.coordinators, message);
   }
 
+  // Older snapshots go first, except those that a coordinator has already solved without the remaining passes.
+  void start_waiting_passes() {
+    std::size_t running_count = 0;
+    for (const auto& [snapshot_id, snapshot] : snapshots_) {
+      running_count += snapshot.queue.running_count;
+    }
+    for (const bool has_corrections : {false, true}) {
+      for (auto& [snapshot_id, snapshot] : snapshots_) {
+        auto& tasks = snapshot.queue.waiting_tasks;
+        for (; snapshot.has_corrections == has_corrections && !tasks.empty() && running_count < kRunningPassLimit;
+             ++running_count) {
+          tasks.extract(tasks.begin()).mapped()->start_pass();
+        }
+      }
+    }
+  }
+
   void advance_tasks() {
     for (auto& [snapshot_id, snapshot] : snapshots_) {
       for (auto& [plan_digest, task] : snapshot.tasks) {
@@ -147,6 +171,7 @@ class Worker final : public Role {
   }
 
   WorkerContext context_;
+  Trigger pass_trigger_;
   Trigger plan_trigger_;
   EstimatorCache estimators_;
   Assignment assignment_;
