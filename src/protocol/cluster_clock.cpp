@@ -5,45 +5,50 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr std::size_t kIntervalCount = 5;
-
-void keep_maximum(std::map<std::string, std::int64_t>& offsets, const std::string& source, std::int64_t offset) {
-  std::int64_t& maximum = offsets.try_emplace(source, offset).first->second;
-  maximum = std::max(maximum, offset);
-}
+constexpr std::size_t kProbeCountLimit = 32;
+constexpr std::size_t kRecentProbeCount = 4;
 
 }  // namespace
 
-void ClusterClock::start_interval() {
-  intervals_.emplace_back();
-  if (intervals_.size() > kIntervalCount) {
-    intervals_.pop_front();
+std::uint64_t ClusterClock::start_probe() {
+  if (probes_.size() == kProbeCountLimit) {
+    probes_.pop_front();
+  }
+  probes_.push_back({environment_.generate_random_number(), environment_.get_monotonic_time()});
+  return probes_.back().id;
+}
+
+void ClusterClock::add_reply(std::uint64_t probe_id, const std::string& source, std::int64_t time_ms) {
+  const auto probe = std::ranges::find(probes_, probe_id, &Probe::id);
+  if (probe == probes_.end()) {
+    return;
+  }
+  probe->replies.try_emplace(source, Duration(time_ms) - environment_.get_monotonic_time(),
+                             Duration(time_ms) - probe->start_time);
+  if (probe->replies.size() >= quorum_size_) {
+    adjust_offset(*probe);
+    probes_.erase(probes_.begin(), probe);
   }
 }
 
-void ClusterClock::add_sample(const std::string& source, std::int64_t time_ms) {
-  keep_maximum(intervals_.back(), source, time_ms - environment_.get_monotonic_time().count());
-  std::vector<std::int64_t> offsets = collect_offsets();
-  if (offsets.size() >= quorum_size_) {
-    std::ranges::sort(offsets, std::greater());
-    offset_ms_ = offsets[quorum_size_ - 1];
+void ClusterClock::adjust_offset(const Probe& probe) {
+  std::vector<Duration> lower_bounds;
+  std::size_t earlier_source_count = 0;
+  for (const auto& [source, bounds] : probe.replies) {
+    lower_bounds.push_back(bounds.lower);
+    earlier_source_count += bounds.upper < offset_ ? 1 : 0;
   }
+  std::ranges::sort(lower_bounds);
+  if (earlier_source_count >= quorum_size_) {
+    offset_ = lower_bounds[quorum_size_ - 1];
+  }
+  offset_ = std::max(offset_.value_or(Duration::min()), lower_bounds[lower_bounds.size() - quorum_size_]);
 }
 
 std::optional<std::int64_t> ClusterClock::get_time_ms() const {
-  return offset_ms_ ? std::optional(*offset_ms_ + environment_.get_monotonic_time().count()) : std::nullopt;
+  return offset_ ? std::optional((*offset_ + environment_.get_monotonic_time()).count()) : std::nullopt;
 }
 
-std::vector<std::int64_t> ClusterClock::collect_offsets() const {
-  Offsets maxima;
-  for (const Offsets& interval : intervals_) {
-    for (const auto& [source, offset] : interval) {
-      keep_maximum(maxima, source, offset);
-    }
-  }
-  std::vector<std::int64_t> offsets;
-  std::ranges::transform(maxima, std::back_inserter(offsets), &Offsets::value_type::second);
-  return offsets;
-}
+bool ClusterClock::has_quorum() const { return offset_ && probes_.size() <= kRecentProbeCount; }
 
 }  // namespace gridse::protocol

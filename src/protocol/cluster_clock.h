@@ -1,8 +1,12 @@
 #pragma once
 
 // The cluster time: a Unix time that the clocks of a quorum of sources have reached. It advances with the local
-// monotonic clock between samples and never reads the local wall clock. A coordinator's sources are stores, with a
-// majority as the quorum, so no single wrong clock can move a cutoff. A gateway's sources are the coordinators.
+// monotonic clock and never reads the local wall clock. A coordinator's sources are stores, with a majority as the
+// quorum, so no single wrong clock can move a cutoff. A gateway's sources are the coordinators.
+//
+// A source reads its clock between the sending of a probe and the arrival of the reply, which bounds its offset from
+// both sides however long either message took. The cluster time is adjusted only if a quorum of replies to one probe
+// proves it early or late (journal/cluster-time.md).
 
 #include <deque>
 #include <map>
@@ -18,28 +22,39 @@ inline constexpr Duration kClockLagTolerance{10};
 
 class ClusterClock {
  public:
-  ClusterClock(const Environment& environment, std::size_t quorum_size)
+  ClusterClock(Environment& environment, std::size_t quorum_size)
       : environment_(environment), quorum_size_(quorum_size) {}
 
-  // Called once per heartbeat interval. Discards the samples of the oldest interval.
-  void start_interval();
-  void add_sample(const std::string& source, std::int64_t time_ms);
+  // Returns the ID that the caller sends to every source now. Called once per heartbeat interval.
+  std::uint64_t start_probe();
+  // Ignores a reply to an unknown probe, or to one that is older than the newest with a quorum.
+  void add_reply(std::uint64_t probe_id, const std::string& source, std::int64_t time_ms);
 
   // Empty until a quorum has answered once.
   [[nodiscard]] std::optional<std::int64_t> get_time_ms() const;
-  // Whether a quorum has answered during the last few intervals.
-  [[nodiscard]] bool has_quorum() const { return collect_offsets().size() >= quorum_size_; }
+  // Whether a quorum has answered one of the last few probes.
+  [[nodiscard]] bool has_quorum() const;
 
  private:
-  // Each source's clock minus the local monotonic clock, in ms. Delay only lowers a sample, so the largest counts.
-  using Offsets = std::map<std::string, std::int64_t>;
+  // Bounds on a source's clock minus the local monotonic clock.
+  struct OffsetBounds {
+    Duration lower;
+    Duration upper;
+  };
 
-  [[nodiscard]] std::vector<std::int64_t> collect_offsets() const;
+  struct Probe {
+    std::uint64_t id = 0;
+    Duration start_time{};
+    std::map<std::string, OffsetBounds> replies;
+  };
 
-  const Environment& environment_;
+  void adjust_offset(const Probe& probe);
+
+  Environment& environment_;
   std::size_t quorum_size_;
-  std::deque<Offsets> intervals_{1};
-  std::optional<std::int64_t> offset_ms_;
+  // Oldest first. Only the oldest can have a quorum.
+  std::deque<Probe> probes_;
+  std::optional<Duration> offset_;
 };
 
 }  // namespace gridse::protocol

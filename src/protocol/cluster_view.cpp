@@ -11,10 +11,6 @@ namespace {
 
 constexpr TopologyVersion kVersionsPerRead = 16;
 
-std::shared_ptr<const Layout> decode_layout(const std::string& bytes) {
-  return std::make_shared<const Layout>(decode_record<Layout>(bytes));
-}
-
 }  // namespace
 
 ClusterView::ClusterView(Environment& environment, const ClusterDescription& cluster, BlobClient& blobs,
@@ -23,7 +19,7 @@ ClusterView::ClusterView(Environment& environment, const ClusterDescription& clu
       cluster_(cluster),
       on_change_(std::move(on_change)),
       log_reader_(environment, blobs),
-      layouts_(environment, blobs, decode_layout, on_change_) {}
+      layouts_(environment, blobs, decode_shared_record<Layout>, on_change_) {}
 
 void ClusterView::refresh_view() {
   if (std::exchange(is_refreshing_, true)) {

@@ -3,6 +3,7 @@
 // Serialization of the messages in records.proto that have a `format_version`.
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -23,6 +24,11 @@ std::string encode_record(Record record) {
 template <typename Record>
 Record decode_record(std::string_view bytes) {
   return parse_versioned_message<Record>(bytes, kRecordFormatVersion);
+}
+
+template <typename Record>
+std::shared_ptr<const Record> decode_shared_record(std::string_view bytes) {
+  return std::make_shared<const Record>(decode_record<Record>(bytes));
 }
 
 inline bool is_published(const CommitRecord& record) { return record.skip_reason().empty(); }

@@ -2,7 +2,6 @@
 
 #include "estimation/factor_codec.h"
 #include "estimation/substation_solver.h"
-#include "protocol/coordinator/stale_zones.h"
 
 namespace gridse::protocol {
 namespace {
@@ -85,7 +84,7 @@ void Attempt::send_corrections() {
 
 void Attempt::add_shard(const ShardReport& report) {
   if (report.solve_digest() == solution_.digest && factors_.contains(report.feeder_id()) &&
-      shards_.try_emplace(report.feeder_id(), report.shard()).second) {
+      shards_.try_emplace(report.feeder_id(), report).second) {
     border_check_.add_report(report.border());
     last_progress_time_ms_ = context_.get_time_ms();
   }
@@ -106,12 +105,11 @@ FactorSelection Attempt::take_overdue_factors(std::int64_t cutoff_ms) {
 }
 
 std::optional<Publication> Attempt::prepare_publication(const FactorSlots& slots) {
-  const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
-  if (head && shards_.size() == factors_.size() && !border_check_.get_mismatched_bus_id() && !is_manifest_started_) {
-    is_manifest_started_ = true;
-    add_last_fresh_snapshots(context_.blobs, head->record.last_publication(),
-                             context_.cluster.cutoffs.get_stage_timeout(), build_manifest(slots),
-                             scope_.guard_callback([this](Manifest manifest) { store_manifest(std::move(manifest)); }));
+  if (shards_.size() == factors_.size() && !border_check_.get_mismatched_bus_id() && !is_manifest_started_) {
+    if (Manifest manifest = build_manifest(slots); context_.freshness.add_last_fresh_snapshots(manifest)) {
+      is_manifest_started_ = true;
+      store_manifest(std::move(manifest));
+    }
   }
   return publication_;
 }
@@ -128,7 +126,11 @@ Manifest Attempt::build_manifest(const FactorSlots& slots) const {
     entry.set_feeder_id(feeder.feeder_id());
     const auto factor = factors_.find(feeder.feeder_id());
     if (factor != factors_.end()) {
-      *entry.mutable_shard() = shards_.at(feeder.feeder_id());
+      const ShardReport& report = shards_.at(feeder.feeder_id());
+      *entry.mutable_shard() = report.shard();
+      for (const Id zone_id : report.unestimated_zone_ids()) {
+        entry.add_unestimated_zones()->set_zone_id(zone_id);
+      }
       collect_missing_streams(feeder, factor->second->report, missing_streams);
     }
     for (const Id zone_id : entry.has_shard() ? factor->second->report.stale_zone_ids() : feeder.zone_ids()) {

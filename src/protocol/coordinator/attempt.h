@@ -51,7 +51,7 @@ class Attempt {
 
   // Both by feeder ID.
   std::map<Id, std::shared_ptr<const Factor>> factors_;
-  std::map<Id, BlobReference> shards_;
+  std::map<Id, ShardReport> shards_;
   Solution solution_;
   // When the solve ended or the newest shard arrived.
   std::int64_t last_progress_time_ms_ = 0;

@@ -93,6 +93,9 @@ std::optional<CommitRecord> Committer::prepare_record() {
         context_.cluster.round_down_to_snapshot(context_.get_time_ms() - context_.cluster.cutoffs.skip.count());
     return make_record(snapshot_id, snapshot_id, "the cluster had not started");
   }
+  if (head->record.has_last_publication()) {
+    context_.freshness.track_publication(head->record.last_publication());
+  }
   const SnapshotId snapshot_id = head->record.snapshot_id() + context_.cluster.period.count();
   if (std::optional<Publication> publication = prepare_publication(snapshot_id)) {
     CommitRecord record = make_record(snapshot_id, snapshot_id, "");

@@ -34,11 +34,11 @@ class Coordinator final : public Role {
   void handle_message(const std::string& sender, const Envelope& message) override {
     context_.blobs.handle_message(sender, message);
     context_.view.apply_notice(message);
-    if (message.store().has_get_reply() && std::ranges::count(context_.clock_stores, sender) > 0) {
-      context_.clock.add_sample(sender, message.store().store_time_ms());
+    if (message.has_store()) {
+      context_.clock.add_reply(message.store().request_id(), sender, message.store().store_time_ms());
     } else if (message.has_heartbeat()) {
       worker_pool_.record_heartbeat(sender, message.heartbeat());
-      send_heartbeat_reply({sender});
+      context_.environment.send_message(sender, make_heartbeat_reply(message.heartbeat()));
     } else if (message.has_topology_request()) {
       topology_writer_.add_request(sender, message.topology_request());
       context_.trigger.schedule_run();
@@ -49,8 +49,8 @@ class Coordinator final : public Role {
 
  private:
   void start_interval() {
-    context_.clock.start_interval();
     Envelope clock_request;
+    clock_request.mutable_store()->set_request_id(context_.clock.start_probe());
     clock_request.mutable_store()->mutable_get_request();
     broadcast_message(context_.environment, context_.clock_stores, clock_request);
     worker_pool_.start_interval();
@@ -71,7 +71,8 @@ class Coordinator final : public Role {
     // machine.
     if (const SnapshotId expired_id = committer_.get_expired_snapshot_id(); expired_id > announced_expired_id_) {
       announced_expired_id_ = expired_id;
-      send_heartbeat_reply(context_.cluster.get_node_names(NodeRole::kWorker));
+      broadcast_message(context_.environment, context_.cluster.get_node_names(NodeRole::kWorker),
+                        make_heartbeat_reply({}));
     }
   }
 
@@ -88,7 +89,7 @@ class Coordinator final : public Role {
     return worker_pool_.is_ready() ? "" : "a feeder has no worker that is ready";
   }
 
-  void send_heartbeat_reply(const std::vector<std::string>& node_names) {
+  [[nodiscard]] Envelope make_heartbeat_reply(const Heartbeat& heartbeat) const {
     Envelope message;
     HeartbeatReply& reply = *message.mutable_heartbeat_reply();
     if (const std::optional<std::int64_t> time_ms = context_.clock.get_time_ms()) {
@@ -98,7 +99,8 @@ class Coordinator final : public Role {
     reply.set_topology_version(context_.view.get_topology_version());
     reply.set_placement_revision(context_.view.get_placement_revision());
     reply.set_unready_reason(describe_unreadiness());
-    broadcast_message(context_.environment, node_names, message);
+    reply.set_probe_id(heartbeat.probe_id());
+    return message;
   }
 
   CoordinatorContext context_;

@@ -18,7 +18,8 @@ CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescript
       trigger(environment, std::move(advance)),
       blobs(environment),
       clock(environment, (clock_stores.size() / 2) + 1),
-      view(environment, cluster, blobs, [this] { trigger.schedule_run(); }) {
+      view(environment, cluster, blobs, [this] { trigger.schedule_run(); }),
+      freshness(environment, blobs, [this] { trigger.schedule_run(); }) {
   std::erase(twins, node_name);
   notice_recipients.insert(notice_recipients.end(), twins.begin(), twins.end());
 }

@@ -7,6 +7,7 @@
 
 #include "protocol/cluster_clock.h"
 #include "protocol/cluster_view.h"
+#include "protocol/coordinator/freshness_tracker.h"
 #include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
@@ -33,6 +34,7 @@ struct CoordinatorContext {
   BlobClient blobs;
   ClusterClock clock;
   ClusterView view;
+  FreshnessTracker freshness;
 };
 
 }  // namespace gridse::protocol

@@ -14,11 +14,11 @@ void SnapshotRound::add_factor(const std::string& worker, const FactorReport& re
   if (!slots_.add_factor(worker, report) || !topology_.layout) {
     return;
   }
-  // Waiting is useful only if, at the rate so far, the last factor arrives before the latest feeder cutoff.
+  // Waiting is useful only if, at the rate so far, the last factor leaves time for the downward pass.
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
   const Duration expected_end =
       Duration(context_.get_time_ms() - snapshot_id_) * topology_.layout->feeders_size() / slots_.get_slot_count();
-  if (expected_end <= cutoffs.feeders + cutoffs.get_delay_limit()) {
+  if (expected_end <= cutoffs.shards) {
     postpone_cutoff(cutoffs.feeders);
   }
 }

@@ -55,9 +55,8 @@ class GatewayIngest final : public Ingest {
 
   void start() override {
     run_periodically(environment_, cluster_.get_heartbeat_interval(), [this] {
-      clock_.start_interval();
       Envelope message;
-      message.mutable_heartbeat();
+      message.mutable_heartbeat()->set_probe_id(clock_.start_probe());
       broadcast_message(environment_, coordinators_, message);
     });
   }
@@ -132,7 +131,7 @@ class GatewayIngest final : public Ingest {
   void handle_heartbeat_reply(const std::string& coordinator, const HeartbeatReply& reply) {
     coordinator_statuses_[coordinator] = {environment_.get_monotonic_time(), reply.unready_reason()};
     if (reply.has_cluster_time_ms()) {
-      clock_.add_sample(coordinator, reply.cluster_time_ms());
+      clock_.add_reply(reply.probe_id(), coordinator, reply.cluster_time_ms());
     }
     if (reply.topology_version() > view_.get_topology_version() ||
         reply.placement_revision() > view_.get_placement_revision()) {

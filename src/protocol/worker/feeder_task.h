@@ -37,6 +37,7 @@ class FeederTask {
   // Of different frames of one stream, the one with the smallest digest stands, so that all workers converge on it.
   void add_slice(const Slice& slice, bool is_backup);
   [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
+  [[nodiscard]] bool is_backup() const { return is_backup_; }
   // Stops waiting for slices and starts the zone timeout. Repeats the newest factor, if there is one.
   void request_factor();
   void add_correction(const Digest& solve_digest, const CorrectionBatch::Entry& correction);

@@ -38,6 +38,11 @@ std::pair<Blob, ShardReport> encode_shard(const grid::FeederPlan& plan, const es
   report.set_feeder_id(plan.id);
   *report.mutable_shard() = blob.reference();
   *report.mutable_border() = make_border_report(plan, result);
+  for (const estimation::ZoneResult& zone : result.zones) {
+    if (zone.status != estimation::ZoneStatus::kFresh && zone.status != estimation::ZoneStatus::kStale) {
+      report.add_unestimated_zone_ids(zone.id);
+    }
+  }
   return {std::move(blob), std::move(report)};
 }
 

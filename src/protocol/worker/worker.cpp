@@ -116,9 +116,12 @@ class Worker final : public Role {
       return;
     }
     snapshot->second.has_corrections = true;
-    for (const CorrectionBatch::Entry& entry : batch.entries()) {
-      if (const auto task = snapshot->second.tasks.find(entry.plan_digest()); task != snapshot->second.tasks.end()) {
-        task->second.add_correction(batch.solve_digest(), entry);
+    for (const bool is_backup : {false, true}) {
+      for (const CorrectionBatch::Entry& entry : batch.entries()) {
+        const auto task = snapshot->second.tasks.find(entry.plan_digest());
+        if (task != snapshot->second.tasks.end() && task->second.is_backup() == is_backup) {
+          task->second.add_correction(batch.solve_digest(), entry);
+        }
       }
     }
   }

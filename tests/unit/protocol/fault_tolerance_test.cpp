@@ -10,6 +10,11 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using FaultToleranceTest = ClusterTest;
 
+auto match_stale_zone(Id zone_id, SnapshotId last_fresh_snapshot_id) {
+  return testing::AllOf(testing::Property(&StaleZone::zone_id, zone_id),
+                        testing::Property(&StaleZone::last_fresh_snapshot_id, last_fresh_snapshot_id));
+}
+
 TEST_F(FaultToleranceTest, OneMachineFailingAtAnyPointAddsNoWait) {
   for (int failure_time_ms = 0; failure_time_ms < 25; ++failure_time_ms) {
     SCOPED_TRACE(failure_time_ms);
@@ -109,10 +114,8 @@ TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
   stalled_zone_id = feeder.zone_ids(0);
   for (int count = 0; count < 4; ++count) {
     const SnapshotOutcome outcome = run_snapshot();
-    EXPECT_THAT(
-        outcome.get_stale_zones(),
-        ElementsAre(testing::AllOf(testing::Property(&StaleZone::zone_id, feeder.zone_ids(0)),
-                                   testing::Property(&StaleZone::last_fresh_snapshot_id, fresh.record.snapshot_id()))));
+    EXPECT_THAT(outcome.get_stale_zones(),
+                ElementsAre(match_stale_zone(feeder.zone_ids(0), fresh.record.snapshot_id())));
     EXPECT_LE(outcome.wait, cluster.cutoffs.zones + kPromptWait);
     EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, IsEmpty());
   }
@@ -134,6 +137,21 @@ TEST_F(FaultToleranceTest, FeederIsStaleWhenBothTwinsFailAfterItsFactor) {
   EXPECT_FALSE(outcome.get_stale_zones().at(0).has_last_fresh_snapshot_id());
   EXPECT_LE(outcome.wait, cluster.cutoffs.shards + kPromptWait);
   EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, IsEmpty());
+}
+
+TEST_F(FaultToleranceTest, LastFreshSnapshotIgnoresUnobservableOnesAndSurvivesARestart) {
+  start_cluster();
+  const SnapshotOutcome fresh = run_snapshot();
+  const FeederManifest feeder = *run_snapshot(2).manifest.feeders().rbegin();
+  ASSERT_GT(feeder.unestimated_zones_size(), 0);
+  start_cluster();
+  const SnapshotId snapshot_id = begin_snapshot();
+  for (const std::string& worker : find_placed_workers(read_placement(), feeder.feeder_id())) {
+    simulation.get_node(worker).kill();
+  }
+  send_frames(snapshot_id);
+  EXPECT_THAT(wait_for_outcome(snapshot_id).get_stale_zones(),
+              testing::Contains(match_stale_zone(feeder.unestimated_zones(0).zone_id(), fresh.record.snapshot_id())));
 }
 
 TEST_F(FaultToleranceTest, FeedersMoveOffDeadWorkersAndBack) {
