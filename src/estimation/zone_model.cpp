@@ -150,6 +150,7 @@ ZoneModel::ZoneModel(const grid::ZonePlan& plan, const FeederLayout& layout, Ind
     first_injection_terms_.push_back(static_cast<Index>(injection_terms_.size()));
   }
 
+  injecting_appliances_ = flatten_lists(appliances);
   index_sensors(plan);
 }
 
@@ -173,7 +174,7 @@ void ZoneModel::index_sensors(const grid::ZonePlan& plan) {
   }
   voltage_sensors_ = flatten_lists(voltage_sensors);
   node_power_sensors_ = flatten_lists(node_power_sensors);
-  injecting_appliances_ = flatten_lists(appliances);
+
   appliance_sensors_ = flatten_lists(appliance_sensors);
 }
 
