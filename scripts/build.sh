@@ -16,6 +16,7 @@ case "$*" in
   --with-tests)
     install_packages build test
     install_python_packages
+    unpack_executable mosquitto usr/sbin/mosquitto
     target=all
     configure_options=(-DBUILD_TESTING=ON)
     ;;
@@ -25,6 +26,6 @@ case "$*" in
     ;;
 esac
 
-unpack_etcd
+unpack_executable etcd-server usr/bin/etcd
 cmake --preset release --log-level=WARNING "${configure_options[@]}" >/dev/null
 cmake --build --preset release --target "$target" --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count)}"

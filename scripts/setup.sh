@@ -28,16 +28,17 @@ install_packages() {
   run_apt_as_root install --no-install-recommends "${missing_packages[@]}" >&2
 }
 
-# Unpacks the etcd executable into the build directory. Installing the package would start a system service.
-unpack_etcd() {
-  local download_directory=$BUILD_DIRECTORY/etcd-package
-  [[ ! -x $BUILD_DIRECTORY/libexec/etcd ]] || return 0
-  echo "Unpacking etcd into $BUILD_DIRECTORY/libexec" >&2
+# Usage: unpack_executable PACKAGE PATH
+# Unpacks one executable of a Debian package into the build directory. Installing it would start a system service.
+unpack_executable() {
+  local package=$1 path=$2 download_directory=$BUILD_DIRECTORY/$1-package
+  [[ ! -x $BUILD_DIRECTORY/libexec/${path##*/} ]] || return 0
+  echo "Unpacking $package into $BUILD_DIRECTORY/libexec" >&2
   run_apt_as_root update
   rm -rf "$download_directory"
   mkdir -p "$download_directory" "$BUILD_DIRECTORY/libexec"
-  (cd "$download_directory" && apt-get -qq download etcd-server && dpkg --extract etcd-server_*.deb .)
-  mv "$download_directory/usr/bin/etcd" "$BUILD_DIRECTORY/libexec/etcd"
+  (cd "$download_directory" && apt-get -qq download "$package" && dpkg --extract "$package"_*.deb .)
+  mv "$download_directory/$path" "$BUILD_DIRECTORY/libexec/"
   rm -r "$download_directory"
 }
 

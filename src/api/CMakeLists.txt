@@ -1,1 +1,1 @@
-gridse_add_module(api gridse_alarms gridse_net gridse_protocol gridse_results)
+gridse_add_module(api gridse_alarms gridse_ingest gridse_net gridse_protocol gridse_results)

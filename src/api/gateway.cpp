@@ -59,7 +59,11 @@ class Gateway final : public protocol::Role {
 std::unique_ptr<protocol::Role> make_gateway(net::EventLoop& loop, protocol::Environment& environment,
                                              const protocol::ClusterDescription& cluster,
                                              const GatewayOptions& options) {
-  return std::make_unique<Gateway>(loop, environment, make_service(environment, cluster, options.tokens), options);
+  std::unique_ptr<Service> service = make_service(environment, cluster, options.tokens);
+  if (options.telemetry) {
+    service->start_telemetry(loop, *options.telemetry);
+  }
+  return std::make_unique<Gateway>(loop, environment, std::move(service), options);
 }
 
 }  // namespace gridse::api

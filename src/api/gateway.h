@@ -11,6 +11,7 @@ struct GatewayOptions {
   net::HttpServerOptions server;
   std::vector<AccessToken> tokens;
   TokenReloader reload_tokens;  // called every second, on a disk thread
+  std::optional<ingest::TelemetryOptions> telemetry;
 };
 
 // Returns the gateway role, which listens for HTTP requests at once. `loop` is the main thread of `environment`.

@@ -17,6 +17,7 @@ class RoutedService final : public Service {
     add_event_routes(router_, services_);
     add_history_routes(router_, services_);
     add_status_routes(router_, services_);
+    add_telemetry_routes(router_, services_);
     add_topology_routes(router_, services_);
   }
 
@@ -39,6 +40,10 @@ class RoutedService final : public Service {
 
   void handle_request(net::HttpRequest request, const Responder& responder) override {
     router_.handle_request(std::move(request), responder);
+  }
+
+  void start_telemetry(net::EventLoop& loop, const ingest::TelemetryOptions& options) override {
+    services_.telemetry.emplace(loop, options, services_.cluster, *services_.ingest, services_.reader.log);
   }
 
  private:

@@ -3,6 +3,7 @@
 // The gateway role with its HTTP API, but without a socket: a server or a simulator passes it the requests.
 
 #include "api/http/access.h"
+#include "ingest/telemetry.h"
 #include "net/http_server.h"
 #include "protocol/cluster.h"
 
@@ -15,6 +16,8 @@ class Service : public protocol::Role {
   // Returns the error response for a request that fails whatever its body is.
   [[nodiscard]] virtual std::optional<net::HttpResponse> check_headers(const net::HttpRequest& request) const = 0;
   virtual void handle_request(net::HttpRequest request, const std::shared_ptr<net::HttpResponder>& responder) = 0;
+  // Connects the gateway to phasor units and brokers. `loop` is the main thread.
+  virtual void start_telemetry(net::EventLoop& loop, const ingest::TelemetryOptions& options) = 0;
 };
 
 std::unique_ptr<Service> make_service(protocol::Environment& environment, const protocol::ClusterDescription& cluster,

@@ -40,6 +40,7 @@ void configure_init(CLI::App& command) {
   hosts->add_option("--hosts", options->layout.hosts, "Separated by commas")->delimiter(',');
   const auto* hosts_file = hosts->add_option("--hosts-file", "One per line; # starts a comment")->type_name("FILE");
   command.add_option("--network", options->network_path, "The network, as PGM JSON")->required();
+  command.add_option("--telemetry", options->telemetry_path, "Phasor units, MQTT brokers and the point map, as TOML");
   command.add_option("--output", options->output_directory, "A new or empty directory")->required();
   command.add_option("--base-port", options->layout.base_port, "The first port on each host")
       ->check(CLI::Range(1, 65535))

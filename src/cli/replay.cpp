@@ -89,7 +89,8 @@ void configure_replay(CLI::App& command) {
       ->check(CLI::Range(1, std::numeric_limits<int>::max()));
   const std::map<std::string, synthetic::WireFormat> formats{{"binary", synthetic::WireFormat::kBinary},
                                                              {"json", synthetic::WireFormat::kJson}};
-  add_choice_option(command, "--frames", options.frame_format, formats, "Format of the frames sent");
+  command.add_option("--telemetry", options.telemetry_path, "Act as the phasor units and MQTT publishers of this file")
+      ->excludes(add_choice_option(command, "--frames", options.frame_format, formats, "Format of the frames sent"));
   add_choice_option(command, "--estimates", options.estimate_format, formats, "Format of the estimates read");
   command.add_flag("--allow-unobservable", options.hit_criteria.allow_unobservable,
                    "Count a snapshot as a hit even if it has unobservable buses");

@@ -20,6 +20,8 @@ void configure_up(CLI::App& command) {
   auto* demo_flag = command.add_flag("--demo")->description("Generate the Cuvara preset and stream its measurements");
   command.add_option("--network", options->network_path, "The network, as PGM JSON; optional when resuming")
       ->excludes(demo_flag);
+  command.add_option("--telemetry", options->telemetry_path, "Phasor units, MQTT brokers and the point map, as TOML")
+      ->excludes(demo_flag);
   command.add_option("--data-dir", options->directory, "Default: gridse-data, or gridse-demo with --demo");
   command.add_option("--workers", options->worker_count, "The number of worker processes")
       ->check(CLI::Range(1, 1000))

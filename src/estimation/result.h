@@ -72,6 +72,9 @@ struct ZoneResult {
   // Weighted sum of squared residuals at the published voltages, and its expected value.
   double cost = 0;
   double degrees_of_freedom = 0;
+  // From 0 to 1: how much the zone rests on readings of these origins (estimation/report/origin_shares.h).
+  double held_share = 0;
+  double pseudo_share = 0;
   std::vector<RejectedValue> rejected_values;
   // Indices into ZonePlan::sensors of the readings that no other reading can check.
   std::vector<Index> unchecked_sensors;

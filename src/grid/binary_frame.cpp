@@ -12,6 +12,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr std::uint32_t kVersion = 1;
+constexpr int kOriginShift = 16;
 constexpr auto kFirstSensorComponent = static_cast<std::uint32_t>(Component::kSymVoltageSensor);
 constexpr auto kLastSensorType = static_cast<std::uint32_t>(Component::kAsymCurrentSensor) - kFirstSensorComponent;
 
@@ -20,6 +21,7 @@ struct Block {
   std::size_t row_count = 0;
   std::string_view ids;
   std::array<std::string_view, kSensorColumnCount> columns;  // empty if absent
+  Origin origin = Origin::kMeasured;
 };
 
 template <typename Number>
@@ -46,11 +48,17 @@ std::uint32_t take_uint32(std::string_view& body, std::string_view field) {
 }
 
 Block take_block(std::string_view& body) {
-  const std::uint32_t sensor_type = take_uint32(body, "sensor_type");
+  const std::uint32_t type_and_origin = take_uint32(body, "sensor_type");
+  const auto sensor_type = static_cast<std::uint16_t>(type_and_origin);
+  const std::uint32_t origin = type_and_origin >> kOriginShift;
+  if (origin >= kOriginNames.size()) {
+    throw InputError("binary frame: origin: expected 0 to {}, got {}", kOriginNames.size() - 1, origin);
+  }
   if (sensor_type > kLastSensorType) {
     throw InputError("binary frame: sensor_type: expected 0 to {}, got {}", kLastSensorType, sensor_type);
   }
   Block block{static_cast<Component>(kFirstSensorComponent + sensor_type), take_uint32(body, "row_count")};
+  block.origin = static_cast<Origin>(origin);
   const std::uint32_t column_mask = take_uint32(body, "column_mask");
   block.ids = take_bytes(body, block.row_count * sizeof(Id), "id");
   for (std::uint32_t bits = column_mask; bits != 0; bits &= bits - 1) {
@@ -97,7 +105,9 @@ void append_block(std::string& body, Component component, const std::vector<cons
     }
   }
   const std::uint32_t sensor_type = static_cast<std::uint32_t>(component) - kFirstSensorComponent;
-  append_numbers<std::uint32_t>(body, {sensor_type, static_cast<std::uint32_t>(rows.size()), column_mask});
+  const auto origin = static_cast<std::uint32_t>(rows.front()->origin);
+  append_numbers<std::uint32_t>(
+      body, {sensor_type | origin << kOriginShift, static_cast<std::uint32_t>(rows.size()), column_mask});
   append_numbers(body, ids);
   for (std::uint32_t bits = column_mask; bits != 0; bits &= bits - 1) {
     append_numbers(body, columns[static_cast<std::size_t>(std::countr_zero(bits))]);
@@ -114,7 +124,7 @@ void read_binary_frame(std::string_view body, ViolationList& violations,
   }
   for (std::uint32_t block_count = take_uint32(body, "block_count"); block_count > 0; --block_count) {
     const Block block = take_block(body);
-    SensorUpdate update{.component = block.component};
+    SensorUpdate update{.component = block.component, .origin = block.origin};
     update.phases.resize(get_phase_count(block.component));
     for (std::size_t row = 0; row < block.row_count; ++row) {
       read_row(block, row, update, violations);
@@ -127,14 +137,14 @@ void read_binary_frame(std::string_view body, ViolationList& violations,
 }
 
 std::string encode_binary_frame(std::span<const SensorUpdate> updates) {
-  std::map<Component, std::vector<const SensorUpdate*>> blocks;
+  std::map<std::pair<Component, Origin>, std::vector<const SensorUpdate*>> blocks;
   for (const SensorUpdate& update : updates) {
-    blocks[update.component].push_back(&update);
+    blocks[{update.component, update.origin}].push_back(&update);
   }
   std::string body(kBinaryFrameMagic);
   append_numbers<std::uint32_t>(body, {kVersion, static_cast<std::uint32_t>(blocks.size())});
-  for (const auto& [component, rows] : blocks) {
-    append_block(body, component, rows);
+  for (const auto& [key, rows] : blocks) {
+    append_block(body, key.first, rows);
   }
   return body;
 }

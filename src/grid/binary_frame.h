@@ -3,7 +3,7 @@
 // The binary form of a frame. All numbers are little-endian, and nothing is padded.
 //
 //   header  "GSEF", uint32 version, uint32 block_count
-//   block   uint32 sensor_type, uint32 row_count, uint32 column_mask,
+//   block   uint16 sensor_type, uint16 origin, uint32 row_count, uint32 column_mask,
 //           int32 id[row_count],
 //           for each bit of column_mask, ascending: float64 value[row_count][width]
 //

@@ -12,6 +12,8 @@
 namespace gridse::grid {
 namespace {
 
+constexpr std::array kLabelledOrigins = {Origin::kHeld, Origin::kPseudo};
+
 // Overlays updates on the network's sensors, validates the result and converts it.
 class ReadingCollector {
  public:
@@ -44,6 +46,7 @@ class ReadingCollector {
     overlay_values(update);
     validate_sensor_values(sensor_, violations_);
     readings_.push_back({*index, compute_reading(sensor_, entry.u_rated)});
+    readings_.back().reading.origin = update.origin;
   }
 
   // Returns the readings in ascending sensor index, or throws the violations.
@@ -92,6 +95,30 @@ std::vector<Id> list_sensor_ids(const SensorCatalog& catalog, Index stream, Comp
   return ids;
 }
 
+// Reads `gridse.held` and `gridse.pseudo`, which are lists of sensor IDs.
+std::map<Id, Origin> read_origins(JsonValue root) {
+  std::map<Id, Origin> origins;
+  const std::optional<JsonValue> extension = find_member(root, "gridse");
+  for (const Origin origin : kLabelledOrigins) {
+    const std::optional<JsonValue> list = extension ? find_member(*extension, get_origin_name(origin)) : std::nullopt;
+    if (!list) {
+      continue;
+    }
+    const std::optional<JsonArray> elements = get_as<JsonArray>(*list);
+    if (!elements) {
+      throw InputError("gridse.{}: {}", get_origin_name(origin), describe_mismatch("an array of sensor IDs", *list));
+    }
+    for (const JsonValue element : *elements) {
+      const std::optional<std::int64_t> id = get_as<std::int64_t>(element);
+      if (!id || !std::in_range<Id>(*id) || !origins.emplace(*id, origin).second) {
+        throw InputError("gridse.{}: {}", get_origin_name(origin),
+                         describe_mismatch("a sensor ID that is listed once", element));
+      }
+    }
+  }
+  return origins;
+}
+
 void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index stream, ReadingCollector& collector) {
   const JsonDocument document(body);
   const Dataset dataset = read_dataset(document.get_root(), "update");
@@ -99,18 +126,46 @@ void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index 
     throw InputError("is_batch: expected false for a frame, got true");
   }
   ViolationList& violations = collector.get_violations();
-  read_components(
-      dataset.scenarios.front(), dataset.columns, UnknownKeys::kIgnore, violations, [&](ElementReader& reader) {
-        if (!is_sensor(reader.get_component())) {
-          violations.add(get_component_name(reader.get_component()), "",
-                         "a frame holds only sensors; send statuses and taps as a topology change");
-          return;
-        }
-        if (reader.omits_ids()) {
-          reader.set_implicit_ids(list_sensor_ids(catalog, stream, reader.get_component()));
-        }
-        reader.read_elements<SensorUpdate>([&](const SensorUpdate& update) { collector.add_update(update); });
-      });
+  std::map<Id, Origin> origins = read_origins(document.get_root());
+  read_components(dataset.scenarios.front(), dataset.columns, UnknownKeys::kIgnore, violations,
+                  [&](ElementReader& reader) {
+                    if (!is_sensor(reader.get_component())) {
+                      violations.add(get_component_name(reader.get_component()), "",
+                                     "a frame holds only sensors; send statuses and taps as a topology change");
+                      return;
+                    }
+                    if (reader.omits_ids()) {
+                      reader.set_implicit_ids(list_sensor_ids(catalog, stream, reader.get_component()));
+                    }
+                    reader.read_elements<SensorUpdate>([&](SensorUpdate update) {
+                      if (const auto entry = origins.extract(update.id)) {
+                        update.origin = entry.mapped();
+                      }
+                      collector.add_update(update);
+                    });
+                  });
+  for (const auto& [id, origin] : origins) {
+    violations.add("gridse", get_origin_name(origin), fmt::format("sensor {} is not in the frame", id));
+  }
+}
+
+void write_origins(std::span<const SensorUpdate> updates, JsonWriter& writer) {
+  if (std::ranges::count(updates, Origin::kMeasured, &SensorUpdate::origin) == std::ssize(updates)) {
+    return;
+  }
+  writer.write_key("gridse");
+  writer.begin_object();
+  for (const Origin origin : kLabelledOrigins) {
+    writer.write_key(get_origin_name(origin));
+    writer.begin_array();
+    for (const SensorUpdate& update : updates) {
+      if (update.origin == origin) {
+        writer.write_value(update.id);
+      }
+    }
+    writer.end_array();
+  }
+  writer.end_object();
 }
 
 }  // namespace
@@ -119,6 +174,7 @@ std::string encode_json_frame(std::span<const SensorUpdate> updates) {
   JsonWriter writer;
   writer.begin_object();
   write_dataset("update", /*is_batch=*/false, {[&](const ElementSink& sink) { emit_elements(updates, sink); }}, writer);
+  write_origins(updates, writer);
   writer.end_object();
   return writer.take_text();
 }

@@ -15,6 +15,7 @@ struct SensorUpdate {
   Id id = 0;
   Component component = Component::kSymVoltageSensor;
   boost::container::small_vector<SensorValues, 1> phases{SensorValues{}};  // as Sensor::phases
+  Origin origin = Origin::kMeasured;
 
   bool operator==(const SensorUpdate&) const = default;
 };

@@ -2,9 +2,22 @@
 
 #include <array>
 #include <cmath>
+#include <cstdint>
 #include <limits>
+#include <string_view>
 
 namespace gridse::grid {
+
+// In decreasing order of trust. The numeric values are stored.
+enum class Origin : std::uint8_t {
+  kMeasured,  // at the snapshot's time
+  kHeld,      // measured earlier
+  kPseudo,    // not measured, such as a load profile's value
+};
+
+inline constexpr std::array<std::string_view, 3> kOriginNames = {"measured", "held", "pseudo"};
+
+constexpr std::string_view get_origin_name(Origin origin) { return kOriginNames.at(static_cast<std::size_t>(origin)); }
 
 // What one sensor delivered for one snapshot: balanced, per unit, in the sensor's own sign convention.
 //
@@ -19,6 +32,7 @@ struct Reading {
   std::array<double, 2> value{std::numeric_limits<double>::quiet_NaN(), std::numeric_limits<double>::quiet_NaN()};
   // Positive. Infinite where the value was not delivered or the sensor is switched off.
   std::array<double, 2> variance{std::numeric_limits<double>::infinity(), std::numeric_limits<double>::infinity()};
+  Origin origin = Origin::kMeasured;
 
   [[nodiscard]] bool is_usable(std::size_t component) const { return std::isfinite(variance[component]); }
 };

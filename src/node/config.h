@@ -21,6 +21,7 @@ using protocol::NodeRole;
 
 inline constexpr std::string_view kConfigFileName = "cluster.toml";
 inline constexpr std::string_view kNetworkFileName = "network.json";
+inline constexpr std::string_view kTelemetryDirectoryName = "telemetry";
 inline constexpr std::int64_t kMinPeriodMs = 10;
 inline constexpr std::int64_t kMaxPeriodMs = 3'600'000;
 
@@ -78,6 +79,7 @@ struct ClusterConfig {
   std::filesystem::path network_path = kNetworkFileName;
   std::filesystem::path data_directory = "data";  // Each node uses the subdirectory with its name.
   std::optional<std::filesystem::path> etcd_path;
+  std::optional<std::filesystem::path> telemetry_path;
   std::optional<net::TlsFiles> tls;
   std::optional<ZoneStall> zone_stall;
   std::vector<NodeConfig> nodes;

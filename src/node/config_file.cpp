@@ -1,15 +1,12 @@
 #include "node/config_file.h"
 
-#include <toml++/toml.h>
-
 #include <algorithm>
 #include <limits>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <sstream>
 
-#include "common/error_context.h"
-#include "common/file_io.h"
+#include "common/toml_table.h"
 
 namespace gridse::node {
 namespace {
@@ -30,65 +27,6 @@ constexpr std::array<std::pair<std::string_view, Duration Cutoffs::*>, 6> kCutof
     {"skip", &Cutoffs::skip},
     {"commit", &Cutoffs::commit},
 }};
-
-// Each take_ function removes its key from `table`, so that the keys left at the end are the unknown ones.
-template <typename Value>
-auto take_value(toml::table& table, std::string_view key, std::string_view type_name) {
-  auto* value = table.get_as<Value>(key);
-  if (value == nullptr) {
-    throw InputError("{} is {}, expected {}", key,
-                     table.contains(key) ? (std::ostringstream() << table[key]).str() : "missing", type_name);
-  }
-  auto result = std::move(*value);
-  table.erase(key);
-  return result;
-}
-
-std::string take_string(toml::table& table, std::string_view key, std::size_t min_length = 1) {
-  std::string value = take_value<std::string>(table, key, "a string").get();
-  if (value.size() < min_length) {
-    throw InputError("{} has {} characters, expected at least {}", key, value.size(), min_length);
-  }
-  return value;
-}
-
-template <typename Integer>
-Integer take_integer(toml::table& table, std::string_view key, Integer minimum,
-                     Integer maximum = std::numeric_limits<Integer>::max()) {
-  const std::int64_t value = take_value<std::int64_t>(table, key, "an integer").get();
-  if (value < minimum || value > maximum) {
-    throw InputError("{} is {}, expected {} to {}", key, value, minimum, maximum);
-  }
-  return static_cast<Integer>(value);
-}
-
-// Returns parse(table), with `context` in the message of any error, and checks that it took every key.
-auto parse_table(std::string_view context, toml::table table, auto parse) {
-  return call_with_error_context(context, [&] {
-    auto result = parse(table);
-    if (!table.empty()) {
-      throw InputError("unknown key {:?}", table.begin()->first.str());
-    }
-    return result;
-  });
-}
-
-auto take_optional_table(toml::table& parent, std::string_view key, auto parse) {
-  return parent.contains(key) ? std::optional(parse_table(key, take_value<toml::table>(parent, key, "a table"), parse))
-                              : std::nullopt;
-}
-
-auto take_table_array(toml::table& parent, std::string_view key, auto parse) {
-  std::vector<decltype(parse(parent))> results;
-  for (toml::node& element : take_value<toml::array>(parent, key, "an array of tables")) {
-    const std::string context = fmt::format("{}[{}]", key, results.size());
-    if (!element.is_table()) {
-      throw InputError("{} is not a table", context);
-    }
-    results.push_back(parse_table(context, *element.as_table(), parse));
-  }
-  return results;
-}
 
 Cutoffs parse_cutoffs(toml::table& table) {
   Cutoffs cutoffs;
@@ -181,6 +119,9 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
   if (root.contains("etcd_path")) {
     config.etcd_path = take_path(root, "etcd_path");
   }
+  if (root.contains("telemetry")) {
+    config.telemetry_path = take_path(root, "telemetry");
+  }
   config.cutoffs = take_optional_table(root, "cutoffs_ms", parse_cutoffs);
   config.zone_stall = take_optional_table(root, "inject_zone_stall", parse_zone_stall);
   config.tls = take_optional_table(root, "tls", [&](toml::table& table) {
@@ -208,12 +149,8 @@ toml::table format_node(const NodeConfig& node) {
 }  // namespace
 
 ClusterConfig load_config(const fs::path& path) {
-  try {
-    return parse_table(path.string(), toml::parse(read_file(path)),
-                       [&](toml::table& root) { return parse_cluster(root, fs::absolute(path)); });
-  } catch (const toml::parse_error& error) {
-    throw InputError("{}: line {}: {}", path.string(), error.source().begin.line, error.description());
-  }
+  return parse_table(path.string(), load_toml_file(path),
+                     [&](toml::table& root) { return parse_cluster(root, fs::absolute(path)); });
 }
 
 void save_config(const fs::path& path, const ClusterConfig& config) {
@@ -237,6 +174,9 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
   }
   if (config.etcd_path) {
     root.insert("etcd_path", config.etcd_path->string());
+  }
+  if (config.telemetry_path) {
+    root.insert("telemetry", config.telemetry_path->string());
   }
   if (config.cutoffs) {
     toml::table cutoffs;

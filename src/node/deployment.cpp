@@ -6,6 +6,8 @@
 
 #include "common/file_io.h"
 #include "common/input_error.h"
+#include "ingest/config.h"
+#include "ingest/telemetry.h"
 #include "net/certificates.h"
 #include "node/config_watcher.h"
 #include "node/logging.h"
@@ -46,6 +48,10 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
     config.tls = {.authority = "ca.crt", .certificate = "machine.crt", .private_key = "machine.key"};
   }
   const std::string network_json = read_valid_network(options.network_path);
+  if (options.telemetry_path) {
+    ingest::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());
+    config.telemetry_path = fs::path(kTelemetryDirectoryName) / ingest::kTelemetryFileName;
+  }
   if (fs::exists(options.output_directory) && !fs::is_empty(options.output_directory)) {
     throw InputError("--output directory {} is not empty", options.output_directory.string());
   }
@@ -61,7 +67,12 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
     write_file_atomically(directory / kMachineFileName, host + '\n');
   }
   for (const NodeConfig& node : config.nodes) {
-    if (node.role == NodeRole::kCoordinator) {
+    const bool needs_telemetry = node.role == NodeRole::kGateway && options.telemetry_path;
+    if (needs_telemetry) {
+      ingest::copy_telemetry_files(*options.telemetry_path,
+                                   get_machine_directory(options, node.host) / kTelemetryDirectoryName);
+    }
+    if (node.role == NodeRole::kCoordinator || needs_telemetry) {
       write_file_atomically(get_machine_directory(options, node.host) / config.network_path, network_json);
     }
   }

@@ -13,6 +13,7 @@ namespace gridse::node {
 struct DeploymentOptions {
   LayoutOptions layout;
   std::filesystem::path network_path;
+  std::optional<std::filesystem::path> telemetry_path;
   std::filesystem::path output_directory;  // Must be absent or empty.
   std::int64_t period_ms = protocol::kDefaultPeriod.count();
   std::optional<bool> use_tls;  // Default: unless the hosts are loopback addresses.

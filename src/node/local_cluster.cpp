@@ -8,6 +8,8 @@
 
 #include "common/error_context.h"
 #include "common/file_io.h"
+#include "ingest/config.h"
+#include "ingest/telemetry.h"
 #include "net/http_client.h"
 #include "node/config_watcher.h"
 #include "node/layout.h"
@@ -122,12 +124,23 @@ void check_local_ports(const std::vector<NodeConfig>& nodes) {
   }
 }
 
+// The gateways read a copy, so that a node that restarts while the user edits the files is unaffected.
+void install_telemetry(const LocalClusterOptions& options, std::string_view network_json, ClusterConfig& config) {
+  ingest::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());
+  const fs::path output_directory = options.directory / config.data_directory / kTelemetryDirectoryName;
+  config.telemetry_path =
+      fs::relative(ingest::copy_telemetry_files(*options.telemetry_path, output_directory), options.directory);
+}
+
 void create_cluster(const LocalClusterOptions& options, const std::string& network_json) {
   ClusterConfig config =
       create_cluster_config(protocol::Duration(options.period_ms.value_or(protocol::kDefaultPeriod.count())));
   config.nodes = lay_out_local_nodes(options.worker_count.value_or(kDefaultLocalWorkerCount),
                                      options.base_port.value_or(kDefaultBasePort));
   check_local_ports(config.nodes);
+  if (options.telemetry_path) {
+    install_telemetry(options, network_json, config);
+  }
   // Not in `options.directory` itself, where the user's own file may have the same name.
   config.network_path = config.data_directory / kNetworkFileName;
   fs::create_directories(options.directory / config.data_directory);
@@ -174,7 +187,10 @@ void resume_cluster(const LocalClusterOptions& options, const std::optional<std:
     keep_etcd_peer_ports(config, nodes);
   }
   check_local_ports(nodes);
-  if (std::exchange(config.nodes, nodes) != nodes) {
+  if (options.telemetry_path) {
+    install_telemetry(options, read_file(config.network_path), config);
+  }
+  if (std::exchange(config.nodes, nodes) != nodes || options.telemetry_path) {
     save_config(options.directory / kConfigFileName, config);
   }
 }

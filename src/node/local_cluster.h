@@ -21,6 +21,7 @@ struct DemoOptions {
 struct LocalClusterOptions {
   std::filesystem::path directory;
   std::optional<std::filesystem::path> network_path;
+  std::optional<std::filesystem::path> telemetry_path;
   std::optional<DemoOptions> demo;
   std::optional<std::size_t> worker_count;
   std::optional<int> base_port;

@@ -22,7 +22,9 @@ Digest compute_frame_digest(std::span<const grid::SensorReading> frame) {
   bytes.reserve(frame.size_bytes());
   for (const auto& [sensor, reading] : frame) {
     append_bytes(sensor, bytes);
-    append_bytes(reading, bytes);
+    append_bytes(reading.value, bytes);
+    append_bytes(reading.variance, bytes);
+    append_bytes(reading.origin, bytes);
   }
   return compute_digest(bytes);
 }
@@ -56,7 +58,11 @@ Slice FeederRoutes::extract_slice(Index stream, std::span<const grid::SensorRead
       slice.add_positions(route.position);
       slice.mutable_readings()->Add(entry->reading.value.begin(), entry->reading.value.end());
       slice.mutable_readings()->Add(entry->reading.variance.begin(), entry->reading.variance.end());
+      slice.add_origins(static_cast<std::uint32_t>(entry->reading.origin));
     }
+  }
+  if (std::ranges::count(slice.origins(), 0U) == slice.origins_size()) {
+    slice.clear_origins();
   }
   return slice;
 }
@@ -71,6 +77,8 @@ std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, std::si
   std::vector<grid::Reading> readings(sensor_count);
   for (const Slice& slice : inputs.slices()) {
     if (slice.readings_size() != kNumbersPerReading * slice.positions_size() ||
+        (!slice.origins().empty() && (slice.origins_size() != slice.positions_size() ||
+                                      std::ranges::max(slice.origins()) >= grid::kOriginNames.size())) ||
         std::ranges::any_of(slice.positions(), [sensor_count](Index position) { return position >= sensor_count; })) {
       throw InputError("the slice of stream {} does not fit a feeder of {} sensors", slice.stream(), sensor_count);
     }
@@ -78,6 +86,9 @@ std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, std::si
     for (const Index position : slice.positions()) {
       readings[position] = {.value = {numbers[0], numbers[1]}, .variance = {numbers[2], numbers[3]}};
       numbers = numbers.subspan(kNumbersPerReading);
+    }
+    for (int index = 0; index < slice.origins_size(); ++index) {
+      readings[slice.positions(index)].origin = static_cast<grid::Origin>(slice.origins(index));
     }
   }
   return readings;

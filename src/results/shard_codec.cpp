@@ -46,6 +46,8 @@ void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message
   message.set_border_disagreement_sigma(zone.border_disagreement_sigma);
   message.set_cost(zone.cost);
   message.set_degrees_of_freedom(zone.degrees_of_freedom);
+  message.set_held_share(zone.held_share);
+  message.set_pseudo_share(zone.pseudo_share);
   map_tables(zone, message);
 }
 
@@ -61,7 +63,9 @@ estimation::ZoneResult decode_zone(stored::ZoneResult& message) {
       .suspicion = message.has_suspicion() ? std::optional(decode_suspicion(message.suspicion())) : std::nullopt,
       .border_disagreement_sigma = message.border_disagreement_sigma(),
       .cost = message.cost(),
-      .degrees_of_freedom = message.degrees_of_freedom()};
+      .degrees_of_freedom = message.degrees_of_freedom(),
+      .held_share = message.held_share(),
+      .pseudo_share = message.pseudo_share()};
   map_tables(zone, message);
   for (const BusEstimate& bus : zone.buses) {
     check_stored_enumerator("bus_status", bus.status, estimation::BusStatus::kDeenergized);

@@ -18,6 +18,7 @@ struct InputValue {
   std::string_view quantity;
   double value = 0;
   double variance = 0;
+  grid::Origin origin = grid::Origin::kMeasured;
 };
 
 template <typename Row>
@@ -74,7 +75,9 @@ Table make_reading_table(const std::vector<SelectedZone>& zones) {
       for (const std::size_t component : {0, 1}) {
         if (const grid::Reading& reading = zone.readings[index]; reading.is_usable(component)) {
           const std::string_view quantity = get_quantity_names(sensor.kind)[component];
-          rows.push_back({sensor.id, zone.plan->id, {quantity, reading.value[component], reading.variance[component]}});
+          rows.push_back({sensor.id,
+                          zone.plan->id,
+                          {quantity, reading.value[component], reading.variance[component], reading.origin}});
         }
       }
     }
@@ -83,6 +86,7 @@ Table make_reading_table(const std::vector<SelectedZone>& zones) {
   table.add_column("quantity", [](const auto& row) { return row.details.quantity; });
   table.add_column("value", [](const auto& row) { return row.details.value; });
   table.add_column("variance", [](const auto& row) { return row.details.variance; });
+  table.add_column("origin", [](const auto& row) { return grid::get_origin_name(row.details.origin); });
   return table.take_table();
 }
 

@@ -68,6 +68,8 @@ Table make_zone_table(const std::vector<SelectedZone>& zones) {
   add_statistic("border_disagreement_sigma", &estimation::ZoneResult::border_disagreement_sigma);
   add_statistic("cost", &estimation::ZoneResult::cost);
   add_statistic("degrees_of_freedom", &estimation::ZoneResult::degrees_of_freedom);
+  add_statistic("held_share", &estimation::ZoneResult::held_share);
+  add_statistic("pseudo_share", &estimation::ZoneResult::pseudo_share);
   table.add_column("last_fresh_snapshot_id", find_last_fresh_snapshot_id);
   return table.take_table();
 }

@@ -4,6 +4,7 @@
 
 #include "alarms/monitor.h"
 #include "api/estimate_encoder.h"
+#include "ingest/telemetry.h"
 #include "protocol/gateway/ingest.h"
 
 namespace gridse::api {
@@ -23,6 +24,7 @@ struct Services {
   alarms::AlarmStore alarm_store{reader.environment};
   alarms::Monitor alarm_monitor{reader, alarm_store, cluster.period};
   AccessControl access;
+  std::optional<ingest::Telemetry> telemetry;
 };
 
 inline Future<net::HttpResponse> respond_with_body(const Future<net::SharedBytes>& body,
@@ -46,6 +48,7 @@ void add_estimate_routes(Router& router, Services& services);
 void add_event_routes(Router& router, Services& services);
 void add_history_routes(Router& router, Services& services);
 void add_status_routes(Router& router, Services& services);
+void add_telemetry_routes(Router& router, Services& services);
 void add_topology_routes(Router& router, Services& services);
 
 }  // namespace gridse::api

@@ -2,6 +2,7 @@
 
 #include "estimation/level/bad_data.h"
 #include "estimation/level/gross_error_model.h"
+#include "estimation/report/origin_shares.h"
 
 namespace gridse::estimation {
 namespace {
@@ -153,6 +154,8 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const EstimatorOption
     }
   }
   report_measurements(solution, result);
+  result.held_share = compute_origin_share(solution, grid::Origin::kHeld);
+  result.pseudo_share = compute_origin_share(solution, grid::Origin::kPseudo);
   return result;
 }
 

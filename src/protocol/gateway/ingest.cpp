@@ -122,6 +122,8 @@ class GatewayIngest final : public Ingest {
     return std::nullopt;
   }
 
+  [[nodiscard]] std::optional<std::int64_t> get_cluster_time_ms() const override { return clock_.get_time_ms(); }
+
  private:
   struct CoordinatorStatus {
     Duration reply_time;

@@ -52,6 +52,8 @@ class Ingest : public Role {
   virtual void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) = 0;
   // Returns why a snapshot sent to this gateway now would not be published, or std::nullopt if it would.
   [[nodiscard]] virtual std::optional<std::string> find_unready_reason() const = 0;
+  // Empty until a coordinator has answered.
+  [[nodiscard]] virtual std::optional<std::int64_t> get_cluster_time_ms() const = 0;
 };
 
 std::unique_ptr<Ingest> make_ingest(Environment& environment, const ClusterDescription& cluster);

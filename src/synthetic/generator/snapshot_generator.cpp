@@ -23,12 +23,14 @@ SnapshotGenerator::SnapshotGenerator(const GeneratorOptions& options)
   }
 }
 
-GeneratedSnapshot SnapshotGenerator::generate_snapshot(std::uint64_t snapshot_index) {
+GeneratedSnapshot SnapshotGenerator::generate_snapshot(std::uint64_t snapshot_index,
+                                                       const grid::TopologyChange& overrides) {
   GeneratedSnapshot snapshot;
   if (options_.switching_interval > 0) {
     snapshot.scenario.topology_change =
         get_switching_state(grid_.switching_operations, snapshot_index / options_.switching_interval);
   }
+  apply_overrides(overrides, snapshot.scenario.topology_change);
   snapshot.truth = solve_state(snapshot.scenario.topology_change,
                                draw_operating_point(grid_.network, options_.seed, snapshot_index));
   if (const auto interval = options_.unreported_switching_interval;

@@ -51,8 +51,10 @@ class SnapshotGenerator {
   SnapshotGenerator& operator=(const SnapshotGenerator&) = delete;
 
   [[nodiscard]] const grid::Network& get_network() const { return grid_.network; }
+  [[nodiscard]] const SyntheticGrid& get_grid() const { return grid_; }
 
-  GeneratedSnapshot generate_snapshot(std::uint64_t snapshot_index);
+  // `overrides` are states of lines and transformers that replace the generator's own.
+  GeneratedSnapshot generate_snapshot(std::uint64_t snapshot_index, const grid::TopologyChange& overrides = {});
 
  private:
   struct MeasuredObject {

@@ -105,4 +105,11 @@ grid::TopologyChange get_switching_state(std::span<const SwitchingOperation> ope
   return state;
 }
 
+void apply_overrides(const grid::TopologyChange& overrides, grid::TopologyChange& deviation) {
+  for (const grid::ElementChange& state : overrides) {
+    std::erase_if(deviation, [&state](const grid::ElementChange& change) { return change.id == state.id; });
+    deviation.push_back(state);
+  }
+}
+
 }  // namespace gridse::synthetic

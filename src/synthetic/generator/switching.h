@@ -21,4 +21,7 @@ std::vector<SwitchingOperation> plan_switching_operations(std::uint64_t seed, st
 // while several are in effect, alternately reverts the oldest one. So every event changes the state.
 grid::TopologyChange get_switching_state(std::span<const SwitchingOperation> operations, std::uint64_t event_count);
 
+// Adds the entries of `overrides` to `deviation`, replacing those of the same elements.
+void apply_overrides(const grid::TopologyChange& overrides, grid::TopologyChange& deviation);
+
 }  // namespace gridse::synthetic

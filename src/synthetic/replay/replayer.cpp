@@ -4,8 +4,10 @@
 #include <thread>
 
 #include "common/input_error.h"
+#include "synthetic/generator/switching.h"
 #include "synthetic/replay/frame_encoder.h"
 #include "synthetic/replay/topology_sender.h"
+#include "synthetic/telemetry/devices.h"
 
 namespace gridse::synthetic {
 namespace {
@@ -18,6 +20,9 @@ constexpr milliseconds kLongPollDuration{4000};
 constexpr milliseconds kAttemptTimeout{5000};
 // How long after its deadline a snapshot counts as not received.
 constexpr milliseconds kOutcomeTimeout{8000};
+constexpr milliseconds kPollInterval{200};
+// Exceeds the interval between a gateway's connection attempts, so that the second gateway is connected too.
+constexpr milliseconds kDeviceSettlingTime{1500};
 
 double measure_elapsed_ms(SnapshotTime time) {
   return std::chrono::duration<double, std::milli>(Clock::now() - time).count();
@@ -26,6 +31,7 @@ double measure_elapsed_ms(SnapshotTime time) {
 struct PreparedSnapshot {
   grid::TopologyChange topology;
   std::vector<EncodedFrame> frames;
+  std::vector<DeviceMessage> device_messages;
   std::vector<Complex> true_voltages;
 };
 
@@ -41,7 +47,9 @@ class Replayer {
         catalog_(source.get_network()),
         frame_client_(loop_, cluster, cluster.period),
         control_client_(loop_, cluster, kAttemptTimeout),
-        topology_sender_(control_client_, source.get_network(), index_) {}
+        topology_sender_(control_client_, source.get_network(), index_) {
+    if (options.telemetry_path) devices_.emplace(loop_, *options.telemetry_path, source.get_network(), period_);
+  }
 
   void run_replay() {
     loop_.handle_termination_signals([this] { stop_replay(); });
@@ -65,40 +73,98 @@ class Replayer {
       if (topology_sender_.record_log_page(page)) {
         read_topology_log();
       } else {
-        prepare_snapshot(0);
+        wait_for_devices(Clock::now() + options_.startup_timeout);
+        if (source_.accepts_overrides()) poll_operator_changes();
       }
     });
   }
 
-  // Produces and encodes a snapshot on another thread, so that it delays no request and no measurement of a wait.
+  void wait_for_devices(Clock::time_point deadline) {
+    const std::optional<std::string> reason = devices_ ? devices_->find_unready_reason() : std::nullopt;
+    if (reason && Clock::now() > deadline) throw std::runtime_error(*reason);
+    if (reason) {
+      loop_.post_after(kPollInterval, [this, deadline] { wait_for_devices(deadline); });
+    } else {
+      loop_.post_after(devices_ ? kDeviceSettlingTime : milliseconds(0), [this] { prepare_snapshot(0); });
+    }
+  }
+
+  // The simulated grid follows an operator's switching, so the snapshots that are not yet sent are prepared again.
+  void poll_operator_changes() {
+    control_client_.send_request({.target = topology_sender_.get_next_log_target()}, kAttemptTimeout,
+                                 [this](const CallResult& result) {
+                                   if (result.body && topology_sender_.record_operator_changes(*result.body)) {
+                                     for (const auto& [index, snapshot] : unsent_snapshots_) prepare_snapshot(index);
+                                   }
+                                   loop_.post_after(kPollInterval, [this] { poll_operator_changes(); });
+                                 });
+  }
+
   void prepare_snapshot(std::uint64_t index) {
-    const auto task = std::make_shared<std::packaged_task<PreparedSnapshot()>>([this, index] {
-      auto [scenario, true_voltages] = source_.produce_snapshot(index);
-      return PreparedSnapshot{std::move(scenario.topology_change),
-                              encode_frames(catalog_, std::move(scenario.sensors), options_.frame_format),
-                              std::move(true_voltages)};
-    });
-    preparation_thread_ = std::jthread([this, index, task] {
+    preparation_queue_.push_back(index);
+    if (preparation_queue_.size() == 1) start_preparation();
+  }
+
+  // Produces and encodes a snapshot on another thread, so that it delays no request and no measurement of a wait.
+  void start_preparation() {
+    const grid::TopologyChange& overrides = topology_sender_.get_overrides();
+    const auto task =
+        std::make_shared<std::packaged_task<PreparedSnapshot()>>([this, index = preparation_queue_.front(), overrides] {
+          auto [scenario, true_voltages] = source_.produce_snapshot(index, overrides);
+          PreparedSnapshot snapshot{.topology = std::move(scenario.topology_change),
+                                    .true_voltages = std::move(true_voltages)};
+          if (devices_) {
+            snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
+          } else {
+            snapshot.frames = encode_frames(catalog_, std::move(scenario.sensors), options_.frame_format);
+          }
+          return snapshot;
+        });
+    preparation_thread_ = std::jthread([this, task, overrides] {
       (*task)();
-      loop_.post([this, index, task] { schedule_snapshot(index, task->get_future().get()); });
+      loop_.post([this, task, overrides] { finish_preparation(task->get_future().get(), overrides); });
     });
   }
 
-  void schedule_snapshot(std::uint64_t index, PreparedSnapshot snapshot) {
+  void finish_preparation(PreparedSnapshot snapshot, const grid::TopologyChange& used_overrides) {
+    const std::uint64_t index = preparation_queue_.front();
+    preparation_queue_.pop_front();
+    const bool is_new = index >= first_unscheduled_index_;
+    if (is_new || unsent_snapshots_.contains(index)) {
+      unsent_snapshots_[index] = std::move(snapshot);
+      if (used_overrides != topology_sender_.get_overrides()) preparation_queue_.push_back(index);
+    }
+    if (!preparation_queue_.empty()) start_preparation();
+    if (is_new) schedule_snapshot(index);
+  }
+
+  void schedule_snapshot(std::uint64_t index) {
+    first_unscheduled_index_ = index + 1;
     if (index == 0) {
       const auto earliest = Clock::now() + std::max(options_.switching_lead, period_ / 2);
       first_time_ = SnapshotTime((earliest.time_since_epoch() / period_ + 1) * period_);
     }
     const SnapshotTime time = get_snapshot_time(index);
-    post_at(time - options_.switching_lead, [this, index, topology = std::move(snapshot.topology)] {
-      topology_sender_.send_state(get_snapshot_id(index), topology);
-    });
-    post_at(time, [this, index, frames = std::move(snapshot.frames),
-                   true_voltages = std::move(snapshot.true_voltages)]() mutable {
-      for (const EncodedFrame& frame : frames) send_frame(index, frame, frames.size());
-      read_estimate(index, std::move(true_voltages));
-    });
+    post_at(time - options_.switching_lead,
+            [this, index, topology = unsent_snapshots_.at(index).topology] { send_topology(index, topology); });
+    post_at(time, [this, index] { send_snapshot(index); });
     schedule_preparation(index + 1);
+  }
+
+  void send_topology(std::uint64_t index, grid::TopologyChange topology) {
+    apply_overrides(topology_sender_.get_overrides(), topology);
+    if (devices_) {
+      devices_->send_switch_states(get_snapshot_id(index), topology);
+    } else {
+      topology_sender_.send_state(get_snapshot_id(index), topology);
+    }
+  }
+
+  void send_snapshot(std::uint64_t index) {
+    PreparedSnapshot snapshot = std::move(unsent_snapshots_.extract(index).mapped());
+    for (const EncodedFrame& frame : snapshot.frames) send_frame(index, frame, snapshot.frames.size());
+    if (devices_) devices_->send_measurements(get_snapshot_id(index), snapshot.device_messages);
+    read_estimate(index, std::move(snapshot.true_voltages));
   }
 
   // A snapshot is prepared 1.4 periods early: the cluster is then normally idle, and a whole period is available.
@@ -195,8 +261,12 @@ class Replayer {
   HedgedClient frame_client_;
   HedgedClient control_client_;  // separate, so that reads and topology changes never queue behind frames
   TopologySender topology_sender_;
+  std::optional<Devices> devices_;
 
   std::optional<SnapshotTime> first_time_;
+  std::map<std::uint64_t, PreparedSnapshot> unsent_snapshots_;
+  std::deque<std::uint64_t> preparation_queue_;  // the first is being prepared
+  std::uint64_t first_unscheduled_index_ = 0;
   std::size_t first_refusal_count_ = 0;  // of the first snapshot's frames
   std::optional<std::uint64_t> last_warning_index_;
   std::uint64_t reported_count_ = 0;

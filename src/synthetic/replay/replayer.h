@@ -1,6 +1,6 @@
 #pragma once
 
-// Feeds a cluster and reads its estimates through the public HTTP API only.
+// Feeds a cluster through the public HTTP API, or through C37.118 and MQTT, and reads its estimates.
 //
 // The load is open-loop: each snapshot's frames leave at the snapshot's time, whatever became of earlier snapshots,
 // and its wait is measured from that time. If the replayer itself is late, that adds to the wait.
@@ -14,7 +14,8 @@
 namespace gridse::synthetic {
 
 struct ReplayOptions {
-  std::optional<std::uint64_t> snapshot_count;  // positive; unlimited if empty
+  std::optional<std::uint64_t> snapshot_count;          // positive; unlimited if empty
+  std::optional<std::filesystem::path> telemetry_path;  // replaces HTTP for frames and topology changes
   WireFormat frame_format = WireFormat::kBinary;
   WireFormat estimate_format = WireFormat::kBinary;
   // How long before its first snapshot a topology change is sent; negative for a change while that snapshot is in

@@ -15,9 +15,10 @@ class GeneratedSource final : public SnapshotSource {
 
   [[nodiscard]] const grid::Network& get_network() const override { return generator_.get_network(); }
   [[nodiscard]] std::optional<std::uint64_t> get_cycle_length() const override { return std::nullopt; }
+  [[nodiscard]] bool accepts_overrides() const override { return true; }
 
-  SourceSnapshot produce_snapshot(std::uint64_t snapshot_index) override {
-    GeneratedSnapshot snapshot = generator_.generate_snapshot(snapshot_index);
+  SourceSnapshot produce_snapshot(std::uint64_t snapshot_index, const grid::TopologyChange& overrides) override {
+    GeneratedSnapshot snapshot = generator_.generate_snapshot(snapshot_index, overrides);
     return {std::move(snapshot.scenario), std::move(snapshot.truth.voltages)};
   }
 
@@ -49,8 +50,9 @@ class FileSource final : public SnapshotSource {
 
   [[nodiscard]] const grid::Network& get_network() const override { return network_; }
   [[nodiscard]] std::optional<std::uint64_t> get_cycle_length() const override { return scenarios_.size(); }
+  [[nodiscard]] bool accepts_overrides() const override { return false; }
 
-  SourceSnapshot produce_snapshot(std::uint64_t snapshot_index) override {
+  SourceSnapshot produce_snapshot(std::uint64_t snapshot_index, const grid::TopologyChange& /*overrides*/) override {
     const std::size_t index = snapshot_index % scenarios_.size();
     return {scenarios_[index], true_voltages_[index]};
   }

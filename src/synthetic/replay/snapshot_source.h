@@ -22,7 +22,9 @@ class SnapshotSource {
   [[nodiscard]] virtual const grid::Network& get_network() const = 0;
   // Returns the number of snapshots after which the sequence repeats, if it does.
   [[nodiscard]] virtual std::optional<std::uint64_t> get_cycle_length() const = 0;
-  virtual SourceSnapshot produce_snapshot(std::uint64_t snapshot_index) = 0;
+  // Whether it simulates the grid, and so can take `overrides`: states of lines and transformers that replace its own.
+  [[nodiscard]] virtual bool accepts_overrides() const = 0;
+  virtual SourceSnapshot produce_snapshot(std::uint64_t snapshot_index, const grid::TopologyChange& overrides) = 0;
 };
 
 struct ReplayFiles {

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "synthetic/generator/switching.h"
 #include "synthetic/replay/json_members.h"
 
 namespace gridse::synthetic {
@@ -22,20 +23,42 @@ std::string TopologySender::get_next_log_target() const {
   return fmt::format("/v1/topology/changes?after={}", last_recorded_version_);
 }
 
-bool TopologySender::record_log_page(std::string_view json) {
+std::vector<TopologySender::LoggedChange> TopologySender::parse_log_page(std::string_view json) {
   const grid::JsonDocument page(json);
-  const auto changes = read_member<grid::JsonArray>(page.get_root(), "changes");
-  for (const grid::JsonValue change : changes) {
+  std::vector<LoggedChange> changes;
+  for (const grid::JsonValue change : read_member<grid::JsonArray>(page.get_root(), "changes")) {
+    const auto request_id = read_member<std::string_view>(change, "request_id");
+    const bool is_by_operator = !request_id.starts_with(request_id_prefix_) && !request_id.starts_with("telemetry-");
     last_recorded_version_ = read_member<std::int64_t>(change, "topology_version");
     const std::string update = simdjson::minify(read_member<grid::JsonValue>(change, "update"));
     try {
-      tracker_.record_change(grid::parse_topology_change(update, network_, index_));
+      changes.push_back({is_by_operator, grid::parse_topology_change(update, network_, index_)});
     } catch (const InputError& error) {
       throw InputError("the cluster's topology version {} does not fit the replayed network: {}",
                        last_recorded_version_, error.what());
     }
   }
-  return changes.size() > 0;
+  return changes;
+}
+
+bool TopologySender::record_log_page(std::string_view json) {
+  const std::vector<LoggedChange> entries = parse_log_page(json);
+  for (const LoggedChange& entry : entries) tracker_.record_change(entry.change);
+  return !entries.empty();
+}
+
+bool TopologySender::record_operator_changes(std::string_view json) {
+  const grid::TopologyChange previous_overrides = overrides_;
+  for (const LoggedChange& entry : parse_log_page(json)) {
+    for (const grid::ElementChange& element : entry.change) {
+      const bool is_simulated =
+          element.component == grid::Component::kLine || element.component == grid::Component::kTransformer;
+      if (!entry.is_by_operator || !is_simulated) continue;
+      tracker_.record_change({element});
+      apply_overrides({tracker_.get_state(element.id)}, overrides_);
+    }
+  }
+  return overrides_ != previous_overrides;
 }
 
 void TopologySender::send_state(std::int64_t snapshot_id, const grid::TopologyChange& deviation) {

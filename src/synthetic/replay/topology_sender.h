@@ -17,18 +17,29 @@ class TopologySender {
   // Records changes that the cluster already has. Returns false if the page is empty. Throws InputError if a change
   // does not fit the network.
   bool record_log_page(std::string_view json);
+  // Reads a page of changes made during the replay. A line or transformer that an operator has changed keeps that state
+  // as an override. Returns whether the overrides have changed.
+  bool record_operator_changes(std::string_view json);
+  [[nodiscard]] const grid::TopologyChange& get_overrides() const { return overrides_; }
 
   // Sends the change, if any, that gives the cluster the network with `deviation` from `snapshot_id` on. Changes are
   // sent one at a time, in order, each until it is acknowledged. A refusal throws InputError from the event loop.
   void send_state(std::int64_t snapshot_id, const grid::TopologyChange& deviation);
 
  private:
+  struct LoggedChange {
+    bool is_by_operator = false;
+    grid::TopologyChange change;
+  };
+
+  std::vector<LoggedChange> parse_log_page(std::string_view json);
   void send_first_request();
 
   HedgedClient& client_;
   const grid::Network& network_;
   const grid::ElementIndex& index_;
   TopologyTracker tracker_;
+  grid::TopologyChange overrides_;
   std::int64_t last_recorded_version_ = 0;
   std::string request_id_prefix_;  // unique to this process
   std::deque<net::SharedBytes> request_bodies_;

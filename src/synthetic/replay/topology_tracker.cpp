@@ -44,6 +44,11 @@ grid::TopologyChange TopologyTracker::advance_to_state(const grid::TopologyChang
   return transition;
 }
 
+grid::ElementChange TopologyTracker::get_state(Id id) const {
+  const auto entry = changed_states_.find(id);
+  return entry == changed_states_.end() ? get_initial_state(id) : entry->second;
+}
+
 grid::ElementChange TopologyTracker::get_initial_state(Id id) const {
   const grid::ElementLocation location = index_.get_element(id);
   grid::ElementChange state{.id = id, .component = location.component};

@@ -21,6 +21,9 @@ class TopologyTracker {
   // empty if the two states are equal.
   grid::TopologyChange advance_to_state(const grid::TopologyChange& deviation);
 
+  // Returns every status and the tap position that the element has in the tracked state.
+  [[nodiscard]] grid::ElementChange get_state(Id id) const;
+
  private:
   // Returns every status and the tap position that the element has in the network.
   [[nodiscard]] grid::ElementChange get_initial_state(Id id) const;

@@ -43,8 +43,9 @@ TEST_F(FrameTest, BothFormsDecodeToTheSameBits) {
   for (const std::string& body : {encode_json_frame(updates_), encode_binary_frame(updates_)}) {
     std::vector<Index> sensors;
     for (const auto& [sensor, reading] : decode_body(body)) {
-      using Bits = std::array<std::uint64_t, 4>;
-      EXPECT_EQ(std::bit_cast<Bits>(reading), std::bit_cast<Bits>(expected[sensor])) << sensor;
+      using Bits = std::array<std::uint64_t, 2>;
+      EXPECT_EQ(std::bit_cast<Bits>(reading.value), std::bit_cast<Bits>(expected[sensor].value)) << sensor;
+      EXPECT_EQ(std::bit_cast<Bits>(reading.variance), std::bit_cast<Bits>(expected[sensor].variance)) << sensor;
       sensors.push_back(sensor);
     }
     EXPECT_THAT(sensors, ElementsAre(0, 1, 3, 4, 6));
@@ -59,6 +60,31 @@ TEST_F(FrameTest, BinaryLayoutIsAsDocumented) {
             "475345460100000001000000"  // header
             "020000000100000003000000"  // block header
             "21000000000000000000f03f00000000000000c0");
+}
+
+TEST_F(FrameTest, BothFormsCarryOrigins) {
+  using enum Origin;
+  std::vector<SensorUpdate> updates = updates_;
+  updates[1].origin = kHeld;
+  updates[2].origin = kPseudo;
+  for (const std::string& body : {encode_json_frame(updates), encode_binary_frame(updates)}) {
+    std::vector<Origin> origins;
+    for (const SensorReading& entry : decode_body(body)) {
+      origins.push_back(entry.reading.origin);
+    }
+    EXPECT_THAT(origins, ElementsAre(kMeasured, kHeld, kPseudo, kMeasured, kMeasured));
+  }
+}
+
+TEST_F(FrameTest, RejectsInvalidOrigins) {
+  const auto decode_extension = [this](const std::string& extension) {
+    decode_body(encode_json_frame(updates_).insert(1, R"("gridse":)" + extension + ","));
+  };
+  EXPECT_THAT([&] { decode_extension(R"({"held": 30})"); }, throws_input_error("gridse.held: expected an array"));
+  EXPECT_THAT([&] { decode_extension(R"({"held": [30], "pseudo": [30]})"); }, throws_input_error("listed once"));
+  EXPECT_THAT([&] { decode_extension(R"({"pseudo": [32]})"); }, throws_input_error("sensor 32 is not in the frame"));
+  EXPECT_THAT([&] { decode_body(encode_binary_frame(updates_).replace(14, 1, "\3")); },
+              throws_input_error("origin: expected 0 to 2, got 3"));
 }
 
 TEST_F(FrameTest, SigmasCarryOverAndValuesDoNot) {

@@ -1,0 +1,38 @@
+#include "cli/subcommand.h"
+#include "ingest/dry_run/commands.h"
+
+namespace gridse::cli {
+namespace {
+
+void configure_list(CLI::App& command) {
+  const CLI::Option* network = command.add_option("network", "The network, as PGM JSON")->required();
+  const CLI::Option* points = command.add_option("points", "The point map, as CSV")->required();
+  command.callback([=] { ingest::print_point_map(network->as<std::string>(), points->as<std::string>()); });
+}
+
+void configure_check(CLI::App& command) {
+  const auto options = std::make_shared<ingest::DryRunOptions>();
+  command.add_option("network", options->network_path, "The network, as PGM JSON")->required();
+  command.add_option("--telemetry", options->config_path, "The sources and the point map, as TOML")->required();
+  command.add_option("--snapshots", options->snapshot_count, "How long to listen; 0 checks only the files")
+      ->check(CLI::Range(0, 100))
+      ->capture_default_str();
+  command.add_option("--period-ms", options->period_ms, "The time between snapshots")
+      ->check(CLI::Range(10, 3'600'000))
+      ->capture_default_str();
+  command.footer("Exits with 1 if a source is not connected, a point is silent or a sensor is suspect.");
+  command.callback([options] {
+    if (!ingest::run_dry_run(*options)) throw CLI::RuntimeError(1);
+  });
+}
+
+void configure_points(CLI::App& command) {
+  command.require_subcommand(1);
+  configure_list(*command.add_subcommand("list", "Show how each row of a point map is read"));
+  configure_check(*command.add_subcommand("check", "Dry run: list unmapped points and likely ratio or sign errors"));
+}
+
+const SubcommandRegistration kRegistration("points", "Check a point map, without a cluster", configure_points);
+
+}  // namespace
+}  // namespace gridse::cli

@@ -1,0 +1,5 @@
+find_package(tomlplusplus REQUIRED GLOBAL)
+find_library(CSV_LIBRARY csv REQUIRED)
+find_library(MOSQUITTO_LIBRARY mosquitto REQUIRED)
+gridse_add_module(ingest gridse_net gridse_offline gridse_protocol tomlplusplus::tomlplusplus ${CSV_LIBRARY}
+                  ${MOSQUITTO_LIBRARY})

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "ingest/c37118/quality.h"
+#include "ingest/source.h"
+#include "net/address.h"
+
+namespace gridse::ingest::c37118 {
+
+struct ClientOptions {
+  std::uint16_t stream_id = 0;
+  std::optional<net::Address> address;  // receives the commands; empty for a device that sends unsolicited
+  bool uses_udp = false;                // for `address`
+  // The local UDP addresses that the device sends to: none, one for all gateways, or one per gateway.
+  std::vector<net::Address> listen_addresses;
+  bool prefers_configuration_3 = false;
+  Milliseconds timeout{5000};  // without a decodable data frame, after which the client reconnects
+  QualityOptions quality;
+};
+
+}  // namespace gridse::ingest::c37118

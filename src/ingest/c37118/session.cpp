@@ -1,0 +1,169 @@
+#include "ingest/c37118/session.h"
+
+#include <numbers>
+
+#include "common/input_error.h"
+
+namespace gridse::ingest::c37118 {
+namespace {
+
+constexpr Milliseconds kRequestInterval{500};
+constexpr int kConfiguration3AttemptCount = 2;
+// Covers the rounding of FRACSEC, and is well below the interval between frames at any rate.
+constexpr std::int64_t kAlignmentToleranceUs = 1000;
+
+std::vector<Sample> list_measurements(const PmuConfiguration& pmu, const PmuData& block, const BlockQuality& quality) {
+  const double angle_sigma = 2 * std::numbers::pi * pmu.nominal_frequency_hz * quality.time_error_s;
+  std::vector<Sample> samples;
+  for (std::size_t index = 0; index < pmu.phasors.size(); ++index) {
+    const SampleKind kind = pmu.phasors[index].is_current ? SampleKind::kCurrentPhasor : SampleKind::kVoltagePhasor;
+    samples.push_back({.key = pmu.phasors[index].name, .angle_sigma = angle_sigma, .kind = kind});
+    if (const std::optional<Phasor>& phasor = block.phasors[index]) {
+      samples.back().value = phasor->magnitude;
+      if (quality.has_angles) samples.back().angle = phasor->angle;
+    }
+  }
+  for (std::size_t index = 0; index < pmu.analogs.size(); ++index) {
+    samples.push_back({pmu.analogs[index].name, block.analogs[index]});
+  }
+  return samples;
+}
+
+}  // namespace
+
+Session::Session(const ClientOptions& options, Milliseconds period, SourceStatus& status, CommandSender send_command,
+                 MessageHandler on_message)
+    : options_(options),
+      period_(period),
+      status_(status),
+      send_command_(std::move(send_command)),
+      on_message_(std::move(on_message)) {
+  request_configuration();
+}
+
+void Session::handle_frame(const Frame& frame) {
+  if (frame.stream_id != options_.stream_id) {
+    status_.record_error("frames_of_other_streams", fmt::format("stream_id is {}, but a frame has IDCODE {}",
+                                                                options_.stream_id, frame.stream_id));
+    return;
+  }
+  try {
+    if (frame.type == FrameType::kData) {
+      handle_data(frame);
+    } else if (std::optional<Configuration> configuration = decoder_.add_frame(frame)) {
+      apply_configuration(std::move(*configuration));
+    }
+  } catch (const InputError& error) {
+    status_.record_error("invalid_frames", error.what());
+    invalidate_configuration();
+  }
+}
+
+std::optional<std::string> Session::handle_tick() {
+  request_delay_ -= kTickInterval;
+  silence_ += kTickInterval;
+  // Some devices answer only while they are stopped, and some ignore two commands that arrive together. So the stop
+  // command is sent between two requests.
+  if (!is_configuration_valid_ && request_delay_ > Milliseconds(0)) send_command_(Command::kStop);
+  if (needs_configuration_) request_configuration();
+  const std::chrono::seconds frame_interval(configuration_ ? std::max(0, -configuration_->data_rate) : 0);
+  if (silence_ <= options_.timeout + frame_interval) return std::nullopt;
+  const auto silence_ms = std::exchange(silence_, {}).count();
+  if (is_configuration_valid_) return fmt::format("no data frame for {} ms", silence_ms);
+  return fmt::format("no valid configuration for {} ms; a device ignores commands unless stream_id ({}) is its IDCODE",
+                     silence_ms, options_.stream_id);
+}
+
+void Session::invalidate_configuration() {
+  is_configuration_valid_ = false;
+  request_configuration();
+}
+
+void Session::request_configuration() {
+  needs_configuration_ = true;
+  if (request_delay_ > Milliseconds(0)) return;
+  request_delay_ = kRequestInterval;
+  const bool requests_configuration_3 =
+      options_.prefers_configuration_3 && unanswered_request_count_ < kConfiguration3AttemptCount;
+  ++unanswered_request_count_;
+  send_command_(requests_configuration_3 ? Command::kSendConfiguration3 : Command::kSendConfiguration2);
+}
+
+void Session::apply_configuration(Configuration configuration) {
+  std::map<std::uint16_t, PmuState> pmu_states;
+  for (const PmuConfiguration& pmu : configuration.pmus) {
+    const auto previous = pmu_states_.find(pmu.id);
+    const PmuState state{previous == pmu_states_.end() ? std::nullopt : previous->second.change_bit};
+    if (!pmu_states.emplace(pmu.id, state).second) throw InputError("the configuration lists PMU {} twice", pmu.id);
+    for (const PhasorChannel& channel : pmu.phasors) {
+      if (channel.angle_offset == 0) continue;
+      status_.record_error("ignored_angle_offsets",
+                           fmt::format("PMU {}, channel {:?}: the CFG-3 angle offset of {} rad is not applied; set "
+                                       "angle_offset_deg in the point map",
+                                       pmu.id, channel.name, channel.angle_offset));
+    }
+  }
+  if (configuration_ && configuration_ != configuration) status_.increment_counter("configuration_changes");
+  if (!is_configuration_valid_) send_command_(Command::kStart);
+  configuration_ = std::move(configuration);
+  pmu_states_ = std::move(pmu_states);
+  is_configuration_valid_ = true;
+  needs_configuration_ = false;
+  unanswered_request_count_ = 0;
+}
+
+void Session::handle_data(const Frame& frame) {
+  status_.increment_counter(is_configuration_valid_ ? "data_frames" : "frames_without_configuration");
+  if (!is_configuration_valid_) return;
+  const std::vector<PmuData> blocks = decode_data(*configuration_, frame.body);
+  const std::int64_t time_us = decode_time_us(*configuration_, frame);
+  silence_ = {};
+  status_.mark_connected();
+
+  const std::int64_t period_us = std::chrono::microseconds(period_).count();
+  const std::int64_t snapshot_index = (time_us + period_us / 2) / period_us;
+  const bool is_aligned = std::abs(time_us - snapshot_index * period_us) <= kAlignmentToleranceUs;
+  const std::int64_t time_ms = is_aligned ? snapshot_index * period_.count() : time_us / 1000;
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    const PmuConfiguration& pmu = configuration_->pmus[index];
+    const PmuData& block = blocks[index];
+    if (!track_change_bit(pmu.id, block.status)) {
+      status_.increment_counter("withheld_blocks");
+    } else if (is_aligned || block.digital_words != pmu_states_.at(pmu.id).digital_words) {
+      deliver_block(pmu, block, assess_block(block.status, frame.time_quality, options_.quality), time_ms, is_aligned);
+    }
+  }
+}
+
+bool Session::track_change_bit(std::uint16_t pmu_id, std::uint16_t status) {
+  PmuState& state = pmu_states_.at(pmu_id);
+  const bool change_bit = (status & kConfigurationChange) != 0;
+  if ((status & kDataError) == 0 && std::exchange(state.change_bit, change_bit) == !change_bit) {
+    state.is_withheld = true;
+    request_configuration();
+  }
+  return !state.is_withheld;
+}
+
+void Session::deliver_block(const PmuConfiguration& pmu, const PmuData& block, const BlockQuality& quality,
+                            std::int64_t time_ms, bool is_aligned) {
+  if (!quality.problem.empty()) {
+    status_.record_error(quality.problem,
+                         fmt::format("{}: PMU {} has STAT {:#06x}", quality.problem, pmu.id, block.status));
+  }
+  Message message{std::to_string(pmu.id), time_ms};
+  if (is_aligned) message.samples = list_measurements(pmu, block, quality);
+  for (std::size_t bit = 0; bit < pmu.digital_names.size(); ++bit) {
+    const std::uint16_t word = block.digital_words[bit / kBitsPerDigitalWord];
+    message.samples.push_back({pmu.digital_names[bit], word >> bit % kBitsPerDigitalWord & 1});
+  }
+  std::erase_if(message.samples, [](const Sample& sample) { return sample.key.empty(); });
+  // Delivering a dropped block's channels as invalid spares its stream the wait for them.
+  if (!quality.has_values) {
+    for (Sample& sample : message.samples) sample.value.reset();
+  }
+  pmu_states_.at(pmu.id).digital_words = block.digital_words;
+  on_message_(message);
+}
+
+}  // namespace gridse::ingest::c37118

@@ -1,0 +1,62 @@
+#pragma once
+
+// Maps the sources' messages to points, aligns them to snapshots, and passes on frames and switch reports. It has no
+// clock and does no I/O. A device's time never moves the snapshots: a value that is early or late is only counted.
+
+#include "ingest/frame_assembler.h"
+
+namespace gridse::ingest {
+
+// The value of a status or tap point.
+struct SwitchReport {
+  Index point = 0;
+  int value = 0;
+  std::int64_t time_ms = 0;
+};
+
+class Collector {
+ public:
+  struct Handlers {
+    FrameAssembler::FrameHandler on_frame;
+    std::function<void(std::vector<SwitchReport>)> on_switch_reports;
+    std::function<void(Index source, const std::string& group, const Sample&)> on_unmapped_sample;  // optional
+  };
+
+  // `model` must outlive the collector.
+  Collector(const TelemetryModel& model, Timing timing, std::int64_t time_ms, Handlers handlers);
+  Collector(const Collector&) = delete;
+  Collector& operator=(const Collector&) = delete;
+
+  void handle_message(Index source, const Message& message, std::int64_t arrival_time_ms);
+  std::int64_t release_due_frames(std::int64_t time_ms) { return assembler_.release_due_frames(time_ms); }
+
+  // By source index.
+  [[nodiscard]] std::vector<SourceStatus>& get_statuses() { return statuses_; }
+  // Whether the point has ever delivered a value that was used.
+  [[nodiscard]] bool has_delivered(Index point) const { return point_states_[point].has_delivered; }
+
+ private:
+  struct PointState {
+    std::uint32_t match_count = 0;  // in the current message
+    bool has_delivered = false;
+  };
+  struct Match {
+    Index point = 0;
+    std::optional<PointValue> value;
+  };
+
+  // Returns one entry per mapped sample.
+  std::vector<Match> match_samples(Index source, const PointGroup& group, const Message& message);
+  void record_point_error(Index point, std::string_view error);
+  void add_measurement(Index source, const Match& match, std::int64_t time_ms, bool has_timestamp);
+
+  const TelemetryModel& model_;
+  Timing timing_;
+  Handlers handlers_;
+  std::vector<SourceStatus> statuses_;
+  std::vector<PointState> point_states_;
+  Substitutes substitutes_;
+  FrameAssembler assembler_;
+};
+
+}  // namespace gridse::ingest

@@ -1,0 +1,170 @@
+#include "ingest/config.h"
+
+#include <algorithm>
+
+#include "common/toml_table.h"
+#include "ingest/mqtt/connection.h"
+
+namespace gridse::ingest {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::int64_t kFormatVersion = 1;
+constexpr std::int64_t kMaxDurationMs = 3'600'000;
+constexpr int kMaxUtcOffsetMinutes = 14 * 60;
+constexpr double kMaxProfileFactor = 1e6;
+constexpr std::array<std::string_view, 3> kTlsKeys = {"authority", "certificate", "private_key"};
+
+bool take_flag(toml::table& table, std::string_view key) {
+  return table.contains(key) && take_value<bool>(table, key, "true or false").get();
+}
+
+std::optional<std::string> take_optional_string(toml::table& table, std::string_view key) {
+  return table.contains(key) ? std::optional(take_string(table, key)) : std::nullopt;
+}
+
+std::optional<Milliseconds> take_duration(toml::table& table, std::string_view key, std::int64_t minimum) {
+  if (!table.contains(key)) return std::nullopt;
+  return Milliseconds(take_integer(table, key, minimum, kMaxDurationMs));
+}
+
+// Returns an empty list if the key is absent.
+template <typename Value>
+std::vector<Value> take_list(toml::table& table, std::string_view key, std::string_view type_name) {
+  std::vector<Value> values;
+  if (!table.contains(key)) return values;
+  for (const toml::node& element : take_value<toml::array>(table, key, "an array")) {
+    const std::optional<Value> value = element.value<Value>();
+    if (!value) throw InputError("{}[{}] is not {}", key, values.size(), type_name);
+    values.push_back(*value);
+  }
+  if (values.empty()) throw InputError("{} is empty", key);
+  return values;
+}
+
+net::Address parse_source_address(std::string_view key, const std::string& text, bool is_udp) {
+  return call_with_error_context(key, [&] {
+    net::Address address = net::parse_address(text);
+    if (is_udp && !net::is_ip_address(address.host)) throw InputError("UDP needs an IP address, got {:?}", text);
+    return address;
+  });
+}
+
+c37118::ClientOptions parse_c37118_source(toml::table& table) {
+  c37118::ClientOptions options{.stream_id = take_integer<std::uint16_t>(table, "stream_id", 0)};
+  const std::string transport = take_optional_string(table, "transport").value_or("tcp");
+  if (transport != "tcp" && transport != "udp") throw InputError("transport is {:?}, expected tcp or udp", transport);
+  options.uses_udp = transport == "udp";
+  for (const std::string& text : take_list<std::string>(table, "listen", "a string")) {
+    options.listen_addresses.push_back(parse_source_address("listen", text, /*is_udp=*/true));
+  }
+  if (table.contains("address") || options.listen_addresses.empty()) {
+    options.address = parse_source_address("address", take_string(table, "address"), options.uses_udp);
+  }
+  options.prefers_configuration_3 = table.contains("configuration") && take_integer(table, "configuration", 2, 3) == 3;
+  options.timeout = take_duration(table, "timeout_ms", 1500).value_or(options.timeout);
+  options.quality = {take_flag(table, "accept_arrival_time"), take_flag(table, "accept_modified_data")};
+  return options;
+}
+
+mqtt::ClientOptions parse_mqtt_source(toml::table& table, const fs::path& directory) {
+  mqtt::ClientOptions options{
+      .address = parse_source_address("address", take_string(table, "address"), /*is_udp=*/false),
+      .username = take_optional_string(table, "username"),
+      .password = take_optional_string(table, "password"),
+      .topic_filters = take_list<std::string>(table, "topics", "a string")};
+  if (options.password && !options.username) throw InputError("password is set, but username is missing");
+  for (const std::string& filter : options.topic_filters) {
+    if (!mqtt::is_valid_topic_filter(filter)) throw InputError("topics: {:?} is not a topic filter", filter);
+  }
+  const bool has_certificate = table.contains("certificate") || table.contains("private_key");
+  if (has_certificate || table.contains("authority")) options.tls = {directory / take_string(table, "authority")};
+  if (has_certificate) {
+    options.tls->certificate = directory / take_string(table, "certificate");
+    options.tls->private_key = directory / take_string(table, "private_key");
+  }
+  options.tolerance = take_duration(table, "tolerance_ms", 0).value_or(options.tolerance);
+  return options;
+}
+
+SourceConfig parse_source(const std::string& name, toml::table& table, const fs::path& directory) {
+  const auto is_name_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '-' || character == '_';
+  };
+  if (name.empty() || !std::ranges::all_of(name, is_name_character)) {
+    throw InputError("the name is {:?}, expected letters, digits, hyphens and underscores", name);
+  }
+  const std::string protocol = take_string(table, "protocol");
+  if (protocol == "c37.118") return {name, parse_c37118_source(table)};
+  if (protocol == "mqtt") return {name, parse_mqtt_source(table, directory)};
+  throw InputError("protocol is {:?}, expected c37.118 or mqtt", protocol);
+}
+
+std::vector<SourceConfig> parse_sources(toml::table& tables, const fs::path& directory) {
+  std::vector<SourceConfig> sources;
+  while (!tables.empty()) {
+    const std::string name(tables.begin()->first.str());
+    sources.push_back(
+        *take_optional_table(tables, name, [&](toml::table& table) { return parse_source(name, table, directory); }));
+  }
+  return sources;
+}
+
+std::map<std::string, std::vector<double>> parse_profiles(toml::table& table) {
+  std::map<std::string, std::vector<double>> profiles;
+  while (!table.empty()) {
+    const std::string name(table.begin()->first.str());
+    for (const double factor : profiles[name] = take_list<double>(table, name, "a number")) {
+      if (std::abs(factor) <= kMaxProfileFactor) continue;
+      throw InputError("{} has the factor {}, expected a magnitude up to {}", name, factor, kMaxProfileFactor);
+    }
+  }
+  return profiles;
+}
+
+TelemetryConfig parse_config(toml::table& root, const fs::path& directory) {
+  take_integer<std::int64_t>(root, "format_version", 1, kFormatVersion);
+  TelemetryConfig config{.point_map_path = directory / take_string(root, "points"),
+                         .gateways = take_list<std::string>(root, "gateways", "a string"),
+                         .wait = take_duration(root, "wait_ms", 1)};
+  const auto parse_source_tables = [&](toml::table& tables) { return parse_sources(tables, directory); };
+  config.sources = take_optional_table(root, "sources", parse_source_tables).value_or(config.sources);
+  config.profiles = take_optional_table(root, "profiles", parse_profiles).value_or(config.profiles);
+  if (const std::string_view key = "profile_utc_offset_minutes"; root.contains(key)) {
+    config.profile_utc_offset =
+        std::chrono::minutes(take_integer(root, key, -kMaxUtcOffsetMinutes, kMaxUtcOffsetMinutes));
+  }
+  return config;
+}
+
+}  // namespace
+
+TelemetryConfig load_telemetry_config(const fs::path& path) {
+  return parse_table(path.string(), load_toml_file(path),
+                     [&](toml::table& root) { return parse_config(root, path.parent_path()); });
+}
+
+fs::path copy_telemetry_files(const fs::path& path, const fs::path& output_directory) {
+  constexpr WriteOptions kWriteOptions{.is_private = true, .is_durable = true};
+  const auto copy_named_file = [&](toml::table& table, std::string_view key, std::string_view file_name) {
+    if (const std::optional<std::string> source_path = table[key].value<std::string>()) {
+      write_file_atomically(output_directory / file_name, read_file(path.parent_path() / *source_path), kWriteOptions);
+      table.insert_or_assign(key, file_name);
+    }
+  };
+  fs::create_directories(output_directory);
+  toml::table root = load_toml_file(path);
+  if (toml::table* sources = root["sources"].as_table()) {
+    for (auto&& [name, source] : *sources) {
+      for (const std::string_view key : kTlsKeys)
+        copy_named_file(*source.as_table(), key, fmt::format("{}.{}.pem", name.str(), key));
+    }
+  }
+  copy_named_file(root, "points", kPointMapFileName);
+  write_file_atomically(output_directory / kTelemetryFileName, (std::ostringstream() << root << '\n').str(),
+                        kWriteOptions);
+  return output_directory / kTelemetryFileName;
+}
+
+}  // namespace gridse::ingest

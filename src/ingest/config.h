@@ -1,0 +1,40 @@
+#pragma once
+
+// The contents of telemetry.toml (docs/telemetry.md).
+
+#include <variant>
+
+#include "ingest/c37118/options.h"
+#include "ingest/mqtt/options.h"
+
+namespace gridse::ingest {
+
+inline constexpr std::string_view kTelemetryFileName = "telemetry.toml";
+inline constexpr std::string_view kPointMapFileName = "points.csv";
+
+struct SourceConfig {
+  std::string name;
+  std::variant<c37118::ClientOptions, mqtt::ClientOptions> options;
+};
+
+struct TelemetryConfig {
+  std::filesystem::path point_map_path;
+  std::vector<std::string> gateways;  // those that connect to the sources; empty for the first two
+  std::optional<Milliseconds> wait;
+  std::vector<SourceConfig> sources;
+  // Factors at equal intervals of a day, starting at midnight.
+  std::map<std::string, std::vector<double>> profiles;
+  std::chrono::minutes profile_utc_offset{0};
+
+  // Returns how long after a snapshot's time a frame waits for missing points.
+  [[nodiscard]] Milliseconds get_wait(Milliseconds frame_cutoff) const { return wait.value_or(frame_cutoff * 3 / 4); }
+};
+
+// Resolves paths against the file's directory. Throws InputError.
+TelemetryConfig load_telemetry_config(const std::filesystem::path& path);
+
+// Copies a valid configuration, and the files that it names, into `output_directory`. Returns the path of the copy.
+std::filesystem::path copy_telemetry_files(const std::filesystem::path& path,
+                                           const std::filesystem::path& output_directory);
+
+}  // namespace gridse::ingest

@@ -1,0 +1,110 @@
+#include "ingest/dry_run/commands.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "grid/network_json.h"
+#include "ingest/dry_run/diagnosis.h"
+#include "ingest/dry_run/recording.h"
+#include "protocol/cluster.h"
+
+namespace gridse::ingest {
+namespace {
+
+// Returns the sensors that are suspect in most snapshots, each with its most frequent diagnosis. A mapping error
+// persists, and noise does not.
+std::map<Id, Diagnosis> find_persistent_errors(const TelemetryModel& model, const Recording& recording) {
+  SnapshotDiagnoser diagnoser(model.network);
+  std::map<Id, std::vector<Diagnosis>> diagnoses;
+  for (const auto& [snapshot_id, snapshot] : recording.snapshots) {
+    for (auto& [sensor_id, diagnosis] : diagnoser.diagnose_snapshot(snapshot.topology, snapshot.updates)) {
+      diagnoses[sensor_id].push_back(std::move(diagnosis));
+    }
+  }
+  std::map<Id, Diagnosis> errors;
+  for (const auto& [sensor_id, list] : diagnoses) {
+    if (2 * list.size() <= recording.snapshots.size()) continue;
+    errors[sensor_id] = *std::ranges::max_element(list, {}, [&list](const Diagnosis& diagnosis) {
+      return std::ranges::count(list, diagnosis.cause, &Diagnosis::cause);
+    });
+  }
+  return errors;
+}
+
+void print_source(const SourceStatus& status) {
+  fmt::print("source {}: {}", status.get_name(), status.is_connected() ? "connected" : "not connected");
+  for (const auto& [name, count] : status.get_counters()) fmt::print(", {} {}", name, count);
+  fmt::print("{}{}\n", status.get_last_error().empty() ? "" : "; last error: ", status.get_last_error());
+}
+
+void print_unmapped_sample(const std::string& address, const Sample& sample) {
+  constexpr std::array kDescriptions = {"value", "voltage phasor", "current phasor"};
+  fmt::print("unmapped: {:?}: {} {}\n", address, kDescriptions.at(static_cast<std::size_t>(sample.kind)),
+             sample.value ? fmt::format("{:g}", *sample.value) : "invalid");
+}
+
+void print_suspect_sensor(const PointMap& map, Id sensor_id, const Diagnosis& diagnosis) {
+  std::set<std::size_t> row_numbers;
+  for (const Point& point : std::ranges::equal_range(map.points, sensor_id, {}, &Point::element_id))
+    row_numbers.insert(point.row_number);
+  fmt::print("suspect: row {}, sensor {}: {} ({})\n", fmt::join(row_numbers, " and "), sensor_id, diagnosis.cause,
+             diagnosis.evidence);
+}
+
+std::size_t print_unmapped_sensors(const TelemetryModel& model) {
+  const grid::SensorCatalog& catalog = model.network.catalog;
+  std::size_t unmapped_count = 0;
+  for (Index stream = 0; stream < catalog.get_stream_names().size(); ++stream) {
+    std::vector<Id> ids;
+    for (const Index sensor : catalog.get_stream_sensors(stream)) {
+      const Id id = catalog.get_entries()[sensor].sensor.id;
+      if (!std::ranges::binary_search(model.map.points, id, {}, &Point::element_id)) ids.push_back(id);
+    }
+    unmapped_count += ids.size();
+    const std::string& name = catalog.get_stream_names()[stream];
+    if (ids.size() == catalog.get_stream_sensors(stream).size()) {
+      fmt::print("no row: all sensors of stream {:?}, which is left to HTTP clients\n", name);
+    } else if (!ids.empty()) {
+      fmt::print("no row: sensor {} of stream {:?}\n", fmt::join(ids, ", "), name);
+    }
+  }
+  return unmapped_count;
+}
+
+}  // namespace
+
+void print_point_map(const std::filesystem::path& network_path, const std::filesystem::path& point_map_path) {
+  const PointMap map = load_point_map(point_map_path, IndexedNetwork(grid::load_network(network_path)));
+  print_ignored_columns(map);
+  for (const Point& point : map.points) fmt::print("{}\n", describe_point(point));
+}
+
+bool run_dry_run(const DryRunOptions& options) {
+  const TelemetryModel model = load_telemetry_model(options.config_path, grid::load_network(options.network_path));
+  print_ignored_columns(model.map);
+  Recording recording;
+  if (options.snapshot_count > 0) {
+    fmt::print(stderr, "Listening to {} sources for {} snapshots\n", model.config.sources.size(),
+               options.snapshot_count);
+    const Milliseconds period(options.period_ms);
+    recording = record_sources(model, {period, model.config.get_wait(protocol::scale_cutoffs(period).frames)},
+                               options.snapshot_count);
+  }
+  std::ranges::for_each(recording.statuses, print_source);
+  for (const auto& [address, sample] : recording.unmapped_samples) print_unmapped_sample(address, sample);
+  const std::size_t unmapped_sensor_count = print_unmapped_sensors(model);
+  for (const Index index : recording.silent_points) {
+    const Point& point = model.map.points[index];
+    fmt::print("silent: row {}, {:?}\n", point.row_number, format_point_address(*point.address));
+  }
+  const std::map<Id, Diagnosis> errors = find_persistent_errors(model, recording);
+  for (const auto& [sensor_id, diagnosis] : errors) print_suspect_sensor(model.map, sensor_id, diagnosis);
+  fmt::print("{} points, {} silent; {} unmapped addresses; {} sensors without a row; {} suspect sensors\n",
+             model.map.points.size(), recording.silent_points.size(), recording.unmapped_samples.size(),
+             unmapped_sensor_count, errors.size());
+  return errors.empty() && recording.silent_points.empty() &&
+         std::ranges::all_of(recording.statuses, &SourceStatus::is_connected);
+}
+
+}  // namespace gridse::ingest

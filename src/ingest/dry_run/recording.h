@@ -1,0 +1,24 @@
+#pragma once
+
+// Listens to the sources for a few snapshots, as a gateway would, but without a cluster.
+
+#include "grid/topology_change.h"
+#include "ingest/frame_assembler.h"
+
+namespace gridse::ingest {
+
+struct RecordedSnapshot {
+  grid::TopologyChange topology;  // the reported switch states
+  std::vector<grid::SensorUpdate> updates;
+};
+
+struct Recording {
+  std::map<std::int64_t, RecordedSnapshot> snapshots;
+  std::map<std::string, Sample> unmapped_samples;  // the last one of each address
+  std::vector<Index> silent_points;
+  std::vector<SourceStatus> statuses;
+};
+
+Recording record_sources(const TelemetryModel& model, Timing timing, int snapshot_count);
+
+}  // namespace gridse::ingest

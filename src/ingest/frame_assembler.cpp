@@ -1,0 +1,154 @@
+#include "ingest/frame_assembler.h"
+
+#include <algorithm>
+
+namespace gridse::ingest {
+namespace {
+
+void widen_sigma(std::optional<double>& sigma, double own_part, double clock_part) {
+  sigma = std::max(sigma.value_or(0), clock_part == 0 ? own_part : std::hypot(own_part, clock_part));
+}
+
+// A voltage or current sensor has one sigma for all phases, which is the largest of its points'.
+void store_value(const Point& point, const LabelledValue& labelled, const IndexedNetwork& network,
+                 grid::SensorUpdate& update) {
+  const auto& [value, angle, angle_sigma] = labelled.value;
+  grid::SensorValues& values = update.phases[point.phase];
+  grid::SensorValues& first = update.phases.front();
+  update.origin = std::max(update.origin, labelled.origin);
+  values.measured[point.get_part()] = value;
+  if (angle) values.measured[1] = angle;
+  switch (grid::get_quantity(point.component)) {
+    case grid::Quantity::kVoltage:
+      widen_sigma(first.sigma, labelled.sigma, value * angle_sigma);
+      break;
+    case grid::Quantity::kPower:
+      values.component_sigma[point.get_part()] = labelled.sigma;
+      break;
+    case grid::Quantity::kCurrent:
+      widen_sigma(first.component_sigma[point.get_part()], labelled.sigma, 0);
+      if (angle) {
+        widen_sigma(first.component_sigma[1],
+                    *network.get_sensor(point.element_id).sensor.phases.front().component_sigma[1], angle_sigma);
+      }
+  }
+}
+
+// Only a voltage is a valid reading without its second part.
+bool is_complete(const grid::SensorUpdate& update) {
+  const auto has_part = [&update](std::size_t part) {
+    return std::ranges::all_of(update.phases, [part](const auto& values) { return values.measured[part].has_value(); });
+  };
+  return has_part(0) && (has_part(1) || grid::get_quantity(update.component) == grid::Quantity::kVoltage);
+}
+
+}  // namespace
+
+FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& substitutes,
+                               const std::vector<SourceStatus>& statuses, Timing timing, std::int64_t time_ms,
+                               FrameHandler on_frame)
+    : model_(model),
+      substitutes_(substitutes),
+      statuses_(statuses),
+      timing_(timing),
+      on_frame_(std::move(on_frame)),
+      streams_(model.network.catalog.get_stream_names().size()),
+      locations_(model.map.points.size()),
+      first_open_snapshot_id_(timing.get_next_snapshot_id(time_ms)) {
+  for (Index index = 0; index < model.map.points.size(); ++index) {
+    const Point& point = model.map.points[index];
+    if (!point.is_measurement()) continue;
+    const Index stream_index = model.network.get_sensor(point.element_id).stream;
+    Stream& stream = streams_[stream_index];
+    locations_[index] = {stream_index, static_cast<Index>(stream.points.size())};
+    stream.points.push_back(index);
+    if (const std::optional<Index> source = model.point_sources[index]) {
+      ++stream.awaited_count;
+      stream.sources.insert(*source);
+    }
+  }
+}
+
+FrameAssembler::Outcome FrameAssembler::add_value(Index point, std::int64_t snapshot_id,
+                                                  const std::optional<PointValue>& value) {
+  if (snapshot_id < first_open_snapshot_id_) return Outcome::kLate;
+  const auto [stream, slot] = locations_[point];
+  PendingFrame& frame = get_pending_frame(snapshot_id, stream);
+  const std::size_t awaited_count = streams_[stream].awaited_count;
+  if (frame.is_released) return frame.arrived_count == awaited_count ? Outcome::kDuplicate : Outcome::kLate;
+  if (frame.slots[slot].has_arrived) return Outcome::kDuplicate;
+  frame.slots[slot] = {true, value};
+  if (++frame.arrived_count == awaited_count) release_frame(snapshot_id, stream, frame);
+  return Outcome::kAccepted;
+}
+
+std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
+  // After a pause, the messages that the overdue frames lack are still unread, and the frames would be late anyway.
+  // The upper bound applies after the clock has been set back.
+  const std::int64_t last_delay_ms = timing_.get_last_release_delay().count();
+  first_open_snapshot_id_ =
+      std::clamp(first_open_snapshot_id_, timing_.get_next_snapshot_id(time_ms - 2 * last_delay_ms),
+                 timing_.get_next_snapshot_id(time_ms));
+  std::int64_t next_time_ms = timing_.get_next_snapshot_id(time_ms);
+  for (std::int64_t snapshot_id = first_open_snapshot_id_; snapshot_id <= time_ms;
+       snapshot_id += timing_.period.count()) {
+    for (Index stream = 0; stream < streams_.size(); ++stream) {
+      PendingFrame& frame = get_pending_frame(snapshot_id, stream);
+      if (frame.is_released) continue;
+      if (snapshot_id + compute_release_delay(snapshot_id, streams_[stream], frame).count() <= time_ms) {
+        release_frame(snapshot_id, stream, frame);
+      }
+    }
+    for (const FrameRank rank : {FrameRank::kHeld, FrameRank::kIncomplete, FrameRank::kDisconnected}) {
+      const std::int64_t release_time_ms = snapshot_id + timing_.get_release_delay(rank).count();
+      if (release_time_ms > time_ms) next_time_ms = std::min(next_time_ms, release_time_ms);
+    }
+  }
+  first_open_snapshot_id_ = std::max(first_open_snapshot_id_, timing_.get_next_snapshot_id(time_ms - last_delay_ms));
+  pending_frames_.erase(pending_frames_.begin(), pending_frames_.lower_bound(first_open_snapshot_id_));
+  return next_time_ms;
+}
+
+FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t snapshot_id, Index stream) {
+  PendingFrame& frame = pending_frames_.try_emplace(snapshot_id, streams_.size()).first->second[stream];
+  if (!frame.is_released) frame.slots.resize(streams_[stream].points.size());
+  return frame;
+}
+
+Milliseconds FrameAssembler::compute_release_delay(std::int64_t snapshot_id, const Stream& stream,
+                                                   const PendingFrame& frame) const {
+  if (stream.awaited_count == 0) return {};
+  if (!std::ranges::all_of(stream.sources, [this](Index source) { return statuses_[source].is_connected(); })) {
+    return timing_.get_release_delay(FrameRank::kDisconnected);
+  }
+  for (std::size_t slot = 0; slot < stream.points.size(); ++slot) {
+    if (frame.slots[slot].has_arrived || !model_.point_sources[stream.points[slot]]) continue;
+    const std::optional<LabelledValue> substitute = substitutes_.find_substitute(stream.points[slot], snapshot_id);
+    if (!substitute || substitute->origin != grid::Origin::kHeld)
+      return timing_.get_release_delay(FrameRank::kIncomplete);
+  }
+  return timing_.get_release_delay(FrameRank::kHeld);
+}
+
+void FrameAssembler::release_frame(std::int64_t snapshot_id, Index stream, PendingFrame& frame) {
+  frame.is_released = true;
+  const std::vector<Slot> slots = std::exchange(frame.slots, {});
+  std::vector<grid::SensorUpdate> updates;
+  updates.reserve(slots.size());
+  for (std::size_t slot = 0; slot < slots.size(); ++slot) {
+    const Index point_index = streams_[stream].points[slot];
+    const Point& point = model_.map.points[point_index];
+    if (updates.empty() || updates.back().id != point.element_id) {
+      updates.push_back({point.element_id, point.component});
+      if (grid::is_asymmetric_sensor(point.component)) updates.back().phases.resize(grid::kPhaseCount);
+    }
+    const std::optional<LabelledValue> value = slots[slot].value
+                                                   ? LabelledValue{*slots[slot].value, point.sigma}
+                                                   : substitutes_.find_substitute(point_index, snapshot_id);
+    if (value) store_value(point, *value, model_.network, updates.back());
+  }
+  std::erase_if(updates, std::not_fn(is_complete));
+  if (!updates.empty()) on_frame_({snapshot_id, model_.network.catalog.get_stream_names()[stream], std::move(updates)});
+}
+
+}  // namespace gridse::ingest

@@ -1,0 +1,92 @@
+#pragma once
+
+// Builds one frame per snapshot for every stream that has a mapped sensor. It has no clock and does no I/O.
+//
+// Two gateways build the same frames, and the first to reach the workers is used. So a frame with more information is
+// released earlier, and a gateway that has restarted or lost a source cannot win against a healthy one. A frame whose
+// points have all arrived is released at once.
+
+#include "grid/frame.h"
+#include "ingest/substitutes.h"
+
+namespace gridse::ingest {
+
+// Of a frame that lacks points. Each rank adds a twelfth of the wait.
+enum class FrameRank : std::uint8_t {
+  kHeld,        // each missing point has a held value
+  kIncomplete,  // all sources of the stream are connected
+  kDisconnected,
+};
+
+struct Timing {
+  Milliseconds period{};
+  Milliseconds wait{};
+
+  // Both count from the snapshot's time.
+  [[nodiscard]] Milliseconds get_release_delay(FrameRank rank) const {
+    return wait + wait * static_cast<int>(rank) / 12;
+  }
+  [[nodiscard]] Milliseconds get_last_release_delay() const { return get_release_delay(FrameRank::kDisconnected); }
+  // Returns the first snapshot ID after `time_ms`.
+  [[nodiscard]] std::int64_t get_next_snapshot_id(std::int64_t time_ms) const {
+    return (time_ms / period.count() + 1) * period.count();
+  }
+};
+
+struct StreamFrame {
+  std::int64_t snapshot_id = 0;
+  std::string stream;
+  std::vector<grid::SensorUpdate> updates;  // not empty
+};
+
+class FrameAssembler {
+ public:
+  using FrameHandler = std::function<void(StreamFrame)>;
+  enum class Outcome : std::uint8_t { kAccepted, kDuplicate, kLate };
+
+  // The first three arguments must outlive this object. The first snapshot is the one after `time_ms`.
+  FrameAssembler(const TelemetryModel& model, const Substitutes& substitutes, const std::vector<SourceStatus>& statuses,
+                 Timing timing, std::int64_t time_ms, FrameHandler on_frame);
+
+  // Records that a measurement point has arrived; without `value`, as invalid. The first arrival stands.
+  Outcome add_value(Index point, std::int64_t snapshot_id, const std::optional<PointValue>& value);
+  // Releases the frames that are due. Returns the time at which to call it again.
+  std::int64_t release_due_frames(std::int64_t time_ms);
+
+ private:
+  struct Stream {
+    std::vector<Index> points;      // ascending, so a sensor's points are adjacent
+    std::size_t awaited_count = 0;  // of the points with an address
+    std::set<Index> sources;
+  };
+  struct Slot {
+    bool has_arrived = false;
+    std::optional<PointValue> value;
+  };
+  struct PendingFrame {
+    std::vector<Slot> slots;  // one per Stream::points, from the first arrival until the release
+    std::size_t arrived_count = 0;
+    bool is_released = false;
+  };
+  struct Location {
+    Index stream = 0;
+    Index slot = 0;
+  };
+
+  PendingFrame& get_pending_frame(std::int64_t snapshot_id, Index stream);
+  [[nodiscard]] Milliseconds compute_release_delay(std::int64_t snapshot_id, const Stream& stream,
+                                                   const PendingFrame& frame) const;
+  void release_frame(std::int64_t snapshot_id, Index stream, PendingFrame& frame);
+
+  const TelemetryModel& model_;
+  const Substitutes& substitutes_;
+  const std::vector<SourceStatus>& statuses_;
+  Timing timing_;
+  FrameHandler on_frame_;
+  std::vector<Stream> streams_;      // by the catalog's stream index
+  std::vector<Location> locations_;  // by point index
+  std::int64_t first_open_snapshot_id_;
+  std::map<std::int64_t, std::vector<PendingFrame>> pending_frames_;  // by snapshot ID, then by stream
+};
+
+}  // namespace gridse::ingest

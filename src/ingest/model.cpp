@@ -1,0 +1,98 @@
+#include "ingest/model.h"
+
+#include "common/error_context.h"
+#include "ingest/mqtt/connection.h"
+#include "ingest/mqtt/payload.h"
+#include "ingest/text.h"
+
+namespace gridse::ingest {
+namespace {
+
+void check_c37118_point(const Point& point, const IndexedNetwork& network) {
+  const auto& [source, group, key] = *point.address;
+  if (const auto pmu_id = parse_number<std::uint16_t>(group);
+      !pmu_id || std::to_string(*pmu_id) != group || key.empty()) {
+    throw InputError("address: expected {}/PMU_ID#CHANNEL, got {:?}", source, format_point_address(*point.address));
+  }
+  if (point.hold) throw InputError("hold_s: only a point of an MQTT source can be held");
+  if (point.kind == PointKind::kAngle) throw InputError("unit: a phasor's row gives its angle too; remove this row");
+  if (point.kind != PointKind::kCurrent) return;
+  if (!network.get_sensor(point.element_id).sensor.phases.front().component_sigma[1]) {
+    throw InputError("sensor: {} needs an i_angle_sigma in the network", point.element_id);
+  }
+  if (!point.is_synchronized) {
+    throw InputError("sensor: {} has a local angle_measurement_type, but a phasor's angle is global", point.element_id);
+  }
+}
+
+void check_mqtt_point(const Point& point, const Point* next_point) {
+  if (!mqtt::is_valid_topic(point.address->group) || point.address->key == mqtt::kTimeKey) {
+    throw InputError("address: expected a topic without wildcards and a key other than {}, got {:?}", mqtt::kTimeKey,
+                     format_point_address(*point.address));
+  }
+  const bool is_magnitude = point.kind == PointKind::kVoltage || point.kind == PointKind::kCurrent;
+  if (is_magnitude && (point.is_inverted || point.angle_offset != 0)) {
+    throw InputError("sign, angle_offset_deg: neither applies to a magnitude; set angle_offset_deg in the angle's row");
+  }
+  const bool has_angle_row =
+      next_point != nullptr && next_point->element_id == point.element_id && next_point->phase == point.phase;
+  if (point.kind == PointKind::kCurrent && !has_angle_row)
+    throw InputError("sensor: {} needs a row for its angle", point.element_id);
+}
+
+void bind_point(Index point_index, const std::map<std::string, Index>& source_indices, TelemetryModel& model) {
+  const Point& point = model.map.points[point_index];
+  if (point.pseudo && !point.pseudo->profile.empty() && !model.config.profiles.contains(point.pseudo->profile)) {
+    throw InputError("profile: the configuration has no profile {:?}", point.pseudo->profile);
+  }
+  if (!point.address) return;
+  const auto entry = source_indices.find(point.address->source);
+  if (entry == source_indices.end())
+    throw InputError("address: the configuration has no source {:?}", point.address->source);
+  const Index source = entry->second;
+  if (std::holds_alternative<c37118::ClientOptions>(model.config.sources[source].options)) {
+    check_c37118_point(point, model.network);
+  } else {
+    check_mqtt_point(point, point_index + 1 < model.map.points.size() ? &model.map.points[point_index + 1] : nullptr);
+  }
+  model.point_sources[point_index] = source;
+  PointGroup& group = model.groups[source][point.address->group];
+  group.points_by_key.emplace(point.address->key, point_index);
+  if (point.hold && point.hold->is_reported_on_change) group.on_change_points.push_back(point_index);
+}
+
+}  // namespace
+
+TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork indexed_network, PointMap point_map)
+    : config(std::move(telemetry_config)),
+      network(std::move(indexed_network)),
+      map(std::move(point_map)),
+      groups(config.sources.size()),
+      point_sources(map.points.size()) {
+  std::map<std::string, Index> source_indices;
+  for (const SourceConfig& source : config.sources) source_indices.emplace(source.name, source_indices.size());
+  grid::ViolationList violations;
+  for (Index point = 0; point < map.points.size(); ++point) {
+    try {
+      bind_point(point, source_indices, *this);
+    } catch (const InputError& error) {
+      add_row_violation(violations, map.points[point].row_number, error.what());
+    }
+  }
+  violations.throw_if_any();
+  for (Index source = 0; source < config.sources.size(); ++source) {
+    auto* options = std::get_if<mqtt::ClientOptions>(&config.sources[source].options);
+    if (options == nullptr || !options->topic_filters.empty()) continue;
+    for (const auto& [topic, group] : groups[source]) options->topic_filters.push_back(topic);
+  }
+}
+
+TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network) {
+  const TelemetryConfig config = load_telemetry_config(config_path);
+  IndexedNetwork indexed_network(std::move(network));
+  PointMap map = load_point_map(config.point_map_path, indexed_network);
+  return call_with_error_context(config.point_map_path.string(),
+                                 [&] { return TelemetryModel(config, std::move(indexed_network), std::move(map)); });
+}
+
+}  // namespace gridse::ingest

@@ -1,0 +1,31 @@
+#pragma once
+
+// A telemetry configuration, its point map and its network, checked against each other and indexed. Immutable.
+
+#include "ingest/config.h"
+#include "ingest/points/point_map.h"
+
+namespace gridse::ingest {
+
+// The points of one PMU or one topic.
+struct PointGroup {
+  boost::unordered_flat_map<std::string, Index> points_by_key;
+  std::vector<Index> on_change_points;
+};
+
+// A point index is an index into map.points, and a source index one into config.sources.
+struct TelemetryModel {
+  // Subscribes each MQTT source without topic filters to its mapped topics. Throws InputError.
+  TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork indexed_network, PointMap point_map);
+
+  TelemetryConfig config;
+  IndexedNetwork network;
+  PointMap map;
+  std::vector<std::map<std::string, PointGroup>> groups;  // by source index, then by name
+  std::vector<std::optional<Index>> point_sources;        // by point index
+};
+
+// Throws InputError.
+TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network);
+
+}  // namespace gridse::ingest

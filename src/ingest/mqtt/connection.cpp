@@ -1,0 +1,118 @@
+#include "ingest/mqtt/connection.h"
+
+#include <mosquitto.h>
+
+#include <mutex>
+
+#include "common/input_error.h"
+
+namespace gridse::ingest::mqtt {
+namespace {
+
+constexpr int kKeepAliveSeconds = 5;
+constexpr int kPollTimeoutMs = 100;
+constexpr Milliseconds kReconnectDelay{250};
+constexpr int kQualityOfService = 0;
+constexpr int kSubscriptionFailure = 0x80;
+
+mosquitto* create_client(Connection* connection) {
+  static std::once_flag initialization;
+  std::call_once(initialization, mosquitto_lib_init);
+  mosquitto* client = mosquitto_new(/*id=*/nullptr, /*clean_session=*/true, connection);
+  if (client == nullptr) throw std::bad_alloc();
+  return client;
+}
+
+const char* get_path_or_null(const std::filesystem::path& path) { return path.empty() ? nullptr : path.c_str(); }
+
+bool is_valid_text(const std::string& text) {
+  return !text.empty() && mosquitto_validate_utf8(text.data(), static_cast<int>(text.size())) == MOSQ_ERR_SUCCESS;
+}
+
+}  // namespace
+
+bool is_valid_topic(const std::string& topic) {
+  return is_valid_text(topic) && mosquitto_pub_topic_check(topic.c_str()) == MOSQ_ERR_SUCCESS;
+}
+
+bool is_valid_topic_filter(const std::string& filter) {
+  return is_valid_text(filter) && mosquitto_sub_topic_check(filter.c_str()) == MOSQ_ERR_SUCCESS;
+}
+
+Connection::Connection(ClientOptions options, Callbacks callbacks)
+    : options_(std::move(options)), callbacks_(std::move(callbacks)), client_(create_client(this), mosquitto_destroy) {
+  mosquitto_threaded_set(client_.get(), true);
+  mosquitto_int_option(client_.get(), MOSQ_OPT_TCP_NODELAY, 1);
+  set_credentials();
+  set_callbacks();
+  thread_ = std::jthread(std::bind_front(&Connection::run_network_loop, this));
+}
+
+void Connection::publish_message(const std::string& topic, std::string_view payload, bool is_retained) {
+  mosquitto_publish(client_.get(), nullptr, topic.c_str(), static_cast<int>(payload.size()), payload.data(),
+                    kQualityOfService, is_retained);
+}
+
+void Connection::set_credentials() {
+  if (options_.username &&
+      mosquitto_username_pw_set(client_.get(), options_.username->c_str(),
+                                options_.password ? options_.password->c_str() : nullptr) != MOSQ_ERR_SUCCESS) {
+    throw InputError("username {:?} is not valid in MQTT", *options_.username);
+  }
+  if (const auto& tls = options_.tls;
+      tls && mosquitto_tls_set(client_.get(), tls->authority.c_str(), nullptr, get_path_or_null(tls->certificate),
+                               get_path_or_null(tls->private_key), nullptr) != MOSQ_ERR_SUCCESS) {
+    throw InputError("cannot read the TLS files of the broker {}", net::format_address(options_.address));
+  }
+}
+
+void Connection::set_callbacks() {
+  mosquitto_connect_callback_set(client_.get(), [](mosquitto*, void* self, int return_code) {
+    static_cast<Connection*>(self)->handle_connect(return_code);
+  });
+  mosquitto_subscribe_callback_set(client_.get(), [](mosquitto*, void* self, int, int count, const int* results) {
+    Connection& connection = *static_cast<Connection*>(self);
+    const std::vector<std::string>& filters = connection.options_.topic_filters;
+    for (int index = 0; index < std::min<int>(count, filters.size()); ++index) {
+      if (results[index] < kSubscriptionFailure) continue;
+      connection.refusal_ = fmt::format("the broker refused the subscription to {:?}", filters[index]);
+    }
+    if (!connection.refusal_) connection.callbacks_.on_connect();
+  });
+  mosquitto_message_callback_set(client_.get(), [](mosquitto*, void* self, const mosquitto_message* message) {
+    const std::string_view payload(static_cast<const char*>(message->payload), message->payloadlen);
+    static_cast<Connection*>(self)->callbacks_.on_message(message->topic, payload, message->retain);
+  });
+}
+
+// mosquitto_loop_start is not used, because its thread ends for good after a refusal or a TLS or DNS error.
+void Connection::run_network_loop(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    refusal_.reset();
+    int result =
+        mosquitto_connect_async(client_.get(), options_.address.host.c_str(), options_.address.port, kKeepAliveSeconds);
+    while (result == MOSQ_ERR_SUCCESS && !refusal_) {
+      if (stop_token.stop_requested()) return;
+      result = mosquitto_loop(client_.get(), kPollTimeoutMs, 1);
+    }
+    callbacks_.on_failure(refusal_.value_or(mosquitto_strerror(result)));
+    std::this_thread::sleep_for(kReconnectDelay);
+  }
+}
+
+void Connection::handle_connect(int return_code) {
+  if (return_code != 0) {
+    refusal_ = mosquitto_connack_string(return_code);
+  } else if (options_.topic_filters.empty()) {
+    callbacks_.on_connect();
+  } else {
+    std::vector<char*> filters;
+    filters.reserve(options_.topic_filters.size());
+    for (std::string& filter : options_.topic_filters) filters.push_back(filter.data());
+    const int result = mosquitto_subscribe_multiple(client_.get(), nullptr, static_cast<int>(filters.size()),
+                                                    filters.data(), kQualityOfService, 0, nullptr);
+    if (result != MOSQ_ERR_SUCCESS) refusal_ = mosquitto_strerror(result);
+  }
+}
+
+}  // namespace gridse::ingest::mqtt

@@ -1,0 +1,48 @@
+#pragma once
+
+// A connection to an MQTT broker, on a thread of its own. It reconnects and subscribes again after any failure. The
+// session is clean and uses QoS 0: after an outage, current and retained values matter, and a backlog does not.
+
+#include <memory>
+#include <thread>
+
+#include "ingest/mqtt/options.h"
+
+struct mosquitto;  // NOLINT(readability-identifier-naming)
+
+namespace gridse::ingest::mqtt {
+
+bool is_valid_topic(const std::string& topic);
+bool is_valid_topic_filter(const std::string& filter);
+
+class Connection {
+ public:
+  // They run on the connection's thread and must not throw.
+  struct Callbacks {
+    std::function<void()> on_connect;
+    std::function<void(const std::string& reason)> on_failure;
+    std::function<void(std::string_view topic, std::string_view payload, bool is_retained)> on_message;
+  };
+
+  // Throws InputError if the credentials or the TLS files are invalid.
+  Connection(ClientOptions options, Callbacks callbacks);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  // Thread-safe. The message is lost if the broker is not connected.
+  void publish_message(const std::string& topic, std::string_view payload, bool is_retained);
+
+ private:
+  void set_credentials();
+  void set_callbacks();
+  void run_network_loop(const std::stop_token& stop_token);
+  void handle_connect(int return_code);
+
+  ClientOptions options_;
+  Callbacks callbacks_;
+  std::optional<std::string> refusal_;  // of the current attempt's connection or subscription
+  std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
+  std::jthread thread_;  // last, so that it is joined first
+};
+
+}  // namespace gridse::ingest::mqtt

@@ -1,0 +1,17 @@
+#pragma once
+
+// A payload is JSON: one value, or an object with any nesting and an optional `time_ms`.
+//
+//   {"time_ms": 1799372400000, "u": 229.8, "power": {"p": 1.2}}   has the keys "u" and "power.p"
+
+#include "ingest/source.h"
+
+namespace gridse::ingest::mqtt {
+
+inline constexpr std::string_view kTimeKey = "time_ms";
+inline constexpr std::size_t kPayloadSizeLimit = 1'000'000;
+
+// Numbers, numeric strings and booleans are values; anything else marks its key as invalid. Throws InputError.
+Message decode_payload(std::string_view payload);
+
+}  // namespace gridse::ingest::mqtt

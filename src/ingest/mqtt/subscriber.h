@@ -1,0 +1,12 @@
+#pragma once
+
+#include "ingest/mqtt/options.h"
+#include "net/event_loop.h"
+
+namespace gridse::ingest::mqtt {
+
+// `status` must outlive the source, and `loop` must not run after the source is destroyed.
+std::unique_ptr<Source> make_source(net::EventLoop& loop, const ClientOptions& options, SourceStatus& status,
+                                    MessageHandler on_message);
+
+}  // namespace gridse::ingest::mqtt

@@ -1,0 +1,136 @@
+#include "ingest/points/csv_table.h"
+
+#include <csv.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/input_error.h"
+#include "ingest/points/localized_number.h"
+#include "ingest/text.h"
+
+namespace gridse::ingest {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\uFEFF";
+constexpr std::string_view kDelimiters = ",;\t|";
+constexpr std::size_t kHeaderSearchSize = 65'536;
+
+struct ParsedRows {
+  std::vector<CsvRow> rows;  // those with a non-empty cell
+  CsvRow current_row{1};
+  int previous_terminator = 0;
+  bool has_open_quote = false;
+};
+
+void handle_cell(void* bytes, std::size_t size, void* context) {
+  static_cast<ParsedRows*>(context)->current_row.cells.emplace_back(trim_text({static_cast<const char*>(bytes), size}));
+}
+
+void handle_row_end(int terminator, void* context) {
+  ParsedRows& parsed = *static_cast<ParsedRows*>(context);
+  const bool completes_crlf = std::exchange(parsed.previous_terminator, terminator) == '\r' && terminator == '\n';
+  if (completes_crlf && parsed.current_row.cells.empty()) return;
+  CsvRow row = std::exchange(parsed.current_row, {parsed.current_row.number + 1});
+  while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
+  if (!row.cells.empty()) parsed.rows.push_back(std::move(row));
+}
+
+ParsedRows parse_rows(std::string_view text, char delimiter) {
+  csv_parser parser{};
+  csv_init(&parser, CSV_REPALL_NL);
+  csv_set_delim(&parser, delimiter);
+  ParsedRows parsed;
+  csv_parse(&parser, text.data(), text.size(), handle_cell, handle_row_end, &parsed);
+  csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);
+  parsed.has_open_quote = csv_fini(&parser, handle_cell, handle_row_end, &parsed) != 0;
+  csv_free(&parser);
+  return parsed;
+}
+
+bool is_header(const CsvRow& row, std::span<const std::string_view> required_names) {
+  return std::ranges::all_of(required_names, [&row](std::string_view name) {
+    return std::ranges::find(row.cells, name, normalize_keyword) != row.cells.end();
+  });
+}
+
+// Returns the delimiter and the header.
+std::pair<char, CsvRow> find_header(std::string_view text, std::span<const CsvColumn> columns) {
+  std::vector<std::string_view> required_names;
+  for (const CsvColumn& column : columns) {
+    if (column.is_required) required_names.push_back(column.name);
+  }
+  for (const char delimiter : kDelimiters) {
+    for (const ParsedRows parsed = parse_rows(text.substr(0, kHeaderSearchSize), delimiter);
+         const CsvRow& row : parsed.rows) {
+      if (is_header(row, required_names)) return {delimiter, row};
+    }
+  }
+  throw InputError("no header row has the columns {}", fmt::join(required_names, ", "));
+}
+
+}  // namespace
+
+CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns) {
+  if (text.find('\0') != std::string_view::npos)
+    throw InputError("the file is not UTF-8 text; save it as \"CSV UTF-8\"");
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  CsvRow header;
+  std::tie(delimiter_, header) = find_header(text, columns);
+  read_header(header, columns);
+  ParsedRows parsed = parse_rows(text, delimiter_);
+  if (parsed.has_open_quote) throw InputError("row {}: a quoted cell has no closing quote", parsed.current_row.number);
+  rows_ = std::move(parsed.rows);
+  std::erase_if(rows_, [&header](const CsvRow& row) {
+    return row.number <= header.number || row.cells == header.cells || row.cells.front().starts_with('#');
+  });
+  for (const CsvRow& row : rows_) {
+    if (row.cells.size() <= header.cells.size()) continue;
+    throw InputError("row {} has {} cells, but the header has {}; quote a cell that contains {:?}", row.number,
+                     row.cells.size(), header.cells.size(), delimiter_);
+  }
+  detect_decimal_separator(columns);
+}
+
+std::string_view CsvTable::get_text(const CsvRow& row, std::string_view column) const {
+  const auto entry = column_indices_.find(column);
+  if (entry == column_indices_.end() || entry->second >= row.cells.size()) return {};
+  return row.cells[entry->second];
+}
+
+std::optional<double> CsvTable::convert_number(std::string_view text) const {
+  const std::optional<double> with_point = parse_localized_number(text, '.');
+  const std::optional<double> with_comma = parse_localized_number(text, ',');
+  if (!with_point || !with_comma || with_point == with_comma) return with_point ? with_point : with_comma;
+  if (decimal_separator_) return *decimal_separator_ == '.' ? with_point : with_comma;
+  if (delimiter_ == ',' && text.find(',') == std::string_view::npos) return with_point;
+  throw InputError("{:?} may mean {} or {}; remove the thousands separator, or add a fourth decimal", text, *with_point,
+                   *with_comma);
+}
+
+void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> columns) {
+  for (std::size_t index = 0; index < header.cells.size(); ++index) {
+    const std::string name = normalize_keyword(header.cells[index]);
+    if (std::ranges::find(columns, name, &CsvColumn::name) == columns.end()) {
+      if (!name.empty()) unknown_columns_.push_back(remove_invalid_utf8(header.cells[index]));
+    } else if (!column_indices_.emplace(name, index).second) {
+      throw InputError("row {}: the column {} occurs twice", header.number, name);
+    }
+  }
+}
+
+void CsvTable::detect_decimal_separator(std::span<const CsvColumn> columns) {
+  std::set<char> separators;
+  for (const CsvColumn& column : columns) {
+    if (!column.is_numeric || !column_indices_.contains(column.name)) continue;
+    for (const CsvRow& row : rows_) {
+      const std::string_view cell = get_text(row, column.name);
+      const std::string_view text = trim_text(cell.substr(0, cell.find('%')));
+      const bool permits_point = parse_localized_number(text, '.').has_value();
+      if (permits_point != parse_localized_number(text, ',').has_value()) separators.insert(permits_point ? '.' : ',');
+    }
+  }
+  if (separators.size() == 1) decimal_separator_ = *separators.begin();
+}
+
+}  // namespace gridse::ingest

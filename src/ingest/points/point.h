@@ -1,0 +1,84 @@
+#pragma once
+
+// A point is one row of the point map: it ties one value of a source to a sensor, a switch status or a tap position.
+
+#include "grid/topology_change.h"
+#include "ingest/source.h"
+
+namespace gridse::ingest {
+
+// SOURCE/GROUP#KEY. A topic cannot contain '#', and a source's name cannot contain '/'.
+struct PointAddress {
+  std::string source;
+  std::string group;
+  std::string key;  // empty for a payload that is a single value
+};
+
+// Throws InputError.
+PointAddress parse_point_address(std::string_view text);
+std::string format_point_address(const PointAddress& address);
+
+enum class PointKind : std::uint8_t { kVoltage, kCurrent, kActivePower, kAngle, kReactivePower, kStatus, kTap };
+
+// The attributes of an element that telemetry can set: its three statuses, as in grid::ElementChange, and its tap.
+inline constexpr std::uint8_t kTapAttribute = 3;
+
+std::optional<int> get_attribute(const grid::ElementChange& change, std::uint8_t attribute);
+void set_attribute(grid::ElementChange& change, std::uint8_t attribute, int value);
+
+struct SwitchAttribute {
+  std::uint8_t index = 0;
+  int initial_value = 0;  // in the network file
+  int minimum = 0;
+  int maximum = 1;
+};
+
+struct HoldRule {
+  Milliseconds age_limit{};
+  double drift = 0;                    // the sigma of the true value's change within age_limit
+  bool is_reported_on_change = false;  // any message of its topic confirms the value
+};
+
+struct PseudoRule {
+  double value = 0;
+  double sigma = 0;
+  std::string profile;  // scales the value by the time of day; empty for a constant
+};
+
+// Values and sigmas are in the SI units of the sensor.
+struct Point {
+  std::size_t row_number = 0;
+  std::optional<PointAddress> address;  // empty for a pure pseudo-measurement
+  Id element_id = 0;
+  grid::Component component = grid::Component::kSymVoltageSensor;
+  PointKind kind = PointKind::kVoltage;
+  std::uint8_t phase = 0;
+  bool is_inverted = false;
+  // Whether it is part of a phasor in the phasor units' frame, which is valid at one instant only.
+  bool is_synchronized = false;
+  double scale = 1;  // positive
+  double angle_offset = 0;
+  double sigma = 0;  // 0 for a status, a tap and a voltage angle
+  std::optional<HoldRule> hold;
+  std::optional<PseudoRule> pseudo;
+  std::vector<SwitchAttribute> attributes;  // those that a status or a tap sets
+
+  [[nodiscard]] bool is_measurement() const { return kind < PointKind::kStatus; }
+  // Returns the index into grid::SensorValues::measured.
+  [[nodiscard]] std::size_t get_part() const { return kind < PointKind::kAngle ? 0 : 1; }
+};
+
+struct PointValue {
+  double value = 0;
+  std::optional<double> angle;  // of a phasor
+  double angle_sigma = 0;
+};
+
+// Applies the point's unit, ratio, sign and angle offset. Returns nothing for a sample that its device marks as
+// invalid. Throws InputError if the sample cannot be a value of this point.
+std::optional<PointValue> convert_sample(const Point& point, const Sample& sample);
+
+// The inverse of convert_sample.
+Sample make_sample(const Point& point, const PointValue& value);
+
+}  // namespace gridse::ingest

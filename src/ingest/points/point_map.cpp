@@ -1,0 +1,128 @@
+#include "ingest/points/point_map.h"
+
+#include <algorithm>
+
+#include "common/error_context.h"
+#include "common/file_io.h"
+#include "ingest/points/row_parser.h"
+
+namespace gridse::ingest {
+namespace {
+
+void check_addresses(const std::vector<Point>& points, grid::ViolationList& violations) {
+  boost::unordered_flat_map<std::string, std::size_t> row_numbers(points.size());
+  for (const Point& point : points) {
+    if (!point.address) continue;
+    const auto [entry, is_new] = row_numbers.emplace(format_point_address(*point.address), point.row_number);
+    if (is_new) continue;
+    add_row_violation(violations, point.row_number,
+                      fmt::format("address: {:?} is also in row {}", entry->first, entry->second));
+  }
+}
+
+// An element, a phase, and a part of a measurement or an attribute.
+using Target = std::tuple<Id, std::size_t, std::size_t>;
+
+std::vector<Target> list_targets(const Point& point) {
+  std::vector<Target> targets;
+  if (point.is_measurement()) targets.emplace_back(point.element_id, point.phase, point.get_part());
+  for (const SwitchAttribute& attribute : point.attributes) targets.emplace_back(point.element_id, 0, attribute.index);
+  return targets;
+}
+
+using TargetRows = boost::unordered_flat_map<Target, std::size_t>;
+
+void check_sensor_complete(const Point& point, const TargetRows& row_numbers, grid::ViolationList& violations) {
+  const bool is_power = grid::get_quantity(point.component) == grid::Quantity::kPower;
+  const bool is_asymmetric = grid::is_asymmetric_sensor(point.component);
+  for (std::size_t phase = 0; phase < (is_asymmetric ? grid::kPhaseCount : 1); ++phase) {
+    const auto has_part = [&](std::size_t part) { return row_numbers.contains({point.element_id, phase, part}); };
+    if (has_part(0) && (!is_power || has_part(1))) continue;
+    add_row_violation(violations, point.row_number,
+                      fmt::format("sensor: {} needs {}{}", point.element_id,
+                                  is_power ? "a row for its active and its reactive power" : "a row for its magnitude",
+                                  is_asymmetric ? " in each phase" : ""));
+    return;
+  }
+}
+
+void check_targets(const std::vector<Point>& points, grid::ViolationList& violations) {
+  TargetRows row_numbers(points.size());
+  for (const Point& point : points) {
+    for (const Target& target : list_targets(point)) {
+      const auto [entry, is_new] = row_numbers.emplace(target, point.row_number);
+      if (is_new) continue;
+      add_row_violation(
+          violations, point.row_number,
+          fmt::format("sensor: row {} already maps this quantity of {}", entry->second, point.element_id));
+      break;
+    }
+  }
+  for (const Point& point : points) {
+    if (point.is_measurement()) check_sensor_complete(point, row_numbers, violations);
+  }
+}
+
+}  // namespace
+
+PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network) {
+  const CsvTable table(csv, get_point_columns());
+  RowParser parser(table, network);
+  PointMap map{.ignored_columns = table.get_unknown_columns()};
+  map.points.reserve(table.get_rows().size());
+  grid::ViolationList violations;
+  for (const CsvRow& row : table.get_rows()) {
+    try {
+      map.points.push_back(parser.parse_row(row));
+    } catch (const InputError& error) {
+      add_row_violation(violations, row.number, error.what());
+    }
+  }
+  violations.throw_if_any();
+  check_addresses(map.points, violations);
+  check_targets(map.points, violations);
+  violations.throw_if_any();
+  std::ranges::sort(map.points, {}, [](const Point& point) {
+    return std::tuple(point.element_id, point.phase, point.kind, point.row_number);
+  });
+  return map;
+}
+
+PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network) {
+  const std::string csv = read_file(path);
+  return call_with_error_context(path.string(), [&] { return parse_point_map(csv, network); });
+}
+
+void print_ignored_columns(const PointMap& map) {
+  for (const std::string& name : map.ignored_columns) {
+    fmt::print(stderr, "warning: the point map's column {:?} is ignored\n", name);
+  }
+}
+
+void add_row_violation(grid::ViolationList& violations, std::size_t row_number, std::string message) {
+  violations.add(fmt::format("row {}", row_number), "", std::move(message));
+}
+
+std::string describe_point(const Point& point) {
+  constexpr std::array kKindNames = {"u", "i", "p", "angle", "q", "status", "tap_pos"};
+  std::string text = fmt::format("{:?} -> {} {} {}", point.address ? format_point_address(*point.address) : "",
+                                 grid::get_component_name(point.component), point.element_id,
+                                 kKindNames.at(static_cast<std::size_t>(point.kind)));
+  if (grid::is_asymmetric_sensor(point.component)) text += fmt::format(" phase={:c}", 'a' + point.phase);
+  for (const SwitchAttribute& attribute : point.attributes) {
+    if (attribute.index != kTapAttribute) text += fmt::format(" side={}", attribute.index + 1);
+  }
+  text += fmt::format(" scale={:.10g} sign={}", point.scale, point.is_inverted ? -1 : 1);
+  if (point.angle_offset != 0) text += fmt::format(" angle_offset={:g}", point.angle_offset);
+  if (point.sigma > 0) text += fmt::format(" sigma={:g}", point.sigma);
+  if (const auto& hold = point.hold) {
+    text += fmt::format(" hold_ms={} drift={:g} on_change={}", hold->age_limit.count(), hold->drift,
+                        hold->is_reported_on_change);
+  }
+  if (const auto& pseudo = point.pseudo) {
+    text += fmt::format(" pseudo={:g} pseudo_sigma={:g} profile={:?}", pseudo->value, pseudo->sigma, pseudo->profile);
+  }
+  return text;
+}
+
+}  // namespace gridse::ingest

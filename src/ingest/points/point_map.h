@@ -1,0 +1,44 @@
+#pragma once
+
+// The point map: one CSV file with a row per point (docs/telemetry.md).
+
+#include <filesystem>
+
+#include "grid/sensor_catalog.h"
+#include "grid/violation.h"
+#include "ingest/points/point.h"
+
+namespace gridse::ingest {
+
+struct IndexedNetwork {
+  explicit IndexedNetwork(grid::Network model) : network(std::move(model)), index(network), catalog(network) {}
+
+  [[nodiscard]] const grid::SensorCatalog::Entry& get_sensor(Id id) const {
+    return catalog.get_entries()[catalog.find_sensor(id).value()];
+  }
+
+  grid::Network network;
+  grid::ElementIndex index;
+  grid::SensorCatalog catalog;
+};
+
+struct PointMap {
+  // Ascending by element ID, phase and kind. No two share an address or a target, and a mapped sensor has a magnitude,
+  // or both powers, for each of its phases.
+  std::vector<Point> points;
+  std::vector<std::string> ignored_columns;
+};
+
+// Both throw an InputError that names the row, the column and the value of up to 20 errors.
+PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network);
+PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network);
+
+// Warns on standard error, because an ignored column may be a misspelled one.
+void print_ignored_columns(const PointMap& map);
+
+void add_row_violation(grid::ViolationList& violations, std::size_t row_number, std::string message);
+
+// Returns one line that shows how the row was read, in SI units.
+std::string describe_point(const Point& point);
+
+}  // namespace gridse::ingest

@@ -1,0 +1,252 @@
+#include "ingest/points/row_parser.h"
+
+#include <algorithm>
+
+#include "common/error_context.h"
+#include "ingest/text.h"
+
+namespace gridse::ingest {
+namespace {
+
+using grid::Quantity;
+
+constexpr auto kColumns = std::to_array<CsvColumn>({
+    {.name = "address", .is_required = true},
+    {.name = "sensor", .is_required = true},
+    {.name = "unit", .is_required = true},
+    {.name = "ratio", .is_numeric = true},
+    {.name = "sign"},
+    {.name = "accuracy", .is_numeric = true},
+    {.name = "phase"},
+    {.name = "angle_offset_deg", .is_numeric = true},
+    {.name = "hold_s", .is_numeric = true},
+    {.name = "drift", .is_numeric = true},
+    {.name = "on_change"},
+    {.name = "pseudo", .is_numeric = true},
+    {.name = "pseudo_accuracy", .is_numeric = true},
+    {.name = "profile"},
+});
+
+// They keep every product of cells, and its square, finite and nonzero.
+constexpr double kMaxMagnitude = 1e12;
+constexpr double kMinPositiveNumber = 1e-12;
+constexpr double kDefaultDriftInSigmas = 3;
+constexpr double kDefaultPseudoRelativeSigma = 0.3;
+
+template <typename Element>
+std::vector<SwitchAttribute> list_attributes(const Element& element) {
+  std::vector<SwitchAttribute> attributes;
+  const auto add_status = [&](bool status) {
+    attributes.push_back({static_cast<std::uint8_t>(attributes.size()), status});
+  };
+  if constexpr (requires { element.status; }) add_status(element.status);
+  if constexpr (requires { element.from_status; }) {
+    add_status(element.from_status);
+    add_status(element.to_status);
+  }
+  if constexpr (requires { element.sides; }) {
+    for (const grid::TransformerSide& side : element.sides) add_status(side.status);
+  }
+  if constexpr (requires { element.tap_pos; }) {
+    const auto [lowest, highest] = std::minmax(element.tap_min, element.tap_max);
+    attributes.push_back({kTapAttribute, element.tap_pos.value_or(element.tap_nom), lowest, highest});
+  }
+  return attributes;
+}
+
+bool has_quantity(grid::Component sensor_component, PointKind kind) {
+  switch (grid::get_quantity(sensor_component)) {
+    case Quantity::kVoltage:
+      return kind == PointKind::kVoltage || kind == PointKind::kAngle;
+    case Quantity::kCurrent:
+      return kind == PointKind::kCurrent || kind == PointKind::kAngle;
+    default:
+      return kind == PointKind::kActivePower || kind == PointKind::kReactivePower;
+  }
+}
+
+std::optional<double> find_network_sigma(const grid::Sensor& sensor, const Point& point) {
+  const grid::SensorValues& first = sensor.phases.front();
+  const Quantity quantity = grid::get_quantity(sensor.component);
+  if (quantity == Quantity::kVoltage) return first.sigma;
+  if (quantity == Quantity::kCurrent) return first.component_sigma[point.get_part()];
+  if (const auto& sigma = sensor.phases[point.phase].component_sigma[point.get_part()]) return sigma;
+  return first.sigma ? std::optional(*first.sigma / std::numbers::sqrt2) : std::nullopt;
+}
+
+}  // namespace
+
+std::span<const CsvColumn> get_point_columns() { return kColumns; }
+
+RowParser::RowParser(const CsvTable& table, const IndexedNetwork& network) : table_(table), network_(network) {
+  for (const auto& [id, name] : network.network.names) ids_by_name_.emplace(name, id);
+}
+
+Point RowParser::parse_row(const CsvRow& row) {
+  row_ = &row;
+  Point point{.row_number = row.number};
+  if (!get_text("address").empty() || get_text("pseudo").empty()) {
+    point.address = call_with_error_context("address", [this] { return parse_point_address(get_text("address")); });
+  }
+  point.element_id = call_with_error_context("sensor", [this] { return read_element_id(); });
+  point.component = network_.index.get_element(point.element_id).component;
+  const Unit unit = call_with_error_context("unit", [this] { return parse_unit(get_text("unit")); });
+  point.kind = unit.kind;
+  point.scale = read_positive_number("ratio").value_or(1);
+  point.is_inverted = read_inversion();
+  if (point.is_measurement() && grid::is_sensor(point.component) && has_quantity(point.component, point.kind)) {
+    read_measurement(unit, point);
+    return point;
+  }
+  if (!point.is_measurement()) read_switch(unit, point);
+  if (point.attributes.empty()) {
+    throw InputError("unit: {} does not apply to {} {}", unit.name, grid::get_component_name(point.component),
+                     point.element_id);
+  }
+  return point;
+}
+
+std::optional<double> RowParser::read_number(std::string_view column, std::string_view suffix) const {
+  const std::string_view text = get_text(column);
+  if (text.empty()) return std::nullopt;
+  return call_with_error_context(column, [&] {
+    const std::optional<double> number = table_.convert_number(trim_text(text.substr(0, text.size() - suffix.size())));
+    if (!number || std::abs(*number) > kMaxMagnitude)
+      throw InputError("expected a number up to {:g}, got {:?}", kMaxMagnitude, text);
+    return number;
+  });
+}
+
+std::optional<double> RowParser::read_positive_number(std::string_view column, std::string_view suffix) const {
+  const std::optional<double> number = read_number(column, suffix);
+  if (number && *number < kMinPositiveNumber) {
+    throw InputError("{}: expected a positive number of at least {:g}, got {}", column, kMinPositiveNumber, *number);
+  }
+  return number;
+}
+
+bool RowParser::read_flag(std::string_view column) const {
+  const std::string text = normalize_keyword(get_text(column));
+  if (text == "yes" || text == "true" || text == "1") return true;
+  if (text == "no" || text == "false" || text == "0" || text.empty()) return false;
+  throw InputError("{}: expected yes or no, got {:?}", column, get_text(column));
+}
+
+void RowParser::require_empty(std::initializer_list<std::string_view> columns, std::string_view reason) const {
+  for (const std::string_view column : columns) {
+    if (!get_text(column).empty())
+      throw InputError("{}: expected an empty cell {}, got {:?}", column, reason, get_text(column));
+  }
+}
+
+Id RowParser::read_element_id() const {
+  const std::string_view text = get_text("sensor");
+  const std::optional<double> number = table_.convert_number(text);
+  if (number && *number == std::round(*number) && std::abs(*number) <= std::numeric_limits<Id>::max() &&
+      network_.index.find_element(static_cast<Id>(*number))) {
+    return static_cast<Id>(*number);
+  }
+  const std::size_t match_count = ids_by_name_.count(text);
+  if (match_count == 0) throw InputError("the network has no element with the ID or name {:?}", text);
+  if (match_count > 1) throw InputError("{} elements have the name {:?}; use the ID", match_count, text);
+  return ids_by_name_.find(text)->second;
+}
+
+bool RowParser::read_inversion() const {
+  const std::string_view text = get_text("sign");
+  if (text.empty() || text == "+" || text == "-") return text == "-";
+  const double sign = table_.convert_number(text).value_or(0);
+  if (std::abs(sign) != 1) throw InputError("sign: expected 1 or -1, got {:?}", text);
+  return sign < 0;
+}
+
+std::uint8_t RowParser::read_phase() const {
+  const std::string text = normalize_keyword(get_text("phase"));
+  if (text != "a" && text != "b" && text != "c") {
+    throw InputError("phase: expected a, b or c for an asymmetric sensor, got {:?}", get_text("phase"));
+  }
+  return text.front() - 'a';
+}
+
+void RowParser::read_switch(const Unit& unit, Point& point) const {
+  require_empty({"accuracy", "phase", "angle_offset_deg", "hold_s", "drift", "pseudo", "pseudo_accuracy", "profile"},
+                "for a status or a tap");
+  if (point.kind == PointKind::kStatus && point.scale != 1)
+    throw InputError("ratio: expected 1 for a status, got {}", point.scale);
+  grid::visit_element(network_.network, network_.index.get_element(point.element_id),
+                      [&point](const auto& element) { point.attributes = list_attributes(element); });
+  std::erase_if(point.attributes, [&unit](const SwitchAttribute& attribute) {
+    return unit.attribute ? attribute.index != *unit.attribute : attribute.index == kTapAttribute;
+  });
+}
+
+void RowParser::read_measurement(const Unit& unit, Point& point) const {
+  const grid::SensorCatalog::Entry& entry = network_.get_sensor(point.element_id);
+  const bool is_asymmetric = grid::is_asymmetric_sensor(point.component);
+  if (is_asymmetric) {
+    point.phase = read_phase();
+  } else {
+    require_empty({"phase"}, "for a symmetric sensor");
+  }
+  // A symmetric sensor takes line-to-line voltages, and an asymmetric one line-to-neutral voltages.
+  const double unit_factor = unit.factor * (unit.is_line_to_neutral && !is_asymmetric ? std::numbers::sqrt3 : 1);
+  const Quantity quantity = grid::get_quantity(point.component);
+  point.scale *= unit_factor;
+  point.angle_offset = read_number("angle_offset_deg").value_or(0) * kRadiansPerDegree;
+  point.is_synchronized = quantity == Quantity::kCurrent
+                              ? entry.sensor.angle_measurement_type == grid::AngleType::kGlobal
+                              : point.kind == PointKind::kAngle;
+  if (point.is_synchronized) require_empty({"hold_s"}, "for a synchronized phasor, which is valid at one instant only");
+  if (quantity != Quantity::kPower) require_empty({"pseudo"}, "unless the unit is a power");
+  if (!point.address) {
+    require_empty({"accuracy", "hold_s"}, "without an address");
+  } else if (quantity == Quantity::kVoltage && point.kind == PointKind::kAngle) {
+    require_empty({"accuracy"}, "for a voltage angle, whose accuracy follows from that of the magnitude");
+  } else {
+    point.sigma = read_sigma(point, entry, unit_factor);
+  }
+  point.hold = read_hold_rule(point, unit_factor);
+  point.pseudo = read_pseudo_rule(point, unit_factor);
+}
+
+double RowParser::read_sigma(const Point& point, const grid::SensorCatalog::Entry& entry, double unit_factor) const {
+  if (get_text("accuracy").ends_with('%')) {
+    if (point.kind != PointKind::kVoltage) {
+      throw InputError("accuracy: only a voltage takes a percentage; give {:?} in the row's unit",
+                       get_text("accuracy"));
+    }
+    const double rated_voltage =
+        entry.u_rated / (grid::is_asymmetric_sensor(point.component) ? std::numbers::sqrt3 : 1);
+    return *read_positive_number("accuracy", "%") / 100 * rated_voltage;
+  }
+  if (const std::optional<double> accuracy = read_positive_number("accuracy")) return *accuracy * unit_factor;
+  if (const std::optional<double> sigma = find_network_sigma(entry.sensor, point)) return *sigma;
+  throw InputError("accuracy: required, because the network gives sensor {} no sigma", point.element_id);
+}
+
+std::optional<HoldRule> RowParser::read_hold_rule(const Point& point, double unit_factor) const {
+  const std::optional<double> age_limit_s = read_positive_number("hold_s");
+  const std::optional<double> drift = read_positive_number("drift");
+  const bool is_reported_on_change = read_flag("on_change");
+  if (!age_limit_s && (drift || is_reported_on_change)) throw InputError("hold_s: required with drift or on_change");
+  if (!age_limit_s) return std::nullopt;
+  return HoldRule{Milliseconds(std::llround(std::ceil(*age_limit_s * 1000))),
+                  drift ? *drift * unit_factor : kDefaultDriftInSigmas * point.sigma, is_reported_on_change};
+}
+
+std::optional<PseudoRule> RowParser::read_pseudo_rule(const Point& point, double unit_factor) const {
+  const std::optional<double> value = read_number("pseudo");
+  if (!value) {
+    require_empty({"pseudo_accuracy", "profile"}, "without pseudo");
+    return std::nullopt;
+  }
+  const double accuracy =
+      read_positive_number("pseudo_accuracy").value_or(kDefaultPseudoRelativeSigma * std::abs(*value));
+  if (accuracy * unit_factor <= point.sigma || accuracy < kMinPositiveNumber) {
+    throw InputError("pseudo_accuracy: expected more than {:g}, got {:g}; the default is {:g} times pseudo",
+                     point.sigma / unit_factor, accuracy, kDefaultPseudoRelativeSigma);
+  }
+  return PseudoRule{*value * unit_factor, accuracy * unit_factor, std::string(get_text("profile"))};
+}
+
+}  // namespace gridse::ingest

@@ -1,0 +1,45 @@
+#pragma once
+
+// Converts one row of the point map, and checks it against the network.
+
+#include "ingest/points/csv_table.h"
+#include "ingest/points/point_map.h"
+#include "ingest/points/units.h"
+
+namespace gridse::ingest {
+
+std::span<const CsvColumn> get_point_columns();
+
+class RowParser {
+ public:
+  // Both arguments must outlive the parser.
+  RowParser(const CsvTable& table, const IndexedNetwork& network);
+
+  // Throws an InputError that names the column.
+  Point parse_row(const CsvRow& row);
+
+ private:
+  [[nodiscard]] std::string_view get_text(std::string_view column) const { return table_.get_text(*row_, column); }
+  [[nodiscard]] std::optional<double> read_number(std::string_view column, std::string_view suffix = "") const;
+  [[nodiscard]] std::optional<double> read_positive_number(std::string_view column, std::string_view suffix = "") const;
+  [[nodiscard]] bool read_flag(std::string_view column) const;
+  // Throws unless the cells of `columns` are empty.
+  void require_empty(std::initializer_list<std::string_view> columns, std::string_view reason) const;
+
+  [[nodiscard]] Id read_element_id() const;
+  [[nodiscard]] bool read_inversion() const;
+  [[nodiscard]] std::uint8_t read_phase() const;
+  void read_switch(const Unit& unit, Point& point) const;
+  void read_measurement(const Unit& unit, Point& point) const;
+  [[nodiscard]] double read_sigma(const Point& point, const grid::SensorCatalog::Entry& entry,
+                                  double unit_factor) const;
+  [[nodiscard]] std::optional<HoldRule> read_hold_rule(const Point& point, double unit_factor) const;
+  [[nodiscard]] std::optional<PseudoRule> read_pseudo_rule(const Point& point, double unit_factor) const;
+
+  const CsvTable& table_;
+  const IndexedNetwork& network_;
+  std::multimap<std::string_view, Id> ids_by_name_;
+  const CsvRow* row_ = nullptr;
+};
+
+}  // namespace gridse::ingest

@@ -1,0 +1,33 @@
+#include "ingest/receiver.h"
+
+#include "ingest/c37118/client.h"
+#include "ingest/mqtt/subscriber.h"
+
+namespace gridse::ingest {
+
+Receiver::Receiver(net::EventLoop& loop, const TelemetryModel& model, Timing timing, std::size_t gateway_index,
+                   Clock get_time_ms, Collector::Handlers handlers)
+    : get_time_ms_(std::move(get_time_ms)),
+      collector_(model, timing, get_time_ms_(), std::move(handlers)),
+      timer_(loop) {
+  for (Index source = 0; source < model.config.sources.size(); ++source) {
+    const auto& options = model.config.sources[source].options;
+    SourceStatus& status = collector_.get_statuses()[source];
+    const auto on_message = [this, source](const Message& message) {
+      collector_.handle_message(source, message, get_time_ms_());
+    };
+    if (const auto* phasor_options = std::get_if<c37118::ClientOptions>(&options)) {
+      sources_.push_back(c37118::make_source(loop, *phasor_options, gateway_index, timing.period, status, on_message));
+    } else {
+      sources_.push_back(mqtt::make_source(loop, std::get<mqtt::ClientOptions>(options), status, on_message));
+    }
+  }
+  release_due_frames();
+}
+
+void Receiver::release_due_frames() {
+  const std::int64_t next_time_ms = collector_.release_due_frames(get_time_ms_());
+  timer_.start(Milliseconds(next_time_ms - get_time_ms_()), [this] { release_due_frames(); });
+}
+
+}  // namespace gridse::ingest

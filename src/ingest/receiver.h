@@ -1,0 +1,30 @@
+#pragma once
+
+// Connects a Collector to its sources and to a timer.
+
+#include "ingest/collector.h"
+#include "net/event_loop.h"
+
+namespace gridse::ingest {
+
+class Receiver {
+ public:
+  using Clock = std::function<std::int64_t()>;  // returns Unix time in ms
+
+  // `model` must outlive the receiver, and `loop` must not run after its destruction. `gateway_index` counts among the
+  // gateways that connect to the sources. Throws InputError.
+  Receiver(net::EventLoop& loop, const TelemetryModel& model, Timing timing, std::size_t gateway_index,
+           Clock get_time_ms, Collector::Handlers handlers);
+
+  [[nodiscard]] Collector& get_collector() { return collector_; }
+
+ private:
+  void release_due_frames();
+
+  Clock get_time_ms_;
+  Collector collector_;
+  net::Timer timer_;
+  std::vector<std::unique_ptr<Source>> sources_;
+};
+
+}  // namespace gridse::ingest

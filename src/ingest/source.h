@@ -1,0 +1,72 @@
+#pragma once
+
+// A source is one connection to a phasor unit, a concentrator or a broker. It turns its protocol into messages, and
+// knows nothing of the network. A value's address is SOURCE/GROUP#KEY.
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace gridse::ingest {
+
+using Milliseconds = std::chrono::milliseconds;
+
+inline std::int64_t get_wall_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / Milliseconds(1); }
+
+enum class SampleKind : std::uint8_t { kScalar, kVoltagePhasor, kCurrentPhasor };
+
+struct Sample {
+  std::string key;              // a channel name or a JSON key
+  std::optional<double> value;  // finite; the magnitude of a phasor; empty if the device marks it as invalid
+  std::optional<double> angle;  // of a synchronized phasor, in rad
+  double angle_sigma = 0;       // the part that the device's clock error causes
+  SampleKind kind = SampleKind::kScalar;
+};
+
+struct Message {
+  std::string group;                    // a PMU ID or a topic
+  std::optional<std::int64_t> time_ms;  // Unix time of the measurement; not negative
+  bool is_retained = false;             // a broker stored it, so its arrival time says nothing about its age
+  std::vector<Sample> samples;
+};
+
+class SourceStatus {
+ public:
+  explicit SourceStatus(std::string name) : name_(std::move(name)) {}
+
+  // `counter` must have static storage duration.
+  void increment_counter(std::string_view counter, std::uint64_t amount = 1);
+  // Also logs `error`, at most once in ten seconds.
+  void record_error(std::string_view counter, std::string_view error);
+  void mark_connected();
+  void mark_disconnected(std::string_view reason);
+  // Records that a message may have been lost, as a disconnection also does.
+  void mark_interrupted() { ++interruption_count_; }
+
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] bool is_connected() const { return is_connected_; }
+  [[nodiscard]] std::uint32_t get_interruption_count() const { return interruption_count_; }
+  [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
+  [[nodiscard]] const std::map<std::string_view, std::uint64_t>& get_counters() const { return counters_; }
+
+ private:
+  std::string name_;
+  bool is_connected_ = false;
+  std::uint32_t interruption_count_ = 0;
+  std::string last_error_;
+  std::chrono::steady_clock::time_point next_log_time_;
+  std::map<std::string_view, std::uint64_t> counters_;
+};
+
+using MessageHandler = std::function<void(const Message&)>;
+
+// Connects on construction, reconnects after any failure, and calls its MessageHandler on its event loop.
+class Source {
+ public:
+  virtual ~Source() = default;
+};
+
+}  // namespace gridse::ingest

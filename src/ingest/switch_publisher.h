@@ -1,0 +1,38 @@
+#pragma once
+
+// Runs a SwitchReconciler against the cluster, on the gateway's main thread. It reads the topology log through a
+// barrier before each change, and has one change in flight at a time.
+
+#include "ingest/switch_reconciler.h"
+#include "net/event_loop.h"
+
+namespace gridse::protocol {
+class Ingest;
+class LogFollower;
+}  // namespace gridse::protocol
+
+namespace gridse::ingest {
+
+class SwitchPublisher {
+ public:
+  // All references must outlive this object, and `loop` must not run after its destruction.
+  SwitchPublisher(net::EventLoop& loop, const TelemetryModel& model, protocol::Ingest& ingest,
+                  protocol::LogFollower& log);
+
+  void add_reports(const std::vector<SwitchReport>& reports);
+
+ private:
+  void read_log();
+  void submit_next_request();
+  void schedule_poll();
+
+  protocol::Ingest& ingest_;
+  protocol::LogFollower& log_;
+  SwitchReconciler reconciler_;
+  SourceStatus status_{"switch states"};
+  net::Timer timer_;
+  std::int64_t recorded_version_;
+  bool is_busy_ = false;
+};
+
+}  // namespace gridse::ingest

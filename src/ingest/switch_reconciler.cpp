@@ -1,0 +1,88 @@
+#include "ingest/switch_reconciler.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/digest.h"
+#include "grid/topology_change.h"
+
+namespace gridse::ingest {
+namespace {
+
+// Keeps an update below the topology log's size limit.
+constexpr std::size_t kElementCountLimit = 4000;
+constexpr std::size_t kRequestDigestSize = 12;
+
+}  // namespace
+
+SwitchReconciler::SwitchReconciler(const TelemetryModel& model) : model_(model) {
+  for (const Point& point : model.map.points) {
+    for (const SwitchAttribute& attribute : point.attributes) {
+      states_[{point.element_id, attribute.index}].logged_value = attribute.initial_value;
+    }
+  }
+}
+
+void SwitchReconciler::add_report(const SwitchReport& report) {
+  const Point& point = model_.map.points[report.point];
+  for (const SwitchAttribute& attribute : point.attributes) {
+    const Key key(point.element_id, attribute.index);
+    State& state = states_.at(key);
+    if (report.time_ms < state.last_report_time_ms) continue;
+    if (std::exchange(state.reported_value, report.value) != report.value) state.first_report_time_ms = report.time_ms;
+    state.last_report_time_ms = report.time_ms;
+    update_difference(key, state);
+  }
+}
+
+void SwitchReconciler::record_version(std::int64_t version, std::int64_t time_ms, std::string_view update_json) {
+  for (const grid::ElementChange& change :
+       grid::parse_topology_change(update_json, model_.network.network, model_.network.index)) {
+    for (std::uint8_t attribute = 0; attribute <= kTapAttribute; ++attribute) {
+      const std::optional<int> value = get_attribute(change, attribute);
+      const auto entry = states_.find({change.id, attribute});
+      if (!value || entry == states_.end()) continue;
+      entry->second.logged_value = *value;
+      entry->second.logged_version = version;
+      entry->second.logged_time_ms = time_ms;
+      update_difference(entry->first, entry->second);
+    }
+  }
+}
+
+std::optional<SwitchRequest> SwitchReconciler::find_next_request() const {
+  if (differences_.empty()) return std::nullopt;
+  const std::int64_t earliest_time_ms = std::ranges::min(std::views::values(differences_));
+  grid::TopologyChange change;
+  std::int64_t replaced_version = 0;
+  for (const auto& [key, time_ms] : differences_) {
+    const auto [id, attribute] = key;
+    if (time_ms != earliest_time_ms) continue;
+    if (change.empty() || change.back().id != id) {
+      if (change.size() == kElementCountLimit) break;
+      change.push_back({id, model_.network.index.get_element(id).component});
+    }
+    const State& state = states_.at(key);
+    replaced_version = std::max(replaced_version, state.logged_version);
+    set_attribute(change.back(), attribute, *state.reported_value);
+  }
+  // With replaced_version, a change that has to be made again is not taken for a repetition of the first request.
+  std::string update_json = grid::format_topology_change(change);
+  const std::string digest = encode_hex(compute_digest(update_json).substr(0, kRequestDigestSize));
+  return SwitchRequest{fmt::format("telemetry-{}-{}-{}", earliest_time_ms, replaced_version, digest), earliest_time_ms,
+                       std::move(update_json)};
+}
+
+void SwitchReconciler::update_difference(const Key& key, const State& state) {
+  if (!state.reported_value || state.reported_value == state.logged_value ||
+      state.last_report_time_ms <= state.logged_time_ms) {
+    differences_.erase(key);
+  } else {
+    differences_[key] =
+        state.first_report_time_ms > state.logged_time_ms ? state.first_report_time_ms : state.last_report_time_ms;
+  }
+}
+
+}  // namespace gridse::ingest

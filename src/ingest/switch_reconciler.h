@@ -1,0 +1,52 @@
+#pragma once
+
+// Derives topology changes from the difference between the reported switch states and those of the topology log.
+//
+// For each attribute the statement with the later time wins, whether it is a report or a change in the log. The result
+// depends on states and not on events, so two gateways, a restarted gateway and a repeated message all agree, and a
+// change that arrives out of order is corrected by the next one.
+
+#include "ingest/collector.h"
+
+namespace gridse::ingest {
+
+struct SwitchRequest {
+  std::string request_id;  // equal on gateways that derive the same change from the same log
+  std::int64_t effective_time_ms = 0;
+  std::string update_json;
+};
+
+class SwitchReconciler {
+ public:
+  // `model` must outlive this object.
+  explicit SwitchReconciler(const TelemetryModel& model);
+
+  [[nodiscard]] bool has_points() const { return !states_.empty(); }
+  void add_report(const SwitchReport& report);
+  // Call it for each version of the log, in order. Throws InputError if the update does not fit the network.
+  void record_version(std::int64_t version, std::int64_t time_ms, std::string_view update_json);
+
+  // Returns the earliest difference, together with all others of the same time.
+  [[nodiscard]] std::optional<SwitchRequest> find_next_request() const;
+
+ private:
+  using Key = std::pair<Id, std::uint8_t>;  // an element and a SwitchAttribute::index
+
+  struct State {
+    int logged_value = 0;
+    std::int64_t logged_version = 0;
+    std::int64_t logged_time_ms = 0;
+    std::optional<int> reported_value;
+    // Of the first and the last of the consecutive reports with that value.
+    std::int64_t first_report_time_ms = 0;
+    std::int64_t last_report_time_ms = 0;
+  };
+
+  void update_difference(const Key& key, const State& state);
+
+  const TelemetryModel& model_;
+  std::map<Key, State> states_;
+  std::map<Key, std::int64_t> differences_;  // to their effective times
+};
+
+}  // namespace gridse::ingest

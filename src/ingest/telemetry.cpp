@@ -1,0 +1,185 @@
+#include "ingest/telemetry.h"
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+
+#include "common/error_context.h"
+#include "common/json_writer.h"
+#include "grid/network_json.h"
+#include "ingest/receiver.h"
+#include "ingest/switch_publisher.h"
+#include "protocol/gateway/ingest.h"
+
+namespace gridse::ingest {
+namespace {
+
+constexpr std::size_t kDefaultGatewayCount = 2;
+constexpr Milliseconds kClockSampleInterval{100};
+
+std::int64_t get_monotonic_time_ms() { return std::chrono::steady_clock::now().time_since_epoch() / Milliseconds(1); }
+
+std::vector<std::string> select_gateways(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
+  std::vector<std::string> names = cluster.get_node_names(protocol::NodeRole::kGateway);
+  for (const std::string& name : config.gateways) {
+    if (std::ranges::count(names, name) == 0) throw InputError("gateways: the cluster has no gateway {:?}", name);
+  }
+  names.resize(std::min(names.size(), kDefaultGatewayCount));
+  return config.gateways.empty() ? names : config.gateways;
+}
+
+Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
+  const Timing timing{cluster.period, config.get_wait(cluster.cutoffs.frames)};
+  if (timing.get_last_release_delay() >= cluster.cutoffs.frames) {
+    throw InputError("wait_ms is {}, so a frame can take {} ms, but the cluster's frames cutoff is {} ms",
+                     timing.wait.count(), timing.get_last_release_delay().count(), cluster.cutoffs.frames.count());
+  }
+  return timing;
+}
+
+void write_counters(const SourceStatus& status, JsonWriter& writer) {
+  writer.write_member("last_error",
+                      status.get_last_error().empty() ? std::nullopt : std::optional(status.get_last_error()));
+  writer.write_key("counters");
+  writer.begin_object();
+  for (const auto& [name, count] : status.get_counters()) writer.write_member(name, count);
+  writer.end_object();
+}
+
+}  // namespace
+
+void check_telemetry(const std::filesystem::path& config_path, std::string_view network_json,
+                     const protocol::ClusterDescription& cluster) {
+  const TelemetryModel model = load_telemetry_model(config_path, grid::parse_network(network_json));
+  call_with_error_context(config_path.string(), [&] {
+    select_gateways(model.config, cluster);
+    select_timing(model.config, cluster);
+  });
+  print_ignored_columns(model.map);
+}
+
+class Telemetry::Implementation {
+ public:
+  Implementation(net::EventLoop& loop, TelemetryOptions options, protocol::ClusterDescription cluster,
+                 protocol::Ingest& ingest, protocol::LogFollower& log)
+      : options_(std::move(options)),
+        cluster_(std::move(cluster)),
+        main_loop_(loop),
+        ingest_(ingest),
+        log_(log),
+        clock_timer_(loop) {
+    sample_cluster_time();
+    thread_ = std::jthread([this] { run_thread(); });
+  }
+
+  ~Implementation() { loop_.stop(); }
+
+  void read_status(std::function<void(std::string)> callback) {
+    loop_.post([this, callback = std::move(callback)]() mutable {
+      main_loop_.post(std::bind_front(std::move(callback), format_status()));
+    });
+  }
+
+ private:
+  // The gateway's own clock is used only until the cluster time is known: if it ran fast, this gateway would release
+  // incomplete frames before a healthy one has released the complete ones.
+  void sample_cluster_time() {
+    clock_offset_ms_ = ingest_.get_cluster_time_ms().value_or(get_wall_time_ms()) - get_monotonic_time_ms();
+    clock_timer_.start(kClockSampleInterval, [this] { sample_cluster_time(); });
+  }
+
+  void run_thread() {
+    pthread_setname_np(pthread_self(), "telemetry");
+    try {
+      start_receiver();
+    } catch (const InputError& error) {
+      status_.record_error("invalid_configurations", error.what());
+    }
+    loop_.run();
+    receiver_.reset();
+  }
+
+  void start_receiver() {
+    const std::vector<std::string> gateways = select_gateways(load_telemetry_config(options_.config_path), cluster_);
+    const auto gateway = std::ranges::find(gateways, options_.gateway_name);
+    if (gateway == gateways.end()) return;
+    model_ = load_telemetry_model(options_.config_path, grid::load_network(options_.network_path));
+    main_loop_.post([this] { switch_publisher_.emplace(main_loop_, *model_, ingest_, log_); });
+    const auto get_time_ms = [this] { return get_monotonic_time_ms() + clock_offset_ms_; };
+    const auto post_reports = [this](std::vector<SwitchReport> reports) {
+      main_loop_.post([this, reports = std::move(reports)] { switch_publisher_->add_reports(reports); });
+    };
+    receiver_.emplace(loop_, *model_, select_timing(model_->config, cluster_), gateway - gateways.begin(), get_time_ms,
+                      Collector::Handlers{std::bind_front(&Implementation::post_frame, this), post_reports});
+  }
+
+  void post_frame(const StreamFrame& frame) {
+    main_loop_.post([this, snapshot_id = frame.snapshot_id, stream = frame.stream,
+                     body = grid::encode_binary_frame(frame.updates)]() mutable {
+      ingest_.submit_frame(snapshot_id, stream, std::move(body), [this](const protocol::FrameResult& result) {
+        loop_.post([this, result] { count_frame(result); });
+      });
+    });
+  }
+
+  void count_frame(const protocol::FrameResult& result) {
+    if (result.status == protocol::IngestStatus::kAccepted) {
+      status_.increment_counter("accepted_frames");
+    } else if (result.status == protocol::IngestStatus::kLate) {
+      status_.increment_counter("late_frames");
+    } else {
+      status_.record_error("refused_frames", result.message);
+    }
+  }
+
+  std::string format_status() {
+    JsonWriter writer;
+    writer.begin_object();
+    writer.write_member("gateway", options_.gateway_name);
+    writer.write_member("active", receiver_.has_value());
+    write_counters(status_, writer);
+    writer.write_key("sources");
+    writer.begin_array();
+    for (const SourceStatus& status :
+         receiver_ ? receiver_->get_collector().get_statuses() : std::span<SourceStatus>()) {
+      writer.begin_object();
+      writer.write_member("name", status.get_name());
+      writer.write_member("connected", status.is_connected());
+      write_counters(status, writer);
+      writer.end_object();
+    }
+    writer.end_array();
+    writer.end_object();
+    return writer.take_text();
+  }
+
+  const TelemetryOptions options_;
+  const protocol::ClusterDescription cluster_;
+  std::atomic<std::int64_t> clock_offset_ms_ = 0;
+  std::optional<TelemetryModel> model_;  // set once, before any task that reads it is posted
+
+  // Used on the main thread.
+  net::EventLoop& main_loop_;
+  protocol::Ingest& ingest_;
+  protocol::LogFollower& log_;
+  net::Timer clock_timer_;
+  std::optional<SwitchPublisher> switch_publisher_;
+
+  // Used on thread_.
+  net::EventLoop loop_;
+  SourceStatus status_{options_.gateway_name};
+  std::optional<Receiver> receiver_;
+  std::jthread thread_;  // last, so that it is joined first
+};
+
+Telemetry::Telemetry(net::EventLoop& loop, const TelemetryOptions& options, const protocol::ClusterDescription& cluster,
+                     protocol::Ingest& ingest, protocol::LogFollower& log)
+    : implementation_(std::make_unique<Implementation>(loop, options, cluster, ingest, log)) {}
+
+Telemetry::~Telemetry() = default;
+
+void Telemetry::read_status(std::function<void(std::string)> callback) {
+  implementation_->read_status(std::move(callback));
+}
+
+}  // namespace gridse::ingest

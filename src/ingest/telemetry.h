@@ -1,0 +1,46 @@
+#pragma once
+
+// A gateway's telemetry. Sockets, decoding and frame assembly run on a thread of their own; finished frames and switch
+// states enter the gateway's write path as those of an HTTP client do. It keeps no durable state and has no leader:
+// each configured gateway receives everything, so the loss of one needs no failover.
+
+#include <filesystem>
+#include <memory>
+
+#include "net/event_loop.h"
+#include "protocol/cluster.h"
+
+namespace gridse::protocol {
+class Ingest;
+class LogFollower;
+}  // namespace gridse::protocol
+
+namespace gridse::ingest {
+
+struct TelemetryOptions {
+  std::filesystem::path config_path;
+  std::filesystem::path network_path;
+  std::string gateway_name;
+};
+
+// Throws InputError unless the configuration and its point map fit the network and the cluster.
+void check_telemetry(const std::filesystem::path& config_path, std::string_view network_json,
+                     const protocol::ClusterDescription& cluster);
+
+class Telemetry {
+ public:
+  // All references must outlive this object, and `loop`, the gateway's main thread, must not run after its destruction.
+  // An invalid file is logged and reported in the status, and does not stop the gateway.
+  Telemetry(net::EventLoop& loop, const TelemetryOptions& options, const protocol::ClusterDescription& cluster,
+            protocol::Ingest& ingest, protocol::LogFollower& log);
+  ~Telemetry();
+
+  // Passes the state and the counters of each source, as JSON, to `callback` on the main thread.
+  void read_status(std::function<void(std::string json)> callback);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace gridse::ingest
