@@ -11,9 +11,10 @@ namespace {
 // A common step of all buses of a zone has this standard deviation, in pu.
 constexpr double kDampingSigma = 0.003;
 constexpr double kMaximumDampingSigmaPerBus = 0.1;
-// The voltage drop that one unmeasured injection causes at the linearization point, and that one step of it adds.
+// The voltage drop that one unmeasured injection causes at the linearization point.
 constexpr double kStartInjectionSigma = 0.02;
-constexpr double kInjectionStepSigma = 0.1;
+// One step of the voltage across a branch.
+constexpr double kDifferenceStepSigma = 0.05;
 constexpr double kWeakenedConstraintSigma = 0.01;
 constexpr double kPlausibilitySigma = 0.3;
 // A step below this size leaves an error of about its square times the voltage drop.
@@ -35,6 +36,27 @@ double compute_damping_weight(std::size_t bus_count) {
 bool is_unmeasured_injection(const Measurement& item) {
   return item.path_impedance > 0 &&
          (item.is_active() ? std::ranges::min(item.weights) == 0 : item.state != MeasurementState::kDeferred);
+}
+
+// Returns `item` with each absent or inactive row reading zero, weighted by the voltage that it drops.
+Measurement replace_unmeasured_rows(Measurement item, double voltage_weight) {
+  const std::array is_measured{item.is_active() && item.weights[0] > 0, item.is_active() && item.weights[1] > 0};
+  item.value = {is_measured[0] ? item.value.real() : 0, is_measured[1] ? item.value.imag() : 0};
+  for (std::size_t row = 0; row < 2; ++row) {
+    if (!is_measured[row]) item.weights[row] = voltage_weight * item.path_impedance;
+  }
+  return item;
+}
+
+// Ties the step of each bus to that of the first, which leaves common scaling and rotation free.
+void write_difference_rows(const Problem& problem, std::span<const Index> buses, double weight,
+                           MatrixView<double> rows) {
+  std::ranges::fill(rows.get_entries(), 0.0);
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    if (problem.bus_fragments[buses[0]] != problem.bus_fragments[buses[1 + (row / kUnknownsPerBus)]]) continue;
+    rows[row][row % kUnknownsPerBus] = weight;
+    rows[row][kUnknownsPerBus + row] = -weight;
+  }
 }
 
 // Constraints are so heavy that they survive the weight. If the child has nothing else, they are what is wrong.
@@ -115,29 +137,33 @@ std::vector<bool> Level::linearize_blocks(Linearization linearization, const Dam
                                           MatrixList<double>& blocks) const {
   std::vector<bool> is_active = is_block_active_;
   blocks.clear();
+  // Returns the block's own rows, after appending it with its difference rows.
+  const auto append_block = [&](std::size_t block, std::size_t row_count) {
+    const auto buses = tree_->pattern.block_buses[block];
+    const std::size_t extra_count =
+        damping.difference_weight > 0 && !buses.empty() ? kUnknownsPerBus * (buses.size() - 1) : 0;
+    const auto rows = blocks.append_matrix(row_count + extra_count, (kUnknownsPerBus * buses.size()) + 1);
+    if (extra_count > 0)
+      write_difference_rows(problem_, buses, damping.difference_weight,
+                            {rows[row_count], extra_count, rows.column_count});
+    return MatrixView<double>{rows.data, row_count, rows.column_count};
+  };
   for (std::size_t index = 0; index < problem_.measurements.items.size(); ++index) {
     const Measurement& item = problem_.measurements.items[index];
     const auto terms = problem_.measurements.get_terms(item);
-    const auto rows = blocks.append_matrix(item.get_row_count(), (kUnknownsPerBus * item.term_count) + 1);
-    if (damping.injection_weight == 0 || !is_unmeasured_injection(item)) {
+    const auto rows = append_block(index, item.get_row_count());
+    if (damping.difference_weight > 0 || (damping.injection_weight > 0 && is_unmeasured_injection(item))) {
+      is_active[index] = true;
+      linearize_measurement(replace_unmeasured_rows(item, damping.injection_weight), terms, problem_.voltages,
+                            linearization, rows);
+    } else {
       linearize_measurement(item, terms, problem_.voltages, linearization, rows);
-      continue;
-    }
-    is_active[index] = true;
-    const std::array is_measured{item.is_active() && item.weights[0] > 0, item.is_active() && item.weights[1] > 0};
-    const double weight = damping.injection_weight * item.path_impedance;
-    const Measurement damped{
-        .kind = item.kind,
-        .value = {is_measured[0] ? item.value.real() : 0, is_measured[1] ? item.value.imag() : 0},
-        .weights = {is_measured[0] ? item.weights[0] : weight, is_measured[1] ? item.weights[1] : weight}};
-    linearize_measurement(damped, terms, problem_.voltages, linearization, rows);
-    for (std::size_t row = 0; row < 2; ++row) {
-      if (!is_measured[row] && !damping.pulls_injections_to_zero) rows[row][rows.column_count - 1] = 0;
     }
   }
-  for (const ChildFactor& child : problem_.children) {
-    const auto rows = child.factor->get_rows(damping.injection_weight > 0);
-    const auto block = blocks.append_matrix(rows.row_count, rows.column_count);
+  for (std::size_t index = 0; index < problem_.children.size(); ++index) {
+    const ChildFactor& child = problem_.children[index];
+    const auto rows = child.factor->get_rows(damping.difference_weight > 0 || damping.injection_weight > 0);
+    const auto block = append_block(get_child_block(index), rows.row_count);
     FrameAlignment(*child.factor, child.buses, problem_.voltages).linearize_factor(rows, linearization, block);
     if (child.weight < 1) weaken_rows(child, block);
   }
@@ -190,7 +216,7 @@ bool Level::find_linearization_point() {
   problem_.voltages = start_voltages_;
   for (int iteration = 0; iteration < kDampedIterationLimit; ++iteration) {
     eliminate_blocks(iteration == 0 ? Linearization::kWithoutCurrents : Linearization::kExact,
-                     {weight, 1 / kStartInjectionSigma, true});
+                     {weight, 0, 1 / kStartInjectionSigma});
     const std::optional<double> step =
         apply_step(DampedBorder(elimination_.get_border_rows(), weight).compute_values(), 1);
     if (!step) break;
@@ -202,7 +228,7 @@ bool Level::find_linearization_point() {
 }
 
 void Level::refine_voltages(std::span<const Complex> border_voltages, const RefinementOptions& options) {
-  Damping damping{damping_scale_ / kPlausibilitySigma, damping_scale_ / kInjectionStepSigma};
+  Damping damping{damping_scale_ / kPlausibilitySigma, damping_scale_ / kDifferenceStepSigma};
   double previous_step = std::numeric_limits<double>::infinity();
   bool is_contracting = true;
   for (int iteration = 0; iteration < options.iteration_limit; ++iteration) {
@@ -218,10 +244,10 @@ void Level::refine_voltages(std::span<const Complex> border_voltages, const Refi
     // As the damping falls, steps shrink along determined directions and grow along barely determined ones.
     is_contracting = is_contracting && step && options.relaxes_damping;
     if (is_contracting) {
-      damping = {damping.bus_weight / kRelaxation, damping.injection_weight / kRelaxation};
+      damping = {damping.bus_weight / kRelaxation, damping.difference_weight / kRelaxation};
     } else {
       damping = {std::clamp(damping.bus_weight * kRelaxation, 1 / kPlausibilitySigma, 1 / kDampingSigma),
-                 std::clamp(damping.injection_weight * kRelaxation, 1 / kInjectionStepSigma, 1 / kDampingSigma)};
+                 std::clamp(damping.difference_weight * kRelaxation, 1 / kDifferenceStepSigma, 1 / kDampingSigma)};
     }
   }
 }
@@ -271,7 +297,7 @@ BorderFactor Level::build_factor() const {
   if (has_damped_children() || std::ranges::any_of(problem_.measurements.items, is_unmeasured_injection)) {
     MatrixList<double> blocks;
     const std::vector<bool> is_active =
-        linearize_blocks(Linearization::kExact, {0, damping_scale_ / kInjectionStepSigma}, blocks);
+        linearize_blocks(Linearization::kExact, {0, damping_scale_ / kDifferenceStepSigma}, blocks);
     Elimination damped;
     damped.eliminate_interior(*tree_, blocks, is_active,
                               std::vector<double>(kUnknownsPerBus * problem_.bus_ids.size()));

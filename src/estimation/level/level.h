@@ -67,8 +67,8 @@ class Level {
   // Each weight is 1 / sigma of a step in pu of voltage; 0 disables it.
   struct Damping {
     double bus_weight = 0;
-    double injection_weight = 0;            // for the unmeasured injections; also selects the children's damped rows
-    bool pulls_injections_to_zero = false;  // instead of to their present values
+    double difference_weight = 0;  // between the buses of one block; also selects the children's damped rows
+    double injection_weight = 0;   // of the voltage that an unmeasured injection drops, rather than of its step
   };
 
   // Returns which blocks take part.
