@@ -46,6 +46,8 @@ def test_loss_of_store_quorum_and_etcd_quorum(deployment):
         for role in ("store", "consensus"):
             with pause_processes(deployment.get_group_ids(role)[:2]):
                 time.sleep(2)
+                if role == "consensus":
+                    assert deployment.send_request("GET", "/v1/estimates/latest").status_code == 503
             deployment.wait_for_recovery()
         with deployment.machines[0].keep_stopped(), deployment.machines[1].keep_stopped():
             time.sleep(2)

@@ -106,7 +106,7 @@ class RecordEditor:
         return build_dataset(grid, self.log.states[topology_version], frames, *views)
 
     def find_violated_checks(self):
-        self.record.execute_sql("COMMIT")
+        self.record.commit_changes()
         return check_record(self._path, process_count=1).violated_checks
 
 

@@ -6,6 +6,7 @@ import json
 import sqlite3
 import threading
 import zlib
+from collections import deque
 from collections.abc import Iterator
 from enum import StrEnum
 from http import HTTPStatus
@@ -77,6 +78,11 @@ class Run(NamedTuple):
         return range(self.first_snapshot_id, self.last_snapshot_id + 1, self.period_ms)
 
 
+def _format_placeholders(count: int) -> str:
+    return ", ".join("?" * count)
+
+
+_INSERT_OPERATION = f"INSERT INTO operations VALUES ({_format_placeholders(len(Operation._fields))})"
 _SCHEMA = f"""
     PRAGMA user_version = {FORMAT_VERSION};
     CREATE TABLE run ({", ".join(Run._fields)});
@@ -87,31 +93,37 @@ _SCHEMA = f"""
 
 
 class Record:
-    """All methods are thread-safe."""
+    """All methods are thread-safe. Operations are inserted in batches, so that recording does not delay the load."""
 
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._connection = connection
         self._lock = threading.Lock()
+        self._pending_operations: deque[Operation] = deque()
+        self._stored_digests: set[str] = set()
 
     def execute_sql(self, statement: str, *parameters: object) -> list[Any]:
         with self._lock:
+            if operations := [self._pending_operations.popleft() for _ in range(len(self._pending_operations))]:
+                self._connection.executemany(_INSERT_OPERATION, operations)
             return self._connection.execute(statement, parameters).fetchall()
 
-    def _insert_row(self, table: str, row: tuple[object, ...]) -> None:
-        self.execute_sql(f"INSERT OR IGNORE INTO {table} VALUES ({', '.join('?' * len(row))})", *row)
+    def commit_changes(self) -> None:
+        self.execute_sql("COMMIT")
+        self.execute_sql("BEGIN")
 
     def add_body(self, body: bytes) -> str:
         """Returns the digest under which `body` is stored."""
         digest = hashlib.blake2b(body, digest_size=16).hexdigest()
-        if not self.execute_sql("SELECT 1 FROM bodies WHERE digest = ?", digest):
-            self._insert_row("bodies", (digest, zlib.compress(body, level=1)))
+        if digest not in self._stored_digests:
+            self._stored_digests.add(digest)
+            self.execute_sql("INSERT OR IGNORE INTO bodies VALUES (?, ?)", digest, zlib.compress(body, level=1))
         return digest
 
     def add_operation(self, operation: Operation) -> None:
-        self._insert_row("operations", operation)
+        self._pending_operations.append(operation)
 
     def add_run(self, run: Run) -> None:
-        self._insert_row("run", run)
+        self.execute_sql(f"INSERT INTO run VALUES ({_format_placeholders(len(run))})", *run)
 
     def read_run(self) -> Run:
         if not (rows := self.execute_sql("SELECT * FROM run")):
@@ -124,7 +136,7 @@ class Record:
 
     def read_operations(self, *kinds: Kind, snapshot_id: int | None = None) -> list[Operation]:
         """Returns the operations of `kinds` in the order of `end_ms`: all of them, or those of `snapshot_id`."""
-        condition = f"kind IN ({', '.join('?' * len(kinds))})"
+        condition = f"kind IN ({_format_placeholders(len(kinds))})"
         if snapshot_id is not None:
             condition += f" AND snapshot_id = {snapshot_id:d}"
         rows = self.execute_sql(f"SELECT * FROM operations WHERE {condition} ORDER BY end_ms, rowid", *kinds)
@@ -144,10 +156,12 @@ def open_record(path: Path) -> Iterator[Record]:
         (version,) = connection.execute("PRAGMA user_version").fetchone()
         if version != FORMAT_VERSION:
             raise ValueError(f"{path}: expected a record with format version {FORMAT_VERSION}, got {version}")
+        connection.execute("BEGIN")
+        record = Record(connection)
         try:
-            yield Record(connection)
+            yield record
         finally:
-            connection.commit()
+            record.commit_changes()
 
 
 def create_record(path: Path) -> None:

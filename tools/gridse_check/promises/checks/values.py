@@ -106,8 +106,8 @@ def check_values(grid: Grid, dataset: Dataset, estimate: Document, findings: Fin
         nodes = np.flatnonzero(np.isfinite(errors))
         check_errors(Check.VOLTAGES, quantity, nodes, errors[nodes], limits[nodes])
 
-    sigma_nodes = _select_sigma_nodes(grid, estimate, sigmas)
-    for nodes in np.array_split(sigma_nodes, len(sigma_nodes) // SIGMA_BATCH_SIZE + 1):
-        expected = np.minimum(system.compute_sigmas(buses[nodes]), 2 * SIGMA_LIMIT_PU)
-        limits = expected * np.where(expected < WEAK_SIGMA_PU, SIGMA_TOLERANCE, WEAK_SIGMA_TOLERANCE)
-        check_errors(Check.STANDARD_DEVIATIONS, "u_sigma_pu", nodes, sigmas[nodes] - expected, limits)
+    nodes = _select_sigma_nodes(grid, estimate, sigmas)
+    batches = np.array_split(buses[nodes], len(nodes) // SIGMA_BATCH_SIZE + 1)
+    expected = np.minimum(np.concatenate([system.compute_sigmas(batch) for batch in batches]), 2 * SIGMA_LIMIT_PU)
+    limits = expected * np.where(expected < WEAK_SIGMA_PU, SIGMA_TOLERANCE, WEAK_SIGMA_TOLERANCE)
+    check_errors(Check.STANDARD_DEVIATIONS, "u_sigma_pu", nodes, sigmas[nodes] - expected, limits)

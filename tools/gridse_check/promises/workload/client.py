@@ -5,6 +5,7 @@ import itertools
 import json
 import queue
 import random
+import re
 import ssl
 import time
 from collections.abc import Generator, Iterable
@@ -19,6 +20,8 @@ from gridse_check.promises.record import Kind, Operation, Record
 # Longer than the 5 s after which a gateway answers a topology change with 503.
 REQUEST_TIMEOUT_S = 6
 RETRY_DELAY_S = 0.05
+# Parsing a whole estimate would hold the interpreter lock for long enough to delay the frames.
+SNAPSHOT_ID_PATTERN = re.compile(rb'"snapshot_id":\s*(\d+)')
 _CLOCK_OFFSET_S = time.time() - time.monotonic()
 
 
@@ -88,8 +91,8 @@ class ClusterClient:
         client, kind, path, snapshot_id, request_body = request
         if response.status == HTTPStatus.OK:
             self._last_success_ms[gateway_index] = end_ms
-            if kind == Kind.LATEST:
-                snapshot_id = json.loads(response.body)["snapshot_id"]
+            if kind == Kind.LATEST and (match := SNAPSHOT_ID_PATTERN.search(response.body)):
+                snapshot_id = int(match[1])
         digests = self._record.add_body(request_body), self._record.add_body(response.body)
         self._record.add_operation(
             Operation(client, kind, gateway_index, path, start_ms, end_ms, response.status, snapshot_id, *digests)

@@ -16,6 +16,8 @@ from gridse_check.promises.workload.schedule import Schedule
 
 CONNECTIONS_PER_GATEWAY = 8
 EARLY_PERIODS = 1
+# One Python process cannot send hundreds of frames before the cutoff, so it sends the other streams ahead of time.
+MAX_ON_TIME_STREAMS = 20
 # Bounds the queue of a gateway that does not answer.
 MAX_QUEUE_DELAY_PERIODS = 4
 
@@ -40,14 +42,14 @@ def _plan_transmissions(
     schedule: Schedule, snapshot_id: int, irregularity: Irregularity | None, gateways: list[int], rng: random.Random
 ) -> Iterator[Transmission]:
     scenario = schedule.get_scenario(snapshot_id)
-    selected_stream = rng.choice(list(scenario.frames))
+    on_time_streams = rng.sample(list(scenario.frames), min(len(scenario.frames), MAX_ON_TIME_STREAMS))
     for stream, frame in scenario.frames.items():
         bodies = dict.fromkeys(gateways, frame)
-        offsets_in_periods = [rng.uniform(0, 0.02)]
-        match irregularity, stream == selected_stream:
+        offsets_in_periods = [rng.uniform(0, 0.02) if stream in on_time_streams else rng.uniform(-0.5, 0)]
+        match irregularity, stream == on_time_streams[0]:
             case (Irregularity.NO_FRAMES, _) | (Irregularity.MISSING_STREAM, True):
                 continue
-            case Irregularity.DUPLICATE_FRAMES, _:
+            case Irregularity.DUPLICATE_FRAMES, _ if stream in on_time_streams:
                 offsets_in_periods += [rng.uniform(0, 0.1), rng.uniform(0.1, 2)]
             case Irregularity.EARLY_FRAMES, _:
                 offsets_in_periods = [-EARLY_PERIODS]

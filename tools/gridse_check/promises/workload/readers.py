@@ -15,6 +15,7 @@ MAX_ZONE_READS_PER_SNAPSHOT = 32
 MAX_EVENTS_PER_SUBSCRIPTION = 6
 AUDIT_INTERVAL = 4
 FINAL_READER_THREAD_COUNT = 4
+MAX_READER_BYTES_PER_S = 2e6
 
 
 def _build_estimate_request(name: str, snapshot_id: int, query: str = "") -> Request:
@@ -34,10 +35,15 @@ def _build_detail_requests(name: str, snapshot_id: int, estimate_body: bytes) ->
     return [Request(name, kind, f"/v1/estimates/{snapshot_id}/{suffix}", snapshot_id) for kind, suffix in views]
 
 
+def _limit_read_rate(schedule: Schedule, body: bytes) -> None:
+    schedule.stop_event.wait(len(body) / MAX_READER_BYTES_PER_S)
+
+
 def poll_latest(client: ClusterClient, schedule: Schedule, rng: random.Random, name: str, gateways: list[int]) -> None:
     rotation = itertools.cycle(gateways)
-    while schedule.sleep_periods(rng.uniform(0, 0.3)):
-        client.send_request(Request(name, Kind.LATEST, "/v1/estimates/latest"), next(rotation))
+    while schedule.sleep_periods(rng.uniform(0, 0.1)):
+        response = client.send_request(Request(name, Kind.LATEST, "/v1/estimates/latest"), next(rotation))
+        _limit_read_rate(schedule, response.body)
 
 
 def race_gateways(client: ClusterClient, schedule: Schedule, rng: random.Random) -> None:
@@ -69,12 +75,13 @@ def reread_history(client: ClusterClient, schedule: Schedule, rng: random.Random
     """Reads a recent or an arbitrary earlier snapshot, and one of its details."""
     name = f"history reader {gateway_index}"
     schedule.sleep_until(schedule.first_snapshot_id + schedule.period_ms)
-    while schedule.sleep_periods(rng.uniform(0, 0.5)):
+    while schedule.sleep_periods(rng.uniform(0, 0.3)):
         snapshot_ids = range(schedule.first_snapshot_id, schedule.get_current_snapshot_id() + 1, schedule.period_ms)
         snapshot_id = rng.choice(rng.choice([snapshot_ids, snapshot_ids[-4:]]))
         status, body = client.send_request(_build_estimate_request(name, snapshot_id), gateway_index)
         if status == HTTPStatus.OK and (requests := _build_detail_requests(name, snapshot_id, body)):
             client.send_request(rng.choice(requests), gateway_index)
+        _limit_read_rate(schedule, body)
 
 
 def read_all_outcomes(client: ClusterClient, snapshot_ids: range, timeout_s: float) -> None:
