@@ -218,7 +218,7 @@ def test_zone_without_inputs_that_is_filled_in(editor):
         body["readings"] = {name: np.array(column)[is_kept].tolist() for name, column in body["readings"].items()}
 
     editor.edit_responses(remove_zone_readings, [Kind.INPUTS])
-    assert editor.find_violated_checks() >= {Check.MISSING_STREAMS, Check.STANDARD_DEVIATIONS}
+    assert editor.find_violated_checks() >= {Check.MISSING_STREAMS, Check.OBSERVABILITY}
 
 
 def test_snapshot_without_outcome(editor):

@@ -24,6 +24,7 @@ class Check(Enum):
     FLAGS = 5, "bus statuses"
     LAST_FRESH = 5, "zone statuses"
     MISSING_STREAMS = 5, "sensors"
+    OBSERVABILITY = 5, "buses with a value"
     STANDARD_DEVIATIONS = 6, "standard deviations"
     TOPOLOGY_LOG = 7, "acknowledgements"
     NOT_EARLY = 8, "outcomes"

@@ -17,15 +17,13 @@ def _get_effective_time(change: Document) -> int:
 
 
 class TopologyLog:
-    """The log as the final reader received it. Version INITIAL_VERSION is the network file, and has no change."""
+    """The log as the final reader received it, else as acknowledged. INITIAL_VERSION is the network file."""
 
     def __init__(self, record: Record) -> None:
-        self.changes: list[Document] = [
-            change
-            for read in record.read_operations(Kind.TOPOLOGY_LOG)
-            if read.client == FINAL_READER and read.is_ok
-            for change in record.read_document(read.response_digest)["changes"]
-        ]
+        reads = [read for read in record.read_operations(Kind.TOPOLOGY_LOG) if read.client == FINAL_READER]
+        self.was_readable = bool(reads) and reads[-1].is_ok
+        pages = [record.read_document(read.response_digest)["changes"] for read in reads if read.is_ok]
+        self.changes = list(itertools.chain(*pages)) if self.was_readable else record.read_responses(Kind.CHANGE)
         state: SwitchState = {}
         self.states = {INITIAL_VERSION: state}
         for change in self.changes:
@@ -42,6 +40,8 @@ class TopologyLog:
 
 
 def _check_log_structure(log: TopologyLog, findings: Findings) -> None:
+    if not log.was_readable:
+        findings.add_violation(Check.TOPOLOGY_LOG, "the topology log was not readable after the load had ended")
     initial = {"topology_version": INITIAL_VERSION, "effective_snapshot_id": 0}
     for previous, change in itertools.pairwise([initial, *log.changes]):
         is_consecutive = change["topology_version"] == previous["topology_version"] + 1
@@ -54,7 +54,10 @@ def _check_log_structure(log: TopologyLog, findings: Findings) -> None:
 
 def _check_acknowledgements(record: Record, log: TopologyLog, findings: Findings) -> None:
     changes = {change["request_id"]: change for change in log.changes}
-    for operation in record.read_operations(Kind.CHANGE):
+    operations = record.read_operations(Kind.CHANGE)
+    if operations and not operations[-1].is_ok:
+        findings.add_violation(Check.TOPOLOGY_LOG, f"the last attempt of {operations[-1]} was not acknowledged")
+    for operation in operations:
         if not operation.is_ok:
             continue
         request, reply = map(record.read_document, (operation.request_digest, operation.response_digest))

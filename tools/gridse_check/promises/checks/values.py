@@ -22,13 +22,18 @@ from gridse_check.reference.observability import SIGMA_LIMIT_PU
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.solver import AugmentedSystem, ConvergenceError, solve_regularized_wls, solve_wls
 
+# The limits of docs/estimator.md. An estimate is degraded if it withholds a value or a sigma reaches WEAK_SIGMA_PU.
+WEAK_SIGMA_PU = 0.02
 VOLTAGE_TOLERANCE_PU = 2e-4
 VOLTAGE_TOLERANCE_SIGMAS = 0.1
-SIGMA_TOLERANCE = 0.02
-# A larger standard deviation depends more on the linearization point.
-WEAK_SIGMA_PU = 2e-3
-WEAK_SIGMA_TOLERANCE = 0.1
+DEGRADED_VOLTAGE_TOLERANCE_SIGMAS = 3
+SIGMA_TOLERANCE = 0.1
+# Stricter than documented, because counting one feeder twice can change the sigmas by less than SIGMA_TOLERANCE.
+SMALL_SIGMA_PU = 2e-3
+SMALL_SIGMA_TOLERANCE = 0.02
+UNDETERMINED_SIGMA_PU = 10 * SIGMA_LIMIT_PU
 SIGMA_BATCH_SIZE = 32
+MEDIAN_SAMPLE_SIZE = 255
 
 
 def build_dataset(
@@ -72,42 +77,85 @@ def _solve_problem(problem: Problem) -> ComplexArray:
         return solve_regularized_wls(problem, problem.flat_start)
 
 
-def check_values(grid: Grid, dataset: Dataset, estimate: Document, findings: Findings) -> None:
-    def check_errors(check: Check, quantity: str, nodes: IntArray, errors: FloatArray, tolerances: FloatArray) -> None:
+class _Comparison:
+    """The arrays have one entry per node. Those with two rows hold the magnitudes, then the angles."""
+
+    def __init__(self, grid: Grid, estimate: Document, problem: Problem, findings: Findings) -> None:
+        self._grid, self._estimate, self._findings = grid, estimate, findings
+        bus_voltages = _solve_problem(problem)
+        self._system = AugmentedSystem(problem, bus_voltages)
+        self._buses = problem.network.node_buses
+        is_energized = problem.network.is_energized[self._buses]
+        self._reference_voltages = bus_voltages[self._buses] * is_energized
+        self._reference_sigmas = self._system.sample_sigmas(SIGMA_SAMPLE_COUNT).reshape(2, -1)[:, self._buses]
+        self._reference_sigmas *= is_energized
+        values = get_bus_values(estimate)
+        columns = np.array([values[node_id][1:] for node_id in grid.node_ids], dtype=np.float64).T
+        self._magnitudes, self._angles, self._sigmas = columns
+        self.is_well_determined = np.isfinite(self._angles).all() and self._reference_sigmas.max() < WEAK_SIGMA_PU
+
+    def _check_errors(
+        self, check: Check, quantity: str, nodes: IntArray, errors: FloatArray, tolerances: FloatArray
+    ) -> None:
         if len(nodes) == 0:
             return
         ratios = abs(errors) / tolerances
         worst = ratios.argmax()
         message = (
-            f"snapshot {estimate['snapshot_id']}: {quantity} of {np.sum(ratios > 1)} buses differs from the reference; "
-            f"at bus {grid.node_ids[nodes[worst]]} by {errors[worst]:.2e}, with a tolerance of {tolerances[worst]:.2e}"
+            f"snapshot {self._estimate['snapshot_id']}: {quantity} of {np.sum(ratios > 1)} buses exceeds its limit; "
+            f"at bus {self._grid.node_ids[nodes[worst]]} it is {errors[worst]:.2e}, limit {tolerances[worst]:.2e}"
         )
-        findings.add_result(check, ratios[worst] <= 1, message, len(nodes))
-        findings.add_margin(check, ratios[worst])
+        self._findings.add_result(check, ratios[worst] <= 1, message, len(nodes))
+        self._findings.add_margin(check, ratios[worst])
 
-    problem = Problem(dataset, Network(dataset, grid.frequency_hz))
+    def check_voltages(self) -> None:
+        sigma_factor = VOLTAGE_TOLERANCE_SIGMAS if self.is_well_determined else DEGRADED_VOLTAGE_TOLERANCE_SIGMAS
+        tolerances = VOLTAGE_TOLERANCE_PU + sigma_factor * self._reference_sigmas
+        angle_errors = np.angle(np.exp(1j * self._angles) * self._reference_voltages.conj())
+        errors_by_quantity = {
+            "the error of u_pu": self._magnitudes - abs(self._reference_voltages),
+            "the error of u_angle": angle_errors * (self._reference_voltages != 0),
+        }
+        for (quantity, errors), limits in zip(errors_by_quantity.items(), tolerances, strict=True):
+            nodes = np.flatnonzero(np.isfinite(errors))
+            self._check_errors(Check.VOLTAGES, quantity, nodes, errors[nodes], limits[nodes])
+
+    def check_observability(self) -> None:
+        nodes = np.flatnonzero(self._sigmas > 0)
+        limits = np.full(len(nodes), UNDETERMINED_SIGMA_PU)
+        self._check_errors(Check.OBSERVABILITY, "the reference sigma", nodes, self._reference_sigmas[0, nodes], limits)
+
+    def _compute_exact_sigmas(self, nodes: IntArray) -> FloatArray:
+        batches = np.array_split(self._buses[nodes], len(nodes) // SIGMA_BATCH_SIZE + 1)
+        return np.concatenate([self._system.compute_sigmas(batch) for batch in batches])
+
+    def check_sigmas(self) -> None:
+        nodes = _select_sigma_nodes(self._grid, self._estimate, self._sigmas)
+        expected = self._compute_exact_sigmas(nodes)
+        limits = np.where(expected < SMALL_SIGMA_PU, SMALL_SIGMA_TOLERANCE, SIGMA_TOLERANCE)
+        errors = self._sigmas[nodes] / expected - 1
+        self._check_errors(Check.STANDARD_DEVIATIONS, "the relative error of u_sigma_pu", nodes, errors, limits)
+
+    def check_median_sigma(self) -> None:
+        nodes = np.random.default_rng(0).permutation(np.flatnonzero(self._sigmas > 0))[:MEDIAN_SAMPLE_SIZE]
+        errors = self._sigmas[nodes] / self._compute_exact_sigmas(nodes) - 1
+        median = np.argsort(errors)[len(nodes) // 2 :][:1]
+        quantity, limits = "the median relative error of u_sigma_pu", np.array([SIGMA_TOLERANCE])
+        self._check_errors(Check.STANDARD_DEVIATIONS, quantity, nodes[median], errors[median], limits)
+
+
+def check_values(grid: Grid, dataset: Dataset, estimate: Document, findings: Findings) -> None:
     try:
-        voltages = _solve_problem(problem)
+        comparison = _Comparison(grid, estimate, Problem(dataset, Network(dataset, grid.frequency_hz)), findings)
     except ConvergenceError:
         findings.coverage["estimates not compared: the reference found no solution"] += 1
         return
-    findings.coverage["estimates compared with the reference"] += 1
-    system, buses = AugmentedSystem(problem, voltages), problem.network.node_buses
-    values = get_bus_values(estimate)
-    magnitudes, angles, sigmas = np.array([values[node_id][1:] for node_id in grid.node_ids], dtype=np.float64).T
-
-    # The cap keeps a bus that the readings do not determine from accepting any value.
-    sampled_sigmas = np.minimum(system.sample_sigmas(SIGMA_SAMPLE_COUNT), SIGMA_LIMIT_PU).reshape(2, -1)
-    is_energized = problem.network.is_energized[buses]
-    tolerances = VOLTAGE_TOLERANCE_PU + VOLTAGE_TOLERANCE_SIGMAS * sampled_sigmas[:, buses] * is_energized
-    magnitude_errors = magnitudes - abs(voltages[buses]) * is_energized
-    angle_errors = np.angle(np.exp(1j * angles) * voltages[buses].conj()) * is_energized
-    for quantity, errors, limits in zip(("u_pu", "u_angle"), (magnitude_errors, angle_errors), tolerances, strict=True):
-        nodes = np.flatnonzero(np.isfinite(errors))
-        check_errors(Check.VOLTAGES, quantity, nodes, errors[nodes], limits[nodes])
-
-    nodes = _select_sigma_nodes(grid, estimate, sigmas)
-    batches = np.array_split(buses[nodes], len(nodes) // SIGMA_BATCH_SIZE + 1)
-    expected = np.minimum(np.concatenate([system.compute_sigmas(batch) for batch in batches]), 2 * SIGMA_LIMIT_PU)
-    limits = expected * np.where(expected < WEAK_SIGMA_PU, SIGMA_TOLERANCE, WEAK_SIGMA_TOLERANCE)
-    check_errors(Check.STANDARD_DEVIATIONS, "u_sigma_pu", nodes, sigmas[nodes] - expected, limits)
+    findings.coverage[
+        f"estimates compared as {'well determined' if comparison.is_well_determined else 'degraded'}"
+    ] += 1
+    comparison.check_voltages()
+    comparison.check_observability()
+    if comparison.is_well_determined:
+        comparison.check_sigmas()
+    else:
+        comparison.check_median_sigma()

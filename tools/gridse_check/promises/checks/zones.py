@@ -75,6 +75,8 @@ def check_last_fresh_ids(zones_by_snapshot: dict[int, list[Document]], first_id:
     last_fresh_ids: dict[int, int] = {}
     for snapshot_id, zones in zones_by_snapshot.items():
         findings.evidence[Check.LAST_FRESH] += len(zones)
+        for removed_zone_id in last_fresh_ids.keys() - {zone["id"] for zone in zones}:
+            del last_fresh_ids[removed_zone_id]
         for zone in zones:
             actual_id, expected_id = zone.get("last_fresh_snapshot_id"), last_fresh_ids.get(zone["id"])
             is_correct = actual_id == expected_id if expected_id else (actual_id or 0) < first_id

@@ -31,7 +31,11 @@ def get_time_ms() -> float:
 
 
 class WorkloadError(Exception):
-    """The cluster refused, or did not answer, a request without which the workload cannot continue."""
+    """A request that the workload depends on has failed."""
+
+
+class UnavailableError(WorkloadError):
+    """No attempt succeeded before the timeout, although the cluster did not refuse the request as invalid."""
 
 
 class Request(NamedTuple):
@@ -124,7 +128,8 @@ class ClusterClient:
             is_refused = response.status in (HTTPStatus.BAD_REQUEST, HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN)
             if is_refused or time.monotonic() > deadline:
                 status = f"status {response.status}" if response.status else "no response"
-                raise WorkloadError(f"{request.path}: {status}: {response.body.decode(errors='replace')}")
+                error_type = WorkloadError if is_refused else UnavailableError
+                raise error_type(f"{request.path}: {status}: {response.body.decode(errors='replace')}")
             time.sleep(RETRY_DELAY_S)
         return response.body
 

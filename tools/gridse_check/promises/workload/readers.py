@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 
 from gridse_check.promises.record import FINAL_READER, Kind
-from gridse_check.promises.workload.client import ClusterClient, Request, WorkloadError
+from gridse_check.promises.workload.client import ClusterClient, Request, UnavailableError
 from gridse_check.promises.workload.schedule import Schedule
 
 MAX_ZONE_READS_PER_SNAPSHOT = 32
@@ -94,7 +94,7 @@ def read_all_outcomes(client: ClusterClient, snapshot_ids: range, timeout_s: flo
         nonlocal timeout_s
         try:
             return client.retry_request(request, [gateway_index], timeout_s)
-        except WorkloadError:
+        except UnavailableError:
             timeout_s = 0
             return None
 

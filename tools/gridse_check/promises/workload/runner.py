@@ -12,7 +12,7 @@ from pathlib import Path
 from gridse_check.promises.grid import Grid
 from gridse_check.promises.record import FINAL_READER, Run, create_record, open_record
 from gridse_check.promises.workload import readers
-from gridse_check.promises.workload.client import ClusterClient
+from gridse_check.promises.workload.client import ClusterClient, UnavailableError
 from gridse_check.promises.workload.frame_writer import write_frames
 from gridse_check.promises.workload.scenarios import load_scenarios
 from gridse_check.promises.workload.schedule import Schedule
@@ -50,7 +50,8 @@ def _list_reader_tasks(gateway_indices: range) -> list[Task]:
 def run_workload(options: WorkloadOptions) -> Iterator[Schedule]:
     """Loads the cluster while the body runs, then reads every outcome again and completes the record.
 
-    A client that fails sets the schedule's `stop_event`, and its exception is raised when the body ends.
+    A client that fails sets the schedule's `stop_event`, and its exception is raised when the body ends. A cluster
+    that stays unavailable raises nothing: the record shows it, and the checks report it.
     """
     network_bytes = options.network_path.read_bytes()
     grid = Grid(json.loads(network_bytes))
@@ -77,6 +78,8 @@ def run_workload(options: WorkloadOptions) -> Iterator[Schedule]:
                 run = Run(client.period_ms, len(client.gateway_indices), *id_range, record.add_body(network_bytes))
                 record.add_run(run)
         for future in futures:
-            future.result()
+            with contextlib.suppress(UnavailableError):
+                future.result()
         readers.read_all_outcomes(client, run.snapshot_ids, timeout_s)
-        read_topology_log(client, FINAL_READER, timeout_s)
+        with contextlib.suppress(UnavailableError):
+            read_topology_log(client, FINAL_READER, timeout_s)
