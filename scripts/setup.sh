@@ -42,13 +42,14 @@ unpack_executable() {
   rm -r "$download_directory"
 }
 
-# Creates the virtual environment with the pinned packages and an editable installation of tools/gridse_check.
+# Creates the virtual environment with the pinned packages and editable installations of our own two.
 install_python_packages() {
   local requirements=scripts/packages/python.txt installed_requirements=$VENV_DIRECTORY/requirements.txt
   ! cmp --silent "$requirements" "$installed_requirements" || return 0
   echo "Installing Python packages into $VENV_DIRECTORY" >&2
   /usr/bin/python3 -m venv "$VENV_DIRECTORY"
-  "$VENV_DIRECTORY/bin/pip" install --quiet --disable-pip-version-check --requirement "$requirements" --editable .
+  "$VENV_DIRECTORY/bin/pip" install --quiet --disable-pip-version-check --requirement "$requirements" \
+    --editable . --editable clients/python
   cp "$requirements" "$installed_requirements"
 }
 

@@ -23,7 +23,7 @@ Report make_report(const protocol::Publication& publication, const protocol::Est
 }  // namespace
 
 protocol::EstimateFilter parse_filter(const Request& request) {
-  return {request.get_ids("feeder"), request.get_ids("zone"), request.get_ids("bus")};
+  return {request.get_ids("feeder"), request.get_ids("zone"), request.get_ids("bus"), request.get_flag("allow_absent")};
 }
 
 std::string format_filter(const protocol::EstimateFilter& filter) {

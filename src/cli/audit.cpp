@@ -1,9 +1,7 @@
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
-#include "cli/cluster_request.h"
 #include "cli/subcommand.h"
+#include "client/cluster_client.h"
 
 namespace gridse::cli {
 namespace {
@@ -17,7 +15,7 @@ struct AuditArguments {
 
 void run_audit(const AuditArguments& arguments) {
   const std::string target = fmt::format("/v1/estimates/{}/audit", arguments.snapshot_id);
-  const auto report = nlohmann::json::parse(fetch_from_cluster(arguments.cluster_file, target, kAuditTimeout));
+  const auto report = client::ClusterClient(arguments.cluster_file, kAuditTimeout).fetch_json(target);
   if (!report.at("confirmed").get<bool>()) {
     throw std::runtime_error(
         fmt::format("snapshot {}: the recomputed results of feeders {} differ from the published ones",

@@ -1,6 +1,6 @@
 #include "api/status_text.h"
-#include "cli/cluster_request.h"
 #include "cli/subcommand.h"
+#include "client/cluster_client.h"
 
 namespace gridse::cli {
 namespace {
@@ -13,7 +13,7 @@ struct StatusArguments {
 };
 
 void print_status(const StatusArguments& arguments) {
-  const api::Json status = api::Json::parse(fetch_from_cluster(arguments.cluster_file, "/v1/status", kStatusTimeout));
+  const api::Json status = client::ClusterClient(arguments.cluster_file, kStatusTimeout).fetch_json("/v1/status");
   fmt::print("{}", arguments.prints_json ? status.dump(2) + '\n' : api::format_status_text(status));
   if (!status.at("healthy")) {
     throw CLI::RuntimeError(1);

@@ -56,6 +56,24 @@ Future<net::HttpResponse> get_zone(Services& services, const Request& request) {
   return get_view(services, request, kZoneView, {.zone_ids = {zone_id}});
 }
 
+Future<net::HttpResponse> get_snapshot_range(Services& services, const Request& request) {
+  protocol::LogFollower& log = services.reader.log;
+  const auto describe_range = [&log, period_ms = services.cluster.period.count()](const protocol::LogHeads& heads) {
+    if (!heads.commit) {
+      throw protocol::UnavailableError("the coordinators have not started the commit log yet");
+    }
+    return log.read_first_id().then(
+        [period_ms, last_id = heads.commit->record.snapshot_id()](protocol::SnapshotId first_id) {
+          return make_json_response(
+              {{"first_snapshot_id", first_id}, {"last_snapshot_id", last_id}, {"period_ms", period_ms}});
+        });
+  };
+  const protocol::Duration wait(request.find_integer("wait_ms", kWaitRangeMs).value_or(0));
+  return log.wait_for_commit(request.find_integer("after").value_or(0) + 1, wait)
+      .then([&log](std::monostate) { return log.read_heads(); })
+      .then(describe_range);
+}
+
 net::HttpResponse make_audit_response(protocol::SnapshotId snapshot_id,
                                       const std::optional<protocol::AuditReport>& report) {
   if (!report) {
@@ -90,11 +108,13 @@ void add_estimate_routes(Router& router, Services& services) {
     router.add_route({"GET",
                       view_path,
                       AccessRole::kViewer,
-                      {"feeder", "zone", "bus", "table", "wait_ms"},
+                      {"feeder", "zone", "bus", "allow_absent", "table", "wait_ms"},
                       [&services, view](const Request& request) {
                         return get_view(services, request, view, parse_filter(request));
                       }});
   };
+  router.add_route(
+      {"GET", "/v1/snapshots", AccessRole::kViewer, {"after", "wait_ms"}, bind_services(get_snapshot_range, services)});
   add_view(path, kVoltageView);
   add_view(path + "/sensors", {"sensors", make_sensor_tables});
   add_view(path + "/flows", {"flows", make_flow_tables, &protocol::EstimateLoader::add_inputs});

@@ -41,6 +41,7 @@ Future<net::HttpResponse> post_frame(Services& services, const Request& request)
 
 Future<net::HttpResponse> post_topology_change(Services& services, const Request& request) {
   protocol::TopologyChangeRequest change = parse_change_request(request.get_body(kChangeSizeLimit));
+  change.author = request.client_name;
   const Future<protocol::TopologyChangeResult> submitted;
   services.ingest->submit_topology_change(change, [submitted](const auto& result) { submitted.set_result(result); });
   return submitted.then([](const protocol::TopologyChangeResult& result) {

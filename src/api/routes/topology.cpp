@@ -135,6 +135,7 @@ Json describe_topology_record(const TopologyRecord& record) {
   Json json = {{"topology_version", record.version()}, {"effective_snapshot_id", record.effective_snapshot_id()}};
   if (!record.update_json().empty()) {
     json["request_id"] = record.request_id();
+    json["author"] = record.author();
     json["recorded_time_ms"] = record.recorded_time_ms();
     json["update"] = Json::parse(record.update_json());
   }

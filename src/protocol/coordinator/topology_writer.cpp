@@ -181,6 +181,7 @@ void TopologyWriter::plan_request(const TopologyRequest& request, const Topology
   TopologyRecord record;
   *record.mutable_model() = head.model();
   record.set_request_id(request.request_id());
+  record.set_author(request.author());
   record.set_update_json(request.update_json());
   if (request.has_effective_time_ms()) {
     record.set_effective_time_ms(request.effective_time_ms());

@@ -33,6 +33,7 @@ struct TopologyChangeRequest {
   std::optional<std::int64_t> effective_time_ms;
   // The request's `update` object, not yet validated.
   std::string update_json;
+  std::string author;
 };
 
 struct TopologyChangeResult {

@@ -33,6 +33,7 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
   TopologyRequest& message = *call.message.mutable_topology_request();
   message.set_call_id(call_id);
   message.set_request_id(request.request_id);
+  message.set_author(request.author);
   message.set_update_json(request.update_json);
   if (request.effective_time_ms) {
     message.set_effective_time_ms(*request.effective_time_ms);

@@ -110,6 +110,14 @@ Future<std::vector<CommitRecord>> LogFollower::read_commits(SnapshotId first_id,
   });
 }
 
+Future<SnapshotId> LogFollower::read_first_id() {
+  if (first_id_) {
+    return Future(*first_id_);
+  }
+  return read_commits(0, 1).then(
+      [this](const auto& records) { return first_id_.emplace(records.at(0).first_snapshot_id()); });
+}
+
 Future<TopologyRecord> LogFollower::read_topology(std::optional<TopologyVersion> version) {
   return read_heads().then([this, version](const LogHeads& heads) {
     if (!heads.topology) {

@@ -29,6 +29,11 @@ class LogFollower {
   // result is empty only if no such record exists after `wait`.
   Future<std::vector<CommitRecord>> read_commits(SnapshotId first_id, std::size_t limit, Duration wait = Duration(0));
 
+  // Ready when the followed records reach `snapshot_id`, or after `timeout`.
+  Future<std::monostate> wait_for_commit(SnapshotId snapshot_id, Duration timeout);
+  // Returns the cluster's first snapshot. The commit log must not be empty.
+  Future<SnapshotId> read_first_id();
+
   // Returns the newest version if `version` is empty. Fails with NotFoundError if the version does not exist.
   Future<TopologyRecord> read_topology(std::optional<TopologyVersion> version);
   // Returns every version from `first_version` to `last_version`, which must exist.
@@ -39,8 +44,7 @@ class LogFollower {
   void observe_commit(const CommitEntry& entry);
   void append_commit(const CommitEntry& entry);
   void fetch_next_commits();
-  // Ready when the followed records reach `snapshot_id`, or after `timeout`.
-  Future<std::monostate> wait_for_commit(SnapshotId snapshot_id, Duration timeout);
+
   Future<std::vector<CommitRecord>> read_observed_commits(SnapshotId first_id, std::size_t limit);
 
   Environment& environment_;
@@ -49,6 +53,7 @@ class LogFollower {
   std::map<SnapshotId, CommitEntry> recent_;
   // The snapshot_id of the newest record seen. It exceeds get_followed_id() while a gap is being fetched.
   SnapshotId observed_id_ = 0;
+  std::optional<SnapshotId> first_id_;
   bool is_fetching_ = false;
   // By awaited snapshot ID and sequence number.
   std::map<std::pair<SnapshotId, std::uint64_t>, Future<std::monostate>> waiters_;

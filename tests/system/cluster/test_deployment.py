@@ -4,6 +4,7 @@ import shutil
 import stat
 import tomllib
 
+import gridse
 import pytest
 import requests
 
@@ -35,6 +36,8 @@ def test_losing_and_restarting_one_machine_costs_no_snapshot(deployment):
         machines[0].start_process()
         client.wait_until_ready()
     assert client.read_estimate(expected.json()["snapshot_id"], gateway_index=1).content == expected.content
+    with gridse.Client.from_cluster_file(client.cluster_file) as tls_client:
+        assert tls_client.get_latest_estimate().snapshot_id > expected.json()["snapshot_id"]
 
 
 def test_etcd_requires_client_certificate_and_gateway_requires_https(deployment):

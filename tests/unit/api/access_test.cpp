@@ -18,6 +18,7 @@ TEST_F(AccessTest, EveryRouteRequiresItsRole) {
       {"GET", "/v1/estimates/latest/audit", {"operator", "admin"}},
       {"PUT", "/v1/alarms/settings", {"operator", "admin"}},
       {"POST", "/v1/alarms/1/acknowledgement", {"operator", "admin"}},
+      {"GET", "/v1/snapshots"},
       {"GET", "/v1/alarms"},
       {"GET", "/v1/alarms/settings"},
       {"GET", "/v1/topology/changes"},

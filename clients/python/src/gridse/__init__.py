@@ -1,0 +1,25 @@
+"""Client for the gridse state estimator."""
+
+from .client import Client
+from .errors import GridseError, NotFoundError, RequestError, UnavailableError
+from .frames import Frame, SensorTable, encode_frame
+from .results import Alarm, AlarmList, Estimate, Outcome, Skip, TopologyChange
+from .subscription import Subscription
+
+__all__ = [
+    "Alarm",
+    "AlarmList",
+    "Client",
+    "Estimate",
+    "Frame",
+    "GridseError",
+    "NotFoundError",
+    "Outcome",
+    "RequestError",
+    "SensorTable",
+    "Skip",
+    "Subscription",
+    "TopologyChange",
+    "UnavailableError",
+    "encode_frame",
+]

@@ -1,0 +1,212 @@
+"""One method per operation of the HTTP API (docs/http-api.md)."""
+
+import json
+import os
+import time
+import uuid
+from collections.abc import Collection, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Literal, Self, TypeAlias, TypedDict, Unpack, cast
+from urllib.parse import quote, urlencode
+
+import numpy as np
+import pandas as pd
+
+from .frames import Frame, encode_frame
+from .results import (
+    BINARY_MEDIA_TYPE,
+    Alarm,
+    AlarmList,
+    Estimate,
+    Outcome,
+    TopologyChange,
+    decode_outcome,
+    decode_report,
+)
+from .subscription import Subscription
+from .transport import Transport
+
+DEFAULT_PERIOD_MS = 2000
+DEFAULT_TIMEOUT_S = 10
+LONG_POLL_S = 5
+
+View: TypeAlias = Literal["voltages", "flows", "sensors", "inputs"]
+
+
+class Filters(TypedDict, total=False):
+    """A bus must match every filter that is given. `table` selects one of the view's tables."""
+
+    feeder: int | Collection[int]
+    zone: int | Collection[int]
+    bus: int | Collection[int]
+    table: str
+
+
+class Client:
+    """A thread-safe client of one cluster.
+
+    A method raises RequestError if the cluster refuses the request, and UnavailableError if no gateway completes it
+    within `timeout_s`.
+    """
+
+    def __init__(
+        self,
+        gateways: Sequence[str],
+        token: str,
+        *,
+        period_ms: int = DEFAULT_PERIOD_MS,
+        certificate_authority: str | os.PathLike[str] | None = None,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> None:
+        self.period_ms = period_ms
+        self._transport = Transport(gateways, token, certificate_authority, timeout_s)
+
+    @classmethod
+    def from_cluster_file(
+        cls, path: str | os.PathLike[str], *, token: str | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> Self:
+        """Read a cluster.json. `token` replaces the file's."""
+        cluster = json.loads(Path(path).read_bytes())
+        authority = cluster.get("certificate_authority")
+        return cls(
+            cluster["gateways"],
+            cluster["token"] if token is None else token,
+            period_ms=cluster.get("period_ms", DEFAULT_PERIOD_MS),
+            certificate_authority=authority and Path(path).parent / authority,
+            timeout_s=timeout_s,
+        )
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def wait_until_ready(self) -> None:
+        """Return when a gateway reports that a snapshot sent now would be published."""
+        self._transport.send_request("GET", "/readyz")
+
+    def wait_for_next_snapshot(self) -> int:
+        """Sleep until the next multiple of the period on this machine's clock, and return it as a snapshot ID."""
+        time_ms = time.time_ns() // 1_000_000
+        snapshot_id = (time_ms // self.period_ms + 1) * self.period_ms
+        time.sleep((snapshot_id - time_ms) / 1000)
+        return snapshot_id
+
+    def send_frame(self, snapshot_id: int, frame: Frame, stream: str = "default") -> Literal["received", "late"]:
+        """Send all that `stream` has for the snapshot to two gateways, and return the first answer."""
+        body = self._transport.send_request(
+            "POST",
+            f"/v1/snapshots/{snapshot_id}/streams/{quote(stream, safe='')}",
+            encode_frame(frame),
+            media_type="application/octet-stream",
+            copy_count=2,
+        )
+        return json.loads(body)["status"]
+
+    def get_latest_estimate(self, view: View = "voltages", **filters: Unpack[Filters]) -> Estimate:
+        """Return the newest published estimate, which is never older than one that any client has received."""
+        return cast(Estimate, self._read_outcome("latest", view, filters))
+
+    def get_outcome(
+        self, snapshot_id: int, view: View = "voltages", *, wait_s: float = 0, **filters: Unpack[Filters]
+    ) -> Outcome:
+        """Raise NotFoundError if the snapshot is still undecided after `wait_s`, which may be up to 60."""
+        return self._read_outcome(snapshot_id, view, filters, wait_s)
+
+    def subscribe(
+        self, view: View = "voltages", *, after: int | None = None, **filters: Unpack[Filters]
+    ) -> Subscription:
+        """Iterate over the outcomes after the snapshot ID `after`, by default those decided after this call."""
+        log = self._exchange_json("GET", "/v1/snapshots")
+        period_ms = log["period_ms"]
+        last_id = log["last_snapshot_id"] if after is None else max(after, log["first_snapshot_id"] - period_ms)
+
+        def wait_for_decision(after_id: int) -> int:
+            body = self._fetch_resource("/v1/snapshots", {"after": after_id}, "application/json", LONG_POLL_S)
+            return json.loads(body)["last_snapshot_id"]
+
+        def read_outcome(snapshot_id: int) -> Outcome:
+            # Switching may remove a feeder or zone for some snapshots, which must not end the subscription.
+            return self._read_outcome(snapshot_id, view, {**filters, "allow_absent": "true"})
+
+        return Subscription(last_id - last_id % period_ms, period_ms, wait_for_decision, read_outcome)
+
+    def get_history(self, bus_id: int, from_ms: int | None = None, to_ms: int | None = None) -> pd.DataFrame:
+        """Return one row per snapshot in the inclusive range, indexed by UTC time. The default is the last 300."""
+        body = self._fetch_resource(f"/v1/buses/{bus_id}/history", {"from": from_ms, "to": to_ms}, BINARY_MEDIA_TYPE)
+        _, tables = decode_report(body)
+        history = tables["history"].reset_index().astype({"snapshot_id": "int64", "topology_version": "Int64"})
+        return history.set_index(pd.to_datetime(history["snapshot_id"], unit="ms", utc=True).rename("time"))
+
+    def change_topology(
+        self, update: Mapping[str, Any], *, effective_time_ms: int | None = None, request_id: str | None = None
+    ) -> TopologyChange:
+        """Set statuses and taps. Pass a `request_id` to be able to repeat the call after an UnavailableError."""
+        request = {
+            "request_id": str(uuid.uuid4()) if request_id is None else request_id,
+            "effective_time_ms": effective_time_ms,
+            "update": update,
+        }
+        return TopologyChange.from_json(self._exchange_json("POST", "/v1/topology/changes", request))
+
+    def get_topology(self, version: int | Literal["latest"] = "latest") -> dict[str, Any]:
+        """Return the version's change, streams, feeders and zones."""
+        return self._exchange_json("GET", f"/v1/topology/{version}")
+
+    def get_network(self, version: int | Literal["latest"] = "latest") -> dict[str, Any]:
+        """Return the network under that version, as a power-grid-model input dataset."""
+        return self._exchange_json("GET", f"/v1/topology/{version}/network")
+
+    def get_alarms(self) -> AlarmList:
+        document = self._exchange_json("GET", "/v1/alarms")
+        return AlarmList.from_json(document | {"alarms": [Alarm.from_json(alarm) for alarm in document["alarms"]]})
+
+    def acknowledge_alarm(self, alarm_id: int) -> Alarm:
+        return Alarm.from_json(self._exchange_json("POST", f"/v1/alarms/{alarm_id}/acknowledgement"))
+
+    def get_alarm_settings(self) -> dict[str, Any]:
+        return self._exchange_json("GET", "/v1/alarms/settings")
+
+    def set_alarm_settings(self, settings: Mapping[str, Any]) -> dict[str, Any]:
+        """Replace the settings, and return them. An omitted member takes its default."""
+        return self._exchange_json("PUT", "/v1/alarms/settings", settings)
+
+    def get_status(self) -> dict[str, Any]:
+        return self._exchange_json("GET", "/v1/status")
+
+    def _read_outcome(
+        self, snapshot: int | str, view: View, parameters: Mapping[str, Any], wait_s: float = 0
+    ) -> Outcome:
+        path = f"/v1/estimates/{snapshot}" + ("" if view == "voltages" else f"/{view}")
+        return decode_outcome(self._fetch_resource(path, parameters, BINARY_MEDIA_TYPE, wait_s))
+
+    def _fetch_resource(self, path: str, parameters: Mapping[str, Any], media_type: str, wait_s: float = 0) -> bytes:
+        """GET `path`. With `wait_s`, this is a long poll on two gateways."""
+        query = {name: _format_parameter(value) for name, value in parameters.items() if value is not None}
+        if wait_s:
+            query["wait_ms"] = str(round(1000 * wait_s))
+        return self._transport.send_request(
+            "GET",
+            f"{path}?{urlencode(query, safe=',')}",
+            media_type=media_type,
+            copy_count=2 if wait_s else 1,
+            wait_s=wait_s,
+        )
+
+    def _exchange_json(self, method: str, path: str, document: object = None) -> dict[str, Any]:
+        body = None if document is None else json.dumps(document, default=_convert_numpy_value).encode()
+        return json.loads(self._transport.send_request(method, path, body))
+
+
+def _format_parameter(value: object) -> str:
+    return ",".join(map(str, value)) if isinstance(value, Collection) and not isinstance(value, str) else str(value)
+
+
+def _convert_numpy_value(value: object) -> object:
+    if not isinstance(value, np.generic | np.ndarray):
+        raise TypeError(f"cannot encode {value!r} as JSON")
+    return value.tolist()

@@ -1,0 +1,59 @@
+"""Encodes sensor readings as a binary frame (docs/file-formats.md)."""
+
+import struct
+from collections.abc import Mapping
+from typing import Any, TypeAlias
+
+import numpy as np
+import numpy.typing as npt
+import pandas as pd
+
+# Columns by power-grid-model attribute name, or a structured array such as power-grid-model's update data.
+SensorTable: TypeAlias = pd.DataFrame | Mapping[str, npt.ArrayLike] | npt.NDArray[np.void]
+# Tables by power-grid-model component name.
+Frame: TypeAlias = Mapping[str, SensorTable]
+
+FORMAT_VERSION = 1
+# By bit of the column mask.
+ATTRIBUTES_BY_QUANTITY = {
+    "voltage": ("u_measured", "u_angle_measured", "u_sigma"),
+    "power": ("p_measured", "q_measured", "power_sigma", "p_sigma", "q_sigma"),
+    "current": ("i_measured", "i_angle_measured", None, "i_sigma", "i_angle_sigma"),
+}
+# By sensor type.
+COMPONENTS = [f"{symmetry}_{quantity}_sensor" for quantity in ATTRIBUTES_BY_QUANTITY for symmetry in ("sym", "asym")]
+# The attributes that an asymmetric sensor has once, instead of once per phase.
+SCALAR_ATTRIBUTES = {"u_sigma", "power_sigma", "i_sigma", "i_angle_sigma"}
+
+
+def encode_frame(frame: Frame) -> bytes:
+    """Return the binary form of `frame`, in which NaN means not delivered. Raise ValueError for a malformed table."""
+    # power-grid-model's keys are enumerators.
+    blocks = [_encode_block(getattr(key, "value", key), _extract_columns(table)) for key, table in frame.items()]
+    return struct.pack("<4sII", b"GSEF", FORMAT_VERSION, len(blocks)) + b"".join(blocks)
+
+
+def _extract_columns(table: SensorTable) -> dict[str, npt.NDArray[Any]]:
+    names = table.dtype.names or () if isinstance(table, np.ndarray) else table.keys()
+    return {name: np.asarray(table[name]) for name in names}
+
+
+def _encode_block(component: str, columns: dict[str, npt.NDArray[Any]]) -> bytes:
+    if component not in COMPONENTS:
+        raise ValueError(f"unknown component {component!r}; expected one of {COMPONENTS}")
+    symmetry, quantity, _ = component.split("_")
+    bits = {name: bit for bit, name in enumerate(ATTRIBUTES_BY_QUANTITY[quantity]) if name}
+    if columns.keys() - bits.keys() != {"id"}:
+        raise ValueError(f"{component}: expected the column 'id' and any of {list(bits)}, got {list(columns)}")
+    ids = columns["id"].astype("<i4")
+    if ids.ndim != 1 or not np.array_equal(ids, columns["id"]):
+        raise ValueError(f"{component}.id: expected a sequence of 32-bit integers, got {columns['id']}")
+    names = [name for name in bits if name in columns]
+    column_mask = sum(1 << bits[name] for name in names)
+    parts = [struct.pack("<III", COMPONENTS.index(component), len(ids), column_mask), ids.tobytes()]
+    for name in names:
+        expected_shape = (len(ids), 3) if symmetry == "asym" and name not in SCALAR_ATTRIBUTES else ids.shape
+        if columns[name].shape != expected_shape:
+            raise ValueError(f"{component}.{name}: expected the shape {expected_shape}, got {columns[name].shape}")
+        parts.append(columns[name].astype("<f8").tobytes())
+    return b"".join(parts)

@@ -1,0 +1,125 @@
+"""The results of requests, and the decoder of binary columns (docs/http-api.md)."""
+
+import json
+import struct
+from dataclasses import dataclass, field, fields
+from typing import Any, Literal, Self, TypeAlias
+
+import numpy as np
+import pandas as pd
+
+from .errors import GridseError
+
+BINARY_MEDIA_TYPE = "application/vnd.gridse.columns"
+FORMAT_VERSION = 1
+PREAMBLE = struct.Struct("<4sIQ")
+
+
+@dataclass(frozen=True, eq=False)
+class _Record:
+    @classmethod
+    def from_json(cls, document: dict[str, Any]) -> Self:
+        """Ignore unknown members, which a newer gateway may add."""
+        return cls(**{member.name: document[member.name] for member in fields(cls) if member.name in document})
+
+
+@dataclass(frozen=True, eq=False)
+class Estimate(_Record):
+    """A published snapshot. Each table is indexed by `id`, and has NaN where a value is not known."""
+
+    snapshot_id: int
+    topology_version: int
+    missing_streams: list[str]
+    conflicting_streams: list[str]
+    tables: dict[str, pd.DataFrame] = field(repr=False)
+
+    @property
+    def buses(self) -> pd.DataFrame:
+        return self.tables["buses"]
+
+    @property
+    def zones(self) -> pd.DataFrame:
+        return self.tables["zones"]
+
+
+@dataclass(frozen=True)
+class Skip(_Record):
+    """A snapshot that has no estimate."""
+
+    snapshot_id: int
+    reason: str
+
+
+Outcome: TypeAlias = Estimate | Skip
+
+
+@dataclass(frozen=True)
+class TopologyChange(_Record):
+    """A durable change. `too_late_for` has the first and last published snapshot that should have reflected it."""
+
+    topology_version: int
+    effective_snapshot_id: int
+    request_id: str
+    author: str
+    too_late_for: dict[str, int] | None = None
+
+
+@dataclass(frozen=True)
+class Alarm(_Record):
+    """One feeder's violation of one kind of limit (docs/alarms.md)."""
+
+    id: int
+    kind: Literal["undervoltage", "overvoltage", "overload"]
+    feeder_id: int
+    state: Literal["active", "cleared"]
+    raised_snapshot_id: int
+    cleared_snapshot_id: int | None
+    observed_snapshot_id: int
+    element_id: int
+    value: float
+    limit: float
+    peak_value: float
+    element_count: int
+    data_missing: bool
+    suspect: bool
+    acknowledged: bool
+    acknowledged_by: str | None
+    acknowledged_time_ms: int | None
+
+
+@dataclass(frozen=True)
+class AlarmList(_Record):
+    """The alarms after `evaluated_snapshot_id`, newest first."""
+
+    evaluated_snapshot_id: int | None
+    untracked_element_count: int
+    alarms: list[Alarm]
+
+
+def decode_report(body: bytes) -> tuple[dict[str, Any], dict[str, pd.DataFrame]]:
+    """Return the metadata and the tables, each indexed by its first column."""
+    magic, version, header_size = PREAMBLE.unpack_from(body.ljust(PREAMBLE.size))
+    if (magic, version) != (b"GSEC", FORMAT_VERSION):
+        raise GridseError(f"expected a response of format GSEC version {FORMAT_VERSION}, got {magic} version {version}")
+    data_offset = PREAMBLE.size + header_size
+    header = json.loads(body[PREAMBLE.size : data_offset])
+    tables = {}
+    for table in header["tables"]:
+        columns: dict[str, Any] = {}
+        for column in table["columns"]:
+            values = np.frombuffer(body, column["dtype"], table["row_count"], data_offset + column["offset"])
+            columns[column["name"]] = _decode_labels(values, column["labels"]) if "labels" in column else values
+        tables[table["name"]] = pd.DataFrame(columns).set_index(next(iter(columns)))
+    return header["metadata"], tables
+
+
+def decode_outcome(body: bytes) -> Outcome:
+    metadata, tables = decode_report(body)
+    if metadata["status"] == "skipped":
+        return Skip.from_json(metadata)
+    return Estimate.from_json(metadata | {"tables": tables})
+
+
+def _decode_labels(codes: Any, labels: list[str]) -> Any:
+    """Return a pandas.Categorical in which the empty label is NaN."""
+    return pd.Categorical.from_codes(codes, pd.Index(labels)).set_categories(sorted(filter(None, labels)))

@@ -1,0 +1,80 @@
+#include "client/cluster_client.h"
+
+#include <map>
+
+#include "api/report/binary_report.h"
+#include "protocol/reader/read_error.h"
+
+namespace gridse::client {
+namespace {
+
+constexpr std::size_t kGatewayLimit = 3;
+constexpr std::chrono::milliseconds kHedgeDelay{500};
+
+bool is_final(const net::HttpResult& result) {
+  return result.response && result.response->status < 500 && result.response->status != 429;
+}
+
+std::string describe_problem(const net::HttpResponse& response) {
+  const api::Json problem = api::Json::parse(*response.body, nullptr, /*allow_exceptions=*/false);
+  return fmt::format("{} (status {})", problem.is_object() ? problem.value("detail", "") : *response.body,
+                     response.status);
+}
+
+}  // namespace
+
+ClusterClient::ClusterClient(const std::filesystem::path& cluster_file, net::Duration timeout)
+    : access_(synthetic::load_cluster_access(cluster_file)), timeout_(timeout) {
+  access_.gateway_urls.resize(std::min(access_.gateway_urls.size(), kGatewayLimit));
+  const net::HttpClientOptions options{.tls = {.authority = access_.certificate_authority}};
+  for (const std::string& url : access_.gateway_urls) {
+    gateways_.push_back(std::make_unique<net::HttpClient>(loop_, url, options));
+  }
+}
+
+std::string ClusterClient::fetch_body(const std::string& target, std::string_view media_type) {
+  const net::HttpRequest request{
+      .target = target, .headers = {{"Authorization", "Bearer " + access_.token}, {"Accept", std::string(media_type)}}};
+  std::map<std::size_t, net::HttpClient::RequestId> request_ids;  // by gateway
+  std::optional<net::HttpResponse> response;
+  std::vector<std::string> errors;
+  net::Timer hedge_timer(loop_);
+  const std::function<void()> send_next_request = [&] {
+    if (request_ids.size() == gateways_.size()) {
+      return;
+    }
+    const std::size_t gateway = (preferred_gateway_ + request_ids.size()) % gateways_.size();
+    hedge_timer.start(kHedgeDelay, send_next_request);
+    request_ids[gateway] = gateways_[gateway]->send_request(request, timeout_, [&, gateway](net::HttpResult result) {
+      if (is_final(result)) {
+        response = std::move(result.response);
+        preferred_gateway_ = gateway;
+      } else {
+        errors.push_back(fmt::format("{}: {}", access_.gateway_urls[gateway],
+                                     result.response ? describe_problem(*result.response) : result.error));
+        send_next_request();
+      }
+      loop_.stop();
+    });
+  };
+  send_next_request();
+  while (!response && errors.size() < gateways_.size()) {
+    loop_.run();
+  }
+  for (const auto& [gateway, request_id] : request_ids) {
+    gateways_[gateway]->cancel_request(request_id);
+  }
+  if (!response) {
+    throw protocol::UnavailableError(fmt::format("GET {} failed:\n  {}", target, fmt::join(errors, "\n  ")));
+  }
+  if (response->status != 200) {
+    throw RefusalError(response->status, describe_problem(*response));
+  }
+  return *response->body;
+}
+
+api::Report ClusterClient::fetch_report(const std::string& target) {
+  return api::decode_binary_report(fetch_body(target, api::kBinaryMediaType));
+}
+
+}  // namespace gridse::client

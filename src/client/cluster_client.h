@@ -1,0 +1,36 @@
+#pragma once
+
+// Blocking reads from the gateways of a cluster.json, for the command line.
+
+#include <filesystem>
+#include <vector>
+
+#include "api/http/response.h"
+#include "net/http_client.h"
+#include "synthetic/replay/cluster_file.h"
+
+namespace gridse::client {
+
+// A gateway answered with a 4xx status other than 429, so every gateway would.
+using RefusalError = api::HttpError;
+
+class ClusterClient {
+ public:
+  // `timeout` applies to each request to one gateway. Throws InputError for an invalid file.
+  explicit ClusterClient(const std::filesystem::path& cluster_file, net::Duration timeout = std::chrono::seconds(30));
+
+  // Returns the body of GET `target`. Asks the gateway that answered last, and the next one whenever a request fails
+  // or is slow. Throws RefusalError, or protocol::UnavailableError when each gateway has failed once.
+  std::string fetch_body(const std::string& target, std::string_view media_type = api::kJsonMediaType);
+  api::Json fetch_json(const std::string& target) { return api::Json::parse(fetch_body(target)); }
+  api::Report fetch_report(const std::string& target);
+
+ private:
+  synthetic::ClusterAccess access_;
+  net::Duration timeout_;
+  net::EventLoop loop_;
+  std::vector<std::unique_ptr<net::HttpClient>> gateways_;
+  std::size_t preferred_gateway_ = 0;
+};
+
+}  // namespace gridse::client

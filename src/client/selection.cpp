@@ -1,0 +1,38 @@
+#include "client/selection.h"
+
+#include <fmt/chrono.h>
+
+#include <ctime>
+
+#include "api/http/request.h"
+#include "common/input_error.h"
+
+namespace gridse::client {
+
+std::string Selection::format_parameters() const {
+  const auto format_ids = [](std::string_view name, const std::vector<Id>& ids) {
+    return ids.empty() ? "" : fmt::format("&{}={}", name, fmt::join(ids, ","));
+  };
+  return "allow_absent=true" + format_ids("feeder", feeder_ids) + format_ids("zone", zone_ids) +
+         format_ids("bus", bus_ids);
+}
+
+std::int64_t parse_time_ms(const std::string& text) {
+  if (text.find_first_not_of("0123456789") == std::string::npos) {
+    return api::parse_integer("time", text);
+  }
+  std::tm fields{};
+  const char* end = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S%z", &fields);
+  std::tm normalized = fields;
+  const std::int64_t time_s = timegm(&normalized) - fields.tm_gmtoff;
+  if (end == nullptr || *end != '\0' || normalized.tm_mday != fields.tm_mday || time_s < 0) {
+    throw InputError("time: expected Unix milliseconds, or a time such as 2027-01-08T04:30:00Z, got {:?}", text);
+  }
+  return 1000 * time_s;
+}
+
+std::string format_time(std::int64_t time_ms) {
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::time_t{time_ms / 1000}), time_ms % 1000);
+}
+
+}  // namespace gridse::client

@@ -1,0 +1,80 @@
+"""`gridse watch` and `gridse export`."""
+
+import io
+import itertools
+import json
+import signal
+
+import gridse
+import numpy as np
+import pandas as pd
+from power_grid_model import CalculationType
+from power_grid_model.utils import json_deserialize_from_file
+from power_grid_model.validation import assert_valid_input_data
+
+from .harness import TIMEOUT_S, wait_until
+
+PERIOD_MS = 1000
+
+
+def check_csv(run_command, outcomes, tmp_path):
+    time_range = ("--from", 0, "--to", outcomes[-1].snapshot_id)
+    result = run_command("export", *time_range, "--output", tmp_path / "buses.csv")
+    assert f"{len(outcomes)} of {len(outcomes)} snapshots" in result.stderr
+    groups = pd.read_csv(tmp_path / "buses.csv", float_precision="round_trip").groupby("snapshot_id", sort=False)
+    for (snapshot_id, rows), outcome in zip(groups, outcomes, strict=True):
+        assert snapshot_id == outcome.snapshot_id
+        if isinstance(outcome, gridse.Skip):
+            assert list(rows.status) == ["skipped"]
+        else:
+            np.testing.assert_array_equal(rows.u_pu, outcome.buses.u_pu)
+            feeder_id = outcome.zones.feeder_id.iloc[0]
+    result = run_command("export", *time_range, "--table", "zones", "--feeder", feeder_id, "--output", "-")
+    assert set(pd.read_csv(io.StringIO(result.stdout)).feeder_id.dropna()) == {feeder_id}
+
+
+def check_case(run_gridse, case_directory):
+    """The case must be valid for PGM, and its inputs must reproduce its outputs."""
+    input_file = case_directory / "input.json"
+    assert_valid_input_data(json_deserialize_from_file(input_file), CalculationType.state_estimation)
+    run_gridse("estimate", input_file, "--output", case_directory / "recomputed.json")
+    recomputed = pd.DataFrame(json.loads((case_directory / "recomputed.json").read_text())["data"]["node"])
+    published = json_deserialize_from_file(case_directory / "sym_output.json")["node"]
+    np.testing.assert_allclose(recomputed.set_index("id").u_pu[published["id"]], published["u_pu"], rtol=0, atol=1e-5)
+
+
+def test_commands_work_while_a_gateway_is_paused(start_cluster, run_gridse, tmp_path):
+    cluster = start_cluster("--period-ms", PERIOD_MS)
+    client = gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=TIMEOUT_S)
+
+    def run_command(name, *arguments, **options):
+        return run_gridse(name, "--cluster", cluster.cluster_file, *arguments, **options)
+
+    client.set_alarm_settings({"delay_ms": 0, "loading_limit": 0.1})
+    with cluster.start_replay("--switch-every", 2):
+        wait_until(lambda: client.get_alarms().alarms, "an alarm is raised")
+        wait_until(lambda: client.get_latest_estimate().topology_version > 1, "a switch has changed")
+    last_id = next(outcome.snapshot_id for outcome in client.subscribe() if isinstance(outcome, gridse.Skip))
+    outcomes = list(itertools.takewhile(lambda outcome: outcome.snapshot_id <= last_id, client.subscribe(after=0)))
+    cluster.signal_node("gateway-0", signal.SIGSTOP)
+
+    lines = run_command("watch", "--after", 0, "--snapshots", len(outcomes)).stdout.splitlines()
+    for line, outcome in zip(lines, outcomes, strict=True):
+        assert f" {outcome.snapshot_id} " in line
+        assert (outcome.reason if isinstance(outcome, gridse.Skip) else f"{outcome.buses.u_pu.max():.4f} pu") in line
+    assert "active: overload on feeder" in run_command("watch", "--snapshots", 2).stdout
+
+    check_csv(run_command, outcomes, tmp_path)
+    run_command("export", "--snapshot", "latest", "--output", tmp_path / "case")
+    check_case(run_gridse, tmp_path / "case")
+
+    for arguments, message in [
+        (("--snapshot", last_id), "was skipped"),
+        (("--from", "2020-01-01T00:00:00Z", "--to", "2020-01-02T00:00:00Z"), "no snapshot between"),
+        (("--from", "yesterday"), 'got "yesterday"'),
+        (("--from", 0, "--bus", 0), "bus 0 does not exist"),
+    ]:
+        result = run_command("export", *arguments, "--output", tmp_path / "refused", check=False)
+        assert result.returncode != 0
+        assert message in result.stderr
+        assert not (tmp_path / "refused").exists()
