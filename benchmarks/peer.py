@@ -35,6 +35,8 @@ from gridse_check.reference.dataset import (
 )
 
 REPEATED_SNAPSHOT_COUNT = 6
+# With PGM's default of 20, iterative_linear does not converge on the Cuvara preset.
+PGM_MAX_ITERATIONS = 200
 
 
 class Solution(NamedTuple):
@@ -57,7 +59,10 @@ def solve_with_pgm(method: CalculationMethod, directory: Path, snapshot_count: i
         model.update(update_data=get_dataset_scenario(updates, index))
         start_s = time.perf_counter()
         output = model.calculate_state_estimation(
-            calculation_method=method, threading=-1, output_component_types=[ComponentType.node]
+            calculation_method=method,
+            max_iterations=PGM_MAX_ITERATIONS,
+            threading=-1,
+            output_component_types=[ComponentType.node],
         )
         yield Solution(1000 * (time.perf_counter() - start_s), output[ComponentType.node]["u_pu"])
 
