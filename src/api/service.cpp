@@ -19,6 +19,7 @@ class RoutedService final : public Service {
     add_status_routes(router_, services_);
     add_telemetry_routes(router_, services_);
     add_topology_routes(router_, services_);
+    add_console_routes(router_);
   }
 
   void start() override {

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -195,6 +196,13 @@ void resume_cluster(const LocalClusterOptions& options, const std::optional<std:
   }
 }
 
+// Only a terminal gets the token, since redirected output is usually a log. A browser does not send the fragment.
+void print_console_address(const ClusterConfig& config) {
+  const std::string url = config.get_urls(NodeRole::kGateway, &NodeConfig::http_port).front();
+  fmt::print("Console: {}/{}\n", url, isatty(STDOUT_FILENO) == 1 ? "#token=" + config.token : "");
+  std::ignore = std::fflush(stdout);
+}
+
 }  // namespace
 
 void run_local_cluster(const LocalClusterOptions& options) {
@@ -218,6 +226,7 @@ void run_local_cluster(const LocalClusterOptions& options) {
   Supervisor supervisor(loop, directory, config.nodes,
                         std::bind_front(&ClientFileWriter::set_process_ids, &client_file));
   spdlog::info("started {} nodes; the access token is in {}", config.nodes.size(), client_path.string());
+  print_console_address(config);
   std::list<ReadinessReporter> reporters;
   for (const std::string& url : config.get_urls(NodeRole::kGateway, &NodeConfig::http_port)) {
     reporters.emplace_back(loop, url, config.tls.value_or(net::TlsFiles{}));

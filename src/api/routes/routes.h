@@ -50,5 +50,6 @@ void add_history_routes(Router& router, Services& services);
 void add_status_routes(Router& router, Services& services);
 void add_telemetry_routes(Router& router, Services& services);
 void add_topology_routes(Router& router, Services& services);
+void add_console_routes(Router& router);
 
 }  // namespace gridse::api

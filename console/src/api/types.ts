@@ -1,0 +1,103 @@
+// The parts of the API's documents (docs/openapi.yaml) that the console reads.
+
+export type BusStatus = "estimated" | "magnitude_only" | "unobservable" | "stale" | "deenergized";
+
+/** Ascending by ID. */
+export interface BusTable {
+  id: Int32Array;
+  status: BusStatus[];
+  u_pu: Float64Array;
+  u_angle: Float64Array;
+  u_sigma_pu: Float64Array;
+  reason: string[];
+}
+
+export interface ZoneTable {
+  id: Int32Array;
+  feeder_id: Int32Array;
+  status: ("fresh" | "stale" | "unobservable" | "deenergized")[];
+  last_fresh_snapshot_id: Float64Array;
+  suspect: Uint8Array;
+  suspect_reason: string[];
+  suspect_element_id: Float64Array;
+  border_disagreement_sigma: Float64Array;
+}
+
+export interface Estimate {
+  status: "published";
+  snapshot_id: number;
+  topology_version: number;
+  missing_streams: string[];
+  buses: BusTable & { zone_id: Int32Array };
+  zones: ZoneTable;
+}
+
+export interface Skip {
+  status: "skipped";
+  snapshot_id: number;
+  reason: string;
+}
+
+export interface ZoneReport {
+  buses: BusTable & { owned: Uint8Array; border: Uint8Array };
+}
+
+export interface RejectedReading {
+  id: number;
+  quantity: string;
+  measured: number;
+  expected: number | null;
+  normalized_residual: number | null;
+}
+
+export interface BusHistory {
+  history: { snapshot_id: Float64Array; u_pu: Float64Array; u_sigma_pu: Float64Array };
+}
+
+/** A power-grid-model element in object form, or an update of one. */
+export type Attributes = Record<string, number>;
+
+/** Element updates by component name. */
+export type Update = Record<string, Attributes[]>;
+
+export interface TopologyChange {
+  topology_version: number;
+  effective_snapshot_id: number;
+  update: Update;
+}
+
+/** A power-grid-model input dataset in compact form. */
+export interface NetworkDataset {
+  attributes: Record<string, string[]>;
+  data: Record<string, number[][]>;
+  gridse: {
+    names?: Record<number, string>;
+    coordinates?: Record<number, [number, number]>;
+    excluded_sensors?: number[];
+  };
+}
+
+export interface NodeStatus {
+  name: string;
+  role: string;
+  machine: string;
+  reachable: boolean;
+  feeder_ids?: number[];
+  store?: { available_bytes: number };
+}
+
+export interface ClusterStatus {
+  healthy: boolean;
+  problems: string[];
+  period_ms: number;
+  redundancy: { etcd_quorum: boolean; workers_per_feeder?: number; synchronized_store_count: number };
+  nodes: NodeStatus[];
+}
+
+export interface Alarm {
+  id: number; kind: "undervoltage" | "overvoltage" | "overload"; state: "active" | "cleared"; feeder_id: number;
+  raised_snapshot_id: number; cleared_snapshot_id: number | null; element_id: number; element_count: number;
+  value: number; limit: number; data_missing: boolean; suspect: boolean; acknowledged: boolean; acknowledged_by: string | null;
+}
+
+export interface AlarmList { evaluated_snapshot_id: number | null; untracked_element_count: number; alarms: Alarm[] }

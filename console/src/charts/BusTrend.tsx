@@ -1,0 +1,81 @@
+import { useRef, useState } from "preact/hooks";
+import { getColumns } from "../api/columns";
+import type { BusHistory } from "../api/types";
+import { getBusName } from "../grid/network";
+import { type BusProps, Placeholder, Section } from "../shell/widgets";
+import { newestOutcome, periodMs } from "../state/live";
+import { useResource } from "../state/resource";
+import { pausedId } from "../state/selection";
+import { BandChart } from "./BandChart";
+
+const SNAPSHOT_COUNTS = [150, 450, 1800];
+
+interface Sample {
+  snapshotId: number;
+  voltage: number;
+  sigma: number;
+}
+
+interface Trend {
+  busId: number;
+  fromId: number;
+  samples: Sample[];
+}
+
+/** Requests only the snapshots after those that `previous` has of the range. */
+async function loadTrend(busId: number, fromId: number, toId: number, previous?: Trend): Promise<Trend> {
+  const isReusable = previous?.busId === busId && previous.fromId <= fromId;
+  const samples = isReusable
+    ? previous.samples.filter(({ snapshotId }) => snapshotId >= fromId && snapshotId <= toId)
+    : [];
+  const firstMissingId = samples.length > 0 ? samples[samples.length - 1].snapshotId + periodMs.value : fromId;
+  if (firstMissingId <= toId) {
+    const { history } = await getColumns<BusHistory>(`buses/${busId}/history?from=${firstMissingId}&to=${toId}`);
+    for (const [row, snapshotId] of history.snapshot_id.entries()) {
+      samples.push({ snapshotId, voltage: history.u_pu[row], sigma: history.u_sigma_pu[row] });
+    }
+  }
+  return { busId, fromId, samples };
+}
+
+export function BusTrend({ model, snapshot, bus }: BusProps) {
+  const [snapshotCount, setSnapshotCount] = useState(SNAPSHOT_COUNTS[0]);
+  const previous = useRef<Trend>();
+  const busId = model.buses[bus].id;
+  const toId = pausedId.value ?? (newestOutcome.value ?? snapshot).snapshot_id;
+  const fromId = toId - snapshotCount * periodMs.value;
+  const trend = useResource(() => loadTrend(busId, fromId, toId, previous.current), `${busId}/${snapshotCount}`, toId);
+  previous.current = trend.value;
+  const samples = trend.value?.samples;
+
+  const note = (
+    <>
+      {getBusName(model, bus)}
+      <select
+        aria-label="Trend duration"
+        value={snapshotCount}
+        onChange={(event) => setSnapshotCount(Number(event.currentTarget.value))}
+      >
+        {SNAPSHOT_COUNTS.map((count) => (
+          <option key={count} value={count}>
+            {(count * periodMs.value) / 60_000} min
+          </option>
+        ))}
+      </select>
+    </>
+  );
+  return (
+    <Section title="Trend" note={note}>
+      {samples ? (
+        <BandChart
+          xLabel="Time"
+          x={samples.map(({ snapshotId }) => snapshotId)}
+          voltages={samples.map(({ voltage }) => voltage)}
+          sigmas={samples.map(({ sigma }) => sigma)}
+        />
+      ) : (
+        <Placeholder error={trend.error} />
+      )}
+    </Section>
+  );
+}

@@ -1,0 +1,43 @@
+import { max, range } from "d3-array";
+import { formatCount } from "../format";
+import { buildFeederForest, type TreeNode } from "../grid/forest";
+import { getFeederName } from "../grid/network";
+import { getCondition, getFeederId, hasVoltage } from "../grid/snapshot";
+import { type BusProps, ConditionLabel, Section } from "../shell/widgets";
+import { displayedTopology } from "../state/selection";
+import { BandChart } from "./BandChart";
+
+/** The voltages from the feeder's head to `bus`, in front of the feeder's other branches. */
+export function FeederProfile({ model, snapshot, bus }: BusProps) {
+  const feederId = getFeederId(snapshot, bus);
+  const members = model.supplyOrder.filter((member) => getFeederId(snapshot, member) === feederId);
+  const forest = buildFeederForest(model, displayedTopology.value, feederId, new Set(members));
+  const nodes = [...forest.values()];
+  const path: TreeNode[] = [];
+  for (let node = forest.get(bus); node; node = node.parent) path.unshift(node);
+
+  const getVoltage = (node: TreeNode) => (hasVoltage(snapshot, node.bus) ? snapshot.buses.u_pu[node.bus] : Number.NaN);
+  const backgroundLines = nodes
+    .map((node) => [node.parent ?? node, node].map((end): [number, number] => [end.depth, getVoltage(end)]))
+    .filter((line) => line.flat().every(Number.isFinite));
+  const conditions = new Set(members.flatMap((member) => getCondition(snapshot, member) ?? []));
+  const note = (
+    <>
+      {getFeederName(model, feederId)} · {formatCount(members.length, "bus", "buses")}
+      {[...conditions].map((condition) => (
+        <ConditionLabel key={condition} condition={condition} />
+      ))}
+    </>
+  );
+  return (
+    <Section title="Feeder profile" note={note}>
+      <BandChart
+        xLabel="Branches from the head"
+        x={range((max(nodes, ({ depth }) => depth) || 1) + 1)}
+        voltages={path.map(getVoltage)}
+        sigmas={path.map((node) => snapshot.buses.u_sigma_pu[node.bus])}
+        backgroundLines={backgroundLines}
+      />
+    </Section>
+  );
+}

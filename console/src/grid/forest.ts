@@ -1,0 +1,56 @@
+// Breadth-first spanning forests of buses.
+
+import { range } from "d3-array";
+import { listNeighbors, type Network } from "./network";
+import type { Topology } from "./topology";
+
+export interface TreeNode {
+  bus: number;
+  depth: number;
+  parent?: TreeNode;
+}
+
+/** Tree nodes by bus. A parent precedes its children. */
+export type Forest = Map<number, TreeNode>;
+
+/** Adds those `roots` that `forest` lacks, and every new bus that is reachable from them. */
+export function extendForest(forest: Forest, roots: number[], getNeighbors: (bus: number) => number[]): Forest {
+  const queue: TreeNode[] = [];
+  const addBus = (bus: number, parent?: TreeNode) => {
+    if (forest.has(bus)) return;
+    const node = { bus, parent, depth: parent ? parent.depth + 1 : 0 };
+    forest.set(bus, node);
+    queue.push(node);
+  };
+  for (const root of roots) addBus(root);
+  for (const node of queue) {
+    for (const neighbor of getNeighbors(node.bus)) addBus(neighbor, node);
+  }
+  return forest;
+}
+
+/** Spans all buses along closed branches: first from the sources, then each island without a source. */
+export function buildSupplyForest(network: Network, topology: Topology): Forest {
+  const buses = range(network.buses.length);
+  const getNeighbors = (bus: number) => listNeighbors(network, bus, (branch) => topology.isInService(branch));
+  const sources = buses.filter((bus) => network.elementsByBus[bus].some(({ component }) => component === "source"));
+  const forest = extendForest(new Map(), sources, getNeighbors);
+  for (const bus of buses) extendForest(forest, [bus], getNeighbors);
+  return forest;
+}
+
+/** Spans `members`, which are in supply order, along closed branches from the feeder's head. */
+export function buildFeederForest(
+  network: Network,
+  topology: Topology,
+  feederId: number,
+  members: Set<number>,
+): Forest {
+  const isMember = (bus: number) => members.has(bus);
+  const getNeighbors = (bus: number) =>
+    listNeighbors(network, bus, (branch) => topology.isInService(branch)).filter(isMember);
+  const head = network.hasFixedFeeders ? undefined : network.elements.get(feederId);
+  const forest: Forest = new Map();
+  for (const root of [...(head?.buses.filter(isMember) ?? []), ...members]) extendForest(forest, [root], getNeighbors);
+  return forest;
+}

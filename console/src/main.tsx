@@ -1,0 +1,18 @@
+import "uplot/dist/uPlot.min.css";
+import "./styles/base.css";
+import "./styles/layout.css";
+import "./styles/map.css";
+import "./styles/widgets.css";
+import { render } from "preact";
+import { hasToken, importFragmentToken } from "./api/client";
+import { App } from "./shell/App";
+import { startSession } from "./state/session";
+
+// Opening a sign-in link in a tab that already shows the console changes only the fragment.
+addEventListener("hashchange", () => {
+  if (importFragmentToken()) location.reload();
+});
+
+importFragmentToken();
+if (hasToken()) void startSession();
+render(<App />, document.body);

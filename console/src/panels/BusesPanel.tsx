@@ -1,0 +1,44 @@
+import { groups } from "d3-array";
+import { useState } from "preact/hooks";
+import { formatPerUnit, formatQuantity } from "../format";
+import { getFeederId } from "../grid/snapshot";
+import { BusVoltage, type Column, ElementLink, Section, type SnapshotProps, Table } from "../shell/widgets";
+import { busesByVoltage } from "../state/selection";
+
+export function BusesPanel({ model, snapshot }: SnapshotProps) {
+  const [isOnePerFeeder, setOnePerFeeder] = useState(true);
+  const { stale, unobservable } = snapshot.busesByCondition;
+  const rankings = {
+    "Without a value": [...stale, ...unobservable],
+    "Lowest voltages": busesByVoltage.value,
+    "Highest voltages": busesByVoltage.value.toReversed(),
+  };
+  const selectRows = (buses: number[]) =>
+    isOnePerFeeder ? groups(buses, (bus) => getFeederId(snapshot, bus)).map(([, members]) => members[0]) : buses;
+  const columns: Column<number>[] = [
+    { title: "Bus", renderCell: (bus) => <ElementLink model={model} id={model.buses[bus].id} /> },
+    {
+      title: "Rated",
+      isRightAligned: true,
+      renderCell: (bus) => formatQuantity(model.buses[bus].attributes.u_rated, "V"),
+    },
+    { title: "Voltage, pu", isRightAligned: true, renderCell: (bus) => <BusVoltage snapshot={snapshot} bus={bus} /> },
+    { title: "Sigma", isRightAligned: true, renderCell: (bus) => formatPerUnit(snapshot.buses.u_sigma_pu[bus]) },
+  ];
+  return (
+    <>
+      <label class="message">
+        <input type="checkbox" checked={isOnePerFeeder} onChange={() => setOnePerFeeder(!isOnePerFeeder)} /> Only the
+        worst bus of each feeder
+      </label>
+      {Object.entries(rankings).map(
+        ([title, buses]) =>
+          buses.length > 0 && (
+            <Section key={title} title={title}>
+              <Table rows={selectRows(buses)} columns={columns} getKey={(bus) => bus} initialRowCount={10} />
+            </Section>
+          ),
+      )}
+    </>
+  );
+}

@@ -1,0 +1,51 @@
+import type { NodeStatus } from "../api/types";
+import { formatCount, formatQuantity } from "../format";
+import { type Column, Placeholder, Properties, Section, Table } from "../shell/widgets";
+import { clusterStatus } from "../state/session";
+
+function describeUsage({ feeder_ids, store }: NodeStatus): string {
+  if (store) return `${formatQuantity(store.available_bytes, "B")} free`;
+  return feeder_ids ? formatCount(feeder_ids.length, "feeder") : "";
+}
+
+const NODE_COLUMNS: Column<NodeStatus>[] = [
+  { title: "Node", renderCell: (node) => node.name },
+  { title: "Machine", renderCell: (node) => <span class="muted">{node.machine}</span> },
+  { title: "Usage", isRightAligned: true, renderCell: describeUsage },
+  {
+    title: "State",
+    isRightAligned: true,
+    renderCell: (node) => (node.reachable ? "Up" : <strong class="badge">Unreachable</strong>),
+  },
+];
+
+export function ClusterPanel() {
+  const { value: status, error } = clusterStatus.value;
+  if (!status) return <Placeholder error={error} />;
+  const { redundancy } = status;
+  const nodes = status.nodes.toSorted((a, b) => Number(a.reachable) - Number(b.reachable));
+  return (
+    <>
+      <Section
+        title="Cluster health"
+        note={status.healthy ? "Healthy" : formatCount(status.problems.length, "problem")}
+      >
+        {status.problems.map((problem) => (
+          <p key={problem} class="message error">
+            {problem}
+          </p>
+        ))}
+        <Properties
+          values={{
+            "Consensus quorum": redundancy.etcd_quorum ? "Yes" : "No",
+            "Fewest workers of a feeder": String(redundancy.workers_per_feeder ?? "Unknown"),
+            "Synchronized stores": String(redundancy.synchronized_store_count),
+          }}
+        />
+      </Section>
+      <Section title="Nodes">
+        <Table rows={nodes} columns={NODE_COLUMNS} getKey={({ name }) => name} initialRowCount={30} />
+      </Section>
+    </>
+  );
+}

@@ -1,0 +1,143 @@
+import { sort } from "d3-array";
+import { useMemo } from "preact/hooks";
+import type { Attributes } from "../api/types";
+import { formatTime } from "../format";
+import { type Element, getBusName, getElementName, getStatusKeys, isSensor } from "../grid/network";
+import { type Column, ElementLink, Section, Table } from "../shell/widgets";
+import { newestTopology, selectedBus } from "../state/selection";
+import type { Model } from "../state/session";
+import { ChangeButton } from "./ChangeDialog";
+
+const EFFECT = "This records the state in the estimator's model. It does not operate field equipment.";
+const RECENT_CHANGE_COUNT = 100;
+
+function describeStatuses(statuses: number[]): string {
+  if (statuses.every(Boolean)) return "Closed";
+  return statuses.some(Boolean) ? "Partly open" : "Open";
+}
+
+function describeUpdate(element: Element, update: Attributes): string {
+  if (isSensor(element)) return update.status ? "Restored" : "Excluded";
+  const givenKeys = getStatusKeys(element).filter((key) => Number.isFinite(update[key]));
+  const parts =
+    givenKeys.length === element.buses.length
+      ? [describeStatuses(givenKeys.map((key) => update[key]))]
+      : givenKeys.map((key) => `${describeStatuses([update[key]])} (${key})`);
+  if (Number.isFinite(update.tap_pos)) parts.push(`Tap ${update.tap_pos}`);
+  return parts.join(", ");
+}
+
+function TapControl({ model, element }: { model: Model; element: Element }) {
+  const { tap_min, tap_max, tap_nom } = element.attributes;
+  if (tap_min === tap_max) return null;
+  const position = newestTopology.value.getAttribute(element, "tap_pos") ?? tap_nom ?? 0;
+  const targets = [position - 1, position + 1].filter(
+    (target) => target >= Math.min(tap_min, tap_max) && target <= Math.max(tap_min, tap_max),
+  );
+  return (
+    <div class="detail tap">
+      Tap {position}
+      {targets.map((target) => (
+        <ChangeButton
+          key={target}
+          model={model}
+          element={element}
+          action={`Set tap ${target}`}
+          attributes={{ tap_pos: target }}
+          effect={EFFECT}
+        />
+      ))}
+    </div>
+  );
+}
+
+function SwitchTable({ model, elements, rowCount }: { model: Model; elements: Element[]; rowCount: number }) {
+  const topology = newestTopology.value;
+  const getStatuses = (element: Element) => getStatusKeys(element).map((key) => topology.getAttribute(element, key));
+  const renderName = (element: Element) => (
+    <>
+      <ElementLink model={model} id={element.id} />
+      <div class="detail">{element.buses.map((bus) => getBusName(model, bus)).join(" – ")}</div>
+      <TapControl model={model} element={element} />
+    </>
+  );
+  const renderButton = (element: Element) => {
+    const isClosed = topology.isInService(element);
+    const attributes = Object.fromEntries(getStatusKeys(element).map((key) => [key, Number(!isClosed)]));
+    return (
+      <ChangeButton
+        model={model}
+        element={element}
+        action={isClosed ? "Set open" : "Set closed"}
+        attributes={attributes}
+        effect={EFFECT}
+      />
+    );
+  };
+  const columns: Column<Element>[] = [
+    { title: "Element", renderCell: renderName },
+    { title: "State", isRightAligned: true, renderCell: (element) => describeStatuses(getStatuses(element)) },
+    { title: "", isRightAligned: true, renderCell: renderButton },
+  ];
+  return <Table rows={elements} columns={columns} getKey={({ id }) => id} initialRowCount={rowCount} />;
+}
+
+function RecentChanges({ model }: { model: Model }) {
+  const rows = newestTopology.value.changes
+    .slice(-RECENT_CHANGE_COUNT)
+    .reverse()
+    .flatMap((change) =>
+      Object.values(change.update)
+        .flat()
+        .map((update) => ({ change, update })),
+    );
+  return (
+    <Section title="Recent changes">
+      <Table
+        rows={rows}
+        getKey={({ change, update }) => `${change.topology_version}/${update.id}`}
+        columns={[
+          { title: "Version", renderCell: ({ change }) => change.topology_version },
+          { title: "From", isRightAligned: true, renderCell: ({ change }) => formatTime(change.effective_snapshot_id) },
+          { title: "Element", renderCell: ({ update }) => <ElementLink model={model} id={update.id} /> },
+          {
+            title: "Change",
+            isRightAligned: true,
+            renderCell: ({ update }) => describeUpdate(model.elements.get(update.id) as Element, update),
+          },
+        ]}
+      />
+    </Section>
+  );
+}
+
+export function SwitchingPanel({ model }: { model: Model }) {
+  const topology = newestTopology.value;
+  const bus = selectedBus.value;
+  const openBranches = useMemo(
+    () =>
+      sort(
+        model.branches.filter((branch) => !topology.isInService(branch)),
+        ({ id }) => getElementName(model, id),
+      ),
+    [model, topology],
+  );
+  return (
+    <>
+      <p class="message">States under the newest topology, version {topology.changes.length + 1}</p>
+      {bus !== undefined && (
+        <Section title="Switches at the selected bus" note={getBusName(model, bus)}>
+          <SwitchTable
+            model={model}
+            elements={model.elementsByBus[bus].filter((element) => !isSensor(element))}
+            rowCount={100}
+          />
+        </Section>
+      )}
+      <Section title="Open branches">
+        <SwitchTable model={model} elements={openBranches} rowCount={5} />
+      </Section>
+      <RecentChanges model={model} />
+    </>
+  );
+}

@@ -1,0 +1,57 @@
+import { useSignalEffect } from "@preact/signals";
+import { BusTrend } from "../charts/BusTrend";
+import { FeederProfile } from "../charts/FeederProfile";
+import { NetworkMap } from "../map/NetworkMap";
+import { ChangeDialog } from "../panels/ChangeDialog";
+import { SidePanel } from "../panels/SidePanel";
+import { busesByVoltage, displayedSnapshot, displayMode, selectedBus } from "../state/selection";
+import { type Model, session } from "../state/session";
+import { Banner } from "./Banner";
+import { Header } from "./Header";
+import { SignIn } from "./SignIn";
+import { Summary } from "./Summary";
+import { Timeline } from "./Timeline";
+
+function Charts({ model }: { model: Model }) {
+  const snapshot = displayedSnapshot.value;
+  const bus = selectedBus.value;
+  return (
+    <div class="charts">
+      {snapshot && bus !== undefined && (
+        <>
+          <FeederProfile model={model} snapshot={snapshot} bus={bus} />
+          <BusTrend model={model} snapshot={snapshot} bus={bus} />
+        </>
+      )}
+    </div>
+  );
+}
+
+function Console({ model }: { model: Model }) {
+  useSignalEffect(() => {
+    selectedBus.value ??= busesByVoltage.value[0];
+  });
+  return (
+    <div class="console" data-mode={displayMode.value}>
+      <Header model={model} />
+      <Banner />
+      <main>
+        <Summary />
+        <NetworkMap model={model} />
+        <Charts model={model} />
+        <SidePanel model={model} />
+      </main>
+      <Timeline />
+      <ChangeDialog />
+    </div>
+  );
+}
+
+export function App() {
+  const state = session.value;
+  return state.phase === "ready" ? (
+    <Console model={state.model} />
+  ) : (
+    <SignIn isLoading={state.phase === "loading"} error={state.error} />
+  );
+}

@@ -1,0 +1,45 @@
+import { useRef } from "preact/hooks";
+import { storeToken } from "../api/client";
+import { startSession } from "../state/session";
+import { Brand } from "./Header";
+
+export function SignIn({ isLoading, error }: { isLoading: boolean; error?: string }) {
+  const input = useRef<HTMLInputElement>(null);
+  const submitToken = (event: Event) => {
+    event.preventDefault();
+    storeToken(input.current?.value.trim() ?? "");
+    void startSession();
+  };
+  return (
+    <form class="sign-in" onSubmit={submitToken}>
+      <Brand />
+      {isLoading ? (
+        <p>Loading the network…</p>
+      ) : (
+        <>
+          <label for="token">Access token</label>
+          <input
+            id="token"
+            ref={input}
+            type="password"
+            pattern="[ -~]+"
+            title="ASCII characters only"
+            autocomplete="off"
+            required
+          />
+          <p class="muted">
+            The token is in <code>cluster.json</code>, in the cluster's data directory.
+          </p>
+          <button type="submit" class="primary">
+            Sign in
+          </button>
+        </>
+      )}
+      {error && (
+        <p class="error" role="alert">
+          {error}
+        </p>
+      )}
+    </form>
+  );
+}

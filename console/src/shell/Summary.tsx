@@ -1,0 +1,54 @@
+// The network-wide figures of the displayed snapshot.
+
+import { max } from "d3-array";
+import type { ComponentChildren } from "preact";
+import { formatFixed, formatInteger, formatLabel } from "../format";
+import { CONDITIONS } from "../grid/snapshot";
+import { busesByVoltage, displayedSnapshot, focusBuses, selectPanel } from "../state/selection";
+import { HIGH_VOLTAGE_PU, LOW_VOLTAGE_PU } from "../theme";
+import { BusVoltage, ConditionSymbol } from "./widgets";
+
+function Figure({ title, onClick, children }: { title: string; onClick?: () => void; children: ComponentChildren }) {
+  return (
+    <button type="button" disabled={!onClick} onClick={onClick}>
+      <span class="muted">{title}</span> <strong>{children}</strong>
+    </button>
+  );
+}
+
+const makeFocusHandler = (buses: number[]) => (buses.length > 0 ? () => focusBuses(buses) : undefined);
+
+export function Summary() {
+  const snapshot = displayedSnapshot.value;
+  if (!snapshot) return <div class="summary" />;
+  const sortedBuses = busesByVoltage.value;
+  const { u_pu } = snapshot.buses;
+  const outliers = sortedBuses.filter((bus) => u_pu[bus] < LOW_VOLTAGE_PU || u_pu[bus] > HIGH_VOLTAGE_PU);
+  const extremes = { "Lowest voltage": sortedBuses.slice(0, 1), "Highest voltage": sortedBuses.slice(-1) };
+  return (
+    <section class="summary" aria-label="Summary">
+      {Object.entries(extremes).map(([title, buses]) => (
+        <Figure key={title} title={title} onClick={makeFocusHandler(buses)}>
+          {buses.length > 0 ? <BusVoltage snapshot={snapshot} bus={buses[0]} unit="pu" /> : "–"}
+        </Figure>
+      ))}
+      <Figure title={`Outside ${LOW_VOLTAGE_PU}–${HIGH_VOLTAGE_PU}`} onClick={makeFocusHandler(outliers)}>
+        {formatInteger(outliers.length)} <small>of {formatInteger(sortedBuses.length)}</small>
+      </Figure>
+      <Figure title="Border disagreement" onClick={() => selectPanel("Borders")}>
+        {formatFixed(max(snapshot.zones.border_disagreement_sigma), 1)} <small>σ max</small>
+      </Figure>
+      {CONDITIONS.map((condition) => {
+        const buses = snapshot.busesByCondition[condition];
+        return (
+          <Figure key={condition} title={formatLabel(condition)} onClick={makeFocusHandler(buses)}>
+            {formatInteger(buses.length)} {buses.length > 0 && <ConditionSymbol condition={condition} />}
+          </Figure>
+        );
+      })}
+      <Figure title="Missing streams" onClick={() => selectPanel("Sensors")}>
+        {formatInteger(snapshot.missing_streams.length)}
+      </Figure>
+    </section>
+  );
+}

@@ -1,0 +1,76 @@
+import { range } from "d3-array";
+import { formatLabel, formatTime } from "../format";
+import { newestOutcome, periodMs } from "../state/live";
+import { pausedId, pauseOnSnapshot, resumeLiveView } from "../state/selection";
+import { TIMELINE_LENGTH, timelineEntries } from "../state/timeline";
+
+function TimelineBar({ snapshotId }: { snapshotId: number }) {
+  const entry = timelineEntries.value.get(snapshotId);
+  if (!entry) return <span class="bar" />;
+  const label = `${formatTime(snapshotId)} ${entry.quality}${entry.detail && `: ${entry.detail}`}`;
+  return (
+    <button
+      type="button"
+      class={`bar ${entry.quality}`}
+      title={label}
+      tabIndex={-1}
+      aria-current={snapshotId === pausedId.value}
+      onClick={() => pauseOnSnapshot(snapshotId)}
+    />
+  );
+}
+
+function pauseAtTime(localTime: string): void {
+  const timeMs = new Date(localTime).getTime();
+  if (timeMs > 0) void pauseOnSnapshot(timeMs - (timeMs % periodMs.value));
+}
+
+export function Timeline() {
+  const newestId = newestOutcome.value?.snapshot_id;
+  if (newestId === undefined) return <div class="timeline" />;
+  const currentId = pausedId.value ?? newestId;
+  const snapshotIds = range(1 - TIMELINE_LENGTH, 1).map((offset) => newestId + offset * periodMs.value);
+  return (
+    <section class="timeline" aria-label="Timeline">
+      <button type="button" aria-label="Previous snapshot" onClick={() => pauseOnSnapshot(currentId - periodMs.value)}>
+        ‹
+      </button>
+      <button
+        type="button"
+        aria-label="Next snapshot"
+        disabled={currentId >= newestId}
+        onClick={() => pauseOnSnapshot(currentId + periodMs.value)}
+      >
+        ›
+      </button>
+      {pausedId.value === undefined ? (
+        <button type="button" class="playback" onClick={() => pauseOnSnapshot(newestId)}>
+          Pause
+        </button>
+      ) : (
+        <button type="button" class="playback primary" onClick={resumeLiveView}>
+          Go live
+        </button>
+      )}
+      <input
+        type="datetime-local"
+        step={1}
+        aria-label="Go to time"
+        onChange={(event) => pauseAtTime(event.currentTarget.value)}
+      />
+      <span class="muted">{formatTime(snapshotIds[0])}</span>
+      <div class="bars">
+        {snapshotIds.map((id) => (
+          <TimelineBar key={id} snapshotId={id} />
+        ))}
+      </div>
+      <span class="muted">{formatTime(newestId)}</span>
+      {["published", "degraded", "skipped"].map((quality) => (
+        <span key={quality} class="bar-legend">
+          <i class={`bar ${quality}`} />
+          {formatLabel(quality)}
+        </span>
+      ))}
+    </section>
+  );
+}

@@ -1,0 +1,150 @@
+// Small components that several views use.
+
+import { type ComponentChildren, Fragment } from "preact";
+import { useState } from "preact/hooks";
+import { formatInteger, formatLabel, formatPerUnit } from "../format";
+import { getElementName } from "../grid/network";
+import { type Condition, getCondition, hasVoltage, type Snapshot } from "../grid/snapshot";
+import { focusBuses } from "../state/selection";
+import type { Model } from "../state/session";
+import { CONDITION_SYMBOLS, HIGH_VOLTAGE_PU, LOW_VOLTAGE_PU } from "../theme";
+
+export interface SnapshotProps {
+  model: Model;
+  snapshot: Snapshot;
+}
+
+export interface BusProps extends SnapshotProps {
+  bus: number;
+}
+
+export function Section({
+  title,
+  note,
+  children,
+}: {
+  title: string;
+  note?: ComponentChildren;
+  children: ComponentChildren;
+}) {
+  return (
+    <section class="section" aria-label={title}>
+      <header>
+        <h2>{title}</h2>
+        <span class="note">{note}</span>
+      </header>
+      {children}
+    </section>
+  );
+}
+
+export function Placeholder({ error }: { error?: string }) {
+  return <p class={error ? "message error" : "message"}>{error ? `Not available: ${error}` : "Loading…"}</p>;
+}
+
+/** Omits the empty values. */
+export function Properties({ values }: { values: Record<string, string> }) {
+  return (
+    <dl>
+      {Object.entries(values).map(
+        ([name, value]) =>
+          value && (
+            <Fragment key={name}>
+              <dt>{name}</dt>
+              <dd>{value}</dd>
+            </Fragment>
+          ),
+      )}
+    </dl>
+  );
+}
+
+export function ConditionSymbol({ condition }: { condition: Condition }) {
+  return (
+    <span class={`symbol ${condition}`} role="img" aria-label={condition}>
+      {CONDITION_SYMBOLS[condition]}
+    </span>
+  );
+}
+
+export function ConditionLabel({ condition }: { condition: Condition }) {
+  return (
+    <span class="condition">
+      <ConditionSymbol condition={condition} /> {formatLabel(condition)}
+    </span>
+  );
+}
+
+/** The per-unit voltage with its qualifiers, or the reason why there is none. */
+export function BusVoltage({ snapshot, bus, unit }: { snapshot: Snapshot; bus: number; unit?: string }) {
+  const condition = getCondition(snapshot, bus);
+  if (condition && !hasVoltage(snapshot, bus)) return <ConditionLabel condition={condition} />;
+  const voltage = snapshot.buses.u_pu[bus];
+  const level = voltage < LOW_VOLTAGE_PU ? "low" : voltage > HIGH_VOLTAGE_PU ? "high" : "";
+  return (
+    <span class={`voltage ${level}`}>
+      {formatPerUnit(voltage)} {unit && <small>{unit}</small>} {condition && <ConditionSymbol condition={condition} />}
+    </span>
+  );
+}
+
+/** The element's name, as a button that shows it on the map. */
+export function ElementLink({ model, id }: { model: Model; id: number }) {
+  return (
+    <button type="button" class="link" onClick={() => focusBuses(model.elements.get(id)?.buses ?? [])}>
+      {getElementName(model, id)}
+    </button>
+  );
+}
+
+export interface Column<Row> {
+  title: string;
+  isRightAligned?: boolean;
+  renderCell: (row: Row) => ComponentChildren;
+}
+
+interface TableProps<Row> {
+  rows: Row[];
+  columns: Column<Row>[];
+  /** Identifies a row across snapshots, so that a reordering cannot redirect a click to another row's button. */
+  getKey: (row: Row) => string | number;
+  emptyText?: string;
+  initialRowCount?: number;
+}
+
+export function Table<Row>({ rows, columns, getKey, emptyText = "None", initialRowCount = 8 }: TableProps<Row>) {
+  const [rowCount, setRowCount] = useState(initialRowCount);
+  if (rows.length === 0) return <p class="message">{emptyText}</p>;
+  const getClass = (column: Column<Row>) => (column.isRightAligned ? "right-aligned" : undefined);
+  return (
+    <>
+      <table class="table">
+        <thead>
+          <tr>
+            {columns.map((column) => (
+              <th key={column.title} class={getClass(column)}>
+                {column.title}
+              </th>
+            ))}
+          </tr>
+        </thead>
+        <tbody>
+          {rows.slice(0, rowCount).map((row) => (
+            <tr key={getKey(row)}>
+              {columns.map((column) => (
+                <td key={column.title} class={getClass(column)}>
+                  {column.renderCell(row)}
+                </td>
+              ))}
+            </tr>
+          ))}
+        </tbody>
+      </table>
+      {rows.length > rowCount && (
+        <button type="button" class="link message" onClick={() => setRowCount(rowCount + 50)}>
+          Show more ({formatInteger(rows.length - rowCount)} remaining)
+        </button>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,65 @@
+// What the operator has selected: a snapshot, a bus and a panel.
+
+import { computed, signal } from "@preact/signals";
+import { type Outcome, sortBusesByVoltage } from "../grid/snapshot";
+import { Topology } from "../grid/topology";
+import { newestOutcome, newestSnapshot, serviceLossReason } from "./live";
+import { loadOutcome, topologyChanges } from "./outcomes";
+import { type Resource, settleResource } from "./resource";
+
+export type PanelName = "Buses" | "Alarms" | "Borders" | "Sensors" | "Switching" | "Cluster";
+
+export const selectedPanel = signal<PanelName>("Buses");
+export const selectedBus = signal<number | undefined>(undefined);
+/** Each assignment zooms the map to these buses. */
+export const focusedBuses = signal<number[]>([]);
+
+/** The snapshot that the operator has paused on; undefined while the console is live. */
+export const pausedId = signal<number | undefined>(undefined);
+/** The outcome of `pausedId`, or the previously displayed one while it loads. */
+export const pausedOutcome = signal<Resource<Outcome>>({});
+
+export const displayedSnapshot = computed(() => {
+  const outcome = pausedId.value === undefined ? newestSnapshot.value : pausedOutcome.value.value;
+  return outcome?.status === "published" ? outcome : undefined;
+});
+
+/** The displayed values are current only in the mode "live". */
+export const displayMode = computed(() => {
+  if (serviceLossReason.value !== undefined) return "service_lost";
+  if (pausedId.value !== undefined) return "paused";
+  if (!newestOutcome.value) return "connecting";
+  return newestOutcome.value.status === "skipped" ? "skipped" : "live";
+});
+
+export const busesByVoltage = computed(() =>
+  displayedSnapshot.value ? sortBusesByVoltage(displayedSnapshot.value) : [],
+);
+
+const displayedVersion = computed(() => displayedSnapshot.value?.topology_version ?? 1);
+export const displayedTopology = computed(
+  () => new Topology(topologyChanges.peek().slice(0, displayedVersion.value - 1)),
+);
+/** The version to which an operator's change applies, whichever snapshot is displayed. */
+export const newestTopology = computed(() => new Topology(topologyChanges.value));
+
+export async function pauseOnSnapshot(snapshotId: number): Promise<void> {
+  if (pausedId.value === undefined) pausedOutcome.value = { value: newestSnapshot.value };
+  pausedId.value = snapshotId;
+  const outcome = await settleResource(loadOutcome(snapshotId));
+  if (pausedId.value === snapshotId) pausedOutcome.value = outcome;
+}
+
+export function resumeLiveView(): void {
+  pausedId.value = undefined;
+}
+
+export function selectPanel(name: PanelName): void {
+  selectedPanel.value = name;
+}
+
+/** Selects the first of `buses` and zooms the map to all of them. */
+export function focusBuses(buses: number[]): void {
+  selectedBus.value = buses[0];
+  focusedBuses.value = [...buses];
+}

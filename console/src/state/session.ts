@@ -1,0 +1,66 @@
+// Signs in, loads the network and starts the background requests.
+
+import { signal } from "@preact/signals";
+import { describeError, getJson, hasStatus, removeToken } from "../api/client";
+import type { ClusterStatus, NetworkDataset } from "../api/types";
+import { buildSupplyForest } from "../grid/forest";
+import { buildNetwork, type Network, type Point } from "../grid/network";
+import { Topology } from "../grid/topology";
+import { computePositions } from "../map/layout";
+import { alarmList, loadAlarms } from "./alarms";
+import { followOutcomes, periodMs } from "./live";
+import { pollResource, type Resource, waitForDuration } from "./resource";
+
+const NETWORK_TIMEOUT_MS = 120_000;
+const RETRY_DELAY_MS = 1_000;
+const POLL_INTERVAL_MS = 2_000;
+
+export interface Model extends Network {
+  /** The position of each bus on the map. */
+  positions: Point[];
+  /** All buses, nearest to a source first. */
+  supplyOrder: number[];
+}
+
+type Session = { phase: "signed-out" | "loading"; error?: string } | { phase: "ready"; model: Model };
+
+export const session = signal<Session>({ phase: "signed-out" });
+export const clusterStatus = signal<Resource<ClusterStatus>>({});
+
+const loadStatus = () => getJson<ClusterStatus>("status");
+
+async function loadModel(): Promise<Model> {
+  const network = buildNetwork(
+    await getJson<NetworkDataset>("topology/1/network", { signal: AbortSignal.timeout(NETWORK_TIMEOUT_MS) }),
+  );
+  const forest = buildSupplyForest(network, new Topology([]));
+  return { ...network, positions: computePositions(network, forest), supplyOrder: [...forest.keys()] };
+}
+
+/** Uses the stored token. Retries until the gateway either serves the network or refuses the token. */
+export async function startSession(): Promise<void> {
+  if (session.value.phase !== "signed-out") return;
+  session.value = { phase: "loading" };
+  while (session.value.phase === "loading") {
+    try {
+      periodMs.value = (await loadStatus()).period_ms;
+      session.value = { phase: "ready", model: await loadModel() };
+    } catch (error) {
+      if (hasStatus(error, 401) || hasStatus(error, 403)) {
+        removeToken();
+        session.value = { phase: "signed-out", error: `The gateway refused the token: ${describeError(error)}` };
+        return;
+      }
+      session.value = { phase: "loading", error: `Retrying after an error: ${describeError(error)}` };
+      await waitForDuration(RETRY_DELAY_MS);
+    }
+  }
+  void followOutcomes();
+void pollResource(alarmList, loadAlarms, POLL_INTERVAL_MS);
+  void pollResource(clusterStatus, loadStatus, POLL_INTERVAL_MS);
+}
+
+export function endSession(): void {
+  removeToken();
+  location.reload();
+}
