@@ -92,7 +92,7 @@ void bind_sensor_values(SensorOrUpdate& sensor, Attributes& attributes) {
 }
 
 SideNames get_status_names(Component component) {
-  if (component == Component::kNode || is_sensor(component)) {
+  if (component == Component::kNode) {
     return {};
   }
   if (component == Component::kThreeWindingTransformer) {

@@ -95,6 +95,11 @@ void validate_extension(const Network& network, const ElementIndex& index, Viola
   for (const auto& [node_id, point] : network.coordinates) {
     check_node_exists(index, node_id, "gridse.coordinates", violations);
   }
+  for (const Id id : network.excluded_sensors) {
+    if (const auto location = index.find_element(id); !location || !is_sensor(location->component)) {
+      violations.add("gridse.excluded_sensors", "", fmt::format("sensor {} does not exist", id));
+    }
+  }
   validate_partitions(network, index, violations);
   validate_streams(network, index, violations);
 }

@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,8 @@ struct Network {
   std::map<Id, std::vector<Id>> zones;
   std::map<Id, std::vector<Id>> feeders;
   std::map<std::string, std::vector<Id>, std::less<>> streams;  // name to sensor IDs
+  // No estimate uses their readings.
+  std::set<Id> excluded_sensors;
 
   bool operator==(const Network&) const = default;
 };

@@ -61,6 +61,15 @@ void swap_attributes(ElementChange& change, Element& element) {
   }
 }
 
+void swap_sensor_status(ElementChange& change, std::set<Id>& excluded_sensors) {
+  if (std::optional<bool>& status = change.statuses[0]; status.has_value()) {
+    const bool was_excluded = excluded_sensors.erase(change.id) > 0;
+    if (!std::exchange(*status, !was_excluded)) {
+      excluded_sensors.insert(change.id);
+    }
+  }
+}
+
 }  // namespace
 
 TopologyChange parse_topology_change(std::string_view json, const Network& network, const ElementIndex& index) {
@@ -69,7 +78,7 @@ TopologyChange parse_topology_change(std::string_view json, const Network& netwo
   UpdateTargetValidator targets(index, violations);
   TopologyChange change;
   read_components(document.get_root(), {}, UnknownKeys::kReject, violations, [&](ElementReader& reader) {
-    if (reader.get_component() == Component::kNode || is_sensor(reader.get_component())) {
+    if (reader.get_component() == Component::kNode) {
       violations.add(get_component_name(reader.get_component()), "",
                      "has no status or tap_pos for a topology change to set");
       return;
@@ -103,6 +112,9 @@ TopologyChange apply_topology_change(const TopologyChange& change, const Element
   violations.throw_if_any();
   TopologyChange inverse = change;
   for (ElementChange& element_change : inverse) {
+    if (is_sensor(element_change.component)) {
+      swap_sensor_status(element_change, network.excluded_sensors);
+    }
     visit_element(network, index.get_element(element_change.id),
                   [&](auto& element) { swap_attributes(element_change, element); });
   }

@@ -3,6 +3,8 @@
 // A topology change sets switch statuses and tap positions. Its JSON form is the `data` of a PGM update dataset:
 //
 //   {"line": [{"id": 7, "from_status": 1, "to_status": 1}], "transformer": [{"id": 9, "tap_pos": -2}]}
+//
+// Unlike in PGM, a sensor has a `status` too: 0 adds it to Network::excluded_sensors, and 1 removes it.
 
 #include "grid/network.h"
 
@@ -12,7 +14,8 @@ namespace gridse::grid {
 struct ElementChange {
   Id id = 0;
   Component component = Component::kLine;
-  // from_status and to_status of a branch, status_1 to status_3 of a three-winding transformer, status of an appliance.
+  // from_status and to_status of a branch, status_1 to status_3 of a three-winding transformer, status of an appliance
+  // or a sensor.
   std::array<std::optional<bool>, 3> statuses;
   std::optional<int> tap_pos;
   std::optional<double> g1, b1;  // of a shunt; only an offline scenario may set them

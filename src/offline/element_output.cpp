@@ -88,6 +88,17 @@ ZoneOutputs compute_zone_outputs(const ZoneEstimate& zone) {
   return outputs;
 }
 
+results::SensorResidual make_excluded_sensor_output(Id id, grid::Component component) {
+  switch (grid::get_quantity(component)) {
+    case grid::Quantity::kVoltage:
+      return {id, grid::SensorKind::kVoltage};
+    case grid::Quantity::kPower:
+      return {id, grid::SensorKind::kNodePower};
+    default:
+      return {id, grid::SensorKind::kLocalCurrent};
+  }
+}
+
 void write_element(ElementOutput output, JsonWriter& writer) {
   const auto write_members = [&](const auto* element) {
     writer.write_member("id", element->id);

@@ -19,7 +19,7 @@ struct NodeOutput {
   std::optional<Complex> injection;
 };
 
-// Over all zones, every element of the network appears once.
+// Over all zones, every element of the network appears once, except the excluded sensors.
 struct ZoneOutputs {
   results::ZoneFlows flows;
   std::vector<results::SensorResidual> sensors;
@@ -27,6 +27,9 @@ struct ZoneOutputs {
 };
 
 ZoneOutputs compute_zone_outputs(const ZoneEstimate& zone);
+
+// Returns an output without residuals, which is not energized, like that of an appliance with status 0.
+results::SensorResidual make_excluded_sensor_output(Id id, grid::Component component);
 
 using ElementOutput = std::variant<const NodeOutput*, const results::BranchFlow*, const results::ThreeWindingFlow*,
                                    const results::AppliancePower*, const results::SensorResidual*>;

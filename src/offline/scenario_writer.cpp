@@ -22,6 +22,9 @@ ScenarioWriter::ScenarioWriter(const grid::Network& network, const grid::Element
   });
   first_rows_.push_back(row_components_.size());
   std::ranges::transform(network.sensors, std::back_inserter(row_components_), &grid::Sensor::component);
+  for (const Id id : network.excluded_sensors) {
+    excluded_sensors_.push_back(make_excluded_sensor_output(id, index.get_element(id).component));
+  }
 }
 
 void ScenarioWriter::write_scenario(std::span<const ZoneEstimate> zones, const ByteSink& sink) const {
@@ -32,6 +35,7 @@ void ScenarioWriter::write_scenario(std::span<const ZoneEstimate> zones, const B
       rows[get_row(output.id)] = &output;
     }
   };
+  assign_rows(excluded_sensors_);
   visit_in_parallel(zones.size(), thread_count_, [&](std::size_t zone) {
     const ZoneOutputs& outputs = zone_outputs[zone] = compute_zone_outputs(zones[zone]);
     assign_rows(outputs.nodes);

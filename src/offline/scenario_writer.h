@@ -24,6 +24,7 @@ class ScenarioWriter {
   std::vector<grid::Component> row_components_;
   // By component, the row of its first element. The last entry is that of all sensors.
   std::vector<std::size_t> first_rows_;
+  std::vector<results::SensorResidual> excluded_sensors_;
 };
 
 }  // namespace gridse::offline

@@ -87,6 +87,14 @@ void read_member(std::string_view key, JsonValue value, Network& network, Violat
     }
     return;
   }
+  if (key == "excluded_sensors") {
+    std::vector<Id> ids;
+    if (!parse_value(value, ids)) {
+      violations.add("gridse", key, describe_mismatch("an array of integer sensor IDs", value));
+    }
+    network.excluded_sensors.insert(ids.begin(), ids.end());
+    return;
+  }
   bool is_known = false;
   visit_maps(network, [&](std::string_view map_key, std::string_view expectation, auto& map) {
     if (key == map_key) {
@@ -95,8 +103,9 @@ void read_member(std::string_view key, JsonValue value, Network& network, Violat
     }
   });
   if (!is_known) {
-    violations.add("gridse", quote_text(key),
-                   "unknown key; expected frequency_hz, names, coordinates, zones, feeders or streams");
+    violations.add(
+        "gridse", quote_text(key),
+        "unknown key; expected frequency_hz, names, coordinates, zones, feeders, streams or excluded_sensors");
   }
 }
 
@@ -118,6 +127,9 @@ void read_extension(JsonValue extension, Network& network, ViolationList& violat
 void write_extension(const Network& network, JsonWriter& writer) {
   writer.begin_object();
   writer.write_member("frequency_hz", network.frequency_hz);
+  if (!network.excluded_sensors.empty()) {
+    writer.write_member("excluded_sensors", network.excluded_sensors);
+  }
   visit_maps(network, [&](std::string_view map_key, std::string_view /*expectation*/, const auto& map) {
     if (map.empty()) {
       return;

@@ -126,6 +126,9 @@ class ZoneBuilder {
   }
 
   void add_sensor(Index sensor, Index local_object) {
+    if (graph_.is_sensor_excluded[sensor]) {
+      return;
+    }
     zone_.sensors.emplace_back(graph_.sensors[sensor]).object = local_object;
     sensor_indices_.push_back(sensor);
   }

@@ -122,6 +122,28 @@ PlanSensor convert_sensor(const Sensor& sensor, const ElementIndex& index, const
   }
 }
 
+// Returns the vertices of the element that `sensor` measures. One of them owns the sensor.
+std::array<Index, 2> get_measured_vertices(const NetworkGraph& graph, const PlanSensor& sensor) {
+  switch (sensor.kind) {
+    case SensorKind::kVoltage:
+    case SensorKind::kNodePower:
+      return {sensor.object, sensor.object};
+    case SensorKind::kAppliancePower:
+      return {graph.appliances[sensor.object].node, graph.appliances[sensor.object].node};
+    default:
+      return graph.edges[sensor.object].vertices;
+  }
+}
+
+void copy_exclusion(const Network& network, Index sensor, NetworkGraph& graph, std::vector<Index>& touched) {
+  const bool is_excluded = network.excluded_sensors.contains(graph.sensors[sensor].id);
+  if (graph.is_sensor_excluded[sensor] != is_excluded) {
+    graph.is_sensor_excluded[sensor] = is_excluded;
+    const std::array<Index, 2> vertices = get_measured_vertices(graph, graph.sensors[sensor]);
+    touched.insert(touched.end(), vertices.begin(), vertices.end());
+  }
+}
+
 void index_equipment(NetworkGraph& graph) {
   std::vector<IndexGroups::Entry> entries;
   entries.reserve(2 * graph.edges.size());
@@ -172,6 +194,7 @@ NetworkGraph::NetworkGraph(const Network& network) : vertices(network.nodes), no
   for (const Sensor& sensor : network.sensors) {
     sensors.push_back(convert_sensor(sensor, element_index, *this));
   }
+  is_sensor_excluded.resize(sensors.size());
   index_equipment(*this);
   index_sensors(*this);
   std::vector<Index> touched;
@@ -184,9 +207,15 @@ void NetworkGraph::refresh_all_elements(const Network& network, std::vector<Inde
       copy_state(elements[index], {component, index}, *this, touched);
     }
   });
+  for (Index sensor = 0; sensor < sensors.size(); ++sensor) {
+    copy_exclusion(network, sensor, *this, touched);
+  }
 }
 
 void NetworkGraph::refresh_element(const Network& network, ElementLocation location, std::vector<Index>& touched) {
+  if (is_sensor(location.component)) {
+    copy_exclusion(network, location.index, *this, touched);
+  }
   visit_equipment(network, [&](Component component, const auto& elements) {
     if (component == location.component) {
       copy_state(elements.at(location.index), location, *this, touched);

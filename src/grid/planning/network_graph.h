@@ -68,6 +68,7 @@ struct NetworkGraph {
   // Their `node` and `object` members index the vectors of this graph. Sensors are in the order of Network::sensors.
   std::vector<PlanAppliance> appliances;
   std::vector<PlanSensor> sensors;
+  std::vector<bool> is_sensor_excluded;
   // By Component: the index of its first edge or appliance.
   std::array<Index, static_cast<std::size_t>(Component::kSymVoltageSensor)> component_offsets{};
 

@@ -31,7 +31,7 @@ struct PlannedFeeder {
 struct NetworkPlan {
   // Ascending by ID. Switching can remove a feeder, by transferring all of its buses, and can add one.
   std::vector<PlannedFeeder> feeders;
-  // Every sensor is in exactly one feeder.
+  // Every sensor is in exactly one feeder, except that an excluded one is in none and has an unspecified location.
   SensorLocations sensor_locations;
 
   // Returns an index into `feeders`.

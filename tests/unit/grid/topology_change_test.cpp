@@ -33,6 +33,17 @@ TEST_F(TopologyChangeTest, SetsOnlyTheGivenAttributesAndReturnsTheInverse) {
   EXPECT_EQ(network_, expected);
 }
 
+TEST_F(TopologyChangeTest, ExcludesAndRestoresASensor) {
+  const std::string json = R"({"sym_voltage_sensor":[{"id":30,"status":0}]})";
+  EXPECT_EQ(format_topology_change(parse_change(json)), json);
+  const TopologyChange inverse = apply_topology_change(parse_change(json), index_, network_);
+  EXPECT_EQ(network_.excluded_sensors, std::set<Id>{30});
+  EXPECT_EQ(parse_network(format_network(network_)), network_);
+
+  apply_topology_change(inverse, index_, network_);
+  EXPECT_EQ(network_, parse_network(kSampleNetwork));
+}
+
 TEST_F(TopologyChangeTest, FormatsCanonically) {
   const std::string expected = R"({"line":[{"id":10,"from_status":0,"to_status":1}],"source":[{"id":21,"status":0}]})";
   const TopologyChange change = parse_change(R"({"source": [{"status": false, "id": 21}], "link": [],
@@ -48,7 +59,8 @@ TEST_F(TopologyChangeTest, RejectsInvalidChanges) {
       {"[]", "update: expected an object"},
       {"{}", "expected at least one element"},
       {R"({"switch": [{"id": 10}]})", R"("switch": unknown component)"},
-      {R"({"sym_voltage_sensor": [{"id": 30}]})", "sym_voltage_sensor: has no status"},
+      {R"({"sym_voltage_sensor": [{"id": 30}]})", "sets neither a status nor tap_pos"},
+      {R"({"node": [{"id": 1}]})", "node: has no status"},
       {R"({"line": [{"from_status": 1}]})", "line[0]: id: missing"},
       {R"({"line": [{"id": 99, "from_status": 1}]})", "line 99: id: unknown"},
       {R"({"line": [{"id": 11, "from_status": 1}]})", "is of the component link"},

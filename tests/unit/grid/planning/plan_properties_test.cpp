@@ -256,6 +256,35 @@ TEST(PlanPropertiesTest, PlanDoesNotDependOnSwitchingOrder) {
   });
 }
 
+void expect_equal_except_sensors(const NetworkPlan& actual, const NetworkPlan& complete,
+                                 const std::set<Id>& absent_ids) {
+  ASSERT_EQ(actual.feeders.size(), complete.feeders.size());
+  for (std::size_t index = 0; index < actual.feeders.size(); ++index) {
+    FeederPlan expected = *complete.feeders[index].plan;
+    for (ZonePlan& zone : expected.zones) {
+      std::erase_if(zone.sensors, [&](const PlanSensor& sensor) { return absent_ids.contains(sensor.id); });
+    }
+    ASSERT_EQ(*actual.feeders[index].plan, expected);
+  }
+}
+
+TEST(PlanPropertiesTest, ExclusionRemovesOnlyTheExcludedSensors) {
+  check_random_networks([](RandomNetwork& random, const PlannerOptions& options) {
+    Network& network = random.network;
+    const ElementIndex index(network);
+    Planner planner(network, options);
+    const NetworkPlan complete = planner.get_plan();
+    for (const bool status : {false, true}) {
+      for (std::size_t sensor = 0; sensor < network.sensors.size(); sensor += 1 + (network.sensors.size() / 10)) {
+        const TopologyChange change{{network.sensors[sensor].id, network.sensors[sensor].component, {status}}};
+        apply_topology_change(change, index, network);
+        expect_equal_except_sensors(planner.replan_network(network, change, index), complete, network.excluded_sensors);
+      }
+      expect_equal_except_sensors(plan_network(network, options), complete, network.excluded_sensors);
+    }
+  });
+}
+
 TEST(PlanPropertiesTest, EqualFeederPlansShareOnePointer) {
   check_random_networks([](RandomNetwork& random, const PlannerOptions& options) {
     Planner planner(random.network, options);
