@@ -26,6 +26,7 @@ case "$*" in
     ;;
 esac
 
+install_node
 unpack_executable etcd-server usr/bin/etcd
 cmake --preset release --log-level=WARNING "${configure_options[@]}" >/dev/null
 cmake --build --preset release --target "$target" --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count)}"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Usage: scripts/lint.sh [FILE...]
-# Runs clang-format, clang-tidy, ruff, mypy and shellcheck on the given files, or on every file that Git does not ignore.
-# It changes no source file. CMAKE_BUILD_PARALLEL_LEVEL overrides the number of clang-tidy processes.
+# Runs clang-format, clang-tidy, ruff, mypy, shellcheck, tsc and Biome on the given files, or on every file that Git
+# does not ignore. It changes no source file.
+# CMAKE_BUILD_PARALLEL_LEVEL overrides the number of clang-tidy processes.
 set -euo pipefail
 repository_directory=$(realpath "$(dirname "$0")/..")
 files=$( (($# == 0)) || realpath --canonicalize-existing --relative-to="$repository_directory" -- "$@")
@@ -9,6 +10,7 @@ cd "$repository_directory"
 source scripts/setup.sh
 
 install_packages build test lint
+install_node
 install_python_packages
 files=${files:-$(git ls-files --cached --others --exclude-standard)}
 exit_status=0
@@ -33,6 +35,11 @@ check_files '\.py$' "$VENV_DIRECTORY/bin/ruff" format --quiet --diff
 check_files '\.py$' "$VENV_DIRECTORY/bin/ruff" check --quiet
 check_files '^(benchmarks|clients|scripts|tools)/.*\.py$' "$VENV_DIRECTORY/bin/mypy" --no-error-summary
 check_files '\.(cpp|h)$' clang-format-19 --dry-run --Werror
+if grep --quiet '^console/' <<<"$files"; then
+  cmake --preset release --log-level=WARNING >/dev/null
+  cmake --build --preset release --target console_packages >/dev/null
+  npm --prefix console --silent run lint || exit_status=1
+fi
 if grep --quiet '\.cpp$' <<<"$files"; then
   generate_compiler_inputs
   check_files '\.cpp$' --max-args=1 --max-procs="${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count)}" \

@@ -28,6 +28,11 @@ install_packages() {
   run_apt_as_root install --no-install-recommends "${missing_packages[@]}" >&2
 }
 
+# Installs the console's build tools unless npm is on PATH: Debian's npm conflicts with other packages of Node.js.
+install_node() {
+  command -v npm >/dev/null || install_packages node
+}
+
 # Usage: unpack_executable PACKAGE PATH
 # Unpacks one executable of a Debian package into the build directory. Installing it would start a system service.
 unpack_executable() {

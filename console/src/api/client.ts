@@ -39,7 +39,7 @@ export function removeToken(): void {
 /** Moves the token of a `#token=` fragment from the address bar into session storage. Returns whether there was one. */
 export function importFragmentToken(): boolean {
   const token = location.hash.match(/^#token=(.+)/)?.[1];
-if (token === undefined) return false;
+  if (token === undefined) return false;
   storeToken(token);
   history.replaceState(null, "", location.pathname);
   return true;

@@ -95,9 +95,24 @@ export interface ClusterStatus {
 }
 
 export interface Alarm {
-  id: number; kind: "undervoltage" | "overvoltage" | "overload"; state: "active" | "cleared"; feeder_id: number;
-  raised_snapshot_id: number; cleared_snapshot_id: number | null; element_id: number; element_count: number;
-  value: number; limit: number; data_missing: boolean; suspect: boolean; acknowledged: boolean; acknowledged_by: string | null;
+  id: number;
+  kind: "undervoltage" | "overvoltage" | "overload";
+  state: "active" | "cleared";
+  feeder_id: number;
+  raised_snapshot_id: number;
+  cleared_snapshot_id: number | null;
+  element_id: number;
+  element_count: number;
+  value: number;
+  limit: number;
+  data_missing: boolean;
+  suspect: boolean;
+  acknowledged: boolean;
+  acknowledged_by: string | null;
 }
 
-export interface AlarmList { evaluated_snapshot_id: number | null; untracked_element_count: number; alarms: Alarm[] }
+export interface AlarmList {
+  evaluated_snapshot_id: number | null;
+  untracked_element_count: number;
+  alarms: Alarm[];
+}

@@ -23,7 +23,12 @@ function renderValue(alarm: Alarm) {
 }
 
 function renderTimes({ raised_snapshot_id, cleared_snapshot_id }: Alarm) {
-  return <>{formatTime(raised_snapshot_id)}<div class="detail">{cleared_snapshot_id && `to ${formatTime(cleared_snapshot_id)}`}</div></>;
+  return (
+    <>
+      {formatTime(raised_snapshot_id)}
+      <div class="detail">{cleared_snapshot_id && `to ${formatTime(cleared_snapshot_id)}`}</div>
+    </>
+  );
 }
 
 export function AlarmsPanel({ model }: { model: Model }) {
@@ -34,13 +39,22 @@ export function AlarmsPanel({ model }: { model: Model }) {
   const renderSubject = (alarm: Alarm) => (
     <>
       {formatLabel(alarm.kind)}, {getFeederName(model, alarm.feeder_id)}
-      <div class="detail"><ElementLink model={model} id={alarm.element_id} />{alarm.element_count > 1 && ` and ${alarm.element_count - 1} more`}</div>
+      <div class="detail">
+        <ElementLink model={model} id={alarm.element_id} />
+        {alarm.element_count > 1 && ` and ${alarm.element_count - 1} more`}
+      </div>
     </>
   );
-  const submitAcknowledgement = async (alarm: Alarm) => setAcknowledgementError((await settleResource(acknowledgeAlarm(alarm.id))).error);
-  const renderAcknowledgement = (alarm: Alarm) => alarm.acknowledged
-    ? <div class="detail">{`Acknowledged\nby ${alarm.acknowledged_by}`}</div>
-    : <button type="button" onClick={() => submitAcknowledgement(alarm)}>Acknowledge</button>;
+  const submitAcknowledgement = async (alarm: Alarm) =>
+    setAcknowledgementError((await settleResource(acknowledgeAlarm(alarm.id))).error);
+  const renderAcknowledgement = (alarm: Alarm) =>
+    alarm.acknowledged ? (
+      <div class="detail">{`Acknowledged\nby ${alarm.acknowledged_by}`}</div>
+    ) : (
+      <button type="button" onClick={() => submitAcknowledgement(alarm)}>
+        Acknowledge
+      </button>
+    );
   const columns: Column<Alarm>[] = [
     { title: "Alarm", renderCell: renderSubject },
     { title: "Value", isRightAligned: true, renderCell: renderValue },
@@ -48,13 +62,27 @@ export function AlarmsPanel({ model }: { model: Model }) {
     { title: "", isRightAligned: true, renderCell: renderAcknowledgement },
   ];
   const alarms = sort(list.alarms, (alarm) => Number(alarm.acknowledged));
-  const renderTable = (state: Alarm["state"]) => <Table rows={alarms.filter((alarm) => alarm.state === state)} columns={columns} getKey={({ id }) => id} initialRowCount={15} />;
+  const renderTable = (state: Alarm["state"]) => (
+    <Table
+      rows={alarms.filter((alarm) => alarm.state === state)}
+      columns={columns}
+      getKey={({ id }) => id}
+      initialRowCount={15}
+    />
+  );
   const evaluatedId = list.evaluated_snapshot_id;
   return (
     <>
       {acknowledgementError && <p class="message error">The acknowledgement failed: {acknowledgementError}</p>}
-      {list.untracked_element_count > 0 && <p class="message error">Beyond the tracking limit: {formatCount(list.untracked_element_count, "element")}</p>}
-      <Section title="Active alarms" note={evaluatedId ? `Evaluated up to ${formatTime(evaluatedId)}` : "Not evaluated yet"}>{renderTable("active")}</Section>
+      {list.untracked_element_count > 0 && (
+        <p class="message error">Beyond the tracking limit: {formatCount(list.untracked_element_count, "element")}</p>
+      )}
+      <Section
+        title="Active alarms"
+        note={evaluatedId ? `Evaluated up to ${formatTime(evaluatedId)}` : "Not evaluated yet"}
+      >
+        {renderTable("active")}
+      </Section>
       <Section title="Cleared alarms">{renderTable("cleared")}</Section>
     </>
   );

@@ -1,6 +1,6 @@
+import { alarmList } from "../state/alarms";
 import { displayedSnapshot, type PanelName, selectedPanel, selectPanel } from "../state/selection";
 import { clusterStatus, type Model } from "../state/session";
-import { alarmList } from "../state/alarms";
 import { AlarmsPanel } from "./AlarmsPanel";
 import { BordersPanel } from "./BordersPanel";
 import { BusesPanel } from "./BusesPanel";
@@ -15,7 +15,10 @@ function countProblems(): [PanelName, number | "?" | undefined][] {
   const snapshot = displayedSnapshot.value;
   return [
     ["Buses", 0],
-["Alarms", alarmList.value.error ? "?" : alarmList.value.value?.alarms.filter((alarm) => !alarm.acknowledged).length],
+    [
+      "Alarms",
+      alarmList.value.error ? "?" : alarmList.value.value?.alarms.filter((alarm) => !alarm.acknowledged).length,
+    ],
     ["Borders", snapshot?.zones.suspect.filter(Boolean).length],
     ["Sensors", snapshot?.rejected.length],
     ["Switching", 0],

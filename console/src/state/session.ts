@@ -56,7 +56,7 @@ export async function startSession(): Promise<void> {
     }
   }
   void followOutcomes();
-void pollResource(alarmList, loadAlarms, POLL_INTERVAL_MS);
+  void pollResource(alarmList, loadAlarms, POLL_INTERVAL_MS);
   void pollResource(clusterStatus, loadStatus, POLL_INTERVAL_MS);
 }
 

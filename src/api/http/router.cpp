@@ -31,7 +31,8 @@ Route::Handler limit_concurrency(int limit, Route::Handler handler) {
 }
 
 void Router::add_route(Route route) {
-  entries_.push_back({split_text(std::string_view(route.path).substr(1), '/'), std::move(route)});
+  const std::string_view path = std::string_view(route.path).substr(1);
+  entries_.push_back({path.empty() ? std::vector<std::string>() : split_text(path, '/'), std::move(route)});
 }
 
 std::optional<net::HttpResponse> Router::check_headers(const net::HttpRequest& message) const {

@@ -10,9 +10,9 @@ constexpr const char* kContentSecurityPolicy =
 
 std::string get_media_type(std::string_view file_name) {
   static const std::map<std::string_view, std::string> kTypesByExtension = {
-      {".css", "text/css; charset=utf-8"}, {".html", "text/html; charset=utf-8"},
+      {".css", "text/css; charset=utf-8"},       {".html", "text/html; charset=utf-8"},
       {".js", "text/javascript; charset=utf-8"}, {".svg", "image/svg+xml"},
-      {".txt", "text/plain; charset=utf-8"}, {".woff2", "font/woff2"}};
+      {".txt", "text/plain; charset=utf-8"},     {".woff2", "font/woff2"}};
   return kTypesByExtension.at(file_name.substr(file_name.rfind('.')));
 }
 
@@ -29,7 +29,9 @@ net::HttpResponse make_asset_response(const ConsoleAsset& asset) {
 void add_console_routes(Router& router) {
   for (const ConsoleAsset& asset : list_console_assets()) {
     const std::string path = asset.file_name == "index.html" ? "/" : fmt::format("/console/{}", asset.file_name);
-    const Route::Handler get_asset = [response = make_asset_response(asset)](const Request&) { return Future(response); };
+    const Route::Handler get_asset = [response = make_asset_response(asset)](const Request&) {
+      return Future(response);
+    };
     router.add_route({"GET", path, std::nullopt, {}, get_asset});
   }
 }
