@@ -15,12 +15,14 @@ export const CONDITION_SYMBOLS: Record<Condition, string> = {
   stale: "S",
   unobservable: "?",
   suspect: "!",
-  deenergized: "0",
+  deenergized: "D",
 };
 
 /** The display's reference band. Alarms have their own limits. */
 export const LOW_VOLTAGE_PU = 0.95;
 export const HIGH_VOLTAGE_PU = 1.05;
+
+export const isOutsideBand = (voltagePu: number) => voltagePu < LOW_VOLTAGE_PU || voltagePu > HIGH_VOLTAGE_PU;
 
 /** The boundaries between consecutive VOLTAGE_COLORS. */
 export const VOLTAGE_THRESHOLDS = [0.93, LOW_VOLTAGE_PU, 0.97, 0.99, 1.01, 1.03, HIGH_VOLTAGE_PU, 1.07];

@@ -5,7 +5,7 @@ import { getBusName } from "../grid/network";
 import { BusVoltage } from "../shell/widgets";
 import { displayedSnapshot, displayedTopology, focusedBuses, selectedBus } from "../state/selection";
 import type { Model } from "../state/session";
-import { BusCard } from "./BusCard";
+
 import { Legend } from "./Legend";
 import { Viewport } from "./viewport";
 
@@ -52,7 +52,7 @@ export function NetworkMap({ model }: { model: Model }) {
       >
         <canvas ref={canvas} />
       </div>
-      {snapshot && bus !== undefined && <BusCard model={model} snapshot={snapshot} bus={bus} />}
+      
       <div class="map-controls">
         <button type="button" aria-label="Zoom in" onClick={() => viewport.current?.multiplyScale(2)}>
           +

@@ -5,7 +5,7 @@ import { type Element, getBusName, type Point } from "../grid/network";
 import { getFeederId, hasVoltage, type Snapshot } from "../grid/snapshot";
 import type { Topology } from "../grid/topology";
 import type { Model } from "../state/session";
-import { CANVAS_FONT, getColor, getVoltageColor } from "../theme";
+import { CANVAS_FONT, getColor, getVoltageColor, isOutsideBand } from "../theme";
 import { drawConditionAreas } from "./areas";
 import type { Projection } from "./projection";
 
@@ -47,8 +47,9 @@ class ScenePainter {
     }
     if (this.isDetailed) {
       this.drawOpenBranches();
-      this.drawBuses();
-    }
+      this.drawBuses(this.visibleBuses); } else if (snapshot) {
+// A whole low-voltage grid can be smaller than a pixel.
+this.drawBuses(this.visibleBuses.filter((bus) => hasVoltage(snapshot, bus) && isOutsideBand(snapshot.buses.u_pu[bus]))); }
     if (snapshot) drawConditionAreas(this.context, this.projection, snapshot);
     this.drawLabels();
     this.drawSelection();
@@ -116,10 +117,9 @@ class ScenePainter {
     context.stroke();
   }
 
-  private drawBuses(): void {
-    for (const bus of this.visibleBuses) {
+  private drawBuses(buses: number[]): void { for (const bus of buses) {
       this.context.fillStyle = this.getSegmentColor([bus, bus]);
-      this.traceCircle(bus, 2.25);
+      this.traceCircle(bus, 2.5);
       this.context.fill();
     }
   }

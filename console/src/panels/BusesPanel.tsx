@@ -1,6 +1,6 @@
 import { groups } from "d3-array";
 import { useState } from "preact/hooks";
-import { formatPerUnit, formatQuantity } from "../format";
+import { formatFixed, formatQuantity } from "../format";
 import { getFeederId } from "../grid/snapshot";
 import { BusVoltage, type Column, ElementLink, Section, type SnapshotProps, Table } from "../shell/widgets";
 import { busesByVoltage } from "../state/selection";
@@ -23,7 +23,7 @@ export function BusesPanel({ model, snapshot }: SnapshotProps) {
       renderCell: (bus) => formatQuantity(model.buses[bus].attributes.u_rated, "V"),
     },
     { title: "Voltage, pu", isRightAligned: true, renderCell: (bus) => <BusVoltage snapshot={snapshot} bus={bus} /> },
-    { title: "Sigma", isRightAligned: true, renderCell: (bus) => formatPerUnit(snapshot.buses.u_sigma_pu[bus]) },
+    { title: "Sigma", isRightAligned: true, renderCell: (bus) => formatFixed(snapshot.buses.u_sigma_pu[bus], 5) },
   ];
   return (
     <>

@@ -7,19 +7,21 @@ import { SidePanel } from "../panels/SidePanel";
 import { busesByVoltage, displayedSnapshot, displayMode, selectedBus } from "../state/selection";
 import { type Model, session } from "../state/session";
 import { Banner } from "./Banner";
+import { BusCard } from "./BusCard";
 import { Header } from "./Header";
 import { SignIn } from "./SignIn";
 import { Summary } from "./Summary";
 import { Timeline } from "./Timeline";
 
-function Charts({ model }: { model: Model }) {
+function BusDetails({ model }: { model: Model }) {
   const snapshot = displayedSnapshot.value;
   const bus = selectedBus.value;
   return (
-    <div class="charts">
+    <div class="bus-details">
       {snapshot && bus !== undefined && (
         <>
-          <FeederProfile model={model} snapshot={snapshot} bus={bus} />
+          <BusCard model={model} snapshot={snapshot} bus={bus} />
+<FeederProfile model={model} snapshot={snapshot} bus={bus} />
           <BusTrend model={model} snapshot={snapshot} bus={bus} />
         </>
       )}
@@ -38,7 +40,7 @@ function Console({ model }: { model: Model }) {
       <main>
         <Summary />
         <NetworkMap model={model} />
-        <Charts model={model} />
+        <BusDetails model={model} />
         <SidePanel model={model} />
       </main>
       <Timeline />

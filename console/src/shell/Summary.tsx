@@ -5,7 +5,7 @@ import type { ComponentChildren } from "preact";
 import { formatFixed, formatInteger, formatLabel } from "../format";
 import { CONDITIONS } from "../grid/snapshot";
 import { busesByVoltage, displayedSnapshot, focusBuses, selectPanel } from "../state/selection";
-import { HIGH_VOLTAGE_PU, LOW_VOLTAGE_PU } from "../theme";
+import { HIGH_VOLTAGE_PU, isOutsideBand, LOW_VOLTAGE_PU } from "../theme";
 import { BusVoltage, ConditionSymbol } from "./widgets";
 
 function Figure({ title, onClick, children }: { title: string; onClick?: () => void; children: ComponentChildren }) {
@@ -23,7 +23,7 @@ export function Summary() {
   if (!snapshot) return <div class="summary" />;
   const sortedBuses = busesByVoltage.value;
   const { u_pu } = snapshot.buses;
-  const outliers = sortedBuses.filter((bus) => u_pu[bus] < LOW_VOLTAGE_PU || u_pu[bus] > HIGH_VOLTAGE_PU);
+  const outliers = sortedBuses.filter((bus) => isOutsideBand(u_pu[bus]));
   const extremes = { "Lowest voltage": sortedBuses.slice(0, 1), "Highest voltage": sortedBuses.slice(-1) };
   return (
     <section class="summary" aria-label="Summary">
@@ -41,7 +41,7 @@ export function Summary() {
       {CONDITIONS.map((condition) => {
         const buses = snapshot.busesByCondition[condition];
         return (
-          <Figure key={condition} title={formatLabel(condition)} onClick={makeFocusHandler(buses)}>
+          <Figure key={condition} title={`${formatLabel(condition)} buses`} onClick={makeFocusHandler(buses)}>
             {formatInteger(buses.length)} {buses.length > 0 && <ConditionSymbol condition={condition} />}
           </Figure>
         );

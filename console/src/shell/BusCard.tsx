@@ -1,7 +1,7 @@
 import { formatFixed, formatLabel, formatQuantity, formatTime } from "../format";
 import { getBusName, getFeederName } from "../grid/network";
 import { getCondition, getFeederId } from "../grid/snapshot";
-import { type BusProps, BusVoltage, Properties } from "../shell/widgets";
+import { type BusProps, BusVoltage, Properties } from "./widgets";
 
 export function BusCard({ model, snapshot, bus }: BusProps) {
   const { buses, zones } = snapshot;
@@ -9,7 +9,7 @@ export function BusCard({ model, snapshot, bus }: BusProps) {
   const ratedVoltage = model.buses[bus].attributes.u_rated;
   const lastFreshId = zones.last_fresh_snapshot_id[zone];
   return (
-    <section class="overlay bus-card" aria-label="Selected bus">
+    <section class="bus-card" aria-label="Selected bus">
       <h2>{getBusName(model, bus)}</h2>
       <p class="reading">
         <BusVoltage snapshot={snapshot} bus={bus} unit="pu" />

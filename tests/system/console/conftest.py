@@ -1,0 +1,55 @@
+"""A headless Chromium, and clusters for it to display."""
+
+import contextlib
+import shutil
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from cluster.harness import TIMEOUT_S, Supervisor, reserve_ports
+
+from .console_page import ConsolePage
+
+
+@pytest.fixture(scope="module")
+def browser():
+    executable = shutil.which("chromium")
+    assert executable, "chromium is not on PATH; run scripts/build.sh --with-tests"
+    expect.set_options(timeout=TIMEOUT_S * 1000)
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=executable, args=["--disable-gpu", "--disable-quic"])
+
+
+@pytest.fixture(scope="module")
+def start_cluster(gridse_binary, tmp_path_factory):
+    """A function that runs `gridse up` with further arguments until the module's last test ends."""
+    with contextlib.ExitStack() as stack:
+
+        def run_up(*arguments):
+            directory = tmp_path_factory.mktemp("cluster")
+            command = ["up", "--data-dir", directory, "--base-port", stack.enter_context(reserve_ports()), *arguments]
+            cluster = stack.enter_context(contextlib.closing(Supervisor(gridse_binary, directory, command)))
+            cluster.wait_until_ready()
+            return cluster
+
+        yield run_up
+
+
+@pytest.fixture
+def console(browser, cluster, tmp_path):
+    """A signed-in console of the module's `cluster`. Fails on a script error or on a request that could leak the token."""
+    with browser.new_context(viewport={"width": 1440, "height": 900}, timezone_id="UTC") as context:
+        page, errors, requests = context.new_page(), [], []
+        page.set_default_timeout(TIMEOUT_S * 1000)
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("console", lambda message: "Content Security Policy" in message.text and errors.append(message.text))
+        page.on("request", lambda request: requests.append((request.url, request.headers.get("referer"))))
+        console = ConsolePage(page, cluster, tmp_path)
+        page.goto(f"{console.url}#token={console.token}")
+        expect(console.get_region("Selected bus")).to_be_visible()
+        yield console
+    assert errors == []
+    for url, referrer in requests:
+        assert url.startswith(console.url)
+        assert console.token not in url.partition("#")[0]
+        assert not referrer

@@ -1,0 +1,64 @@
+"""Operates the console through its accessible roles and names."""
+
+from playwright.sync_api import expect
+
+
+class ConsolePage:
+    def __init__(self, page, cluster, screenshot_directory):
+        description = cluster.read_cluster_file()
+        self.page = page
+        self.url = description["gateways"][0] + "/"
+        self.token = description["token"]
+        self.screenshot_directory = screenshot_directory
+        self.mode = page.get_by_label("Display mode")
+        self.banner = page.get_by_role("alert")
+        self.dialog = page.get_by_role("dialog")
+
+    def get_region(self, name):
+        return self.page.get_by_role("region", name=name, exact=True)
+
+    def get_rows(self, region_name, text=None):
+        return self.get_region(region_name).locator("tbody tr", has_text=text)
+
+    def get_snapshot_id(self):
+        return int(self.page.locator("time").get_attribute("title").removeprefix("Snapshot "))
+
+    def click_button(self, name):
+        self.page.get_by_role("button", name=name).click()
+
+    def open_tab(self, name):
+        self.page.get_by_role("tab", name=name).click()
+
+    def search_element(self, query):
+        field = self.page.get_by_role("combobox", name="Search")
+        field.fill(query)
+        field.press("Enter")
+
+    def pause_display(self):
+        """Select the newest estimate in the timeline, and return its snapshot ID once it is displayed."""
+        timeline = self.get_region("Timeline")
+        timeline.locator("button.published, button.degraded").last.click()
+        time_of_day = timeline.locator("[aria-current=true]").get_attribute("title").split()[0]
+        expect(self.page.locator("time")).to_have_text(time_of_day)
+        return self.get_snapshot_id()
+
+    def submit_change(self, row, action):
+        row.get_by_role("button", name=action).click()
+        self.click_button("Confirm")
+        expect(self.dialog).to_contain_text("Saved as topology version")
+        self.click_button("Done")
+
+    def count_pixels(self, region_name, color_name):
+        """Count the pixels of a region's canvas that have the color of the CSS property --`color_name`."""
+        script = """(canvas, name) => {
+            const color = parseInt(getComputedStyle(canvas).getPropertyValue(`--${name}`).slice(1) + "ff", 16);
+            const image = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+            const pixels = new DataView(image.data.buffer);
+            let count = 0;
+            for (let offset = 0; offset < pixels.byteLength; offset += 4) count += pixels.getUint32(offset) === color;
+            return count;
+        }"""
+        return self.get_region(region_name).locator("canvas").evaluate(script, color_name)
+
+    def save_screenshot(self, name):
+        self.page.screenshot(path=self.screenshot_directory / f"{name}.png")

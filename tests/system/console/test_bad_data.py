@@ -1,0 +1,102 @@
+"""Faulty telemetry as the console shows it, on a network without coordinates."""
+
+import json
+import subprocess
+from itertools import pairwise
+
+import numpy as np
+import pytest
+from playwright.sync_api import expect
+
+from cluster.harness import wait_until
+from gridse_check.network_builder import NetworkBuilder
+from gridse_check.reference.dataset import apply_update, write_dataset
+from gridse_check.simulation import PowerFlow
+from small_networks import find_element
+
+MARKUP_NAME = '<img src="x"> & Søn'
+
+
+class FaultyNetwork(NetworkBuilder):
+    """One island for each of a bad sensor, an unreported closed tie, no sensors, and no supply."""
+
+    def __init__(self):
+        super().__init__()
+        self.names = {}
+        self.bad_sensor = self.add_voltage_sensor(self.add_island("Biased")[3])
+        ring = self.add_island("Ring")
+        self.tie = self.add_line(ring[0], ring[-1], from_status=0, to_status=0)
+        self.add_island("Unmetered", has_sensors=False)
+        isolated = self.add_island("Isolated", has_sensors=False, source_status=0)
+        self.names |= {self.tie: "Ring tie", self.bad_sensor: "Meter 17", isolated[0]: MARKUP_NAME}
+
+    def add_island(self, name, has_sensors=True, source_status=1):
+        nodes = [self.add_node() for _ in range(8)]
+        self.names |= {node: f"{name} {index}" for index, node in enumerate(nodes)}
+        elements = [self.add_source(nodes[0], status=source_status)]
+        elements += [self.add_line(*ends) for ends in pairwise(nodes)] + [self.add_load(node) for node in nodes[1:]]
+        if has_sensors:
+            for element in elements:
+                self.add_power_sensor(element)
+            for node in nodes:
+                self.add_voltage_sensor(node)
+        return nodes
+
+    def write_files(self, network_path, updates_path):
+        actual_network = apply_update(self.dataset, {"line": [{"id": self.tie, "from_status": 1, "to_status": 1}]})
+        readings = PowerFlow(actual_network).simulate_readings(np.random.default_rng(1))
+        find_element(readings, self.bad_sensor)["u_measured"] = 23000
+        write_dataset(updates_path, [readings], "update")
+        write_dataset(network_path, apply_update(self.dataset, readings))
+        network_path.write_text(json.dumps(json.loads(network_path.read_text()) | {"gridse": {"names": self.names}}))
+
+
+@pytest.fixture(scope="module")
+def cluster(start_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("network")
+    network_path, updates_path = directory / "input.json", directory / "updates.json"
+    FaultyNetwork().write_files(network_path, updates_path)
+    cluster = start_cluster("--network", network_path)
+    arguments = [network_path, "--updates", updates_path, "--snapshots=1000", "--cluster", cluster.cluster_file]
+    with subprocess.Popen([cluster.binary, "replay", *arguments]) as replayer:
+        yield cluster
+        replayer.kill()
+
+
+def test_suspect_unobservable_and_deenergized_areas_are_marked(console):
+    for condition in ("suspect", "unobservable", "deenergized"):
+        wait_until(lambda name=condition: console.count_pixels("Network map", name), f"an area is marked {condition}")
+    expect(console.get_region("Timeline").get_by_title("degraded: 8 unobservable buses, 8 suspect").last).to_be_visible()
+    expect(console.get_rows("Without a value")).to_contain_text(["Unmetered 0"])
+    console.open_tab("Borders")
+    expect(console.get_rows("Suspect zones")).to_contain_text(["Ring tie"])
+    console.save_screenshot("conditions")
+
+    card = console.get_region("Selected bus")
+    for name, status in (("Ring 4", "Suspect"), ("Unmetered 4", "Unobservable"), (MARKUP_NAME, "De-energized")):
+        console.search_element(name)
+        expect(card.get_by_role("heading")).to_have_text(name)
+        expect(card).to_contain_text(status)
+        console.page.get_by_role("img", name="Map of 32 buses").hover()
+        expect(console.page.get_by_role("tooltip")).to_contain_text(name)
+
+
+def test_bad_sensor_is_excluded_and_restored(console, cluster):
+    header = console.page.get_by_role("banner")
+    console.open_tab("Sensors")
+    rejected, excluded = (console.get_rows(title, "Meter 17") for title in ("Bad sensors", "Excluded sensors"))
+    expect(rejected).to_contain_text("23 kV")
+    console.save_screenshot("bad-sensor")
+
+    console.submit_change(rejected, "Exclude")
+    expect(header).to_contain_text("Topology version 2")
+    expect(rejected).to_have_count(0)
+    snapshot_id = console.get_snapshot_id()
+    inputs = cluster.send_request("GET", f"/v1/estimates/{snapshot_id}/inputs").json()
+    assert FaultyNetwork().bad_sensor not in inputs["readings"]["id"]
+    subprocess.run([cluster.binary, "audit", "--cluster", cluster.cluster_file, str(snapshot_id)], check=True)
+
+    console.submit_change(excluded, "Restore")
+    expect(header).to_contain_text("Topology version 3")
+    expect(rejected).to_have_count(1)
+    expect(excluded).to_have_count(0)

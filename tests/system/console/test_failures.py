@@ -1,0 +1,86 @@
+"""Node failures as the console shows them."""
+
+import contextlib
+import signal
+import time
+
+import pytest
+from playwright.sync_api import expect
+
+from cluster.harness import SMALL_SCALE, wait_until
+
+PERIOD_MS = 2000
+
+
+@pytest.fixture(scope="module")
+def cluster(start_cluster):
+    return start_cluster("--demo", *SMALL_SCALE, "--workers", 3, "--period-ms", PERIOD_MS)
+
+
+@contextlib.contextmanager
+def pause_nodes(cluster, *names):
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            cluster.signal_node(name, signal.SIGSTOP)
+            stack.callback(cluster.signal_node, name, signal.SIGCONT)
+        yield
+
+
+def test_failure_of_both_workers_of_a_feeder_shows_stale_buses_and_unreachable_nodes(console, cluster):
+    nodes = cluster.send_request("GET", "/v1/status").json()["nodes"]
+    feeder_id = next(node["feeder_ids"][0] for node in nodes if node.get("feeder_ids"))
+    workers = [node["name"] for node in nodes if feeder_id in node.get("feeder_ids", [])]
+    console.open_tab("Cluster")
+    expect(console.get_region("Cluster health")).to_contain_text("Healthy")
+
+    with pause_nodes(cluster, *workers):
+        expect(console.get_rows("Nodes", "Unreachable")).to_contain_text(workers)
+        console.get_region("Timeline").get_by_title("stale bus").first.click()
+        wait_until(lambda: console.count_pixels("Network map", "stale"), "the map marks a stale area")
+        console.save_screenshot("worker-failure")
+    expect(console.get_region("Cluster health")).to_contain_text("Healthy")
+
+    console.open_tab("Buses")
+    console.get_rows("Without a value", "Stale").first.get_by_role("button").click()
+    expect(console.get_region("Selected bus").locator(".reading")).to_have_text("S Stale")
+    console.save_screenshot("stale-bus")
+
+
+def test_coordinator_outage_shows_service_loss_and_skipped_snapshots(console, cluster):
+    with pause_nodes(cluster, "coordinator-0", "coordinator-1"):
+        time.sleep(2 * PERIOD_MS / 1000)
+        expect(console.banner).to_contain_text("Service lost")
+    expect(console.mode).to_have_text("Live")
+
+    console.get_region("Timeline").get_by_title("skipped").last.click()
+    expect(console.banner).to_contain_text("was skipped")
+    expect(console.get_region("Selected bus")).to_be_hidden()
+    console.save_screenshot("skipped")
+
+
+def test_silent_gateway_is_reported_within_two_periods(console, cluster):
+    """The page's clock is simulated, so the result does not depend on the machine's load."""
+    clock = console.page.clock
+    clock.install(time=0)
+    console.page.reload()
+    expect(console.mode).to_have_text("Live")
+    clock.pause_at(3600)
+    snapshot_id = console.get_snapshot_id()
+    wait_until(lambda: console.get_snapshot_id() > snapshot_id, "a snapshot arrives while the clock is paused")
+
+    with pause_nodes(cluster, "gateway-0"):
+        console.save_screenshot("live")
+        expect(console.mode).to_have_text("Live")
+        clock.run_for(2 * PERIOD_MS)
+        expect(console.mode).to_have_text("Service lost")
+        expect(console.banner).to_contain_text("not live")
+        console.save_screenshot("service-lost")
+    clock.resume()
+    expect(console.mode).to_have_text("Live")
+
+
+def test_console_resumes_after_a_gateway_restart(console, cluster):
+    cluster.kill_node("gateway-0")
+    restart_time_ms = time.time() * 1000
+    wait_until(lambda: console.get_snapshot_id() > restart_time_ms, "a snapshot after the restart is displayed")
+    expect(console.mode).to_have_text("Live")
