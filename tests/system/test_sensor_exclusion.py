@@ -25,8 +25,8 @@ def test_estimate_equals_that_of_the_network_without_the_sensors(case, zone_opti
     estimate = estimate_with_exclusions(case, network, excluded_ids, zone_option)
 
     assert_matches_reference(estimate, remove_elements(network, set(excluded_ids)))
-    assert find_element(estimate.output, excluded_ids[0])["u_residual"] is None
-    assert find_element(estimate.output, excluded_ids[1])["p_residual"] is None
+    for sensor_id in excluded_ids:
+        assert find_element(estimate.output, sensor_id) == {"id": sensor_id, "energized": 0, "rejected": False}
 
 
 def test_excluded_id_must_be_a_sensor(case):

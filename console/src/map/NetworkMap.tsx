@@ -52,7 +52,7 @@ export function NetworkMap({ model }: { model: Model }) {
       >
         <canvas ref={canvas} />
       </div>
-      
+
       <div class="map-controls">
         <button type="button" aria-label="Zoom in" onClick={() => viewport.current?.multiplyScale(2)}>
           +

@@ -47,9 +47,13 @@ class ScenePainter {
     }
     if (this.isDetailed) {
       this.drawOpenBranches();
-      this.drawBuses(this.visibleBuses); } else if (snapshot) {
-// A whole low-voltage grid can be smaller than a pixel.
-this.drawBuses(this.visibleBuses.filter((bus) => hasVoltage(snapshot, bus) && isOutsideBand(snapshot.buses.u_pu[bus]))); }
+      this.drawBuses(this.visibleBuses);
+    } else if (snapshot) {
+      // A whole low-voltage grid can be smaller than a pixel.
+      this.drawBuses(
+        this.visibleBuses.filter((bus) => hasVoltage(snapshot, bus) && isOutsideBand(snapshot.buses.u_pu[bus])),
+      );
+    }
     if (snapshot) drawConditionAreas(this.context, this.projection, snapshot);
     this.drawLabels();
     this.drawSelection();
@@ -117,7 +121,8 @@ this.drawBuses(this.visibleBuses.filter((bus) => hasVoltage(snapshot, bus) && is
     context.stroke();
   }
 
-  private drawBuses(buses: number[]): void { for (const bus of buses) {
+  private drawBuses(buses: number[]): void {
+    for (const bus of buses) {
       this.context.fillStyle = this.getSegmentColor([bus, bus]);
       this.traceCircle(bus, 2.5);
       this.context.fill();

@@ -21,7 +21,7 @@ function BusDetails({ model }: { model: Model }) {
       {snapshot && bus !== undefined && (
         <>
           <BusCard model={model} snapshot={snapshot} bus={bus} />
-<FeederProfile model={model} snapshot={snapshot} bus={bus} />
+          <FeederProfile model={model} snapshot={snapshot} bus={bus} />
           <BusTrend model={model} snapshot={snapshot} bus={bus} />
         </>
       )}

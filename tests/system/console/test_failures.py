@@ -62,14 +62,12 @@ def test_silent_gateway_is_reported_within_two_periods(console, cluster):
     """The page's clock is simulated, so the result does not depend on the machine's load."""
     clock = console.page.clock
     clock.install(time=0)
+    clock.pause_at(3600)
     console.page.reload()
     expect(console.mode).to_have_text("Live")
-    clock.pause_at(3600)
-    snapshot_id = console.get_snapshot_id()
-    wait_until(lambda: console.get_snapshot_id() > snapshot_id, "a snapshot arrives while the clock is paused")
 
     with pause_nodes(cluster, "gateway-0"):
-        console.save_screenshot("live")
+        time.sleep(PERIOD_MS / 1000)  # The page finishes processing the responses that it has received.
         expect(console.mode).to_have_text("Live")
         clock.run_for(2 * PERIOD_MS)
         expect(console.mode).to_have_text("Service lost")
