@@ -18,14 +18,14 @@ MARKUP_NAME = '<img src="x"> & Søn'
 
 
 class FaultyNetwork(NetworkBuilder):
-    """One island for each of a bad sensor, an unreported closed tie, no sensors, and no supply."""
+    """One island for each of a bad sensor, an unreported open tie, no sensors, and no supply."""
 
     def __init__(self):
         super().__init__()
         self.names = {}
         self.bad_sensor = self.add_voltage_sensor(self.add_island("Biased")[3])
         ring = self.add_island("Ring")
-        self.tie = self.add_line(ring[0], ring[-1], from_status=0, to_status=0)
+        self.tie = self.add_line(ring[0], ring[-1])
         self.add_island("Unmetered", has_sensors=False)
         isolated = self.add_island("Isolated", has_sensors=False, source_status=0)
         self.names |= {self.tie: "Ring tie", self.bad_sensor: "Meter 17", isolated[0]: MARKUP_NAME}
@@ -43,7 +43,7 @@ class FaultyNetwork(NetworkBuilder):
         return nodes
 
     def write_files(self, network_path, updates_path):
-        actual_network = apply_update(self.dataset, {"line": [{"id": self.tie, "from_status": 1, "to_status": 1}]})
+        actual_network = apply_update(self.dataset, {"line": [{"id": self.tie, "from_status": 0, "to_status": 0}]})
         readings = PowerFlow(actual_network).simulate_readings(np.random.default_rng(1))
         find_element(readings, self.bad_sensor)["u_measured"] = 23000
         write_dataset(updates_path, [readings], "update")

@@ -33,6 +33,8 @@ def test_failure_of_both_workers_of_a_feeder_shows_stale_buses_and_unreachable_n
     console.open_tab("Cluster")
     expect(console.get_region("Cluster health")).to_contain_text("Healthy")
 
+    # After an earlier failure, the feeder would move to the third worker in time for the next snapshot.
+    time.sleep((-time.time() - 0.2) % (PERIOD_MS / 1000))
     with pause_nodes(cluster, *workers):
         expect(console.get_rows("Nodes", "Unreachable")).to_contain_text(workers)
         console.get_region("Timeline").get_by_title("stale bus").first.click()
