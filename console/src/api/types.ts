@@ -21,6 +21,8 @@ export interface ZoneTable {
   suspect_reason: string[];
   suspect_element_id: Float64Array;
   border_disagreement_sigma: Float64Array;
+held_share: Float64Array;
+pseudo_share: Float64Array;
 }
 
 export interface Estimate {
@@ -44,6 +46,7 @@ export interface ZoneReport {
 
 export interface RejectedReading {
   id: number;
+  zone_id: number;
   quantity: string;
   measured: number;
   expected: number | null;
@@ -64,6 +67,7 @@ export interface TopologyChange {
   topology_version: number;
   effective_snapshot_id: number;
   update: Update;
+  author?: string;
 }
 
 /** A power-grid-model input dataset in compact form. */

@@ -66,9 +66,12 @@ function buildOptions(getProps: () => Props): uPlot.Options {
     grid: { stroke: getColor("raised"), width: 1 },
     ticks: { show: false },
   };
-  const formatValue = (_: uPlot, voltage: number | null) => formatPerUnit(voltage);
+  const formatValue = (_: uPlot, voltage: number | null, _series: number, index: number | null) =>
+    voltage === null || index === null
+      ? "–"
+      : `${formatPerUnit(voltage)} ± ${formatPerUnit(BAND_SIGMA_COUNT * getProps().sigmas[index])}`;
   const formatX = (x: number) => (isTime ? formatTime(x) : String(x));
-  const bandEdge = { width: 0, points: { show: false }, value: formatValue };
+  const bandEdge = { width: 0, points: { show: false }, class: "band-edge" };
   const computeRange = (_: uPlot, min: number | null, max: number | null) => {
     const background = getProps().backgroundLines?.flat() ?? [];
     const [low = LOW_VOLTAGE_PU, high = HIGH_VOLTAGE_PU] = extent(
@@ -95,9 +98,15 @@ function buildOptions(getProps: () => Props): uPlot.Options {
     ],
     series: [
       { label: xLabel, value: (_, x) => (x === null ? "–" : formatX(x)) },
-      { label: "Voltage, pu", stroke: accent, width: 1.5, points: { size: 4, fill: accent }, value: formatValue },
-      { label: `−${BAND_SIGMA_COUNT}σ`, ...bandEdge },
-      { label: `+${BAND_SIGMA_COUNT}σ`, ...bandEdge },
+      {
+        label: `pu ± ${BAND_SIGMA_COUNT}σ`,
+        stroke: accent,
+        width: 1.5,
+        points: { size: 4, fill: accent },
+        value: formatValue,
+      },
+      bandEdge,
+      bandEdge,
     ],
     bands: [{ series: [3, 2], fill: `${accent}38` }],
     hooks: { drawAxes: [(chart) => drawBackground(chart, getProps())] },

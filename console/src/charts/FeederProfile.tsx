@@ -32,7 +32,7 @@ export function FeederProfile({ model, snapshot, bus }: BusProps) {
   return (
     <Section title="Feeder profile" note={note}>
       <BandChart
-        xLabel="Branches from the head"
+        xLabel="Branches from head"
         x={range((max(nodes, ({ depth }) => depth) || 1) + 1)}
         voltages={path.map(getVoltage)}
         sigmas={path.map((node) => snapshot.buses.u_sigma_pu[node.bus])}

@@ -17,7 +17,7 @@ function layOutTree(forest: Forest): Point[] {
   // The undefined root joins the trees of the forest.
   const root = hierarchy<TreeNode | undefined>(undefined, (node) => childrenByParent.get(node));
   const positions = new Array<Point>(forest.size);
-  for (const { data, x, y } of tree<TreeNode | undefined>().size([2, 1])(root)) {
+  for (const { data, x, y } of tree<TreeNode | undefined>().size([1.6, 1])(root)) {
     if (data) positions[data.bus] = [x, y];
   }
   return positions;

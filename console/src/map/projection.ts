@@ -2,11 +2,14 @@ import { extent } from "d3-array";
 import { type ZoomTransform, zoomIdentity } from "d3-zoom";
 import type { Point } from "../grid/network";
 
+// In CSS pixels; enough for the symbol above an area.
+const MARGIN = 26;
+
 /** Returns the transform that centers `points` in a viewport, at a scale of at most `maxScale`. */
 export function fitPoints(points: Point[], [width, height]: Point, maxScale = Number.POSITIVE_INFINITY): ZoomTransform {
   const [left = 0, right = 0] = extent(points, ([x]) => x);
   const [top = 0, bottom = 0] = extent(points, ([, y]) => y);
-  const scale = Math.min(0.92 * Math.min(width / (right - left), height / (bottom - top)), maxScale);
+  const scale = Math.min((width - 2 * MARGIN) / (right - left), (height - 2 * MARGIN) / (bottom - top), maxScale);
   return zoomIdentity
     .translate(width / 2, height / 2)
     .scale(Number.isFinite(scale) ? scale : 1)

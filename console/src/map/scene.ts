@@ -54,8 +54,8 @@ class ScenePainter {
         this.visibleBuses.filter((bus) => hasVoltage(snapshot, bus) && isOutsideBand(snapshot.buses.u_pu[bus])),
       );
     }
-    if (snapshot) drawConditionAreas(this.context, this.projection, snapshot);
     this.drawLabels();
+    if (snapshot) drawConditionAreas(this.context, this.projection, snapshot);
     this.drawSelection();
   }
 
@@ -95,7 +95,7 @@ class ScenePainter {
     const { snapshot, selectedBus } = this.scene;
     if (!snapshot || selectedBus === undefined) return;
     const feederId = getFeederId(snapshot, selectedBus);
-    const isMember = (bus: number) => getFeederId(snapshot, bus) === feederId;
+    const isMember = (bus: number) => getFeederId(snapshot, bus) === feederId && hasVoltage(snapshot, bus);
     this.context.lineCap = "round";
     this.strokeSegments(
       segments.filter((ends) => ends.every(isMember)),
@@ -140,7 +140,7 @@ class ScenePainter {
   private drawLabels(): void {
     const { context } = this;
     context.font = CANVAS_FONT;
-    context.textAlign = "center";
+
     context.fillStyle = getColor("text");
     context.strokeStyle = getColor("background");
     context.lineJoin = "round";
@@ -152,8 +152,8 @@ class ScenePainter {
       const width = context.measureText(name).width + 12;
       if (anchors.some((anchor) => Math.abs(anchor[0] - x) < width && Math.abs(anchor[1] - y) < 16)) continue;
       anchors.push([x, y]);
-      context.strokeText(name, x, y - 11);
-      context.fillText(name, x, y - 11);
+      context.strokeText(name, x + 11, y - 5);
+      context.fillText(name, x + 11, y - 5);
     }
   }
 

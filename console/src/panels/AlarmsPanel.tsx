@@ -1,4 +1,3 @@
-import { sort } from "d3-array";
 import { useState } from "preact/hooks";
 import type { Alarm } from "../api/types";
 import { formatCount, formatFixed, formatLabel, formatTime } from "../format";
@@ -61,13 +60,13 @@ export function AlarmsPanel({ model }: { model: Model }) {
     { title: "Raised", isRightAligned: true, renderCell: renderTimes },
     { title: "", isRightAligned: true, renderCell: renderAcknowledgement },
   ];
-  const alarms = sort(list.alarms, (alarm) => Number(alarm.acknowledged));
+  // Acknowledged alarms keep their rows, so that a double click cannot acknowledge a second one.
   const renderTable = (state: Alarm["state"]) => (
     <Table
-      rows={alarms.filter((alarm) => alarm.state === state)}
+      rows={list.alarms.filter((alarm) => alarm.state === state)}
       columns={columns}
       getKey={({ id }) => id}
-      initialRowCount={15}
+      initialRowCount={100}
     />
   );
   const evaluatedId = list.evaluated_snapshot_id;

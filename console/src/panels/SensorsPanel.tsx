@@ -4,7 +4,15 @@ import { getJson } from "../api/client";
 import type { RejectedReading } from "../api/types";
 import { formatFixed, formatQuantity, formatTime } from "../format";
 import { type Element, getBusName, getElementName, isSensor } from "../grid/network";
-import { type BusProps, type Column, ElementLink, Section, type SnapshotProps, Table } from "../shell/widgets";
+import {
+  type BusProps,
+  type Column,
+  ConditionSymbol,
+  ElementLink,
+  Section,
+  type SnapshotProps,
+  Table,
+} from "../shell/widgets";
 import { periodMs } from "../state/live";
 import { useResource } from "../state/resource";
 import { newestTopology, selectedBus } from "../state/selection";
@@ -65,6 +73,9 @@ function addSensorColumns<Row extends { id: number }>(model: Model, columns: Col
 }
 
 function RejectedReadings({ model, snapshot }: SnapshotProps) {
+  // In a suspect zone, a wrong switch state may explain the residuals better than bad sensors do.
+  const suspectZoneIds = new Set(snapshot.zones.id.filter((_, zone) => snapshot.zones.suspect[zone]));
+  const isInSuspectZone = (row: RejectedReading) => suspectZoneIds.has(row.zone_id);
   const columns = addSensorColumns<RejectedReading>(model, [
     {
       title: "Measured\nExpected",
@@ -81,13 +92,17 @@ function RejectedReadings({ model, snapshot }: SnapshotProps) {
       isRightAligned: true,
       renderCell: (row) => (
         <>
-          {formatFixed(row.normalized_residual, 1)} σ
+          {isInSuspectZone(row) && <ConditionSymbol condition="suspect" />} {formatFixed(row.normalized_residual, 1)} σ
           <div class="detail">{describeRejectionStart(row.id, snapshot.snapshot_id)}</div>
         </>
       ),
     },
   ]);
-  const rows = sort(snapshot.rejected, (row) => -Math.abs(row.normalized_residual ?? Number.POSITIVE_INFINITY));
+  const rows = sort(
+    snapshot.rejected,
+    isInSuspectZone,
+    (row) => -Math.abs(row.normalized_residual ?? Number.POSITIVE_INFINITY),
+  );
   return (
     <Section title="Bad sensors" note="Rejected in this snapshot, worst first">
       <Table

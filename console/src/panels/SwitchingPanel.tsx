@@ -98,7 +98,16 @@ function RecentChanges({ model }: { model: Model }) {
         getKey={({ change, update }) => `${change.topology_version}/${update.id}`}
         columns={[
           { title: "Version", renderCell: ({ change }) => change.topology_version },
-          { title: "From", isRightAligned: true, renderCell: ({ change }) => formatTime(change.effective_snapshot_id) },
+          {
+            title: "From",
+            isRightAligned: true,
+            renderCell: ({ change }) => (
+              <>
+                {formatTime(change.effective_snapshot_id)}
+                <div class="detail">{change.author}</div>
+              </>
+            ),
+          },
           { title: "Element", renderCell: ({ update }) => <ElementLink model={model} id={update.id} /> },
           {
             title: "Change",

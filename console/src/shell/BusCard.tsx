@@ -3,6 +3,8 @@ import { getBusName, getFeederName } from "../grid/network";
 import { getCondition, getFeederId } from "../grid/snapshot";
 import { type BusProps, BusVoltage, Properties } from "./widgets";
 
+const formatShare = (share: number) => (share > 0 ? `${Math.ceil(100 * share)}% of the zone` : "");
+
 export function BusCard({ model, snapshot, bus }: BusProps) {
   const { buses, zones } = snapshot;
   const zone = snapshot.zoneByBus[bus];
@@ -19,7 +21,9 @@ export function BusCard({ model, snapshot, bus }: BusProps) {
           Status: formatLabel(getCondition(snapshot, bus) ?? buses.status[bus]),
           Reason: formatLabel(buses.reason[bus] || zones.suspect_reason[zone]),
           "Last fresh": lastFreshId ? formatTime(lastFreshId) : "",
-          Voltage: `${formatQuantity(buses.u_pu[bus] * ratedVoltage, "V")} of ${formatQuantity(ratedVoltage, "V")}`,
+          "Held readings": formatShare(zones.held_share[zone]),
+"Load profiles": formatShare(zones.pseudo_share[zone]),
+Voltage: `${formatQuantity(buses.u_pu[bus] * ratedVoltage, "V")} of ${formatQuantity(ratedVoltage, "V")}`,
           "120 V base": formatQuantity(buses.u_pu[bus] * 120, "V"),
           "Sigma, pu": formatFixed(buses.u_sigma_pu[bus], 5),
           "Angle, °": formatFixed((buses.u_angle[bus] * 180) / Math.PI, 2),

@@ -1,7 +1,7 @@
 // Follows the gateway's outcomes, and detects when they stop arriving.
 
 import { batch, signal } from "@preact/signals";
-import { describeError, followDecisions, hasStatus } from "../api/client";
+import { describeError, followDecisions } from "../api/client";
 import type { Outcome, Snapshot } from "../grid/snapshot";
 import { loadOutcome } from "./outcomes";
 import { waitForDuration } from "./resource";
@@ -58,9 +58,9 @@ async function loadMissingOutcomes(): Promise<void> {
   for (let id = findMissingId(); id !== undefined; id = findMissingId()) {
     try {
       recordOutcome(await loadOutcome(id));
-    } catch (error) {
-      const precedesHistory = hasStatus(error, 404) || hasStatus(error, 410);
-      if (precedesHistory && decidedRange) decidedRange.firstId = id + periodMs.value;
+    } catch {
+      // Only the newest outcome is retried. An older one may precede the cluster's first, or have expired.
+      if (decidedRange && id < decidedRange.lastId) decidedRange.firstId = id + periodMs.value;
       else await waitForDuration(RETRY_DELAY_MS);
     }
   }

@@ -26,6 +26,14 @@ def list_voltages(estimate):
     return sorted(pair for pair in zip(buses["u_pu"], buses["id"], strict=True) if pair[0])
 
 
+def test_page_needs_no_token_and_allows_no_other_origin(cluster):
+    response = cluster.send_request("GET", "/", headers={"Authorization": None})
+    assert response.status_code == 200
+    assert "default-src 'self'" in response.headers["Content-Security-Policy"]
+    assert "uplot" in cluster.send_request("GET", "/console/licenses.txt").text
+    assert cluster.send_request("GET", "/console/absent.js").status_code == 404
+
+
 def test_sign_in_keeps_the_token_out_of_the_address_and_the_logs(console, cluster):
     page = console.page
     assert page.url == console.url
