@@ -22,6 +22,7 @@ void copy_state(const Element& element, grid::ElementChange& state) {
 
 void TopologyTracker::record_change(const grid::TopologyChange& change) {
   for (const grid::ElementChange& element : change) {
+    if (grid::is_sensor(element.component)) continue;  // A scenario does not say which sensors are excluded.
     const grid::ElementChange initial_state = get_initial_state(element.id);
     grid::ElementChange& state = changed_states_.try_emplace(element.id, initial_state).first->second;
     for (std::size_t side = 0; side < state.statuses.size(); ++side) {
