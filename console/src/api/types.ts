@@ -21,8 +21,8 @@ export interface ZoneTable {
   suspect_reason: string[];
   suspect_element_id: Float64Array;
   border_disagreement_sigma: Float64Array;
-held_share: Float64Array;
-pseudo_share: Float64Array;
+  held_share: Float64Array;
+  pseudo_share: Float64Array;
 }
 
 export interface Estimate {
