@@ -28,6 +28,7 @@ class Attempt {
   // manifest, so the snapshot must be the oldest undecided one.
   std::optional<Publication> prepare_publication(const FactorSlots& slots);
 
+  [[nodiscard]] bool has_shard(Id feeder_id) const { return shards_.contains(feeder_id); }
   [[nodiscard]] std::size_t get_missing_count() const { return missing_count_; }
   [[nodiscard]] std::string describe_failure() const;
 

@@ -36,7 +36,11 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
     }
   }
   if (SnapshotRound* round = find_or_add_round(message.attempt_notice().snapshot_id())) {
-    round->add_twin_attempt(message.attempt_notice());
+    round->add_twin_attempt(sender, message.attempt_notice());
+  }
+  if (message.has_skippable_snapshot_id()) {
+    twin_skippable_ids_[sender] = std::max(twin_skippable_ids_[sender], message.skippable_snapshot_id());
+    context_.trigger.schedule_run();
   }
 }
 
@@ -106,7 +110,26 @@ std::optional<CommitRecord> Committer::prepare_record() {
   if (record && head->record.has_last_publication()) {
     *record->mutable_last_publication() = head->record.last_publication();
   }
-  return record;
+  return record ? limit_skip_to_agreed_range(std::move(*record)) : std::nullopt;
+}
+
+// A coordinator that has restarted or is cut off may not know of a twin's attempt, so a skip before the commit cutoff
+// needs every twin's agreement.
+std::optional<CommitRecord> Committer::limit_skip_to_agreed_range(CommitRecord skip) {
+  if (skip.snapshot_id() > skippable_id_) {
+    skippable_id_ = skip.snapshot_id();
+    Envelope message;
+    message.set_skippable_snapshot_id(skippable_id_);
+    broadcast_message(context_.environment, context_.twins, message);
+  }
+  for (const std::string& twin : context_.twins) {
+    skip.set_snapshot_id(std::min(skip.snapshot_id(), std::max(twin_skippable_ids_[twin], get_expired_snapshot_id())));
+  }
+  if (skip.snapshot_id() < skip.first_snapshot_id()) {
+    context_.check_time_reached(skip.first_snapshot_id() + context_.cluster.cutoffs.commit.count());
+    return std::nullopt;
+  }
+  return skip;
 }
 
 // A switch that precedes the snapshot and is about to be appended would make the estimate wrong, so it goes first.

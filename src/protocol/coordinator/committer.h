@@ -15,7 +15,7 @@ class Committer {
   Committer(CoordinatorContext& context, const TopologyWriter& topology_writer)
       : context_(context), topology_writer_(topology_writer) {}
 
-  // Records frame notices, factors, shards and attempt notices, and ignores other messages.
+  // Records frame notices, factors, shards and the twins' notices, and ignores other messages.
   void record_message(const std::string& sender, const Envelope& message);
   // The topology log must have its initial version.
   void advance_committer();
@@ -29,12 +29,16 @@ class Committer {
   std::optional<CommitRecord> prepare_record();
   std::optional<Publication> prepare_publication(SnapshotId snapshot_id);
   std::optional<CommitRecord> prepare_skip(SnapshotId snapshot_id);
+  std::optional<CommitRecord> limit_skip_to_agreed_range(CommitRecord skip);
 
   CoordinatorContext& context_;
   const TopologyWriter& topology_writer_;
   std::map<SnapshotId, SnapshotRound> rounds_;
   // The rounds that passed their commit cutoff, as disjoint ranges with a reason, by their last snapshot ID.
   std::map<SnapshotId, CommitRecord> pending_skips_;
+  // The highest skippable_snapshot_id that this coordinator, and each twin, has sent.
+  SnapshotId skippable_id_ = 0;
+  std::map<std::string, SnapshotId> twin_skippable_ids_;
   bool is_append_in_flight_ = false;
 };
 

@@ -6,9 +6,10 @@ namespace gridse::protocol {
 
 std::size_t count_missing_parts(const FeederLayout& feeder, const Factor* factor) {
   if (factor == nullptr) {
-    return feeder.zone_ids_size() + feeder.streams_size();
+    return (kStaleZoneWeight * feeder.zone_ids_size()) + feeder.streams_size();
   }
-  return factor->report.stale_zone_ids_size() + feeder.streams_size() - factor->report.frames_size();
+  return (kStaleZoneWeight * factor->report.stale_zone_ids_size()) + feeder.streams_size() -
+         factor->report.frames_size();
 }
 
 bool FactorSlots::add_frame(const std::string& gateway, const FrameIdentity& frame) {

@@ -24,7 +24,10 @@ struct Factor {
 // One entry per Layout.feeders; nullptr for a feeder without a factor.
 using FactorSelection = std::vector<std::shared_ptr<const Factor>>;
 
-// Returns the number of zones and slices of `feeder` that `factor`, which may be nullptr, lacks.
+// One stale zone is worse than any number of missing slices.
+inline constexpr std::size_t kStaleZoneWeight = std::size_t{1} << 32U;
+
+// Returns the weighted number of zones and slices of `feeder` that `factor`, which may be nullptr, lacks.
 std::size_t count_missing_parts(const FeederLayout& feeder, const Factor* factor);
 
 class FactorSlots {

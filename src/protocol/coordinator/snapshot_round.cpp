@@ -28,7 +28,10 @@ void SnapshotRound::postpone_cutoff(Duration cutoff) {
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
   const Duration required_delay =
       Duration(context_.get_time_ms() - snapshot_id_) + cutoffs.get_stage_timeout() - cutoff;
-  cutoff_delay_ = std::max(cutoff_delay_, std::min(required_delay, cutoffs.get_delay_limit()));
+  // The skip cutoff does not apply to a round that a switch has restarted after an attempt.
+  const Duration delay_limit =
+      cutoffs.get_delay_limit() + (has_attempts_ ? cutoffs.commit - cutoffs.skip : Duration(0));
+  cutoff_delay_ = std::max(cutoff_delay_, std::min(required_delay, delay_limit));
 }
 
 void SnapshotRound::add_shard(const ShardReport& report) {
@@ -37,9 +40,9 @@ void SnapshotRound::add_shard(const ShardReport& report) {
   }
 }
 
-void SnapshotRound::add_twin_attempt(const AttemptNotice& notice) {
-  twin_topology_version_ = std::max(twin_topology_version_, notice.topology_version());
-  attempt_start_times_.try_emplace({notice.topology_version(), notice.missing_count()}, context_.get_time_ms());
+void SnapshotRound::add_twin_attempt(const std::string& twin, const AttemptNotice& notice) {
+  has_attempts_ = true;
+  twin_missing_counts_[notice.topology_version()][twin] = notice.missing_count();
 }
 
 void SnapshotRound::advance_round() {
@@ -88,10 +91,17 @@ void SnapshotRound::start_feeders_without_sensors() {
   }
 }
 
+// If the only worker with a complete pass delivers no shard, the second attempt needs whatever its twin can compute.
+bool SnapshotRound::needs_factor_request(const FeederLayout& feeder) const {
+  const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
+  return count_missing_parts(feeder, factor.get()) > 0 ||
+         (factor->workers.size() == 1 && !attempts_.empty() && !attempts_.back().has_shard(feeder.feeder_id()));
+}
+
 void SnapshotRound::request_factors() {
   std::map<std::string, Envelope> messages;
   for (const FeederLayout& feeder : topology_.layout->feeders()) {
-    if (count_missing_parts(feeder, slots_.select_factor(feeder).get()) == 0) {
+    if (!needs_factor_request(feeder)) {
       continue;
     }
     FactorRequest::Entry entry;
@@ -146,14 +156,17 @@ bool SnapshotRound::exclude_overdue_factors() {
 void SnapshotRound::start_attempt() {
   FactorSelection selection;
   std::size_t missing_count = 0;
+  lacks_announced_frame_ = false;
   for (const FeederLayout& feeder : topology_.layout->feeders()) {
-    missing_count += count_missing_parts(feeder, selection.emplace_back(slots_.select_factor(feeder)).get());
+    const Factor* factor = selection.emplace_back(slots_.select_factor(feeder)).get();
+    missing_count += count_missing_parts(feeder, factor);
+    lacks_announced_frame_ |= factor != nullptr && !slots_.has_all_known_frames(feeder, *factor);
   }
   if (std::ranges::all_of(selection, [](const auto& factor) { return !factor || factor->report.frames().empty(); })) {
     return;
   }
   attempts_.emplace_back(context_, snapshot_id_, topology_, std::move(selection), missing_count);
-  attempt_start_times_.try_emplace({topology_.version, missing_count}, context_.get_time_ms());
+  has_attempts_ = true;
 
   Envelope message;
   message.mutable_attempt_notice()->set_snapshot_id(snapshot_id_);
@@ -166,27 +179,28 @@ std::optional<Publication> SnapshotRound::prepare_publication() {
   std::map<std::size_t, Publication> publications;
   for (Attempt& attempt : attempts_) {
     if (const std::optional<Publication> publication = attempt.prepare_publication(slots_);
-        publication && is_publishable(attempt)) {
+        publication && context_.check_time_reached(snapshot_id_ + get_publication_delay(attempt).count())) {
       publications.emplace(attempt.get_missing_count(), *publication);
     }
   }
   return publications.empty() ? std::nullopt : std::optional(publications.begin()->second);
 }
 
-bool SnapshotRound::is_publishable(const Attempt& attempt) {
+// These delays ignore `cutoff_delay_`, which differs between coordinators that receive different messages.
+Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
+  const std::size_t missing_count = attempt.get_missing_count();
+  const std::map<std::string, std::size_t>& twin_counts = twin_missing_counts_[topology_.version];
+  const bool is_outranked =
+      attempts_.back().get_missing_count() < missing_count ||
+      std::ranges::any_of(twin_counts, [missing_count](const auto& twin) { return twin.second < missing_count; });
+  if (missing_count == 0 || (!is_outranked && (context_.twins.empty() || !twin_counts.empty()))) {
+    return Duration(0);
+  }
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  std::int64_t earliest_time_ms = snapshot_id_;
-  if (attempt.get_missing_count() > 0 && !context_.twins.empty() && twin_topology_version_ != topology_.version) {
-    earliest_time_ms = get_cutoff_time(cutoffs.shards);
+  if (missing_count >= kStaleZoneWeight) {
+    return cutoffs.commit - cutoffs.get_stage_timeout();
   }
-  for (const auto& [key, start_time_ms] : attempt_start_times_) {
-    if (const auto [version, missing_count] = key;
-        version == topology_.version && missing_count < attempt.get_missing_count()) {
-      earliest_time_ms = std::max(earliest_time_ms, start_time_ms + (2 * cutoffs.get_stage_timeout().count()));
-    }
-  }
-  return context_.check_time_reached(
-      std::min(earliest_time_ms, snapshot_id_ + (cutoffs.commit - cutoffs.get_stage_timeout()).count()));
+  return is_outranked || lacks_announced_frame_ ? cutoffs.skip - (2 * cutoffs.get_stage_timeout()) : cutoffs.shards;
 }
 
 std::string SnapshotRound::describe_failure() const {

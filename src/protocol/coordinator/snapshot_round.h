@@ -6,8 +6,8 @@
 //
 // - A complete factor is used at once. An incomplete one is used when all workers of the feeder have reported the same
 //   pass and it has every frame that a gateway announced, or else at the feeder cutoff.
-// - A complete attempt is published at once. An incomplete one waits for the twin coordinator's AttemptNotice, or else
-//   for the shard cutoff, and then gives every more complete attempt time to commit first.
+// - An attempt is published at once if it is complete, or at least as complete as the last one of each twin that has
+//   announced one. Any other waits for a fixed time, which is later for a worse attempt and latest with a stale zone.
 
 #include <list>
 
@@ -22,26 +22,28 @@ class SnapshotRound {
   void add_frame(const std::string& gateway, const FrameIdentity& frame);
   void add_factor(const std::string& worker, const FactorReport& report);
   void add_shard(const ShardReport& report);
-  void add_twin_attempt(const AttemptNotice& notice);
+  void add_twin_attempt(const std::string& twin, const AttemptNotice& notice);
 
   void advance_round();
   // Only for the oldest undecided snapshot, directly after advance_round().
   std::optional<Publication> prepare_publication();
 
   // Whether this coordinator or its twin has started an attempt.
-  [[nodiscard]] bool has_attempts() const { return !attempt_start_times_.empty(); }
+  [[nodiscard]] bool has_attempts() const { return has_attempts_; }
   [[nodiscard]] std::string describe_failure() const;
 
  private:
   void adopt_topology(Topology topology);
   void postpone_cutoff(Duration cutoff);
   void start_feeders_without_sensors();
+  [[nodiscard]] bool needs_factor_request(const FeederLayout& feeder) const;
   void request_factors();
   [[nodiscard]] bool is_settled(const FeederLayout& feeder) const;
   bool are_all_feeders_settled();
   bool exclude_overdue_factors();
   void start_attempt();
-  bool is_publishable(const Attempt& attempt);
+  // From the snapshot's time.
+  Duration get_publication_delay(const Attempt& attempt);
   [[nodiscard]] std::int64_t get_cutoff_time(Duration cutoff) const {
     return snapshot_id_ + (cutoff + cutoff_delay_).count();
   }
@@ -60,9 +62,11 @@ class SnapshotRound {
   std::int64_t next_request_time_ms_ = 0;
   // The feeder at which the last search for an unsettled one stopped.
   int unsettled_index_ = 0;
-  // The attempts of all coordinators, by topology version and missing count.
-  std::map<std::pair<TopologyVersion, std::size_t>, std::int64_t> attempt_start_times_;
-  TopologyVersion twin_topology_version_ = 0;
+  bool has_attempts_ = false;
+  // Whether the newest attempt started without a frame that a gateway had announced.
+  bool lacks_announced_frame_ = false;
+  // Of the attempt that each twin announced last, by topology version and twin.
+  std::map<TopologyVersion, std::map<std::string, std::size_t>> twin_missing_counts_;
 };
 
 }  // namespace gridse::protocol

@@ -99,6 +99,35 @@ TEST_F(FaultToleranceTest, CoordinatorWithoutFactorsDoesNotBeatItsSlowTwin) {
   expect_complete_estimate(run_snapshot(), cluster.cutoffs.shards);
 }
 
+TEST_F(FaultToleranceTest, IsolatedCoordinatorDoesNotBeatATwinThatLacksOnlyAStream) {
+  start_cluster();
+  for (const std::string& isolated : cluster.get_node_names(NodeRole::kCoordinator)) {
+    SCOPED_TRACE(isolated);
+    drop_messages([isolated](const auto& sender, const auto& receiver, const Envelope& message) {
+      return message.has_attempt_notice() ||
+             (receiver == isolated && sender != "worker-0" && message.has_factor_batch());
+    });
+    const SnapshotOutcome outcome = run_snapshot(2);
+    EXPECT_THAT(outcome.manifest.missing_streams(), ElementsAre("stream-2"));
+    EXPECT_EQ(outcome.get_stale_zones().size(), 0);
+  }
+}
+
+TEST_F(FaultToleranceTest, RestartedCoordinatorDoesNotSkipItsTwinsAttempt) {
+  cluster = describe_test_cluster(Duration(1000));
+  start_cluster();
+  simulation.get_fault_model().get_transaction_delays = [](const std::string& node_name, const auto&) {
+    return FaultModel::TransactionDelays{Duration(node_name == "coordinator-0" ? 800 : 1)};
+  };
+  run_snapshot();
+  const SnapshotId snapshot_id = begin_snapshot();
+  simulation.get_node("coordinator-1").kill();
+  send_frames(snapshot_id);
+  simulation.run_for(cluster.cutoffs.skip);
+  start_node(cluster.get_nodes(NodeRole::kCoordinator).back());
+  expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.cutoffs.commit);
+}
+
 TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
   std::optional<Id> stalled_zone_id;
   bool is_task_stalled = false;
