@@ -176,7 +176,7 @@ void EstimateChecker::check_gap_labels(const Recomputation& recomputation) {
     }
   }
   estimate.visit_zones([&](const grid::ZonePlan&, const estimation::ZoneResult& zone) {
-    if (zone.status != estimation::ZoneStatus::kStale) {
+    if (zone.status == estimation::ZoneStatus::kFresh) {
       last_fresh_ids_[zone.id] = manifest.snapshot_id();
     }
   });
