@@ -7,7 +7,7 @@ import pytest
 
 from gridse_check.case import Case
 
-pytest.register_assert_rewrite("small_networks")
+pytest.register_assert_rewrite("small_networks", "wireshark")
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 

@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 
+from .broker import BROKER_PORT_OFFSET, Broker
 from .harness import SMALL_PRESET, Supervisor, reserve_ports
 
 
@@ -51,3 +52,11 @@ def start_cluster(start_supervisor, network_file, base_port, tmp_path):
 def cluster(start_cluster):
     """A ready cluster for SMALL_PRESET, with default options."""
     return start_cluster()
+
+
+@pytest.fixture
+def broker(gridse_binary, tmp_path, base_port):
+    """A running mosquitto."""
+    server = Broker(gridse_binary.parent / "libexec/mosquitto", tmp_path, base_port + BROKER_PORT_OFFSET)
+    yield server
+    server.stop_process()

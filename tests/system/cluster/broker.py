@@ -1,0 +1,48 @@
+"""Runs a real mosquitto on loopback, and publishes to it with an independent client."""
+
+import contextlib
+import json
+import socket
+import subprocess
+
+from paho.mqtt import publish
+
+from .harness import TIMEOUT_S, wait_until
+
+# From a test's base port. The cluster's ports are below it.
+BROKER_PORT_OFFSET = 35
+
+
+class Broker:
+    def __init__(self, executable, directory, port):
+        self.executable = executable
+        self.config_file = directory / "mosquitto.conf"
+        self.port = port
+        self.start_process()
+
+    def start_process(self, *settings):
+        # Only a mosquitto that starts as root applies `user`. Another user could not read the test's directory.
+        lines = [
+            "user root",
+            "allow_anonymous true",
+            "set_tcp_nodelay true",
+            f"listener {self.port} 127.0.0.1",
+            *settings,
+        ]
+        self.config_file.write_text("\n".join(lines) + "\n")
+        self.process = subprocess.Popen([self.executable, "-c", self.config_file])
+        wait_until(lambda: connect_to_port(self.port), "the broker listens").close()
+
+    def stop_process(self):
+        self.process.kill()
+        self.process.wait()
+
+    def publish_json(self, topic, payload, **options):
+        publish.single(topic, json.dumps(payload), qos=1, hostname="127.0.0.1", port=self.port, **options)
+
+
+def connect_to_port(port):
+    """Return a socket, or None if nothing listens on the port."""
+    with contextlib.suppress(ConnectionRefusedError):
+        return socket.create_connection(("127.0.0.1", port), TIMEOUT_S)
+    return None

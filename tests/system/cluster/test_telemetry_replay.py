@@ -1,0 +1,130 @@
+"""Runs the replayer as phasor units and MQTT publishers."""
+
+import binascii
+import csv
+import re
+import struct
+
+import pytest
+
+from gridse_check.reference.dataset import read_dataset
+from wireshark import assert_frames_match, decode_bytes, write_capture
+
+from .broker import connect_to_port
+from .harness import SMALL_PRESET
+
+SEND_CONFIGURATION_2, START = 5, 2
+
+
+@pytest.fixture
+def config_file(run_gridse, tmp_path, broker):
+    run_gridse(
+        "generate",
+        *SMALL_PRESET,
+        "--snapshots",
+        0,
+        "--telemetry",
+        "--telemetry-port",
+        broker.port,
+        "--output",
+        tmp_path,
+    )
+    return tmp_path / "telemetry.toml"
+
+
+def record_frames(port, stream_id, frame_count):
+    with connect_to_port(port) as connection, connection.makefile("rb") as file:
+        for command in (SEND_CONFIGURATION_2, START):
+            frame = struct.pack(">3H8xH", 0xAA41, 18, stream_id, command)
+            connection.sendall(frame + struct.pack(">H", binascii.crc_hqx(frame, 0xFFFF)))
+        prefixes = (file.read(4) for _ in range(frame_count))
+        return [prefix + file.read(int.from_bytes(prefix[2:]) - 4) for prefix in prefixes]
+
+
+def add_mapping_errors(point_map_file):
+    """Edit the point map, and return a regular expression for each finding that a dry run must print."""
+    rows = list(csv.DictReader(point_map_file.read_text().splitlines()))
+    phasor = next(row for row in rows if row["unit"] == "V_LN")
+    current = next(row for row in rows if row["address"].endswith("#I1"))
+    scaled, misspelled, *_ = (row for row in rows if row["unit"] == "V")
+    flow_sensor = next(row["sensor"] for row in rows if row["unit"] == "kW" and "-rtu" in row["address"])
+    findings = [
+        rf"suspect: .*sensor {phasor['sensor']}: the ratio is sqrt\(3\) times too small",
+        f"suspect: .*sensor {current['sensor']}: the ratio is 1000 times too large",
+        f"suspect: .*sensor {scaled['sensor']}: the ratio is 1000 times too large",
+        f"suspect: .*sensor {flow_sensor}: the sign is reversed",
+        f'unmapped: "{misspelled["address"]}"',
+        f'silent: row {rows.index(misspelled) + 2}, "{misspelled["address"]}x"',
+    ]
+    phasor["unit"], current["unit"], scaled["unit"] = "V", "kA", "kV"
+    misspelled["address"] += "x"
+    with point_map_file.open("w", newline="") as file:
+        writer = csv.DictWriter(file, rows[0])
+        writer.writeheader()
+        writer.writerows(row | {"sign": -1} if row["sensor"] == flow_sensor else row for row in rows)
+    return findings
+
+
+def test_every_snapshot_is_a_hit_while_each_gateway_is_killed(start_cluster, config_file):
+    config_file.write_text(config_file.read_text().replace("stream_id = 2", 'stream_id = 2\ntransport = "udp"'))
+    cluster = start_cluster("--telemetry", config_file)
+    with cluster.start_replay("--telemetry", config_file, "--snapshots", 7, "--switch-every", 1) as replayer:
+        for index in range(7):
+            line = replayer.stdout.readline()
+            assert " hit " in line
+            assert f"topology {index + 1} " in line
+            assert float(re.search(r"error (\S+) pu", line)[1]) < 1e-3
+            if index in (0, 4):
+                cluster.kill_node(f"gateway-{index // 4}")
+
+
+def test_tshark_accepts_the_frames_and_the_dry_run_finds_mapping_errors(
+    start_cluster, run_gridse, gridse_binary, config_file, broker, tmp_path
+):
+    cluster = start_cluster("--telemetry", config_file)
+    dry_run = ["points", "check", tmp_path / "input.json", "--telemetry", config_file, "--snapshots", 2]
+    with cluster.start_replay("--telemetry", config_file, "--switch-every", 2) as replayer:
+        replayer.stdout.readline()
+        frames = record_frames(broker.port + 1, stream_id=1, frame_count=10)
+        assert "0 silent; 0 unmapped addresses; 0 sensors without a row; 0 suspect" in run_gridse(*dry_run).stdout
+        findings = add_mapping_errors(tmp_path / "points.csv")
+        process = run_gridse(*dry_run, check=False)
+    assert process.returncode == 1
+    for finding in [*findings, "1 silent; 1 unmapped addresses; 0 sensors without a row; 4 suspect"]:
+        assert re.search(finding, process.stdout), process.stdout
+    write_capture(tmp_path / "capture", frames)
+    assert_frames_match(decode_bytes(gridse_binary, b"".join(frames)), tmp_path / "capture")
+
+
+def test_gateways_receive_unsolicited_udp_and_udp_commanded_over_tcp(start_cluster, config_file, broker):
+    first, second = (
+        f"listen = {[f'127.0.0.1:{broker.port + offset + index}' for index in (0, 1)]}" for offset in (5, 7)
+    )
+    text = config_file.read_text().replace(f'address = "127.0.0.1:{broker.port + 1}"', first)
+    config_file.write_text(text.replace("stream_id = 2", f"stream_id = 2\n{second}"))
+    cluster = start_cluster("--telemetry", config_file)
+    cluster.publish_snapshots(1, "--telemetry", config_file)
+    for gateway_index in (0, 1):
+        sources = cluster.send_request("GET", "/v1/telemetry", gateway_index).json()["sources"]
+        assert [source["counters"].get("data_frames", 0) > 0 for source in sources] == [True, True, False]
+    assert cluster.send_request("GET", "/v1/estimates/latest").json()["missing_streams"] == []
+
+
+def test_simulated_grid_follows_an_operators_switching(start_cluster, config_file, tmp_path):
+    cluster = start_cluster("--telemetry", config_file)
+    tap_ids = {
+        int(row["sensor"])
+        for row in csv.DictReader((tmp_path / "points.csv").read_text().splitlines())
+        if row["unit"] == "tap"
+    }
+    transformer = next(
+        element for element in read_dataset(tmp_path / "input.json")["transformer"] if element["id"] in tap_ids
+    )
+    update = {"transformer": [{"id": transformer["id"], "tap_pos": transformer["tap_max"]}]}
+    with cluster.start_replay("--telemetry", config_file) as replayer:
+        replayer.stdout.readline()
+        assert cluster.send_request("POST", "/v1/topology/changes", json={"request_id": "manual", "update": update}).ok
+        replayer.stdout.readline()
+        line = replayer.stdout.readline()
+    assert "topology 2 " in line
+    assert float(re.search(r"error (\S+) pu", line)[1]) < 1e-3

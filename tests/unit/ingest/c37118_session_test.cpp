@@ -1,0 +1,144 @@
+#include <gmock/gmock.h>
+
+#include "ingest/c37118/session.h"
+#include "unit/ingest/sample_stream.h"
+
+namespace gridse::ingest::c37118 {
+namespace {
+
+using enum Command;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Optional;
+
+class SessionTest : public testing::Test {
+ protected:
+  void start_session() {
+    session_.emplace(
+        options_, Milliseconds(2000), status_, [this](Command command) { commands_.push_back(command); },
+        [this](const Message& message) { messages_.push_back(message); });
+  }
+
+  void send_configuration(const Configuration& configuration = make_configuration()) {
+    if (!session_) start_session();
+    session_->handle_frame(make_frame(FrameType::kConfiguration2, encode_configuration(configuration)));
+  }
+
+  // Returns the IDs of the PMUs that were delivered.
+  std::vector<std::string> send_data(const std::string& body, std::uint32_t fraction = 0) {
+    messages_.clear();
+    session_->handle_frame(make_frame(FrameType::kData, body, fraction));
+    std::vector<std::string> groups;
+    std::ranges::transform(messages_, std::back_inserter(groups), &Message::group);
+    return groups;
+  }
+
+  std::optional<std::string> run_ticks(int tick_count) {
+    std::optional<std::string> reason;
+    while (!reason && tick_count-- > 0) reason = session_->handle_tick();
+    return reason;
+  }
+
+  ClientOptions options_{.stream_id = kStreamId};
+  SourceStatus status_{"test"};
+  std::vector<Command> commands_;
+  std::vector<Message> messages_;
+  std::optional<Session> session_;
+};
+
+TEST_F(SessionTest, StartsAfterTheConfigurationAndDeliversOnlyAlignedFrames) {
+  start_session();
+  EXPECT_THAT(send_data(make_data_body()), IsEmpty());
+  send_configuration();
+  EXPECT_THAT(commands_, ElementsAre(kSendConfiguration2, kStart));
+  ASSERT_THAT(send_data(make_data_body(), 1), ElementsAre("1", "2"));
+  EXPECT_EQ(messages_[1].time_ms, std::int64_t{kSecond} * 1000);
+  EXPECT_EQ(messages_[1].samples.at(0).value, 200);
+  EXPECT_EQ(messages_[1].samples.at(0).angle, -0.5);
+  EXPECT_THAT(send_data(make_data_body(), 20'000), IsEmpty());
+}
+
+TEST_F(SessionTest, DeliversAChangedDigitalBitBetweenSnapshots) {
+  send_configuration();
+  send_data(make_data_body());
+  ASSERT_THAT(send_data(make_data_body(0, 0b10), 40'000), ElementsAre("1"));
+  EXPECT_EQ(messages_[0].time_ms, std::int64_t{kSecond} * 1000 + 40);
+  ASSERT_EQ(messages_[0].samples.size(), 1);
+  EXPECT_EQ(messages_[0].samples[0].key, "Breaker");
+  EXPECT_EQ(messages_[0].samples[0].value, 1);
+}
+
+TEST_F(SessionTest, StatusBitsAffectOnlyTheirOwnBlock) {
+  send_configuration();
+  const std::vector<std::tuple<std::uint16_t, bool, bool>> cases = {
+      {0x0803, true, true},  {0x4000, false, false}, {0x8000, false, false}, {0xFFFF, false, false},
+      {0x2000, true, false}, {0x1000, false, false}, {0x0200, false, false}, {0x00C0, true, true},
+      {0x0100, true, false}, {0x0010, true, false},  {0x0090, true, true}};
+  for (const auto& [status, has_magnitude, has_angle] : cases) {
+    ASSERT_THAT(send_data(make_data_body(status)), ElementsAre("1", "2")) << status;
+    EXPECT_EQ(messages_[0].samples[0].value.has_value(), has_magnitude) << status;
+    EXPECT_EQ(messages_[0].samples[0].angle.has_value(), has_angle) << status;
+    EXPECT_TRUE(messages_[1].samples[0].angle) << status;
+  }
+  send_data(make_data_body(0x00C0));
+  EXPECT_NEAR(messages_[0].samples[0].angle_sigma, 3.14e-3, 1e-5);
+}
+
+TEST(QualityTest, HonorsTheOptionsAndTheFramesTimeQuality) {
+  EXPECT_TRUE(assess_block(kSortedByArrival, 0, {.accepts_arrival_time = true}).has_values);
+  EXPECT_FALSE(assess_block(kSortedByArrival, 0, {.accepts_arrival_time = true}).has_angles);
+  EXPECT_TRUE(assess_block(kDataModified, 0, {.accepts_modified_data = true}).has_angles);
+  EXPECT_TRUE(assess_block(0, 0x15, {}).has_angles);
+  EXPECT_FALSE(assess_block(0, 0x0F, {}).has_angles);
+}
+
+TEST_F(SessionTest, WithholdsABlockFromEitherEdgeOfTheChangeBit) {
+  Configuration configuration = make_configuration();
+  send_configuration();
+  send_data(make_data_body());
+  for (const std::uint16_t status : {0x0400, 0}) {
+    run_ticks(2);
+    commands_.clear();
+    EXPECT_THAT(send_data(make_data_body(status)), ElementsAre("2"));
+    EXPECT_THAT(send_data(make_data_body(status)), ElementsAre("2"));
+    EXPECT_THAT(commands_, ElementsAre(kSendConfiguration2));
+    configuration.pmus[0].phasors[0].name += "x";
+    send_configuration(configuration);
+    ASSERT_THAT(send_data(make_data_body(status)), ElementsAre("1", "2"));
+    EXPECT_EQ(messages_[0].samples[0].key, configuration.pmus[0].phasors[0].name);
+  }
+  EXPECT_EQ(status_.get_counters().at("configuration_changes"), 2);
+}
+
+TEST_F(SessionTest, SizeMismatchWithholdsTheStreamUntilTheNextConfiguration) {
+  send_configuration();
+  EXPECT_THAT(send_data(make_data_body() + "xx"), IsEmpty());
+  EXPECT_THAT(send_data(make_data_body()), IsEmpty());
+  run_ticks(2);
+  EXPECT_EQ(commands_.back(), kSendConfiguration2);
+  send_configuration();
+  EXPECT_EQ(commands_.back(), kStart);
+  EXPECT_THAT(send_data(make_data_body()), ElementsAre("1", "2"));
+}
+
+TEST_F(SessionTest, FallsBackToConfiguration2AndNamesTheCauseOfATimeout) {
+  options_.prefers_configuration_3 = true;
+  start_session();
+  EXPECT_FALSE(run_ticks(4));
+  EXPECT_THAT(commands_, ElementsAre(kSendConfiguration3, kStop, kSendConfiguration3, kStop, kSendConfiguration2));
+  EXPECT_THAT(run_ticks(20), Optional(HasSubstr("stream_id (60)")));
+  send_configuration();
+  EXPECT_THAT(run_ticks(21), Optional(HasSubstr("no data frame")));
+}
+
+TEST_F(SessionTest, RefusesDuplicatePmuIds) {
+  Configuration configuration = make_configuration();
+  configuration.pmus[1].id = 1;
+  send_configuration(configuration);
+  EXPECT_THAT(status_.get_last_error(), HasSubstr("PMU 1 twice"));
+  EXPECT_THAT(send_data(make_data_body()), IsEmpty());
+}
+
+}  // namespace
+}  // namespace gridse::ingest::c37118

@@ -1,0 +1,203 @@
+#include "ingest/collector.h"
+
+#include <gmock/gmock.h>
+
+#include <numbers>
+
+#include "common/input_error.h"
+#include "ingest/mqtt/payload.h"
+#include "unit/ingest/sample_model.h"
+
+namespace gridse::ingest {
+namespace {
+
+using enum grid::Origin;
+using testing::ElementsAre;
+
+constexpr std::int64_t kSnapshotId = 1'800'000'000'000;  // 08:00 UTC
+constexpr Index kPhasorSource = 0;
+constexpr Index kBroker = 1;
+
+// Times count from kSnapshotId.
+class CollectorTest : public testing::Test {
+ protected:
+  void start_collector(std::string_view columns, std::string_view rows) {
+    model_ = make_sample_model(fmt::format("address,sensor,unit,{}\n{}", columns, rows));
+    const auto on_frame = [this](StreamFrame frame) {
+      EXPECT_NO_THROW(
+          grid::decode_frame(model_->network.catalog, frame.stream, grid::encode_binary_frame(frame.updates)));
+      EXPECT_TRUE(frames_.emplace(frame.snapshot_id - kSnapshotId, std::move(frame.updates)).second);
+      release_times_.push_back(time_ms_);
+    };
+    const auto on_reports = [this](std::vector<SwitchReport> reports) { reports_ = std::move(reports); };
+    collector_.emplace(*model_, Timing{Milliseconds(2000), Milliseconds(300)}, kSnapshotId + time_ms_,
+                       Collector::Handlers{on_frame, on_reports});
+    for (SourceStatus& status : collector_->get_statuses()) status.mark_connected();
+  }
+
+  void advance_time(std::int64_t time_ms) {
+    while (time_ms_ <= time_ms) time_ms_ = collector_->release_due_frames(kSnapshotId + time_ms_) - kSnapshotId;
+    time_ms_ = time_ms;
+  }
+
+  void publish_payload(std::int64_t arrival_time_ms, std::string_view payload, std::optional<std::int64_t> time_ms = {},
+                       bool is_retained = false) {
+    advance_time(arrival_time_ms);
+    Message message{"t", std::nullopt, is_retained, mqtt::decode_payload(payload).samples};
+    if (time_ms) message.time_ms = kSnapshotId + *time_ms;
+    collector_->handle_message(kBroker, message, kSnapshotId + time_ms_);
+  }
+
+  void send_phasors(std::int64_t time_ms, std::vector<Sample> samples) {
+    advance_time(time_ms);
+    collector_->handle_message(kPhasorSource, {"1", kSnapshotId + time_ms, false, std::move(samples)},
+                               kSnapshotId + time_ms);
+  }
+
+  std::uint64_t get_counter(std::string_view name, Index source = kBroker) {
+    return collector_->get_statuses()[source].get_counters().at(name);
+  }
+  const grid::SensorValues& get_values(std::int64_t time_ms, std::size_t index = 0) {
+    return frames_.at(time_ms).at(index).phases[0];
+  }
+  grid::Origin get_origin(std::int64_t time_ms) { return frames_.at(time_ms).at(0).origin; }
+
+  std::int64_t time_ms_ = -1500;
+  std::optional<TelemetryModel> model_;
+  std::optional<Collector> collector_;
+  std::map<std::int64_t, std::vector<grid::SensorUpdate>> frames_;
+  std::vector<std::int64_t> release_times_;
+  std::vector<SwitchReport> reports_;
+};
+
+TEST_F(CollectorTest, ReleasesACompleteFrameAtOnceAndKeepsTheFirstValue) {
+  start_collector("ratio,sign", "mq/t#s.p,1022,kW,2,-1\nmq/t#q.0,1022,var");
+  publish_payload(10, R"({"s": {"p": 1.5}, "x": 1})", 0);
+  publish_payload(20, R"({"s": {"p": 9}})", 0);
+  publish_payload(30, R"({"q": ["7"]})", -100);
+  advance_time(5000);
+  EXPECT_THAT(release_times_, ElementsAre(30));
+  EXPECT_THAT(get_values(0).measured, ElementsAre(-3000, 7));
+  EXPECT_EQ(get_origin(0), kMeasured);
+  EXPECT_EQ(get_counter("duplicate_values"), 1);
+  EXPECT_EQ(get_counter("unmapped_values"), 1);
+}
+
+TEST_F(CollectorTest, NeverUsesAValueOfAnotherTimeWithoutARule) {
+  start_collector("", "mq/t,20,V");
+  publish_payload(0, "1", 2000);
+  publish_payload(10, "2", std::nullopt, /*is_retained=*/true);
+  publish_payload(101, "3");
+  publish_payload(330, "4", 0);
+  advance_time(5000);
+  EXPECT_TRUE(frames_.empty());
+  for (const char* name : {"early_values", "retained_values_without_time", "unaligned_values", "late_values"})
+    EXPECT_EQ(get_counter(name), 1) << name;
+}
+
+TEST_F(CollectorTest, ConvertsPhasorsAndDropsACurrentWithoutAnAngle) {
+  using enum SampleKind;
+  start_collector("sign,angle_offset_deg", "pdc/1#V,20,V_LN,1,90\npdc/1#I,23,A,-1");
+  send_phasors(0, {{"V", 100, 0.5, 0, kVoltagePhasor}, {"I", 5, 0.25, 0.004, kCurrentPhasor}});
+  EXPECT_THAT(get_values(0).measured, ElementsAre(100 * std::numbers::sqrt3, 0.5 + std::numbers::pi / 2));
+  EXPECT_THAT(get_values(0, 1).measured, ElementsAre(5, 0.25 + std::numbers::pi));
+  EXPECT_DOUBLE_EQ(get_values(0, 1).component_sigma[1].value(), 0.005);
+  send_phasors(2000, {{"V", 100, {}, 0, kVoltagePhasor}, {"I", 5, {}, 0, kCurrentPhasor}});
+  EXPECT_EQ(frames_.at(2000).size(), 1);
+  EXPECT_FALSE(get_values(2000).measured[1]);
+  send_phasors(4000, {{"V", 1, 0, 0, kCurrentPhasor}, {"I", 5, 0, 0, kCurrentPhasor}, {"I", 6, 0, 0, kCurrentPhasor}});
+  EXPECT_FALSE(frames_.contains(4000));
+  EXPECT_EQ(get_counter("invalid_values", kPhasorSource), 3);
+}
+
+TEST_F(CollectorTest, UsesASynchronizedAngleOnlyAtItsExactTime) {
+  start_collector("", "mq/t#u,20,V\nmq/t#a,20,rad");
+  publish_payload(10, R"({"u": 1, "a": 2})", 5);
+  publish_payload(2010, R"({"u": 1, "a": 2})", 2000);
+  EXPECT_THAT(get_values(0).measured, ElementsAre(1, std::nullopt));
+  EXPECT_THAT(get_values(2000).measured, ElementsAre(1, 2));
+}
+
+TEST_F(CollectorTest, AsymmetricSensorNeedsEveryPhase) {
+  start_collector("phase,accuracy", "mq/t#2,21,V_LN,C,1\nmq/t#0,21,V,a,3\nmq/t#1,21,V,b,2");
+  publish_payload(0, "[230, 231, 232]");
+  publish_payload(2000, "[230, null, 232]");
+  EXPECT_EQ(frames_.at(0)[0].phases[2].measured[0], 232);
+  EXPECT_EQ(get_values(0).sigma, 3);
+  EXPECT_EQ(frames_.size(), 1);
+}
+
+TEST_F(CollectorTest, HeldValueWidensUntilItsAgeLimitAndThenYieldsToThePseudoMeasurement) {
+  start_collector("hold_s,drift,pseudo", "mq/t#p,1022,W,4,40,1000\nmq/t#q,1022,var,4,40,500");
+  publish_payload(0, R"({"p": 7, "q": 8})");
+  advance_time(6500);
+  EXPECT_THAT(std::vector({get_origin(0), get_origin(2000), get_origin(4000), get_origin(6000)}),
+              ElementsAre(kMeasured, kHeld, kHeld, kPseudo));
+  EXPECT_DOUBLE_EQ(get_values(2000).component_sigma[0].value(), std::sqrt(1700));
+  EXPECT_EQ(get_values(4000), (grid::SensorValues{{7, 8}, {}, {50, 50}}));
+  EXPECT_EQ(get_values(6000), (grid::SensorValues{{1000, 500}, {}, {300, 150}}));
+
+  collector_->get_statuses()[kBroker].mark_disconnected("test");
+  advance_time(8500);
+  EXPECT_THAT(release_times_, ElementsAre(0, 2300, 4300, 6325, 8350));
+}
+
+TEST_F(CollectorTest, HeldValueIsNeverFromTheFutureAndEndsWithAnInvalidOne) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(-1000, "1", -30'000, /*is_retained=*/true);
+  publish_payload(200, "2");
+  publish_payload(900, "3", -20'000);
+  publish_payload(3000, "null");
+  advance_time(5000);
+  EXPECT_EQ(get_values(0).measured[0], 1);
+  EXPECT_EQ(get_values(2000).measured[0], 2);
+  EXPECT_EQ(frames_.size(), 2);
+}
+
+TEST_F(CollectorTest, TopicConfirmsAnOnChangeValueUntilAMessageMayBeLost) {
+  start_collector("hold_s,on_change", "mq/t#u,20,V,2,yes");
+  publish_payload(-1000, R"({"u": 1})");
+  publish_payload(1000, "{}");
+  publish_payload(3000, "{}");
+  collector_->get_statuses()[kBroker].mark_interrupted();
+  publish_payload(5000, "{}");
+  advance_time(7000);
+  EXPECT_THAT(release_times_, ElementsAre(300, 2300, 4300));
+  EXPECT_EQ(get_origin(4000), kHeld);
+}
+
+TEST_F(CollectorTest, PurePseudoMeasurementFollowsItsProfileWithoutWaiting) {
+  start_collector("pseudo,profile", ",1022,kW,2,home\n,1022,kvar,1");
+  advance_time(0);
+  // 16:00 local time is a third of the way from the factor 4 at noon to the factor 1 at midnight.
+  EXPECT_THAT(get_values(0).measured, ElementsAre(testing::Optional(testing::DoubleEq(6000)), 1000));
+  EXPECT_EQ(get_origin(0), kPseudo);
+}
+
+TEST_F(CollectorTest, ResumesAfterAPauseOrAClockStepWithoutABacklog) {
+  start_collector("pseudo", ",1022,kW,2\n,1022,kvar,1");
+  time_ms_ = 601'000;
+  advance_time(602'000);
+  time_ms_ = 9000;
+  advance_time(10'000);
+  EXPECT_THAT(release_times_, ElementsAre(602'000, 10'000));
+}
+
+TEST_F(CollectorTest, ReportsOnlyValidSwitchStatesAndTaps) {
+  start_collector("sign", "mq/t#open,10,status,-1\nmq/t#tap,11,tap\nmq/t#load,13,status");
+  publish_payload(0, R"({"open": true, "tap": 3, "load": 0.5})", 700);
+  ASSERT_EQ(reports_.size(), 1);
+  EXPECT_EQ(reports_[0].value, 0);
+  EXPECT_EQ(reports_[0].time_ms, kSnapshotId + 700);
+  EXPECT_EQ(get_counter("invalid_values"), 2);
+}
+
+TEST(PayloadTest, RejectsATimeThatIsNotInMilliseconds) {
+  EXPECT_EQ(mqtt::decode_payload(R"({"time_ms": 1800000000000})").time_ms, kSnapshotId);
+  for (const char* payload : {R"({"time_ms": 1800000000})", R"({"time_ms": "noon"})", "ON"}) {
+    EXPECT_THROW(mqtt::decode_payload(payload), InputError) << payload;
+  }
+}
+
+}  // namespace
+}  // namespace gridse::ingest

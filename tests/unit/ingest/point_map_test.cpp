@@ -1,0 +1,82 @@
+#include <gmock/gmock.h>
+
+#include "common/input_error.h"
+#include "unit/ingest/sample_model.h"
+
+namespace gridse::ingest {
+namespace {
+
+// Returns the description of the points, or the error message.
+std::string describe_csv(const std::string& csv) {
+  try {
+    std::string text;
+    for (const TelemetryModel model = make_sample_model(csv); const Point& point : model.map.points)
+      text += describe_point(point) + "\n";
+    return text;
+  } catch (const InputError& error) {
+    return error.what();
+  }
+}
+
+TEST(PointMapTest, ReadsEverySpreadsheetDialectAlike) {
+  for (const char* csv : {
+           "address,sensor,unit,ratio,sign,accuracy\nmq/a/b#p,1022,kW,1200.5,-1,0.125\nmq/a/b#q,1022,var,,,",
+           "\uFEFFAddress;Sensor;Unit;Ratio;Sign;Accuracy\r\nmq/a/b#p;1.022;kW;1.200,5;-1;0,125\r\nmq/a/"
+           "b#q;1022;VAr\r\n;;;\r\n",
+           "Export, May\r\runit\tsensor\tnote\taddress\tratio\tsign\taccuracy\rvar\t1022.0\t\"a\nb\"\tmq/a/b#q\r"
+           " KW \t1022\t\xE9\tmq/a/b#p\t1.2005E+03\t\u22121\t.125\r",
+           "sep=,\n\"address\",\"sensor\",\"unit\",\"ratio\",\"sign\",\"accuracy\",,\n# comment\n"
+           "\"mq/a/b#p\",\"1,022\",\"kW\",\"1,200.50\",\"-\",\"0.125\",,\nmq/a/b#q\u00A0,1 022,var,1,+1\n",
+       }) {
+    EXPECT_EQ(describe_csv(csv),
+              "\"mq/a/b#p\" -> sym_power_sensor 1022 p scale=1200500 sign=-1 sigma=125\n"
+              "\"mq/a/b#q\" -> sym_power_sensor 1022 q scale=1 sign=1 sigma=30\n")
+        << csv;
+  }
+}
+
+TEST(PointMapTest, ResolvesNamesPercentagesAndLineToNeutralVoltages) {
+  EXPECT_EQ(describe_csv("address,sensor,unit,accuracy\npdc/7#V A,\"Busbar, north\",kV_LN,0.5 %"),
+            "\"pdc/7#V A\" -> sym_voltage_sensor 20 u scale=1732.050808 sign=1 sigma=50\n");
+}
+
+TEST(PointMapTest, RejectsInvalidRows) {
+  const std::vector<std::array<std::string, 3>> cases = {
+      {"", "\r\n\r\nmq/a,99,V", "row 4: sensor: the network has no element"},
+      {"", "mq,20,V", "row 2: address: expected SOURCE/"},
+      {"", "other/a,20,V", "no source \"other\""},
+      {"", "mq/a/+,20,V", "without wildcards"},
+      {"", "pdc/x#V,20,V", "expected pdc/PMU_ID#CHANNEL"},
+      {"", "mq/a,1022,mW", "unit: expected one of"},
+      {"", "mq/a,20,kW", "kW does not apply to sym_voltage_sensor 20"},
+      {"", "mq/a,10,tap", "tap does not apply to line 10"},
+      {"", "mq/a,1022,kW", "its active and its reactive power"},
+      {"", "mq/a,23,A", "needs a row for its angle"},
+      {"", "mq/a,20,V\nmq/a,10,status", "row 3: address: \"mq/a\" is also in row 2"},
+      {"", "mq/a,10,status\nmq/b,10,to_status", "row 2 already maps"},
+      {"", "mq/a,21,V", "phase: expected a, b or c"},
+      {"note", "mq/a,20,V,\"text\nmq/b,10,status", "row 2: a quoted cell has no closing quote"},
+      {"phase", "mq/a,21,V,a", "accuracy: required"},
+      {"phase,accuracy", "mq/a,21,V,a,1", "in each phase"},
+      {"Unit", "", "the column unit occurs twice"},
+      {"ratio", "mq/a,20,V,\"1,732\"", "may mean 1732 or 1.732"},
+      {"ratio", "mq/a,20,V,1,5", "row 2 has 5 cells"},
+      {"ratio", "mq/a,20,V,0", "ratio: expected a positive number"},
+      {"ratio", "mq/a,20,V,nan", "ratio: expected a number"},
+      {"sign", "mq/a,20,V,2", "sign: expected 1 or -1"},
+      {"sign", "mq/a,20,V,-1", "neither applies to a magnitude"},
+      {"hold_s", "mq/a,20,rad,5", "valid at one instant only"},
+      {"hold_s", "pdc/1#V,20,V,5", "only a point of an MQTT source"},
+      {"on_change", "mq/a,20,V,yes", "hold_s: required"},
+      {"pseudo", "mq/a,20,V,5", "unless the unit is a power"},
+      {"pseudo", "mq/a,1022,W,50", "pseudo_accuracy: expected more than 30"},
+      {"pseudo,profile", ",1022,W,50,shop\n,1022,var,50", "no profile \"shop\""},
+  };
+  for (const auto& [columns, rows, message] : cases) {
+    EXPECT_THAT(describe_csv(fmt::format("address,sensor,unit,{}\n{}", columns, rows)), testing::HasSubstr(message));
+  }
+  EXPECT_EQ(describe_csv("address,sensor\nmq/a,20"), "no header row has the columns address, sensor, unit");
+}
+
+}  // namespace
+}  // namespace gridse::ingest

@@ -1,0 +1,65 @@
+#include "ingest/switch_reconciler.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/ingest/sample_model.h"
+
+namespace gridse::ingest {
+namespace {
+
+constexpr Index kLinePoint = 0;
+constexpr Index kTapPoint = 1;
+constexpr std::string_view kOpenLine = R"({"line":[{"id":10,"to_status":0}]})";
+constexpr std::string_view kCloseLine = R"({"line":[{"id":10,"to_status":1}]})";
+
+class SwitchReconcilerTest : public testing::Test {
+ protected:
+  SwitchRequest get_request() { return reconciler_.find_next_request().value(); }
+
+  const TelemetryModel model_ = make_sample_model("address,sensor,unit\nmq/a,10,to_status\nmq/b,11,tap");
+  SwitchReconciler reconciler_{model_};
+};
+
+TEST_F(SwitchReconcilerTest, RequestsADifferenceFromItsFirstReportUntilItIsLogged) {
+  reconciler_.add_report({kLinePoint, 1, 100});
+  EXPECT_FALSE(reconciler_.find_next_request());
+  reconciler_.add_report({kLinePoint, 0, 200});
+  const SwitchRequest request = get_request();
+  reconciler_.add_report({kLinePoint, 0, 300});
+  reconciler_.add_report({kLinePoint, 1, 150});
+  EXPECT_EQ(get_request().request_id, request.request_id);
+  EXPECT_EQ(request.effective_time_ms, 200);
+  EXPECT_EQ(request.update_json, kOpenLine);
+  reconciler_.record_version(2, 200, kOpenLine);
+  EXPECT_FALSE(reconciler_.find_next_request());
+}
+
+TEST_F(SwitchReconcilerTest, CombinesOnlyReportsOfTheSameTime) {
+  reconciler_.add_report({kTapPoint, 2, 300});
+  reconciler_.add_report({kLinePoint, 0, 200});
+  EXPECT_EQ(get_request().update_json, kOpenLine);
+  reconciler_.record_version(2, 200, kOpenLine);
+  reconciler_.add_report({kLinePoint, 1, 300});
+  EXPECT_EQ(get_request().update_json, R"({"line":[{"id":10,"to_status":1}],"transformer":[{"id":11,"tap_pos":2}]})");
+}
+
+TEST_F(SwitchReconcilerTest, OperatorsChangeStandsUntilALaterReport) {
+  reconciler_.record_version(2, 500, kOpenLine);
+  reconciler_.add_report({kLinePoint, 1, 100});
+  EXPECT_FALSE(reconciler_.find_next_request());
+  reconciler_.add_report({kLinePoint, 1, 600});
+  EXPECT_EQ(get_request().effective_time_ms, 600);
+}
+
+TEST_F(SwitchReconcilerTest, CorrectsAStaleChangeFromAPausedGatewayWithANewRequestId) {
+  reconciler_.record_version(2, 100, kOpenLine);
+  reconciler_.add_report({kLinePoint, 1, 200});
+  const SwitchRequest first_request = get_request();
+  reconciler_.record_version(3, 200, kCloseLine);
+  reconciler_.record_version(4, 100, kOpenLine);
+  EXPECT_EQ(get_request().update_json, kCloseLine);
+  EXPECT_NE(get_request().request_id, first_request.request_id);
+}
+
+}  // namespace
+}  // namespace gridse::ingest
