@@ -74,7 +74,7 @@ if [[ -v telemetry_port ]]; then
   generate_options=(--telemetry --telemetry-port "$telemetry_port")
   cluster_options+=(--telemetry "$work_directory/telemetry.toml")
   replay_options+=(--telemetry "$work_directory/telemetry.toml")
-  printf '%s\n' "listener $telemetry_port 127.0.0.1" "allow_anonymous true" "set_tcp_nodelay true" "log_type error" \
+  printf '%s\n' "listener $telemetry_port 127.0.0.1" "allow_anonymous true" "set_tcp_nodelay true" "log_type none" \
     >"$work_directory/mosquitto.conf"
   "$(dirname "$gridse")/libexec/mosquitto" -c "$work_directory/mosquitto.conf" &
 fi

@@ -251,6 +251,35 @@ paths:
               schema: {type: object}
         default: *problem
 
+  /v1/telemetry:
+    get:
+      operationId: getTelemetry
+      summary: The state of this gateway's phasor units and brokers
+      responses:
+        "200":
+          description: Counters since the gateway started. A cluster without telemetry answers 404
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [gateway, active, last_error, counters, sources]
+                properties:
+                  gateway: {type: string}
+                  active: {type: boolean}
+                  last_error: &last_error {type: [string, "null"]}
+                  counters: &counters {type: object, additionalProperties: {type: integer}}
+                  sources:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, connected, last_error, counters]
+                      properties:
+                        name: {type: string}
+                        connected: {type: boolean}
+                        last_error: *last_error
+                        counters: *counters
+        default: *problem
+
   /v1/status:
     get:
       operationId: getStatus
@@ -331,6 +360,8 @@ components:
         border_disagreement_sigma: *number
         cost: *number
         degrees_of_freedom: *number
+        held_share: *number
+        pseudo_share: *number
         last_fresh_snapshot_id: {type: [integer, "null"], format: int64}
 
     Estimate:
@@ -388,7 +419,7 @@ components:
       $ref: *publication
       properties:
         zones: *zones
-        readings: {$ref: *columns, required: [id, zone_id, quantity, value, variance]}
+        readings: {$ref: *columns, required: [id, zone_id, quantity, value, variance, origin]}
 
     TopologyChange:
       type: object

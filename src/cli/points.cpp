@@ -1,5 +1,6 @@
 #include "cli/subcommand.h"
 #include "ingest/dry_run/commands.h"
+#include "node/logging.h"
 
 namespace gridse::cli {
 namespace {
@@ -22,6 +23,7 @@ void configure_check(CLI::App& command) {
       ->capture_default_str();
   command.footer("Exits with 1 if a source is not connected, a point is silent or a sensor is suspect.");
   command.callback([options] {
+    node::configure_logging();
     if (!ingest::run_dry_run(*options)) throw CLI::RuntimeError(1);
   });
 }

@@ -57,10 +57,15 @@ std::vector<Collector::Match> Collector::match_samples(Index source, const Point
       if (handlers_.on_unmapped_sample) handlers_.on_unmapped_sample(source, message.group, sample);
       continue;
     }
-    Match& match = matches.emplace_back(Match{entry->second});
+    matches.push_back({entry->second, &sample});
+    // A message's points are scattered over the map, and each would otherwise stall on its own cache miss.
+    __builtin_prefetch(&model_.map.points[entry->second].kind);
+    __builtin_prefetch(&model_.map.points[entry->second].pseudo);
+  }
+  for (Match& match : matches) {
     ++point_states_[match.point].match_count;
     try {
-      match.value = convert_sample(model_.map.points[match.point], sample);
+      match.value = convert_sample(model_.map.points[match.point], *match.sample);
     } catch (const InputError& error) {
       record_point_error(match.point, error.what());
     }

@@ -42,6 +42,7 @@ class Collector {
   };
   struct Match {
     Index point = 0;
+    const Sample* sample = nullptr;
     std::optional<PointValue> value;
   };
 

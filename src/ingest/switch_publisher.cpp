@@ -59,16 +59,17 @@ void SwitchPublisher::submit_next_request() {
   const std::optional<SwitchRequest> request = reconciler_.find_next_request();
   if (!request) return;
   is_busy_ = true;
-  ingest_.submit_topology_change({request->request_id, request->effective_time_ms, request->update_json},
-                                 [this](const protocol::TopologyChangeResult& result) {
-                                   is_busy_ = false;
-                                   if (result.status == protocol::IngestStatus::kAccepted) {
-                                     read_log();
-                                   } else {
-                                     status_.record_error("failed_changes", result.message);
-                                     schedule_poll();
-                                   }
-                                 });
+  ingest_.submit_topology_change(
+      {request->request_id, request->effective_time_ms, request->update_json, request->author},
+      [this](const protocol::TopologyChangeResult& result) {
+        is_busy_ = false;
+        if (result.status == protocol::IngestStatus::kAccepted) {
+          read_log();
+        } else {
+          status_.record_error("failed_changes", result.message);
+          schedule_poll();
+        }
+      });
 }
 
 void SwitchPublisher::schedule_poll() {

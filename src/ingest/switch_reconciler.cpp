@@ -18,9 +18,10 @@ constexpr std::size_t kRequestDigestSize = 12;
 }  // namespace
 
 SwitchReconciler::SwitchReconciler(const TelemetryModel& model) : model_(model) {
-  for (const Point& point : model.map.points) {
+  for (Index index = 0; index < model.map.points.size(); ++index) {
+    const Point& point = model.map.points[index];
     for (const SwitchAttribute& attribute : point.attributes) {
-      states_[{point.element_id, attribute.index}].logged_value = attribute.initial_value;
+      states_[{point.element_id, attribute.index}] = {*model.point_sources[index], attribute.initial_value};
     }
   }
 }
@@ -57,6 +58,7 @@ std::optional<SwitchRequest> SwitchReconciler::find_next_request() const {
   const std::int64_t earliest_time_ms = std::ranges::min(std::views::values(differences_));
   grid::TopologyChange change;
   std::int64_t replaced_version = 0;
+  std::string author;
   for (const auto& [key, time_ms] : differences_) {
     const auto [id, attribute] = key;
     if (time_ms != earliest_time_ms) continue;
@@ -65,6 +67,7 @@ std::optional<SwitchRequest> SwitchReconciler::find_next_request() const {
       change.push_back({id, model_.network.index.get_element(id).component});
     }
     const State& state = states_.at(key);
+    if (author.empty()) author = model_.config.sources[state.source].name;
     replaced_version = std::max(replaced_version, state.logged_version);
     set_attribute(change.back(), attribute, *state.reported_value);
   }
@@ -72,7 +75,7 @@ std::optional<SwitchRequest> SwitchReconciler::find_next_request() const {
   std::string update_json = grid::format_topology_change(change);
   const std::string digest = encode_hex(compute_digest(update_json).substr(0, kRequestDigestSize));
   return SwitchRequest{fmt::format("telemetry-{}-{}-{}", earliest_time_ms, replaced_version, digest), earliest_time_ms,
-                       std::move(update_json)};
+                       std::move(update_json), std::move(author)};
 }
 
 void SwitchReconciler::update_difference(const Key& key, const State& state) {

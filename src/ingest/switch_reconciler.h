@@ -14,6 +14,7 @@ struct SwitchRequest {
   std::string request_id;  // equal on gateways that derive the same change from the same log
   std::int64_t effective_time_ms = 0;
   std::string update_json;
+  std::string author;  // the source of its first element
 };
 
 class SwitchReconciler {
@@ -33,6 +34,7 @@ class SwitchReconciler {
   using Key = std::pair<Id, std::uint8_t>;  // an element and a SwitchAttribute::index
 
   struct State {
+    Index source = 0;
     int logged_value = 0;
     std::int64_t logged_version = 0;
     std::int64_t logged_time_ms = 0;

@@ -17,28 +17,30 @@ using std::numbers::sqrt3;
 struct Hypothesis {
   Complex factor;
   std::string_view cause;
+  // Relative to the expected value. The default covers the usual range of voltages and separates all hypotheses.
+  double misfit_limit = 0.15;
 };
 
+// For a factor that is far from all others. The expected value of a flow can be that uncertain.
+constexpr double kWideMisfitLimit = 0.6;
 constexpr auto kHypotheses = std::to_array<Hypothesis>({
-    {-1, "the sign is reversed"},
+    {-1, "the sign is reversed", kWideMisfitLimit},
     {sqrt3, "the ratio is sqrt(3) times too large"},
     {1 / sqrt3, "the ratio is sqrt(3) times too small"},
     {3, "the ratio is 3 times too large"},
     {1.0 / 3, "the ratio is 3 times too small"},
-    {1e3, "the ratio is 1000 times too large"},
-    {1e-3, "the ratio is 1000 times too small"},
+    {1e3, "the ratio is 1000 times too large", kWideMisfitLimit},
+    {1e-3, "the ratio is 1000 times too small", kWideMisfitLimit},
     {{-0.5, sqrt3 / 2}, "the angle leads by 120 degrees, as with a wrong phase"},
     {{-0.5, -sqrt3 / 2}, "the angle lags by 120 degrees, as with a wrong phase"},
     {{sqrt3 / 2, 0.5}, "the angle leads by 30 degrees, as with a line-to-line phasor"},
     {{sqrt3 / 2, -0.5}, "the angle lags by 30 degrees, as with a line-to-line phasor"},
 });
 constexpr std::string_view kUnknownCause = "it contradicts the other readings";
-// Relative to the expected value. It covers the usual range of voltages, and no two hypotheses are within twice this.
-constexpr double kMisfitLimit = 0.15;
 
 std::optional<Hypothesis> find_hypothesis(Complex measured, Complex expected) {
   const auto* match = std::ranges::find_if(kHypotheses, [&](const Hypothesis& hypothesis) {
-    return std::abs(measured / hypothesis.factor - expected) < kMisfitLimit * std::abs(expected);
+    return std::abs(measured / hypothesis.factor - expected) < hypothesis.misfit_limit * std::abs(expected);
   });
   return match == kHypotheses.end() ? std::nullopt : std::optional(*match);
 }

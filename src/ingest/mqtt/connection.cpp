@@ -1,6 +1,7 @@
 #include "ingest/mqtt/connection.h"
 
 #include <mosquitto.h>
+#include <poll.h>
 
 #include <mutex>
 
@@ -24,6 +25,11 @@ mosquitto* create_client(Connection* connection) {
 }
 
 const char* get_path_or_null(const std::filesystem::path& path) { return path.empty() ? nullptr : path.c_str(); }
+
+bool has_socket_failed(mosquitto* client) {
+  pollfd descriptor{.fd = mosquitto_socket(client)};
+  return poll(&descriptor, 1, 0) > 0;
+}
 
 bool is_valid_text(const std::string& text) {
   return !text.empty() && mosquitto_validate_utf8(text.data(), static_cast<int>(text.size())) == MOSQ_ERR_SUCCESS;
@@ -79,6 +85,10 @@ void Connection::set_callbacks() {
     }
     if (!connection.refusal_) connection.callbacks_.on_connect();
   });
+  mosquitto_log_callback_set(client_.get(), [](mosquitto*, void* self, int level, const char* text) {
+    std::string& error = static_cast<Connection*>(self)->library_error_;
+    if (level == MOSQ_LOG_ERR && error.empty()) error = text;
+  });
   mosquitto_message_callback_set(client_.get(), [](mosquitto*, void* self, const mosquitto_message* message) {
     const std::string_view payload(static_cast<const char*>(message->payload), message->payloadlen);
     static_cast<Connection*>(self)->callbacks_.on_message(message->topic, payload, message->retain);
@@ -89,13 +99,16 @@ void Connection::set_callbacks() {
 void Connection::run_network_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     refusal_.reset();
+    library_error_.clear();
     int result =
         mosquitto_connect_async(client_.get(), options_.address.host.c_str(), options_.address.port, kKeepAliveSeconds);
     while (result == MOSQ_ERR_SUCCESS && !refusal_) {
       if (stop_token.stop_requested()) return;
       result = mosquitto_loop(client_.get(), kPollTimeoutMs, 1);
+      // If the TCP connection fails during the TLS handshake, mosquitto_loop returns success without waiting.
+      if (result == MOSQ_ERR_SUCCESS && options_.tls && has_socket_failed(client_.get())) result = MOSQ_ERR_CONN_LOST;
     }
-    callbacks_.on_failure(refusal_.value_or(mosquitto_strerror(result)));
+    callbacks_.on_failure(refusal_.value_or(library_error_.empty() ? mosquitto_strerror(result) : library_error_));
     std::this_thread::sleep_for(kReconnectDelay);
   }
 }

@@ -40,6 +40,7 @@ class Connection {
 
   ClientOptions options_;
   Callbacks callbacks_;
+  std::string library_error_;           // the first that libmosquitto logged in the current attempt
   std::optional<std::string> refusal_;  // of the current attempt's connection or subscription
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
   std::jthread thread_;  // last, so that it is joined first

@@ -44,22 +44,21 @@ def record_frames(port, stream_id, frame_count):
 def add_mapping_errors(point_map_file):
     """Edit the point map, and return a regular expression for each finding that a dry run must print."""
     rows = list(csv.DictReader(point_map_file.read_text().splitlines()))
-    phasor = next(row for row in rows if row["unit"] == "V_LN")
-    current = next(row for row in rows if row["address"].endswith("#I1"))
+    phasor, *_, rotated = (row for row in rows if row["unit"] == "V_LN")
     scaled, misspelled, *_ = (row for row in rows if row["unit"] == "V")
     flow_sensor = next(row["sensor"] for row in rows if row["unit"] == "kW" and "-rtu" in row["address"])
     findings = [
         rf"suspect: .*sensor {phasor['sensor']}: the ratio is sqrt\(3\) times too small",
-        f"suspect: .*sensor {current['sensor']}: the ratio is 1000 times too large",
+        f"suspect: .*sensor {rotated['sensor']}: the angle leads by 120 degrees",
         f"suspect: .*sensor {scaled['sensor']}: the ratio is 1000 times too large",
         f"suspect: .*sensor {flow_sensor}: the sign is reversed",
         f'unmapped: "{misspelled["address"]}"',
         f'silent: row {rows.index(misspelled) + 2}, "{misspelled["address"]}x"',
     ]
-    phasor["unit"], current["unit"], scaled["unit"] = "V", "kA", "kV"
+    phasor["unit"], rotated["angle_offset_deg"], scaled["unit"] = "V", 120, "kV"
     misspelled["address"] += "x"
     with point_map_file.open("w", newline="") as file:
-        writer = csv.DictWriter(file, rows[0])
+        writer = csv.DictWriter(file, rotated)
         writer.writeheader()
         writer.writerows(row | {"sign": -1} if row["sensor"] == flow_sensor else row for row in rows)
     return findings

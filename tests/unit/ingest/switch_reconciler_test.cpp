@@ -30,6 +30,7 @@ TEST_F(SwitchReconcilerTest, RequestsADifferenceFromItsFirstReportUntilItIsLogge
   EXPECT_EQ(get_request().request_id, request.request_id);
   EXPECT_EQ(request.effective_time_ms, 200);
   EXPECT_EQ(request.update_json, kOpenLine);
+  EXPECT_EQ(request.author, "mq");
   reconciler_.record_version(2, 200, kOpenLine);
   EXPECT_FALSE(reconciler_.find_next_request());
 }
