@@ -28,12 +28,16 @@ void FeederTask::add_correction(const Digest& solve_digest, const CorrectionBatc
 }
 
 void FeederTask::advance_task() {
+  const Callback on_shard = [this] {
+    --queue_.pending_shard_count;
+    queue_.trigger.schedule_run();
+  };
   for (auto entry = pending_corrections_.begin(); entry != pending_corrections_.end();) {
     const auto pass = std::ranges::find(passes_, entry->second.pass_digest(), &PassExecution::get_pass_digest);
     if (pass == passes_.end()) {
       ++entry;
     } else {
-      pass->apply_correction(entry->first, entry->second.correction());
+      queue_.pending_shard_count += pass->apply_correction(entry->first, entry->second.correction(), on_shard) ? 1 : 0;
       entry = pending_corrections_.erase(entry);
     }
   }

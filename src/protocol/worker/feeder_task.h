@@ -22,6 +22,8 @@ struct PassQueue {
   // other feeders in each snapshot.
   std::multimap<std::pair<bool, std::uint64_t>, FeederTask*> waiting_tasks;
   std::size_t running_count = 0;
+  // Shards that are being computed or written. The commit waits for them, so no pass starts meanwhile.
+  std::size_t pending_shard_count = 0;
 };
 
 class FeederTask {

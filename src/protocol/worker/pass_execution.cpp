@@ -162,23 +162,25 @@ void PassExecution::report_factor() {
   }
 }
 
-void PassExecution::apply_correction(const Digest& solve_digest, const std::string& correction) {
+bool PassExecution::apply_correction(const Digest& solve_digest, const std::string& correction, Callback on_shard) {
   if (!shard_reports_.try_emplace(solve_digest).second) {
     report_shard(solve_digest);
-    return;
+    return false;
   }
   scope_.run_task(
       [estimator = estimator_, feeder_pass = feeder_pass_, inputs = inputs_reference_, solve_digest, correction] {
         const auto result = estimator->apply_correction(*feeder_pass, estimation::decode_correction(correction));
         return encode_shard(estimator->get_plan(), result, solve_digest, inputs);
       },
-      [this](std::pair<Blob, ShardReport> shard) {
-        const Callback on_durable = scope_.guard_callback([this, report = std::move(shard.second)] {
+      [this, on_shard = std::move(on_shard)](std::pair<Blob, ShardReport> shard) {
+        const Callback on_durable = scope_.guard_callback([this, on_shard, report = std::move(shard.second)] {
           shard_reports_[report.solve_digest()] = report;
           report_shard(report.solve_digest());
+          on_shard();
         });
         context_.blob_writes.add_item({std::move(shard.first), on_durable});
       });
+  return true;
 }
 
 void PassExecution::report_shard(const Digest& solve_digest) {

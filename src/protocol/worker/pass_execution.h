@@ -22,8 +22,9 @@ class PassExecution {
   void start_zone_timeout();
   // Does nothing before the upward pass has ended, or if every zone is stale.
   void report_factor();
-  // Writes and reports the shard. Repeating a correction repeats only the report.
-  void apply_correction(const Digest& solve_digest, const std::string& correction);
+  // Writes and reports the shard, and then calls `on_shard`. For a repeated correction it only repeats the report, and
+  // returns false.
+  bool apply_correction(const Digest& solve_digest, const std::string& correction, Callback on_shard);
 
   [[nodiscard]] bool has_factor() const { return feeder_pass_ != nullptr; }
   // Empty until has_factor().

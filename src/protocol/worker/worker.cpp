@@ -157,8 +157,8 @@ class Worker final : public Role {
     for (const bool has_corrections : {false, true}) {
       for (auto& [snapshot_id, snapshot] : snapshots_) {
         auto& tasks = snapshot.queue.waiting_tasks;
-        for (; snapshot.has_corrections == has_corrections && !tasks.empty() && running_count < kRunningPassLimit;
-             ++running_count) {
+        const bool is_eligible = snapshot.has_corrections == has_corrections && snapshot.queue.pending_shard_count == 0;
+        for (; is_eligible && !tasks.empty() && running_count < kRunningPassLimit; ++running_count) {
           tasks.extract(tasks.begin()).mapped()->start_pass();
         }
       }
