@@ -11,6 +11,8 @@ constexpr double kConvergenceTolerance = 1e-10;
 constexpr int kPassLimit = 50;
 constexpr int kDiscardLimit = 3;
 constexpr double kTrustRadius = 0.05;
+constexpr double kOnePassAccuracy = 2e-4;
+constexpr double kDriftSigmaCount = 5;
 constexpr double kRelaxation = 2;
 constexpr double kSmallestDampingScale = 0.1;
 
@@ -22,21 +24,31 @@ double compute_cost(std::span<const FeederResult> results) {
   return cost;
 }
 
-// Returns the largest change of a published voltage, in pu.
-double compute_largest_change(std::span<const FeederResult> before, std::span<const FeederResult> after) {
-  double largest = 0;
+struct Change {
+  double distance_pu = 0;
+  // Of a magnitude in a zone that was not suspect, in its standard deviations.
+  double sigma_count = 0;
+};
+
+Change compute_largest_change(std::span<const FeederResult> before, std::span<const FeederResult> after) {
+  const auto get_voltage = [](const BusEstimate& bus) {
+    return std::polar(bus.u_pu, bus.status == BusStatus::kEstimated ? bus.u_angle : 0);
+  };
+  Change change;
   for (std::size_t feeder = 0; feeder < before.size(); ++feeder) {
-    for (std::size_t zone = 0; zone < before[feeder].zones.size(); ++zone) {
-      for (std::size_t bus = 0; bus < before[feeder].zones[zone].buses.size(); ++bus) {
-        const auto get_voltage = [&](std::span<const FeederResult> results) {
-          const BusEstimate& estimate = results[feeder].zones[zone].buses[bus];
-          return std::polar(estimate.u_pu, estimate.status == BusStatus::kEstimated ? estimate.u_angle : 0);
-        };
-        largest = std::max(largest, compute_magnitude(get_voltage(after) - get_voltage(before)));
+    for (std::size_t index = 0; index < before[feeder].zones.size(); ++index) {
+      const ZoneResult& zone = before[feeder].zones[index];
+      for (std::size_t bus = 0; bus < zone.buses.size(); ++bus) {
+        const BusEstimate& first = zone.buses[bus];
+        const BusEstimate& second = after[feeder].zones[index].buses[bus];
+        change.distance_pu = std::max(change.distance_pu, compute_magnitude(get_voltage(second) - get_voltage(first)));
+        if (zone.suspicion || first.u_sigma_pu == 0) continue;
+        change.sigma_count =
+            std::max(change.sigma_count, std::abs(second.u_pu - first.u_pu) / (first.u_sigma_pu + kOnePassAccuracy));
       }
     }
   }
-  return largest;
+  return change;
 }
 
 }  // namespace
@@ -93,7 +105,9 @@ std::vector<FeederResult> NetworkEstimator::estimate(std::span<const std::vector
 std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
     std::span<const std::vector<grid::Reading>> readings) const {
   Pass pass = run_first_pass(readings);
-  // A trust region: the damping falls while steps stay short, and one that is long or fits worse is discarded.
+  // A trust region: the damping falls while steps stay short, and one that is long, fits worse or leaves the first
+  // pass's error bars is discarded.
+  const std::vector<FeederResult> first_results = pass.results;
   double damping_scale = 1;
   int discarded_count = 0;
   for (int count = 1; count < kPassLimit && discarded_count < kDiscardLimit; ++count) {
@@ -101,8 +115,9 @@ std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
       return std::make_shared<FeederPass>(
           repeat_feeder_step(*pass.feeders[feeder], pass.corrections[feeder], damping_scale));
     });
-    const double change = compute_largest_change(pass.results, next.results);
-    if (change > kTrustRadius || compute_cost(next.results) > compute_cost(pass.results) + 1) {
+    const double change = compute_largest_change(pass.results, next.results).distance_pu;
+    if (change > kTrustRadius || compute_largest_change(first_results, next.results).sigma_count > kDriftSigmaCount ||
+        compute_cost(next.results) > compute_cost(pass.results) + 1) {
       ++discarded_count;
       damping_scale *= kRelaxation * kRelaxation;
       continue;

@@ -8,16 +8,17 @@ namespace {
 // Above this standard deviation, the noise in a linear step is large enough for its square to matter.
 constexpr double kWeakSigma = 0.01;
 
-// Returns the mean ratio of the given border voltages to the linearization point, for each fragment; 1 without a
+// Returns the mean ratio of the given border voltages to the linearization point, for each group; 1 without a
 // border.
-std::vector<Complex> compute_border_ratios(const Level& level, std::span<const Complex> border_voltages) {
+std::vector<Complex> compute_border_ratios(const Level& level, std::span<const Index> bus_groups,
+                                           std::size_t group_count, std::span<const Complex> border_voltages) {
   const Problem& problem = level.get_problem();
-  std::vector<Complex> ratios(problem.fragments.size(), 1);
+  std::vector<Complex> ratios(group_count, 1);
   std::vector<double> counts(ratios.size());
   for (std::size_t position = 0; position < border_voltages.size(); ++position) {
     const Index bus = level.get_tree().pattern.border[position];
-    const Index fragment = problem.bus_fragments[bus];
-    ratios[fragment] += (border_voltages[position] / problem.voltages[bus] - ratios[fragment]) / ++counts[fragment];
+    const Index group = bus_groups[bus];
+    ratios[group] += (border_voltages[position] / problem.voltages[bus] - ratios[group]) / ++counts[group];
   }
   return ratios;
 }
@@ -25,33 +26,34 @@ std::vector<Complex> compute_border_ratios(const Level& level, std::span<const C
 // Back-substitution through the map of frame_alignment.h and its inverse.
 std::vector<Complex> substitute_voltages(const Level& level, std::span<const Complex> border_voltages) {
   const Problem& problem = level.get_problem();
-  std::vector<Complex> rotors = compute_border_ratios(level, border_voltages);
+  std::vector<Complex> rotors = compute_border_ratios(level, problem.bus_parts, problem.parts.size(), border_voltages);
   std::vector<Complex> offsets;
   for (Complex& rotor : rotors) {
     rotor /= compute_magnitude(rotor);
     offsets.emplace_back(1, -std::arg(rotor));
   }
   std::vector<Complex> voltages = problem.voltages;
-  for (std::size_t bus = 0; bus < voltages.size(); ++bus) voltages[bus] *= rotors[problem.bus_fragments[bus]];
+  for (std::size_t bus = 0; bus < voltages.size(); ++bus) voltages[bus] *= rotors[problem.bus_parts[bus]];
 
   std::vector<double> border_steps;
   for (std::size_t position = 0; position < border_voltages.size(); ++position) {
     const Index bus = level.get_tree().pattern.border[position];
-    const Complex step = border_voltages[position] / voltages[bus] - offsets[problem.bus_fragments[bus]];
+    const Complex step = border_voltages[position] / voltages[bus] - offsets[problem.bus_parts[bus]];
     border_steps.insert(border_steps.end(), {step.real(), step.imag()});
   }
   const std::vector<double> steps = level.get_elimination().substitute_back(border_steps);
   for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
-    voltages[bus] *= offsets[problem.bus_fragments[bus]] + get_bus_step(steps, bus);
+    voltages[bus] *= offsets[problem.bus_parts[bus]] + get_bus_step(steps, bus);
   }
   return voltages;
 }
 
 // Back-substitution with step control, for a level with barely determined buses.
 std::vector<Complex> iterate_voltages(Level level, std::span<const Complex> border_voltages) {
-  level.scale_fragments(compute_border_ratios(level, border_voltages));
+  const Problem& problem = level.get_problem();
+  level.scale_fragments(compute_border_ratios(level, problem.bus_fragments, problem.fragments.size(), border_voltages));
   level.refine_voltages(border_voltages, {.tolerance = 1e-5, .iteration_limit = 4, .relaxes_damping = false});
-  return level.get_problem().voltages;
+  return problem.voltages;
 }
 
 std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction, const Posterior& posterior) {

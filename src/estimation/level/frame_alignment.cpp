@@ -5,35 +5,39 @@ namespace gridse::estimation {
 FrameAlignment::FrameAlignment(const BorderFactor& factor, std::span<const Index> buses,
                                std::span<const Complex> voltages)
     : factor_(&factor), ratios_(buses.size()) {
-  std::vector<Complex> sums(factor.fragments.size());
+  std::vector<Complex> sums(factor.parts.size());
+  std::vector<Complex> fragment_sums(factor.fragments.size());
   for (std::size_t bus = 0; bus < buses.size(); ++bus) {
     ratios_[bus] = voltages[buses[bus]] / factor.voltages[bus];
-    sums[factor.bus_fragments[bus]] += ratios_[bus];
+    sums[factor.bus_parts[bus]] += ratios_[bus];
+    fragment_sums[factor.bus_fragments[bus]] += ratios_[bus];
   }
-  for (const Complex sum : sums) {
-    angles_.push_back(std::arg(sum));
-    ratio_sums_.push_back(compute_magnitude(sum));
-  }
+  angles_.resize(sums.size());
+  ratio_sums_.resize(sums.size());
   for (std::size_t bus = 0; bus < buses.size(); ++bus) {
-    const Index fragment = factor.bus_fragments[bus];
-    ratios_[bus] *= std::conj(sums[fragment]) / ratio_sums_[fragment];
+    const Index part = factor.bus_parts[bus];
+    if (ratio_sums_[part] == 0) {
+      // Damped rows compare the angles of a fragment's parts, so these must not lie on both sides of the branch cut.
+      const Complex center = fragment_sums[factor.bus_fragments[bus]];
+      angles_[part] = std::arg(center) + std::arg(sums[part] * std::conj(center));
+      ratio_sums_[part] = compute_magnitude(sums[part]);
+    }
+    ratios_[bus] *= std::conj(sums[part]) / ratio_sums_[part];
   }
 }
 
 Complex FrameAlignment::get_offset(std::size_t bus) const {
-  return ratios_[bus] + Complex(-1, angles_[factor_->bus_fragments[bus]]);
+  return ratios_[bus] + Complex(-1, angles_[factor_->bus_parts[bus]]);
 }
 
 // For a change x of the receiver's unknowns: d step = w x - j (w - 1) d alpha, and d alpha = Im(sum of w x) / sum of w.
 void FrameAlignment::transform_direction(std::span<double> values) const {
   std::vector<double> rotations(angles_.size());
   const auto get_change = [&](std::size_t bus) { return ratios_[bus] * get_bus_step(values, bus); };
-  for (std::size_t bus = 0; bus < ratios_.size(); ++bus)
-    rotations[factor_->bus_fragments[bus]] += get_change(bus).imag();
+  for (std::size_t bus = 0; bus < ratios_.size(); ++bus) rotations[factor_->bus_parts[bus]] += get_change(bus).imag();
   for (std::size_t bus = 0; bus < ratios_.size(); ++bus) {
-    const Index fragment = factor_->bus_fragments[bus];
-    const Complex change =
-        get_change(bus) - (ratios_[bus] - 1.0) * Complex(0, rotations[fragment] / ratio_sums_[fragment]);
+    const Index part = factor_->bus_parts[bus];
+    const Complex change = get_change(bus) - (ratios_[bus] - 1.0) * Complex(0, rotations[part] / ratio_sums_[part]);
     values[kUnknownsPerBus * bus] = change.real();
     values[(kUnknownsPerBus * bus) + 1] = change.imag();
   }
@@ -60,12 +64,12 @@ void FrameAlignment::linearize_factor(MatrixView<const double> source, Lineariza
     for (std::size_t bus = 0; bus < ratios_.size(); ++bus) {
       residual -= (get_coefficient(bus) * get_offset(bus)).real();
       if (linearization == Linearization::kWithoutCurrents) continue;
-      rotation_gradients[factor_->bus_fragments[bus]] += (get_coefficient(bus) * (ratios_[bus] - 1.0)).imag();
+      rotation_gradients[factor_->bus_parts[bus]] += (get_coefficient(bus) * (ratios_[bus] - 1.0)).imag();
     }
     for (std::size_t bus = 0; bus < ratios_.size(); ++bus) {
-      const Index fragment = factor_->bus_fragments[bus];
+      const Index part = factor_->bus_parts[bus];
       const Complex entry =
-          (get_coefficient(bus) - Complex(0, rotation_gradients[fragment] / ratio_sums_[fragment])) * ratios_[bus];
+          (get_coefficient(bus) - Complex(0, rotation_gradients[part] / ratio_sums_[part])) * ratios_[bus];
       rows[row][kUnknownsPerBus * bus] = entry.real();
       rows[row][(kUnknownsPerBus * bus) + 1] = -entry.imag();
     }

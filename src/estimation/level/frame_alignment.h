@@ -1,10 +1,10 @@
 #pragma once
 
 // A factor is linear in rectangular steps, which is accurate for any flow through its buses but not for a rotation.
-// So the rotation of each of its fragments is taken out exactly. For voltages X, with V0 the factor's linearization
+// So the rotation of each of its parts is taken out exactly. For voltages X, with V0 the factor's linearization
 // point:
 //
-//   alpha = arg(sum of X / V0 over the fragment)     w = exp(-j alpha) X / V0     step = w - 1 + j alpha
+//   alpha = arg(sum of X / V0 over the part)     w = exp(-j alpha) X / V0     step = w - 1 + j alpha
 //
 // The term j alpha leaves rotation-invariant rows unchanged and is exact for angle readings, so the same map serves
 // factors with and without phasors.
@@ -31,8 +31,8 @@ class FrameAlignment {
 
   const BorderFactor* factor_;
   std::vector<Complex> ratios_;     // w, by bus
-  std::vector<double> angles_;      // alpha, by fragment
-  std::vector<double> ratio_sums_;  // the sum of w, which is real, by fragment
+  std::vector<double> angles_;      // alpha, by part
+  std::vector<double> ratio_sums_;  // the sum of w, which is real, by part
 };
 
 }  // namespace gridse::estimation

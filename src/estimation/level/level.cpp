@@ -25,6 +25,7 @@ constexpr int kDampedIterationLimit = 12;
 constexpr double kPinningWeight = 0.1;
 // A refinement step up to this size may be larger than the previous one.
 constexpr double kSafeStep = 0.02;
+constexpr double kRefinementDistanceLimit = 0.1;
 constexpr double kRelaxation = 3;
 // Voltages are implausible beyond this distance from the start point, relative to it.
 constexpr double kPlausibleMagnitudeChange = 0.4;
@@ -230,6 +231,7 @@ bool Level::find_linearization_point() {
 void Level::refine_voltages(std::span<const Complex> border_voltages, const RefinementOptions& options) {
   Damping damping{damping_scale_ / kPlausibilitySigma, damping_scale_ / kDifferenceStepSigma};
   double previous_step = std::numeric_limits<double>::infinity();
+  double distance = 0;
   bool is_contracting = true;
   for (int iteration = 0; iteration < options.iteration_limit; ++iteration) {
     std::vector<double> border_steps;
@@ -242,7 +244,8 @@ void Level::refine_voltages(std::span<const Complex> border_voltages, const Refi
     if (step && *step < options.tolerance && iteration > 0) return;
     previous_step = step.value_or(previous_step);
     // As the damping falls, steps shrink along determined directions and grow along barely determined ones.
-    is_contracting = is_contracting && step && options.relaxes_damping;
+    distance += step.value_or(0);
+    is_contracting = is_contracting && step && distance < kRefinementDistanceLimit && options.relaxes_damping;
     if (is_contracting) {
       damping = {damping.bus_weight / kRelaxation, damping.difference_weight / kRelaxation};
     } else {

@@ -29,7 +29,7 @@ Complex compute_multiplier(Evidence& evidence) {
   if (!evidence.scales.empty()) {
     scale = compute_median(evidence.scales);
   } else if (!evidence.unchecked_scales.empty()) {
-    if (evidence.unchecked_scales.size() % 2 == 0) evidence.unchecked_scales.push_back(1);
+    if (evidence.unchecked_scales.size() == 2) evidence.unchecked_scales.push_back(1);
     scale = std::clamp(compute_median(evidence.unchecked_scales), 1 - kUncheckedScaleLimit, 1 + kUncheckedScaleLimit);
   }
   return std::polar(scale, evidence.rotations.empty() ? 0 : compute_circular_median(evidence.rotations));

@@ -49,6 +49,8 @@ BorderFactor make_factor() {
   return {.bus_ids = {7, 8},
           .voltages = {std::polar(1.0, -0.4), std::polar(1.01, -0.45)},
           .bus_fragments = {0, 0},
+          .bus_parts = {0, 0},
+          .parts = {{}},
           .fragments = {{}},
           .rows = {1, 2, 3, 4, 5, 0, -2, 7, 1, 3}};
 }
