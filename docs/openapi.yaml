@@ -56,6 +56,10 @@ paths:
         - &feeder {$ref: "#/components/parameters/Feeder"}
         - &zone {$ref: "#/components/parameters/Zone"}
         - &bus {$ref: "#/components/parameters/Bus"}
+        - name: allow_absent
+          in: query
+          description: A feeder or zone that the topology version lacks selects nothing
+          schema: {type: boolean, default: false}
         - &table {$ref: "#/components/parameters/Table"}
         - &wait {$ref: "#/components/parameters/Wait"}
       responses: &estimate_responses
@@ -280,6 +284,79 @@ paths:
                         counters: *counters
         default: *problem
 
+  /v1/snapshots:
+    get:
+      operationId: getSnapshotRange
+      summary: The snapshots that have an outcome
+      parameters:
+        - {name: after, in: query, description: Wait for an outcome after this ID, schema: *time}
+        - *wait
+      responses:
+        "200":
+          description: The inclusive range
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [first_snapshot_id, last_snapshot_id, period_ms]
+                properties: {first_snapshot_id: *snapshot_id, last_snapshot_id: *snapshot_id, period_ms: {type: integer}}
+        default: *problem
+
+  /v1/alarms:
+    get:
+      operationId: listAlarms
+      summary: The active and the recently cleared alarms
+      responses:
+        "200":
+          description: Newest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [evaluated_snapshot_id, untracked_element_count, alarms]
+                properties:
+                  evaluated_snapshot_id: {type: [integer, "null"]}
+                  untracked_element_count: {type: integer}
+                  alarms: {type: array, items: &alarm {$ref: "#/components/schemas/Alarm"}}
+        default: *problem
+
+  /v1/alarms/{alarm_id}/acknowledgement:
+    post:
+      operationId: acknowledgeAlarm
+      summary: Acknowledge an alarm
+      security: *operator
+      parameters:
+        - {name: alarm_id, in: path, required: true, schema: {type: integer}}
+      responses:
+        "200":
+          description: The acknowledgement is durable
+          content:
+            application/json:
+              schema: *alarm
+        default: *problem
+
+  /v1/alarms/settings:
+    get:
+      operationId: getAlarmSettings
+      summary: Limits, deadbands and delay
+      responses: &settings_responses
+        "200":
+          description: The complete settings
+          content:
+            application/json:
+              schema: &alarm_settings {$ref: "#/components/schemas/AlarmSettings"}
+        default: *problem
+    put:
+      operationId: putAlarmSettings
+      summary: Replace the settings; an omitted member takes its default
+      security: *operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: *alarm_settings
+      responses: *settings_responses
+
   /v1/status:
     get:
       operationId: getStatus
@@ -421,6 +498,43 @@ components:
         zones: *zones
         readings: {$ref: *columns, required: [id, zone_id, quantity, value, variance, origin]}
 
+    Alarm:
+      type: object
+      description: alarms.md defines the fields
+      properties:
+        id: {type: integer}
+        kind: {enum: [undervoltage, overvoltage, overload]}
+        feeder_id: {type: integer}
+        state: {enum: [active, cleared]}
+        raised_snapshot_id: *snapshot_id
+        cleared_snapshot_id: {type: [integer, "null"]}
+        observed_snapshot_id: *snapshot_id
+        element_id: {type: integer}
+        value: {type: number}
+        limit: {type: number}
+        peak_value: {type: number}
+        element_count: {type: integer}
+        data_missing: {type: boolean}
+        suspect: {type: boolean}
+        acknowledged: {type: boolean}
+        acknowledged_by: {type: [string, "null"]}
+        acknowledged_time_ms: {type: [integer, "null"]}
+
+    AlarmSettings:
+      type: object
+      additionalProperties: false
+      properties:
+        voltage_levels:
+          type: array
+          items:
+            type: object
+            required: [low_pu, high_pu]
+            properties: {min_u_rated: {type: number, default: 0}, low_pu: {type: number}, high_pu: {type: number}}
+        voltage_deadband_pu: {type: number, default: 0.005}
+        loading_limit: {type: number, default: 1}
+        loading_deadband: {type: number, default: 0.05}
+        delay_ms: {type: integer, default: 10000, minimum: 0, maximum: 86400000}
+
     TopologyChange:
       type: object
       required: [topology_version, effective_snapshot_id]
@@ -430,6 +544,7 @@ components:
         request_id: {type: string}
         effective_time_ms: *time
         recorded_time_ms: *time
+        author: {type: string, description: The name of the request's token}
         update: {type: object}
         too_late_for:
           type: object

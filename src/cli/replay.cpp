@@ -4,6 +4,7 @@
 #include "cli/subcommand.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
+#include "net/file_descriptors.h"
 #include "synthetic/replay/replayer.h"
 #include "synthetic/replay/report.h"
 
@@ -46,6 +47,7 @@ void print_line(const std::string& line) {
 }
 
 void run_replay(const ReplayArguments& arguments) {
+  net::reserve_file_descriptors();
   synthetic::ClusterAccess cluster = synthetic::load_cluster_access(arguments.cluster_file);
   if (arguments.period_ms) cluster.period = milliseconds(*arguments.period_ms);
   synthetic::ReplayOptions options = resolve_options(arguments, cluster.period);

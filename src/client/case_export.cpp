@@ -52,6 +52,7 @@ void apply_readings(const std::unordered_map<Id, grid::Reading>& readings, grid:
   const grid::SensorCatalog catalog(network);
   network.sensors.clear();
   network.streams.clear();
+  network.excluded_sensors.clear();
   for (const grid::SensorCatalog::Entry& entry : catalog.get_entries()) {
     if (const auto reading = readings.find(entry.sensor.id);
         reading != readings.end() && reading->second.is_usable(0)) {

@@ -1,12 +1,12 @@
 #include "node/node.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <thread>
 
 #include "api/gateway.h"
 #include "common/file_io.h"
+#include "net/file_descriptors.h"
 #include "node/config_watcher.h"
 #include "node/logging.h"
 #include "node/process_environment.h"
@@ -20,14 +20,6 @@
 
 namespace gridse::node {
 namespace {
-
-// The usual soft limit of 1,024 is below the number of connections of a gateway or of a large cluster's coordinator.
-void raise_file_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 api::TokenReloader make_token_reloader(const std::filesystem::path& config_path) {
   return [watcher = ConfigWatcher(config_path)]() mutable {
@@ -128,7 +120,7 @@ class Node {
 
 void run_node(const std::filesystem::path& config_path, const std::string& name) {
   configure_logging();
-  raise_file_descriptor_limit();
+  net::reserve_file_descriptors();
   const ClusterConfig config = load_config(config_path);
   const NodeConfig& node_config = config.get_node(name);
   const DirectoryLock lock(config.data_directory / name);

@@ -54,6 +54,9 @@ Future<net::HttpResponse> get_readiness(Services& services, const Request& /*req
   if (const std::optional<std::string> reason = services.ingest->find_unready_reason()) {
     throw HttpError(503, *reason);
   }
+  if (!services.reader.has_preloaded_plans) {
+    throw HttpError(503, "the gateway is loading the zone plans");
+  }
   return Future(make_json_response({{"status", "ready"}}));
 }
 

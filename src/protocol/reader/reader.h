@@ -12,12 +12,10 @@ namespace gridse::protocol {
 struct Reader final : Role {
   explicit Reader(Environment& node_environment) : environment(node_environment) {}
 
-  void start() override { log.start_polling(); }
-  void handle_message(const std::string& sender, const Envelope& message) override {
-    blobs.handle_message(sender, message);
-    log.handle_message(message);
-    status.handle_message(sender, message);
-  }
+  void start() override;
+  void handle_message(const std::string& sender, const Envelope& message) override;
+  // Caches the plans of the newest topology, for which the first read would otherwise wait. Retries until it succeeds.
+  void preload_plans();
 
   Environment& environment;
   BlobClient blobs{environment};
@@ -31,6 +29,7 @@ struct Reader final : Role {
   // Network files. With a capacity of 0, only the last one is kept.
   BlobLoader<std::string> models{environment, blobs, bulk_tasks,
                                  [](std::string_view json) { return std::string(json); }, 0};
+  bool has_preloaded_plans = false;
 };
 
 }  // namespace gridse::protocol

@@ -12,7 +12,7 @@ using testing::ElementsAre;
 
 TEST(FutureTest, ThenUnwrapsNestedFuture) {
   Future<int> inner;
-  const Future<int> result = Future(1).then([inner](int) { return inner; }).then([](int value) { return value + 1; });
+  const Future<int> result = Future(1).then([&inner](int) { return inner; }).then([](int value) { return value + 1; });
   EXPECT_FALSE(result.is_ready());
   inner.set_result(4);
   EXPECT_EQ(result.get_value(), 5);
