@@ -8,6 +8,8 @@ namespace gridse::protocol {
 namespace {
 
 constexpr Duration kRetryDelay{10};
+// Longer than the interval at which the etcd client repeats a transaction.
+constexpr Duration kTwinTimeout{40};
 // Bounds the memory that an outage of etcd takes.
 constexpr std::size_t kPendingSkipLimit = 16;
 
@@ -114,7 +116,7 @@ std::optional<CommitRecord> Committer::prepare_record() {
 }
 
 // A coordinator that has restarted or is cut off may not know of a twin's attempt, so a skip before the commit cutoff
-// needs every twin's agreement.
+// needs every twin's agreement. The exception is a snapshot without a round that delays the attempt of a later one.
 std::optional<CommitRecord> Committer::limit_skip_to_agreed_range(CommitRecord skip) {
   if (skip.snapshot_id() > skippable_id_) {
     skippable_id_ = skip.snapshot_id();
@@ -122,14 +124,32 @@ std::optional<CommitRecord> Committer::limit_skip_to_agreed_range(CommitRecord s
     message.set_skippable_snapshot_id(skippable_id_);
     broadcast_message(context_.environment, context_.twins, message);
   }
+  if (!rounds_.empty() && rounds_.begin()->first > skip.snapshot_id() && rounds_.begin()->second.has_attempts()) {
+    start_twin_timeout(skip.snapshot_id());
+  }
   for (const std::string& twin : context_.twins) {
-    skip.set_snapshot_id(std::min(skip.snapshot_id(), std::max(twin_skippable_ids_[twin], get_expired_snapshot_id())));
+    skip.set_snapshot_id(std::min(
+        skip.snapshot_id(), std::max({twin_skippable_ids_[twin], twin_timeout_passed_id_, get_expired_snapshot_id()})));
   }
   if (skip.snapshot_id() < skip.first_snapshot_id()) {
     context_.check_time_reached(skip.first_snapshot_id() + context_.cluster.cutoffs.commit.count());
     return std::nullopt;
   }
   return skip;
+}
+
+// The timeout starts once etcd has answered, so that a twin's commit that waited for an election goes first.
+void Committer::start_twin_timeout(SnapshotId last_skipped_id) {
+  if (last_skipped_id <= twin_timeout_started_id_) {
+    return;
+  }
+  twin_timeout_started_id_ = last_skipped_id;
+  context_.view.get_log_reader().read_heads([this, last_skipped_id](const std::optional<LogHeads>&) {
+    context_.environment.set_timer(kTwinTimeout, [this, last_skipped_id] {
+      twin_timeout_passed_id_ = std::max(twin_timeout_passed_id_, last_skipped_id);
+      context_.trigger.schedule_run();
+    });
+  });
 }
 
 // A switch that precedes the snapshot and is about to be appended would make the estimate wrong, so it goes first.

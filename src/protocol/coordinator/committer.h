@@ -30,6 +30,7 @@ class Committer {
   std::optional<Publication> prepare_publication(SnapshotId snapshot_id);
   std::optional<CommitRecord> prepare_skip(SnapshotId snapshot_id);
   std::optional<CommitRecord> limit_skip_to_agreed_range(CommitRecord skip);
+  void start_twin_timeout(SnapshotId last_skipped_id);
 
   CoordinatorContext& context_;
   const TopologyWriter& topology_writer_;
@@ -39,6 +40,9 @@ class Committer {
   // The highest skippable_snapshot_id that this coordinator, and each twin, has sent.
   SnapshotId skippable_id_ = 0;
   std::map<std::string, SnapshotId> twin_skippable_ids_;
+  // The highest snapshot ID for which start_twin_timeout() has been called, and for which its timeout has passed.
+  SnapshotId twin_timeout_started_id_ = 0;
+  SnapshotId twin_timeout_passed_id_ = 0;
   bool is_append_in_flight_ = false;
 };
 
