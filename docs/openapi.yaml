@@ -420,7 +420,7 @@ components:
       properties:
         snapshot_id: *snapshot_id
         topology_version: {type: integer}
-        status: {const: published}
+        status: {enum: [published, expired], description: Only an event can have the status `expired`}
         missing_streams: &strings {$ref: "#/components/schemas/Strings"}
         conflicting_streams: *strings
 

@@ -75,7 +75,7 @@ Future<bool> Monitor::evaluate_backlog(const StoredState& stored) {
 
 Future<AlarmState> Monitor::apply_record(const protocol::CommitRecord& record, AlarmState state) {
   state.set_evaluated_snapshot_id(record.snapshot_id());
-  if (!protocol::is_published(record)) {
+  if (!protocol::is_published(record) || record.snapshot_id() < reader_.log.get_first_retained_id()) {
     for (Alarm& alarm : *state.mutable_open_alarms()) {
       alarm.set_data_missing(true);
     }

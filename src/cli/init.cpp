@@ -42,6 +42,8 @@ void configure_init(CLI::App& command) {
   command.add_option("--network", options->network_path, "The network, as PGM JSON")->required();
   command.add_option("--telemetry", options->telemetry_path, "Phasor units, MQTT brokers and the point map, as TOML");
   command.add_option("--output", options->output_directory, "A new or empty directory")->required();
+  command.add_option("--retention", options->retention, "How long estimates are kept, such as 12h or 90d, or forever")
+      ->required();
   command.add_option("--base-port", options->layout.base_port, "The first port on each host")
       ->check(CLI::Range(1, 65535))
       ->capture_default_str();

@@ -32,6 +32,11 @@ void configure_up(CLI::App& command) {
   command.add_option("--period-ms", options->period_ms, "The time between snapshots")
       ->check(CLI::Range(node::kMinPeriodMs, node::kMaxPeriodMs))
       ->default_str(std::to_string(protocol::kDefaultPeriod.count()));
+  command
+      .add_option("--retention", options->retention,
+                  std::string("How long estimates are kept, such as 12h or 90d. Default: forever, or with --demo ") +
+                      node::kDemoRetention)
+      ->each(node::parse_retention);
   add_forwarded_option(command, "--scale", demo->preset_arguments, "The network's size relative to the preset");
   add_forwarded_option(command, "--seed", demo->preset_arguments, "The generator's seed");
   add_forwarded_option(command, "--snapshots", demo->replay_arguments, "Stop after this many snapshots");

@@ -1,6 +1,8 @@
 #include "node/config.h"
 
 #include <algorithm>
+#include <charconv>
+#include <map>
 
 #include "common/input_error.h"
 
@@ -51,8 +53,24 @@ std::vector<api::AccessToken> ClusterConfig::list_tokens() const {
   return tokens;
 }
 
+std::optional<protocol::Duration> parse_retention(const std::string& text) {
+  using namespace std::chrono_literals;
+  if (text == kUnlimitedRetention) {
+    return std::nullopt;
+  }
+  const std::map<std::string_view, protocol::Duration> units = {{"s", 1s}, {"m", 1min}, {"h", 1h}, {"d", 24h}};
+  int count = 0;
+  const char* unit = std::from_chars(text.data(), text.data() + text.size(), count).ptr;
+  if (count <= 0 || !units.contains(unit)) {
+    throw InputError("retention is {:?}, expected forever or a positive integer followed by s, m, h or d", text);
+  }
+  return count * units.at(unit);
+}
+
 protocol::ClusterDescription ClusterConfig::describe_cluster() const {
-  protocol::ClusterDescription cluster{.period = period, .cutoffs = cutoffs.value_or(protocol::scale_cutoffs(period))};
+  protocol::ClusterDescription cluster{.period = period,
+                                       .cutoffs = cutoffs.value_or(protocol::scale_cutoffs(period)),
+                                       .retention = parse_retention(retention)};
   for (const NodeConfig& node : nodes) {
     cluster.nodes.push_back({.name = node.name, .role = node.role, .machine = node.machine});
   }

@@ -22,6 +22,7 @@ using protocol::NodeRole;
 inline constexpr std::string_view kConfigFileName = "cluster.toml";
 inline constexpr std::string_view kNetworkFileName = "network.json";
 inline constexpr std::string_view kTelemetryDirectoryName = "telemetry";
+inline constexpr const char* kUnlimitedRetention = "forever";
 inline constexpr std::int64_t kMinPeriodMs = 10;
 inline constexpr std::int64_t kMaxPeriodMs = 3'600'000;
 
@@ -68,6 +69,10 @@ struct ZoneStall {
   std::int64_t snapshot_interval = 1;
 };
 
+// Parses "forever", which gives std::nullopt, or a positive number of seconds, minutes, hours or days such as "90d".
+// Throws InputError.
+std::optional<protocol::Duration> parse_retention(const std::string& text);
+
 struct ClusterConfig {
   std::filesystem::path path;  // The file that the configuration was loaded from.
   std::string cluster_id;
@@ -76,6 +81,7 @@ struct ClusterConfig {
   std::vector<api::AccessToken> access_tokens;  // Further tokens of HTTP clients.
   protocol::Duration period = protocol::kDefaultPeriod;
   std::optional<protocol::Cutoffs> cutoffs;  // Default: scaled to `period`.
+  std::string retention = kUnlimitedRetention;
   std::filesystem::path network_path = kNetworkFileName;
   std::filesystem::path data_directory = "data";  // Each node uses the subdirectory with its name.
   std::optional<std::filesystem::path> etcd_path;

@@ -116,6 +116,10 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
   config.period = Duration(take_integer(root, "period_ms", kMinPeriodMs, kMaxPeriodMs));
   config.network_path = take_path(root, "network");
   config.data_directory = take_path(root, "data_directory");
+  if (root.contains("retention")) {
+    config.retention = take_string(root, "retention");
+    parse_retention(config.retention);
+  }
   if (root.contains("etcd_path")) {
     config.etcd_path = take_path(root, "etcd_path");
   }
@@ -163,6 +167,7 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
                    {"secret", config.secret},
                    {"token", config.token},
                    {"period_ms", config.period.count()},
+                   {"retention", config.retention},
                    {"network", config.network_path.string()},
                    {"data_directory", config.data_directory.string()},
                    {"node", std::move(nodes)}};

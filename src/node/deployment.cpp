@@ -43,6 +43,8 @@ void write_certificates(const DeploymentOptions& options, const std::string& clu
 
 ClusterConfig create_deployment(const DeploymentOptions& options) {
   ClusterConfig config = create_cluster_config(protocol::Duration(options.period_ms));
+  parse_retention(options.retention);
+  config.retention = options.retention;
   config.nodes = lay_out_nodes(options.layout);
   if (options.use_tls.value_or(!net::is_loopback_host(options.layout.hosts.front()))) {
     config.tls = {.authority = "ca.crt", .certificate = "machine.crt", .private_key = "machine.key"};

@@ -16,6 +16,7 @@ struct DeploymentOptions {
   std::optional<std::filesystem::path> telemetry_path;
   std::filesystem::path output_directory;  // Must be absent or empty.
   std::int64_t period_ms = protocol::kDefaultPeriod.count();
+  std::string retention = kUnlimitedRetention;
   std::optional<bool> use_tls;  // Default: unless the hosts are loopback addresses.
 };
 

@@ -136,6 +136,7 @@ void install_telemetry(const LocalClusterOptions& options, std::string_view netw
 void create_cluster(const LocalClusterOptions& options, const std::string& network_json) {
   ClusterConfig config =
       create_cluster_config(protocol::Duration(options.period_ms.value_or(protocol::kDefaultPeriod.count())));
+  config.retention = options.retention.value_or(options.demo ? kDemoRetention : kUnlimitedRetention);
   config.nodes = lay_out_local_nodes(options.worker_count.value_or(kDefaultLocalWorkerCount),
                                      options.base_port.value_or(kDefaultBasePort));
   check_local_ports(config.nodes);
@@ -191,7 +192,8 @@ void resume_cluster(const LocalClusterOptions& options, const std::optional<std:
   if (options.telemetry_path) {
     install_telemetry(options, read_file(config.network_path), config);
   }
-  if (std::exchange(config.nodes, nodes) != nodes || options.telemetry_path) {
+  config.retention = options.retention.value_or(config.retention);
+  if (std::exchange(config.nodes, nodes) != nodes || options.retention || options.telemetry_path) {
     save_config(options.directory / kConfigFileName, config);
   }
 }

@@ -11,6 +11,8 @@
 namespace gridse::node {
 
 inline constexpr std::size_t kDefaultLocalWorkerCount = 4;
+// An unattended demo must not fill the disk.
+inline constexpr const char* kDemoRetention = "10m";
 
 struct DemoOptions {
   std::vector<std::string> preset_arguments;  // For both `gridse generate` and `gridse replay`.
@@ -26,6 +28,7 @@ struct LocalClusterOptions {
   std::optional<std::size_t> worker_count;
   std::optional<int> base_port;
   std::optional<std::int64_t> period_ms;
+  std::optional<std::string> retention;
 };
 
 // Creates or resumes the cluster. Returns after a termination signal, or when the demo's replayer has finished.

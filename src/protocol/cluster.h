@@ -3,6 +3,7 @@
 // The static description of a cluster. It is identical on every node; addresses and credentials are not part of it.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,8 @@ struct ClusterDescription {
   std::vector<NodeDescription> nodes;
   Duration period = kDefaultPeriod;
   Cutoffs cutoffs;  // set to scale_cutoffs(period) unless configured
+  // How far before the newest published snapshot estimates are kept. Empty: for ever.
+  std::optional<Duration> retention;
 
   // In the order of `nodes`.
   [[nodiscard]] std::vector<NodeDescription> get_nodes(NodeRole role) const;

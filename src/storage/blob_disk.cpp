@@ -74,9 +74,15 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     while (id && references.size() < limit) {
       pool_.use_segment(*id, [&](Segment& segment) { segment.list_blobs(position_in_segment, limit, references); });
       position_in_segment.reset();
-      id = find_next_segment_to_list(*id);
+      id = find_older_segment(id == kPermanentSegmentId ? std::numeric_limits<SegmentId>::max() : *id);
     }
     return references;
+  }
+
+  void delete_snapshots_before(std::int64_t snapshot_id) override {
+    while (const auto id = find_older_segment(get_segment_id(snapshot_id))) {
+      pool_.delete_segment(*id);
+    }
   }
 
   protocol::DiskHealth run_maintenance() override {
@@ -91,10 +97,10 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     pool_.use_segment(get_segment_id(reference.snapshot_id()), action);
   }
 
-  [[nodiscard]] std::optional<SegmentId> find_next_segment_to_list(SegmentId id) const {
-    const auto next_id =
-        pool_.find_previous_segment(id == kPermanentSegmentId ? std::numeric_limits<SegmentId>::max() : id);
-    return next_id > kPermanentSegmentId ? next_id : std::nullopt;
+  // Never returns the permanent segment.
+  [[nodiscard]] std::optional<SegmentId> find_older_segment(SegmentId id) const {
+    const auto older_id = pool_.find_previous_segment(id);
+    return older_id > kPermanentSegmentId ? older_id : std::nullopt;
   }
 
   [[nodiscard]] std::uint64_t get_available_bytes() const {

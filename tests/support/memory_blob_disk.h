@@ -47,6 +47,12 @@ class MemoryBlobDisk final : public BlobDisk {
     return references;
   }
 
+  void delete_snapshots_before(std::int64_t snapshot_id) override {
+    if (snapshot_id > kPermanentSnapshotId) {
+      blobs_.erase(blobs_.lower_bound({1 - snapshot_id, {}, {}}), blobs_.end());
+    }
+  }
+
   DiskHealth run_maintenance() override { return {is_full_ ? 0 : std::uint64_t{1} << 40, lost_file_count_}; }
 
   [[nodiscard]] std::size_t get_blob_count() const { return blobs_.size(); }

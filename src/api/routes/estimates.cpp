@@ -24,7 +24,8 @@ Future<Outcome> read_outcome(Services& services, const Request& request) {
     throw InputError("snapshot_id: expected a multiple of the period of {} ms, got {}", services.cluster.period.count(),
                      *snapshot_id);
   }
-  const auto select_outcome = [id = *snapshot_id](const std::vector<CommitRecord>& records) {
+  const auto select_outcome = [&log = services.reader.log,
+                               id = *snapshot_id](const std::vector<CommitRecord>& records) {
     if (records.empty()) {
       throw protocol::NotFoundError(fmt::format("snapshot {} is undecided", id));
     }
@@ -32,6 +33,10 @@ Future<Outcome> read_outcome(Services& services, const Request& request) {
     if (id < record.first_snapshot_id()) {
       throw protocol::NotFoundError(
           fmt::format("snapshot {} precedes the cluster's first snapshot, {}", id, record.first_snapshot_id()));
+    }
+    if (protocol::is_published(record) && id < log.get_first_retained_id()) {
+      throw HttpError(410, fmt::format("snapshot {} has expired; estimates are retained from snapshot {}", id,
+                                       log.get_first_retained_id()));
     }
     return protocol::is_published(record) ? Outcome(record.last_publication()) : Outcome(describe_skip(id, record));
   };

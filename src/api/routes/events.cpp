@@ -72,8 +72,12 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
     const protocol::Publication& publication = records.front().last_publication();
     const SnapshotId snapshot_id = publication.snapshot_id();
     next_id_ = snapshot_id + services_.cluster.period.count();
-    if (!query_) {
-      return Future(Buffers{net::share_bytes(format_event(snapshot_id, describe_publication(publication)))});
+    if (const bool is_expired = snapshot_id < services_.reader.log.get_first_retained_id(); is_expired || !query_) {
+      Json description = describe_publication(publication);
+      if (is_expired) {
+        description["status"] = "expired";
+      }
+      return Future(Buffers{net::share_bytes(format_event(snapshot_id, description))});
     }
     return services_.encoder.encode_estimate(publication, *query_).then([snapshot_id](const net::SharedBytes& body) {
       return Buffers{net::share_bytes(fmt::format("id: {}\ndata: ", snapshot_id)), body, net::share_bytes("\n\n")};

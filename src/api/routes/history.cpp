@@ -99,7 +99,8 @@ Future<std::vector<HistoryRow>> read_history(Services& services, Id bus_id, std:
     // Loading the plan refuses an unknown bus even if the range has no published snapshot.
     return services.reader.plans.load_plans(heads.topology->record.layout(), {.bus_ids = {bus_id}})
         .then([=, &services](const protocol::PlanList&) {
-          return std::make_shared<HistoryScan>(services, bus_id, last_id)->scan_from(first_id);
+          return std::make_shared<HistoryScan>(services, bus_id, last_id)
+              ->scan_from(std::max(first_id, services.reader.log.get_first_retained_id()));
         });
   });
 }

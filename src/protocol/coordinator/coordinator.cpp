@@ -8,6 +8,7 @@ namespace gridse::protocol {
 namespace {
 
 constexpr Duration kViewRefreshInterval{500};
+constexpr Duration kRetentionNoticeInterval{5000};
 constexpr Duration kEtcdContactTimeout{2000};
 // The logs are checked this many times while one archive's worth of snapshots passes.
 constexpr int kArchiveChecksPerArchive = 4;
@@ -24,6 +25,7 @@ class Coordinator final : public Role {
   void start() override {
     run_periodically(context_.environment, kViewRefreshInterval, [this] { context_.view.refresh_view(); });
     run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { start_interval(); });
+    run_periodically(context_.environment, kRetentionNoticeInterval, [this] { send_retention_notice(); });
     const Duration archive_interval = context_.cluster.period * archive_record_count_ / kArchiveChecksPerArchive;
     run_periodically(context_.environment, archive_interval, [this] {
       archive_old_records(context_, kCommitLog, archive_record_count_);
@@ -51,10 +53,20 @@ class Coordinator final : public Role {
   void start_interval() {
     Envelope clock_request;
     clock_request.mutable_store()->set_request_id(context_.clock.start_probe());
-    clock_request.mutable_store()->mutable_get_request();
+    clock_request.mutable_store()->mutable_status_request();
     broadcast_message(context_.environment, context_.clock_stores, clock_request);
     worker_pool_.start_interval();
     context_.trigger.schedule_run();
+  }
+
+  void send_retention_notice() {
+    const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
+    if (head && head->record.first_retained_snapshot_id() > 0) {
+      Envelope notice;
+      notice.mutable_store()->mutable_retention_notice()->set_first_retained_snapshot_id(
+          head->record.first_retained_snapshot_id());
+      broadcast_message(context_.environment, context_.cluster.get_node_names(NodeRole::kStore), notice);
+    }
   }
 
   void advance_parts() {

@@ -56,9 +56,21 @@ void append_record(CoordinatorContext& context, const Log<Record>& log, Record r
                                       });
 }
 
+// No clock is involved, so the newest estimate never expires.
+SnapshotId compute_first_retained_id(const CoordinatorContext& context, const CommitRecord& record) {
+  const std::optional<CommitEntry>& head = context.view.get_heads().commit;
+  const SnapshotId previous_id = head ? head->record.first_retained_snapshot_id() : 0;
+  if (!context.cluster.retention) {
+    return previous_id;
+  }
+  const std::int64_t oldest_time_ms = record.last_publication().snapshot_id() - context.cluster.retention->count();
+  return context.cluster.round_up_to_snapshot(std::max(previous_id, oldest_time_ms));
+}
+
 }  // namespace
 
 void append_commit(CoordinatorContext& context, CommitRecord record, Callback callback) {
+  record.set_first_retained_snapshot_id(compute_first_retained_id(context, record));
   append_record<CommitRecord>(context, {kCommitLog, &LogHeads::commit, &Envelope::mutable_commit_notice},
                               std::move(record), make_guarded_transaction(context.view.get_heads()),
                               [callback = std::move(callback)](const auto&) { callback(); });

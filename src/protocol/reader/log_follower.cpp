@@ -144,6 +144,7 @@ Future<std::vector<TopologyRecord>> LogFollower::read_topologies(TopologyVersion
 }
 
 void LogFollower::observe_commit(const CommitEntry& entry) {
+  first_retained_id_ = std::max(first_retained_id_, entry.record.first_retained_snapshot_id());
   const SnapshotId snapshot_id = entry.record.snapshot_id();
   observed_id_ = std::max(observed_id_, snapshot_id);
   if (recent_.empty() || entry.record.previous_digest() == recent_.rbegin()->second.digest) {

@@ -28,6 +28,8 @@ class LogFollower {
   // Returns up to `limit` consecutive records, starting with the first whose snapshot_id is at least `first_id`. The
   // result is empty only if no such record exists after `wait`.
   Future<std::vector<CommitRecord>> read_commits(SnapshotId first_id, std::size_t limit, Duration wait = Duration(0));
+  // Estimates before this snapshot have expired, according to the newest record seen.
+  [[nodiscard]] SnapshotId get_first_retained_id() const { return first_retained_id_; }
 
   // Ready when the followed records reach `snapshot_id`, or after `timeout`.
   Future<std::monostate> wait_for_commit(SnapshotId snapshot_id, Duration timeout);
@@ -54,6 +56,7 @@ class LogFollower {
   // The snapshot_id of the newest record seen. It exceeds get_followed_id() while a gap is being fetched.
   SnapshotId observed_id_ = 0;
   std::optional<SnapshotId> first_id_;
+  SnapshotId first_retained_id_ = 0;
   bool is_fetching_ = false;
   // By awaited snapshot ID and sequence number.
   std::map<std::pair<SnapshotId, std::uint64_t>, Future<std::monostate>> waiters_;

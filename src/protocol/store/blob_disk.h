@@ -38,6 +38,8 @@ class BlobDisk {
   // Returns the next blobs after `position`, fewer than `limit` only at the end. Permanent blobs come first, then the
   // snapshots from newest to oldest: the order of urgency for repair.
   virtual std::vector<BlobReference> list_blobs(const std::optional<BlobReference>& position, std::size_t limit) = 0;
+  // Deletes the blobs of snapshots before `snapshot_id`, except permanent ones. The newest of them may remain.
+  virtual void delete_snapshots_before(std::int64_t snapshot_id) = 0;
   // Does work that write_blobs has deferred. Called between bursts of writes, and at least every few seconds.
   virtual DiskHealth run_maintenance() = 0;
 };

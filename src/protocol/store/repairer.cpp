@@ -143,6 +143,9 @@ void Repairer::schedule_next_batch(Duration start_time) {
 
 void Repairer::fetch_next_batch() {
   std::vector<BlobReference>& missing = jobs_.front().references;
+  std::erase_if(missing, [this](const BlobReference& reference) {
+    return reference.snapshot_id() != kPermanentSnapshotId && reference.snapshot_id() < first_retained_id_;
+  });
   if (missing.empty()) {
     finish_job();
     return;

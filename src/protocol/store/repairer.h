@@ -29,6 +29,8 @@ class Repairer {
   void restore_blobs(std::vector<BlobReference> references);
   // Reads all inventories from the beginning, after the loss of an unknown set of blobs.
   void rescan_peers();
+  // Keeps expired blobs from being copied back from a store that has not deleted them yet.
+  void ignore_snapshots_before(std::int64_t snapshot_id) { first_retained_id_ = snapshot_id; }
 
   [[nodiscard]] std::vector<std::string> get_unsynchronized_peers() const;
   [[nodiscard]] std::uint64_t get_repaired_blob_count() const { return repaired_blob_count_; }
@@ -69,6 +71,7 @@ class Repairer {
   Duration poll_interval_;
   std::map<std::string, Peer> peers_;
   std::deque<Job> jobs_;
+  std::int64_t first_retained_id_ = 0;
   std::uint64_t repaired_blob_count_ = 0;
 };
 

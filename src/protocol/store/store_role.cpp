@@ -49,6 +49,9 @@ class StoreRole final : public Role {
       handle_inventory(request, body.inventory_request());
     } else if (body.has_status_request()) {
       handle_status(request);
+    } else if (body.has_retention_notice()) {
+      first_retained_id_ = std::max(first_retained_id_, body.retention_notice().first_retained_snapshot_id());
+      repairer_.ignore_snapshots_before(first_retained_id_);
     } else {
       repairer_.handle_message(sender, message);
     }
@@ -119,7 +122,11 @@ class StoreRole final : public Role {
 
   void run_maintenance() {
     access_disk(
-        environment_, [this] { return disk_->run_maintenance(); },
+        environment_,
+        [this, first_retained_id = first_retained_id_] {
+          disk_->delete_snapshots_before(first_retained_id);
+          return disk_->run_maintenance();
+        },
         [this](const DiskResult<DiskHealth>& health) {
           if (!health.error) {
             update_disk_health(health.value);
@@ -166,6 +173,7 @@ class StoreRole final : public Role {
   Repairer repairer_;
   BlobReader reader_;
   std::set<Request> active_requests_;
+  std::int64_t first_retained_id_ = 0;
   DiskHealth disk_health_;
   bool is_synchronized_ = false;
 };

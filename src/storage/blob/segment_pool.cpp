@@ -56,7 +56,7 @@ void SegmentPool::use_segment(SegmentId id, const Action& action) {
 void SegmentPool::create_and_use_segment(SegmentId id, const Action& action) {
   const std::uint64_t observed_loss_count = lost_segment_count_;
   try {
-    const std::shared_lock lock(quarantine_mutex_);
+    const std::shared_lock lock(removal_mutex_);
     Connections connection = acquire_connection(id);
     action(connection.front().segment);
     if (connection.front().segment.has_moved()) {
@@ -69,6 +69,17 @@ void SegmentPool::create_and_use_segment(SegmentId id, const Action& action) {
     }
     throw;
   }
+}
+
+void SegmentPool::delete_segment(SegmentId id) {
+  // Unlinking a large file is slow, so only the rename blocks other threads.
+  const std::string expired_path = directory_ / "expired";
+  {
+    const std::scoped_lock lock(removal_mutex_, mutex_);
+    move_segment_files(id, expired_path);
+  }
+  std::filesystem::remove(expired_path + kLogSuffix);
+  std::filesystem::remove(expired_path);
 }
 
 std::optional<SegmentId> SegmentPool::find_previous_segment(SegmentId id) const {
@@ -119,21 +130,26 @@ void SegmentPool::release_connection(Connections connection) {
 }
 
 void SegmentPool::quarantine_segment(SegmentId id, std::uint64_t observed_loss_count, const char* reason) {
-  const std::scoped_lock lock(quarantine_mutex_, mutex_);
+  const std::scoped_lock lock(removal_mutex_, mutex_);
   if (observed_loss_count != lost_segment_count_) {
     return;  // Another thread may have replaced this segment already. If not, the error recurs.
   }
   const std::string path = get_path(id);
   spdlog::error("segment {} is unusable ({}); its blobs will be restored from other stores", path, reason);
+  move_segment_files(id,
+                     fmt::format("{}.{}.corrupt", path, std::chrono::system_clock::now().time_since_epoch().count()));
+  ++lost_segment_count_;
+}
+
+void SegmentPool::move_segment_files(SegmentId id, const std::string& new_path) {
   idle_connections_.remove_if([id](const Connection& connection) { return connection.id == id; });
-  const auto timestamp = std::chrono::system_clock::now().time_since_epoch().count();
+  const std::string path = get_path(id);
   for (const char* suffix : {kLogSuffix, ""}) {
     if (std::filesystem::exists(path + suffix)) {
-      std::filesystem::rename(path + suffix, fmt::format("{}.{}.corrupt{}", path, timestamp, suffix));
+      std::filesystem::rename(path + suffix, new_path + suffix);
     }
   }
   segment_ids_.erase(id);
-  ++lost_segment_count_;
 }
 
 }  // namespace gridse::storage

@@ -29,6 +29,7 @@ class SegmentPool {
   // Does not call `action` if the segment does not exist.
   void use_segment(SegmentId id, const Action& action);
   void create_and_use_segment(SegmentId id, const Action& action);
+  void delete_segment(SegmentId id);
 
   // Returns the highest existing ID below `id`.
   [[nodiscard]] std::optional<SegmentId> find_previous_segment(SegmentId id) const;
@@ -48,10 +49,12 @@ class SegmentPool {
   // A connection moves between lists, so that it is never opened or closed while `mutex_` is held.
   Connections acquire_connection(SegmentId id);
   void release_connection(Connections connection);
+  // Requires exclusive locks on `removal_mutex_` and `mutex_`.
+  void move_segment_files(SegmentId id, const std::string& new_path);
   void quarantine_segment(SegmentId id, std::uint64_t observed_loss_count, const char* reason);
 
   std::filesystem::path directory_;
-  std::shared_mutex quarantine_mutex_;  // Shared while a connection is in use.
+  std::shared_mutex removal_mutex_;  // Shared while a connection is in use.
   std::mutex open_mutex_;
   mutable std::mutex mutex_;  // Guards the next two.
   std::set<SegmentId> segment_ids_;

@@ -18,7 +18,7 @@ def deployment(run_gridse, gridse_binary, network_file, base_port, start_supervi
     """A client of a ready cluster with TLS, and each machine's Supervisor."""
     output_directory = tmp_path / "deployment"
     arguments = ("--hosts", ",".join(HOSTS), "--network", network_file, "--base-port", base_port, "--tls")
-    run_gridse("init", *arguments, "--output", output_directory)
+    run_gridse("init", "--retention=forever", *arguments, "--output", output_directory)
     directories = [shutil.move(output_directory / "machines" / host, tmp_path / host) for host in HOSTS]
     machines = [start_supervisor(directory, "start", directory) for directory in directories]
     client = ClusterClient(gridse_binary, output_directory)
@@ -64,7 +64,7 @@ def test_init_enables_tls_off_loopback_and_keeps_secrets_private(run_gridse, net
     hosts_file = tmp_path / "hosts"
     hosts_file.write_text("# Never contacted.\na.invalid\r\n\nb.invalid  # rack 2\nc.invalid\n")
     output_directory = tmp_path / "deployment"
-    arguments = ("init", "--hosts-file", hosts_file, "--network", network_file, "--output", output_directory)
+    arguments = ("init", "--retention=forever", "--hosts-file", hosts_file, "--network", network_file, "--output", output_directory)
     run_gridse(*arguments)
 
     config_text = (output_directory / "cluster.toml").read_text()
@@ -82,5 +82,5 @@ def test_init_enables_tls_off_loopback_and_keeps_secrets_private(run_gridse, net
     "options", [("--hosts", ",".join(HOSTS)), ("--hosts", "a.invalid,b.invalid,c.invalid", "--no-tls")]
 )
 def test_init_omits_tls_on_loopback_or_on_request(run_gridse, network_file, tmp_path, options):
-    run_gridse("init", *options, "--network", network_file, "--output", tmp_path)
+    run_gridse("init", "--retention=forever", *options, "--network", network_file, "--output", tmp_path)
     assert "tls" not in tomllib.loads((tmp_path / "cluster.toml").read_text())

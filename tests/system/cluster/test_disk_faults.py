@@ -43,7 +43,8 @@ def read_next_hits(cluster, replay, count):
     estimates = {}
     for _ in range(count):
         line = replay.stdout.readline()
-        assert (match := re.search(r"snapshot (\d+) +hit", line)), line
+        match = re.search(r"snapshot (\d+) +hit", line)
+        assert match, line
         estimates[match[1]] = cluster.read_estimate(match[1]).content
     return estimates
 

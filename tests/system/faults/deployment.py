@@ -129,7 +129,7 @@ def start_deployment(binary, workload_directory, directory, has_fake_clocks=Fals
     with reserve_ports() as base_port, contextlib.ExitStack() as stack:
         options = [f"--hosts={','.join(HOSTS)}", f"--base-port={base_port}", f"--period-ms={PERIOD_MS}", "--tls"]
         paths = [f"--network={workload_directory / 'input.json'}", f"--output={directory}"]
-        subprocess.run([binary, "init", *options, *paths], check=True)
+        subprocess.run([binary, "init", "--retention=forever", *options, *paths], check=True)
         machines = [
             stack.enter_context(contextlib.closing(Machine(binary, directory / "machines" / host, has_fake_clocks)))
             for host in HOSTS

@@ -109,6 +109,19 @@ TEST_F(BlobDiskTest, ListsPermanentBlobsFirstAndThenFromNewestToOldest) {
   EXPECT_EQ(listed_ids, expected_ids);
 }
 
+TEST_F(BlobDiskTest, DeletesOnlySegmentsThatHaveExpiredEntirely) {
+  const std::int64_t first_retained_id = kSnapshotId + kHourMs + 2000;
+  for (const std::int64_t snapshot_id : {protocol::kPermanentSnapshotId, kSnapshotId, first_retained_id}) {
+    write_blobs(*disk_, make_blobs(snapshot_id, 3));
+  }
+  disk_->delete_snapshots_before(first_retained_id);
+  EXPECT_FALSE(fs::exists(segment_path_));
+  EXPECT_EQ(disk_->list_blobs(std::nullopt, 10).size(), 6);
+  EXPECT_TRUE(has_blobs(make_blobs(protocol::kPermanentSnapshotId, 3)));
+  EXPECT_TRUE(has_blobs(make_blobs(first_retained_id, 3)));
+  EXPECT_EQ(disk_->run_maintenance().lost_file_count, 0);
+}
+
 TEST_F(BlobDiskTest, RefusesANewerFormat) {
   fs::create_directory(directory_.get_path() / "blobs-v2");
   EXPECT_THROW(reopen_disk(), InputError);

@@ -258,6 +258,19 @@ TEST_F(StoreTest, RepairsAFileLostWhileRunning) {
   EXPECT_TRUE(has_intact_copies("a", blobs));
 }
 
+TEST_F(StoreTest, RepairDoesNotRestoreExpiredBlobs) {
+  const std::vector retained{make_blob("plan", kPermanentSnapshotId, replicas_), make_blob("new", 4000, replicas_)};
+  ASSERT_TRUE(put_blobs(retained));
+  ASSERT_TRUE(put_blobs({make_blob("old", 2000, replicas_)}));
+  Envelope notice;
+  notice.mutable_store()->mutable_retention_notice()->set_first_retained_snapshot_id(4000);
+  simulation_.get_node("client").send_message("a", notice);
+  simulation_.run_for(5s);
+  EXPECT_TRUE(has_intact_copies("a", retained));
+  EXPECT_EQ(disks_["a"]->get_blob_count(), 2);
+  EXPECT_EQ(get_status("a").repaired_blob_count(), 0);
+}
+
 TEST_F(StoreTest, ScrubReplacesCorruptCopiesThatNobodyReads) {
   const auto blobs = make_blobs(100);
   ASSERT_TRUE(put_blobs(blobs));

@@ -1,0 +1,61 @@
+# The engine under the stores
+
+A store takes about 400 blobs per snapshot, must fsync them on the critical path, and runs for years. Its memory must
+stay flat, a full or corrupt disk must not crash it, and old snapshots must be cheap to delete.
+
+## The key
+
+A digest alone was the obvious key. It would put 17 million random insertions per day into one index, and deletion would
+need reference counts, since two snapshots can contain equal blobs. The key is (snapshot ID, digest) instead, with ID 0
+for permanent blobs. Writes then touch only the newest ten minutes, which are one file, and expiry is `unlink`.
+This was reasoned, not measured.
+
+## Engines
+
+60 snapshots of 400 random blobs, log-uniform from 2 to 100 KB (10 MB), in 8 synced commits. Three alternating runs on a
+busy shared VM; the times are noisy, the last two columns repeat. RSS includes 16 MB of test data.
+The program is in commit 4ef1926, removed in 8b8104c.
+
+| Engine | Median ms per snapshot | Maximum | CPU ms | Write amplification | Peak RSS, MB |
+|---|---|---|---|---|---|
+| Append and fdatasync (no index; the roofline) | 28, 19, 20 | 81 | 19-34 | 1.00 | 26 |
+| LMDB | 17, 49, 27 | 77 | 23-35 | 2.31 | 285 |
+| RocksDB with blob files | 22, 33, 34 | 132 | 51-66 | 1.96 | 152 |
+| SQLite, WAL, 4 KB pages | 22, 29, 32 | 45 | 53-58 | 2.11 | 29 |
+| **SQLite, WAL, 16 KB pages** | 19, 22, 25 | 49 | 41-49 | 2.29 | 29 |
+| SQLite, rollback journal, 16 KB pages | 29, 38, 32 | 97 | 23-37 | 1.25 | 29 |
+| SQLite, rollback journal, 64 KB pages | 26, 43, 28 | 103 | 25-45 | 1.66 | 29 |
+
+SQLite in WAL mode is within noise of the roofline, because a commit is one sequential write and one fsync, and the
+checkpoint runs between snapshots. It pays with twice the roofline's CPU and disk writes. Its memory is a fixed cache: 30 MB
+from the 10,000th to the 50,000th snapshot, with random reads of old ones.
+
+Wrong guesses:
+
+- LMDB was the favorite. Its mapped pages count as resident memory, 285 MB after only 600 MB of writes.
+- LMDB was expected to crash on a corrupt file, since it follows page contents unchecked. With 200 random 64-byte
+  overwrites per file, neither it nor SQLite crashed in 100 trials. That was not a reason for the choice.
+- Real blobs average 9 KB, not 25. They occupy 1.22 times their size with 16 KB pages, 1.16 with 8 KB and 1.09 with 4 KB
+  (the last two after `VACUUM`). 16 KB stays for its latency; the page size can change without a format change.
+
+## Details that durability depends on
+
+- Both twins write the same blobs. The second write changes no page and needs no fsync. After SIGKILL, though, a
+  transaction can be complete in the page cache and not on the disk, so a store syncs leftover logs when it starts.
+- SQLite goes on committing to a deleted file. The store checks that the file is still linked before it acknowledges.
+- Opening a WAL database normally creates a shared-memory file, which needs space. The `unix-excl` VFS does not. On a
+  64 MB tmpfs filled to the last byte, a reopened store returned every blob.
+
+## Compression
+
+zstd on the 819 real blobs of two snapshots (7.7 MB), one frame each, with the command-line tool: level 1 gives 61% of the
+size for 29 ms of CPU per snapshot, level 3 gives 60% for 48 ms. On the write path that is more than half of the 50 ms
+goal for the whole wait, on each store, so it is not done. Rewriting closed segments in the background would gain the
+same 39% without latency; it is not built.
+
+## Retention
+
+Letting each store delete by its own clock was rejected: one wrong clock or one mistyped configuration file would delete
+copies, and a gateway could not tell "expired" from "unavailable". Each commit record instead carries the first retained
+snapshot ID, computed from the newest publication and never decreasing. Gateways answer 410 from it, and stores delete only
+what a committed record has released.

@@ -1,0 +1,58 @@
+# Restarting etcd members safely
+
+Raft assumes that a disk never forgets. Stop member C, commit 50 writes on A and B, kill both, and start B on an empty or
+old disk together with C: they elect a leader and all 50 writes are gone. etcd 3.4 does not notice. A member cannot
+detect an old copy of its own disk, because any marker would be restored with it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse to start on an empty disk | Misses old copies |
+| Detect the loss afterwards from the hash chain | Kept as a second check, but it needs a node that remembers, and the data is gone by then |
+| `--force-new-cluster` on the best log | Drops entries beyond the locally known commit index, which may be acknowledged, and runs on one copy |
+| **Distrust every restart** | Chosen |
+
+With a quorum of the others, the member is removed and rejoins as a learner. Without one, all three stop, the supervisor
+reads the last (term, index) from each write-ahead log, and the best member starts with exactly one other. Any leader then
+needs the best member's vote. The price: one member down for good plus a restart of another needs the operator.
+
+The first member plans, in rounds with nonces, so that a delayed message cannot start a third voter. The supervisor does
+not parse membership from the logs. If a chosen member has since been removed or is a learner, the attempt fails and the next
+safe pair is tried. Five members would need replacements to be serialized, so only one and three are accepted.
+
+As a negative control, the planner was changed to leave out the best log. The tests of the history above then lost the
+writes, on an empty and on an old disk.
+
+etcd's database has no checksums, and a learner receives a copy of the leader's. So the client appends a CRC-32C to each
+value, and a member checks all values before it reports that it votes, which is before the third discards its log.
+
+## What failed
+
+The scripted fault tests passed at once. Random crashes during recovery, with one disk fault per round, found two
+deadlocks. Neither lost data.
+
+1. 1 of 24 histories: a former learner was chosen as the second voter, discarded its redundant log, failed to start, and
+   reported an empty disk. One real disk loss then looked like two. A marker now keeps the distinction. The likely cause of
+   the failed start was a member list read while its peer was still replaying, so the list must now be equal twice.
+2. 1 of 48, introduced while fixing the delays below: a member was not stopped while it knew a leader. A learner has no
+   election timeout, and names a dead leader for ever.
+
+After both fixes, 150 of 150 histories passed: 2,400 crashes of one to three members and 600 empty or old disks.
+
+## Delays
+
+| Symptom | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Slow rejoin of a former leader | The first call is forwarded to the dead leader and dropped | Timeout from 200 ms, doubling, instead of 2 s | 2.5 s or more | From 0.6 s |
+| About one learner in five serves 5 s late | Matches etcd's timeout for its start-up proposal. Inferred: the entry arrives inside a snapshot, which wakes no waiter | Restart a silent learner after 600 ms, doubling | Up to 14.4 s | Up to 1.5 s |
+| Some bootstraps take 2.1 s | Inferred: each new member waits 1 s per peer that listens but does not serve yet | Start them one after another | 0.14 or 2.1 s | 0.3 s (one run) |
+
+Promoting a learner before it serves would also have hidden the second delay. It was rejected because the member would vote
+while its supervisor still considered it safe to stop.
+
+## Left open
+
+The marker that calls a learner's log redundant is removed just before promotion. If the quorum is lost then, and that log
+is strictly the newest, no safe pair can elect a leader. Leaving the log out would be wrong if the promotion had committed
+and another disk is old, so the supervisor keeps retrying until the operator decides. No random history reached this state.

@@ -1,0 +1,40 @@
+"""Estimates expire only as the operator has configured."""
+
+import json
+
+import pytest
+
+
+def read_events(cluster, query):
+    with cluster.send_request("GET", f"/v1/events?{query}", stream=True) as response:
+        for line in response.iter_lines():
+            if line.startswith(b"data: "):
+                yield json.loads(line.removeprefix(b"data: "))
+
+
+def test_old_estimates_expire_and_a_longer_retention_does_not_restore_them(start_cluster):
+    cluster = start_cluster("--retention", "2s")
+    cluster.publish_snapshots(3)
+    latest = cluster.read_estimate("latest").json()
+    retained_ids = [latest["snapshot_id"] - 2000, latest["snapshot_id"]]
+    expired_id = retained_ids[0] - 2000
+    assert cluster.send_request("GET", f"/v1/estimates/{expired_id}").status_code == 410
+    history = cluster.send_request("GET", f"/v1/buses/{latest['buses']['id'][0]}/history?to={retained_ids[1]}").json()
+    assert history["history"]["snapshot_id"] == retained_ids
+    events = read_events(cluster, f"after={expired_id - 1}&values=true")
+    assert [next(events)["status"] for _ in range(3)] == ["expired", "published", "published"]
+
+    cluster.stop_process()
+    cluster = start_cluster("--retention", "forever")
+    cluster.publish_snapshots(1)
+    assert cluster.send_request("GET", f"/v1/estimates/{expired_id}").status_code == 410
+    assert cluster.read_estimate(retained_ids[0]).json()["status"] == "published"
+
+
+@pytest.mark.parametrize("retention", ["30", "0d", "-1h", "1.5h", "2w", "99999999999d"])
+def test_invalid_retention_creates_no_cluster(run_gridse, network_file, tmp_path, retention):
+    process = run_gridse(
+        "up", "--network", network_file, "--data-dir", tmp_path, f"--retention={retention}", check=False
+    )
+    assert f'retention is "{retention}"' in process.stderr
+    assert not list(tmp_path.iterdir())
