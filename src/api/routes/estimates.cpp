@@ -67,11 +67,11 @@ Future<net::HttpResponse> get_snapshot_range(Services& services, const Request& 
     if (!heads.commit) {
       throw protocol::UnavailableError("the coordinators have not started the commit log yet");
     }
-    return log.read_first_id().then(
-        [period_ms, last_id = heads.commit->record.snapshot_id()](protocol::SnapshotId first_id) {
-          return make_json_response(
-              {{"first_snapshot_id", first_id}, {"last_snapshot_id", last_id}, {"period_ms", period_ms}});
-        });
+    return log.read_first_id().then([period_ms, head = heads.commit->record](protocol::SnapshotId first_id) {
+      return make_json_response({{"first_snapshot_id", std::max(first_id, head.first_retained_snapshot_id())},
+                                 {"last_snapshot_id", head.snapshot_id()},
+                                 {"period_ms", period_ms}});
+    });
   };
   const protocol::Duration wait(request.find_integer("wait_ms", kWaitRangeMs).value_or(0));
   return log.wait_for_commit(request.find_integer("after").value_or(0) + 1, wait)
