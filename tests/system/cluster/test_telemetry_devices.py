@@ -123,7 +123,15 @@ def test_broker_connection_uses_mutual_tls_and_copied_files(start_cluster, run_g
     for name in ("trusted", "untrusted"):
         hosts = ["--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--tls"]
         run_gridse(
-            "init", *hosts, "--network", site.network_file, "--telemetry", site.config_file, "--output", tmp_path / name
+            "init",
+            "--retention=forever",
+            *hosts,
+            "--network",
+            site.network_file,
+            "--telemetry",
+            site.config_file,
+            "--output",
+            tmp_path / name,
         )
     trusted, untrusted = (tmp_path / name / "machines/127.0.0.1" for name in ("trusted", "untrusted"))
     gateway_directories = [path.parent for path in trusted.parent.glob("*/telemetry")]
