@@ -10,9 +10,9 @@ namespace {
 constexpr double kConvergenceTolerance = 1e-10;
 constexpr int kPassLimit = 50;
 constexpr int kDiscardLimit = 3;
-constexpr double kTrustRadius = 0.05;
+constexpr double kTrustRadius = 0.1;
 constexpr double kOnePassAccuracy = 2e-4;
-constexpr double kDriftSigmaCount = 5;
+constexpr double kDriftSigmaCount = 4;
 constexpr double kRelaxation = 2;
 constexpr double kSmallestDampingScale = 0.1;
 
@@ -42,9 +42,10 @@ Change compute_largest_change(std::span<const FeederResult> before, std::span<co
         const BusEstimate& first = zone.buses[bus];
         const BusEstimate& second = after[feeder].zones[index].buses[bus];
         change.distance_pu = std::max(change.distance_pu, compute_magnitude(get_voltage(second) - get_voltage(first)));
-        if (zone.suspicion || first.u_sigma_pu == 0) continue;
+        const double sigma = std::min(first.u_sigma_pu, second.u_sigma_pu);
+        if (zone.suspicion || sigma == 0) continue;
         change.sigma_count =
-            std::max(change.sigma_count, std::abs(second.u_pu - first.u_pu) / (first.u_sigma_pu + kOnePassAccuracy));
+            std::max(change.sigma_count, std::abs(second.u_pu - first.u_pu) / (sigma + kOnePassAccuracy));
       }
     }
   }

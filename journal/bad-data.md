@@ -1,0 +1,59 @@
+# Bad data and wrong switch states in one pass
+
+## Problem
+
+A zone cannot check most of its injections: it does not know the power flowing through it. The feeder's head meter can, but it
+and every load explain a mismatch equally well. And nothing may go back down before the correction.
+
+## Where a reading is tested
+
+Considered: a bias column in the factor for every uncheckable row. That is 56,000 columns, and exact removal of several needs
+their cross terms. Chosen instead:
+
+- A few rows go up unprocessed, with their buses made borders. The coordinator treats them like any measurement.
+- The feeder coordinator shares a process with its zones, so if their factors disagree it stacks their measurements instead of their
+  factors. No zone runs again.
+
+## Which reading
+
+The largest normalized residual ties across a feeder. Each candidate gets a likelihood instead: a mixture of sign, √3 and 1000 faults,
+an exact zero, an error of the order of its value, and, at the end of an open branch, an unknown flow. Under a 1000-fold error the
+linearization error alone exceeds any prior, so variances are scaled until the largest chi-square is 400.
+
+## Measurements
+
+RMS error in pu with 2% gross errors, preset, four snapshots. Each row adds to the one above.
+
+| Change | Dense | Dense meshing | Sparse |
+|---|---|---|---|
+| First version | 1.5e-3 | 1.4e-2 | 9.4e-3 |
+| Start points and step control fixed (other entries); meshed and sparse before the damped factor | 3.1e-4 | 7.5e-3 | 3.3e-2 |
+| A contradictory feeder stays weakened in the final solve | 3.2e-4 | 6.4e-3 | 1.1e-2 |
+| Injections 100 times the zone's median go to the substation, presumed wrong | 2.9e-4 | 5.5e-4 | 1.0e-2 |
+| Head and tie flows of meshed feeders go up too; distant angles start rejected; an incredible injection is not restored | 3.0e-4 | 4.9e-4 | 2.6e-3 |
+
+- A load read as 20 MW beside a closed tie is consistent within its feeder, since the tie could supply it. Before weakening, one
+  such feeder moved the whole network: the 95% interval covered 3% of buses.
+- Restoring a presumed-wrong injection because nothing contradicted it made the substation's solve diverge.
+- With dense meshing the error is still 1.7 times that of the repeated pass given only the good sensors.
+- With 2% gross errors the 95% interval covers 77% of buses, since most wrong small loads cannot be detected. About 100 good load
+  sensors per snapshot are rejected in place of a bad neighbor, and half of the zones are suspect. The pass takes three to five times as long.
+
+## Bad-data removal hides model errors
+
+The independent tests showed that removal explains away a wrong tie with twelve rejections, and a wrong tap with two, leaving
+0.05 pu of error and no flag. So the rejections themselves are evidence: three adjacent ones, or one larger than any sensor fault,
+make the feeder suspect. Only then is the feeder solved once per loop branch and twice per tap changer to name the element.
+
+A zero injection beside an open switch can be wrong, but at weight 1e12 its residual variance is below rounding. During the search
+it gets a sigma of 300 W.
+
+Wrong states that move a voltage by 0.5%, share with every affected zone suspect:
+
+| Version | Share |
+|---|---|
+| Each feeder judges itself, and a contradictory one marks its neighbors | 80% of 50 |
+| Two rejected flows in one substation also mark its feeders | 95% of 109 |
+| Instead: one rejected flow whose error is a voltage in phase, as a tap drives | see docs/estimator.md |
+
+All the misses were taps of parallel transformers: the substation rejected the transformer's flow meter and the estimate was right.
