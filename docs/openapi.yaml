@@ -298,8 +298,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [first_snapshot_id, last_snapshot_id, period_ms]
-                properties: {first_snapshot_id: *snapshot_id, last_snapshot_id: *snapshot_id, period_ms: {type: integer}}
+                required: [first_snapshot_id, first_retained_snapshot_id, last_snapshot_id, period_ms]
+                properties:
+                  first_snapshot_id: *snapshot_id
+                  first_retained_snapshot_id: *snapshot_id
+                  last_snapshot_id: *snapshot_id
+                  period_ms: {type: integer}
         default: *problem
 
   /v1/alarms:
@@ -534,6 +538,7 @@ components:
         loading_limit: {type: number, default: 1}
         loading_deadband: {type: number, default: 0.05}
         delay_ms: {type: integer, default: 10000, minimum: 0, maximum: 86400000}
+        version: {type: integer, description: "In a request, the version to be replaced"}
 
     TopologyChange:
       type: object

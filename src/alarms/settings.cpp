@@ -69,9 +69,24 @@ std::string format_settings(const Settings& settings) {
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
   options.always_print_primitive_fields = true;
+  Settings complete = complete_settings(settings);
+  complete.set_version(settings.version());
   std::string json;
-  google::protobuf::util::MessageToJsonString(complete_settings(settings), &json, options);
+  google::protobuf::util::MessageToJsonString(complete, &json, options);
   return json;
+}
+
+bool replace_settings(Settings requested, Settings& current) {
+  const bool is_outdated = requested.has_version() && requested.version() != current.version();
+  requested.set_version(current.version());
+  if (format_settings(requested) == format_settings(current)) {
+    return true;
+  }
+  if (!is_outdated) {
+    requested.set_version(current.version() + 1);
+    current = std::move(requested);
+  }
+  return !is_outdated;
 }
 
 }  // namespace gridse::alarms

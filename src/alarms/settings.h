@@ -13,4 +13,8 @@ Settings complete_settings(const Settings& settings);
 Settings parse_settings(std::string_view json);
 std::string format_settings(const Settings& settings);
 
+// Replaces `current` and increments its version, unless the values are equal. Returns false, and changes nothing, if
+// they differ and `requested` names another version.
+bool replace_settings(Settings requested, Settings& current);
+
 }  // namespace gridse::alarms

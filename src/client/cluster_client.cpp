@@ -67,8 +67,11 @@ std::string ClusterClient::fetch_body(const std::string& target, std::string_vie
   if (!response) {
     throw protocol::UnavailableError(fmt::format("GET {} failed:\n  {}", target, fmt::join(errors, "\n  ")));
   }
+  if (response->status == 410) {
+    throw ExpiredError(describe_problem(*response));
+  }
   if (response->status != 200) {
-    throw RefusalError(response->status, describe_problem(*response));
+    throw api::HttpError(response->status, describe_problem(*response));
   }
   return *response->body;
 }

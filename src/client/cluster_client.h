@@ -11,8 +11,11 @@
 
 namespace gridse::client {
 
-// A gateway answered with a 4xx status other than 429, so every gateway would.
-using RefusalError = api::HttpError;
+// The estimate is older than the retention.
+class ExpiredError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 class ClusterClient {
  public:
@@ -20,7 +23,8 @@ class ClusterClient {
   explicit ClusterClient(const std::filesystem::path& cluster_file, net::Duration timeout = std::chrono::seconds(30));
 
   // Returns the body of GET `target`. Asks the gateway that answered last, and the next one whenever a request fails
-  // or is slow. Throws RefusalError, or protocol::UnavailableError when each gateway has failed once.
+  // or is slow. Throws ExpiredError, api::HttpError for another 4xx status except 429, or protocol::UnavailableError
+  // when each gateway has failed once.
   std::string fetch_body(const std::string& target, std::string_view media_type = api::kJsonMediaType);
   api::Json fetch_json(const std::string& target) { return api::Json::parse(fetch_body(target)); }
   api::Report fetch_report(const std::string& target);

@@ -8,14 +8,34 @@ namespace {
 
 constexpr std::string_view kSkipHeader = "snapshot_id,status,reason\r\n";
 
-// Returns the part of a skipped snapshot's row that follows its ID.
-std::string format_skip_fields(std::string_view header) {
-  const std::vector<std::string> columns = api::split_text(header, ',');
-  std::string fields;
-  for (std::size_t index = 1; index < columns.size(); ++index) {
-    fields += columns[index] == "status" ? ",skipped" : ",";
+struct SnapshotCsv {
+  std::int64_t snapshot_id = 0;
+  std::string_view status;
+  std::string text;  // with a header; empty unless the snapshot is published
+};
+
+SnapshotCsv fetch_csv(ClusterClient& client, std::int64_t snapshot_id, const CsvExportOptions& options) try {
+  const std::string target =
+      fmt::format("/v1/estimates/{}{}?table={}&{}", snapshot_id, get_table_paths().at(options.table), options.table,
+                  options.selection.format_parameters());
+  std::string text = client.fetch_body(target, "text/csv");
+  return text.starts_with(kSkipHeader) ? SnapshotCsv{snapshot_id, "skipped"}
+                                       : SnapshotCsv{snapshot_id, "published", std::move(text)};
+} catch (const ExpiredError&) {
+  return {snapshot_id, "expired"};
+}
+
+void write_rows(const SnapshotCsv& csv, std::string_view header, const ByteSink& sink) {
+  if (!csv.text.empty()) {
+    sink(std::string_view(csv.text).substr(header.size()));
+    return;
   }
-  return fields + "\r\n";
+  std::vector<std::string> fields = api::split_text(header, ',');
+  for (std::string& field : fields) {
+    field = field == "status" ? csv.status : "";
+  }
+  fields.front() = std::to_string(csv.snapshot_id);
+  sink(fmt::format("{}\r\n", fmt::join(fields, ",")));
 }
 
 }  // namespace
@@ -36,38 +56,32 @@ const std::map<std::string, std::string>& get_table_paths() {
 void export_csv(ClusterClient& client, const CsvExportOptions& options, const ByteSink& sink) {
   const api::Json range = client.fetch_json("/v1/snapshots");
   const std::int64_t period_ms = range.at("period_ms");
-  const std::int64_t oldest_id = range.at("first_snapshot_id");
+  const std::int64_t oldest_id = range.at("first_retained_snapshot_id");
   const std::int64_t newest_id = range.at("last_snapshot_id");
   const std::int64_t first_id = std::max(oldest_id, (options.from_ms + period_ms - 1) / period_ms * period_ms);
   const std::int64_t last_id = std::min(newest_id, options.to_ms);
 
   Progress progress("snapshots", ((last_id - first_id) / period_ms) + 1);
   // The first published snapshot determines the columns, so the rows of earlier skips are deferred until then.
-  std::optional<std::string> skip_fields;
+  std::string header;
+  std::vector<SnapshotCsv> unwritten;
   bool has_rows = false;
   for (std::int64_t snapshot_id = first_id; snapshot_id <= last_id; snapshot_id += period_ms) {
-    const std::string csv = client.fetch_body(
-        fmt::format("/v1/estimates/{}{}?table={}&{}", snapshot_id, get_table_paths().at(options.table), options.table,
-                    options.selection.format_parameters()),
-        "text/csv");
-    const std::string_view header(csv.data(), csv.find('\n') + 1);
-    if (header != kSkipHeader && !skip_fields) {
+    const std::string& text = unwritten.emplace_back(fetch_csv(client, snapshot_id, options)).text;
+    if (header.empty() && !text.empty()) {
+      header = text.substr(0, text.find('\n') + 1);
       sink(header);
-      skip_fields = format_skip_fields(header);
-      for (std::int64_t skipped_id = first_id; skipped_id < snapshot_id; skipped_id += period_ms) {
-        sink(std::to_string(skipped_id) + *skip_fields);
-      }
     }
-    if (header != kSkipHeader) {
-      sink(std::string_view(csv).substr(header.size()));
-      has_rows |= csv.size() > header.size();
-    } else if (skip_fields) {
-      sink(std::to_string(snapshot_id) + *skip_fields);
+    has_rows |= text.size() > header.size();
+    if (!header.empty()) {
+      for (const SnapshotCsv& csv : std::exchange(unwritten, {})) {
+        write_rows(csv, header, sink);
+      }
     }
     progress.complete_item();
   }
-  if (!skip_fields) {
-    throw InputError("no snapshot between --from and --to was published; the cluster has outcomes from {} to {}",
+  if (header.empty()) {
+    throw InputError("no snapshot between --from and --to was published; the cluster retains outcomes from {} to {}",
                      format_time(oldest_id), format_time(newest_id));
   }
   if (!has_rows) {

@@ -60,7 +60,7 @@ std::string describe_zones(const api::Table& zones) {
   return text;
 }
 
-std::string describe_outcome(ClusterClient& client, std::int64_t snapshot_id, const Selection& selection) {
+std::string describe_outcome(ClusterClient& client, std::int64_t snapshot_id, const Selection& selection) try {
   const api::Report report =
       client.fetch_report(fmt::format("/v1/estimates/{}?{}", snapshot_id, selection.format_parameters()));
   if (report.tables.empty()) {
@@ -68,6 +68,8 @@ std::string describe_outcome(ClusterClient& client, std::int64_t snapshot_id, co
   }
   return fmt::format("topology {}  {}  {}", report.metadata.at("topology_version").dump(),
                      describe_voltages(report.get_table("buses")), describe_zones(report.get_table("zones")));
+} catch (const ExpiredError&) {
+  return "EXPIRED";
 }
 
 // By alarm ID.
@@ -101,8 +103,8 @@ void watch_cluster(ClusterClient& client, const WatchOptions& options) {
   const Json range = fetch_json("/v1/snapshots");
   const std::int64_t period_ms = range.at("period_ms");
   std::int64_t decided_id = range.at("last_snapshot_id");
-  std::int64_t next_id = std::max(range.at("first_snapshot_id").get<std::int64_t>(),
-                                  (options.after_ms.value_or(decided_id) / period_ms + 1) * period_ms);
+  const std::int64_t first_id = range.at(options.after_ms == 0 ? "first_retained_snapshot_id" : "first_snapshot_id");
+  std::int64_t next_id = std::max(first_id, (options.after_ms.value_or(decided_id) / period_ms + 1) * period_ms);
   std::optional<AlarmStates> alarm_states;
   for (std::int64_t count = 0; count != options.snapshot_count; ++count, next_id += period_ms) {
     while (decided_id < next_id) {

@@ -6,7 +6,7 @@
 namespace gridse::client {
 
 struct WatchOptions {
-  std::optional<std::int64_t> after_ms;  // default: the newest outcome
+  std::optional<std::int64_t> after_ms;  // default: the newest outcome; 0: the oldest retained one
   std::optional<std::int64_t> snapshot_count;
   Selection selection;
 };

@@ -101,7 +101,13 @@ Future<net::HttpResponse> get_settings(Services& services, const Request& /*requ
 
 Future<net::HttpResponse> put_settings(Services& services, const Request& request) {
   const alarms::Settings settings = alarms::parse_settings(request.get_body(kSettingsSizeLimit));
-  return services.alarm_store.update_state([settings](AlarmState& state) { *state.mutable_settings() = settings; })
+  const auto apply_settings = [settings](AlarmState& state) {
+    if (!alarms::replace_settings(settings, *state.mutable_settings())) {
+      throw HttpError(409, fmt::format("version: expected the current version, {}, got {}", state.settings().version(),
+                                       settings.version()));
+    }
+  };
+  return services.alarm_store.update_state(apply_settings)
       .then([author = request.client_name](const AlarmState& state) {
         spdlog::info("{} set the alarm settings to {}", author, alarms::format_settings(state.settings()));
         return make_settings_response(state);

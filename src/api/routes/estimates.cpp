@@ -63,15 +63,18 @@ Future<net::HttpResponse> get_zone(Services& services, const Request& request) {
 
 Future<net::HttpResponse> get_snapshot_range(Services& services, const Request& request) {
   protocol::LogFollower& log = services.reader.log;
-  const auto describe_range = [&log, period_ms = services.cluster.period.count()](const protocol::LogHeads& heads) {
+  const auto describe_range = [&log, &cluster = services.cluster](const protocol::LogHeads& heads) {
     if (!heads.commit) {
       throw protocol::UnavailableError("the coordinators have not started the commit log yet");
     }
-    return log.read_first_id().then([period_ms, head = heads.commit->record](protocol::SnapshotId first_id) {
-      return make_json_response({{"first_snapshot_id", std::max(first_id, head.first_retained_snapshot_id())},
-                                 {"last_snapshot_id", head.snapshot_id()},
-                                 {"period_ms", period_ms}});
-    });
+    return log.read_first_id().then(
+        [&log, &cluster, last_id = heads.commit->record.snapshot_id()](protocol::SnapshotId first_id) {
+          const protocol::SnapshotId retained_id = cluster.round_up_to_snapshot(log.get_first_retained_id());
+          return make_json_response({{"first_snapshot_id", first_id},
+                                     {"first_retained_snapshot_id", std::max(first_id, retained_id)},
+                                     {"last_snapshot_id", last_id},
+                                     {"period_ms", cluster.period.count()}});
+        });
   };
   const protocol::Duration wait(request.find_integer("wait_ms", kWaitRangeMs).value_or(0));
   return log.wait_for_commit(request.find_integer("after").value_or(0) + 1, wait)

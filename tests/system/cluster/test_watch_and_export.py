@@ -78,3 +78,20 @@ def test_commands_work_while_a_gateway_is_paused(start_cluster, run_gridse, tmp_
         assert result.returncode != 0
         assert message in result.stderr
         assert not (tmp_path / "refused").exists()
+
+
+def test_expired_estimates_are_reported(start_cluster, run_gridse):
+    cluster = start_cluster("--period-ms", PERIOD_MS, "--retention", "3s")
+    client = gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=TIMEOUT_S)
+    with cluster.start_replay():
+        snapshot_id = next(
+            outcome.snapshot_id for outcome in client.subscribe() if isinstance(outcome, gridse.Estimate)
+        )
+        wait_until(
+            lambda: next(client.subscribe(after=0)).snapshot_id > snapshot_id + PERIOD_MS, "the estimate expires"
+        )
+        assert isinstance(next(client.subscribe(after=snapshot_id - 1)), gridse.Expired)
+        options = ("--cluster", cluster.cluster_file)
+        assert "EXPIRED" in run_gridse("watch", *options, "--after", snapshot_id - 1, "--snapshots", 1).stdout
+        csv = run_gridse("export", *options, "--from", 0, "--output", "-").stdout
+        assert pd.read_csv(io.StringIO(csv)).snapshot_id.min() > snapshot_id

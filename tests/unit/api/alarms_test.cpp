@@ -64,6 +64,16 @@ TEST_F(AlarmsTest, FailoverNeitherRestartsTheDelayNorOmitsSnapshots) {
   }
 }
 
+TEST_F(AlarmsTest, DelayedDuplicateDoesNotRestoreOlderSettings) {
+  const net::HttpRequest request{
+      "PUT", "/v1/alarms/settings", {}, net::share_bytes(R"({"delay_ms": 1, "version": 0})")};
+  EXPECT_EQ(send_request(request).parse_body().at("version"), 1);
+  EXPECT_EQ(send_request(request, 1).parse_body().at("version"), 1);
+  set_high_limit(1.1, 2);
+  EXPECT_EQ(send_request(request, 1).status, 409);
+  EXPECT_EQ(get_json("/v1/alarms/settings").at("delay_ms"), 2);
+}
+
 TEST_F(AlarmsTest, RefuseInvalidRequests) {
   const Json defaults = get_json("/v1/alarms/settings");
   EXPECT_EQ(defaults.at("delay_ms"), 10'000);

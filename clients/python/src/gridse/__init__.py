@@ -3,7 +3,7 @@
 from .client import Client
 from .errors import GridseError, NotFoundError, RequestError, UnavailableError
 from .frames import Frame, SensorTable, encode_frame
-from .results import Alarm, AlarmList, Estimate, Outcome, Skip, TopologyChange
+from .results import Alarm, AlarmList, Estimate, Expired, Outcome, Skip, TopologyChange
 from .subscription import Subscription
 
 __all__ = [
@@ -11,6 +11,7 @@ __all__ = [
     "AlarmList",
     "Client",
     "Estimate",
+    "Expired",
     "Frame",
     "GridseError",
     "NotFoundError",

@@ -5,6 +5,7 @@ import os
 import time
 import uuid
 from collections.abc import Collection, Mapping, Sequence
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, TypedDict, Unpack, cast
 from urllib.parse import quote, urlencode
@@ -12,12 +13,14 @@ from urllib.parse import quote, urlencode
 import numpy as np
 import pandas as pd
 
+from .errors import RequestError
 from .frames import Frame, encode_frame
 from .results import (
     BINARY_MEDIA_TYPE,
     Alarm,
     AlarmList,
     Estimate,
+    Expired,
     Outcome,
     TopologyChange,
     decode_outcome,
@@ -120,10 +123,14 @@ class Client:
     def subscribe(
         self, view: View = "voltages", *, after: int | None = None, **filters: Unpack[Filters]
     ) -> Subscription:
-        """Iterate over the outcomes after the snapshot ID `after`, by default those decided after this call."""
+        """Iterate over the outcomes after the snapshot ID `after`, by default those decided after this call.
+
+        `after=0` starts at the oldest retained one.
+        """
         log = self._exchange_json("GET", "/v1/snapshots")
         period_ms = log["period_ms"]
-        last_id = log["last_snapshot_id"] if after is None else max(after, log["first_snapshot_id"] - period_ms)
+        first_id = log["first_retained_snapshot_id" if after == 0 else "first_snapshot_id"]
+        last_id = log["last_snapshot_id"] if after is None else max(after, first_id - period_ms)
 
         def wait_for_decision(after_id: int) -> int:
             body = self._fetch_resource("/v1/snapshots", {"after": after_id}, "application/json", LONG_POLL_S)
@@ -173,7 +180,9 @@ class Client:
 
     def set_alarm_settings(self, settings: Mapping[str, Any]) -> dict[str, Any]:
         """Replace the settings, and return them. An omitted member takes its default."""
-        return self._exchange_json("PUT", "/v1/alarms/settings", settings)
+        # The version keeps a copy of this request that a paused gateway holds from overwriting a later change.
+        request = {"version": self.get_alarm_settings()["version"], **settings}
+        return self._exchange_json("PUT", "/v1/alarms/settings", request)
 
     def get_status(self) -> dict[str, Any]:
         return self._exchange_json("GET", "/v1/status")
@@ -182,7 +191,12 @@ class Client:
         self, snapshot: int | str, view: View, parameters: Mapping[str, Any], wait_s: float = 0
     ) -> Outcome:
         path = f"/v1/estimates/{snapshot}" + ("" if view == "voltages" else f"/{view}")
-        return decode_outcome(self._fetch_resource(path, parameters, BINARY_MEDIA_TYPE, wait_s))
+        try:
+            return decode_outcome(self._fetch_resource(path, parameters, BINARY_MEDIA_TYPE, wait_s))
+        except RequestError as error:
+            if error.status != HTTPStatus.GONE:
+                raise
+            return Expired(int(snapshot), error.detail)
 
     def _fetch_resource(self, path: str, parameters: Mapping[str, Any], media_type: str, wait_s: float = 0) -> bytes:
         """GET `path`. With `wait_s`, this is a long poll on two gateways."""

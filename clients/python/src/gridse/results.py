@@ -50,7 +50,15 @@ class Skip(_Record):
     reason: str
 
 
-Outcome: TypeAlias = Estimate | Skip
+@dataclass(frozen=True)
+class Expired:
+    """A published snapshot that is older than the cluster's retention."""
+
+    snapshot_id: int
+    reason: str
+
+
+Outcome: TypeAlias = Estimate | Skip | Expired
 
 
 @dataclass(frozen=True)
