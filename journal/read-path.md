@@ -44,7 +44,7 @@ read; 112 MB/s), alternating with none, nine snapshots each. The replayer's wait
 
 All 54 snapshots were hits. The load average was 66 to 96, so the noise exceeds any effect; this does not show that the
 cost is below 25 ms. Socket writes still run on the main thread. After these runs and the uncached reads the two
-gateways had 480 and 395 MB resident.
+gateways had 480 and 395 MB resident; [gateway-memory-and-startup.md](gateway-memory-and-startup.md) has the cause.
 
 ## What is slow
 

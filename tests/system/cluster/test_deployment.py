@@ -64,7 +64,16 @@ def test_init_enables_tls_off_loopback_and_keeps_secrets_private(run_gridse, net
     hosts_file = tmp_path / "hosts"
     hosts_file.write_text("# Never contacted.\na.invalid\r\n\nb.invalid  # rack 2\nc.invalid\n")
     output_directory = tmp_path / "deployment"
-    arguments = ("init", "--retention=forever", "--hosts-file", hosts_file, "--network", network_file, "--output", output_directory)
+    arguments = (
+        "init",
+        "--retention=forever",
+        "--hosts-file",
+        hosts_file,
+        "--network",
+        network_file,
+        "--output",
+        output_directory,
+    )
     run_gridse(*arguments)
 
     config_text = (output_directory / "cluster.toml").read_text()
