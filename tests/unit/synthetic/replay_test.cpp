@@ -93,6 +93,14 @@ TEST(TopologyTracker, ReachesEachStateFromAnAlreadyChangedCluster) {
   }
 }
 
+TEST(TopologyTracker, DoesNotRevertASensorExclusion) {
+  const auto [network, operations] = generate_grid({.scale = 0.02});
+  const grid::ElementIndex index(network);
+  TopologyTracker tracker(network, index);
+  tracker.record_change({{network.sensors[0].id, network.sensors[0].component, {false}}});
+  EXPECT_TRUE(tracker.advance_to_state({}).empty());
+}
+
 std::vector<Complex> parse_truth_nodes(std::string_view nodes, std::size_t scenario_count = 1) {
   const std::string json = fmt::format(R"({{"version": "1.0", "type": "sym_output", "is_batch": false,
       "attributes": {{"node": ["u_angle", "id", "u_pu"]}}, "data": {{"node": [{}]}}}})",
