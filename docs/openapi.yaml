@@ -191,7 +191,7 @@ paths:
   /v1/topology/changes:
     post:
       operationId: postTopologyChange
-      summary: Set statuses and tap positions
+      summary: Set statuses and tap positions. A sensor with status 0 is excluded
       security: *operator
       requestBody:
         required: true

@@ -85,6 +85,7 @@ function buildOptions(getProps: () => Props): uPlot.Options {
     width: 0,
     height: 0,
     ms: 1,
+    padding: [8, 28, 0, 0],
     cursor: { y: false, drag: { x: false }, points: { show: false } },
     legend: { markers: { show: false } },
     scales: { x: { time: isTime }, y: { range: computeRange } },

@@ -11,7 +11,7 @@ function offsetPoint([x, y]: Point, distance: number, angle: number): Point {
   return [x + distance * Math.cos(angle), y + distance * Math.sin(angle)];
 }
 
-/** Returns a tidy tree with the sources at the top, in which no two feeders overlap. */
+/** Returns a tidy tree with the sources at the top. */
 function layOutTree(forest: Forest): Point[] {
   const childrenByParent = group(forest.values(), (node) => node.parent);
   // The undefined root joins the trees of the forest.

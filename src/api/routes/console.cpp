@@ -9,11 +9,11 @@ constexpr const char* kContentSecurityPolicy =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 std::string get_media_type(std::string_view file_name) {
-  static const std::map<std::string_view, std::string> kTypesByExtension = {
+  const std::map<std::string_view, std::string> types_by_extension = {
       {".css", "text/css; charset=utf-8"},       {".html", "text/html; charset=utf-8"},
       {".js", "text/javascript; charset=utf-8"}, {".svg", "image/svg+xml"},
       {".txt", "text/plain; charset=utf-8"},     {".woff2", "font/woff2"}};
-  return kTypesByExtension.at(file_name.substr(file_name.rfind('.')));
+  return types_by_extension.at(file_name.substr(file_name.rfind('.')));
 }
 
 net::HttpResponse make_asset_response(const ConsoleAsset& asset) {

@@ -37,7 +37,7 @@ def start_cluster(gridse_binary, tmp_path_factory):
 
 @pytest.fixture
 def console(browser, cluster, tmp_path):
-    """A signed-in console of the module's `cluster`. Fails on a script error or on a request that could leak the token."""
+    """A signed-in console of the module's `cluster`. Fails on a script error or a possible leak of the token."""
     with browser.new_context(viewport={"width": 1440, "height": 900}, timezone_id="UTC") as context:
         page, errors, requests = context.new_page(), [], []
         page.set_default_timeout(TIMEOUT_S * 1000)

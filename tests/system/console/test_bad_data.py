@@ -66,7 +66,9 @@ def cluster(start_cluster, tmp_path_factory):
 def test_suspect_unobservable_and_deenergized_areas_are_marked(console):
     for condition in ("suspect", "unobservable", "deenergized"):
         wait_until(lambda name=condition: console.count_pixels("Network map", name), f"an area is marked {condition}")
-    expect(console.get_region("Timeline").get_by_title("degraded: 8 unobservable buses, 8 suspect").last).to_be_visible()
+    expect(
+        console.get_region("Timeline").get_by_title("degraded: 8 unobservable buses, 8 suspect").last
+    ).to_be_visible()
     expect(console.get_rows("Without a value")).to_contain_text(["Unmetered 0"])
     console.open_tab("Borders")
     expect(console.get_rows("Suspect zones")).to_contain_text(["Ring tie"])

@@ -78,7 +78,8 @@ def test_search_centers_the_map_and_fills_the_charts(console, cluster, names):
     expect(console.get_region("Selected bus")).to_contain_text(f"{names[bus_id]}{voltage:.4f}")
     viewport = page.get_by_role("img", name="Map of 800 buses")
     viewport.hover()
-    expect(page.get_by_role("tooltip")).to_contain_text(f"{names[bus_id]} {voltage:.4f}")
+    # The buses of one low-voltage grid can share a pixel.
+    expect(page.get_by_role("tooltip")).to_contain_text(names[bus_id].rpartition(" ")[0])
 
     expect(console.get_region("Feeder profile")).to_contain_text(" ".join(names[bus_id].split()[:2]))
     wait_until(lambda: console.count_pixels("Feeder profile", "accent"), "the profile is drawn")
@@ -110,6 +111,22 @@ def test_map_pans_and_a_click_selects_the_bus_under_the_pointer(console):
     expect(heading).not_to_have_text(name)
     mouse.click(x + 120, y + 60, delay=50)
     expect(heading).to_have_text(name)
+
+
+def test_buses_without_coordinates_are_on_the_map(console, names):
+    bus_ids = [bus_id for bus_id, name in names.items() if re.search(r"T\d+ L\d+$", name)][:100]
+
+    def remove_coordinates(route):
+        network = route.fetch().json()
+        for bus_id in bus_ids:
+            del network["gridse"]["coordinates"][str(bus_id)]
+        route.fulfill(json=network)
+
+    console.page.route("**/network", remove_coordinates)
+    console.page.reload()
+    console.search_element(str(bus_ids[0]))
+    console.page.get_by_role("img", name="Map of").hover()
+    expect(console.page.get_by_role("tooltip")).to_contain_text(names[bus_ids[0]].rpartition(" ")[0])
 
 
 def test_timeline_steps_through_snapshots(console):
@@ -159,6 +176,19 @@ def test_closing_a_tie_changes_the_model_and_the_simulated_grid(console, cluster
         return (power or 0) > 1e4 and not sensors["rejected"] and not any(zone["suspect"] for zone in sensors["zones"])
 
     wait_until(is_tie_loaded, "the readings agree with power through the tie")
+
+
+def test_tap_position_is_entered(console, cluster):
+    network = cluster.send_request("GET", "/v1/topology/latest/network").json()
+    transformer = dict(zip(network["attributes"]["transformer"], network["data"]["transformer"][0], strict=True))
+    position = transformer["tap_pos"] + 1
+    console.search_element(str(transformer["id"]))
+    name = network["gridse"]["names"][str(transformer["id"])]
+    console.submit_change(console.get_rows("Switches at the selected bus", name), f"Set tap {position}")
+
+    expect(console.get_rows("Recent changes").first).to_contain_text(f"Tap {position}")
+    update = cluster.send_request("GET", "/v1/topology/latest").json()["update"]
+    assert update == {"transformer": [{"id": transformer["id"], "tap_pos": position}]}
 
 
 def test_alarm_is_listed_and_acknowledged(console, cluster):

@@ -1,0 +1,72 @@
+# The web console
+
+## Problem
+
+An operator needs 40,000 voltages as one picture every 2 s, and must never take an old or missing value for a current
+one. The console has to work offline, and should not depend on a GPU: the test browser has none, and a remote desktop
+may have none.
+
+## The map
+
+| Option | Result |
+|---|---|
+| One SVG element per branch | Not built: 40,000 elements would be restyled for every snapshot |
+| WebGL (deck.gl) | Not built: without a GPU it depends on a software rasterizer. It is the option to try for larger networks |
+| 2D canvas, redrawn on every zoom event | Frame interval p50 67 ms in all three runs; p99 251 to 300 ms; maximum 367 to 417 ms |
+| **2D canvas, transformed by CSS during a gesture and redrawn 80 ms after it** | p50 17 ms in all three; p99 17 to 34 ms; maximum 167 to 250 ms |
+
+The two canvas variants differ in one statement of `Viewport.handleZoom`. They were timed alternately, 200 frames a run,
+with the zoom script of `benchmarks/console_rendering.py`, at a load average of 64 on 32 cores. The chosen one has two
+costs: the image is blurred or cropped until the gesture pauses, and each new snapshot is still decoded and drawn on the
+main thread, which is the probable cause of the maxima. A worker with an `OffscreenCanvas` was not tried.
+
+Without coordinates, the map is D3's tidy tree of the breadth-first supply forest. It is deterministic, so every operator
+sees the same picture. A force layout was not tried. One defect remains: a closed tie is a shortcut in that forest, so
+part of a feeder can be drawn under its neighbor.
+
+## What the screenshots showed
+
+Each of these was found by looking at a screenshot, the last one after a test had failed.
+
+| First version | Change |
+|---|---|
+| The selected bus's card lay on the map, and covered exactly the feeder with the lowest voltage | The card is beside the charts |
+| 594 buses were outside 0.95 to 1.05 pu, and the map looked normal: a 400 V grid is about one pixel | Those buses have dots at every zoom level |
+| The symbol for de-energized was "0", next to the count "101" | It is "D" |
+| Names were drawn over the condition symbols | Symbols are drawn after the names |
+| A badge that appeared on a tab moved the other tabs; an acknowledged alarm moved to the end, which put the next alarm's button under the pointer | Neither moves |
+| A wrong switch state produced 14 rejected readings of good sensors, which pushed the one bad sensor off the list | Readings in suspect zones are marked and ranked last |
+
+## Detecting a lost service
+
+An open connection proves nothing: with both coordinators paused, the gateway still serves the event stream. So only the
+arrival of a newer outcome, fully loaded, restarts the timer or clears the warning. The timer compares no clocks, so a
+wrong clock in the browser is harmless. Its limit is 1.85 periods. It must be below 2, and above 1.7, the interval between
+an immediate publication and a following skip.
+
+`EventSource` cannot send an `Authorization` header, and a token in the query would reach proxies' logs. The console reads
+the stream with `fetch`. For the same reason the sign-in link uses a fragment, and is printed only to a terminal.
+
+## Excluding a sensor
+
+| Option | Assessment |
+|---|---|
+| Drop the readings at the gateway | Not built. Two gateways could disagree within one snapshot, and the estimate would no longer be a function of the topology version and the frames |
+| A flag on the plan's sensor | Not built. It would keep the readings, so that an operator could see the sensor recover, but every consumer of readings would have to check it |
+| **Omit the sensor from the zone plan** | No change to the protocol, the estimator or the audit: routing and stored inputs already follow the plan |
+
+Two places assumed that no sensor is ever absent or changed. The offline writer expected an output for every element, and
+would have dereferenced a null pointer. The replayer undoes earlier changes when it starts, and would have sent an empty
+change for the sensor, which the cluster refuses: the demo would not have restarted after an exclusion. Both were found by
+reading the users of the changed types, and both have tests.
+
+## Wrong guesses in the tests
+
+- Pausing both workers of a feeder does not always produce a stale zone. In one run with two of three workers paused, all
+  9 snapshots were hits, because failure detection takes 2 s, which is one period. The test pauses them 200 ms before a
+  snapshot.
+- An unreported *closed* tie did not make its zone suspect. With an injection sensor at both ends, the tie's flow equals
+  two injection errors, and the estimator rejected those two sensors. The test uses an unreported open tie, which the
+  estimator names.
+- A test of "within two periods" in real time would depend on the machine's load. It uses Playwright's simulated clock,
+  installed before the page loads; advancing it on a running page left no way for the reconnection timer to fire.
