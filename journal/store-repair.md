@@ -27,7 +27,10 @@ The three parameters were changed together, in one run each. In the second run a
 with a median wait of 420 ms against 514 ms before it; the machine's other load dominates both. After all three disks had
 been replaced and every process killed, the 119 earlier estimates read back byte for byte.
 
-## Known weakness
+## What failed
 
-A bit error in an index can make a store list a digest that never existed. Its peers then wait 10 s for that blob before
-they continue. The scrub removes such entries.
+- A store can list a blob that nobody has: its index is corrupt, or the only copy of an unacknowledged write is lost. Repair
+  waited its full 10 s for each such batch, and in simulator seed 30105 a plan lacked its third copy for over 30 s. Repair's
+  reads now end once every store has answered "not found"; the next scan tries again.
+- A read's later retries asked one store each. With one intact copy left, a read took 6.5 s (seed 24457). Each retry now
+  goes through all stores.

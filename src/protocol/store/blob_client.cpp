@@ -102,10 +102,11 @@ class PutBlobsOperation final : public StoreOperation {
 class GetBlobsOperation final : public StoreOperation {
  public:
   GetBlobsOperation(StoreChannel& channel, std::vector<BlobReference> references, Duration hedge_delay,
-                    Duration timeout, BlobClient::GetCallback callback)
+                    Duration timeout, AbsentBlobs absent_blobs, BlobClient::GetCallback callback)
       : StoreOperation(channel),
         contents_(references.size()),
         timeout_(timeout),
+        absent_blobs_(absent_blobs),
         callback_(std::move(callback)),
         retry_delay_(hedge_delay) {
     for (BlobReference& reference : references) {
@@ -121,7 +122,9 @@ class GetBlobsOperation final : public StoreOperation {
     BlobReference reference;
     std::vector<std::string> stores;  // In the order in which they are asked.
     std::size_t attempt_index = 0;
+    std::size_t timer_attempt_index = 0;                 // Of the last attempt that the timer started.
     std::optional<std::uint64_t> unanswered_request_id;  // Of the current attempt.
+    bool is_finished = false;
 
     [[nodiscard]] const std::string& get_store() const { return stores[attempt_index % stores.size()]; }
   };
@@ -150,7 +153,7 @@ class GetBlobsOperation final : public StoreOperation {
       if (std::exchange(read.unanswered_request_id, std::nullopt)) {
         channel_.mark_slow(read.get_store());
       }
-      ++read.attempt_index;
+      read.timer_attempt_index = ++read.attempt_index;
     }
     send_requests();
   }
@@ -189,10 +192,12 @@ class GetBlobsOperation final : public StoreOperation {
       read.unanswered_request_id.reset();
       if (reply.get_reply().truncated()) {
         retry_indices.push_back(index);
-      } else if (read.attempt_index + 1 < read.stores.size()) {
-        // After every store has been asked once, only the timer retries.
+      } else if (read.attempt_index + 1 < read.timer_attempt_index + read.stores.size()) {
+        // Each store is asked at most once between two retries by the timer.
         ++read.attempt_index;
         retry_indices.push_back(index);
+      } else if (absent_blobs_ == AbsentBlobs::kSkip) {
+        read.is_finished = true;
       }
     }
     request_missing_blobs(retry_indices);
@@ -207,19 +212,19 @@ class GetBlobsOperation final : public StoreOperation {
       const auto entry = received_contents.find(reads_[index].reference.digest());
       if (!contents_[index] && entry != received_contents.end() && compute_digest(entry->second) == entry->first) {
         contents_[index] = entry->second;
+        reads_[index].is_finished = true;
       }
     }
   }
 
-  [[nodiscard]] bool is_complete() const override {
-    return std::ranges::all_of(contents_, [](const auto& content) { return content.has_value(); });
-  }
+  [[nodiscard]] bool is_complete() const override { return std::ranges::all_of(reads_, &Read::is_finished); }
 
   void deliver_result() override { callback_(std::move(contents_)); }
 
   std::vector<Read> reads_;
   std::vector<std::optional<std::string>> contents_;
   Duration timeout_;
+  AbsentBlobs absent_blobs_;
   BlobClient::GetCallback callback_;
   Duration retry_delay_;
 };
@@ -289,8 +294,10 @@ void BlobClient::put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallbac
   std::make_shared<PutBlobsOperation>(channel_, std::move(blobs), timeout, std::move(callback))->start(timeout);
 }
 
-void BlobClient::get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback) {
-  std::make_shared<GetBlobsOperation>(channel_, std::move(references), hedge_delay_, timeout, std::move(callback))
+void BlobClient::get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback,
+                           AbsentBlobs absent_blobs) {
+  std::make_shared<GetBlobsOperation>(channel_, std::move(references), hedge_delay_, timeout, absent_blobs,
+                                      std::move(callback))
       ->start(timeout);
 }
 

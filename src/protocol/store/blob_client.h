@@ -22,6 +22,9 @@ inline constexpr std::int64_t kPermanentSnapshotId = 0;
 // Computes the digest of `content`. Thread-safe, so a compute task can call it.
 Blob make_blob(std::string content, std::int64_t snapshot_id, const std::vector<std::string>& stores);
 
+// What a read does about a blob that every one of its stores has reported as absent.
+enum class AbsentBlobs : std::uint8_t { kRetry, kSkip };
+
 class BlobClient {
  public:
   // After `durable == false`, any of the blobs may still have been stored.
@@ -40,7 +43,8 @@ class BlobClient {
 
   // Requests each blob from one of its stores, and from the next if that store is slow, lacks the blob or returns
   // content with a wrong digest. Retries until all blobs have arrived or `timeout` has passed.
-  void get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback);
+  void get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback,
+                 AbsentBlobs absent_blobs = AbsentBlobs::kRetry);
 
   // Receives a Unix time in ms that the clocks of a majority of `stores` reached during this call, or std::nullopt if
   // no majority answered within `timeout`. One wrong clock can neither advance nor hold back the result while the other

@@ -154,7 +154,7 @@ void Repairer::fetch_next_batch() {
   const std::vector<BlobReference> batch(missing.begin(), batch_end);
   missing.erase(missing.begin(), batch_end);
   const Duration start_time = environment_.get_monotonic_time();
-  client_.get_blobs(batch, kFetchTimeout, [this, batch, start_time](std::vector<std::optional<std::string>> contents) {
+  const auto store_contents = [this, batch, start_time](std::vector<std::optional<std::string>> contents) {
     std::vector<Blob> blobs;
     for (std::size_t index = 0; index < batch.size(); ++index) {
       if (contents[index]) {
@@ -165,7 +165,9 @@ void Repairer::fetch_next_batch() {
       }
     }
     store_batch(std::move(blobs), start_time);
-  });
+  };
+  // The only copy of an unacknowledged blob may be lost, and waiting for it would delay every other job.
+  client_.get_blobs(batch, kFetchTimeout, store_contents, AbsentBlobs::kSkip);
 }
 
 void Repairer::store_batch(std::vector<Blob> blobs, Duration start_time) {

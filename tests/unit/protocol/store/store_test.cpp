@@ -48,7 +48,7 @@ class StoreTest : public testing::Test {
   Result call_client(Method method, const Argument& argument) {
     std::optional<Result> result;
     const std::int64_t start_time_ms = simulation_.get_time_ms();
-    (client_.*method)(argument, 1000ms, [&](Result value) { result.emplace(std::move(value)); });
+    std::invoke(method, client_, argument, 1000ms, [&](Result value) { result.emplace(std::move(value)); });
     EXPECT_FALSE(result.has_value());
     simulation_.run_until([&] { return result.has_value(); }, 1000ms);
     call_duration_ = Duration(simulation_.get_time_ms() - start_time_ms);
@@ -61,7 +61,8 @@ class StoreTest : public testing::Test {
   int count_readable_blobs(const std::vector<Blob>& blobs) {
     std::vector<BlobReference> references;
     std::ranges::transform(blobs, std::back_inserter(references), &Blob::reference);
-    const auto contents = call_client<Contents>(&BlobClient::get_blobs, references);
+    const auto get_blobs = [](BlobClient& client, const auto&... arguments) { client.get_blobs(arguments...); };
+    const auto contents = call_client<Contents>(get_blobs, references);
     int count = 0;
     for (std::size_t index = 0; index < blobs.size(); ++index) {
       EXPECT_TRUE(!contents[index] || *contents[index] == blobs[index].content());
