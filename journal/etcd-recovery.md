@@ -51,6 +51,25 @@ After both fixes, 150 of 150 histories passed: 2,400 crashes of one to three mem
 Promoting a learner before it serves would also have hidden the second delay. It was rejected because the member would vote
 while its supervisor still considered it safe to stop.
 
+## A 64 s outage on one-core machines with TLS
+
+One member's disk filled and, while it was rejoining, another's was corrupted. Nothing was lost, but nine recovery attempts
+failed in a row. The tests above, without TLS and with one client, had shown nothing like it.
+
+- Two of three attempts used the former learner and ran to their growing timeout. A member without a log that is not listed
+  as a voter now fails its attempt at once.
+- The right pair elected leaders but did not serve. Every hedged attempt to a silent member opens a connection, 33 per second
+  and transaction, and etcd then faces all those handshakes on one core. The client now sends one attempt at a time to a member
+  that has stopped answering.
+
+The second cause was reproduced on loopback with TLS, each member pinned to one core and all three paused for 8 s. Both
+versions ran at the same time, five pauses each. The run on separate machines has not been repeated for this entry.
+
+| Client | Connections waiting to be accepted | Seconds from resume to ready |
+|---|---|---|
+| Unlimited hedging | 1,089 to 1,583 | 8.0, 31.0, 5.1, 5.2, 6.3 |
+| One attempt per unresponsive member | 223 to 269 | 1.0, 1.0, 2.1, 1.0, 1.1 |
+
 ## Left open
 
 The marker that calls a learner's log redundant is removed just before promotion. If the quorum is lost then, and that log

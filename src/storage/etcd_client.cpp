@@ -44,15 +44,42 @@ class EtcdClient::Implementation {
     net::Timer timeout_timer;
   };
 
+  struct Member {
+    Member(net::EventLoop& loop, const std::string& url, const net::TlsFiles& tls) : gateway(loop, url, tls) {}
+
+    EtcdGateway gateway;
+    std::size_t pending_count = 0;
+    std::uint64_t answer_count = 0;
+    // An attempt has failed, and the member has answered nothing since that attempt began.
+    bool is_unresponsive = false;
+  };
+
   // A member is asked again even if an attempt is pending there: a follower silently drops a proposal that it has
-  // forwarded to a failed leader.
+  // forwarded to a failed leader. An unresponsive one gets one attempt at a time, because each attempt opens a
+  // connection, and a backlog of TLS handshakes would starve the member when it returns.
   void start_attempt(CallId id) {
     Call& call = calls_.at(id);
-    const std::size_t member_index = (call.first_member_index + call.attempt_count++) % members_.size();
-    members_[member_index].post_json(
-        kTransactionPath, call.request, options_.timeout,
-        [this, id, member_index](const GatewayResult& response) { handle_response(id, member_index, response); });
     call.hedge_timer.start(options_.hedge_delay, [this, id] { start_attempt(id); });
+    for (std::size_t skipped_count = 0; skipped_count < members_.size(); ++skipped_count) {
+      const std::size_t member_index = (call.first_member_index + call.attempt_count++) % members_.size();
+      if (const Member& member = members_[member_index]; !member.is_unresponsive || member.pending_count == 0) {
+        send_request(id, member_index);
+        return;
+      }
+    }
+  }
+
+  void send_request(CallId id, std::size_t member_index) {
+    Member& member = members_[member_index];
+    ++member.pending_count;
+    const auto on_result = [this, id, member_index, &member,
+                            earlier_count = member.answer_count](const GatewayResult& response) {
+      --member.pending_count;
+      member.answer_count += response.body ? 1 : 0;
+      member.is_unresponsive = member.answer_count == earlier_count;
+      handle_response(id, member_index, response);
+    };
+    member.gateway.post_json(kTransactionPath, calls_.at(id).request, options_.timeout, on_result);
   }
 
   void handle_response(CallId id, std::size_t member_index, const GatewayResult& response) {
@@ -83,7 +110,7 @@ class EtcdClient::Implementation {
 
   net::EventLoop& loop_;
   EtcdClientOptions options_;
-  std::deque<EtcdGateway> members_;
+  std::deque<Member> members_;
   std::map<CallId, Call> calls_;
   CallId next_call_id_ = 0;
   std::size_t preferred_member_index_ = 0;

@@ -73,17 +73,17 @@ void MemberJoin::promote_learner() {
   call_contact("/v3/cluster/member/promote", {{"ID", learner_id_}}, [](const Json&) {});
 }
 
-void MemberJoin::wait_for_voter_id(const ReadyCallback& on_ready) {
-  retry_ = [this, on_ready] { wait_for_voter_id(on_ready); };
-  peer_port_.get_json("/members", call_timeout_, [this, on_ready](const GatewayResult& result) {
-    const Json* member = result.body ? find_member(*result.body, peer_url_) : nullptr;
+void MemberJoin::read_membership(const MembershipCallback& callback) {
+  retry_ = [this, callback] { read_membership(callback); };
+  peer_port_.get_json("/members", call_timeout_, [this, callback](const GatewayResult& result) {
     // The list is out of date, and keeps changing, while the contact replays its log.
     const bool is_stable = std::exchange(previous_members_, result.body) == result.body;
-    if (is_stable && member != nullptr && !member->value("isLearner", false)) {
-      on_ready(select_members(options_, *result.body));
-    } else {
-      schedule_retry(result.body ? "this member is not yet known to be a voter" : result.error);
+    if (!is_stable || !result.body || result.body->empty()) {
+      schedule_retry(result.body ? "the member list is changing" : result.error);
+      return;
     }
+    const Json* member = find_member(*result.body, peer_url_);
+    callback(select_members(options_, *result.body), member != nullptr && !member->value("isLearner", false));
   });
 }
 

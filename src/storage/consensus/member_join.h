@@ -15,6 +15,7 @@ namespace gridse::storage {
 class MemberJoin {
  public:
   using ReadyCallback = std::function<void(const InitialCluster&)>;
+  using MembershipCallback = std::function<void(const InitialCluster&, bool is_voter)>;
 
   // All calls go to the member `contact`.
   MemberJoin(net::EventLoop& loop, const ConsensusOptions& options, const ConsensusMember& contact);
@@ -25,8 +26,8 @@ class MemberJoin {
   // etcd refuses until the learner has caught up.
   void promote_learner();
 
-  // Waits until the contact lists this member as a voter. Needs no quorum.
-  void wait_for_voter_id(const ReadyCallback& on_ready);
+  // Reads the contact's member list, and whether this member is a voter in it. Needs no quorum.
+  void read_membership(const MembershipCallback& callback);
 
  private:
   using Step = std::function<void(const Json& response)>;

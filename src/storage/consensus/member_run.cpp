@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/etcd/wal_reader.h"
+
 namespace gridse::storage {
 namespace {
 
@@ -46,21 +48,27 @@ void MemberRun::start_voter(const protocol::RecoveryPlan& plan) {
     start_etcd({.members = options_.members}, LogAction::kKeep);
   } else {
     join_.emplace(loop_, options_, options_.get_member(plan.voters(0).name()));
-    join_->wait_for_voter_id([this](const InitialCluster& cluster) { start_etcd(cluster, LogAction::kDiscard); });
+    join_->read_membership([this](const InitialCluster& cluster, bool is_voter) {
+      if (is_voter) {
+        start_etcd(cluster, LogAction::kDiscard);
+      } else {
+        report_start_failure("this member is not a voter");
+      }
+    });
   }
 }
 
 // The members start one after another. A new etcd queries its peers before it answers any, so simultaneous ones would
 // each wait 1 s per peer.
 void MemberRun::bootstrap_cluster(const protocol::RecoveryPlan& plan) {
-  const auto start_new_member = [this](const InitialCluster&) {
+  const auto start_new_member = [this](const InitialCluster&, bool /*is_voter*/) {
     start_etcd({.members = options_.members, .is_new = true}, LogAction::kDiscard);
   };
   const auto voter = std::ranges::find(plan.voters(), options_.name, &protocol::RecoveryPlan::Voter::name);
   if (voter == plan.voters().begin()) {
-    start_new_member({});
+    start_new_member({}, true);
   } else {
-    join_.emplace(loop_, options_, options_.get_member(std::prev(voter)->name())).wait_for_voter_id(start_new_member);
+    join_.emplace(loop_, options_, options_.get_member(std::prev(voter)->name())).read_membership(start_new_member);
   }
 }
 
@@ -79,7 +87,10 @@ void MemberRun::schedule_learner_restart(const InitialCluster& initial_cluster, 
   restart_timer_.start(timeout, [this, initial_cluster, timeout] {
     if (!is_promotion_requested_) {
       process_.reset();
-      start_etcd(initial_cluster, LogAction::kKeep);
+      // On a log without entries, etcd would ignore `initial_cluster` and know no peer.
+      const bool has_entries = read_log_summary(disk_.get_etcd_directory()).last_index() > 0;
+      condition_ = protocol::LogSummary::REDUNDANT;
+      start_etcd(initial_cluster, has_entries ? LogAction::kKeep : LogAction::kDiscard);
       schedule_learner_restart(initial_cluster, 2 * timeout);
     }
   });
@@ -92,9 +103,13 @@ void MemberRun::start_etcd(const InitialCluster& initial_cluster, LogAction log_
     }
     process_.emplace(loop_, options_, initial_cluster, handlers_.on_exit);
   } catch (const std::system_error& error) {
-    spdlog::error("cannot start etcd: {}", error.what());
-    failure_timer_.start(kPollInterval, [on_exit = handlers_.on_exit] { on_exit(ExitCause::kEnvironment); });
+    report_start_failure(error.what());
   }
+}
+
+void MemberRun::report_start_failure(const char* reason) {
+  spdlog::warn("cannot start etcd: {}", reason);
+  failure_timer_.start(kPollInterval, [on_exit = handlers_.on_exit] { on_exit(ExitCause::kEnvironment); });
 }
 
 // etcd answers only after it has committed and applied an entry of this run, so an answer implies that it has caught

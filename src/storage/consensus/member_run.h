@@ -41,6 +41,7 @@ class MemberRun {
   void bootstrap_cluster(const protocol::RecoveryPlan& plan);
   void start_etcd(const InitialCluster& initial_cluster, LogAction log_action);
   void schedule_learner_restart(const InitialCluster& initial_cluster, net::Duration timeout);
+  void report_start_failure(const char* reason);
   void poll_status();
   void handle_status(const GatewayResult& status);
   void scrub_values();
