@@ -12,6 +12,8 @@
 namespace gridse::simulation {
 namespace {
 
+constexpr std::size_t kProgressInterval = 5000;
+
 struct Options {
   std::uint64_t first_seed = 0;
   std::size_t seed_count = 1;
@@ -37,8 +39,11 @@ class Summary {
     if (result.violation) {
       ++violation_count_;
       fmt::print("seed {} violates {}\n", seed, result.violation->what());
-      std::fflush(stdout);
     }
+    if (++result_count_ % kProgressInterval == 0) {
+      fmt::print("finished {} seeds\n", result_count_);
+    }
+    std::fflush(stdout);
   }
 
   void print_counters() const {
@@ -54,6 +59,7 @@ class Summary {
   std::mutex mutex_;
   Counters totals_;
   Counters seed_counts_;
+  std::size_t result_count_ = 0;
   std::size_t violation_count_ = 0;
 };
 
@@ -94,7 +100,7 @@ int main(int argc, char** argv) {
   gridse::simulation::Options options;
   CLI::App app("Runs the cluster's state machines under seeded faults and checks every promise");
   app.add_option("--seed", options.first_seed, "The first seed")->capture_default_str();
-  app.add_option("--seeds", options.seed_count, "The number of consecutive seeds")->check(CLI::PositiveNumber);
+  app.add_option("--seeds", options.seed_count, "The number of seeds")->check(CLI::PositiveNumber);
   app.add_option("--threads", options.thread_count, "The number of seeds that run at once")->check(CLI::PositiveNumber);
   app.add_option("--mode", options.mode, "Run only the seeds with this fault mode")
       ->check(CLI::IsMember({"none", "single", "overlapping"}));

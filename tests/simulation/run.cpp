@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kRepairTimeout{30'000};
 constexpr Duration kRepairPollInterval{500};
 constexpr Duration kReadTimeout{1500};
-// Detects a livelock. A run has about 30,000 events.
+// Detects a livelock.
 constexpr std::uint64_t kEventLimit = 2'000'000;
 
 class Run {

@@ -14,6 +14,7 @@ struct RunResult {
   Counters counters;
 };
 
+// Returns the name of the seed's FaultMode without running it.
 std::string_view get_seed_mode(std::uint64_t seed);
 
 // Thread-safe. `traces_messages` changes only the trace.
