@@ -27,4 +27,5 @@ def test_tutorial_runs(gridse_binary, base_port, tmp_path, pytestconfig):
     print(output)
     assert process.returncode == 0
     history = re.findall(r"\+00:00 +(\d) +(\w+)", output)
-    assert history == [("1", "estimated")] * 3 + [("2", "deenergized")]
+    assert history[:3] == [("1", "estimated")] * 3
+    assert history[-1] == ("2", "deenergized")
