@@ -44,6 +44,15 @@ The same cluster had every snapshot a hit at 4 ms of every 20, so this is about 
 snapshots were reported as skipped. Resident memory, etcd aside, grew by at most 85 MB during these four overloads, and the first
 snapshot after it was a hit in every run.
 
+## No gain without overload
+
+The simulation predicted a third less wait for option 2 even without a slowdown. On twelve one-core machines with TLS, the
+median went from 621 to 601 ms (other changes landed between the two runs). The simulation charges only the workers.
+
+The limit has no measurable cost on a many-core host either. Median waits of four alternating runs of 8 snapshots, at a
+load average of 125 to 170: 610, 696, 552 and 675 ms with 8 passes; 717, 691, 531 and 629 ms with 32; 759, 664, 501 and 622 ms
+without a limit. That noise could hide a cost of tens of milliseconds, so repeat it on an idle host before tuning latency.
+
 ## Left
 
 Nothing sheds whole snapshots at the gateway. If gateways or stores are the bottleneck, every snapshot can be too late, and
