@@ -39,21 +39,25 @@ unpack_executable() {
   local package=$1 path=$2 download_directory=$BUILD_DIRECTORY/$1-package
   [[ ! -x $BUILD_DIRECTORY/libexec/${path##*/} ]] || return 0
   echo "Unpacking $package into $BUILD_DIRECTORY/libexec" >&2
-  run_apt_as_root update
   rm -rf "$download_directory"
   mkdir -p "$download_directory" "$BUILD_DIRECTORY/libexec"
-  (cd "$download_directory" && apt-get -qq download "$package" && dpkg --extract "$package"_*.deb .)
+  (
+    cd "$download_directory" || exit
+    # The first attempt fails if the package lists are missing or outdated.
+    apt-get -qq download "$package" 2>/dev/null || { run_apt_as_root update && apt-get -qq download "$package"; }
+    dpkg --extract "$package"_*.deb .
+  )
   mv "$download_directory/$path" "$BUILD_DIRECTORY/libexec/"
   rm -r "$download_directory"
 }
 
-# Creates the virtual environment with the pinned packages and editable installations of our own two.
+# Creates the virtual environment with the pinned packages and this repository's packages in editable mode.
 install_python_packages() {
   local requirements=scripts/packages/python.txt installed_requirements=$VENV_DIRECTORY/requirements.txt
   ! cmp --silent "$requirements" "$installed_requirements" || return 0
   echo "Installing Python packages into $VENV_DIRECTORY" >&2
   /usr/bin/python3 -m venv "$VENV_DIRECTORY"
-  "$VENV_DIRECTORY/bin/pip" install --quiet --disable-pip-version-check --requirement "$requirements" \
+  "$VENV_DIRECTORY/bin/pip" install --quiet --disable-pip-version-check --use-pep517 --requirement "$requirements" \
     --editable . --editable clients/python
   cp "$requirements" "$installed_requirements"
 }
