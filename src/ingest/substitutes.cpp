@@ -5,11 +5,9 @@ namespace gridse::ingest {
 void Substitutes::record_value(Index point, std::int64_t time_ms, std::optional<double> value,
                                std::uint32_t interruption_count) {
   History& history = histories_[point];
-  if (time_ms > history.newest.time_ms) {
-    history.previous = std::exchange(history.newest, {value, time_ms, time_ms, interruption_count});
-  } else if (time_ms == history.newest.time_ms && value == history.newest.value) {
-    history.newest.interruption_count = interruption_count;  // A retained message repeats it after a reconnect.
-  }
+  if (time_ms < history.newest.time_ms) return;
+  if (time_ms > history.newest.time_ms) history.previous = history.newest;
+  history.newest = {value, time_ms, time_ms, interruption_count};
 }
 
 void Substitutes::confirm_value(Index point, std::int64_t time_ms, std::uint32_t interruption_count) {

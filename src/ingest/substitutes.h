@@ -20,6 +20,7 @@ class Substitutes {
   // `model` must outlive this object.
   Substitutes(const TelemetryModel& model, Milliseconds period) : model_(model), period_(period) {}
 
+  // Of two values with the same time, the later arrival stands.
   // An empty `value` ends the hold. `interruption_count` is that of the point's source.
   void record_value(Index point, std::int64_t time_ms, std::optional<double> value, std::uint32_t interruption_count);
   // States that the point's value has not changed up to `time_ms`. Has no effect if its source was interrupted since

@@ -31,9 +31,12 @@ void SwitchReconciler::add_report(const SwitchReport& report) {
   for (const SwitchAttribute& attribute : point.attributes) {
     const Key key(point.element_id, attribute.index);
     State& state = states_.at(key);
-    if (report.time_ms < state.last_report_time_ms) continue;
-    if (std::exchange(state.reported_value, report.value) != report.value) state.first_report_time_ms = report.time_ms;
-    state.last_report_time_ms = report.time_ms;
+    if (report.time_ms < state.device_time_ms) continue;
+    state.device_time_ms = report.time_ms;
+    // A recloser can open and close within one tick of its clock. Each new value gets a later time than the last.
+    const bool has_changed = std::exchange(state.reported_value, report.value) != report.value;
+    state.last_report_time_ms = std::max(report.time_ms, state.last_report_time_ms + (has_changed ? 1 : 0));
+    if (has_changed) state.first_report_time_ms = state.last_report_time_ms;
     update_difference(key, state);
   }
 }

@@ -42,6 +42,7 @@ class SwitchReconciler {
     // Of the first and the last of the consecutive reports with that value.
     std::int64_t first_report_time_ms = 0;
     std::int64_t last_report_time_ms = 0;
+    std::int64_t device_time_ms = 0;  // of the last report, as it was sent
   };
 
   void update_difference(const Key& key, const State& state);

@@ -121,11 +121,11 @@ def test_independent_senders_feed_a_labelled_estimate(start_cluster, run_gridse,
 
 def test_broker_connection_uses_mutual_tls_and_copied_files(start_cluster, run_gridse, site, broker, tmp_path):
     for name in ("trusted", "untrusted"):
-        hosts = ["--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--tls"]
+        options = ["--hosts", "127.0.0.1,127.0.0.2,127.0.0.3", "--tls"]
         run_gridse(
             "init",
             "--retention=forever",
-            *hosts,
+            *options,
             "--network",
             site.network_file,
             "--telemetry",

@@ -7,7 +7,8 @@ import struct
 
 import pytest
 
-from gridse_check.reference.dataset import read_dataset
+from gridse_check.reference.dataset import parse_scenarios, read_dataset
+from small_networks import find_element
 from wireshark import assert_frames_match, decode_bytes, write_capture
 
 from .broker import connect_to_port
@@ -64,7 +65,7 @@ def add_mapping_errors(point_map_file):
     return findings
 
 
-def test_every_snapshot_is_a_hit_while_each_gateway_is_killed(start_cluster, config_file):
+def test_every_snapshot_is_a_hit_while_gateways_are_killed_and_paused(start_cluster, config_file):
     config_file.write_text(config_file.read_text().replace("stream_id = 2", 'stream_id = 2\ntransport = "udp"'))
     cluster = start_cluster("--telemetry", config_file)
     with cluster.start_replay("--telemetry", config_file, "--snapshots", 7, "--switch-every", 1) as replayer:
@@ -73,8 +74,10 @@ def test_every_snapshot_is_a_hit_while_each_gateway_is_killed(start_cluster, con
             assert " hit " in line
             assert f"topology {index + 1} " in line
             assert float(re.search(r"error (\S+) pu", line)[1]) < 1e-3
-            if index in (0, 4):
-                cluster.kill_node(f"gateway-{index // 4}")
+            if index in (0, 5):
+                cluster.kill_node(f"gateway-{index // 5}")
+            elif index == 2:
+                cluster.pause_node("gateway-0", 2.5)
 
 
 def test_tshark_accepts_the_frames_and_the_dry_run_finds_mapping_errors(
@@ -109,21 +112,19 @@ def test_gateways_receive_unsolicited_udp_and_udp_commanded_over_tcp(start_clust
     assert cluster.send_request("GET", "/v1/estimates/latest").json()["missing_streams"] == []
 
 
-def test_simulated_grid_follows_an_operators_switching(start_cluster, config_file, tmp_path):
-    cluster = start_cluster("--telemetry", config_file)
-    tap_ids = {
-        int(row["sensor"])
-        for row in csv.DictReader((tmp_path / "points.csv").read_text().splitlines())
-        if row["unit"] == "tap"
-    }
-    transformer = next(
-        element for element in read_dataset(tmp_path / "input.json")["transformer"] if element["id"] in tap_ids
-    )
-    update = {"transformer": [{"id": transformer["id"], "tap_pos": transformer["tap_max"]}]}
-    with cluster.start_replay("--telemetry", config_file) as replayer:
+@pytest.mark.parametrize("uses_telemetry", [False, True])
+def test_simulated_grid_follows_an_operators_switching(start_cluster, config_file, network_file, uses_telemetry):
+    options = ["--telemetry", config_file] if uses_telemetry else []
+    cluster = start_cluster(*options)
+    tap_id = int(re.search(r",(\d+),tap,", config_file.with_name("points.csv").read_text())[1])
+    transformer = find_element(read_dataset(network_file), tap_id)
+    change = {"request_id": "manual", "update": {"transformer": [{"id": tap_id, "tap_pos": transformer["tap_max"]}]}}
+    with cluster.start_replay(*options) as replayer:
         replayer.stdout.readline()
-        assert cluster.send_request("POST", "/v1/topology/changes", json={"request_id": "manual", "update": update}).ok
-        replayer.stdout.readline()
-        line = replayer.stdout.readline()
-    assert "topology 2 " in line
-    assert float(re.search(r"error (\S+) pu", line)[1]) < 1e-3
+        assert cluster.send_request("POST", "/v1/topology/changes", json=change).ok
+        # A report of the old position that is already under way reverts the change until the next report.
+        *_, line = (replayer.stdout.readline() for _ in range(3 if uses_telemetry else 2))
+    version, error = re.search(r"topology (\d+) .* error (\S+) pu", line).groups()
+    (network,) = parse_scenarios(cluster.send_request("GET", f"/v1/topology/{version}/network").json())
+    assert find_element(network, tap_id)["tap_pos"] == transformer["tap_max"] != transformer["tap_pos"]
+    assert float(error) < 1e-3

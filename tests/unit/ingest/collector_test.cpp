@@ -145,6 +145,7 @@ TEST_F(CollectorTest, HeldValueWidensUntilItsAgeLimitAndThenYieldsToThePseudoMea
 TEST_F(CollectorTest, HeldValueIsNeverFromTheFutureAndEndsWithAnInvalidOne) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1000, "1", -30'000, /*is_retained=*/true);
+  publish_payload(200, "9");
   publish_payload(200, "2");
   publish_payload(900, "3", -20'000);
   publish_payload(3000, "null");

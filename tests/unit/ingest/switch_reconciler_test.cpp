@@ -44,6 +44,14 @@ TEST_F(SwitchReconcilerTest, CombinesOnlyReportsOfTheSameTime) {
   EXPECT_EQ(get_request().update_json, R"({"line":[{"id":10,"to_status":1}],"transformer":[{"id":11,"tap_pos":2}]})");
 }
 
+TEST_F(SwitchReconcilerTest, FollowsARecloseWithinOneTickOfTheDevicesClock) {
+  reconciler_.add_report({kLinePoint, 0, 1000});
+  reconciler_.record_version(2, 1000, kOpenLine);
+  reconciler_.add_report({kLinePoint, 1, 1000});
+  EXPECT_EQ(get_request().update_json, kCloseLine);
+  EXPECT_EQ(get_request().effective_time_ms, 1001);
+}
+
 TEST_F(SwitchReconcilerTest, OperatorsChangeStandsUntilALaterReport) {
   reconciler_.record_version(2, 500, kOpenLine);
   reconciler_.add_report({kLinePoint, 1, 100});
