@@ -5,6 +5,7 @@
 #include "common/disjoint_sets.h"
 #include "estimation/level/bad_data.h"
 #include "estimation/level/down_pass.h"
+#include "estimation/level/gross_error_model.h"
 #include "estimation/level/start_point.h"
 
 namespace gridse::estimation {
@@ -45,13 +46,14 @@ std::unordered_set<Id> find_reference_buses(std::span<const BorderFactor* const>
   return references;
 }
 
-// Whether a rejected flow differs from the estimate by what a wrong tap would drive through its branch: a voltage in
-// phase with the bus's.
-bool indicates_wrong_ratio(const Problem& problem, const Measurement& item) {
+// Whether a rejection points to the model: an injection's error that no sensor fault explains, or a flow's error that a
+// wrong tap would drive through its branch, which is a voltage in phase with the bus's.
+bool indicates_model_error(const Problem& problem, const Measurement& item) {
+  if (item.state != MeasurementState::kRejected || item.kind != MeasurementKind::kPower) return false;
   const auto terms = problem.measurements.get_terms(item);
-  if (item.state != MeasurementState::kRejected || item.kind != MeasurementKind::kPower || item.path_impedance > 0)
-    return false;
-  const Complex voltage = std::conj(compute_residual(item, terms, problem.voltages)) / terms[0].admittance;
+  const Complex error = compute_residual(item, terms, problem.voltages);
+  if (item.path_impedance > 0) return is_unexplained_error(item, error);
+  const Complex voltage = std::conj(error) / terms[0].admittance;
   return std::abs(voltage.real()) > std::max(kSmallestRatioError, 3 * std::abs(voltage.imag()));
 }
 
@@ -62,10 +64,10 @@ void mark_suspect_neighbors(const Problem& problem, std::span<Correction> correc
   }
   for (std::size_t index = 0; index < corrections.size(); ++index) {
     const ChildFactor& child = problem.children[index];
-    const bool has_wrong_ratio = std::ranges::any_of(
+    const bool has_model_error = std::ranges::any_of(
         std::span(problem.measurements.items).subspan(child.first_measurement, child.factor->deferred.items.size()),
-        [&](const Measurement& item) { return indicates_wrong_ratio(problem, item); });
-    if (has_wrong_ratio || child.factor->has_model_error || child.weight < 1 ||
+        [&](const Measurement& item) { return indicates_model_error(problem, item); });
+    if (has_model_error || child.factor->has_model_error || child.weight < 1 ||
         compute_disagreement(child.factor->get_rows(), corrections[index]).exceeds(kSpreadSigmaCount)) {
       for (const Index bus : child.buses) is_suspect[bus] = true;
     }

@@ -193,7 +193,10 @@ class BadDataSearch {
     const bool is_certain = best.fault.cause == FaultCause::kSensor && 1 / total_odds > kCertainProbability;
     if (policy_ == RejectionPolicy::kCertain && !is_certain) return false;
     if (defer_rivals(rivals)) return true;
-    const bool is_clear = best.fault.cause != FaultCause::kSensor || 1 / total_odds > kClearProbability ||
+    const bool may_be_switch = std::ranges::any_of(
+        rivals, [](const Candidate& rival) { return rival.fault.cause == FaultCause::kClosedSwitch; });
+    const bool is_clear = best.fault.cause != FaultCause::kSensor ||
+                          (1 / total_odds > kClearProbability && !may_be_switch) ||
                           std::ranges::all_of(rivals, [&](const Candidate& rival) { return is_harmless(rival); });
     level_->set_measurement_state(best.index, MeasurementState::kRejected,
                                   is_clear ? best.fault.cause : FaultCause::kUnclear);

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "estimation/level/frame_alignment.h"
+#include "estimation/level/gross_error_model.h"
 
 namespace gridse::estimation {
 namespace {
@@ -71,10 +72,18 @@ void weaken_rows(const ChildFactor& child, MatrixView<double> rows) {
   }
 }
 
-bool has_model_error(const MeasurementSet& measurements) {
-  const auto rejected_count = std::ranges::count(measurements.items, MeasurementState::kRejected, &Measurement::state);
-  return rejected_count > 2 + (std::ssize(measurements.items) / 8) ||
-         std::ranges::count(measurements.items, FaultCause::kClosedSwitch, &Measurement::cause) > 0;
+bool has_model_error(const Problem& problem) {
+  const MeasurementSet& measurements = problem.measurements;
+  std::size_t rejected_count = 0;
+  std::size_t unexplained_count = 0;
+  for (const Measurement& item : measurements.items) {
+    if (item.state != MeasurementState::kRejected) continue;
+    if (item.cause == FaultCause::kClosedSwitch) return true;
+    ++rejected_count;
+    if (is_unexplained_error(item, compute_residual(item, measurements.get_terms(item), problem.voltages)))
+      ++unexplained_count;
+  }
+  return unexplained_count > 1 || rejected_count > 2 + (measurements.items.size() / 8);
 }
 
 double compute_distance(std::span<const Complex> first, std::span<const Complex> second) {
@@ -278,7 +287,7 @@ void Level::relinearize(std::vector<Complex> voltages, std::span<const BorderFac
 }
 
 BorderFactor Level::build_factor() const {
-  BorderFactor factor{.has_model_error = has_model_error(problem_.measurements)};
+  BorderFactor factor{.has_model_error = has_model_error(problem_)};
   std::vector<Index> border_positions(problem_.bus_ids.size());
   std::unordered_map<Index, Index> part_indices;
   std::unordered_map<Index, Index> fragment_indices;
