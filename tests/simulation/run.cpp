@@ -77,8 +77,8 @@ class Run {
   void read_back_outcomes() {
     context_.log.add_line("all nodes restart");
     if (context_.cluster.disks.size() > 1) {
-      context_.cluster.disks.at(context_.random.draw_element(scenario_.cluster.get_node_names(NodeRole::kStore)))
-          ->lose_all_blobs();
+      const std::string store = context_.random.draw_element(scenario_.cluster.get_node_names(NodeRole::kStore));
+      context_.destroyed_disks[store].push_back(std::exchange(*context_.cluster.disks.at(store), {}));
     }
     start_all_nodes();
     for (const auto& [snapshot_id, outcome] : history_.outcomes) {
