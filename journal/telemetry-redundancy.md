@@ -58,6 +58,9 @@ that was also compiling, so the waits say little.
 The first run's ten misses came in two groups, each of which began before the nearest kill. Nine were skips in the solve,
 store or commit stage. At a load of 90 to 150 and normal priority, HTTP input and telemetry both had no hit at all.
 
+Three alternating pairs of 15 snapshots, with `nice -n -15` at a load of 140 to 175, gave median waits of 636, 570 and
+536 ms over HTTP, and 753, 642 and 657 ms over telemetry. All were hits.
+
 The telemetry threads take 140 to 150 ms of CPU per snapshot on that machine. `convert_sample` and `match_samples` had 26%
 of it, from cache misses on the points; prefetching them brought that below 20%, and the total from 2,834 to 2,567 samples
 in 8 s (one profile each). Next would be points stored in message order, and decoding only STAT between snapshots.
