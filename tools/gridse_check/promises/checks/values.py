@@ -22,7 +22,7 @@ from gridse_check.reference.observability import SIGMA_LIMIT_PU
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.solver import AugmentedSystem, ConvergenceError, solve_regularized_wls, solve_wls
 
-# The limits of docs/estimator.md. An estimate is degraded if it withholds a value or a sigma reaches WEAK_SIGMA_PU.
+# The limits of docs/promises.md. An estimate is degraded if it withholds a value or a sigma reaches WEAK_SIGMA_PU.
 WEAK_SIGMA_PU = 0.02
 VOLTAGE_TOLERANCE_PU = 2e-4
 VOLTAGE_TOLERANCE_SIGMAS = 0.1

@@ -1,0 +1,77 @@
+# The promise checker
+
+## Problem
+
+A torn or doubly counted estimate looks healthy: its borders agree by construction, and its labels are whatever the
+cluster wrote. Comparing responses with each other finds only promises 2 to 4. The checker was written from the brief,
+the public interfaces, the user docs and observed responses, by an author who had not read `src/`. The source was
+opened only afterwards, to plant bugs.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| Oracle for values | `gridse estimate` or the audit: exact, but they share the estimator's code. The generator's truth: only accurate to several σ. Centralized WLS in Python | WLS on the frames that the writer recorded. The audit is an additional check |
+| Which readings to solve with | All that were sent: wrong once one feeder lacks a stream that another has. Those that `/inputs` lists | `/inputs` only selects. The values come from the record, and two checks verify the selection |
+| Source of frames | A power flow in Python for each snapshot, or an updates file that repeats | The file: it is encoded once, and a customer can use their own. Snapshots that are 61 apart are indistinguishable |
+| Conflicting frames | Different noise, which needs a solve per combination, or a marker | Magnitudes times 1 + 1e-9. `/inputs` shows which frame each feeder used, and one solve serves both |
+| Standard deviations | Sampled: 12% error, as large as a double count. Exact: one solve per bus | Exact, for two buses per feeder |
+| Disk faults in CI | `LD_PRELOAD` does not reach etcd, which is Go. A small file system needs root. `RLIMIT_FSIZE` gives the wrong errno | `strace --inject` on the running processes |
+
+Only the chosen options were built.
+
+## Tolerances
+
+The first run had 84 estimates at 800 buses, with two workers paused repeatedly.
+
+| Estimates | Largest magnitude error | Largest σ error |
+|---|---|---|
+| 50 complete | 1.9e-5 pu (0.16 σ) | 0.09% |
+| 22 with a missing stream or stale zones | 5.8e-5 pu | 0.5% |
+| 10 whose switching was reported too late | 3.0e-5 pu | 0.3% |
+| 2 more of those, with `suspect_reason` `switch_state` | 6.6e-3 pu (37 σ) | 207% |
+
+`gridse estimate` reproduces the last row, so it is the estimator's treatment of readings that contradict the topology,
+and not a tear. The checker exempts an estimate only if the log shows a late change *and* a zone is suspect. Values
+computed under the new topology but labelled with the old one are not suspect, and the converse has no late change, so
+both are still compared. The exemption covers 14 to 22% of the estimates in the fault runs.
+
+The documented 10% on σ was too weak: the planted double count changes σ by at most 10.2%. Small σ are held to 2%.
+
+**A wrong guess:** that one tolerance fits all estimates. With three to seven of ten streams missing, fault tests failed
+with errors of 0.7 to 0.9 σ and σ off by 37%. `gridse estimate` reproduced them. The estimator limits its step along
+barely determined directions on purpose, and its author stated the limit for that case: 3 σ, and the median σ ratio
+within 10%. That is looser than the first check, and alone it would accept any value on an undetermined bus, so the
+check `observability` was added with it. The first median was taken over each feeder's extreme σ, and failed with three
+samples of 2.0, 1.36 and 0.94 where the median of all buses was 0.965. It now uses 255 random buses.
+
+One result is unexplained. At 40,000 buses, before the degraded class existed, one of 5,712 σ was 2.14% off. The record
+was too large to fetch and was lost. The same scenario offline, with all readings, is 0.03% off, and later runs at that
+size stayed below 0.2% on well-determined estimates.
+
+## What failed in the checker itself
+
+- At 40,000 buses the writer's frames left 0.5 to 4.7 s late on average. Readers parsed 4 MB estimates under the
+  interpreter lock, and every request made SQLite calls. Now nothing large is parsed per poll, readers are limited to
+  2 MB/s, inserts are batched, and all but 20 streams are sent ahead of time. Published snapshots rose from 11 of 16 to
+  15 of 16, where one has no frames on purpose.
+- A cluster that never recovered made the checker exit with an error and no verdict. That is now a violation.
+- It first required `too_late_for` for skipped snapshots too. The interface promises it only for published ones.
+
+## Planted bugs
+
+The patches in `planted-bugs/` apply to commit e07d381. Build one and run the named test with `--gridse`.
+
+| Patch | Run | Violated checks |
+|---|---|---|
+| `1-torn-snapshot` | `test_sigkill_of_each_node` | `voltages` (13 times the tolerance), `standard_deviations`, `audit` |
+| `1-torn-topology` | `test_pause_of_each_node` | `topology_version` and `voltages` in one run of two. In the other no check failed; the bug needs a commit to land during a topology append |
+| `2-border-value` | `test_sigkill_of_each_node` | `borders` (17 zone reports, rounding differences), `audit` |
+| `3-acknowledged-before-durable` | `test_sigkill_of_every_process` | `durability` (9) |
+| `3-no-fsync` | Power loss of three VMs | `durability` (12), `topology_log`. So the power losses of the fault runs do discard unsynced writes |
+| `4-latest-from-cache` | One VM cut off for 3 s | `latest_order` (60 of 772 reads) |
+| `5-filled-in` | `test_sigkill_of_each_node` | `observability`, `voltages`, `standard_deviations` |
+| `6-double-count` | `test_sigkill_of_each_node` | `standard_deviations` (5 times the tolerance), `audit`. **Not** `voltages` |
+
+The two VM rows ran in one executable. Pauses and slow processors did not expose `4-latest-from-cache`; it takes a
+partition that clients can cross. The test for loss of quorum therefore asserts the 503 directly, and fails on this patch.
