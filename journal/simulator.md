@@ -1,0 +1,95 @@
+# The deterministic simulator
+
+## Problem
+
+A pass takes tens of milliseconds in a period of two seconds, and the dangerous histories need two or three events
+inside one pass. Fault runs on real processes reach a few hundred faults and cannot replay one. Scripted tests cover
+only the histories that their author thought of.
+
+## Design
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Clients call the gateway's HTTP service | Call `Ingest` and `Reader` | Event cursors, body caches and the JSON labels are part of the promises |
+| Check each record when etcd applies it | Check the history at the end | Repair hides an early acknowledgement within a second. Only the disks at that instant show it |
+| Recompute bit for bit with the production estimator | Compare with the reference estimator | Needs no tolerance, and costs 7% of a run. It says nothing about accuracy |
+| A random subset of fault types per seed | One fixed mix | With everything on, the cluster is mostly down |
+| 70% of faults start inside a pass or at a cutoff | Uniform times | A uniform time falls inside a pass a few times in a hundred |
+| A mode in which only one machine fails | Safety checks only | A cluster that skips everything is safe. Most bugs below came from this mode |
+| One `DelayFault` type for messages, etcd and tasks | One model each | Partitions, replay and slow disks are all "lose, delay or duplicate during an interval" |
+
+The alternatives were judged by reasoning, not built. etcd is a map with revisions. Its client's hedging is modelled,
+because that makes a transaction fail against its own duplicate.
+
+**Cost.** The first version took 87 ms of CPU time per seed on a heavily loaded 32-core machine. The profile is flat:
+about 30% in `malloc` and `free`, 22% in compute tasks, and the rest in messages and timers. Linking mimalloc gave
+86.5 → 73.6 and 88.2 → 67.0 ms in two alternating pairs. A larger glibc thread cache gave 75.6 ms. Later additions to
+the workload and the product brought it back to about 100 ms.
+
+## Bugs found
+
+Seeds refer to the code of that moment; any change to the protocol or the generator changes what a seed does.
+
+| Seed | Symptom | Root cause | Fix |
+|---|---|---|---|
+| 4410 | An estimate differed from its recomputation in the last bits | The factor codec dropped three fields of a deferred measurement, so the cluster solved a slightly different problem from the one-process pass | Encode them. The estimator had the same fix in progress |
+| 51038, 63362, 86084 | Stale zones with one faulty machine and one missing stream, also at the default period | Coordinators that did not hear each other each published at their own shard cutoff. Those move with the messages received, so the cut-off one could be first. A stale zone also weighed no more than a missing slice | Contested attempts wait for fixed times, later for a worse attempt. A stale zone outweighs all slices |
+| 22323, 31041 | A snapshot was skipped while the twin was about to publish it | Below a period of 2 s the skip cutoff precedes the commit cutoff, and a restarted or cut-off coordinator does not know of the twin's attempt | An early skip needs the twins' agreement |
+| 26943 | A wait of 755 ms at a period of 200 ms | Caused by the previous fix: with the twin dead, a frameless snapshot held up the next one until its commit cutoff, and an election followed | A frameless snapshot that delays a later attempt is skipped 40 ms after etcd has answered |
+| 19564 | A stale feeder with one faulty machine | Only the faulty worker had a complete pass, and it delivered no shard. Its twin had never been asked for a factor | Request factors also while a pass with one holder has no shard |
+| 8626 | Stale zones after an election and a switch, at a period of 500 ms | The switch landed after the limit on postponing cutoffs, so the changed feeders got 0 ms | A restarted round may use the time up to the commit cutoff |
+| 24457 | No recovery 5 s after the last fault | After its first rotation, a blob read asked one store per backoff interval of up to 3.75 s, even after an immediate "not found" | Each retry may ask every store |
+| 30105 | A plan lacked its third copy after 30 s | Repair waited 10 s per batch for blobs that no store had any more, and runs one job at a time | Repair gives up on a blob that all of its stores lack |
+
+With the generator temporarily restricted to broken links on a coordinator's machine and late frames, 7 of 3,000 seeds
+failed without the coordinator fixes and 0 of 8,000 with them.
+
+The fixed publication times order two coordinators without any message between them, but cannot separate two attempts
+of the same class. Announcing attempts through etcd would, at the price of a write and a read before each incomplete
+publication. It was not built. The unopposed skip also leaves a narrow race at short periods. No seed has reached either.
+
+## Mistakes in the simulator
+
+- It expected a zone view to repeat that zone's shard. So it accepted a border bus that was `stale` in its owner and
+  `unobservable` in a neighbor, which the black-box checker reported. It now expects the owner's value everywhere.
+- It counted an unobservable zone as fresh for `last_fresh_snapshot_id`, as the code did. Both expectations had been
+  written from the implementation instead of from the promise.
+- Only one store's clock jumps in a seed, so it missed a bug with two clocks that were wrong one after another.
+- Seed 6349 reported a blob with one copy. The final phase had destroyed a disk without recording its contents, 1 ms
+  before an archive transaction arrived. The check is unchanged; the disk is now recorded like every other.
+- Corrupting a full disk threw an exception inside the fault injector.
+- The first 15,000 seeds passed, which suggested that the protocol was right. Two planted bugs in the rules for
+  incomplete replicas passed too. Such a replica can win only while a frame is missing, and the generator seldom combined
+  the two. Independently broken links and a permanently silent stream then exposed the coordinator bugs above.
+
+## Planted bugs
+
+Each was compiled in alone, run on seeds 0 to 499, and removed.
+
+| Planted bug | Failing seeds | Properties violated |
+|---|---|---|
+| A commit does not compare the topology head | 5 | provenance |
+| A duplicated factor counts twice | 66 | provenance |
+| Feeders may use different conflicting frames | 41 | provenance |
+| A correction applies to any pass | 133 | no internal error 76, provenance 56, explicit gaps 1 |
+| A manifest takes shards of any solve | 10 | explicit gaps 8, provenance 1, availability 1 |
+| The same, without the border comparison | 26 | border agreement 17, explicit gaps 6, provenance 3 |
+| One copy acknowledges a write | 464 | durability |
+| A duplicated store reply counts twice | 44 | durability |
+| A full disk's error counts as success | 16 | durability |
+| A shard is reported before its inputs are durable | 5 | durability |
+| `latest` answers from the gateway's memory | 15 | read order |
+| `latest` reads etcd without a write | 24 | read order 23, durability 1 |
+| A stale zone is not flagged | 28 | explicit gaps |
+| A missing stream is not named | 153 | explicit gaps |
+| A topology append does not compare the commit head | 8 | topology log |
+| A repeated `request_id` is not detected | 305 | topology log |
+| One store's clock sets the cluster time | 19 | clock safety |
+| One worker per feeder | 45 | availability |
+| A store does not rescan after losing files | 46 | recovery |
+| A timed-out append is never retried | 14 | recovery |
+| An incomplete factor is used at once | 0; later 13 of 3,000 | availability |
+| An incomplete attempt is published at once | 0; later 1 of 3,000 | availability |
+
+"Later" is the final generator in mode `single`. The last rate is too low for the 1,000 seeds of the quick set, so a
+change to the coordinators' rules needs `--mode single` with some 20,000 seeds.
