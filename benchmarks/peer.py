@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 from power_grid_model import CalculationMethod, ComponentType, PowerGridModel
-from power_grid_model.errors import PowerGridError
+from power_grid_model.errors import PowerGridError  # type: ignore[attr-defined]
 from power_grid_model.utils import get_dataset_scenario, json_deserialize_from_file
 
 from gridse_check.estimate import get_node_column
