@@ -29,7 +29,12 @@ class Machine(Supervisor):
         variables = []
         if has_fake_clock:
             (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
-            variables = [f"LD_PRELOAD={library}", f"FAKETIME_TIMESTAMP_FILE={self._clock_file}"]
+            # libfaketime calls malloc in clock_gettime, which jemalloc calls in malloc. Preloading the standard
+            # libraries replaces jemalloc's malloc and operator new, which ends the recursion.
+            variables = [
+                f"LD_PRELOAD={library}:libstdc++.so.6:libc.so.6",
+                f"FAKETIME_TIMESTAMP_FILE={self._clock_file}",
+            ]
             variables += ["FAKETIME_NO_CACHE=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_DISABLE_SHM=1"]
         super().__init__("env", directory, [*variables, binary, "start", directory])
 
