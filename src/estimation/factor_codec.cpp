@@ -158,6 +158,7 @@ std::string encode_correction(const Correction& correction) {
     entry.set_null_angle(bus.null_angle.value);
     entry.set_reason_if_undetermined(static_cast<std::uint32_t>(bus.reason_if_undetermined));
   }
+  message.mutable_final_covariance_root()->Assign(correction.final_covariance_root.begin(), correction.final_covariance_root.end());
   message.mutable_steps()->Assign(correction.steps.begin(), correction.steps.end());
   message.mutable_covariance_root()->Assign(correction.covariance_root.begin(), correction.covariance_root.end());
   for (const Verdict& verdict : correction.verdicts) {
@@ -175,7 +176,7 @@ std::string encode_correction(const Correction& correction) {
 Correction decode_correction(std::string_view bytes) {
   const auto message = parse_message<wire::Correction>(bytes);
   Correction correction{.steps = {message.steps().begin(), message.steps().end()},
-                        .covariance_root = {message.covariance_root().begin(), message.covariance_root().end()},
+                        .covariance_root = {message.covariance_root().begin(), message.covariance_root().end()}, .final_covariance_root = {message.final_covariance_root().begin(), message.final_covariance_root().end()},
                         .has_suspect_neighbor = message.has_suspect_neighbor()};
   for (const wire::BusSolution& entry : message.buses()) {
     correction.buses.push_back({Complex(entry.voltage_real(), entry.voltage_imaginary()), entry.magnitude_sigma(),
@@ -185,6 +186,7 @@ Correction decode_correction(std::string_view bytes) {
   const std::size_t size = kUnknownsPerBus * correction.buses.size();
   require_consistent(correction.steps.size() == size, "steps");
   require_consistent(correction.covariance_root.size() == size * size, "covariance_root");
+  require_consistent(correction.final_covariance_root.size() == size * size, "final_covariance_root");
   for (const wire::Verdict& entry : message.verdicts()) {
     correction.verdicts.push_back({static_cast<MeasurementState>(entry.state()), static_cast<FaultCause>(entry.cause()),
                                    std::array{entry.first_residual_variance(), entry.second_residual_variance()},

@@ -72,10 +72,19 @@ void mark_suspect_neighbors(const Problem& problem, std::span<Correction> correc
       for (const Index bus : child.buses) is_suspect[bus] = true;
     }
   }
+  // A busbar alone joins feeders that hardly affect each other. A tie or a feeder's head joins two buses.
+  const auto is_adjacent = [&](const ChildFactor& child) {
+    return std::ranges::count_if(child.buses, [&](Index bus) { return is_suspect[bus]; }) >= 2;
+  };
+  // A wrong flow continues through the ties of an adjacent feeder, but a substation absorbs it.
+  std::vector<bool> is_reached = is_suspect;
+  for (const ChildFactor& child : problem.children) {
+    if (child.factor->is_mostly_constraints() || !is_adjacent(child)) continue;
+    for (const Index bus : child.buses) is_reached[bus] = true;
+  }
+  is_suspect = std::move(is_reached);
   for (std::size_t index = 0; index < corrections.size(); ++index) {
-    // A busbar alone joins feeders that hardly affect each other. A tie or a feeder's head joins two buses.
-    corrections[index].has_suspect_neighbor =
-        std::ranges::count_if(problem.children[index].buses, [&](Index bus) { return is_suspect[bus]; }) >= 2;
+    corrections[index].has_suspect_neighbor = is_adjacent(problem.children[index]);
   }
 }
 

@@ -48,15 +48,21 @@ std::vector<Complex> substitute_voltages(const Level& level, std::span<const Com
   return voltages;
 }
 
-// Back-substitution with step control, for a level with barely determined buses.
-std::vector<Complex> iterate_voltages(Level level, std::span<const Complex> border_voltages) {
+// Back-substitution with step control, for a level with barely determined buses. Returns it eliminated at the result.
+Level iterate_level(Level level, std::span<const Complex> border_voltages) {
   const Problem& problem = level.get_problem();
   level.scale_fragments(compute_border_ratios(level, problem.bus_fragments, problem.fragments.size(), border_voltages));
   level.refine_voltages(border_voltages, {.tolerance = 1e-5, .iteration_limit = 4, .relaxes_damping = false});
-  return problem.voltages;
+  level.eliminate_undamped();
+  return level;
 }
 
-std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction, const Posterior& posterior) {
+bool has_weak_buses(const Level& level, const Posterior& posterior) {
+  return !level.get_rank_analysis().get_free_unknowns().empty() || level.has_damped_children() ||
+         std::ranges::any_of(posterior.compute_sigmas(), [](double sigma) { return sigma > kWeakSigma; });
+}
+
+std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction, std::span<const Complex> voltages, std::span<const double> sigmas) {
   const Problem& problem = level.get_problem();
   const std::vector<Index>& border = level.get_tree().pattern.border;
   std::vector<StatusReason> reasons(problem.parts.size(), StatusReason::kUnderdetermined);
@@ -71,12 +77,7 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
     reasons[problem.bus_parts[border[position]]] = bus.reason_if_undetermined;
   }
   const auto null_vector = level.get_rank_analysis().extend_null_vector(border_null_vector, problem.bus_ids);
-  const std::vector<double> sigmas = posterior.compute_sigmas();
-  const bool is_weak = !level.get_rank_analysis().get_free_unknowns().empty() || level.has_damped_children() ||
-                       std::ranges::any_of(sigmas, [](double sigma) { return sigma > kWeakSigma; });
-  const std::vector<Complex> border_voltages = extract_voltages(correction.buses);
-  const std::vector<Complex> voltages =
-      is_weak ? iterate_voltages(level, border_voltages) : substitute_voltages(level, border_voltages);
+  
 
   std::vector<BusSolution> buses(voltages.size());
   for (std::size_t bus = 0; bus < buses.size(); ++bus) {
@@ -119,20 +120,33 @@ std::vector<Verdict> judge_measurements(const Level& level, const Correction& co
   return verdicts;
 }
 
-}  // namespace
-
-LevelSolution solve_level(const Level& level, const Correction& correction) {
-  const Posterior posterior(level, correction.steps, correction.covariance_root);
-  LevelSolution solution{solve_buses(level, correction, posterior), judge_measurements(level, correction, posterior)};
+// `posterior` is that of the level as it went up, and `final_posterior` that at `voltages`.
+LevelSolution build_solution(const Level& level, const Correction& correction, const Posterior& posterior,
+                             std::span<const Complex> voltages, const Posterior& final_posterior) {
+  LevelSolution solution{solve_buses(level, correction, voltages, final_posterior.compute_sigmas()), judge_measurements(level, correction, posterior)};
   const std::vector<ChildFactor>& children = level.get_problem().children;
   for (std::size_t index = 0; index < children.size(); ++index) {
     const ChildFactor& child = children[index];
     Correction& answer = solution.corrections.emplace_back(posterior.build_child_correction(index));
+    answer.final_covariance_root = final_posterior.select_block_solution(level.get_child_block(index)).covariance_root;
     for (const Index bus : child.buses) answer.buses.push_back(solution.buses[bus]);
     const auto first = solution.verdicts.begin() + child.first_measurement;
     answer.verdicts.assign(first, first + std::ssize(child.factor->deferred.items));
   }
   return solution;
+}
+
+}  // namespace
+
+LevelSolution solve_level(const Level& level, const Correction& correction) {
+  const Posterior posterior(level, correction.steps, correction.covariance_root);
+  const std::vector<Complex> border_voltages = extract_voltages(correction.buses);
+  if (!has_weak_buses(level, posterior)) {
+    return build_solution(level, correction, posterior, substitute_voltages(level, border_voltages), posterior);
+  }
+  const Level iterated = iterate_level(level, border_voltages);
+  return build_solution(level, correction, posterior, iterated.get_problem().voltages,
+                        Posterior(iterated, correction.steps, correction.final_covariance_root));
 }
 
 }  // namespace gridse::estimation

@@ -11,6 +11,8 @@ constexpr double kFaultRatioProbability = 0.1;
 constexpr double kZeroReadingOdds = 100;
 constexpr double kSmallestGrossErrorSigmas = 20;
 constexpr double kUnexplainedErrorMultiple = 6;
+// An error that moves a voltage this far is explained only by a known fault ratio.
+constexpr double kSeriousVoltageChange = 0.006;
 constexpr double kTypicalVoltageError = 0.1;  // pu or rad
 
 // Any other error is normal, with one of these multiples of the typical error as its standard deviation.
@@ -51,8 +53,9 @@ bool is_unexplained_error(const Measurement& item, Complex error) {
   const double size = compute_magnitude(error);
   const double typical_error =
       std::max(compute_magnitude(item.value), kSmallestGrossErrorSigmas / std::ranges::max(item.weights));
-  const auto is_matched = [&](double ratio) { return compute_magnitude(error - (1 - ratio) * item.value) < size / 2; };
-  return size * item.path_impedance > kHarmlessVoltageChange && size > kUnexplainedErrorMultiple * typical_error &&
+  const auto is_matched = [&](double ratio) { return compute_magnitude(error - (1 - ratio) * item.value) < size / 5; };
+  const bool is_too_large = size > kUnexplainedErrorMultiple * typical_error;
+  return size * item.path_impedance > (is_too_large ? kHarmlessVoltageChange : kSeriousVoltageChange) &&
          std::ranges::none_of(kFaultRatios, is_matched);
 }
 

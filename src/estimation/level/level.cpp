@@ -17,6 +17,7 @@ constexpr double kStartInjectionSigma = 0.02;
 // One step of the voltage across a branch.
 constexpr double kDifferenceStepSigma = 0.05;
 constexpr double kWeakenedConstraintSigma = 0.01;
+constexpr double kFeederFlow = 0.3;  // pu
 constexpr double kPlausibilitySigma = 0.3;
 // A step below this size leaves an error of about its square times the voltage drop.
 constexpr double kLinearizationTolerance = 5e-3;
@@ -75,15 +76,16 @@ void weaken_rows(const ChildFactor& child, MatrixView<double> rows) {
 bool has_model_error(const Problem& problem) {
   const MeasurementSet& measurements = problem.measurements;
   std::size_t rejected_count = 0;
-  std::size_t unexplained_count = 0;
+  
   for (const Measurement& item : measurements.items) {
     if (item.state != MeasurementState::kRejected) continue;
     if (item.cause == FaultCause::kClosedSwitch) return true;
     ++rejected_count;
-    if (is_unexplained_error(item, compute_residual(item, measurements.get_terms(item), problem.voltages)))
-      ++unexplained_count;
+    // Only a large flow reaches other feeders.
+    const Complex error = compute_residual(item, measurements.get_terms(item), problem.voltages);
+    if (compute_magnitude(error) > kFeederFlow && is_unexplained_error(item, error)) return true;
   }
-  return unexplained_count > 1 || rejected_count > 2 + (measurements.items.size() / 8);
+  return  rejected_count > 2 + (measurements.items.size() / 8);
 }
 
 double compute_distance(std::span<const Complex> first, std::span<const Complex> second) {

@@ -48,8 +48,10 @@ class Posterior {
   // Returns the steps and the covariance root in the child's unknowns; the other members are empty.
   [[nodiscard]] Correction build_child_correction(std::size_t child) const;
 
- private:
+ // The same in this level's unknowns.
   [[nodiscard]] Correction select_block_solution(std::size_t block) const;
+
+ private:
   [[nodiscard]] MatrixView<const double> get_root(Index front) const;
 
   const Level* level_;
