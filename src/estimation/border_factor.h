@@ -101,7 +101,7 @@ struct Correction {
   std::vector<double> covariance_root;  // square and row-major; covariance = U' U
   // The same for steps from the final voltages, along which a barely determined angle does not leak into a magnitude.
   std::vector<double> final_covariance_root;
-  std::vector<Verdict> verdicts;        // one per deferred measurement
+  std::vector<Verdict> verdicts;  // one per deferred measurement
   // A feeder that shares a bus with this one contradicts the rest of the network, or its own switch states.
   bool has_suspect_neighbor = false;
 };

@@ -158,7 +158,8 @@ std::string encode_correction(const Correction& correction) {
     entry.set_null_angle(bus.null_angle.value);
     entry.set_reason_if_undetermined(static_cast<std::uint32_t>(bus.reason_if_undetermined));
   }
-  message.mutable_final_covariance_root()->Assign(correction.final_covariance_root.begin(), correction.final_covariance_root.end());
+  message.mutable_final_covariance_root()->Assign(correction.final_covariance_root.begin(),
+                                                  correction.final_covariance_root.end());
   message.mutable_steps()->Assign(correction.steps.begin(), correction.steps.end());
   message.mutable_covariance_root()->Assign(correction.covariance_root.begin(), correction.covariance_root.end());
   for (const Verdict& verdict : correction.verdicts) {
@@ -175,9 +176,11 @@ std::string encode_correction(const Correction& correction) {
 
 Correction decode_correction(std::string_view bytes) {
   const auto message = parse_message<wire::Correction>(bytes);
-  Correction correction{.steps = {message.steps().begin(), message.steps().end()},
-                        .covariance_root = {message.covariance_root().begin(), message.covariance_root().end()}, .final_covariance_root = {message.final_covariance_root().begin(), message.final_covariance_root().end()},
-                        .has_suspect_neighbor = message.has_suspect_neighbor()};
+  Correction correction{
+      .steps = {message.steps().begin(), message.steps().end()},
+      .covariance_root = {message.covariance_root().begin(), message.covariance_root().end()},
+      .final_covariance_root = {message.final_covariance_root().begin(), message.final_covariance_root().end()},
+      .has_suspect_neighbor = message.has_suspect_neighbor()};
   for (const wire::BusSolution& entry : message.buses()) {
     correction.buses.push_back({Complex(entry.voltage_real(), entry.voltage_imaginary()), entry.magnitude_sigma(),
                                 entry.angle_sigma(), Residue{entry.null_magnitude()}, Residue{entry.null_angle()},

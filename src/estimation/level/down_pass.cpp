@@ -62,7 +62,8 @@ bool has_weak_buses(const Level& level, const Posterior& posterior) {
          std::ranges::any_of(posterior.compute_sigmas(), [](double sigma) { return sigma > kWeakSigma; });
 }
 
-std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction, std::span<const Complex> voltages, std::span<const double> sigmas) {
+std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction,
+                                     std::span<const Complex> voltages, std::span<const double> sigmas) {
   const Problem& problem = level.get_problem();
   const std::vector<Index>& border = level.get_tree().pattern.border;
   std::vector<StatusReason> reasons(problem.parts.size(), StatusReason::kUnderdetermined);
@@ -77,7 +78,6 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
     reasons[problem.bus_parts[border[position]]] = bus.reason_if_undetermined;
   }
   const auto null_vector = level.get_rank_analysis().extend_null_vector(border_null_vector, problem.bus_ids);
-  
 
   std::vector<BusSolution> buses(voltages.size());
   for (std::size_t bus = 0; bus < buses.size(); ++bus) {
@@ -123,7 +123,8 @@ std::vector<Verdict> judge_measurements(const Level& level, const Correction& co
 // `posterior` is that of the level as it went up, and `final_posterior` that at `voltages`.
 LevelSolution build_solution(const Level& level, const Correction& correction, const Posterior& posterior,
                              std::span<const Complex> voltages, const Posterior& final_posterior) {
-  LevelSolution solution{solve_buses(level, correction, voltages, final_posterior.compute_sigmas()), judge_measurements(level, correction, posterior)};
+  LevelSolution solution{solve_buses(level, correction, voltages, final_posterior.compute_sigmas()),
+                         judge_measurements(level, correction, posterior)};
   const std::vector<ChildFactor>& children = level.get_problem().children;
   for (std::size_t index = 0; index < children.size(); ++index) {
     const ChildFactor& child = children[index];

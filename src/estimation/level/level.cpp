@@ -23,7 +23,9 @@ constexpr double kPlausibilitySigma = 0.3;
 constexpr double kLinearizationTolerance = 5e-3;
 constexpr int kDampedIterationLimit = 12;
 
-// Below this damping weight, the free unknowns are fixed instead.
+// Fixing one unknown per null dimension exactly would act as a voltage reading if its share of that dimension is small.
+constexpr double kUndeterminedSigma = 3;
+// Below this damping weight, the undetermined unknowns get that prior instead.
 constexpr double kPinningWeight = 0.1;
 // A refinement step up to this size may be larger than the previous one.
 constexpr double kSafeStep = 0.02;
@@ -76,7 +78,7 @@ void weaken_rows(const ChildFactor& child, MatrixView<double> rows) {
 bool has_model_error(const Problem& problem) {
   const MeasurementSet& measurements = problem.measurements;
   std::size_t rejected_count = 0;
-  
+
   for (const Measurement& item : measurements.items) {
     if (item.state != MeasurementState::kRejected) continue;
     if (item.cause == FaultCause::kClosedSwitch) return true;
@@ -85,7 +87,7 @@ bool has_model_error(const Problem& problem) {
     const Complex error = compute_residual(item, measurements.get_terms(item), problem.voltages);
     if (compute_magnitude(error) > kFeederFlow && is_unexplained_error(item, error)) return true;
   }
-  return  rejected_count > 2 + (measurements.items.size() / 8);
+  return rejected_count > 2 + (measurements.items.size() / 8);
 }
 
 double compute_distance(std::span<const Complex> first, std::span<const Complex> second) {
@@ -203,7 +205,10 @@ void Level::eliminate_blocks(Linearization linearization, const Damping& damping
   std::vector<double> weights(kUnknownsPerBus * problem_.bus_ids.size(), damping.bus_weight);
   if (damping.bus_weight < kPinningWeight) {
     if (!is_rank_current_) analyze_rank();
-    for (const std::size_t unknown : rank_analysis_.get_free_unknowns()) weights[unknown] = kConstraintWeight;
+    const std::vector<Residue> null_vector = rank_analysis_.extend_null_vector({}, problem_.bus_ids);
+    for (std::size_t unknown = 0; unknown < weights.size(); ++unknown) {
+      if (!null_vector[unknown].is_zero()) weights[unknown] = 1 / kUndeterminedSigma;
+    }
   }
   elimination_.eliminate_interior(*tree_, blocks_, is_active, weights);
 }

@@ -49,8 +49,7 @@ class Level {
   // Multiplies the voltages of each fragment. Invalidates the elimination.
   void scale_fragments(std::span<const Complex> multipliers);
 
-  // Linearizes and eliminates without damping. One unknown per dimension of the null space is fixed, which changes no
-  // determined unknown.
+  // Linearizes and eliminates without damping. Only the unknowns that no level can determine get a wide prior.
   void eliminate_undamped();
 
   // Linearizes at the start point and eliminates with a prior that only excludes impossible voltages.

@@ -48,7 +48,7 @@ class Posterior {
   // Returns the steps and the covariance root in the child's unknowns; the other members are empty.
   [[nodiscard]] Correction build_child_correction(std::size_t child) const;
 
- // The same in this level's unknowns.
+  // The same in this level's unknowns.
   [[nodiscard]] Correction select_block_solution(std::size_t block) const;
 
  private:
