@@ -34,6 +34,18 @@ HedgedClient::HedgedClient(net::EventLoop& loop, const ClusterAccess& access, ne
   }
 }
 
+void HedgedClient::open_connections(net::Duration timeout, const std::function<void()>& on_finished) {
+  const auto pending_count = std::make_shared<std::size_t>(active_gateways_.size() * kMaxInFlightPerGateway);
+  for (const std::size_t gateway_index : active_gateways_) {
+    net::HttpClient& client = *gateways_[gateway_index].client;
+    for (std::size_t index = 0; index < kMaxInFlightPerGateway; ++index) {
+      client.send_request({.target = "/readyz"}, timeout, [pending_count, on_finished](const net::HttpResult&) {
+        if (--*pending_count == 0) on_finished();
+      });
+    }
+  }
+}
+
 void HedgedClient::send_request(net::HttpRequest request, net::Duration timeout, Callback callback) {
   request.headers.emplace_back("Authorization", authorization_);
   const auto call =

@@ -53,7 +53,9 @@ class Replayer {
 
   void run_replay() {
     loop_.handle_termination_signals([this] { stop_replay(); });
-    fetch_at_startup("/readyz", [this](std::string_view) { read_topology_log(); });
+    fetch_at_startup("/readyz", [this](std::string_view) {
+      frame_client_.open_connections(kAttemptTimeout, [this] { read_topology_log(); });
+    });
     loop_.run();
   }
 
