@@ -106,13 +106,30 @@ class ConsensusRole final : public protocol::Role {
     if (const auto plan = recovery_.advance_recovery()) {
       spdlog::info("starting etcd as a voter of {}", plan->is_bootstrap() ? "a new cluster" : "a recovery");
       create_run(ConsensusMessage::RECOVERING).start_voter(*plan);
-    } else if (!run_ && recovery_.do_others_have_quorum() &&
-               stalled_tick_count_ >= (failed_run_count_ - 1) * kJoinBackoffTicks) {
+    } else if (!run_ && recovery_.is_admitted() && stalled_tick_count_ >= (failed_run_count_ - 1) * kJoinBackoffTicks) {
       const ConsensusMember& contact = choose_contact();
       spdlog::info("joining etcd as a learner through {}", contact.name);
       create_run(ConsensusMessage::JOINING).start_learner(contact);
     }
+    scrub_for_waiting_peer();
     send_state_if_changed();
+  }
+
+  // A learner discards its own database for a copy of the leader's, so both voters check theirs first.
+  void scrub_for_waiting_peer() {
+    const std::optional<std::uint64_t> nonce = recovery_.find_waiting_peer_nonce();
+    if (!is_serving() || !nonce || nonce == get_state().admitted_nonce() || admission_scrub_) {
+      return;
+    }
+    admission_scrub_.emplace(loop_, options_, [this, nonce = *nonce](bool is_corrupt) {
+      if (is_corrupt) {
+        handle_corrupt_values();
+      } else if (admission_scrub_ && admission_scrub_->is_conclusive()) {
+        recovery_.admit_peer(nonce);
+      }
+      admission_scrub_.reset();
+      send_state_if_changed();
+    });
   }
 
   // While a member is unreachable, a running one never stops: it can vote when that member returns, a stopped one
@@ -175,6 +192,7 @@ class ConsensusRole final : public protocol::Role {
 
   void end_run() {
     run_.reset();
+    admission_scrub_.reset();
     failed_run_count_ = std::min(failed_run_count_ + 1, kMaxBackoffCount);
     enter_waiting();
   }
@@ -212,6 +230,7 @@ class ConsensusRole final : public protocol::Role {
   RecoveryProtocol recovery_;
   net::Timer tick_timer_;
   std::optional<MemberRun> run_;  // Empty exactly in phase WAITING.
+  std::optional<ValueScrub> admission_scrub_;
   std::string sent_state_;
   std::int64_t stalled_tick_count_ = 0;  // Since the member last served, found a leader, started or stopped.
   int failed_run_count_ = 0;

@@ -122,6 +122,21 @@ bool RecoveryProtocol::do_others_have_quorum() const {
   return std::ranges::count_if(peers_, is_voting) > std::ssize(member_names_) / 2;
 }
 
+std::optional<std::uint64_t> RecoveryProtocol::find_waiting_peer_nonce() const {
+  for (const auto& [name, peer] : peers_) {
+    if (peer.message.phase() == ConsensusMessage::WAITING) {
+      return peer.message.nonce();
+    }
+  }
+  return std::nullopt;
+}
+
+bool RecoveryProtocol::is_admitted() const {
+  return do_others_have_quorum() && std::ranges::all_of(peers_, [this](const auto& entry) {
+           return entry.second.message.admitted_nonce() == message_.nonce();
+         });
+}
+
 std::size_t RecoveryProtocol::count_peers_awaiting_plan() const {
   const auto reports = get_reports().value_or(std::vector<MemberReport>());
   return std::ranges::count_if(reports, [this](const MemberReport& report) {

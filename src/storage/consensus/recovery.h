@@ -57,6 +57,12 @@ class RecoveryProtocol {
   // The message to send to the other members.
   [[nodiscard]] const protocol::ConsensusMessage& get_message() const { return message_; }
   [[nodiscard]] bool do_others_have_quorum() const;
+
+  // A waiting member may join as a learner once the others have a quorum and each has admitted its present nonce.
+  [[nodiscard]] std::optional<std::uint64_t> find_waiting_peer_nonce() const;
+  void admit_peer(std::uint64_t nonce) { message_.set_admitted_nonce(nonce); }
+  [[nodiscard]] bool is_admitted() const;
+
   // Counts the other participants that wait for a plan. 0 if a participant is silent, since no plan can follow then.
   [[nodiscard]] std::size_t count_peers_awaiting_plan() const;
   // Explains to an operator why this member is still waiting.

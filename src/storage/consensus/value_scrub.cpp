@@ -49,6 +49,7 @@ void ValueScrub::finish_member(std::optional<int> corrupt_value_count) {
   }
   const bool is_corrupt = corrupt_value_count && *corrupt_value_count < own_corrupt_value_count_;
   ++member_index_;
+  read_member_count_ += corrupt_value_count ? 1 : 0;
   if (is_corrupt || own_corrupt_value_count_ == 0 || member_index_ == members_.size()) {
     std::exchange(on_result_, {})(is_corrupt);
   } else {

@@ -18,6 +18,9 @@ class ValueScrub {
   // nothing is gained by replacing this member otherwise. A scrub that cannot finish reports false.
   ValueScrub(net::EventLoop& loop, const ConsensusOptions& options, std::function<void(bool is_corrupt)> on_result);
 
+  // False if a failed read may have hidden corrupt values. Valid once the result has been reported.
+  [[nodiscard]] bool is_conclusive() const { return read_member_count_ > (own_corrupt_value_count_ > 0 ? 1 : 0); }
+
  private:
   void read_page(const std::string& first_key, int corrupt_value_count);
   void finish_member(std::optional<int> corrupt_value_count);
@@ -25,6 +28,7 @@ class ValueScrub {
   std::deque<EtcdGateway> members_;  // This member first.
   std::size_t member_index_ = 0;
   int own_corrupt_value_count_ = 0;
+  int read_member_count_ = 0;
   std::function<void(bool)> on_result_;
 };
 

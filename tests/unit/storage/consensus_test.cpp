@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <boost/algorithm/string/replace.hpp>
+#include <fstream>
 #include <map>
 
 #include "common/file_io.h"
@@ -213,6 +214,27 @@ TEST_F(ConsensusTest, ReplacesEveryDiskInTurnWithoutLosingTheQuorum) {
     start_and_wait({index});
   }
   expect_acknowledged_values();
+}
+
+TEST_F(ConsensusTest, CorruptValuesOfARunningMemberDoNotSpreadToALearner) {
+  start_and_wait({0, 1, 2});
+  write_keys(10);
+  for (int corrupt_index = 0; corrupt_index < 3; ++corrupt_index) {
+    wait_for_database_flush();
+    const fs::path path = cluster_.get_data_directory(corrupt_index) / "etcd/member/snap/db";
+    const std::string bytes = read_file(path);
+    std::fstream database(path);
+    for (auto offset = bytes.find("original"); offset != std::string::npos;
+         offset = bytes.find("original", offset + 1)) {
+      database.seekp(static_cast<std::streamoff>(offset)) << "modified" << std::flush;
+    }
+    const int restarted_index = (corrupt_index + 1) % 3;
+    kill_members({restarted_index});
+    start_and_wait({restarted_index});
+    EXPECT_GT(fs::remove_all(cluster_.get_data_directory(corrupt_index) / "etcd.corrupt"), 0);
+    EXPECT_FALSE(fs::exists(cluster_.get_data_directory(restarted_index) / "etcd.corrupt"));
+    expect_acknowledged_values();
+  }
 }
 
 TEST_F(ConsensusTest, SurvivorTakesPartInRecoveryWhenTwoMembersRestart) {
