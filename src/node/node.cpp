@@ -41,18 +41,24 @@ api::GatewayOptions make_gateway_options(const ClusterConfig& config, const Node
   return options;
 }
 
-protocol::WorkerOptions make_worker_options(const ClusterConfig& config) {
+protocol::WorkerOptions make_worker_options(const ClusterConfig& config, const NodeConfig& node) {
+  // A stalled zone occupies one pass, so even one core needs several.
+  constexpr std::size_t kMinRunningPassLimit = 4;
+  protocol::WorkerOptions options;
+  options.running_pass_limit = std::clamp<std::size_t>(2 * count_available_cores(config, node), kMinRunningPassLimit,
+                                                       options.running_pass_limit);
   if (!config.zone_stall) {
-    return {};
+    return options;
   }
   spdlog::warn("fault injection is on: zone {} stalls for {} ms", config.zone_stall->zone_id,
                config.zone_stall->duration.count());
-  return {.before_zone_estimate = [stall = *config.zone_stall, period = config.period](protocol::SnapshotId snapshot_id,
-                                                                                       Id zone_id) {
+  options.before_zone_estimate = [stall = *config.zone_stall, period = config.period](protocol::SnapshotId snapshot_id,
+                                                                                      Id zone_id) {
     if (zone_id == stall.zone_id && snapshot_id / period.count() % stall.snapshot_interval == 0) {
       std::this_thread::sleep_for(stall.duration);
     }
-  }};
+  };
+  return options;
 }
 
 storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, const std::string& name) {
@@ -98,7 +104,7 @@ class Node {
       case NodeRole::kGateway:
         return api::make_gateway(loop, environment_, cluster_, make_gateway_options(config, node));
       case NodeRole::kWorker:
-        return protocol::make_worker(environment_, cluster_, make_worker_options(config));
+        return protocol::make_worker(environment_, cluster_, make_worker_options(config, node));
       case NodeRole::kCoordinator:
         return protocol::make_coordinator(environment_, cluster_,
                                           {.node_name = node.name, .network_json = read_file(config.network_path)});

@@ -54,21 +54,20 @@ bool should_connect_in_advance(NodeRole role, NodeRole peer_role, std::size_t no
   return peer_role == NodeRole::kCoordinator || (is_bulk_data_path && node_count <= kMaxFullyConnectedNodeCount);
 }
 
-// Divides the usable cores among the nodes that have the same role and host, since they are busy at the same time.
-std::size_t choose_compute_thread_count(const ClusterConfig& config, const NodeConfig& node) {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof(cores), &cores);
-  const auto sibling_count = std::ranges::count_if(
-      config.nodes, [&](const NodeConfig& other) { return other.host == node.host && other.role == node.role; });
-  return std::max(kMinComputeThreadCount, CPU_COUNT(&cores) / sibling_count);
-}
-
 std::uint64_t generate_seed() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
 }
 
 }  // namespace
+
+std::ptrdiff_t count_available_cores(const ClusterConfig& config, const NodeConfig& node) {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  const auto sibling_count = std::ranges::count_if(
+      config.nodes, [&](const NodeConfig& other) { return other.host == node.host && other.role == node.role; });
+  return CPU_COUNT(&cores) / sibling_count;
+}
 
 ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node,
                                        MessageHandler on_message)
@@ -77,7 +76,8 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
       etcd_client_(loop, {.urls = config.get_urls(NodeRole::kConsensus, &NodeConfig::etcd_client_port),
                           .tls = config.tls.value_or(net::TlsFiles{})}),
       random_engine_(generate_seed()),
-      compute_pool_(std::make_unique<boost::asio::thread_pool>(choose_compute_thread_count(config, node))),
+      compute_pool_(std::make_unique<boost::asio::thread_pool>(
+          std::max(kMinComputeThreadCount, count_available_cores(config, node)))),
       disk_pool_(std::make_unique<boost::asio::thread_pool>(kDiskThreadCount)) {
   for (const NodeConfig& peer : config.nodes) {
     if (should_connect_in_advance(node.role, peer.role, config.nodes.size())) {

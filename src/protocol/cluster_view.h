@@ -40,6 +40,9 @@ class ClusterView {
   [[nodiscard]] TopologyVersion get_topology_version() const {
     return heads_.topology ? heads_.topology->record.version() : 0;
   }
+  [[nodiscard]] const LoadShedding& get_load_shedding() const {
+    return heads_.commit ? heads_.commit->record.load_shedding() : LoadShedding::default_instance();
+  }
   // Whether etcd has answered within `maximum_age`.
   [[nodiscard]] bool has_contact(Duration maximum_age) const;
 

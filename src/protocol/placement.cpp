@@ -1,6 +1,7 @@
 #include "protocol/placement.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <numeric>
 #include <set>
@@ -51,17 +52,22 @@ class PlacementBuilder {
 
   void add_missing_workers(int feeder) {
     while (std::cmp_less(placement_.feeders(feeder).workers_size(), twin_count_)) {
-      assign_worker(feeder, std::ranges::find_if(workers_by_load_, [&](const auto& entry) {
-                              return is_eligible(feeder, entry.second);
-                            })->second);
+      assign_worker(feeder, choose_worker(feeder));
     }
   }
 
   void choose_primary_worker(int feeder) {
     auto& twins = *placement_.mutable_feeders(feeder)->mutable_workers();
-    std::ranges::sort(std::span(twins.mutable_data(), twins.size()), {},
-                      [this](Index worker) { return std::pair(primary_loads_[worker], worker); });
-    primary_loads_[twins[0]] += layout_.feeders(feeder).cost();
+    const auto get_rank = [this](Index primary, Index backup) {
+      return std::pair(primary_loads_[primary] + backup_loads_[{primary, backup}], primary);
+    };
+    Index& primary = *twins.begin();
+    Index& backup = *twins.rbegin();
+    if (get_rank(backup, primary) < get_rank(primary, backup)) {
+      std::swap(primary, backup);
+    }
+    primary_loads_[primary] += layout_.feeders(feeder).cost();
+    backup_loads_[{primary, backup}] += layout_.feeders(feeder).cost();
   }
 
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
@@ -73,7 +79,29 @@ class PlacementBuilder {
     });
   }
 
+  // The load that a worker shares with the feeder's other twin counts twice, so a failed worker's feeders are spread
+  // over many survivors.
+  [[nodiscard]] Index choose_worker(int feeder) const {
+    std::pair<std::uint64_t, Index> best{std::numeric_limits<std::uint64_t>::max(), 0};
+    for (auto [load, worker] : workers_by_load_) {
+      if (load >= best.first) {
+        break;
+      }
+      for (const Index twin : placement_.feeders(feeder).workers()) {
+        const auto shared_load = shared_loads_.find(std::minmax(twin, worker));
+        load += shared_load == shared_loads_.end() ? 0 : shared_load->second;
+      }
+      if (is_eligible(feeder, worker)) {
+        best = std::min(best, {load, worker});
+      }
+    }
+    return best.second;
+  }
+
   void assign_worker(int feeder, Index worker) {
+    for (const Index twin : placement_.feeders(feeder).workers()) {
+      shared_loads_[std::minmax(twin, worker)] += layout_.feeders(feeder).cost();
+    }
     placement_.mutable_feeders(feeder)->add_workers(worker);
     workers_by_load_.erase({loads_[worker], worker});
     loads_[worker] += layout_.feeders(feeder).cost();
@@ -85,6 +113,9 @@ class PlacementBuilder {
   std::size_t twin_count_;
   std::vector<std::uint64_t> loads_;
   std::vector<std::uint64_t> primary_loads_;
+  // By pair of twins in ascending order, and by primary and backup.
+  std::map<std::pair<Index, Index>, std::uint64_t> shared_loads_;
+  std::map<std::pair<Index, Index>, std::uint64_t> backup_loads_;
   std::set<std::pair<std::uint64_t, Index>> workers_by_load_;
   std::map<std::string, Index> worker_indices_;
   bool has_several_machines_ = false;
@@ -94,9 +125,13 @@ class PlacementBuilder {
 
 }  // namespace
 
-std::vector<std::string> select_nodes(std::span<const NodeDescription> nodes, std::int64_t key, std::size_t count) {
+std::uint64_t hash_key(std::int64_t key) {
   constexpr std::uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
-  const std::uint64_t start = (static_cast<std::uint64_t>(key) * kFibonacciMultiplier) >> 32U;
+  return (static_cast<std::uint64_t>(key) * kFibonacciMultiplier) >> 32U;
+}
+
+std::vector<std::string> select_nodes(std::span<const NodeDescription> nodes, std::int64_t key, std::size_t count) {
+  const std::uint64_t start = hash_key(key);
   std::vector<std::string> names;
   std::map<std::string_view, std::size_t> machine_counts;
   count = std::min(count, nodes.size());

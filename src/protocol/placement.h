@@ -29,4 +29,7 @@ std::uint64_t compute_peak_load(const Layout& layout, const Placement& placement
 // Returns no workers for a feeder that `placement` does not list.
 std::vector<std::string> find_placed_workers(const Placement& placement, Id feeder_id);
 
+// Returns 32 bits that are equal on every node.
+std::uint64_t hash_key(std::int64_t key);
+
 }  // namespace gridse::protocol

@@ -82,12 +82,14 @@ void Attempt::send_corrections() {
   }
 }
 
-void Attempt::add_shard(const ShardReport& report) {
+bool Attempt::add_shard(const ShardReport& report) {
   if (report.solve_digest() == solution_.digest && factors_.contains(report.feeder_id()) &&
       shards_.try_emplace(report.feeder_id(), report).second) {
     border_check_.add_report(report.border());
     last_progress_time_ms_ = context_.get_time_ms();
+    return true;
   }
+  return false;
 }
 
 FactorSelection Attempt::take_overdue_factors(std::int64_t cutoff_ms) {

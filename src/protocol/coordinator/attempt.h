@@ -17,7 +17,8 @@ class Attempt {
 
   // Sends the corrections of the feeders whose shard has not arrived.
   void send_corrections();
-  void add_shard(const ShardReport& report);
+  // Returns whether the attempt lacked this shard.
+  bool add_shard(const ShardReport& report);
 
   // Returns the factors whose shard is missing at `cutoff_ms` and after one stage timeout without progress. Returns
   // them

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/coordinator/log_writer.h"
+#include "protocol/load_shedding.h"
 
 namespace gridse::protocol {
 namespace {
@@ -46,6 +47,12 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
   }
 }
 
+void Committer::record_write_progress() {
+  for (auto& [snapshot_id, round] : rounds_) {
+    round.record_progress();
+  }
+}
+
 SnapshotRound* Committer::find_or_add_round(SnapshotId snapshot_id) {
   if (snapshot_id <= get_expired_snapshot_id()) {
     return nullptr;
@@ -69,12 +76,14 @@ void Committer::advance_committer() {
          context_.check_time_reached(rounds_.begin()->first + context_.cluster.cutoffs.commit.count())) {
     const auto round = rounds_.extract(rounds_.begin());
     add_pending_skip(round.key(), round.mapped().describe_failure());
+    expired_round_busy_time_ = round.mapped().get_busy_time();
   }
   for (auto& [snapshot_id, round] : rounds_) {
     round.advance_round();
   }
   if (std::optional<CommitRecord> record = is_append_in_flight_ ? std::nullopt : prepare_record()) {
     is_append_in_flight_ = true;
+    *record->mutable_load_shedding() = compute_load_shedding(*record);
     append_commit(context_, std::move(*record), [this] {
       is_append_in_flight_ = false;
       context_.trigger.schedule_run(kRetryDelay);
@@ -90,6 +99,15 @@ void Committer::add_pending_skip(SnapshotId snapshot_id, const std::string& reas
     const SnapshotId first_id = pending_skips_.extract(std::prev(pending_skips_.end())).mapped().first_snapshot_id();
     pending_skips_[snapshot_id] = make_record(first_id, snapshot_id, "the commit log was unavailable");
   }
+}
+
+LoadShedding Committer::compute_load_shedding(const CommitRecord& record) const {
+  Duration busy_time = pending_skips_.contains(record.snapshot_id()) ? expired_round_busy_time_ : Duration(0);
+  if (const auto round = rounds_.find(record.snapshot_id()); round != rounds_.end()) {
+    busy_time = round->second.get_busy_time();
+  }
+  return update_load_shedding(context_.view.get_load_shedding(), is_published(record), busy_time,
+                              context_.cluster.cutoffs);
 }
 
 std::optional<CommitRecord> Committer::prepare_record() {

@@ -17,6 +17,8 @@ class Committer {
 
   // Records frame notices, factors, shards and the twins' notices, and ignores other messages.
   void record_message(const std::string& sender, const Envelope& message);
+  // Workers do not report which snapshot a write belongs to, so it counts for all.
+  void record_write_progress();
   // The topology log must have its initial version.
   void advance_committer();
   // Snapshots up to this one are decided or past their commit cutoff.
@@ -26,6 +28,7 @@ class Committer {
   // Returns nullptr for an expired snapshot.
   SnapshotRound* find_or_add_round(SnapshotId snapshot_id);
   void add_pending_skip(SnapshotId snapshot_id, const std::string& reason);
+  [[nodiscard]] LoadShedding compute_load_shedding(const CommitRecord& record) const;
   std::optional<CommitRecord> prepare_record();
   std::optional<Publication> prepare_publication(SnapshotId snapshot_id);
   std::optional<CommitRecord> prepare_skip(SnapshotId snapshot_id);
@@ -37,6 +40,8 @@ class Committer {
   std::map<SnapshotId, SnapshotRound> rounds_;
   // The rounds that passed their commit cutoff, as disjoint ranges with a reason, by their last snapshot ID.
   std::map<SnapshotId, CommitRecord> pending_skips_;
+  // Of the last round that passed its commit cutoff.
+  Duration expired_round_busy_time_{0};
   // The highest skippable_snapshot_id that this coordinator, and each twin, has sent.
   SnapshotId skippable_id_ = 0;
   std::map<std::string, SnapshotId> twin_skippable_ids_;

@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/committer.h"
 #include "protocol/coordinator/log_archiver.h"
+#include "protocol/coordinator/progress_relay.h"
 #include "protocol/coordinator/worker_pool.h"
 
 namespace gridse::protocol {
@@ -20,6 +21,7 @@ class Coordinator final : public Role {
         archive_record_count_(options.archive_record_count),
         topology_writer_(context_, std::move(options.network_json), options.planner_options),
         committer_(context_, topology_writer_),
+        progress_relay_(context_),
         worker_pool_(context_) {}
 
   void start() override {
@@ -40,12 +42,16 @@ class Coordinator final : public Role {
       context_.clock.add_reply(message.store().request_id(), sender, message.store().store_time_ms());
     } else if (message.has_heartbeat()) {
       worker_pool_.record_heartbeat(sender, message.heartbeat());
+      if (message.heartbeat().has_write_progress()) {
+        committer_.record_write_progress();
+      }
       context_.environment.send_message(sender, make_heartbeat_reply(message.heartbeat()));
     } else if (message.has_topology_request()) {
       topology_writer_.add_request(sender, message.topology_request());
       context_.trigger.schedule_run();
     } else if (has_started_) {
       committer_.record_message(sender, message);
+      progress_relay_.relay_reports(sender, message);
     }
   }
 
@@ -119,6 +125,7 @@ class Coordinator final : public Role {
   std::size_t archive_record_count_;
   TopologyWriter topology_writer_;
   Committer committer_;
+  ProgressRelay progress_relay_;
   WorkerPool worker_pool_;
   // Set once the cluster time and the log heads are known.
   bool has_started_ = false;

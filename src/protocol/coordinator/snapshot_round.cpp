@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "protocol/load_shedding.h"
+
 namespace gridse::protocol {
 
 void SnapshotRound::add_frame(const std::string& gateway, const FrameIdentity& frame) {
   if (slots_.add_frame(gateway, frame)) {
+    record_progress();
     postpone_cutoff(context_.cluster.cutoffs.frames);
   }
 }
@@ -14,6 +17,7 @@ void SnapshotRound::add_factor(const std::string& worker, const FactorReport& re
   if (!slots_.add_factor(worker, report) || !topology_.layout) {
     return;
   }
+  record_progress();
   // Waiting is useful only if, at the rate so far, the last factor leaves time for the downward pass.
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
   const Duration expected_end =
@@ -36,7 +40,9 @@ void SnapshotRound::postpone_cutoff(Duration cutoff) {
 
 void SnapshotRound::add_shard(const ShardReport& report) {
   for (Attempt& attempt : attempts_) {
-    attempt.add_shard(report);
+    if (attempt.add_shard(report)) {
+      record_progress();
+    }
   }
 }
 
@@ -91,6 +97,11 @@ void SnapshotRound::start_feeders_without_sensors() {
   }
 }
 
+bool SnapshotRound::is_shed(int feeder_index) const {
+  return is_feeder_shed(context_.view.get_load_shedding(), snapshot_id_, feeder_index,
+                        topology_.layout->feeders_size());
+}
+
 // If the only worker with a complete pass delivers no shard, the second attempt needs whatever its twin can compute.
 bool SnapshotRound::needs_factor_request(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
@@ -100,8 +111,9 @@ bool SnapshotRound::needs_factor_request(const FeederLayout& feeder) const {
 
 void SnapshotRound::request_factors() {
   std::map<std::string, Envelope> messages;
-  for (const FeederLayout& feeder : topology_.layout->feeders()) {
-    if (!needs_factor_request(feeder)) {
+  for (int index = 0; index < topology_.layout->feeders_size(); ++index) {
+    const FeederLayout& feeder = topology_.layout->feeders(index);
+    if (is_shed(index) || !needs_factor_request(feeder)) {
       continue;
     }
     FactorRequest::Entry entry;
@@ -136,7 +148,7 @@ bool SnapshotRound::is_settled(const FeederLayout& feeder) const {
 bool SnapshotRound::are_all_feeders_settled() {
   const int feeder_count = topology_.layout->feeders_size();
   for (int checked_count = 0; checked_count < feeder_count; ++checked_count) {
-    if (!is_settled(topology_.layout->feeders(unsettled_index_))) {
+    if (!is_shed(unsettled_index_) && !is_settled(topology_.layout->feeders(unsettled_index_))) {
       return false;
     }
     unsettled_index_ = (unsettled_index_ + 1) % feeder_count;
@@ -154,11 +166,16 @@ bool SnapshotRound::exclude_overdue_factors() {
 }
 
 void SnapshotRound::start_attempt() {
-  FactorSelection selection;
+  FactorSelection selection(topology_.layout->feeders_size());
   std::size_t missing_count = 0;
   lacks_announced_frame_ = false;
-  for (const FeederLayout& feeder : topology_.layout->feeders()) {
-    const Factor* factor = selection.emplace_back(slots_.select_factor(feeder)).get();
+  for (int index = 0; index < std::ssize(selection); ++index) {
+    if (is_shed(index)) {
+      continue;
+    }
+    const FeederLayout& feeder = topology_.layout->feeders(index);
+    selection[index] = slots_.select_factor(feeder);
+    const Factor* factor = selection[index].get();
     missing_count += count_missing_parts(feeder, factor);
     lacks_announced_frame_ |= factor != nullptr && !slots_.has_all_known_frames(feeder, *factor);
   }

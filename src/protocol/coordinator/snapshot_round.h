@@ -24,18 +24,23 @@ class SnapshotRound {
   void add_shard(const ShardReport& report);
   void add_twin_attempt(const std::string& twin, const AttemptNotice& notice);
 
+  // Records that work on this snapshot is still going on.
+  void record_progress() { busy_time_ = Duration(context_.get_time_ms() - snapshot_id_); }
+
   void advance_round();
   // Only for the oldest undecided snapshot, directly after advance_round().
   std::optional<Publication> prepare_publication();
 
   // Whether this coordinator or its twin has started an attempt.
   [[nodiscard]] bool has_attempts() const { return has_attempts_; }
+  [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
   [[nodiscard]] std::string describe_failure() const;
 
  private:
   void adopt_topology(Topology topology);
   void postpone_cutoff(Duration cutoff);
   void start_feeders_without_sensors();
+  [[nodiscard]] bool is_shed(int feeder_index) const;
   [[nodiscard]] bool needs_factor_request(const FeederLayout& feeder) const;
   void request_factors();
   [[nodiscard]] bool is_settled(const FeederLayout& feeder) const;
@@ -56,9 +61,10 @@ class SnapshotRound {
   Topology topology_;
   std::list<Attempt> attempts_;
   // Added to the cutoffs up to `shards`. It grows while inputs keep arriving: a complete estimate that is late but
-  // within
-  // the deadline is better than an incomplete one (journal/cutoffs.md).
+  // within the deadline is better than an incomplete one (journal/cutoffs.md).
   Duration cutoff_delay_{0};
+  // From the snapshot's time to the last progress.
+  Duration busy_time_{0};
   std::int64_t next_request_time_ms_ = 0;
   // The feeder at which the last search for an unsettled one stopped.
   int unsettled_index_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "grid/planning/plan_codec.h"
+#include "protocol/load_shedding.h"
 #include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
@@ -14,6 +15,10 @@ struct Delivery {
   std::string primary_worker;
   std::vector<std::string> workers;
 };
+
+bool has_stream(const FeederLayout& feeder, Index stream) {
+  return std::binary_search(feeder.streams().begin(), feeder.streams().end(), stream);
+}
 
 std::size_t count_bytes(const Frame& frame) {
   return sizeof(Frame) + (frame.readings.capacity() * sizeof(grid::SensorReading));
@@ -74,6 +79,22 @@ void FrameRouter::remove_frames_up_to(SnapshotId expired_snapshot_id) {
   }
 }
 
+bool FrameRouter::is_stream_shed(SnapshotId snapshot_id, Index stream) {
+  const LoadShedding& shedding = view_.get_load_shedding();
+  const bool is_shedding = shedding.shed_fraction() > 0 && snapshot_id > view_.get_decided_snapshot_id();
+  const std::optional<Topology> topology = is_shedding ? view_.find_topology(snapshot_id) : std::nullopt;
+  bool has_feeder = false;
+  for (int index = 0; topology && index < topology->layout->feeders_size(); ++index) {
+    if (has_stream(topology->layout->feeders(index), stream)) {
+      if (!is_feeder_shed(shedding, snapshot_id, index, topology->layout->feeders_size())) {
+        return false;
+      }
+      has_feeder = true;
+    }
+  }
+  return has_feeder;
+}
+
 void FrameRouter::route_frames() {
   for (auto& [key, state] : frames_) {
     route_frame(state);
@@ -87,13 +108,20 @@ void FrameRouter::route_frames() {
 
 void FrameRouter::route_frame(FrameState& state) {
   const std::optional<Topology> topology = view_.find_topology(state.frame->snapshot_id);
-  if (!topology || state.routed_basis == std::pair(topology->version, view_.get_placement_revision())) {
+  if (!topology) {
     return;
   }
-  state.routed_basis = {topology->version, view_.get_placement_revision()};
+  const LoadShedding& shedding = view_.get_load_shedding();
+  const std::tuple basis(topology->version, view_.get_placement_revision(), shedding.shed_fraction());
+  if (std::exchange(state.routed_basis, basis) == basis) {
+    return;
+  }
   std::vector<Delivery> deliveries;
-  for (const FeederLayout& feeder : topology->layout->feeders()) {
-    if (!std::binary_search(feeder.streams().begin(), feeder.streams().end(), state.frame->stream)) {
+  const int feeder_count = topology->layout->feeders_size();
+  for (int index = 0; index < feeder_count; ++index) {
+    const FeederLayout& feeder = topology->layout->feeders(index);
+    if (!has_stream(feeder, state.frame->stream) ||
+        is_feeder_shed(shedding, state.frame->snapshot_id, index, feeder_count)) {
       continue;
     }
     const std::shared_ptr<const FeederRoutes> routes = routes_.find_or_load(feeder.plan());

@@ -30,6 +30,8 @@ class FrameRouter {
   // Called when the view has changed, and periodically.
   void schedule_routing() { trigger_.schedule_run(); }
 
+  // Whether `stream` has feeders, and all of them are shed in this snapshot.
+  bool is_stream_shed(SnapshotId snapshot_id, Index stream);
   // Whether the routes of all feeders have been loaded once.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
@@ -37,8 +39,8 @@ class FrameRouter {
  private:
   struct FrameState {
     std::shared_ptr<const Frame> frame;
-    // The topology version and placement revision under which every slice has been sent.
-    std::pair<TopologyVersion, std::int64_t> routed_basis;
+    // The topology version, placement revision and shed fraction under which every slice has been sent.
+    std::tuple<TopologyVersion, std::int64_t, double> routed_basis;
     // By worker.
     std::map<std::string, std::set<Digest>> sent_plan_digests;
   };

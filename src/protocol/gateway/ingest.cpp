@@ -80,6 +80,10 @@ class GatewayIngest final : public Ingest {
       callback(*refusal);
       return;
     }
+    if (is_frame_shed(snapshot_id, stream)) {
+      callback({IngestStatus::kLate, fmt::format("overload excludes this stream from snapshot {}", snapshot_id)});
+      return;
+    }
     decoding_byte_count_ += body_size;
     const bool has_backlog = ++decoding_count_ > kDecodeBacklogThreshold;
     run_task(
@@ -182,6 +186,14 @@ class GatewayIngest final : public Ingest {
                          fmt::format("the frames of undecided snapshots exceed {} bytes", kFrameByteLimit)};
     }
     return std::nullopt;
+  }
+
+  // An early frame is kept, because the overload may end before its snapshot begins.
+  bool is_frame_shed(SnapshotId snapshot_id, const std::string& stream) {
+    const SnapshotId next_snapshot_id = view_.get_decided_snapshot_id() + cluster_.period.count();
+    const std::optional<Index> stream_index = catalog_->find_stream(stream);
+    return stream_index && snapshot_id <= std::max(next_snapshot_id, clock_.get_time_ms().value_or(0)) &&
+           router_->is_stream_shed(snapshot_id, *stream_index);
   }
 
   FrameResult accept_frame(const std::shared_ptr<const Frame>& frame) {

@@ -16,7 +16,7 @@ namespace gridse::protocol {
 
 enum class IngestStatus : std::uint8_t {
   kAccepted,     // also for a repeated request
-  kLate,         // a valid frame whose snapshot already has an outcome; normal for the copy sent to a second gateway
+  kLate,         // the snapshot has an outcome, which is normal at a second gateway, or the stream is shed
   kInvalid,      // nothing was changed
   kConflict,     // the same frame or request_id was received before with a different body, which stands
   kOverloaded,   // a memory limit was reached

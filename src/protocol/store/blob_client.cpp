@@ -13,14 +13,16 @@ namespace {
 
 constexpr Duration kClockTolerance{25};
 constexpr Duration kResendDelay{100};
+constexpr Duration kReadRetryDelayLimit{200};
+constexpr Duration kWriteRetryDelayLimit{800};
 // A large request is not resent before a slow link and disk could have processed it.
 constexpr std::size_t kSlowPathBytesPerMs = 20'000;
 
 std::size_t get_majority_count(std::size_t store_count) { return store_count / 2 + 1; }
 
 // A long timeout indicates large blobs, whose transfers should not be repeated at a high rate.
-Duration increase_retry_delay(Duration delay, Duration timeout) {
-  return std::min(2 * delay, std::max({delay, 2 * kResendDelay, timeout / 8}));
+Duration increase_retry_delay(Duration delay, Duration delay_limit, Duration timeout) {
+  return std::min(2 * delay, std::max({delay, delay_limit, timeout / 8}));
 }
 
 class PutBlobsOperation final : public StoreOperation {
@@ -52,14 +54,31 @@ class PutBlobsOperation final : public StoreOperation {
   void send_requests() override {
     for (auto& [store, batch] : unacknowledged_) {
       send_batch(store, batch);
+      schedule_resend(store, retry_delay_, retry_delay_);
     }
-    set_timer(retry_delay_, [this] { send_requests(); });
-    retry_delay_ = increase_retry_delay(retry_delay_, timeout_);
+  }
+
+  // Resending a write that only waits in a queue would multiply the load of an overloaded store.
+  void schedule_resend(const std::string& store, Duration timer_delay, Duration backoff_delay) {
+    set_timer(timer_delay, [this, store, backoff_delay] {
+      const auto batch = unacknowledged_.find(store);
+      if (batch == unacknowledged_.end()) {
+        return;
+      }
+      if (channel_.is_write_queued(store, batch->second.request_id.value(), kResendDelay)) {
+        schedule_resend(store, kResendDelay, backoff_delay);
+        return;
+      }
+      send_batch(store, batch->second);
+      const Duration next_delay = increase_retry_delay(backoff_delay, kWriteRetryDelayLimit, timeout_);
+      schedule_resend(store, next_delay, next_delay);
+    });
   }
 
   void send_batch(const std::string& store, Batch& batch) {
     if (!batch.request_id) {
       batch.request_id = register_request([this, store](const StoreMessage& reply) { handle_reply(store, reply); });
+      channel_.record_write(store, *batch.request_id);
     }
     Envelope request;
     request.mutable_store()->set_request_id(*batch.request_id);
@@ -145,7 +164,7 @@ class GetBlobsOperation final : public StoreOperation {
     std::iota(indices.begin(), indices.end(), 0);
     request_missing_blobs(indices);
     set_timer(retry_delay_, [this] { hedge_reads(); });
-    retry_delay_ = increase_retry_delay(retry_delay_, timeout_);
+    retry_delay_ = increase_retry_delay(retry_delay_, kReadRetryDelayLimit, timeout_);
   }
 
   void hedge_reads() {

@@ -3,9 +3,11 @@
 // Matches the stores' replies to the operations that sent the requests.
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,6 +19,10 @@ namespace gridse::protocol {
 class StoreChannel;
 
 using StoreReplyHandler = std::function<void(const StoreMessage& reply)>;
+
+inline bool is_write_acknowledgement(const StoreMessage& message) {
+  return message.has_put_reply() && message.put_reply().error().empty();
+}
 
 // A series of requests with one result. None of its reply handlers and timers runs after it has finished.
 class StoreOperation : public std::enable_shared_from_this<StoreOperation> {
@@ -55,12 +61,32 @@ class StoreChannel {
   void mark_slow(const std::string& store);
   [[nodiscard]] bool is_slow(const std::string& store) const;
 
+  void record_write(const std::string& store, std::uint64_t request_id);
+  // Whether `store` is still acknowledging earlier writes. It has stopped once it has been silent for `minimum_timeout`
+  // and for the latency of its last write.
+  [[nodiscard]] bool is_write_queued(const std::string& store, std::uint64_t request_id,
+                                     Duration minimum_timeout) const;
+
  private:
   friend class StoreOperation;
+
+  struct SentWrite {
+    std::uint64_t request_id = 0;
+    Duration send_time{};
+  };
+
+  struct WriteHistory {
+    std::deque<SentWrite> unacknowledged_writes;
+    std::optional<Duration> acknowledgement_time;
+    Duration latency{};
+  };
+
+  void record_acknowledgement(WriteHistory& history, std::uint64_t request_id);
 
   Environment& environment_;
   std::map<std::uint64_t, StoreReplyHandler> reply_handlers_;
   std::map<std::string, Duration> slow_until_;
+  std::map<std::string, WriteHistory> write_histories_;
 };
 
 }  // namespace gridse::protocol

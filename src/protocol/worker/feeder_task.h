@@ -14,16 +14,24 @@ using EstimatorCache = BlobCache<estimation::FeederEstimator>;
 
 class FeederTask;
 
+// In descending order of urgency. Twins compute different feeders first, and then those of a failed or slow primary.
+enum class TaskPriority : std::uint8_t { kPrimary, kBackup, kPrimaryHasFactor, kPrimaryHasShard };
+
 // The upward passes of one snapshot on one worker.
 struct PassQueue {
   // Runs the worker's scheduler.
   Trigger& trigger;
-  // Backups come last, so twins compute different feeders first. The random number lets an overloaded worker serve
-  // other feeders in each snapshot.
-  std::multimap<std::pair<bool, std::uint64_t>, FeederTask*> waiting_tasks;
+  // The random number lets an overloaded worker serve other feeders in each snapshot.
+  std::multimap<std::pair<TaskPriority, std::uint64_t>, FeederTask*> waiting_tasks;
+  // By feeder ID, from the coordinators' progress notices.
+  std::map<Id, TaskPriority> lowered_priorities;
   std::size_t running_count = 0;
   // Shards that are being computed or written. The commit waits for them, so no pass starts meanwhile.
   std::size_t pending_shard_count = 0;
+
+  void lower_priorities(const google::protobuf::RepeatedField<Id>& feeder_ids, TaskPriority priority);
+  // `waiting_tasks` must not be empty.
+  FeederTask& take_most_urgent_task();
 };
 
 class FeederTask {
@@ -39,7 +47,7 @@ class FeederTask {
   // Of different frames of one stream, the one with the smallest digest stands, so that all workers converge on it.
   void add_slice(const Slice& slice, bool is_backup);
   [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
-  [[nodiscard]] bool is_backup() const { return is_backup_; }
+  [[nodiscard]] TaskPriority get_priority() const;
   // Stops waiting for slices and starts the zone timeout. Repeats the newest factor, if there is one.
   void request_factor();
   void add_correction(const Digest& solve_digest, const CorrectionBatch::Entry& correction);

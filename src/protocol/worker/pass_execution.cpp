@@ -10,8 +10,9 @@
 namespace gridse::protocol {
 namespace {
 
-FactorReport describe_inputs(const FeederInputs& inputs) {
+FactorReport describe_inputs(Id feeder_id, const FeederInputs& inputs) {
   FactorReport report;
+  report.set_feeder_id(feeder_id);
   report.set_snapshot_id(inputs.snapshot_id());
   report.set_plan_digest(inputs.plan_digest());
   for (const Slice& slice : inputs.slices()) {
@@ -55,7 +56,7 @@ PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estim
       on_factor_(std::move(on_factor)),
       scope_(context.environment),
       zone_scope_(context.environment),
-      factor_report_(describe_inputs(inputs)) {
+      factor_report_(describe_inputs(estimator_->get_plan().id, inputs)) {
   scope_.run_task(
       [inputs = std::move(inputs), sensor_count = estimator_->get_sensor_count(),
        snapshot_id = factor_report_.snapshot_id(),

@@ -6,10 +6,6 @@
 namespace gridse::protocol {
 namespace {
 
-// Keeps the compute queue short, so that feeders finish one after another and a correction waits behind few tasks. An
-// overloaded worker then completes some feeders instead of starting all (journal/overload.md).
-constexpr std::size_t kRunningPassLimit = 8;
-
 EstimatorCache::Pointer compile_plan(const std::string& bytes) {
   return std::make_shared<const estimation::FeederEstimator>(
       std::make_shared<const grid::FeederPlan>(grid::decode_feeder_plan(bytes)));
@@ -38,6 +34,9 @@ class Worker final : public Role {
       case Envelope::kCorrectionBatch:
         handle_corrections(message.correction_batch());
         break;
+      case Envelope::kProgressNotice:
+        handle_progress_notice(message.progress_notice());
+        break;
       case Envelope::kHeartbeatReply:
         handle_heartbeat_reply(message.heartbeat_reply());
         break;
@@ -46,6 +45,7 @@ class Worker final : public Role {
         load_assigned_plans();
         break;
       default:
+        has_write_progress_ |= is_write_acknowledgement(message.store());
         context_.blobs.handle_message(sender, message);
     }
   }
@@ -116,13 +116,23 @@ class Worker final : public Role {
       return;
     }
     snapshot->second.has_corrections = true;
-    for (const bool is_backup : {false, true}) {
-      for (const CorrectionBatch::Entry& entry : batch.entries()) {
-        const auto task = snapshot->second.tasks.find(entry.plan_digest());
-        if (task != snapshot->second.tasks.end() && task->second.is_backup() == is_backup) {
-          task->second.add_correction(batch.solve_digest(), entry);
-        }
+    std::multimap<TaskPriority, std::pair<FeederTask*, const CorrectionBatch::Entry*>> corrections;
+    for (const CorrectionBatch::Entry& entry : batch.entries()) {
+      if (const auto task = snapshot->second.tasks.find(entry.plan_digest()); task != snapshot->second.tasks.end()) {
+        corrections.emplace(task->second.get_priority(), std::pair(&task->second, &entry));
       }
+    }
+    for (const auto& [priority, correction] : corrections) {
+      const auto& [task, entry] = correction;
+      task->add_correction(batch.solve_digest(), *entry);
+    }
+  }
+
+  void handle_progress_notice(const ProgressNotice& notice) {
+    if (admit_snapshot(notice.snapshot_id())) {
+      PassQueue& queue = snapshots_.at(notice.snapshot_id()).queue;
+      queue.lower_priorities(notice.feeder_ids_with_factor(), TaskPriority::kPrimaryHasFactor);
+      queue.lower_priorities(notice.feeder_ids_with_shard(), TaskPriority::kPrimaryHasShard);
     }
   }
 
@@ -145,6 +155,7 @@ class Worker final : public Role {
     Envelope message;
     message.mutable_heartbeat()->set_assignment_digest(assignment_.digest());
     message.mutable_heartbeat()->set_has_loaded_plans(has_loaded_plans_);
+    message.mutable_heartbeat()->set_has_write_progress(std::exchange(has_write_progress_, false));
     broadcast_message(context_.environment, context_.coordinators, message);
   }
 
@@ -158,8 +169,8 @@ class Worker final : public Role {
       for (auto& [snapshot_id, snapshot] : snapshots_) {
         auto& tasks = snapshot.queue.waiting_tasks;
         const bool is_eligible = snapshot.has_corrections == has_corrections && snapshot.queue.pending_shard_count == 0;
-        for (; is_eligible && !tasks.empty() && running_count < kRunningPassLimit; ++running_count) {
-          tasks.extract(tasks.begin()).mapped()->start_pass();
+        for (; is_eligible && !tasks.empty() && running_count < context_.options.running_pass_limit; ++running_count) {
+          snapshot.queue.take_most_urgent_task().start_pass();
         }
       }
     }
@@ -179,6 +190,7 @@ class Worker final : public Role {
   EstimatorCache estimators_;
   Assignment assignment_;
   bool has_loaded_plans_ = false;
+  bool has_write_progress_ = false;
   SnapshotId expired_snapshot_id_ = 0;
   std::map<SnapshotId, SnapshotState> snapshots_;
 };

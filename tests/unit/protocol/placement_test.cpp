@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 namespace gridse::protocol {
@@ -52,6 +53,19 @@ TEST(PlacementTest, BalancesCostWithTwinsOnDifferentMachines) {
   EXPECT_LE(compute_peak_load(layout, placement), 1.02 * kTwinCount * kTotalCost / 10);
   for (const FeederLayout& feeder : layout.feeders()) {
     EXPECT_EQ(count_machines(find_placed_workers(placement, feeder.feeder_id())), 2);
+  }
+}
+
+TEST(PlacementTest, SpreadsTheBackupsOfEachPrimary) {
+  const Layout layout = make_layout();
+  const Placement placement = compute_placement(layout, make_nodes(6), {});
+  std::map<std::vector<std::string>, double> pair_costs;
+  for (const FeederLayout& feeder : layout.feeders()) {
+    pair_costs[find_placed_workers(placement, feeder.feeder_id())] += static_cast<double>(feeder.cost());
+  }
+  ASSERT_EQ(pair_costs.size(), 24);
+  for (const auto& [workers, cost] : pair_costs) {
+    EXPECT_LE(cost, 1.3 * kTotalCost / 24);
   }
 }
 

@@ -1,0 +1,40 @@
+#include "protocol/coordinator/progress_relay.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr Duration kNoticeLinger{5};
+
+}  // namespace
+
+void ProgressRelay::relay_reports(const std::string& sender, const Envelope& message) {
+  for (const FactorReport& report : message.factor_batch().reports()) {
+    if (ProgressNotice* notice = find_or_add_notice(sender, report.snapshot_id(), report.feeder_id())) {
+      notice->add_feeder_ids_with_factor(report.feeder_id());
+    }
+  }
+  for (const ShardReport& report : message.shard_batch().reports()) {
+    if (ProgressNotice* notice = find_or_add_notice(sender, report.snapshot_id(), report.feeder_id())) {
+      notice->add_feeder_ids_with_shard(report.feeder_id());
+    }
+  }
+}
+
+ProgressNotice* ProgressRelay::find_or_add_notice(const std::string& sender, SnapshotId snapshot_id, Id feeder_id) {
+  const std::vector<std::string> workers = context_.view.get_workers(feeder_id);
+  if (workers.size() < kTwinCount || workers.front() != sender) {
+    return nullptr;
+  }
+  trigger_.schedule_run(kNoticeLinger);
+  ProgressNotice* notice = unsent_notices_[{workers.back(), snapshot_id}].mutable_progress_notice();
+  notice->set_snapshot_id(snapshot_id);
+  return notice;
+}
+
+void ProgressRelay::send_notices() {
+  for (const auto& [key, message] : std::exchange(unsent_notices_, {})) {
+    context_.environment.send_message(key.first, message);
+  }
+}
+
+}  // namespace gridse::protocol

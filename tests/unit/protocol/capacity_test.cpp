@@ -1,0 +1,110 @@
+// The generated network on nodes of limited capacity. All durations are virtual and deterministic.
+
+#include <cmath>
+
+#include "grid/network_json.h"
+#include "synthetic/replay/frame_encoder.h"
+#include "synthetic/replay/snapshot_source.h"
+#include "unit/protocol/cluster_fixture.h"
+
+namespace gridse::protocol {
+namespace {
+
+bool is_complete(const SnapshotOutcome& outcome) {
+  return is_published(outcome.record) && outcome.get_stale_zones().empty() &&
+         outcome.manifest.missing_streams().empty();
+}
+
+class CapacityTest : public ClusterTest {
+ public:
+  CapacityTest() {
+    const auto source = synthetic::make_generated_source({.scale = 0.25});
+    frames_ =
+        synthetic::encode_frames(grid::SensorCatalog(source->get_network()),
+                                 source->produce_snapshot(0, {}).scenario.sensors, synthetic::WireFormat::kBinary);
+    coordinator_options.network_json = grid::format_network(source->get_network());
+    cluster = describe_test_cluster(kDefaultPeriod, kWorkerCount);
+    simulation.get_fault_model().get_compute_duration = [this](const std::string& name) {
+      return reserve_node(name, name.starts_with("worker")    ? worker_task_ms
+                                : name.starts_with("gateway") ? gateway_task_ms
+                                                              : 1);
+    };
+    simulation.get_fault_model().get_message_delays = [this](const auto&, const auto& receiver,
+                                                             const Envelope& message) {
+      const auto byte_count = static_cast<double>(message.store().put_request().ByteSizeLong());
+      return std::vector{byte_count > 0 ? reserve_node(receiver, store_ms_per_megabyte * byte_count / 1e6)
+                                        : Duration(1)};
+    };
+  }
+
+  SnapshotOutcome run_generated_snapshot() {
+    const SnapshotId snapshot_id = begin_snapshot();
+    for (const auto& [name, gateway] : gateways) {
+      busy_end_times_ms_.erase(name);  // A gateway discards the queued frames of an expired snapshot without decoding.
+      for (const synthetic::EncodedFrame& frame : frames_) {
+        gateway->submit_frame(snapshot_id, frame.stream, *frame.body, [](const auto&) {});
+      }
+    }
+    return wait_for_outcome(snapshot_id);
+  }
+
+  // Sets `cost` to `overloaded_cost` for 40 snapshots, and then restores it.
+  void expect_partial_estimates_and_recovery(double& cost, double overloaded_cost) {
+    start_cluster();
+    ASSERT_TRUE(is_complete(run_generated_snapshot()));
+    const double normal_cost = std::exchange(cost, overloaded_cost);
+    int published_count = 0;
+    for (int index = 0; index < 40; ++index) {
+      const SnapshotOutcome outcome = run_generated_snapshot();
+      EXPECT_FALSE(is_complete(outcome));
+      published_count += index >= 30 && is_published(outcome.record) ? 1 : 0;
+    }
+    EXPECT_GE(published_count, 3);
+    cost = normal_cost;
+    busy_end_times_ms_.clear();
+    run_generated_snapshot();
+    EXPECT_TRUE(is_complete(run_generated_snapshot()));
+  }
+
+  double worker_task_ms = 2.8;
+  double gateway_task_ms = 0.1;
+  double store_ms_per_megabyte = 1;
+
+ private:
+  static constexpr int kWorkerCount = 5;
+
+  // A node serves its work in FIFO order. Returns the time until the new work ends.
+  Duration reserve_node(const std::string& name, double duration_ms) {
+    const auto time_ms = static_cast<double>(simulation.get_time_ms() - Simulation::kStartTimeMs);
+    double& end_time_ms = busy_end_times_ms_[name];
+    end_time_ms = std::max(end_time_ms, time_ms) + duration_ms;
+    return Duration(std::lround(std::ceil(end_time_ms - time_ms)));
+  }
+
+  std::vector<synthetic::EncodedFrame> frames_;
+  std::map<std::string, double> busy_end_times_ms_;
+};
+
+TEST_F(CapacityTest, SurvivorsRunTheFeedersOfAFailedWorkerBeforeOtherBackups) {
+  worker_options.running_pass_limit = 1;
+  start_cluster();
+  run_generated_snapshot();
+  const Duration normal_wait = run_generated_snapshot().wait;
+  begin_snapshot();
+  simulation.run_for(cluster.period - Duration(1));
+  simulation.get_node("worker-0").kill();
+  const SnapshotOutcome outcome = run_generated_snapshot();
+  EXPECT_TRUE(is_complete(outcome));
+  // Each survivor has 1.25 times its usual work. Running all of its backups would double it.
+  EXPECT_LT(outcome.wait.count(), normal_wait.count() * 7 / 5);
+}
+
+// In both tests a complete snapshot would take about 7 s, which is five times the commit cutoff.
+TEST_F(CapacityTest, OverloadedStoresShedFeeders) {
+  expect_partial_estimates_and_recovery(store_ms_per_megabyte, 4400);
+}
+
+TEST_F(CapacityTest, OverloadedGatewaysShedFeeders) { expect_partial_estimates_and_recovery(gateway_task_ms, 64); }
+
+}  // namespace
+}  // namespace gridse::protocol
