@@ -70,6 +70,19 @@ versions ran at the same time, five pauses each. The run on separate machines ha
 | Unlimited hedging | 1,089 to 1,583 | 8.0, 31.0, 5.1, 5.2, 6.3 |
 | One attempt per unresponsive member | 223 to 269 | 1.0, 1.0, 2.1, 1.0, 1.1 |
 
+## One corrupt disk became two
+
+On three machines, a running member's files were corrupted, and another member restarted 12 s later. The second
+discarded its intact database and received corrupt values three times, presumably from the first as leader. The outage
+lasted 74 s, with one good copy left. Voters checked their values only at the start and every ten minutes.
+
+Now each voter checks its values when it sees a waiting member's nonce, and the member discards nothing until both have
+returned that nonce. A corrupt voter stops, and the two intact logs recover without it. In the test, all three vote
+again after 0.7 to 0.9 s.
+
+The first version missed the corruption in one of the test's three rounds. A read that fails, as during an election,
+counted as a clean result. Such a check is now repeated.
+
 ## Left open
 
 The marker that calls a learner's log redundant is removed just before promotion. If the quorum is lost then, and that log

@@ -47,6 +47,12 @@ table. Nodes and the replayer now enlarge it before they start a thread, and the
 three runs. A first experiment that timed a burst of 218 connections as a whole was inconclusive: 78 to 95 ms before, and
 53 to 95 after.
 
+**TLS handshakes.** On separate machines the first snapshot of every replay took 1.0 to 1.6 s, even on a warm cluster.
+The replayer opened 64 connections per gateway when the first frames were due, and now opens them before. In four
+alternating replays of each version against one TLS cluster, at a load average of about 130, the first snapshot was a hit in 0
+of 4 before and 4 of 4 after (770 to 1,319 ms, against 736 to 1,242 for the next two). Real sources pay the same cost
+whenever they all connect at once.
+
 **Not resolved.** Before the second fix, the first commit was later than the second in 10 of 12 starts, by a median of
 about 100 ms, with a spread between snapshots of the same size. Workers and coordinators touch their memory for the first
 time then, and `/readyz` waits for only one worker per feeder. Neither has been isolated.

@@ -53,11 +53,42 @@ The limit has no measurable cost on a many-core host either. Median waits of fou
 load average of 125 to 170: 610, 696, 552 and 675 ms with 8 passes; 717, 691, 531 and 629 ms with 32; 759, 664, 501 and 622 ms
 without a limit. That noise could hide a cost of tens of milliseconds, so repeat it on an idle host before tuning latency.
 
+## When gateways or stores are the bottleneck
+
+Ordering the workers' tasks does not help then: every feeder is late together. Three ways to shed load were considered.
+
+| Option | Verdict |
+|---|---|
+| Serve every fifth snapshot | Not built. Snapshots do not overlap at a period of 2 s, so the one that is served is no faster |
+| Let one snapshot run past its cutoff and drop the next ones | Not built. Zones that miss the deadline must be flagged or skipped |
+| **Admit a fraction of the feeders** | Chosen. It is in the commit record, so both coordinators solve the same set, and an isolated one cannot shed |
+
+Real processes of the preset ran for 2 ms between stops, at a load average of 115 to 175. The host's noise hides the exact
+factor of overload, and the runs before and after were not simultaneous.
+
+| Stopped | Published before | Published with shedding | Stale zones of about 697 |
+|---|---|---|---|
+| Gateways, 12 ms | 1 of 4 | 12 of 15 | 0 to 468, and many buses withheld for missing frames |
+| Stores, 30 or 80 ms before and 50 ms after | 0 of 8 | 10 of 15 | 287 to 518 |
+| All but etcd, 12 ms | 0 of 4 | 10 of 15 | 516 to 625 |
+
+In all three, the first snapshot after the overload was partial and the second was a hit. Resident memory, etcd aside, was
+933 to 968 MB before, 834 to 932 MB at the end of the overload, and 976 to 1,013 MB afterwards. Many of the partial
+estimates reached the reader after 1.5 s.
+
+**Resent writes.** A worker resent each unacknowledged write every 200 ms. In a simulation with a FIFO link of 4 MB/s
+to each store, that turned 5.4 MB per snapshot into 42 MB. A write is now not resent while the store acknowledges
+earlier ones, which gave 6.7 MB. The timeout also follows the latency of the last write, and the backoff reaches 800 ms.
+
+**Wrong guesses.** The fraction first fell only after skips with late progress. A gateway's backlog hides all progress of
+the following snapshots, so it never fell. A deferred resend first waited for the next backoff step, and 3 of 5,000 simulator
+seeds then left a topology change unacknowledged; with a check every 100 ms, none did.
+
 ## Left
 
-Nothing sheds whole snapshots at the gateway. If gateways or stores are the bottleneck, every snapshot can be too late, and
-all are skipped until the overload ends; that happened with the whole first cluster on less than one core. Option 2 also
-published nothing when four workers shared one core with 32 busy loops, the case that started this entry; option 3 was
-not run there. With
-overlapping snapshots (a period of 250 ms), overloaded workers publish very uneven fractions, from 2 to 106 zones at a
-slowdown of 10. Completing every fifth snapshot might serve operators better, but all gateways would have to agree on which.
+- The fraction falls too slowly for a queue that drops nothing. With simulated store links at five times their capacity,
+  the first publication came after about 20 skips. Stores also write the blobs of expired snapshots.
+- A feeder needs several streams, so shedding relieves a gateway less than in proportion. Admitting feeders that share
+  streams would do better.
+- With overlapping snapshots (a period of 250 ms), overloaded workers published very uneven fractions, from 2 to 106
+  zones at a slowdown of 10. Shedding was measured only at 2 s.
