@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import signal
+import struct
 import subprocess
 import time
 from pathlib import Path
@@ -17,31 +18,26 @@ from gridse_check.promises.workload.runner import WorkloadOptions, run_workload
 HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 PERIOD_MS = 500
 CHECKER_PROCESS_COUNT = 2
+CLOCK_OFFSET_SOURCE = Path(__file__).with_name("clock_offset.c")
 
 
 class Machine(Supervisor):
-    """A `gridse start` process. With `has_fake_clock`, its nodes read the time through libfaketime; etcd does not."""
+    """A `gridse start` process. With `has_fake_clock`, its nodes' wall clock has an offset; that of etcd does not."""
 
     def __init__(self, binary, directory, has_fake_clock):
         self.data_directory = directory / "data"
         self._clock_file = directory / "clock-offset"
-        self.set_clock_offset(0)
+        self._clock_file.touch()
         variables = []
         if has_fake_clock:
-            (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
-            # libfaketime calls malloc in clock_gettime, which jemalloc calls in malloc. Preloading the standard
-            # libraries replaces jemalloc's malloc and operator new, which ends the recursion.
-            variables = [
-                f"LD_PRELOAD={library}:libstdc++.so.6:libc.so.6",
-                f"FAKETIME_TIMESTAMP_FILE={self._clock_file}",
-            ]
-            variables += ["FAKETIME_NO_CACHE=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_DISABLE_SHM=1"]
+            library = directory / "clock_offset.so"
+            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, CLOCK_OFFSET_SOURCE], check=True)
+            variables = [f"LD_PRELOAD={library}", f"CLOCK_OFFSET_FILE={self._clock_file}"]
         super().__init__("env", directory, [*variables, binary, "start", directory])
 
     def set_clock_offset(self, offset_s):
-        temporary_file = self._clock_file.with_suffix(".new")
-        temporary_file.write_text(f"{offset_s:+}\n")
-        temporary_file.replace(self._clock_file)
+        with self._clock_file.open("r+b") as file:
+            file.write(struct.pack("q", offset_s))
 
     def get_node_names(self, role=None):
         return [name for name in self.get_pids() if role in (None, name.partition("-")[0])]
