@@ -66,3 +66,8 @@ class Estimate:
         """Returns whether each node's status is none of those that `reference` gives it."""
         accepted_statuses = np.array([reference.statuses, *reference.borderline_statuses, reference.no_load_statuses])
         return np.asarray(np.all(accepted_statuses != self.statuses, axis=0))
+
+    def find_undetermined_values(self, reference: ReferenceEstimate) -> BoolArray:
+        """Returns whether each node has a published value that a null vector of the Jacobian changes."""
+        statuses = reference.null_space_statuses
+        return self.has_magnitude & (statuses != BusStatus.ESTIMATED) & (statuses != self.statuses)

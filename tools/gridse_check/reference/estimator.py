@@ -7,11 +7,13 @@ import numpy as np
 from gridse_check.reference.arrays import ComplexArray, FloatArray, StringArray
 from gridse_check.reference.dataset import Dataset
 from gridse_check.reference.network import Network
-from gridse_check.reference.observability import classify_buses, compute_dense_sigmas
+from gridse_check.reference.null_space import find_undetermined_unknowns
+from gridse_check.reference.observability import SIGMA_LIMIT_PU, classify_buses
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.solver import AugmentedSystem, ConvergenceError, solve_regularized_wls, solve_wls
 
 MAX_DENSE_BUS_COUNT = 600
+MAX_NULL_SPACE_BUS_COUNT = 2500
 SIGMA_SAMPLE_COUNT = 32
 BORDERLINE_FACTOR = 2
 
@@ -21,25 +23,35 @@ class ReferenceEstimate:
     """One entry per node, in the dataset's order.
 
     Attributes:
+        bus_voltages: The solution by bus instead of by node, as Problem takes it.
         sigmas: Standard deviations of the magnitudes.
         borderline_statuses: The statuses with the sigma limit divided, and multiplied, by BORDERLINE_FACTOR.
         no_load_statuses: The statuses without the unknowns that only losses or shunt currents determine.
+        null_space_statuses: The statuses without the sigma limit.
         is_optimum: False if the voltages come from solve_regularized_wls.
     """
 
     voltages: ComplexArray
+    bus_voltages: ComplexArray
     sigmas: FloatArray
     angle_sigmas: FloatArray
     statuses: StringArray
     borderline_statuses: tuple[StringArray, StringArray]
     no_load_statuses: StringArray
+    null_space_statuses: StringArray
     is_optimum: bool
 
 
 def _compute_sigmas(problem: Problem, voltages: ComplexArray) -> FloatArray:
+    system = AugmentedSystem(problem, voltages)
     if len(voltages) <= MAX_DENSE_BUS_COUNT:
-        return compute_dense_sigmas(problem, voltages)
-    return AugmentedSystem(problem, voltages).sample_sigmas(SIGMA_SAMPLE_COUNT)
+        sigmas = system.compute_sigmas(np.arange(2 * len(voltages)))
+    else:
+        sigmas = system.sample_sigmas(SIGMA_SAMPLE_COUNT)
+        # Only COVARIANCE_DAMPING limits the sigma along a null vector, so small sigmas imply full rank.
+        if len(voltages) > MAX_NULL_SPACE_BUS_COUNT or sigmas.max() <= SIGMA_LIMIT_PU:
+            return sigmas
+    return np.where(find_undetermined_unknowns(problem), np.inf, sigmas)
 
 
 def compute_reference_estimate(
@@ -65,10 +77,12 @@ def compute_reference_estimate(
 
     return ReferenceEstimate(
         voltages=np.where(problem.network.is_energized, voltages, 0)[buses],
+        bus_voltages=voltages,
         sigmas=sigmas[buses],
         angle_sigmas=sigmas[len(voltages) + buses] / abs(voltages[buses]),
         statuses=classify_nodes(sigmas),
         borderline_statuses=(classify_nodes(sigmas * BORDERLINE_FACTOR), classify_nodes(sigmas / BORDERLINE_FACTOR)),
         no_load_statuses=classify_nodes(np.maximum(sigmas, no_load_sigmas)),
+        null_space_statuses=classify_nodes(np.where(np.isinf(sigmas), np.inf, 0)),
         is_optimum=is_optimum,
     )

@@ -53,8 +53,8 @@ class Network:
     """
 
     def __init__(self, dataset: Dataset, frequency_hz: float = 50, *, is_idealized: bool = False) -> None:
-        """`is_idealized` omits shunt currents and off-nominal ratios, so that no current flows at 1 pu."""
-        self._is_idealized = is_idealized
+        """`is_idealized` omits shunt currents, ratios and phase shifts, so that no current flows at 1 pu."""
+        self.is_idealized = is_idealized
         self.rated_voltages: dict[int, float] = {node["id"]: node["u_rated"] for node in dataset["node"]}
         merged_links = _find_merged_links(dataset)
         node_sets = DisjointSet(node["id"] for node in iterate_elements(dataset, "node", "three_winding_transformer"))
@@ -81,9 +81,8 @@ class Network:
         self.is_energized = np.isin(np.arange(self.bus_count), list(self.source_buses))
 
     def _add_branch(self, branch: Branch) -> None:
-        if self._is_idealized:
-            series, _, ratio = branch.model
-            branch = branch._replace(model=PiModel(series, ratio=ratio / abs(ratio)))
+        if self.is_idealized:
+            branch = branch._replace(model=PiModel(branch.model.series))
         buses = [self.bus_by_node[node] for node in branch.nodes]
         rows = [
             [(bus, admittance) for bus, admittance in zip(buses, admittances, strict=True) if admittance]
@@ -108,7 +107,7 @@ class Network:
             if shunt["status"]:
                 bus, rated_voltage = self.bus_by_node[shunt["node"]], self.rated_voltages[shunt["node"]]
                 row = [(bus, rated_voltage**2 / BASE_POWER * complex(shunt["g1"], shunt["b1"]))]
-                self.injections[bus] += [] if self._is_idealized else row
+                self.injections[bus] += [] if self.is_idealized else row
                 self.terminals[shunt["id"], SHUNT_TERMINAL] = Terminal(bus, rated_voltage, row)
 
     def _energize_island(self, source_bus: int) -> None:

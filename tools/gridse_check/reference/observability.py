@@ -1,17 +1,13 @@
-"""Bus statuses from the null space of the Jacobian and the standard deviations."""
+"""Bus statuses from the standard deviations, which are infinite for undetermined unknowns."""
 
 from enum import StrEnum
 
 import numpy as np
-from scipy import linalg
 
-from gridse_check.reference.arrays import ComplexArray, FloatArray, StringArray
+from gridse_check.reference.arrays import FloatArray, StringArray
 from gridse_check.reference.problem import Problem
-from gridse_check.reference.solver import AugmentedSystem, normalize_rows
 
 SIGMA_LIMIT_PU = 0.2
-RANK_TOLERANCE = 1e-12
-NULL_SPACE_TOLERANCE = 1e-6
 
 
 class BusStatus(StrEnum):
@@ -19,17 +15,6 @@ class BusStatus(StrEnum):
     MAGNITUDE_ONLY = "magnitude_only"
     UNOBSERVABLE = "unobservable"
     DEENERGIZED = "deenergized"
-
-
-def compute_dense_sigmas(problem: Problem, voltages: ComplexArray) -> FloatArray:
-    """Returns the standard deviation of each unknown, infinite if a null vector of the Jacobian changes it.
-
-    The singular value decomposition is dense, which limits this function to some thousand buses.
-    """
-    jacobian, _ = normalize_rows(problem.compute_jacobian(voltages))
-    null_space = linalg.null_space(jacobian.toarray(), rcond=RANK_TOLERANCE, lapack_driver="gesvd")
-    sigmas = AugmentedSystem(problem, voltages).compute_sigmas(np.arange(2 * len(voltages)))
-    return np.where(np.linalg.norm(null_space, axis=1) > NULL_SPACE_TOLERANCE, np.inf, sigmas)
 
 
 def classify_buses(problem: Problem, sigmas: FloatArray) -> StringArray:

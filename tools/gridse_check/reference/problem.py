@@ -6,6 +6,8 @@ phasor loses its global current readings, and gets an exact angle at one bus: th
 Bus k has the unknowns (r, t), at columns k and bus_count + k, in dU = (r + jt) U / |U|: r is the change in magnitude.
 """
 
+import copy
+
 import numpy as np
 from scipy import sparse
 from scipy.sparse.csgraph import connected_components
@@ -57,8 +59,10 @@ class Problem:
         self._fixed_angle_buses = [*reference_sources, *first_buses[~self.has_angle_reference[first_buses]]]
         for bus in self._fixed_angle_buses:
             rows.append(Row(Quantity.ANGLE, bus, [], float(np.angle(self.flat_start[bus])), variance=0))
-        rows = [row for row in rows if has_voltage[row.bus]]
+        self._set_rows([row for row in rows if has_voltage[row.bus]])
 
+    def _set_rows(self, rows: list[Row]) -> None:
+        self.rows = rows
         self.variances: FloatArray = np.array([row.variance for row in rows], dtype=np.float64)
         self._values = np.array([row.value for row in rows], dtype=np.float64)
         self._quantities = np.array([row.quantity for row in rows], dtype=np.int64)
@@ -68,6 +72,11 @@ class Problem:
 
     def _select_subnetworks(self, buses: list[int]) -> BoolArray:
         return np.isin(self._subnetworks, self._subnetworks[buses])
+
+    def copy_with_rows(self, additional_rows: list[Row]) -> "Problem":
+        problem = copy.copy(self)
+        problem._set_rows(self.rows + additional_rows)
+        return problem
 
     def align_voltages(self, voltages: ComplexArray) -> ComplexArray:
         """Returns `voltages` with each subnetwork rotated to its exact angle, and the flat start where they are 0."""
@@ -83,6 +92,11 @@ class Problem:
         computed = np.choose(self._quantities, [abs(voltage), np.angle(voltage), power, power / abs(voltage), current])
         residuals = self._values - (self._selectors * computed).real
         return np.where(self._quantities == Quantity.ANGLE, np.angle(np.exp(1j * residuals)), residuals)
+
+    def compute_cost(self, voltages: ComplexArray) -> float:
+        """Returns the weighted sum of squared residuals. `voltages` must satisfy the exact constraints."""
+        is_reading = self.variances > 0
+        return float(np.sum(self.compute_residuals(voltages)[is_reading] ** 2 / self.variances[is_reading]))
 
     def compute_jacobian(self, voltages: ComplexArray) -> sparse.csr_array[np.float64]:
         voltage, current = voltages[self._buses], np.asarray(self._admittances @ voltages)

@@ -29,7 +29,7 @@ class ConvergenceError(Exception):
     """Gauss-Newton iteration found no optimum."""
 
 
-def normalize_rows(jacobian: sparse.csr_array[np.float64]) -> tuple[sparse.csr_array[np.float64], FloatArray]:
+def _normalize_rows(jacobian: sparse.csr_array[np.float64]) -> tuple[sparse.csr_array[np.float64], FloatArray]:
     """Returns `jacobian` with rows of unit length, and the factor by which each row was multiplied."""
     norms = np.sqrt(jacobian.power(2).sum(axis=1))
     scales = 1 / np.where(norms > 0, norms, 1)
@@ -40,7 +40,7 @@ class AugmentedSystem:
     """The factorized system at one linearization point."""
 
     def __init__(self, problem: Problem, voltages: ComplexArray, damping: float = COVARIANCE_DAMPING) -> None:
-        jacobian, self._row_scales = normalize_rows(problem.compute_jacobian(voltages))
+        jacobian, self._row_scales = _normalize_rows(problem.compute_jacobian(voltages))
         self._row_count, self._column_count = jacobian.shape
         self._row_scales /= COLUMN_SCALE_PU
         column_damping = np.full(self._column_count, damping * COLUMN_SCALE_PU**2)
@@ -74,9 +74,13 @@ class AugmentedSystem:
         return np.sqrt(np.mean(errors**2, axis=1))
 
 
-def _apply_step(problem: Problem, voltages: ComplexArray, damping: float) -> ComplexArray:
+def compute_next_voltages(problem: Problem, voltages: ComplexArray, damping: float) -> ComplexArray:
     step = AugmentedSystem(problem, voltages, damping).compute_step(problem.compute_residuals(voltages))
-    voltages = voltages + step * voltages / abs(voltages)
+    return voltages + step * voltages / abs(voltages)
+
+
+def _apply_step(problem: Problem, voltages: ComplexArray, damping: float) -> ComplexArray:
+    voltages = compute_next_voltages(problem, voltages, damping)
     if abs(voltages - problem.flat_start).max() > MAX_DEVIATION_PU:
         raise ConvergenceError(f"a voltage is more than {MAX_DEVIATION_PU} pu from the flat start")
     return voltages

@@ -1,0 +1,106 @@
+"""Checks that the comparison with the reference accepts correct estimates and reports injected errors."""
+
+import numpy as np
+import pytest
+from scipy import linalg
+
+from gridse_check.comparison import CONVERGED, ONE_PASS, NetworkComparison
+from gridse_check.estimate import Estimate
+from gridse_check.random_network import generate_random_network
+from gridse_check.reference.cost import minimize_cost
+from gridse_check.reference.null_space import find_undetermined_unknowns
+from gridse_check.reference.problem import Problem
+from gridse_check.simulation import PowerFlow
+from small_networks import Feeder, MeteredFeeder
+
+
+def create_estimate(network, reference, voltages):
+    """Returns `voltages` as gridse would publish them, with the statuses and sigmas of `reference`."""
+    nodes = []
+    for node, status, voltage, sigma in zip(
+        network["node"], reference.statuses, voltages, reference.sigmas, strict=True
+    ):
+        nodes.append({"id": node["id"], "status": status, "energized": status != "deenergized"})
+        if status in ("estimated", "magnitude_only"):
+            nodes[-1].update(u_pu=abs(voltage), u_sigma_pu=sigma)
+        if status == "estimated":
+            nodes[-1].update(u_angle=np.angle(voltage))
+    return Estimate({"node": nodes}, {})
+
+
+def create_correct_estimate(network):
+    comparison = NetworkComparison(network)
+    estimate = create_estimate(network, comparison.reference, comparison.reference.voltages)
+    assert comparison.find_disagreements(Estimate(estimate.output, {}), CONVERGED) == {}
+    return comparison, estimate
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_exact_null_space_matches_the_svd_on_well_scaled_feeders(seed):
+    feeder, rng = Feeder(node_count=6), np.random.default_rng(seed)
+    for element in rng.choice([*feeder.lines, *feeder.loads.values()], size=3, replace=False):
+        feeder.add_power_sensor(int(element))
+    for node in rng.choice(feeder.nodes, size=2, replace=False):
+        feeder.add_voltage_sensor(int(node), has_angle=rng.random() < 0.5)
+    problem = Problem(feeder.simulate_network())
+
+    is_undetermined = find_undetermined_unknowns(problem)
+
+    null_space = linalg.null_space(problem.compute_jacobian(PowerFlow(feeder.dataset).voltages).toarray())
+    assert is_undetermined.tolist() == (np.linalg.norm(null_space, axis=1) > 1e-8).tolist()
+
+
+@pytest.mark.parametrize(("seed", "node_id"), [(236, 51), (347, 41), (379, 51), (802, 59)])
+def test_value_with_a_null_vector_entry_below_1e_6_is_reported(seed, node_id):
+    comparison, estimate = create_correct_estimate(generate_random_network(seed))
+
+    estimate.elements[node_id].update(status="magnitude_only", u_pu=1.0, u_sigma_pu=0.003)
+
+    assert comparison.find_disagreements(estimate, ONE_PASS).keys() == {"status", "undetermined value"}
+
+
+@pytest.mark.parametrize("status", ["magnitude_only", "unobservable", "deenergized"])
+def test_withheld_value_is_reported(status):
+    comparison, estimate = create_correct_estimate(MeteredFeeder().simulate_network())
+
+    estimate.output["node"][5]["status"] = status
+
+    assert comparison.find_disagreements(estimate, ONE_PASS).keys() == {"status"}
+
+
+@pytest.mark.parametrize(("mode", "error"), [(ONE_PASS, 5e-4), (CONVERGED, 2e-5)])
+@pytest.mark.parametrize(
+    ("attribute", "expected"), [("u_pu", "magnitude"), ("u_angle", "angle"), ("u_sigma_pu", "sigma")]
+)
+def test_wrong_value_is_reported(mode, error, attribute, expected):
+    comparison, estimate = create_correct_estimate(MeteredFeeder().simulate_network())
+
+    estimate.output["node"][5][attribute] += error
+
+    assert comparison.find_disagreements(estimate, mode).keys() == {expected}
+
+
+@pytest.mark.parametrize("error_in_sigmas", [0, 0.5, 2])
+def test_excess_cost_of_one_magnitude_is_its_squared_normalized_error(error_in_sigmas):
+    comparison, estimate = create_correct_estimate(MeteredFeeder().simulate_network())
+    node = estimate.output["node"][5]
+    del node["u_angle"]
+
+    node["u_pu"] += error_in_sigmas * node["u_sigma_pu"]
+
+    excess_cost = comparison.compute_excess_cost(Estimate({"node": [node]}, {}))
+    assert excess_cost == pytest.approx(error_in_sigmas**2, rel=0.01, abs=1e-6)
+
+
+@pytest.mark.parametrize(("error_in_sigmas", "expected"), [(0, set()), (0.01, {"magnitude"})])
+def test_optimum_that_gauss_newton_misses_is_accepted_only_without_an_error(error_in_sigmas, expected):
+    network = generate_random_network(394)
+    comparison, problem = NetworkComparison(network), Problem(network)
+    optimum = minimize_cost(problem, comparison.reference.bus_voltages)
+    estimate = create_estimate(network, comparison.reference, optimum.voltages[problem.network.node_buses])
+    assert estimate.compute_normalized_errors(abs(comparison.reference.voltages)).max() > 0.3
+    node = next(node for node in estimate.output["node"] if "u_pu" in node)
+
+    node["u_pu"] += error_in_sigmas * node["u_sigma_pu"]
+
+    assert comparison.find_disagreements(estimate, CONVERGED).keys() - {"angle"} == expected
