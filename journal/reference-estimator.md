@@ -5,8 +5,8 @@
 Zones agree on their borders by construction, so agreement says nothing about correctness. Stored results cover only three
 fully observable networks. Statuses, standard deviations and networks with missing sensors need an oracle that works on any
 input. `tools/gridse_check/reference` was written from power-grid-model's rules, without reading the estimator's
-implementation, and with another method at each step: one sparse LU of the augmented system instead of QR by zones, and an
-SVD for rank.
+implementation, and with another method at each step: one sparse LU of the augmented system instead of QR by zones, and a
+dense null space on the true admittances for rank.
 
 power-grid-model cannot be that oracle. It fails the whole scenario for one unobservable bus and gives no standard
 deviations. We tried it as a check of our Python power flow: on ten random networks, version 1.12.110 crashed with a
@@ -75,3 +75,70 @@ of magnitudes and of phasors separately, and status differences are counted besi
 - An RMS error of 11 pu on the preset with 10% of sensors missing, where the ratio with all sensors was 1.02.
 - Two good sensors rejected in place of one wrong feeder-head flow.
 - 2.5% of zones suspect on clean data.
+
+## Which side causes the differences
+
+On seeds 1 to 1,000, 14 networks had a different status, and 158 (one pass) and 79 (`--converge`) a different magnitude. The
+hypothesis was that the reference caused a good part: by its null-space tolerance, by linearizing at another of several equally
+good points, and by regularizing. It holds for 4 of the 14, none of the 158 and 8 of the 79. No tolerance was changed.
+
+### Statuses
+
+The SVD called a null-vector entry below 1e-6 zero. Its replacement eliminates the Jacobian modulo 2^31 - 1, where every
+floating-point admittance has an exact image. It linearizes at random voltages that satisfy the zero injections, so unlike gridse's
+analysis it includes losses, shunts and ratios.
+
+| Seeds | Finding | At fault |
+|---|---|---|
+| 236, 347, 379, 802 | Exactly undetermined, as gridse says | Reference |
+| 61, 80, 455, 830, 927 | Withheld at some zone sizes only. The sigma is 0.0008 to 0.04 pu at the others, and in the reference at its solution, the truth and no load | gridse |
+| 55 | Published at one zone size with 0.125 pu, where the reference has 1 to 4.4 pu | gridse |
+| 119 | Withheld as underdetermined, but determined on the true admittances, with 0.04 pu | gridse |
+| 258, 737, 896 | The reference's sigma is above the limit at its solution and below it at the truth | Undecided; still counted |
+
+On the preset with 10% of sensors missing, the reference had no null space at all. The exact one removes 6 of 61 differences. The
+other 55 concern the sigma limit, in snapshots where the reference regularizes, and 50 are angles that only gridse publishes.
+
+### Values
+
+We hold the published values, minimize the cost over all other unknowns by Levenberg-Marquardt, and subtract the reference's cost.
+An equally good point gives 0. The minimization is local, from the reference's solution and from the truth.
+
+| Networks with a different magnitude | One pass | `--converge` |
+|---|---|---|
+| Reference at an optimum, gridse's cost equal | 0 | 0 |
+| Reference at an optimum, gridse's cost higher (by up to 10.3 and 2.5) | 100 | 15 |
+| Reference regularized, gridse's cost higher | 56 | 11 |
+| Reference regularized, gridse's cost lower | 2 | 53 |
+
+Each network counts at its worst zone size. A cost below that of a regularized point does not show agreement with WLS. So the
+comparison descends from gridse's values, and accepts them only if it converges within the mode's tolerance of them. That
+clears 8 of the 53. `tests/system/test_reference_comparison.py` shows that an error of 0.01 sigma fails this check.
+
+### Other seeds and other noise
+
+Wrong guess: that no error over 7 sigma on the development seeds carries over to others.
+
+- Seeds 1,001 to 2,000 had errors of 28 sigma (1147) and 57 sigma (1142). The values were the reference's, with sigmas 21 and 93
+  times too small.
+- With 100 new noise samples, one node's 95% interval contained the truth 50 times on seed 214, and 61 times on seed 746.
+- The reference had three faults there too: a regularized step out of range, a singular matrix, and a charged line parallel to a
+  link (1789), whose power reading measures |V| as a shunt's does.
+
+### After the change to gridse's covariances
+
+gridse then changed how it computes sigmas ([observability](observability.md)). That corrects the nodes named above on seeds 61, 80,
+455, 830, 927, 1142 and 1147, and raises the two coverages to 96 and 100. Most counts of differences rise.
+
+| Networks, before → after | 1 to 1,000: one pass | `--converge` | 1,001 to 2,000: one pass | `--converge` |
+|---|---|---|---|---|
+| Published value in the null space | 0 → 0 | 0 → 0 | 0 → 0 | 0 → 0 |
+| Error over 7 sigma | 0 → 0 | 0 → 0 | 1 → 0 | 2 → 0 |
+| Different status | 10 → 13 | 10 → 13 | 8 → 16 | 8 → 16 |
+| Different magnitude | 158 → 159 | 71 → 87 | 142 → 142 | 65 → 76 |
+| Of those, with a higher cost | 156 → 157 | 30 → 43 | 140 → 140 | 23 → 35 |
+| Different angle | 74 → 74 | 32 → 35 | 54 → 54 | 22 → 29 |
+| Different sigma | 99 → 136 | 84 → 107 | 89 → 127 | 76 → 90 |
+
+Magnitudes with a reference sigma below 0.005 pu are now withheld on other seeds (71, 746, 1480, 1758, 1875, 1973). The new
+differences were not classified one by one.

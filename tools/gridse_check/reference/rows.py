@@ -33,8 +33,10 @@ class Row(NamedTuple):
 
     @property
     def measures_magnitude(self) -> bool:
-        """True for a voltage magnitude, and for the power of a shunt."""
-        return self.quantity == Quantity.MAGNITUDE or (self.quantity == Quantity.POWER and len(self.admittances) == 1)
+        """True for a voltage magnitude, and for the power of a shunt or of a charged line whose ends are one bus."""
+        if self.quantity == Quantity.POWER and all(bus == self.bus for bus, _ in self.admittances):
+            return sum(admittance for _, admittance in self.admittances) != 0
+        return self.quantity == Quantity.MAGNITUDE
 
     @property
     def needs_voltage_phasor(self) -> bool:

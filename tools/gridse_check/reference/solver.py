@@ -7,6 +7,8 @@ R holds the variances, so a zero injection is exact, and the condition number of
 and not the state: it keeps the matrix regular when buses are unobservable, and does not move the optimum.
 """
 
+from contextlib import suppress
+
 import numpy as np
 from scipy import sparse
 from scipy.sparse.linalg import splu
@@ -47,7 +49,10 @@ class AugmentedSystem:
         self._diagonal = np.concatenate([problem.variances * self._row_scales**2, -column_damping])
         off_diagonal = sparse.block_array([[None, jacobian], [jacobian.T.tocsr(), None]])
         self._matrix = sparse.csc_array(off_diagonal + sparse.diags_array(self._diagonal))
-        self._factorization = splu(self._matrix, relax=1, panel_size=1)
+        try:
+            self._factorization = splu(self._matrix, relax=1, panel_size=1)
+        except RuntimeError as error:
+            raise ConvergenceError(f"the augmented system with damping {damping:g} is singular") from error
 
     def _solve(self, right_hand_side: FloatArray) -> FloatArray:
         solution = self._factorization.solve(right_hand_side)
@@ -103,6 +108,8 @@ def solve_regularized_wls(problem: Problem, initial_voltages: ComplexArray) -> C
     A direction with a sigma of 0.1 pu covers 99% of its distance to the optimum, and one of 0.03 pu all but 3e-14.
     """
     voltages = initial_voltages
-    for damping in REGULARIZATION_SCHEDULE:
-        voltages = _apply_step(problem, voltages, damping)
-    return voltages
+    for damping in REGULARIZATION_SCHEDULE[:-1]:
+        # A step beyond MAX_DEVIATION_PU is retried with the next damping.
+        with suppress(ConvergenceError):
+            voltages = _apply_step(problem, voltages, damping)
+    return _apply_step(problem, voltages, REGULARIZATION_SCHEDULE[-1])
