@@ -15,6 +15,10 @@ constexpr double kMinimumAdmittedFraction = 1.0 / 16;
 }  // namespace
 
 LoadShedding update_load_shedding(LoadShedding state, bool is_published, Duration busy_time, const Cutoffs& cutoffs) {
+  // A snapshot without any work disproves overload. Its cause may be that no admitted feeder has a stream.
+  if (!is_published && busy_time == Duration(0)) {
+    return {};
+  }
   double admitted_fraction = 1 - state.shed_fraction();
   if (is_published) {
     const Duration fixed_time = cutoffs.get_stage_timeout();
