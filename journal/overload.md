@@ -76,12 +76,21 @@ In all three, the first snapshot after the overload was partial and the second w
 933 to 968 MB before, 834 to 932 MB at the end of the overload, and 976 to 1,013 MB afterwards. Many of the partial
 estimates reached the reader after 1.5 s.
 
+That table predates the last fix under "Wrong guesses", and its first column had the busier host. With the final code at a
+load average of 57, stopping the gateways for 12 ms was no overload at all. At 40 ms, 13 of 15 snapshots were published with
+missing frames and no shed feeder, and took 1.9 to 8.9 s to reach the reader. With all but etcd stopped for 20 ms, 12 of 15
+were published. In both, the next snapshot was a hit.
+
 **Resent writes.** A worker resent each unacknowledged write every 200 ms. In a simulation with a FIFO link of 4 MB/s
 to each store, that turned 5.4 MB per snapshot into 42 MB. A write is now not resent while the store acknowledges
 earlier ones, which gave 6.7 MB. The timeout also follows the latency of the last write, and the backoff reaches 800 ms.
 
 **Wrong guesses.** The fraction first fell only after skips with late progress. A gateway's backlog hides all progress of
-the following snapshots, so it never fell. A deferred resend first waited for the next backoff step, and 3 of 5,000 simulator
+the following snapshots, so it never fell. Halving on every skip was worse: in simulator seed 10453 the only admitted feeder
+had no stream, gateways refused every frame, and a healthy cluster kept skipping. A skip without any work now ends the
+shedding, even though a gateway that is a whole snapshot behind looks the same.
+
+A deferred resend first waited for the next backoff step, and 3 of 5,000 simulator
 seeds then left a topology change unacknowledged; with a check every 100 ms, none did.
 
 ## Left
