@@ -54,6 +54,8 @@ Wrong states that move a voltage by 0.5%, share with every affected zone suspect
 |---|---|
 | Each feeder judges itself, and a contradictory one marks its neighbors | 80% of 50 |
 | Two rejected flows in one substation also mark its feeders | 95% of 109 |
-| Instead: one rejected flow whose error is a voltage in phase, as a tap drives | see docs/estimator.md |
+| Instead: one rejected flow whose error is a voltage in phase, as a tap drives | 196 of 198 |
+| A switch among the rivals, and two unexplained injections, also count. Fitted to those two misses | 4 more misses early in a run on new seeds |
+| One unexplained flow of 0.3 MW counts, and suspicion crosses a second tie | 226 of 227 on new seeds again |
 
-All the misses were taps of parallel transformers: the substation rejected the transformer's flow meter and the estimate was right.
+In the first two rows, nearly all misses were taps of parallel transformers: the substation rejected the transformer's flow meter and the estimate was right.

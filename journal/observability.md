@@ -8,7 +8,7 @@ at different points, so a rotation that is exactly free in each looks weakly det
 ## Rank in a prime field
 
 The same elimination tree runs over the integers modulo 2^61 - 1, on the no-load network with a pseudo-random admittance per branch.
-Free unknowns are fixed in the numerical elimination, one per null dimension, which also removes the spurious information. The way
+Unknowns that are free whatever the border get a wide prior in the numerical elimination (see below). The way
 down carries one random null vector: a zero entry means determined, and equal angle entries mean that a flow is determined although
 the angles are not. It costs about 6% of the pass and has no tolerance.
 
@@ -52,13 +52,38 @@ the commit "Damp the voltage across branches instead of unmeasured injections" r
 flows the nonlinear terms "determine" voltages, and sigma shrinks a hundredfold. It now stops at 1/10, and discards a pass that
 fits worse or moves a magnitude by 4 σ from the first.
 
-## What still differs from the reference
+## Standard deviations next to undetermined flows
 
-Inspected cases were of three kinds. Not all 14 status differences were inspected.
+The author believed that most remaining differences were the reference's. An independent review with an exact dense null space
+refuted that: of 14 status differences 4 were the check's and 7 the estimator's, and 156 of 158 differing estimates have a higher
+WLS cost. On held-out seeds it found right values with sigmas 20 and 90 times too small. Two causes were fixed:
 
-- The reference calls a null-vector entry below 1e-6 zero. Behind a 1 m cable it is about 1e-7, and the exact analysis withholds
-  the bus (seeds 236, 347).
-- A sigma depends on an undetermined flow through the Jacobian, by up to a factor of 60 (seeds 746, 830).
-- The prior shrinks a value by up to a few σ (seeds 226, 285).
+- Sigmas were taken along the linearization point's direction. If the final voltage has turned by 0.02 rad, an angle sigma of
+  10 leaks 0.2 into the magnitude. A weak level now eliminates again at its final voltages.
+- One unknown per null dimension was fixed exactly. Behind a short cable its share of the null vector is 1e-4, so fixing it acted as
+  a voltage reading. Now every undetermined unknown has a prior.
 
-Not tried: a dense null space in exact arithmetic as the reference, which would settle the first kind.
+| Undetermined unknowns | Networks of 1,000 with a different status | With a different sigma |
+|---|---|---|
+| One per dimension fixed | 13 | 91 |
+| Prior of 1 pu | 19 | 128 |
+| **3 pu** | 17 | 136 |
+| 10 pu | 18 | 144 |
+| 100 pu | 39 | 160 |
+
+These counts are from before the check's own four were corrected. The prior agrees with the reference less often, but it removed
+the errors of 28 σ and 57 σ, and raised two nodes' interval coverage from 50% and 61% to 96% and 100%. It was kept for that.
+
+## Open
+
+docs/estimator.md has the current counts. Smallest known cases, by `generate_random_network` seed:
+
+| Seed | Difference |
+|---|---|
+| 1758, zone size 7 | Node 11 is withheld; the reference's sigma is 0.0008 |
+| 1524 | Node 7 has sigma 0.0023 against 0.152 |
+| 128 (7 nodes), 434 (10 nodes) | Full rank, but the branch prior leaves 0.9 σ and 0.2 σ |
+| 1708, zone size 2 | `--converge` stops 1.7e-6 pu away; the wide prior is suspected |
+
+Not tried: fixing the unknown with the largest numerical share of each null vector; letting the substation coordinator start from
+the previous pass under `--converge`; and stacking a feeder's measurements whenever it has weak directions, now that steps are damped.

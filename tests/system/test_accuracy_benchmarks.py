@@ -28,14 +28,16 @@ COMMANDS = [
 
 
 # Limits that the estimator misses where flows are barely determined (docs/estimator.md). All others must hold.
+# Each has a ceiling above today's count, so that a regression still fails.
 EXPECTED_MISSES = {
-    "random_networks.py": "networks with a different",
-    "--variant=sensor-dropout": "nodes with a different status",
+    "random_networks.py": ("networks with a different", 16),
+    "--variant=sensor-dropout": ("nodes with a different status", 70),
 }
 
 
 def is_expected_miss(command, line):
-    return any(key in command and metric in line for key, metric in EXPECTED_MISSES.items())
+    count = float(line.partition("FAILED")[0].split()[-1].replace(",", ""))
+    return any(key in command and metric in line and count <= limit for key, (metric, limit) in EXPECTED_MISSES.items())
 
 
 @pytest.mark.parametrize("command", COMMANDS)
