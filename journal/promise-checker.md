@@ -34,7 +34,7 @@ The first run had 84 estimates at 800 buses, with two workers paused repeatedly.
 `gridse estimate` reproduces the last row, so it is the estimator's treatment of readings that contradict the topology,
 and not a tear. The checker exempts an estimate only if the log shows a late change *and* a zone is suspect. Values
 computed under the new topology but labelled with the old one are not suspect, and the converse has no late change, so
-both are still compared. The exemption covers 14 to 22% of the estimates in the fault runs.
+both are still compared. The exemption covers 14 to 31% of the estimates in the fault runs.
 
 The documented 10% on σ was too weak: the planted double count changes σ by at most 10.2%. Small σ are held to 2%.
 

@@ -1,0 +1,87 @@
+# Fault runs on separate machines
+
+## Problem
+
+Processes on one machine share a page cache and a loopback interface, so the tests in CI cannot lose unsynced writes or
+be partitioned. Two planted bugs show the gap: [the checker](promise-checker.md#planted-bugs) caught a missing `fsync`
+and a cached `latest` only on separate machines.
+
+## Setup
+
+AMD EPYC VMs with 2 to 3 ms round trips. Their traffic passes tunnels that use their own cores, and their speed differs
+by up to a factor of 2, so waits from different runs are only roughly comparable. Two `gridse init` deployments with TLS
+ran side by side, each with its own client VM: **three** four-core servers, and **twelve** one-core machines.
+
+The checker ran at 800 buses with a period of 500 ms and a switching event every second. Cuvara's size would give a
+quarter of the snapshots per fault, at over 100 times the cost to solve each.
+
+Two independent sources of faults overlapped:
+
+- A schedule of machine faults: power loss of one machine or of all, partitions (two-way, one-way, bridged, three-way),
+  pauses, packet loss, clock steps, and slow, full, empty, old and corrupt disks. One machine per run lost its data.
+- On every machine, random kills, pauses and CPU throttling of single nodes, lasting up to 3 s.
+
+A fault counts once per deployment, however many machines it hits.
+
+## Promises
+
+Pairs of figures are three servers / twelve machines. The workload itself causes one skip in 14.
+
+| Commit | Machine faults | Node faults | Published snapshots | Longest outage | Violations |
+|---|---|---|---|---|---|
+| c982eb4 | 56 | 113 | 409 of 457 / 391 of 458 | not measured | `borders`, `voltages`, `standard_deviations` |
+| 210d4aa | 72 | 111 | 360 / 178 of 389 | not measured / 64 s | none |
+| 747c609 | 29 | 275 | 723 of 848 / 611 of 851 | 14.5 / 31.5 s | none |
+| 4428a7d | 72 | 145 | 237 of 423 / 345 of 424 | 74.5 / 13.5 s | none |
+| 7d3e893 | 109 | 386 | 511 / 225 of 690 | 36 / 60.5 s | none |
+| 77b14ed; the twelve with the timeout reset described below | 27 | 125 | 170 of 196 / 117 of 198 | 3 / 11 s | none |
+
+The runs at 747c609 and 7d3e893 include the history in which plain etcd loses writes: stop C, commit for 26 s, stop A
+and B, restore B's old disk, start B and C. The cluster waited for A and lost nothing.
+
+At 7d3e893 the checker compared 878,316 magnitudes and angles with the reference (at most 31% of the tolerance), 43,474
+border values, 23,531 repeated reads and 11,378 reads of `latest`. At Cuvara's size it ran for 16 snapshots per
+deployment, without faults, and passed at 210d4aa.
+
+## Findings, here and on one machine
+
+| Finding | Outcome |
+|---|---|
+| A border bus that a stale zone owned was stale in the estimate, and had a value in its neighbors' reports | Fixed in 57d8cea |
+| With one stream missing, five buses were 0.21 pu off with a σ of 3e-4 | Fixed in ec7dbc2 |
+| A snapshot was skipped 402 ms before its time, after two clocks were fast one after the other | Fixed in 541e79e |
+| `last_fresh_snapshot_id` was null, or named a snapshot in which the zone was unobservable | Fixed in 541e79e |
+| The first snapshot of a replay took 1.0 to 1.6 s or was skipped, because the replayer connected only then | Fixed in cf3f4c5: 411 / 716 ms |
+| TLS handshakes of hedged calls starved a recovering etcd member on one core: the 64 s outage | Fixed in d426158 |
+| A member whose files were corrupted while it ran kept voting. A healthy member restarted, discarded its log and received corrupt values. One good copy remained during the 74.5 s outage | Addressed in 2d29bb6. It has not recurred, but no later corruption was reported as hitting a value, so these runs do not confirm the fix |
+| On one core, a recovering etcd member was stopped in the millisecond in which it began to vote, again and again: the 60.5 s outage. Voting reset the backoff of its timeout, but not the elapsed time | Open. Resetting `stalled_tick_count_` too reduced the longest outage to 11 s, in one run of the same machine faults |
+
+Corruption of a *running* member came from a mistake: the fault script at 210d4aa failed to stop one machine first. It
+found more than the intended fault, so later runs did it on purpose.
+
+libfaketime was the wrong tool for clock faults. On two cores the test failed 5 times in 5, with a gateway that never
+became ready again. Asio arms an expired timer with an absolute `timerfd` deadline, and libfaketime with a positive
+offset moves that into the future. (The message of 7d3e893 says that offset zero does so too; it does not.) With a
+library that shifts only the wall clock, 17 of 17 runs recovered.
+
+## One machine failing at Cuvara's size
+
+`gridse replay --preset cuvara --switch-every 5`. Each machine failed in turn for 5 to 6 s, every 12 s, at varying
+points in the cycle. The figures include every snapshot.
+
+| Commit | Fault | Deployment | Hits | p50 | Maximum | Over 750 ms |
+|---|---|---|---|---|---|---|
+| c982eb4 | Cut off | Three | 78 of 78 | 297 ms | 1,267 ms (the first) | 1 |
+| | | Twelve | 77 of 78 | 621 ms | skipped (the first) | 4 |
+| 210d4aa | Power loss | Three | 78 of 78 | 305 ms | 1,234 ms (the first) | 1 |
+| | | Twelve; the replay began after the first three faults | 77 of 78 | 601 ms | 1,583 ms (the first) | 2 |
+| 7d3e893 | Power loss, then each stateful machine cut off | Three | 96 of 96 | 370 ms | 544 ms | 0 |
+| | | Twelve | 96 of 96 | 604 ms | 1,176 ms | 4 |
+
+Three servers meet the goal of all hits within 750 ms. Twelve one-core machines have all hits, but miss 750 ms: 1,176 ms
+as a gateway restarted, 960 and 778 ms as a cut-off stateful machine returned, and 775 ms around a worker's failure.
+Three of the four follow a machine's *return*, not its loss.
+
+The goal of at most 50 ms more during a fault is not met on twelve machines, where the loss of a worker adds up to
+170 ms to the median. It is not shown on three servers: the waits around the six faults peaked 55 to 175 ms above the
+median, those without a fault ranged from 276 to 474 ms, and the etcd leader was not recorded.
