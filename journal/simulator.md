@@ -40,6 +40,7 @@ Seeds refer to the code of that moment; any change to the protocol or the genera
 | 8626 | Stale zones after an election and a switch, at a period of 500 ms | The switch landed after the limit on postponing cutoffs, so the changed feeders got 0 ms | A restarted round may use the time up to the commit cutoff |
 | 24457 | No recovery 5 s after the last fault | After its first rotation, a blob read asked one store per backoff interval of up to 3.75 s, even after an immediate "not found" | Each retry may ask every store |
 | 30105 | A plan lacked its third copy after 30 s | Repair waited 10 s per batch for blobs that no store had any more, and runs one job at a time | Repair gives up on a blob that all of its stores lack |
+| 10453 | A healthy cluster kept skipping after an outage | Every skip halved the feeders that load shedding admits, even an idle one. When no admitted feeder had a stream, gateways refused all frames | A skip without any work ends shedding |
 
 With the generator temporarily restricted to broken links on a coordinator's machine and late frames, 7 of 3,000 seeds
 failed without the coordinator fixes and 0 of 8,000 with them.
@@ -47,6 +48,14 @@ failed without the coordinator fixes and 0 of 8,000 with them.
 The fixed publication times order two coordinators without any message between them, but cannot separate two attempts
 of the same class. Announcing attempts through etcd would, at the price of a write and a read before each incomplete
 publication. It was not built. The unopposed skip also leaves a narrow race at short periods. No seed has reached either.
+
+## Long runs
+
+| Commit | Seeds finished | Violations | Why it was stopped |
+|---|---|---|---|
+| `47d4ac1` | 80,000 | 0 | Load shedding was added |
+| `9fad85e` | 10,000 | 1 | Seed 10453 |
+| `3dc6f80` | 70,000 | 0 | The time for the run ended; 100,000 seeds take about 19 minutes on 10 cores |
 
 ## Mistakes in the simulator
 
