@@ -165,6 +165,7 @@ class ConsensusRole final : public protocol::Role {
   void handle_status(ConsensusMessage::Phase phase, bool has_leader) {
     if (phase == ConsensusMessage::VOTING && get_state().phase() != phase) {
       spdlog::info("etcd is voting");
+      stalled_tick_count_ = 0;  // The start may have taken longer than the timeout without backoff.
       failed_run_count_ = 0;
       data_failure_count_ = 0;
     }
