@@ -56,6 +56,7 @@ publication. It was not built. The unopposed skip also leaves a narrow race at s
 | `47d4ac1` | 80,000 | 0 | Load shedding was added |
 | `9fad85e` | 10,000 | 1 | Seed 10453 |
 | `3dc6f80` | 70,000 | 0 | The time for the run ended; 100,000 seeds take about 19 minutes on 10 cores |
+| `77b14ed`, whose sources equal those of `3dc6f80` | 31,000, from seed 69,000 | 0 | Complete |
 
 ## Mistakes in the simulator
 
