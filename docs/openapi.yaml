@@ -19,6 +19,22 @@ paths:
         "200": {description: Ready}
         default: &problem {$ref: "#/components/responses/Problem"}
 
+  /v1/areas:
+    get:
+      operationId: listAreas
+      summary: The areas of the newest model, with their streams and gateways
+      responses:
+        "200":
+          description: Ascending by ID
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [areas]
+                properties:
+                  areas: {type: array, items: {$ref: "#/components/schemas/Area"}}
+        default: *problem
+
   /v1/snapshots/{snapshot_id}/streams/{stream}:
     post:
       operationId: postFrame
@@ -53,6 +69,7 @@ paths:
       summary: Bus voltages and zone statuses
       parameters: &estimate_parameters
         - &snapshot {$ref: "#/components/parameters/Snapshot"}
+        - &area {$ref: "#/components/parameters/Area"}
         - &feeder {$ref: "#/components/parameters/Feeder"}
         - &zone {$ref: "#/components/parameters/Zone"}
         - &bus {$ref: "#/components/parameters/Bus"}
@@ -154,6 +171,7 @@ paths:
         - {name: after, in: query, description: Defaults to the newest outcome, schema: *snapshot_id}
         - {name: Last-Event-ID, in: header, description: Overrides `after`, schema: *snapshot_id}
         - {name: values, in: query, schema: {type: boolean, default: false}}
+        - *area
         - *feeder
         - *zone
         - *bus
@@ -233,7 +251,7 @@ paths:
     get:
       operationId: getTopology
       summary: A version's change, streams, feeders and zones
-      parameters: [&version {$ref: "#/components/parameters/Version"}, *feeder, *zone, *bus]
+      parameters: [&version {$ref: "#/components/parameters/Version"}, *area, *feeder, *zone, *bus]
       responses:
         "200":
           description: The version
@@ -380,6 +398,7 @@ components:
   parameters:
     Snapshot: {name: snapshot_id, in: path, required: true, schema: {oneOf: [*snapshot_id, const: latest]}}
     Version: {name: version, in: path, required: true, schema: {oneOf: [type: integer, const: latest]}}
+    Area: {name: area, in: query, explode: false, schema: *ids}
     Feeder: {name: feeder, in: query, explode: false, schema: *ids}
     Zone: {name: zone, in: query, explode: false, schema: *ids}
     Bus: {name: bus, in: query, explode: false, schema: *ids}
@@ -409,6 +428,16 @@ components:
     Strings: {type: array, items: {type: string}}
     Numbers: {type: array, items: &number {type: [number, "null"]}}
     Columns: {type: object, description: A table as arrays of equal length, additionalProperties: {type: array}}
+
+    Area:
+      type: object
+      required: [id, bus_count, substation_ids, gateways, streams]
+      properties:
+        id: {type: integer}
+        bus_count: {type: integer}
+        substation_ids: *ids
+        gateways: {$ref: "#/components/schemas/Strings"}
+        streams: {$ref: "#/components/schemas/Strings"}
 
     Skip:
       type: object
