@@ -32,9 +32,8 @@ void check_not_behind(const std::optional<LogEntry<Record>>& earlier, const std:
 }
 
 template <typename Record>
-std::vector<LogEntry<Record>> decode_archive(std::string_view bytes, LogPosition first_position, std::size_t limit) {
+std::vector<LogEntry<Record>> decode_archive(const LogArchive& archive, LogPosition first_position, std::size_t limit) {
   std::vector<LogEntry<Record>> entries;
-  const auto archive = decode_record<LogArchive>(bytes);
   auto record = std::partition_point(
       archive.records().begin(), archive.records().end(),
       [&](const std::string& record) { return get_position(decode_record<Record>(record)) < first_position; });
@@ -42,6 +41,22 @@ std::vector<LogEntry<Record>> decode_archive(std::string_view bytes, LogPosition
     entries.push_back(decode_entry<Record>(*record, 0));
   }
   return entries;
+}
+
+template <typename Record>
+void read_archive(BlobClient& blobs, const ArchiveRecord& record, LogPosition first_position, std::size_t limit,
+                  const LogReader::EntriesCallback<Record>& callback) {
+  blobs.get_blobs({record.archive()}, kArchiveReadTimeout, [=, &blobs](const auto& contents) {
+    const std::optional<std::string>& bytes = contents.front();
+    if (!bytes) {
+      callback(std::nullopt);
+    } else if (const auto archive = decode_record<LogArchive>(*bytes); record.level() == 0) {
+      callback(decode_archive<Record>(archive, first_position, limit));
+    } else {
+      const ArchiveRecord child = decode_archive<ArchiveRecord>(archive, first_position, 1).at(0).record;
+      read_archive<Record>(blobs, child, first_position, limit, callback);
+    }
+  });
 }
 
 template <typename Record>
@@ -56,10 +71,7 @@ void read_entries(Environment& environment, BlobClient& blobs, const LogKeys& ke
     if (!result) {
       callback(std::nullopt);
     } else if (const auto archive = decode_head<ArchiveRecord>(result->ranges.at(0))) {
-      blobs.get_blobs({archive->record.archive()}, kArchiveReadTimeout, [=](const auto& contents) {
-        const std::optional<std::string>& bytes = contents.front();
-        callback(bytes ? std::optional(decode_archive<Record>(*bytes, first_position, limit)) : std::nullopt);
-      });
+      read_archive<Record>(blobs, archive->record, first_position, limit, callback);
     } else {
       std::vector<LogEntry<Record>> entries;
       for (const KeyValue& pair : result->ranges.at(1)) {

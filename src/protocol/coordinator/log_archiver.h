@@ -1,7 +1,8 @@
 #pragma once
 
 // Keeps etcd small by moving the oldest records of a log into a blob. One transaction deletes the records and adds the
-// key that refers to the durable blob, so a reader always finds a record in exactly one of the two.
+// key that refers to the durable blob, so a reader always finds a record in exactly one of the two. Those keys are
+// archived in the same way, so the archives form a tree and etcd holds a logarithmic number of them.
 
 #include "protocol/coordinator/coordinator_context.h"
 #include "protocol/log_keys.h"

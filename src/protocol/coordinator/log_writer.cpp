@@ -78,20 +78,31 @@ void append_commit(CoordinatorContext& context, CommitRecord record, Callback ca
 
 void append_topology(CoordinatorContext& context, TopologyRecord record,
                      std::function<void(std::optional<TopologyVersion> existing_version)> callback) {
-  const std::string request_key = get_request_key(record.request_id());
+  const TopologyVersion version = record.version();
+  const TopologyVersion oldest_version = std::max<TopologyVersion>(version - kIdempotencyWindow, 0);
+  const std::string request_key = get_request_key(version, record.request_id());
   Transaction transaction = make_guarded_transaction(context.view.get_heads());
-  transaction.comparisons.push_back({request_key, 0});
-  transaction.on_success.emplace_back(PutOperation{request_key, std::to_string(record.version())});
-  transaction.on_failure.emplace_back(RangeOperation{request_key});
+  const std::size_t head_count = transaction.on_failure.size();
+  for (const std::string& key : {get_request_key(oldest_version, record.request_id()), request_key}) {
+    transaction.comparisons.push_back({key, 0});
+    transaction.on_failure.emplace_back(RangeOperation{key});
+  }
+  transaction.on_success.emplace_back(PutOperation{request_key, std::to_string(version)});
+  if (oldest_version >= kIdempotencyWindow) {
+    transaction.on_success.emplace_back(DeleteOperation{get_request_prefix(0), get_request_prefix(oldest_version)});
+  }
+  const auto report_existing_version =
+      [head_count, callback = std::move(callback)](const std::optional<TransactionResult>& result) {
+        std::optional<TopologyVersion> existing_version;
+        for (std::size_t index = head_count; result && index < result->ranges.size(); ++index) {
+          for (const KeyValue& request : result->ranges[index]) {
+            existing_version = std::stoll(request.value);
+          }
+        }
+        callback(existing_version);
+      };
   append_record<TopologyRecord>(context, {kTopologyLog, &LogHeads::topology, &Envelope::mutable_topology_notice},
-                                std::move(record), std::move(transaction),
-                                [callback = std::move(callback)](const std::optional<TransactionResult>& result) {
-                                  std::optional<TopologyVersion> existing_version;
-                                  if (result && !result->succeeded && !result->ranges.back().empty()) {
-                                    existing_version = std::stoll(result->ranges.back().front().value);
-                                  }
-                                  callback(existing_version);
-                                });
+                                std::move(record), std::move(transaction), report_existing_version);
 }
 
 }  // namespace gridse::protocol

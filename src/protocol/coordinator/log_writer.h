@@ -11,7 +11,7 @@ namespace gridse::protocol {
 
 void append_commit(CoordinatorContext& context, CommitRecord record, Callback callback);
 
-// Appends nothing if an earlier version has the same request_id; `callback` then receives that version.
+// Appends nothing if a version within kIdempotencyWindow has the same request_id; `callback` then receives it.
 void append_topology(CoordinatorContext& context, TopologyRecord record,
                      std::function<void(std::optional<TopologyVersion> existing_version)> callback);
 

@@ -50,6 +50,10 @@ class ClusterTest : public testing::Test, public SimulatedCluster {
   std::vector<CommitEntry> read_commit_log();
   std::string read_blob(const BlobReference& reference);
   Placement read_placement();
+  std::ptrdiff_t count_keys(std::string_view prefix) {
+    return std::ranges::count_if(simulation.get_key_value_store().get_entries(),
+                                 [prefix](const auto& entry) { return entry.first.starts_with(prefix); });
+  }
 
   ThreeFeederNetwork network;
 

@@ -83,10 +83,11 @@ TEST_F(PublicationTest, MovesOldRecordsFromEtcdToArchives) {
   coordinator_options.archive_record_count = 4;
   start_cluster();
   const SnapshotId snapshot_id = run_snapshot().record.snapshot_id();
-  simulation.run_for(50 * cluster.period);
-  const auto is_commit_record = [](const auto& entry) { return entry.first.starts_with("gridse/commit/record/"); };
-  EXPECT_LE(std::ranges::count_if(simulation.get_key_value_store().get_entries(), is_commit_record), 9);
-  EXPECT_GE(read_commit_log().size(), 50);
+  simulation.run_for(300 * cluster.period);
+  EXPECT_LE(count_keys("gridse/commit/record/"), 9);
+  // At most 3 on each of 4 levels, instead of 74.
+  EXPECT_LE(count_keys("gridse/commit/archive/"), 12);
+  EXPECT_GE(read_commit_log().size(), 300);
   expect_complete_estimate(wait_for_outcome(snapshot_id), Duration::max());
 }
 

@@ -1,3 +1,4 @@
+#include "protocol/log_keys.h"
 #include "unit/protocol/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -63,6 +64,20 @@ TEST_F(TopologyLogTest, RepeatedRequestReturnsItsVersionEvenAfterArchivingAndRes
   EXPECT_EQ(change_topology({"0", std::nullopt, make_transfer(false)}).status, IngestStatus::kConflict);
   EXPECT_EQ(change_topology({"open", std::nullopt, R"({"line":[{"id":3,"to_status":0}]})"}).record.version(), 11);
   expect_complete_estimate(run_snapshot());
+}
+
+TEST_F(TopologyLogTest, RequestIdsExpireOnlyAfterTheIdempotencyWindow) {
+  start_cluster();
+  const auto send_request = [this](TopologyVersion version) {
+    return change_topology({std::to_string(version), std::nullopt, make_transfer(version % 2 == 0)}).record.version();
+  };
+  const TopologyVersion last_version = 2 * kIdempotencyWindow;
+  for (TopologyVersion version = 2; version <= last_version; ++version) {
+    ASSERT_EQ(send_request(version), version);
+  }
+  EXPECT_EQ(count_keys("gridse/request/"), kIdempotencyWindow + 1);
+  EXPECT_EQ(send_request(kIdempotencyWindow), kIdempotencyWindow);
+  EXPECT_EQ(send_request(kIdempotencyWindow - 1), last_version + 1);
 }
 
 TEST_F(TopologyLogTest, ConcurrentChangesInDifferentOrdersAreAllAppliedOnce) {
