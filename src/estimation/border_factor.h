@@ -49,6 +49,8 @@ struct BorderFactor {
   MeasurementSet deferred;
   std::vector<IslandFragment> islands;  // in a feeder's factor only
   bool has_model_error = false;         // its rejections point to a wrong switch state
+  // In the factor of a group of feeders, which has no model error as a whole: whether each bus is suspect. Else empty.
+  std::vector<bool> is_bus_suspect;
 
   // Whether its rows are mostly zero injections, as a substation's are.
   [[nodiscard]] bool is_mostly_constraints() const {
@@ -70,6 +72,8 @@ struct BusSolution {
   Residue null_magnitude;
   Residue null_angle;
   StatusReason reason_if_undetermined = StatusReason::kUnderdetermined;
+  // A feeder that holds the bus contradicts the rest of the network, or its own switch states.
+  bool is_suspect = false;
 };
 
 inline std::vector<Complex> extract_voltages(std::span<const BusSolution> buses) {
@@ -104,6 +108,10 @@ struct Correction {
   std::vector<Verdict> verdicts;  // one per deferred measurement
   // A feeder that shares a bus with this one contradicts the rest of the network, or its own switch states.
   bool has_suspect_neighbor = false;
+
+  [[nodiscard]] bool matches_factor(const BorderFactor& factor) const {
+    return buses.size() == factor.bus_ids.size() && verdicts.size() == factor.deferred.items.size();
+  }
 };
 
 }  // namespace gridse::estimation

@@ -88,6 +88,7 @@ void decode_measurement(const wire::Measurement& message, BorderFactor& factor) 
 std::string encode_factor(const BorderFactor& factor) {
   wire::BorderFactor message;
   message.set_has_model_error(factor.has_model_error);
+  message.mutable_is_bus_suspect()->Assign(factor.is_bus_suspect.begin(), factor.is_bus_suspect.end());
   message.mutable_bus_ids()->Assign(factor.bus_ids.begin(), factor.bus_ids.end());
   for (const Complex voltage : factor.voltages) append_complex(message.mutable_voltages(), voltage);
   for (const Complex voltage : factor.start_voltages) append_complex(message.mutable_start_voltages(), voltage);
@@ -118,7 +119,8 @@ BorderFactor decode_factor(std::string_view bytes) {
                       .bus_parts = {message.bus_parts().begin(), message.bus_parts().end()},
                       .rows = {message.rows().begin(), message.rows().end()},
                       .damped_rows = {message.damped_rows().begin(), message.damped_rows().end()},
-                      .has_model_error = message.has_model_error()};
+                      .has_model_error = message.has_model_error(),
+                      .is_bus_suspect = {message.is_bus_suspect().begin(), message.is_bus_suspect().end()}};
   std::ranges::transform(message.parts(), std::back_inserter(factor.parts), decode_part);
   std::ranges::transform(message.fragments(), std::back_inserter(factor.fragments), decode_part);
   require_consistent(factor.bus_parts.size() == factor.bus_ids.size(), "bus_parts");
@@ -156,6 +158,7 @@ std::string encode_correction(const Correction& correction) {
     entry.set_angle_sigma(bus.angle_sigma);
     entry.set_null_magnitude(bus.null_magnitude.value);
     entry.set_null_angle(bus.null_angle.value);
+    entry.set_is_suspect(bus.is_suspect);
     entry.set_reason_if_undetermined(static_cast<std::uint32_t>(bus.reason_if_undetermined));
   }
   message.mutable_final_covariance_root()->Assign(correction.final_covariance_root.begin(),
@@ -184,7 +187,7 @@ Correction decode_correction(std::string_view bytes) {
   for (const wire::BusSolution& entry : message.buses()) {
     correction.buses.push_back({Complex(entry.voltage_real(), entry.voltage_imaginary()), entry.magnitude_sigma(),
                                 entry.angle_sigma(), Residue{entry.null_magnitude()}, Residue{entry.null_angle()},
-                                static_cast<StatusReason>(entry.reason_if_undetermined())});
+                                static_cast<StatusReason>(entry.reason_if_undetermined()), entry.is_suspect()});
   }
   const std::size_t size = kUnknownsPerBus * correction.buses.size();
   require_consistent(correction.steps.size() == size, "steps");

@@ -25,8 +25,7 @@ std::shared_ptr<const FeederPass> FeederEstimator::combine_zones(
 }
 
 FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Correction& correction) const {
-  if (correction.buses.size() != pass.factor.bus_ids.size() ||
-      correction.verdicts.size() != pass.factor.deferred.items.size()) {
+  if (!correction.matches_factor(pass.factor)) {
     throw InputError("the correction for feeder {} does not match its factor", model_->plan->id);
   }
   return build_feeder_result(*model_, pass, correction);

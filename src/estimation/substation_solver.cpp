@@ -57,7 +57,8 @@ bool indicates_model_error(const Problem& problem, const Measurement& item) {
   return std::abs(voltage.real()) > std::max(kSmallestRatioError, 3 * std::abs(voltage.imag()));
 }
 
-void mark_suspect_neighbors(const Problem& problem, std::span<Correction> corrections) {
+// `corrections` has one entry per child.
+std::vector<bool> find_suspect_buses(const Problem& problem, std::span<const Correction> corrections) {
   std::vector<bool> is_suspect(problem.bus_ids.size());
   for (const Measurement& item : problem.measurements.items) {
     if (item.cause == FaultCause::kClosedSwitch) is_suspect[problem.measurements.get_bus(item)] = true;
@@ -70,6 +71,24 @@ void mark_suspect_neighbors(const Problem& problem, std::span<Correction> correc
     if (has_model_error || child.factor->has_model_error || child.weight < 1 ||
         compute_disagreement(child.factor->get_rows(), corrections[index]).exceeds(kSpreadSigmaCount)) {
       for (const Index bus : child.buses) is_suspect[bus] = true;
+    }
+    for (std::size_t position = 0; position < child.factor->is_bus_suspect.size(); ++position) {
+      if (child.factor->is_bus_suspect[position]) is_suspect[child.buses[position]] = true;
+    }
+    for (std::size_t position = 0; position < corrections[index].buses.size(); ++position) {
+      if (corrections[index].buses[position].is_suspect) is_suspect[child.buses[position]] = true;
+    }
+  }
+  return is_suspect;
+}
+
+std::vector<Correction> compute_corrections(const Level& level, const Correction& correction) {
+  const Problem& problem = level.get_problem();
+  std::vector<Correction> corrections = solve_level(level, correction).corrections;
+  std::vector<bool> is_suspect = find_suspect_buses(problem, corrections);
+  for (std::size_t index = 0; index < corrections.size(); ++index) {
+    for (auto bus = problem.children[index].buses.begin(); BusSolution & solution : corrections[index].buses) {
+      solution.is_suspect = is_suspect[*bus++];
     }
   }
   // A busbar alone joins feeders that hardly affect each other. A tie or a feeder's head joins two buses.
@@ -86,19 +105,20 @@ void mark_suspect_neighbors(const Problem& problem, std::span<Correction> correc
   for (std::size_t index = 0; index < corrections.size(); ++index) {
     corrections[index].has_suspect_neighbor = is_adjacent(problem.children[index]);
   }
+  return corrections;
 }
 
-}  // namespace
-
-std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors,
-                                         const EstimatorOptions& options) {
+Level estimate_borders(std::span<const BorderFactor* const> factors, const std::unordered_set<Id>& border_ids,
+                       const std::unordered_set<Id>& reference_ids, const EstimatorOptions& options,
+                       EliminationTreeCache& cache) {
   ProblemBuilder builder;
   for (const BorderFactor* factor : factors) builder.add_factor(*factor);
   Problem problem = builder.take_problem();
-  const std::unordered_set<Id> references = find_reference_buses(factors);
   for (Index bus = 0; bus < problem.bus_ids.size(); ++bus) {
-    if (references.contains(problem.bus_ids[bus])) add_reference_angle(problem, bus);
+    problem.is_border[bus] = border_ids.contains(problem.bus_ids[bus]);
+    if (reference_ids.contains(problem.bus_ids[bus])) add_reference_angle(problem, bus);
   }
+  for (Measurement& item : problem.measurements.items) item.needs_substation = false;
   join_child_voltages(problem);
   defer_measurements(problem);
   for (Measurement& item : problem.measurements.items) {
@@ -106,14 +126,40 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
   }
   fit_voltages_to_readings(problem);
 
-  thread_local EliminationTreeCache cache;
   Level level(std::move(problem), cache);
   estimate_level(level, options.reject_bad_data ? RejectionPolicy::kMostLikely : RejectionPolicy::kNone);
+  return level;
+}
+
+}  // namespace
+
+std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors,
+                                         const EstimatorOptions& options) {
+  thread_local EliminationTreeCache cache;
+  Level level = estimate_borders(factors, {}, find_reference_buses(factors), options, cache);
   level.refine_voltages({}, kBorderRefinement);
   level.eliminate_undamped();
-  std::vector<Correction> corrections = solve_level(level, {}).corrections;
-  mark_suspect_neighbors(level.get_problem(), corrections);
-  return corrections;
+  return compute_corrections(level, {});
+}
+
+ReducedFactors reduce_factors(std::span<const BorderFactor* const> factors, const std::unordered_set<Id>& border_ids,
+                              const EstimatorOptions& options, EliminationTreeCache& cache) {
+  const auto level = std::make_shared<const Level>(estimate_borders(factors, border_ids, {}, options, cache));
+  BorderFactor factor = level->build_factor();
+  const Posterior posterior = Posterior::solve_locally(*level);
+  std::vector<Correction> local_corrections;
+  for (const BorderFactor* child : factors) {
+    local_corrections.push_back(posterior.build_child_correction(local_corrections.size()));
+    factor.islands.insert(factor.islands.end(), child->islands.begin(), child->islands.end());
+  }
+  const std::vector<bool> is_suspect = find_suspect_buses(level->get_problem(), local_corrections);
+  for (const Index bus : level->get_tree().pattern.border) factor.is_bus_suspect.push_back(is_suspect[bus]);
+  factor.has_model_error = false;
+  return {level, std::move(factor)};
+}
+
+std::vector<Correction> expand_correction(const ReducedFactors& reduced, const Correction& correction) {
+  return compute_corrections(*reduced.level, correction);
 }
 
 }  // namespace gridse::estimation

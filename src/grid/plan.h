@@ -121,14 +121,17 @@ struct ZonePlan {
   std::vector<MergedLink> merged_links;
   std::vector<PlanAppliance> appliances;
   std::vector<PlanSensor> sensors;
+  Id feeder_id = 0;
 
   bool operator==(const ZonePlan&) const = default;
 };
 
 // A feeder's readings are one vector: the readings of each zone's `sensors`, concatenated in zone order.
+//
+// A large cluster concatenates the plans of a substation's feeders. Such a group has the ID of its first feeder.
 struct FeederPlan {
   Id id = 0;
-  std::vector<ZonePlan> zones;  // ascending by ID
+  std::vector<ZonePlan> zones;  // ascending by feeder ID, then by ID
 
   bool operator==(const FeederPlan&) const = default;
 };

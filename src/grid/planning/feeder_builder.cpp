@@ -212,6 +212,7 @@ PlannedFeeder build_feeder(const Network& network, const Topology& topology, std
   std::vector<Index> sensor_indices;
   for (const auto& [zone_id, zone_buses] : buses_by_zone) {
     plan.zones.push_back(ZoneBuilder(network, topology, owned, sensor_indices).build_zone(zone_id, zone_buses));
+    plan.zones.back().feeder_id = label.id;
   }
   return {.id = label.id,
           .kind = label.kind,

@@ -111,6 +111,7 @@ std::string encode_feeder_plan(const FeederPlan& plan) {
   for (const ZonePlan& zone : plan.zones) {
     stored::ZonePlan& zone_message = *message.add_zones();
     zone_message.set_id(zone.id);
+    zone_message.set_feeder_id(zone.feeder_id);
     zone_message.set_owned_bus_count(zone.owned_bus_count);
     map_tables(zone, zone_message);
   }
@@ -123,6 +124,7 @@ FeederPlan decode_feeder_plan(std::string_view bytes) {
   for (stored::ZonePlan& zone_message : *message.mutable_zones()) {
     ZonePlan& zone = plan.zones.emplace_back();
     zone.id = zone_message.id();
+    zone.feeder_id = zone_message.feeder_id();
     zone.owned_bus_count = zone_message.owned_bus_count();
     map_tables(zone, zone_message);
     validate_zone(zone);

@@ -1,0 +1,49 @@
+#pragma once
+
+// The steps that a worker runs on one plan, which has one feeder or a group of feeders (grid/plan.h):
+//
+//   estimate_zone (in parallel) -> combine_zones -> solve_substation -> apply_correction
+//
+// Each feeder has its own FeederEstimator. The factors of a group are then reduced to one, on the buses that the group
+// shares with other plans. A plan with one feeder gives the bits of its FeederEstimator.
+
+#include <unordered_set>
+
+#include "estimation/feeder_estimator.h"
+
+namespace gridse::estimation {
+
+class EliminationTreeCache;
+struct GroupPass;
+
+class GroupEstimator {
+ public:
+  explicit GroupEstimator(std::shared_ptr<const grid::FeederPlan> plan, const EstimatorOptions& options = {});
+
+  // These have the contracts of FeederEstimator's methods.
+  [[nodiscard]] const grid::FeederPlan& get_plan() const { return *plan_; }
+  [[nodiscard]] std::size_t get_sensor_count() const { return sensor_count_; }
+  [[nodiscard]] std::shared_ptr<const ZonePass> estimate_zone(Index zone_index,
+                                                              std::span<const grid::Reading> readings) const;
+  [[nodiscard]] std::shared_ptr<const GroupPass> combine_zones(
+      const std::vector<std::shared_ptr<const ZonePass>>& zones) const;
+  [[nodiscard]] FeederResult apply_correction(const GroupPass& pass, const Correction& correction) const;
+
+ private:
+  struct Feeder {
+    FeederEstimator estimator;
+    Index first_zone = 0;
+    std::size_t first_sensor = 0;
+  };
+
+  std::shared_ptr<const grid::FeederPlan> plan_;
+  EstimatorOptions options_;
+  std::vector<Feeder> feeders_;
+  std::size_t sensor_count_ = 0;
+  std::unordered_set<Id> border_ids_;
+  std::shared_ptr<EliminationTreeCache> tree_cache_;
+};
+
+const BorderFactor& get_border_factor(const GroupPass& pass);
+
+}  // namespace gridse::estimation
