@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <limits>
-
 namespace gridse::api {
 namespace {
 
@@ -29,8 +27,6 @@ class Gateway final : public protocol::Role {
  private:
   [[nodiscard]] net::HttpServerOptions complete_options(net::HttpServerOptions options) const {
     options.check_headers = std::bind_front(&Service::check_headers, service_.get());
-    // An event stream queues one event at a time, and the size of an event grows with the network.
-    options.max_stream_queue_bytes = std::numeric_limits<std::size_t>::max();
     return options;
   }
 

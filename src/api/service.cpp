@@ -33,7 +33,7 @@ class RoutedService final : public Service {
     services_.ingest->handle_message(sender, message);
   }
 
-  [[nodiscard]] std::optional<net::HttpResponse> check_headers(const net::HttpRequest& request) const override {
+  net::HttpAdmissionOrRefusal check_headers(const net::HttpRequest& request) override {
     return router_.check_headers(request);
   }
 

@@ -13,8 +13,8 @@ class Service : public protocol::Role {
  public:
   // Replaces the valid tokens. An event stream whose token is no longer valid ends before its next event.
   virtual void set_tokens(const std::vector<AccessToken>& tokens) = 0;
-  // Returns the error response for a request that fails whatever its body is.
-  [[nodiscard]] virtual std::optional<net::HttpResponse> check_headers(const net::HttpRequest& request) const = 0;
+  // Returns the limits of a request, or the error response if it fails whatever its body is.
+  virtual net::HttpAdmissionOrRefusal check_headers(const net::HttpRequest& request) = 0;
   virtual void handle_request(net::HttpRequest request, const std::shared_ptr<net::HttpResponder>& responder) = 0;
   // Connects the gateway to phasor units and brokers. `loop` is the main thread.
   virtual void start_telemetry(net::EventLoop& loop, const ingest::TelemetryOptions& options) = 0;

@@ -106,8 +106,24 @@ Message HttpParser<Message>::get_head() const {
 }
 
 template <typename Message>
+bool HttpParser<Message>::limit_body(std::size_t max_body_bytes) {
+  state_->parser->body_limit(max_body_bytes);
+  return state_->parser->content_length().value_or(0) <= max_body_bytes;
+}
+
+template <typename Message>
 std::string HttpParser<Message>::take_body() {
   return std::exchange(state_->parser->get().body(), {});
+}
+
+template <typename Message>
+std::size_t HttpParser<Message>::get_body_bytes() const {
+  return state_->parser->get().body().size();
+}
+
+template <typename Message>
+bool HttpParser<Message>::is_message_complete() const {
+  return state_->parser->is_done();
 }
 
 template <typename Message>

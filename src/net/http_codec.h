@@ -35,8 +35,12 @@ class HttpParser {
 
   // Returns the current message with an empty body. Valid from kHeadersComplete on, like the functions below.
   [[nodiscard]] Message get_head() const;
+  // Replaces the limit of start_message. Returns false if the declared Content-Length exceeds it.
+  [[nodiscard]] bool limit_body(std::size_t max_body_bytes);
   // Returns the part of the body that was parsed since the previous call.
   std::string take_body();
+  [[nodiscard]] std::size_t get_body_bytes() const;
+  [[nodiscard]] bool is_message_complete() const;
   [[nodiscard]] bool is_keep_alive() const;
   [[nodiscard]] bool is_version_1_1() const;
 

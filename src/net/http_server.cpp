@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <list>
+#include <unordered_map>
 
 #include "net/connection.h"
 #include "net/http_codec.h"
@@ -11,13 +13,27 @@
 namespace gridse::net {
 namespace {
 
+// The Retry-After of a 429. Its connection is not read for that long, which bounds the cost of immediate retries.
+constexpr std::chrono::seconds kRetryDelay{1};
+
+HttpResponse make_overload_response(const std::string& detail) {
+  HttpResponse response = make_problem_response(429, detail);
+  response.headers.emplace_back("Retry-After", std::to_string(kRetryDelay.count()));
+  return response;
+}
+
 class Session;
 
 struct ServerContext {
   EventLoop& loop;
   HttpServerOptions options;
   HttpHandler handler;
-  std::list<std::shared_ptr<Session>> sessions;  // Ordered by the time at which each began to wait for a request.
+  // Ordered by the time at which each began to wait for a request, or for its client to read.
+  std::list<std::shared_ptr<Session>> sessions;
+  std::size_t request_buffer_bytes = 0;
+  std::size_t response_buffer_bytes = 0;
+  // The number of times that each unsent response body is queued.
+  std::unordered_map<SharedBytes, int> unsent_body_counts;
 };
 
 // One client connection. It serves one request at a time; pipelined requests wait in the parser's input.
@@ -32,17 +48,24 @@ class Session : public Connection {
   }
 
   explicit Session(const std::shared_ptr<ServerContext>& server)
-      : Connection(server->loop), server_(server), options_(server->options), parser_(options_.max_header_bytes) {}
+      : Connection(server->loop),
+        server_(server),
+        options_(server->options),
+        parser_(options_.max_header_bytes),
+        request_timer_(server->loop) {}
 
   [[nodiscard]] bool is_evictable() const {
     return phase_ == Phase::kIdle || phase_ == Phase::kReadingHeaders || phase_ == Phase::kClosing;
   }
+
+  [[nodiscard]] bool has_priority() const { return has_priority_; }
 
   void send_response(HttpResponse response) {
     const bool has_body = response.status != 204 && response.status != 304;
     if (has_body) {
       response.headers.emplace_back("Content-Length", std::to_string(response.body ? response.body->size() : 0));
     }
+    add_unsent_body(response.body);
     write({format_head(response.status, std::move(response.headers)), has_body && !is_head_ ? response.body : nullptr});
     finish_response();
   }
@@ -60,9 +83,8 @@ class Session : public Connection {
   }
 
   void write_stream(const SharedBytes& data) {
-    if (get_queued_bytes() > options_.max_stream_queue_bytes) {
-      abort("max_stream_queue_bytes exceeded");
-    } else if (data && !data->empty() && !is_head_) {
+    if (data && !data->empty() && !is_head_) {
+      add_unsent_body(data);
       write_chunk(data);
     }
   }
@@ -81,6 +103,7 @@ class Session : public Connection {
   // Closes the connection without calling any handler.
   void detach() {
     close();
+    request_timer_.cancel();
     is_detached_ = true;
     std::exchange(on_close_, nullptr);
     std::exchange(on_drain_, nullptr);
@@ -93,10 +116,15 @@ class Session : public Connection {
     phase_ = Phase::kIdle;
     is_head_ = false;
     server_->sessions.splice(server_->sessions.end(), server_->sessions, position_);
-    parser_.start_message(options_.max_body_bytes);
+    parser_.start_message(std::numeric_limits<std::size_t>::max());  // admit_request sets the limit.
     set_timeout(options_.idle_timeout, "idle_timeout exceeded");
     set_reading_paused(false);
-    if (parser_.get_unparsed_bytes() > 0) {
+    if (is_throttled_) {
+      request_timer_.start(kRetryDelay, [this] {
+        is_throttled_ = false;
+        defer([](Session& session) { session.handle_data({}); });
+      });
+    } else if (parser_.get_unparsed_bytes() > 0) {
       defer([](Session& session) { session.handle_data({}); });
     }
   }
@@ -116,13 +144,19 @@ class Session : public Connection {
       return;
     }
     parser_.append_input(data);
-    if (phase_ == Phase::kIdle && parser_.get_unparsed_bytes() > 0) {
+    if (phase_ == Phase::kIdle && !is_throttled_ && parser_.get_unparsed_bytes() > 0) {
       phase_ = Phase::kReadingHeaders;
-      set_timeout(options_.request_timeout, "request_timeout exceeded");
+      cancel_timeout();
+      request_timer_.start(options_.request_timeout, [this] {
+        reject_request(
+            make_problem_response(408, fmt::format("the request was not complete within {} ms",
+                                                   options_.request_timeout / std::chrono::milliseconds(1))));
+      });
     }
     while (!is_closed() && (phase_ == Phase::kReadingHeaders || phase_ == Phase::kReadingBody)) {
       switch (parser_.parse_input()) {
         case ParseStatus::kIncomplete:
+          limit_request_buffers();
           return;
         case ParseStatus::kHeadersComplete:
           handle_headers();
@@ -135,8 +169,7 @@ class Session : public Connection {
               431, fmt::format("the request headers exceed {} bytes", options_.max_header_bytes)));
           break;
         case ParseStatus::kBodyTooLarge:
-          reject_request(
-              make_problem_response(413, fmt::format("the request body exceeds {} bytes", options_.max_body_bytes)));
+          reject_oversized_body();
           break;
         case ParseStatus::kMalformed:
           reject_request(make_problem_response(400, "the request is not valid HTTP/1.1"));
@@ -151,18 +184,92 @@ class Session : public Connection {
     request_ = parser_.get_head();
     is_head_ = request_.method == "HEAD";
     is_keep_alive_ = parser_.is_keep_alive();
-    if (auto rejection = options_.check_headers ? options_.check_headers(request_) : std::nullopt) {
-      reject_request(std::move(*rejection));
-    } else if (find_header(request_.headers, "Expect") == "100-continue") {
-      write({format_response_head(100, {})});
+    HttpAdmissionOrRefusal result = options_.check_headers(request_);
+    if (auto* refusal = std::get_if<HttpResponse>(&result)) {
+      reject_request(std::move(*refusal));
+    } else {
+      admit_request(std::get<HttpAdmission>(result));
+    }
+  }
+
+  void admit_request(const HttpAdmission& admission) {
+    max_body_bytes_ = admission.max_body_bytes;
+    has_priority_ |= admission.has_priority;
+    auto lease = admission.quota != nullptr ? admission.quota->acquire_lease(std::chrono::steady_clock::now())
+                                            : RequestQuota::Lease();
+    if (const auto* reached_limit = std::get_if<std::string>(&lease)) {
+      is_throttled_ = true;
+      is_keep_alive_ &= parser_.is_message_complete();
+      finish_request();
+      send_response(make_overload_response(*reached_limit));
+    } else if (!parser_.limit_body(max_body_bytes_)) {
+      reject_oversized_body();
+    } else {
+      quota_lease_ = std::move(std::get<RequestQuota::Lease>(lease));
+      if (find_header(request_.headers, "Expect") == "100-continue") {
+        write({format_response_head(100, {})});
+      }
     }
   }
 
   void dispatch_request();
 
+  // Ends the reading of a request, and returns as much of its body as has arrived.
+  std::string finish_request() {
+    request_timer_.cancel();
+    server_->request_buffer_bytes -= std::exchange(request_buffer_bytes_, 0);
+    return parser_.take_body();
+  }
+
   void reject_request(HttpResponse response) {
     is_keep_alive_ = false;
+    finish_request();
     send_response(std::move(response));
+  }
+
+  void reject_oversized_body() {
+    reject_request(make_problem_response(413, fmt::format("the request body exceeds {} bytes", max_body_bytes_)));
+  }
+
+  void limit_request_buffers() {
+    server_->request_buffer_bytes -= std::exchange(request_buffer_bytes_, parser_.get_body_bytes());
+    server_->request_buffer_bytes += request_buffer_bytes_;
+    if (server_->request_buffer_bytes <= options_.max_request_buffer_bytes) {
+      return;
+    }
+    const auto largest = std::ranges::max(server_->sessions, {}, &Session::request_buffer_bytes_);
+    if (server_->request_buffer_bytes > largest->max_body_bytes_) {
+      largest->reject_request(make_overload_response(
+          fmt::format("the incomplete request bodies exceed {} bytes", options_.max_request_buffer_bytes)));
+    }
+  }
+
+  // May close any connection, including this one.
+  void add_unsent_body(const SharedBytes& body) {
+    if (!body || is_closed()) {
+      return;
+    }
+    if (unsent_bodies_.empty()) {
+      server_->sessions.splice(server_->sessions.end(), server_->sessions, position_);
+    }
+    unsent_bodies_.push_back(body);
+    if (++server_->unsent_body_counts[body] > 1) {
+      return;
+    }
+    server_->response_buffer_bytes += body->size();
+    while (server_->response_buffer_bytes > options_.max_response_buffer_bytes + body->size()) {
+      const auto has_unsent_body = [](const auto& session) { return !session->unsent_bodies_.empty(); };
+      (*std::ranges::find_if(server_->sessions, has_unsent_body))->abort("max_response_buffer_bytes exceeded");
+    }
+  }
+
+  void release_unsent_bodies() {
+    for (const SharedBytes& body : std::exchange(unsent_bodies_, {})) {
+      if (--server_->unsent_body_counts.at(body) == 0) {
+        server_->unsent_body_counts.erase(body);
+        server_->response_buffer_bytes -= body->size();
+      }
+    }
   }
 
   [[nodiscard]] SharedBytes format_head(int status, HttpHeaders headers) const {
@@ -198,9 +305,15 @@ class Session : public Connection {
     }
     if (get_queued_bytes() > 0) {
       restart_write_timeout();
-    } else if (phase_ == Phase::kStreaming) {
+      return;
+    }
+    release_unsent_bodies();
+    if (phase_ == Phase::kStreaming) {
       handle_drain();
-    } else if (is_keep_alive_) {
+      return;
+    }
+    quota_lease_.reset();
+    if (is_keep_alive_) {
       wait_for_request();
     } else {
       // Closing with unread input would reset the connection, and the client could lose the response.
@@ -221,6 +334,8 @@ class Session : public Connection {
   }
 
   void handle_close(const std::string& /*reason*/) override {
+    finish_request();
+    release_unsent_bodies();
     server_->sessions.erase(position_);
     notify_close();
   }
@@ -238,8 +353,16 @@ class Session : public Connection {
   const HttpServerOptions& options_;
   std::list<std::shared_ptr<Session>>::iterator position_;
   HttpParser<HttpRequest> parser_;
+  Timer request_timer_;
   HttpRequest request_;
+  // It outlives a disconnection for as long as the handler keeps its responder.
+  RequestQuota::Lease quota_lease_;
+  std::size_t max_body_bytes_ = 0;
+  std::size_t request_buffer_bytes_ = 0;
+  std::vector<SharedBytes> unsent_bodies_;
   Phase phase_ = Phase::kIdle;
+  bool has_priority_ = false;
+  bool is_throttled_ = false;
   bool is_head_ = false;
   bool is_keep_alive_ = false;
   bool is_detached_ = false;
@@ -299,14 +422,18 @@ class SessionResponder : public HttpResponder {
 void Session::dispatch_request() {
   phase_ = Phase::kHandling;
   cancel_timeout();
-  request_.body = share_bytes(parser_.take_body());
+  request_.body = share_bytes(finish_request());
   server_->handler(std::move(request_),
                    std::make_shared<SessionResponder>(std::static_pointer_cast<Session>(shared_from_this())));
 }
 
 std::shared_ptr<Connection> admit_connection(const std::shared_ptr<ServerContext>& server) {
   if (server->sessions.size() >= server->options.max_connections) {
-    const auto evicted = std::ranges::find_if(server->sessions, &Session::is_evictable);
+    auto evicted = std::ranges::find_if(
+        server->sessions, [](const auto& session) { return session->is_evictable() && !session->has_priority(); });
+    if (evicted == server->sessions.end()) {
+      evicted = std::ranges::find_if(server->sessions, &Session::is_evictable);
+    }
     if (evicted == server->sessions.end()) {
       return nullptr;
     }

@@ -7,10 +7,12 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <variant>
 
 #include "net/address.h"
 #include "net/event_loop.h"
 #include "net/http_message.h"
+#include "net/request_quota.h"
 #include "net/tls.h"
 
 namespace gridse::net {
@@ -26,8 +28,7 @@ class HttpResponder {
 
   // `on_close` is called at most once: when the client disconnects or is disconnected for being slow.
   virtual void start_stream(int status, HttpHeaders headers, std::function<void()> on_close) = 0;
-  // Queues `data`. If more than `max_stream_queue_bytes` are queued already, closes the connection instead.
-  // Returns false if the connection is closed.
+  // Queues `data`. Returns false if the connection is closed.
   virtual bool write_stream(SharedBytes data) = 0;
   // Returns the number of bytes that were passed to write_stream and are not yet written to the socket.
   [[nodiscard]] virtual std::size_t get_queued_bytes() const = 0;
@@ -37,19 +38,31 @@ class HttpResponder {
 
 using HttpHandler = std::function<void(HttpRequest, std::shared_ptr<HttpResponder>)>;
 
+// The limits that apply to one request.
+struct HttpAdmission {
+  std::size_t max_body_bytes = 0;  // 413 above it.
+  RequestQuota* quota = nullptr;   // 429 above it. The request is in progress until its response is sent.
+  bool has_priority = false;       // Its connection is among the last to be closed at `max_connections`.
+};
+using HttpAdmissionOrRefusal = std::variant<HttpAdmission, HttpResponse>;
+
 struct HttpServerOptions {
   Address address;  // Port 0 selects a free port.
   std::optional<TlsFiles> tls;
   std::size_t max_header_bytes = std::size_t{16} << 10;  // 431 above it.
-  std::size_t max_body_bytes = std::size_t{64} << 20;    // 413 above it.
-  std::size_t max_connections = 8192;                    // Above it, the longest idle connection or the new one closes.
-  std::size_t max_stream_queue_bytes = std::size_t{32} << 20;
-  Duration request_timeout = std::chrono::seconds(10);  // From a request's first byte to its last.
-  Duration idle_timeout = std::chrono::seconds(120);    // Between requests.
-  Duration write_timeout = std::chrono::seconds(30);    // Without progress in sending.
-  // Called before the body is read, with an empty body. A returned response is sent instead of calling the handler,
-  // so that an unauthenticated client cannot make the server buffer a body.
-  std::function<std::optional<HttpResponse>(const HttpRequest&)> check_headers;
+  // Above it, the longest idle connection or else the new one is closed.
+  std::size_t max_connections = 8192;
+  // Of all incomplete request bodies. Above it, the largest is refused with 429, unless its own limit is higher.
+  std::size_t max_request_buffer_bytes = std::size_t{256} << 20;
+  // Of all unsent response bodies, a shared one counted once. Above it, the connections with the oldest are closed.
+  std::size_t max_response_buffer_bytes = std::size_t{512} << 20;
+  Duration request_timeout = std::chrono::seconds(5);  // From a request's first byte to its last. 408 after it.
+  Duration idle_timeout = std::chrono::seconds(120);   // Between requests.
+  Duration write_timeout = std::chrono::seconds(30);   // Without progress in sending.
+  // Called before the body is read, with an empty body, so that a refused request costs no buffer.
+  std::function<HttpAdmissionOrRefusal(const HttpRequest&)> check_headers = [](const HttpRequest&) {
+    return HttpAdmission();
+  };
 };
 
 class HttpServer {

@@ -4,7 +4,7 @@
 #include <boost/url/src.hpp>
 #include <charconv>
 
-#include "api/http/response.h"
+#include "common/input_error.h"
 
 namespace gridse::api {
 
@@ -75,13 +75,6 @@ std::set<Id> Request::get_ids(const std::string& name) const {
     throw InputError("{}: expected at most {} IDs, got {}", name, kIdListLimit, ids.size());
   }
   return ids;
-}
-
-const std::string& Request::get_body(std::size_t size_limit) const {
-  if (message.body->size() > size_limit) {
-    throw HttpError(413, fmt::format("the body has {} bytes; the limit is {}", message.body->size(), size_limit));
-  }
-  return *message.body;
 }
 
 }  // namespace gridse::api

@@ -34,8 +34,6 @@ struct Request {
   [[nodiscard]] std::optional<std::int64_t> get_integer_or_latest(const std::string& name) const;
   // Accepts comma-separated values and repetition.
   [[nodiscard]] std::set<Id> get_ids(const std::string& name) const;
-  // Throws HttpError 413 if the body has more than `size_limit` bytes.
-  [[nodiscard]] const std::string& get_body(std::size_t size_limit) const;
 
   net::HttpRequest message;
   std::vector<std::string> path_segments;

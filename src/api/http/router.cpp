@@ -16,6 +16,17 @@ void check_query_parameters(const Route& route, const Request& request) {
   }
 }
 
+// The concurrency limits other than that of ingest add up to less than HttpServerOptions::max_connections.
+net::RequestQuota make_quota(std::optional<AccessRole> role) {
+  if (role == AccessRole::kIngest) {
+    return {/*requests_per_second=*/50'000, /*concurrency_limit=*/8192};
+  }
+  if (role == AccessRole::kViewer) {
+    return {/*requests_per_second=*/5000, /*concurrency_limit=*/4096};
+  }
+  return {/*requests_per_second=*/2000, /*concurrency_limit=*/role ? 256 : 1024};
+}
+
 }  // namespace
 
 Route::Handler limit_concurrency(int limit, Route::Handler handler) {
@@ -35,11 +46,17 @@ void Router::add_route(Route route) {
   entries_.push_back({path.empty() ? std::vector<std::string>() : split_text(path, '/'), std::move(route)});
 }
 
-std::optional<net::HttpResponse> Router::check_headers(const net::HttpRequest& message) const {
+net::HttpAdmissionOrRefusal Router::check_headers(const net::HttpRequest& message) {
   try {
     Request request(message);
-    resolve_route(request);
-    return std::nullopt;
+    const Route& route = resolve_route(request);
+    auto quota = quotas_.find(route.role);
+    if (quota == quotas_.end()) {
+      quota = quotas_.emplace(route.role, make_quota(route.role)).first;
+    }
+    return net::HttpAdmission{.max_body_bytes = route.max_body_bytes,
+                              .quota = &quota->second,
+                              .has_priority = route.role == AccessRole::kIngest};
   } catch (const std::exception&) {
     return make_problem_response(std::current_exception());
   }

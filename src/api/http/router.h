@@ -26,6 +26,8 @@ struct Route {
   // Any other query parameter is an error.
   std::vector<std::string> query_parameters;
   std::variant<Handler, StreamHandler> handler;
+  // The default allows for clients that send an empty object to a route that takes no body.
+  std::size_t max_body_bytes = 1024;
 };
 
 // Returns a handler that answers 429 while `limit` of its requests are in progress.
@@ -38,8 +40,8 @@ class Router {
   // Of several routes that match a request, the first one added applies.
   void add_route(Route route);
 
-  // Returns the error response for a request that fails whatever its body is.
-  [[nodiscard]] std::optional<net::HttpResponse> check_headers(const net::HttpRequest& message) const;
+  // Returns the limits of a request, or the error response if it fails whatever its body is.
+  net::HttpAdmissionOrRefusal check_headers(const net::HttpRequest& message);
   void handle_request(net::HttpRequest message, const Responder& responder) const;
 
  private:
@@ -55,6 +57,8 @@ class Router {
 
   const AccessControl& access_;
   std::vector<Entry> entries_;
+  // By the role that a route requires. Neither a token nor an address identifies a client (journal/request-limits.md).
+  std::map<std::optional<AccessRole>, net::RequestQuota> quotas_;
 };
 
 }  // namespace gridse::api

@@ -10,7 +10,7 @@ using alarms::Alarm;
 using alarms::AlarmState;
 using alarms::StoredState;
 
-constexpr std::size_t kSettingsSizeLimit = std::size_t{16} << 10;
+constexpr std::size_t kUpdateSizeLimit = std::size_t{16} << 10;
 constexpr int kConcurrentUpdateLimit = 128;
 // By enumerator of alarms::Kind.
 constexpr std::array<std::string_view, 3> kKindNames = {"undervoltage", "overvoltage", "overload"};
@@ -100,7 +100,7 @@ Future<net::HttpResponse> get_settings(Services& services, const Request& /*requ
 }
 
 Future<net::HttpResponse> put_settings(Services& services, const Request& request) {
-  const alarms::Settings settings = alarms::parse_settings(request.get_body(kSettingsSizeLimit));
+  const alarms::Settings settings = alarms::parse_settings(*request.message.body);
   const auto apply_settings = [settings](AlarmState& state) {
     if (!alarms::replace_settings(settings, *state.mutable_settings())) {
       throw HttpError(409, fmt::format("version: expected the current version, {}, got {}", state.settings().version(),
@@ -122,7 +122,8 @@ void add_alarm_routes(Router& router, Services& services) {
                       path,
                       AccessRole::kOperator,
                       {},
-                      limit_concurrency(kConcurrentUpdateLimit, bind_services(handler, services))});
+                      limit_concurrency(kConcurrentUpdateLimit, bind_services(handler, services)),
+                      kUpdateSizeLimit});
   };
   router.add_route({"GET", "/v1/alarms", AccessRole::kViewer, {}, bind_services(get_alarms, services)});
   router.add_route({"GET", "/v1/alarms/settings", AccessRole::kViewer, {}, bind_services(get_settings, services)});

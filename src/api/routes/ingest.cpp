@@ -6,6 +6,7 @@ namespace {
 
 using protocol::IngestStatus;
 
+constexpr std::size_t kFrameSizeLimit = std::size_t{64} << 20;
 constexpr std::size_t kChangeSizeLimit = std::size_t{1} << 20;
 
 // `result` is a FrameResult or a TopologyChangeResult.
@@ -40,7 +41,7 @@ Future<net::HttpResponse> post_frame(Services& services, const Request& request)
 }
 
 Future<net::HttpResponse> post_topology_change(Services& services, const Request& request) {
-  protocol::TopologyChangeRequest change = parse_change_request(request.get_body(kChangeSizeLimit));
+  protocol::TopologyChangeRequest change = parse_change_request(*request.message.body);
   change.author = request.client_name;
   const Future<protocol::TopologyChangeResult> submitted;
   services.ingest->submit_topology_change(change, [submitted](const auto& result) { submitted.set_result(result); });
@@ -68,9 +69,14 @@ void add_ingest_routes(Router& router, Services& services) {
                     "/v1/snapshots/{snapshot_id}/streams/{stream}",
                     AccessRole::kIngest,
                     {},
-                    bind_services(post_frame, services)});
-  router.add_route(
-      {"POST", "/v1/topology/changes", AccessRole::kOperator, {}, bind_services(post_topology_change, services)});
+                    bind_services(post_frame, services),
+                    kFrameSizeLimit});
+  router.add_route({"POST",
+                    "/v1/topology/changes",
+                    AccessRole::kOperator,
+                    {},
+                    bind_services(post_topology_change, services),
+                    kChangeSizeLimit});
 }
 
 }  // namespace gridse::api

@@ -79,6 +79,12 @@ Exchange& ServiceTest::send_request(net::HttpRequest request, int gateway) {
   }
   const auto exchange = exchanges_.emplace_back(std::make_shared<Exchange>());
   protocol::SimulatedNode& node = simulation.get_node(fmt::format("gateway-{}", gateway));
+  const net::HttpAdmissionOrRefusal result = services_.at(gateway)->check_headers(request);
+  if (const auto* admission = std::get_if<net::HttpAdmission>(&result);
+      admission != nullptr && request.body->size() > admission->max_body_bytes) {
+    exchange->status = 413;
+    return *exchange;
+  }
   services_.at(gateway)->handle_request(std::move(request), std::make_shared<RecordingResponder>(node, exchange));
   EXPECT_TRUE(simulation.run_until([&] { return exchange->status != 0; }, kTimeout));
   return *exchange;

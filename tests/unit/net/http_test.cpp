@@ -16,6 +16,7 @@ class HttpTest : public LoopTest {
   // The server echoes the body, except that it leaves requests for /hold to the test.
   void start_server(HttpServerOptions options = {}) {
     options.address = {kHost, port_};
+    options.check_headers = [this](const HttpRequest&) { return admission_; };
     server_.emplace(loop_, options,
                     [this](const HttpRequest& request, const std::shared_ptr<HttpResponder>& responder) {
                       if (request.target == "/hold") {
@@ -60,6 +61,14 @@ class HttpTest : public LoopTest {
     return client->received;
   }
 
+  // Returns a connection that is idle after one answered request.
+  auto open_idle_connection() {
+    auto client = send_raw_bytes(port_, "GET / HTTP/1.1\r\n\r\n");
+    run_until([&] { return !client->received.empty(); });
+    return client;
+  }
+
+  HttpAdmissionOrRefusal admission_ = HttpAdmission{.max_body_bytes = 10'000'000};
   std::uint16_t port_ = 0;
   std::optional<HttpServer> server_;
   std::optional<HttpClient> client_;
@@ -106,7 +115,9 @@ TEST_F(HttpTest, HeaderValueCannotInjectHeader) {
 }
 
 TEST_F(HttpTest, RejectsInvalidRequests) {
-  start_server({.max_header_bytes = 200, .max_body_bytes = 10});
+  admission_ = HttpAdmission{.max_body_bytes = 10};
+  start_server({.max_header_bytes = 200});
+  EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 11\r\n\r\n"), StartsWith("HTTP/1.1 413"));
   EXPECT_EQ(post_body(std::string(10, 'x')).response.value().status, 200);
   EXPECT_EQ(post_body(generate_random_bytes(10'000'000)).response.value().status, 413);
   EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nb\r\n0123456789a\r\n"),
@@ -116,13 +127,46 @@ TEST_F(HttpTest, RejectsInvalidRequests) {
 }
 
 TEST_F(HttpTest, ChecksHeadersBeforeBodyArrives) {
-  start_server({.check_headers = [](const HttpRequest&) { return HttpResponse{.status = 401}; }});
+  admission_ = HttpResponse{.status = 401};
+  start_server();
   EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n"), StartsWith("HTTP/1.1 401"));
 }
 
 TEST_F(HttpTest, ClosesConnectionOfSlowRequest) {
   start_server({.request_timeout = milliseconds(20)});
-  EXPECT_EQ(read_until_closed("GET / HTTP/1.1\r\n"), "");
+  EXPECT_THAT(read_until_closed("GET / HTTP/1.1\r\n"), StartsWith("HTTP/1.1 408"));
+  EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\na"), StartsWith("HTTP/1.1 408"));
+}
+
+TEST_F(HttpTest, RefusesLargestIncompleteBodyAtBufferLimit) {
+  admission_ = HttpAdmission{.max_body_bytes = 100};
+  start_server({.max_request_buffer_bytes = 100});
+  const std::string head = "POST / HTTP/1.1\r\nContent-Length: 100\r\n\r\n";
+  const auto small_client = send_raw_bytes(port_, head + std::string(40, 'x'));
+  EXPECT_THAT(read_until_closed(head + std::string(70, 'x')), StartsWith("HTTP/1.1 429"));
+  small_client->write({share_bytes(std::string(60, 'x'))});
+  run_until([&] { return small_client->received.starts_with("HTTP/1.1 200"); });
+}
+
+TEST_F(HttpTest, AbandonedRequestCountsAgainstQuotaUntilItsHandlerEnds) {
+  RequestQuota quota(1000, 1);
+  admission_ = HttpAdmission{.quota = &quota};
+  start_server();
+  const auto client = send_raw_bytes(port_, "GET /hold HTTP/1.1\r\n\r\n");
+  auto responder = wait_for_responder();
+  client->close();
+  EXPECT_EQ(post_body("").response.value().status, 429);
+  responder.reset();
+  EXPECT_EQ(post_body("").response.value().status, 200);
+  EXPECT_EQ(post_body("").response.value().status, 200);
+}
+
+TEST_F(HttpTest, DelaysNextRequestOfConnectionOverRateLimit) {
+  RequestQuota quota(1, 1);
+  admission_ = HttpAdmission{.quota = &quota};
+  start_server();
+  EXPECT_THAT(read_until_closed("GET / HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\n\r\nGET / HTTP/1.0\r\n\r\n"),
+              ContainsRegex("^HTTP/1.1 200.*HTTP/1.1 429.*Retry-After: 1.*HTTP/1.1 200"));
 }
 
 TEST_F(HttpTest, AnswersPipelinedRequestsInOrder) {
@@ -132,12 +176,15 @@ TEST_F(HttpTest, AnswersPipelinedRequestsInOrder) {
               ContainsRegex("firstHTTP/1.1 200.*second$"));
 }
 
-TEST_F(HttpTest, EvictsIdleConnectionAtLimit) {
-  start_server({.max_connections = 1});
-  const auto idle_client = send_raw_bytes(port_, "GET / HTTP/1.1\r\n\r\n");
-  run_until([&] { return !idle_client->received.empty(); });
-  EXPECT_TRUE(post_body("a").response);
+TEST_F(HttpTest, EvictsIdleConnectionWithoutPriorityAtLimit) {
+  start_server({.max_connections = 2});
+  admission_ = HttpAdmission{.has_priority = true};
+  const auto priority_client = open_idle_connection();
+  admission_ = HttpAdmission();
+  const auto idle_client = open_idle_connection();
+  EXPECT_TRUE(post_body("").response);
   run_until([&] { return idle_client->is_closed(); });
+  EXPECT_FALSE(priority_client->is_closed());
 }
 
 TEST_F(HttpTest, StreamsDataBeforeResponseEnds) {
@@ -159,15 +206,28 @@ TEST_F(HttpTest, StreamsDataBeforeResponseEnds) {
 }
 
 TEST_F(HttpTest, DisconnectsStalledStreamReader) {
-  start_server({.max_stream_queue_bytes = 1'000'000});
+  start_server({.max_response_buffer_bytes = 1'000'000});
   const auto reader = send_raw_bytes(port_, "GET /hold HTTP/1.1\r\n\r\n");
   reader->set_reading_paused(true);
   bool is_closed = false;
   const auto responder = wait_for_responder();
   responder->start_stream(200, {}, [&] { is_closed = true; });
-  const SharedBytes event = share_bytes(std::string(100'000, 'x'));
-  run_until([&] { return !responder->write_stream(event) && is_closed; });
+  run_until([&] { return !responder->write_stream(share_bytes(std::string(100'000, 'x'))) && is_closed; });
   EXPECT_LT(responder->get_queued_bytes(), 1'200'000);
+}
+
+TEST_F(HttpTest, SharedResponseBodyCountsOnceAgainstBufferLimit) {
+  start_server({.max_response_buffer_bytes = 30'000'000});
+  const SharedBytes body = share_bytes(std::string(20'000'000, 'x'));
+  const std::string request = "GET /hold HTTP/1.0\r\n\r\n";
+  std::vector<decltype(send_raw_bytes(port_, request))> readers;
+  for (int index = 0; index < 3; ++index) {
+    readers.emplace_back(send_raw_bytes(port_, request))->set_reading_paused(true);
+    wait_for_responder()->send_response({.body = body});
+  }
+  readers.front()->set_reading_paused(false);
+  run_until([&] { return readers.front()->is_closed(); });
+  EXPECT_TRUE(readers.front()->received.ends_with(*body));
 }
 
 TEST_F(HttpTest, ClientMayBeDestroyedInItsCallback) {

@@ -1,0 +1,158 @@
+"""Overloads a local cluster, and reports what it publishes, its memory and its recovery.
+
+The capacity is the largest scale of the preset at which the cluster, confined to --cores cores, has 90% hits. A cluster
+of --factor times that scale then starts on all cores, is confined for --snapshots snapshots, and is released again.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+PERIOD_S = 2
+DEADLINE_MS = 1500
+# Before and after the confinement.
+NORMAL_SNAPSHOT_COUNT = 5
+CAPACITY_SNAPSHOT_COUNT = 10
+SCALE_STEP = 1.25
+ROLES = ("gateway", "worker", "coordinator", "store", "consensus")
+
+
+@dataclass
+class Snapshot:
+    line: str  # from `gridse replay`
+    resident_mb: float
+
+    def find_number(self, pattern: str) -> float:
+        match = re.search(pattern, self.line)
+        return float(match[1]) if match else 0
+
+    def is_hit(self) -> bool:
+        return " hit " in self.line
+
+    def get_wait_ms(self) -> float:
+        return self.find_number(r"wait +([\d.]+) ms")
+
+    def compute_bus_fraction(self) -> float:
+        """Return the fraction of the buses that have a value."""
+        bus_count = self.find_number(r"(\d+) buses")
+        return 1 - self.find_number(r"(\d+) withheld") / bus_count if bus_count else 0
+
+
+def list_processes(cluster_file: Path, roles: tuple[str, ...]) -> list[Path]:
+    """Return the /proc directories of the nodes with `roles`, and of their children."""
+    group_ids = {node["pid"] for node in json.loads(cluster_file.read_text())["nodes"] if node["role"] in roles}
+    directories = []
+    for directory in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getpgid(int(directory.name)) in group_ids:
+                directories.append(directory)
+    return directories
+
+
+def set_affinity(processes: list[Path], cores: list[int]) -> None:
+    for process in processes:
+        for thread in (process / "task").iterdir():
+            os.sched_setaffinity(int(thread.name), cores)
+
+
+def measure_peak_memory_mb(processes: list[Path], end_time: float) -> float:
+    page_count = 0
+    while True:
+        page_count = max(page_count, sum(int((process / "statm").read_text().split()[1]) for process in processes))
+        if time.time() >= end_time:
+            return page_count * os.sysconf("SC_PAGE_SIZE") / 1e6
+        time.sleep(0.05)
+
+
+@contextlib.contextmanager
+def start_process(*command: object) -> Iterator[Iterator[str]]:
+    """Yield the lines of the standard output."""
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield iter(process.stdout or ())
+        finally:
+            process.terminate()
+
+
+def run_cluster(arguments: argparse.Namespace, scale: float, confined_count: int) -> list[Snapshot]:
+    """Replay `confined_count` confined snapshots, with NORMAL_SNAPSHOT_COUNT normal ones before and after them."""
+    gridse, preset = arguments.gridse, ("--preset", "cuvara", "--scale", str(scale))
+    all_cores = sorted(os.sched_getaffinity(0))
+    snapshot_count = confined_count + 2 * NORMAL_SNAPSHOT_COUNT
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="gridse-overload.")))
+        cluster_file = directory / "cluster/cluster.json"
+        subprocess.check_output([gridse, "generate", *preset, "--snapshots", "0", "--output", directory])
+        up_options = ("--data-dir", cluster_file.parent, "--base-port", arguments.base_port)
+        stack.enter_context(start_process(gridse, "up", "--network", directory / "input.json", *up_options))
+        while not cluster_file.exists():
+            time.sleep(0.1)
+        replay_options = ("--cluster", cluster_file, *preset, "--snapshots", snapshot_count)
+        output = stack.enter_context(start_process(gridse, "replay", *replay_options))
+        lines = (line.rstrip() for line in output if " snapshot " in line)
+        first_line = next(lines)
+        start_time = int(first_line.split()[2]) / 1000
+        processes = list_processes(cluster_file, ROLES)
+        confined_processes = list_processes(cluster_file, arguments.roles)
+        resident_mb = []
+        for next_index in range(1, snapshot_count + 1):
+            resident_mb.append(measure_peak_memory_mb(processes, start_time + next_index * PERIOD_S - 0.1))
+            is_confined = 0 <= next_index - NORMAL_SNAPSHOT_COUNT < confined_count
+            set_affinity(confined_processes, all_cores[: arguments.cores] if is_confined else all_cores)
+        return list(map(Snapshot, [first_line, *lines], resident_mb))
+
+
+def measure_capacity(arguments: argparse.Namespace) -> float:
+    scale = 0.4 * arguments.cores
+    is_served_by_scale: dict[float, bool] = {}
+    while len(set(is_served_by_scale.values())) < 2:
+        confined = run_cluster(arguments, scale, CAPACITY_SNAPSHOT_COUNT)[NORMAL_SNAPSHOT_COUNT:-NORMAL_SNAPSHOT_COUNT]
+        print(f"scale {scale:.2f}: {format_summary(confined)}", flush=True)
+        is_served_by_scale[scale] = sum(map(Snapshot.is_hit, confined)) >= 0.9 * len(confined)
+        scale *= SCALE_STEP if is_served_by_scale[scale] else 1 / SCALE_STEP
+    return max(scale for scale, is_served in is_served_by_scale.items() if is_served)
+
+
+def format_summary(snapshots: list[Snapshot]) -> str:
+    waits_ms = [wait_ms for wait_ms in map(Snapshot.get_wait_ms, snapshots) if wait_ms]
+    skip_count = sum("skipped" in snapshot.line for snapshot in snapshots)
+    return (
+        f"{len(snapshots)} snapshots, {sum(map(Snapshot.is_hit, snapshots))} hits, {len(waits_ms)} published "
+        f"({sum(wait_ms > DEADLINE_MS for wait_ms in waits_ms)} late), {skip_count} reported as skipped; "
+        f"{statistics.mean(map(Snapshot.compute_bus_fraction, snapshots)):.1%} of the bus values; "
+        f"wait p50 {statistics.median(waits_ms or [0]):.0f} ms, max {max(waits_ms, default=0):.0f} ms; "
+        f"peak memory {max(snapshot.resident_mb for snapshot in snapshots):.0f} MB"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--gridse", type=Path, default=Path(__file__).parents[1] / "build/release/gridse")
+    parser.add_argument("--base-port", type=int, default=7400)
+    parser.add_argument("--cores", type=int, default=1)
+    parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES, help="the roles to confine (default: all)")
+    parser.add_argument("--capacity", type=float, help="the scale that an earlier run measured")
+    parser.add_argument("--factor", type=float, default=5)
+    parser.add_argument("--snapshots", type=int, default=30)
+    arguments = parser.parse_args()
+    capacity = arguments.capacity or measure_capacity(arguments)
+    snapshots = run_cluster(arguments, capacity * arguments.factor, arguments.snapshots)
+    for snapshot in snapshots:
+        print(f"{snapshot.resident_mb:6.0f} MB  {snapshot.line}")
+    print(f"capacity: scale {capacity:.2f}; offered: scale {capacity * arguments.factor:.2f}")
+    print("before:", format_summary(snapshots[:NORMAL_SNAPSHOT_COUNT]))
+    print("overload:", format_summary(snapshots[NORMAL_SNAPSHOT_COUNT:-NORMAL_SNAPSHOT_COUNT]))
+    print("from the second snapshot after it:", format_summary(snapshots[1 - NORMAL_SNAPSHOT_COUNT :]))
+
+
+if __name__ == "__main__":
+    main()
