@@ -22,6 +22,7 @@ struct DiskHealth {
   std::uint64_t available_bytes = 0;
   // Increases whenever an unknown set of blobs is lost, because a file is corrupt or has disappeared.
   std::uint64_t lost_file_count = 0;
+  std::uint64_t capacity_bytes = 0;
 };
 
 class BlobDisk {

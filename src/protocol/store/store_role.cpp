@@ -10,6 +10,7 @@
 #include "protocol/store/blob_writer.h"
 #include "protocol/store/inventory.h"
 #include "protocol/store/repairer.h"
+#include "protocol/store/space_monitor.h"
 
 namespace gridse::protocol {
 namespace {
@@ -113,9 +114,9 @@ class StoreRole final : public Role {
     }
     status.set_repaired_blob_count(repairer_.get_repaired_blob_count());
     status.set_corrupt_blob_count(reader_.get_corrupt_blob_count());
-    status.set_lost_file_count(disk_health_.lost_file_count);
+    status.set_lost_file_count(lost_file_count_);
     status.set_completed_scrub_count(reader_.get_completed_scrub_count());
-    status.set_available_bytes(disk_health_.available_bytes);
+    space_monitor_.fill_status(status);
     status.set_write_error(writer_.get_last_disk_error());
     send_reply(request, std::move(reply));
   }
@@ -147,10 +148,10 @@ class StoreRole final : public Role {
   }
 
   void update_disk_health(const DiskHealth& health) {
-    if (health.lost_file_count != disk_health_.lost_file_count) {
+    if (std::exchange(lost_file_count_, health.lost_file_count) != health.lost_file_count) {
       repairer_.rescan_peers();
     }
-    disk_health_ = health;
+    space_monitor_.add_sample(environment_.get_monotonic_time(), health);
   }
 
   void log_synchronization() {
@@ -174,7 +175,8 @@ class StoreRole final : public Role {
   BlobReader reader_;
   std::set<Request> active_requests_;
   std::int64_t first_retained_id_ = 0;
-  DiskHealth disk_health_;
+  std::uint64_t lost_file_count_ = 0;
+  SpaceMonitor space_monitor_;
   bool is_synchronized_ = false;
 };
 
