@@ -5,25 +5,36 @@
 #include <cstdint>
 #include <limits>
 
+#include "storage/blob/compression.h"
+
 namespace gridse::storage {
 namespace {
 
 using protocol::BlobReference;
 
 constexpr int kBusyTimeoutMs = 10'000;
+// A read loads its whole pack.
+constexpr std::size_t kPackBytes = std::size_t{128} << 10;
 // Locks out other processes, and keeps the log's index in memory instead of in a file, so a full disk stays readable.
 constexpr const char* kFileSystem = "unix-excl";
 
+// Only for a new file: on an existing one, setting auto_vacuum is a write, which fails on a full disk.
+constexpr const char* kCreation = "PRAGMA page_size = 16384; PRAGMA auto_vacuum = INCREMENTAL";
+
 // Rows are appended in arrival order; only the small index is written at random positions.
 constexpr const char* kInitialization = R"(
-  PRAGMA page_size = 16384;
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = FULL;
   PRAGMA wal_autocheckpoint = 8192;
   PRAGMA journal_size_limit = 134217728;
   PRAGMA cell_size_check = ON;
+  PRAGMA secure_delete = OFF;
   CREATE TABLE IF NOT EXISTS blobs (
     snapshot_id INTEGER, digest BLOB, stores BLOB, content BLOB, UNIQUE (snapshot_id, digest, stores));
+  CREATE TABLE IF NOT EXISTS packs (pack_id INTEGER PRIMARY KEY, frames BLOB);
+  CREATE TABLE IF NOT EXISTS packed_blobs (
+    snapshot_id INTEGER, digest BLOB, stores BLOB, content_size INTEGER, pack_id INTEGER, frame_offset INTEGER,
+    frame_size INTEGER, PRIMARY KEY (snapshot_id, digest, stores)) WITHOUT ROWID;
 )";
 
 void bind_bytes(SQLite::Statement& statement, const char* name, const std::string& bytes) {
@@ -43,11 +54,29 @@ void bind_reference(SQLite::Statement& statement, const BlobReference& reference
   bind_bytes(statement, ":stores", replica_set.SerializeAsString());
 }
 
+// Returns false if the row has changed since it was compressed.
+bool move_blob(SQLite::Database& database, const CompressedBlob& blob, const FrameLocation& location) {
+  SQLite::Statement insert(database, R"(
+    REPLACE INTO packed_blobs SELECT snapshot_id, digest, stores, length(:content), :pack_id, :offset, :frame_size
+    FROM blobs WHERE rowid = :row_id AND content = :content)");
+  insert.bind(":pack_id", location.pack_id);
+  insert.bind(":offset", location.offset);
+  insert.bind(":frame_size", std::ssize(blob.frame));
+  insert.bind(":row_id", blob.row_id);
+  bind_bytes(insert, ":content", blob.content);
+  SQLite::Statement deletion(database, "DELETE FROM blobs WHERE rowid = :row_id");
+  deletion.bind(":row_id", blob.row_id);
+  return insert.exec() > 0 && deletion.exec() > 0;
+}
+
 }  // namespace
 
 Segment::Segment(const std::filesystem::path& path)
     : database_(path.c_str(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE | SQLite::OPEN_NOMUTEX, kBusyTimeoutMs,
                 kFileSystem) {
+  if (database_.execAndGet("PRAGMA page_count").getInt64() == 0) {
+    database_.exec(kCreation);
+  }
   database_.exec(kInitialization);
 }
 
@@ -68,20 +97,34 @@ void Segment::write_blobs(const std::vector<const protocol::Blob*>& blobs) {
 }
 
 std::optional<std::string> Segment::read_blob(const BlobReference& reference) {
-  SQLite::Statement query(database_, "SELECT content FROM blobs WHERE snapshot_id = :snapshot_id AND digest = :digest");
+  SQLite::Statement query(database_, R"(
+    SELECT content, NULL FROM blobs WHERE snapshot_id = :snapshot_id AND digest = :digest UNION ALL
+    SELECT substr(frames, frame_offset + 1, frame_size), content_size FROM packed_blobs LEFT JOIN packs USING (pack_id)
+    WHERE snapshot_id = :snapshot_id AND digest = :digest)");
   bind_address(query, reference);
-  return query.executeStep() ? std::optional(query.getColumn(0).getString()) : std::nullopt;
+  if (!query.executeStep()) {
+    return std::nullopt;
+  }
+  if (query.isColumnNull(1)) {
+    return query.getColumn(0).getString();
+  }
+  // A malformed frame is corrupt content, which the caller's digest check detects.
+  return decompress_frame(query.getColumn(0).getString(), query.getColumn(1).getInt64()).value_or("");
 }
 
 void Segment::delete_blob(const BlobReference& reference) {
-  SQLite::Statement statement(database_, "DELETE FROM blobs WHERE snapshot_id = :snapshot_id AND digest = :digest");
-  bind_address(statement, reference);
-  statement.exec();
+  for (const std::string table : {"blobs", "packed_blobs"}) {
+    SQLite::Statement statement(database_,
+                                "DELETE FROM " + table + " WHERE snapshot_id = :snapshot_id AND digest = :digest");
+    bind_address(statement, reference);
+    statement.exec();
+  }
 }
 
 bool Segment::contains_blob(const BlobReference& reference) {
-  SQLite::Statement query(database_,
-                          "SELECT 1 FROM blobs WHERE (snapshot_id, digest, stores) = (:snapshot_id, :digest, :stores)");
+  SQLite::Statement query(database_, R"(
+    SELECT 1 FROM blobs WHERE (snapshot_id, digest, stores) = (:snapshot_id, :digest, :stores) UNION ALL
+    SELECT 1 FROM packed_blobs WHERE (snapshot_id, digest, stores) = (:snapshot_id, :digest, :stores))");
   bind_reference(query, reference);
   return query.executeStep();
 }
@@ -94,6 +137,9 @@ void Segment::list_blobs(const std::optional<BlobReference>& position, std::size
   SQLite::Statement query(database_, R"(
     SELECT snapshot_id, digest, stores, (snapshot_id, digest, stores) < (:snapshot_id, :digest, :stores)
     FROM blobs WHERE (snapshot_id, digest, stores) < (:snapshot_id, :digest, :stores)
+    UNION
+    SELECT snapshot_id, digest, stores, (snapshot_id, digest, stores) < (:snapshot_id, :digest, :stores)
+    FROM packed_blobs WHERE (snapshot_id, digest, stores) < (:snapshot_id, :digest, :stores)
     ORDER BY snapshot_id DESC, digest DESC, stores DESC)");
   bind_reference(query, position.value_or(end_position));
   while (references.size() < limit && query.executeStep()) {
@@ -105,6 +151,57 @@ void Segment::list_blobs(const std::optional<BlobReference>& position, std::size
     reference.set_digest(query.getColumn(1).getString());
   }
 }
+
+std::vector<CompressedBlob> Segment::compress_blobs(std::size_t byte_limit) {
+  std::vector<CompressedBlob> blobs;
+  SQLite::Statement query(database_, "SELECT rowid, content FROM blobs ORDER BY rowid");
+  for (std::size_t byte_count = 0; byte_count < byte_limit && query.executeStep();) {
+    CompressedBlob blob{.row_id = query.getColumn(0).getInt64(), .content = query.getColumn(1).getString()};
+    blob.frame = compress_content(blob.content);
+    blob.location = find_frame(blob);
+    byte_count += blob.content.size();
+    blobs.push_back(std::move(blob));
+  }
+  return blobs;
+}
+
+std::optional<FrameLocation> Segment::find_frame(const CompressedBlob& blob) {
+  SQLite::Statement query(database_, R"(
+    SELECT pack_id, frame_offset FROM blobs JOIN packed_blobs USING (snapshot_id, digest) JOIN packs USING (pack_id)
+    WHERE blobs.rowid = :row_id AND substr(frames, frame_offset + 1, frame_size) = :frame)");
+  query.bind(":row_id", blob.row_id);
+  bind_bytes(query, ":frame", blob.frame);
+  if (!query.executeStep()) {
+    return std::nullopt;
+  }
+  return FrameLocation{query.getColumn(0).getInt64(), query.getColumn(1).getInt64()};
+}
+
+std::size_t Segment::pack_blobs(const std::vector<CompressedBlob>& blobs) {
+  SQLite::Transaction transaction(database_);
+  std::int64_t pack_id = database_.execAndGet("SELECT max(pack_id) FROM packs").getInt64() + 1;
+  std::string frames;
+  std::size_t byte_count = 0;
+  for (const CompressedBlob& blob : blobs) {
+    if (move_blob(database_, blob, blob.location.value_or(FrameLocation{pack_id, std::ssize(frames)}))) {
+      byte_count += blob.content.size();
+    }
+    if (!blob.location) {
+      frames += blob.frame;
+    }
+    if (frames.size() >= kPackBytes || (&blob == &blobs.back() && !frames.empty())) {
+      SQLite::Statement insert(database_, "INSERT INTO packs VALUES (:pack_id, :frames)");
+      insert.bind(":pack_id", pack_id++);
+      bind_bytes(insert, ":frames", frames);
+      insert.exec();
+      frames.clear();
+    }
+  }
+  transaction.commit();
+  return byte_count;
+}
+
+void Segment::release_free_pages() { database_.exec("PRAGMA incremental_vacuum"); }
 
 void Segment::run_checkpoint() { database_.exec("PRAGMA wal_checkpoint(PASSIVE)"); }
 

@@ -1,10 +1,14 @@
 #pragma once
 
 // One connection to one segment file, for one thread at a time. Methods throw SQLite::Exception.
+//
+// A blob is written uncompressed. Later, one transaction replaces it with a compressed frame in a *pack*: a row of
+// concatenated frames, which fills its pages better than one row per frame would.
 
 #include <SQLiteCpp/SQLiteCpp.h>
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -13,6 +17,19 @@
 #include "protocol/store/store.pb.h"
 
 namespace gridse::storage {
+
+struct FrameLocation {
+  std::int64_t pack_id = 0;
+  std::int64_t offset = 0;
+};
+
+struct CompressedBlob {
+  std::int64_t row_id = 0;
+  std::string content;
+  std::string frame;
+  // Set if a pack already holds `frame`.
+  std::optional<FrameLocation> location;
+};
 
 class Segment {
  public:
@@ -28,12 +45,21 @@ class Segment {
   void list_blobs(const std::optional<protocol::BlobReference>& position, std::size_t limit,
                   std::vector<protocol::BlobReference>& references);
 
+  // Compresses the oldest uncompressed blobs, until their size reaches `byte_limit`. Does not write.
+  std::vector<CompressedBlob> compress_blobs(std::size_t byte_limit);
+  // Replaces those of `blobs` that are unchanged with their frames, and returns their uncompressed size.
+  std::size_t pack_blobs(const std::vector<CompressedBlob>& blobs);
+  // Returns unused pages to the file system.
+  void release_free_pages();
+
   // Copies the write-ahead log into the file. Does not block other connections.
   void run_checkpoint();
   // True if the file was deleted or replaced after it was opened.
   bool has_moved();
 
  private:
+  std::optional<FrameLocation> find_frame(const CompressedBlob& blob);
+
   SQLite::Database database_;
 };
 

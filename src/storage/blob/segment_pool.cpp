@@ -18,10 +18,10 @@ constexpr std::size_t kMaxIdleConnections = 8;
 constexpr const char* kLogSuffix = "-wal";
 
 bool indicates_lost_segment(const SQLite::Exception& error) {
-  // The statements are constant, so SQLITE_ERROR means that the schema is corrupt.
+  // The statements are constant, so SQLITE_ERROR means a corrupt schema, and SQLITE_CONSTRAINT a corrupt key.
   const int code = error.getErrorCode();
   const int extended_code = error.getExtendedErrorCode();
-  return code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
+  return code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR || code == SQLITE_CONSTRAINT ||
          extended_code == SQLITE_IOERR_READ || extended_code == SQLITE_IOERR_SHORT_READ;
 }
 

@@ -87,10 +87,38 @@ TEST_F(BlobDiskTest, RepeatedWriteReplacesCorruptContent) {
   const auto blobs = make_blobs(kSnapshotId, 1);
   auto corrupt_blobs = blobs;
   corrupt_blobs[0].set_content("corrupt");
-  write_blobs(*disk_, corrupt_blobs);
-  write_blobs(*disk_, blobs);
-  EXPECT_TRUE(has_blobs(blobs));
-  EXPECT_EQ(disk_->list_blobs(std::nullopt, 10).size(), 1);
+  for (const bool is_compressed : {false, true}) {
+    write_blobs(*disk_, corrupt_blobs);
+    if (is_compressed) {
+      disk_->run_maintenance();
+    }
+    write_blobs(*disk_, blobs);
+    EXPECT_TRUE(has_blobs(blobs));
+    disk_->run_maintenance();
+    EXPECT_TRUE(has_blobs(blobs));
+    EXPECT_EQ(disk_->list_blobs(std::nullopt, 10).size(), 1);
+  }
+}
+
+TEST_F(BlobDiskTest, CompressesEachBlobOnceAndReleasesItsSpace) {
+  std::mt19937 random_generator(0);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::vector<Blob> blobs{protocol::make_blob("", kSnapshotId, {"a"})};
+  for (int index = 0; index < 500; ++index) {
+    std::string content(10'000, '\0');
+    std::ranges::generate(content, [&] { return static_cast<char>(random_generator() % 16); });
+    blobs.push_back(protocol::make_blob(content, kSnapshotId, {"a"}));
+  }
+  write_blobs(*disk_, make_blobs(kSnapshotId + kHourMs, 1));
+  for (int write_count = 0; write_count < 2; ++write_count) {
+    write_blobs(*disk_, blobs);
+    EXPECT_EQ(disk_->list_blobs(std::nullopt, 2000).size(), blobs.size() + 1);
+    disk_->run_maintenance();
+    reopen_disk();
+    EXPECT_TRUE(has_blobs(blobs));
+    EXPECT_LT(fs::file_size(segment_path_), 3'000'000);  // The entropy is 2.5 MB.
+  }
+  disk_->delete_blob(blobs[1].reference());
+  EXPECT_EQ(disk_->read_blob(blobs[1].reference()), std::nullopt);
 }
 
 TEST_F(BlobDiskTest, ListsPermanentBlobsFirstAndThenFromNewestToOldest) {
@@ -175,7 +203,9 @@ TEST_F(BlobDiskTest, ServesConcurrentThreadsAcrossMoreSegmentsThanConnections) {
 
 TEST_F(BlobDiskTest, RepairRestoresARandomlyCorruptedFile) {
   const auto blobs = make_blobs(kSnapshotId, 400, 300);
-  write_blobs(*disk_, blobs);
+  write_blobs(*disk_, {blobs.begin(), blobs.begin() + 200});
+  disk_->run_maintenance();
+  write_blobs(*disk_, {blobs.begin() + 200, blobs.end()});
   disk_.reset();
   const std::string intact_bytes = read_file(segment_path_);
   for (unsigned seed = 0; seed < 60; ++seed) {

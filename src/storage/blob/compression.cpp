@@ -1,0 +1,37 @@
+#include "storage/blob/compression.h"
+
+#include <fmt/format.h>
+#include <zstd.h>
+
+#include <stdexcept>
+
+namespace gridse::storage {
+namespace {
+
+constexpr int kCompressionLevel = 1;
+
+}  // namespace
+
+std::string compress_content(std::string_view content) {
+  std::string frame(ZSTD_compressBound(content.size()), '\0');
+  const std::size_t size = ZSTD_compress(frame.data(), frame.size(), content.data(), content.size(), kCompressionLevel);
+  frame.resize(ZSTD_isError(size) != 0 ? 0 : size);
+  // All stores compress the same bytes, so a codec bug would destroy every copy.
+  if (decompress_frame(frame, content.size()) != content) {
+    throw std::runtime_error(fmt::format("zstd failed to compress a blob of {} bytes", content.size()));
+  }
+  return frame;
+}
+
+std::optional<std::string> decompress_frame(std::string_view frame, std::size_t content_size) {
+  if (content_size >= ZSTD_CONTENTSIZE_ERROR || ZSTD_getFrameContentSize(frame.data(), frame.size()) != content_size) {
+    return std::nullopt;
+  }
+  std::string content(content_size, '\0');
+  if (ZSTD_decompress(content.data(), content.size(), frame.data(), frame.size()) != content_size) {
+    return std::nullopt;
+  }
+  return content;
+}
+
+}  // namespace gridse::storage
