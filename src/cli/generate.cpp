@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/generator_arguments.h"
 #include "cli/subcommand.h"
 #include "synthetic/generator/dataset_writer.h"
@@ -7,6 +9,8 @@
 
 namespace gridse::cli {
 namespace {
+
+constexpr unsigned kMaxDefaultThreadCount = 8;
 
 void configure_generate(CLI::App& command) {
   const auto generator_options = std::make_shared<synthetic::GeneratorOptions>();
@@ -16,6 +20,10 @@ void configure_generate(CLI::App& command) {
       ->capture_default_str();
   command.add_flag("--power-flow-updates", options->include_power_flow_updates,
                    "Also write each snapshot's true powers and switch states");
+  options->thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount);
+  command.add_option("--threads", options->thread_count, "Number of regions generated at a time")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
   CLI::Option* telemetry = command.add_flag("--telemetry")->description("Also write telemetry.toml and its point map");
   const CLI::Option* telemetry_port =
       command.add_option("--telemetry-port", "The broker's port; the concentrators get the next ones")
@@ -23,15 +31,15 @@ void configure_generate(CLI::App& command) {
           ->default_val(synthetic::kDefaultTelemetryPort)
           ->needs(telemetry);
   add_generator_options(command, *generator_options)->required();
+  add_part_option(command, options->part)->excludes(telemetry);
   command.callback([=] {
-    synthetic::SnapshotGenerator generator(*generator_options);
-    synthetic::write_dataset(generator, *options);
+    const synthetic::NetworkSize size = synthetic::write_dataset(*generator_options, *options);
     if (*telemetry) {
-      synthetic::write_telemetry_files(generator.get_grid(), telemetry_port->as<int>(), options->output_directory);
+      synthetic::write_telemetry_files(synthetic::generate_grid(*generator_options), telemetry_port->as<int>(),
+                                       options->output_directory);
     }
-    const grid::Network& network = generator.get_network();
-    fmt::print(stderr, "Wrote a network of {} buses, {} sensors and {} streams to {}\n", network.nodes.size(),
-               network.sensors.size(), network.streams.size(), options->output_directory.string());
+    fmt::print(stderr, "Wrote a network of {} buses, {} sensors and {} streams to {}\n", size.node_count,
+               size.sensor_count, size.stream_count, options->output_directory.string());
   });
 }
 

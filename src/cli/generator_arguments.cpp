@@ -59,4 +59,20 @@ CLI::Option* add_generator_options(CLI::App& command, synthetic::GeneratorOption
   return preset;
 }
 
+CLI::Option* add_part_option(CLI::App& command, std::optional<synthetic::Part>& part) {
+  const auto store_part = [&part](const std::string& text) {
+    std::istringstream stream(text);
+    char separator = 0;
+    part.emplace();
+    if (!(stream >> part->index >> separator >> part->count) || !stream.eof() || separator != '/' ||
+        part->index >= part->count) {
+      throw CLI::ValidationError(fmt::format("expected INDEX/COUNT with 0 <= INDEX < COUNT, got {}", text));
+    }
+  };
+  return command.add_option("--part", "Only one of COUNT equal sets of substations, numbered from 0")
+      ->type_name("INDEX/COUNT")
+      ->each(store_part)
+      ->group("Generator");
+}
+
 }  // namespace gridse::cli

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <map>
+#include <optional>
 
 #include "synthetic/generator/options.h"
 
@@ -23,5 +24,8 @@ CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Enume
 
 // Adds --preset, which it returns, and the generator's options, each of which requires --preset.
 CLI::Option* add_generator_options(CLI::App& command, synthetic::GeneratorOptions& options);
+
+// Adds --part INDEX/COUNT.
+CLI::Option* add_part_option(CLI::App& command, std::optional<synthetic::Part>& part);
 
 }  // namespace gridse::cli

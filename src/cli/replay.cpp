@@ -2,9 +2,9 @@
 
 #include "cli/generator_arguments.h"
 #include "cli/subcommand.h"
-#include "common/file_io.h"
 #include "common/input_error.h"
 #include "net/file_descriptors.h"
+#include "synthetic/replay/record_file.h"
 #include "synthetic/replay/replayer.h"
 #include "synthetic/replay/report.h"
 
@@ -14,11 +14,14 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr int kMaxDurationMs = 3'600'000;
+constexpr std::size_t kControlGatewayCount = 4;
 constexpr double kDefaultDeadlineInPeriods = 0.75;
 
 struct ReplayArguments {
   std::filesystem::path cluster_file;
   std::filesystem::path summary_file;
+  std::filesystem::path record_file;
+  std::optional<synthetic::Part> part;
   synthetic::ReplayFiles files;
   synthetic::GeneratorOptions generator;
   synthetic::ReplayOptions options;
@@ -38,36 +41,54 @@ synthetic::ReplayOptions resolve_options(const ReplayArguments& arguments, milli
     throw InputError("--switch-lead-ms: the magnitude of {} must be below the period of {} ms",
                      options.switching_lead.count(), period.count());
   }
+  if (arguments.part && arguments.part->count > 1 && !options.start_time_ms) {
+    throw InputError("--part requires --start-time-ms, with the same value for all parts");
+  }
+  const auto now = std::chrono::floor<milliseconds>(std::chrono::system_clock::now().time_since_epoch());
+  if (const milliseconds start_time(options.start_time_ms.value_or(now.count()));
+      start_time < now - std::chrono::days(1) || start_time > now + std::chrono::days(1)) {
+    throw InputError("--start-time-ms: {} is more than a day from the current time, {}", start_time.count(),
+                     now.count());
+  }
   return options;
 }
 
-void print_line(const std::string& line) {
-  fmt::print("{}\n", line);
-  std::fflush(stdout);
+// Spreads the parts' startup requests and topology changes over the gateways.
+void select_control_gateways(synthetic::Part part, std::vector<std::string>& urls) {
+  std::ranges::rotate(urls, urls.begin() + 2 * part.index % std::ssize(urls));
+  urls.resize(std::min(urls.size(), kControlGatewayCount));
 }
 
 void run_replay(const ReplayArguments& arguments) {
   net::reserve_file_descriptors();
   synthetic::ClusterAccess cluster = synthetic::load_cluster_access(arguments.cluster_file);
   if (arguments.period_ms) cluster.period = milliseconds(*arguments.period_ms);
+  if (arguments.part) select_control_gateways(*arguments.part, cluster.gateway_urls);
   synthetic::ReplayOptions options = resolve_options(arguments, cluster.period);
-  const auto source = arguments.files.network.empty() ? synthetic::make_generated_source(arguments.generator)
-                                                      : synthetic::make_file_source(arguments.files);
+  const auto source = arguments.files.network.empty()
+                          ? synthetic::make_generated_source(arguments.generator, arguments.part)
+                          : synthetic::make_file_source(arguments.files);
   if (!options.snapshot_count) options.snapshot_count = source->get_cycle_length();
 
-  synthetic::ReplaySummary summary;
+  std::optional<synthetic::RecordFileWriter> record_file;
+  if (!arguments.record_file.empty()) {
+    record_file.emplace(arguments.record_file, arguments.part.value(),
+                        synthetic::count_network_nodes(arguments.generator));
+  }
+  synthetic::ReportPrinter printer;
   synthetic::replay_snapshots(*source, cluster, options, [&](const synthetic::SnapshotRecord& record) {
-    summary.add_record(record);
-    print_line(synthetic::format_snapshot_line(record));
+    if (record_file) record_file->append_record(record);
+    printer.print_record(record);
   });
-  print_line(summary.format_text());
-  if (!arguments.summary_file.empty()) write_file_atomically(arguments.summary_file, summary.format_json() + "\n");
+  printer.print_summary(arguments.summary_file);
 }
 
 void add_timing_options(CLI::App& command, ReplayArguments& arguments) {
   const CLI::Range duration_range(1, kMaxDurationMs);
   command.add_option("--period-ms", arguments.period_ms, "Snapshot period (default: that of cluster.json)")
       ->check(duration_range);
+  command.add_option("--start-time-ms", arguments.options.start_time_ms,
+                     "Unix time of the first snapshot (default: once the cluster is ready)");
   command.add_option("--deadline-ms", arguments.deadline_ms, "Longest wait of a hit (default: 0.75 periods)")
       ->check(duration_range);
   command.add_option("--switch-lead-ms", arguments.switching_lead_ms,
@@ -98,7 +119,9 @@ void configure_replay(CLI::App& command) {
                    "Count a snapshot as a hit even if it has unobservable buses");
   command.add_option("--summary", arguments->summary_file, "Also write the summary to this JSON file");
   add_timing_options(command, *arguments);
-  const CLI::Option* preset = add_generator_options(command, arguments->generator)->excludes(network);
+  CLI::Option* preset = add_generator_options(command, arguments->generator)->excludes(network);
+  CLI::Option* part = add_part_option(command, arguments->part)->needs(preset)->excludes("--telemetry");
+  command.add_option("--record", arguments->record_file, "Write this part's record for replay-report")->needs(part);
   command.callback([arguments, preset] {
     if (preset->empty() && arguments->files.network.empty()) throw InputError("a network file or --preset is required");
     run_replay(*arguments);

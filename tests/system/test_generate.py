@@ -48,6 +48,7 @@ def select_elements(elements, ids):
     "arguments",
     [
         "--snapshots 5 --switch-every 1",
+        "--snapshots 9 --scale 1.7 --switch-every 1 --threads 2",  # four regions
         "--snapshots 40 --scale 0.005 --switch-every 1",
         f"--snapshots 30 --scale 0.1 --seed 7 --meshing dense --loading extreme {ALL_ERRORS}",
     ],
@@ -167,6 +168,8 @@ def test_error_list_describes_each_snapshot(generate_files):
         "--switch-every=-1",
         "--snapshots=-1",
         "--metering=x",
+        "--part=2/2",
+        "--part=0/15",
     ],
 )
 def test_invalid_option_is_named_and_nothing_is_written(run_gridse, tmp_path, argument):

@@ -5,7 +5,10 @@
 #include <nlohmann/json.hpp>
 
 #include "common/file_io.h"
+#include "common/parallel_for.h"
 #include "grid/network_json.h"
+#include "synthetic/generator/dataset_union.h"
+#include "synthetic/generator/region_generator.h"
 
 namespace gridse::synthetic {
 namespace {
@@ -86,36 +89,105 @@ Json describe_errors(const InjectedErrors& errors) {
   return description;
 }
 
-}  // namespace
+Json describe_scope(const PartScope& scope) {
+  Json description{{"border_bus_ids", scope.border_node_ids}};
+  for (const SubstationScope& substation : scope.substations) {
+    for (const Id id : substation.feeder_ids) description["feeder_ids"].push_back(id);
+    for (const std::string& stream : substation.streams) description["streams"].push_back(stream);
+  }
+  return description;
+}
 
-void write_dataset(SnapshotGenerator& generator, const DatasetOptions& options) {
-  const grid::Network& network = generator.get_network();
-  const std::filesystem::path& directory = options.output_directory;
-  std::filesystem::create_directories(directory);
-  write_file_atomically(directory / "input.json",
-                        grid::format_network(make_input_network(network, generator.generate_snapshot(0))));
+struct RegionOutput {
+  std::optional<RegionGenerator> generator;
+  std::map<std::string_view, std::string> datasets;  // by file name
+  std::vector<InjectedErrors> errors;                // by snapshot index
+};
+
+void generate_region_output(const GeneratorOptions& generator_options, const Region& region,
+                            const DatasetOptions& options, RegionOutput& output) {
+  RegionGenerator& generator = output.generator.emplace(generator_options, region);
+  grid::Network network = make_input_network(generator.get_grid().network, generator.generate_snapshot(0));
+  network.nodes.resize(network.nodes.size() - region.duplicate_node_count);
+  for (const BorderNode& duplicate : std::span(region.border_nodes).last(region.duplicate_node_count)) {
+    network.names.erase(duplicate.node.id);
+    network.coordinates.erase(duplicate.node.id);
+  }
+  output.datasets["input.json"] = grid::format_network(network);
   if (options.snapshot_count == 0) return;
 
   std::vector<grid::Scenario> scenarios;
   std::vector<std::string> truths;
   std::vector<std::string> power_flow_updates;
-  Json errors{{"version", kErrorListVersion}};
   for (Index index = 0; index < options.snapshot_count; ++index) {
     GeneratedSnapshot snapshot = generator.generate_snapshot(index);
     scenarios.push_back(std::move(snapshot.scenario));
     truths.push_back(format_truth(network, snapshot.truth));
-    errors["snapshots"].push_back(describe_errors(snapshot.errors));
+    output.errors.push_back(std::move(snapshot.errors));
     if (options.include_power_flow_updates) {
       power_flow_updates.push_back(format_power_flow_update(network, snapshot.truth));
     }
   }
-  write_file_atomically(directory / "updates.json", grid::format_scenarios(scenarios));
-  write_file_atomically(directory / "truth.json", format_batch("sym_output", kTruthAttributes, truths));
-  write_file_atomically(directory / "errors.json", errors.dump(1) + "\n");
+  output.datasets["updates.json"] = grid::format_scenarios(scenarios);
+  output.datasets["truth.json"] = format_batch("sym_output", kTruthAttributes, truths);
   if (options.include_power_flow_updates) {
-    write_file_atomically(directory / "power_flow_updates.json",
-                          format_batch("update", kPowerFlowAttributes, power_flow_updates));
+    output.datasets["power_flow_updates.json"] = format_batch("update", kPowerFlowAttributes, power_flow_updates);
   }
+}
+
+class DatasetWriter {
+ public:
+  explicit DatasetWriter(const DatasetOptions& options) : options_(options), errors_(options.snapshot_count) {
+    std::filesystem::create_directories(options.output_directory);
+  }
+
+  void add_region(const Region& region, RegionOutput& output) {
+    const RegionGrid& grid = output.generator.value().get_grid();
+    size_.node_count += grid.network.nodes.size() - region.duplicate_node_count;
+    size_.sensor_count += grid.network.sensors.size();
+    size_.stream_count += grid.network.streams.size();
+    scope_.add_region(grid);
+    for (auto& [name, json] : output.datasets) {
+      files_.try_emplace(name, options_.output_directory / name).first->second.add_dataset(std::move(json));
+    }
+    for (Index index = 0; index < errors_.size(); ++index) errors_[index].append_errors(output.errors[index]);
+  }
+
+  NetworkSize write_files() {
+    for (auto& [name, file] : files_) file.write_file();
+    if (options_.part) write_document("scope.json", describe_scope(scope_));
+    Json error_list{{"version", kErrorListVersion}};
+    for (const InjectedErrors& errors : errors_) error_list["snapshots"].push_back(describe_errors(errors));
+    if (!errors_.empty()) write_document("errors.json", error_list);
+    return size_;
+  }
+
+ private:
+  void write_document(std::string_view name, const Json& document) const {
+    write_file_atomically(options_.output_directory / name, document.dump(1) + "\n");
+  }
+
+  const DatasetOptions& options_;
+  std::map<std::string_view, DatasetUnion> files_;
+  std::vector<InjectedErrors> errors_;  // by snapshot index
+  PartScope scope_;
+  NetworkSize size_;
+};
+
+}  // namespace
+
+NetworkSize write_dataset(const GeneratorOptions& generator_options, const DatasetOptions& options) {
+  const std::vector<Region> regions = plan_regions(generator_options, options.part.value_or(Part{}));
+  DatasetWriter writer(options);
+  for (std::size_t first = 0; first < regions.size(); first += options.thread_count) {
+    std::vector<RegionOutput> outputs(std::min<std::size_t>(options.thread_count, regions.size() - first));
+    visit_in_parallel(outputs.size(), options.thread_count, [&](std::size_t index) {
+      generate_region_output(generator_options, regions[first + index], options, outputs[index]);
+    });
+    for (std::size_t index = 0; index < outputs.size(); ++index)
+      writer.add_region(regions[first + index], outputs[index]);
+  }
+  return writer.write_files();
 }
 
 }  // namespace gridse::synthetic

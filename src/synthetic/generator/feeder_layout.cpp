@@ -63,7 +63,8 @@ class FeederLayout {
     const Index head = builder_.extend_line(substation_.busbar, 0.15 * direction, kTrunkCable, feeder_.name + " head");
     builder_.get_sites()[head].feeder = substation_.feeders.size();
     grid::Network& network = builder_.get_network();
-    network.names[network.lines.back().id] = feeder_.name;
+    feeder_.head_line_id = network.lines.back().id;
+    network.names[feeder_.head_line_id] = feeder_.name;
     feeder_.medium_voltage_nodes.push_back(head);
 
     add_route(0.75 * specification_.radius_km * direction, specification_.is_urban ? kTrunkCable : kTrunkOverheadLine,

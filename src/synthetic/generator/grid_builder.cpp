@@ -13,20 +13,23 @@ constexpr double kMinLineLengthKm = 0.001;
 
 }  // namespace
 
-GridBuilder::GridBuilder(std::uint64_t seed)
-    : id_counter_(Random(seed, RandomPurpose::kIdentifiers).draw_index(kIdModulus)) {}
+IdSequence::IdSequence(std::uint64_t seed, std::uint64_t offset)
+    : counter_(Random(seed, RandomPurpose::kIdentifiers).draw_index(kIdModulus) + offset) {}
 
-Id GridBuilder::allocate_id() {
-  id_counter_ = (id_counter_ + 1) % kIdModulus;
-  return static_cast<Id>(id_counter_ * id_counter_ % kIdModulus * id_counter_ % kIdModulus);
+Id IdSequence::allocate_id() {
+  counter_ = (counter_ + 1) % kIdModulus;
+  return static_cast<Id>(counter_ * counter_ % kIdModulus * counter_ % kIdModulus);
 }
 
 Index GridBuilder::add_node(double u_rated, const Site& site, std::string name) {
-  const Id id = allocate_id();
+  return add_node({.id = allocate_id(), .u_rated = u_rated}, site, std::move(name));
+}
+
+Index GridBuilder::add_node(const grid::Node& node, const Site& site, std::string name) {
   const Position metres = site.position * 1e3;
-  network_.nodes.push_back({.id = id, .u_rated = u_rated});
-  network_.names[id] = std::move(name);
-  network_.coordinates[id] = {quantize_value(metres.real(), 10), quantize_value(metres.imag(), 10)};
+  network_.nodes.push_back(node);
+  network_.names[node.id] = std::move(name);
+  network_.coordinates[node.id] = {quantize_value(metres.real(), 10), quantize_value(metres.imag(), 10)};
   sites_.push_back(site);
   return static_cast<Index>(sites_.size() - 1);
 }

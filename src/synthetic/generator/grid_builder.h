@@ -3,6 +3,7 @@
 // Assembles a network from catalog equipment, with scattered IDs, and records the structure that PGM does not express.
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -43,10 +44,12 @@ struct Site {
   // Inside a feeder: the next node towards the busbar, and the line that leads from it unless a transformer does.
   Index parent = 0;
   std::optional<Index> parent_line;
+  bool is_border = false;  // shared with another region
 };
 
 struct Feeder {
   std::string name;
+  Id head_line_id = 0;
   std::vector<Index> medium_voltage_nodes;  // the first is the feeder head
 };
 
@@ -55,19 +58,33 @@ struct Substation {
   Position position;
   Index high_voltage_node = 0;
   Index busbar = 0;
-  std::vector<Index> neighbors;
-  std::vector<Feeder> feeders;  // Site::feeder indexes this vector
+  bool is_in_part = true;
+  std::vector<Index> neighbors;              // in the same region
+  std::vector<Position> neighbor_positions;  // also of those in other regions
+  std::vector<Feeder> feeders;               // Site::feeder indexes this vector
+  std::set<std::string> streams;
+};
+
+// A permutation of the IDs below 10^9.
+class IdSequence {
+ public:
+  // Starts after the first `offset` IDs of the sequence of `seed`.
+  IdSequence(std::uint64_t seed, std::uint64_t offset);
+  Id allocate_id();
+
+ private:
+  std::uint64_t counter_;
 };
 
 class GridBuilder {
  public:
-  explicit GridBuilder(std::uint64_t seed);
+  GridBuilder(IdSequence ids, std::vector<Substation> substations) : substations_(std::move(substations)), ids_(ids) {}
 
-  // Returns an ID that differs from all earlier ones.
-  Id allocate_id();
+  Id allocate_id() { return ids_.allocate_id(); }
 
   // These return the index in the network's vector. Nodes are passed by index.
   Index add_node(double u_rated, const Site& site, std::string name);
+  Index add_node(const grid::Node& node, const Site& site, std::string name);
   Index add_line(Index from_node, Index to_node, const ConductorType& conductor);
   // Adds a node at `offset` from `parent`, in the same feeder and at the same voltage, and the line to it.
   Index extend_line(Index parent, Position offset, const ConductorType& conductor, std::string name);
@@ -91,7 +108,7 @@ class GridBuilder {
   grid::Network network_;
   std::vector<Site> sites_;
   std::vector<Substation> substations_;
-  std::uint64_t id_counter_;
+  IdSequence ids_;
 };
 
 }  // namespace gridse::synthetic

@@ -1,9 +1,9 @@
 #include "synthetic/generator/grid_generator.h"
 
 #include <algorithm>
+#include <boost/range/algorithm_ext/push_back.hpp>
 
 #include "synthetic/generator/metering.h"
-#include "synthetic/generator/power_flow.h"
 #include "synthetic/generator/region_layout.h"
 #include "synthetic/numerics/portable_math.h"
 
@@ -21,7 +21,7 @@ void disconnect_spare_transformers(grid::Network& network) {
 }
 
 // Scales all loads and all generators so that the voltages span 0.85 to 1.1 pu.
-void calibrate_extreme_loading(grid::Network& network) {
+void calibrate_extreme_loading(std::span<const BorderGenerator> border_generators, grid::Network& network) {
   constexpr double kTargetMinimum = 0.85;
   constexpr double kTargetMaximum = 1.1;
   constexpr double kTolerance = 0.002;
@@ -30,7 +30,7 @@ void calibrate_extreme_loading(grid::Network& network) {
   constexpr double kGain = 2.5;
 
   const grid::ElementIndex index(network);
-  const PowerFlow power_flow(network, index);
+  const PowerFlow power_flow(network, index, border_generators);
   double load_factor = 1;
   double generation_factor = 1;
   for (int iteration = 0; iteration < kMaxIterationCount; ++iteration) {
@@ -49,17 +49,63 @@ void calibrate_extreme_loading(grid::Network& network) {
   store_operating_point(scale_specified_powers(network, load_factor, generation_factor), network);
 }
 
+// A tie between two regions is switched in the one that does not own its border node, which so stays energized.
+void add_border_operations(const Region& region, RegionGrid& grid) {
+  std::vector<SwitchingOperation>& operations = grid.switching_operations;
+  for (std::size_t index = 0; index < region.border_nodes.size(); ++index) {
+    const BorderNode& border = region.border_nodes[index];
+    if (border.node.u_rated != kMediumVoltage || border.other_region > region.index) continue;
+    operations.insert(operations.begin(),
+                      {make_line_change(grid.network.lines[grid.border_generators[index].line], false)});
+  }
+}
+
 }  // namespace
 
-SyntheticGrid generate_grid(const GeneratorOptions& options) {
-  GridBuilder builder(options.seed);
-  add_region(options, builder);
+RegionGrid generate_region_grid(GeneratorOptions options, const Region& region) {
+  options.seed = region.seed;
+  GridBuilder builder(region.ids, region.substations);
+  add_region(region, builder);
   disconnect_spare_transformers(builder.get_network());
-  std::vector<SwitchingOperation> operations =
-      plan_switching_operations(options.seed, add_ties(options, builder), builder);
-  if (options.loading == Loading::kExtreme) calibrate_extreme_loading(builder.get_network());
+  RegionGrid grid;
+  grid.switching_operations = plan_switching_operations(options.seed, add_ties(options, builder), builder);
+  grid.border_generators = connect_border_nodes(region.border_nodes, builder);
+  if (options.loading == Loading::kExtreme) calibrate_extreme_loading(grid.border_generators, builder.get_network());
   add_sensors(options, builder);
-  return {.network = std::move(builder.get_network()), .switching_operations = std::move(operations)};
+  grid.network = std::move(builder.get_network());
+  grid.substations = std::move(builder.get_substations());
+  add_border_operations(region, grid);
+  // Consecutive events are in consecutive regions, so each region starts with another kind of operation.
+  constexpr Index kStartingOperationCount = 7;
+  std::ranges::rotate(grid.switching_operations,
+                      grid.switching_operations.begin() + region.index % kStartingOperationCount);
+  return grid;
+}
+
+void append_region_grid(const Region& region, const SyntheticGrid& region_grid, SyntheticGrid& grid) {
+  const grid::Network& addition = region_grid.network;
+  grid::Network& network = grid.network;
+  network.nodes.insert(network.nodes.end(), addition.nodes.begin(), addition.nodes.end() - region.duplicate_node_count);
+  boost::push_back(network.lines, addition.lines);
+  boost::push_back(network.transformers, addition.transformers);
+  boost::push_back(network.shunts, addition.shunts);
+  boost::push_back(network.sources, addition.sources);
+  boost::push_back(network.sym_loads, addition.sym_loads);
+  boost::push_back(network.sym_generators, addition.sym_generators);
+  boost::push_back(network.sensors, addition.sensors);
+  network.names.insert(addition.names.begin(), addition.names.end());
+  network.coordinates.insert(addition.coordinates.begin(), addition.coordinates.end());
+  network.streams.insert(addition.streams.begin(), addition.streams.end());
+  boost::push_back(grid.switching_operations, region_grid.switching_operations);
+}
+
+SyntheticGrid generate_grid(const GeneratorOptions& options) {
+  SyntheticGrid grid;
+  for (const Region& region : plan_regions(options)) {
+    append_region_grid(region, generate_region_grid(options, region), grid);
+  }
+  std::ranges::stable_sort(grid.network.sensors, {}, &grid::Sensor::component);
+  return grid;
 }
 
 }  // namespace gridse::synthetic

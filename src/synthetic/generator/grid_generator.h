@@ -1,6 +1,7 @@
 #pragma once
 
-#include "synthetic/generator/options.h"
+#include "synthetic/generator/power_flow.h"
+#include "synthetic/generator/regions.h"
 #include "synthetic/generator/switching.h"
 
 namespace gridse::synthetic {
@@ -11,7 +12,18 @@ struct SyntheticGrid {
   std::vector<SwitchingOperation> switching_operations;
 };
 
-// Requires options.scale in [kMinScale, kMaxScale].
+// A valid network by itself. Its last nodes are Region::border_nodes.
+struct RegionGrid : SyntheticGrid {
+  std::vector<Substation> substations;
+  std::vector<BorderGenerator> border_generators;
+};
+
+RegionGrid generate_region_grid(GeneratorOptions options, const Region& region);
+
+// Adds the grid of `region` to that of the earlier regions of its part.
+void append_region_grid(const Region& region, const SyntheticGrid& region_grid, SyntheticGrid& grid);
+
+// Returns the whole network. Requires options.scale in [kMinScale, kMaxScale].
 SyntheticGrid generate_grid(const GeneratorOptions& options);
 
 }  // namespace gridse::synthetic

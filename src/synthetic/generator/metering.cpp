@@ -57,6 +57,7 @@ class SensorInstaller {
  private:
   void equip_node(const grid::Node& node) {
     const Site& site = get_site(node.id);
+    if (site.is_border) return;
     grid::Sensor sensor{.component = Component::kSymVoltageSensor, .measured_object = node.id};
     if (!site.feeder || (node.u_rated == kMediumVoltage && random_.draw_bernoulli(profile_.phasor_probability))) {
       sensor.phases[0] = {.measured = {0, 0}, .sigma = quantize_value(kPhasorSigmaPu * node.u_rated, 1e3)};
@@ -122,7 +123,9 @@ class SensorInstaller {
 
   void add_sensor(grid::Sensor sensor, StreamKind stream_kind, const Site& site) {
     sensor.id = builder_.allocate_id();
-    network_.streams[make_stream_name(stream_kind, site)].push_back(sensor.id);
+    const auto [stream, is_new] = network_.streams.try_emplace(make_stream_name(stream_kind, site));
+    if (is_new) builder_.get_substations()[site.substation].streams.insert(stream->first);
+    stream->second.push_back(sensor.id);
     std::vector<grid::Sensor>& sensors = sensors_by_component_[sensor.component];
     sensors.push_back(std::move(sensor));
   }

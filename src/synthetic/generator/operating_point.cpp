@@ -19,6 +19,7 @@ constexpr Oscillation kCommonLoadOscillation{0.05, 450};
 constexpr Oscillation kCommonSolarOscillation{0.1, 170};
 constexpr Oscillation kIndividualOscillation{0.15, 70};  // each appliance has its own phase
 constexpr Oscillation kAngleOscillation{4, 83};
+constexpr Oscillation kBorderVoltageOscillation{0.002, 23};
 constexpr double kFluctuationAmplitude = 0.03;
 constexpr double kMeanAngleStep = 0.44;  // 35 mHz above the nominal frequency, at one snapshot in 2 s
 constexpr double kInitialAngle = -0.44;  // in snapshot 0 the medium-voltage angles lie on both sides of pi
@@ -63,7 +64,8 @@ OperatingPoint draw_operating_point(const grid::Network& network, std::uint64_t 
                        kAngleOscillation.compute_phasor(snapshot_index).imag();
   return {.load_powers = draw_powers(network.sym_loads, kCommonLoadOscillation),
           .generator_powers = draw_powers(network.sym_generators, kCommonSolarOscillation),
-          .source_angle = wrap_angle(angle)};
+          .source_angle = wrap_angle(angle),
+          .border_voltage_factor = 1.0 + kBorderVoltageOscillation.compute_phasor(snapshot_index)};
 }
 
 void store_operating_point(const OperatingPoint& point, grid::Network& network) {

@@ -11,6 +11,7 @@ struct OperatingPoint {
   std::vector<Complex> load_powers;       // in VA, consumed; by index in Network::sym_loads
   std::vector<Complex> generator_powers;  // in VA, produced; by index in Network::sym_generators
   double source_angle = 0;                // of every source, in rad
+  Complex border_voltage_factor = 1;      // of every border node, relative to its nominal voltage
 };
 
 inline Complex get_specified_power(const grid::SymLoadOrGenerator& appliance) {

@@ -30,4 +30,10 @@ struct GeneratorOptions {
   std::uint32_t unreported_switching_interval = 0;
 };
 
+// One of `count` sets of whole substations, of equal size, into which a network is divided.
+struct Part {
+  std::uint32_t index = 0;
+  std::uint32_t count = 1;
+};
+
 }  // namespace gridse::synthetic

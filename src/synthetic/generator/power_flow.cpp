@@ -26,9 +26,11 @@ Complex compute_source_admittance(const grid::Source& source) {
 
 }  // namespace
 
-PowerFlow::PowerFlow(const grid::Network& network, const grid::ElementIndex& index)
+PowerFlow::PowerFlow(const grid::Network& network, const grid::ElementIndex& index,
+                     std::span<const BorderGenerator> border_generators)
     : network_(network),
       index_(index),
+      border_generators_(border_generators),
       branches_(make_branches()),
       admittance_matrix_(analyze_pattern(network.nodes.size(), branches_)),
       source_currents_(network.nodes.size()) {
@@ -64,9 +66,15 @@ std::vector<Complex> PowerFlow::compute_voltages(const OperatingPoint& point) co
     injections[generator_nodes_[generator]] += point.generator_powers[generator] / kBasePower;
   }
 
-  std::vector<Complex> voltages = admittance_matrix_.solve_system(source_currents_);
+  std::vector<Complex> no_load_right_side = source_currents_;
+  for (const BorderGenerator& border : border_generators_) {
+    injections[generator_nodes_[border.generator]] = 0;
+    no_load_right_side[generator_nodes_[border.generator]] = border.nominal_voltage * point.border_voltage_factor;
+  }
+
+  std::vector<Complex> voltages = admittance_matrix_.solve_system(no_load_right_side);
   for (int iteration = 0; iteration < kMaxIterationCount; ++iteration) {
-    std::vector<Complex> currents = source_currents_;
+    std::vector<Complex> currents = no_load_right_side;
     for (Index node = 0; node < voltages.size(); ++node) {
       if (voltages[node] != 0.0) currents[node] += std::conj(injections[node] * compute_reciprocal(voltages[node]));
     }
@@ -80,6 +88,14 @@ std::vector<Complex> PowerFlow::compute_voltages(const OperatingPoint& point) co
     }
   }
   throw std::runtime_error(fmt::format("the power flow did not converge in {} iterations", kMaxIterationCount));
+}
+
+void PowerFlow::derive_border_powers(std::span<const Complex> voltages, OperatingPoint& point) const {
+  for (const BorderGenerator& border : border_generators_) {
+    const Branch& line = branches_[border.line];
+    point.generator_powers[border.generator] =
+        voltages[line.nodes[1]] * std::conj(line.compute_current(1, voltages)) * kBasePower;
+  }
 }
 
 Index PowerFlow::get_branch_index(grid::ElementLocation element) const {
@@ -122,6 +138,8 @@ std::vector<bool> PowerFlow::find_energized_nodes() const {
   const auto supply = static_cast<Index>(network_.nodes.size());  // an extra vertex that joins all sources
   boost::disjoint_sets_with_storage<> islands(supply + 1);
   for (const grid::Source& source : network_.sources) islands.union_set(supply, index_.get_element(source.node).index);
+  for (const BorderGenerator& border : border_generators_)
+    islands.union_set(supply, generator_nodes_[border.generator]);
   for (const Branch& branch : branches_) {
     if (branch.is_closed) islands.union_set(branch.nodes[0], branch.nodes[1]);
   }
@@ -131,14 +149,16 @@ std::vector<bool> PowerFlow::find_energized_nodes() const {
 }
 
 void PowerFlow::factorize_admittance_matrix() {
-  const std::vector<bool> is_energized = find_energized_nodes();
+  // The equation of a de-energized node or a border node is U = its right side.
+  std::vector<bool> is_unknown = find_energized_nodes();
+  for (const BorderGenerator& border : border_generators_) is_unknown[generator_nodes_[border.generator]] = false;
   admittance_matrix_.clear_entries();
-  for (Index node = 0; node < is_energized.size(); ++node) {
-    if (!is_energized[node]) admittance_matrix_.add_to_entry(node, node, 1);  // the equation U = 0
+  for (Index node = 0; node < is_unknown.size(); ++node) {
+    if (!is_unknown[node]) admittance_matrix_.add_to_entry(node, node, 1);
   }
   for (const Branch& branch : branches_) {
     for (const Index end : {0, 1}) {
-      if (!is_energized[branch.nodes[end]]) continue;
+      if (!is_unknown[branch.nodes[end]]) continue;
       admittance_matrix_.add_to_entry(branch.nodes[end], branch.nodes[0], branch.admittance[end][0]);
       admittance_matrix_.add_to_entry(branch.nodes[end], branch.nodes[1], branch.admittance[end][1]);
     }

@@ -13,22 +13,38 @@
 
 namespace gridse::synthetic {
 
+// A generator that holds its node at a given voltage, whatever power that takes. Both indices are into the network.
+struct BorderGenerator {
+  Index generator = 0;
+  Index line = 0;  // the node's only branch, which ends at it
+  Complex nominal_voltage;
+};
+
 class PowerFlow {
  public:
   struct Branch {
     std::array<Index, 2> nodes{};  // from, to
     bool is_closed = false;        // at both ends
     grid::AdmittanceMatrix admittance{};
+
+    // Returns the current into the branch at `end`. `voltages` is by node index.
+    [[nodiscard]] Complex compute_current(Index end, std::span<const Complex> voltages) const {
+      return admittance[end][0] * voltages[nodes[0]] + admittance[end][1] * voltages[nodes[1]];
+    }
   };
 
-  // Both arguments must outlive this object. It starts with the network's own topology.
-  PowerFlow(const grid::Network& network, const grid::ElementIndex& index);
+  // The arguments must outlive this object. It starts with the network's own topology.
+  PowerFlow(const grid::Network& network, const grid::ElementIndex& index,
+            std::span<const BorderGenerator> border_generators = {});
 
   // `deviation` changes lines and transformers, relative to the network and not to the previous call.
   void set_topology(const grid::TopologyChange& deviation);
 
   // Returns per-unit voltages by node index, 0 where de-energized. Throws std::runtime_error if it does not converge.
   [[nodiscard]] std::vector<Complex> compute_voltages(const OperatingPoint& point) const;
+
+  // Sets the border generators' powers in `point` to those that give `voltages`, the result of compute_voltages.
+  void derive_border_powers(std::span<const Complex> voltages, OperatingPoint& point) const;
 
   // `element` is a line or a transformer.
   [[nodiscard]] const Branch& get_branch(grid::ElementLocation element) const {
@@ -44,6 +60,7 @@ class PowerFlow {
 
   const grid::Network& network_;
   const grid::ElementIndex& index_;
+  std::span<const BorderGenerator> border_generators_;
   grid::TopologyChange deviation_;
   std::vector<Branch> branches_;  // lines, then transformers
   SparseLu admittance_matrix_;    // its pattern includes open branches

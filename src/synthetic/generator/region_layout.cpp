@@ -1,7 +1,5 @@
 #include "synthetic/generator/region_layout.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <numeric>
 
@@ -10,13 +8,7 @@
 namespace gridse::synthetic {
 namespace {
 
-constexpr Index kCuvaraNodeCount = 40'000;
-constexpr Index kCuvaraSubstationCount = 14;
-constexpr Index kCuvaraFeederCount = 190;
-constexpr Index kMinSubstationCount = 2;
-constexpr Index kMinFeedersPerSubstation = 3;
 constexpr Index kMinNodesPerFeeder = 12;
-constexpr double kSubstationSpacingKm = 20;
 
 constexpr grid::Transformer kInfeedTransformer{.u1 = kExtraHighVoltage,
                                                .u2 = kHighVoltage,
@@ -42,8 +34,6 @@ constexpr grid::Transformer kSubstationTransformer{.u1 = kHighVoltage,
                                                    .tap_max = 9,
                                                    .tap_size = 1650};
 
-Index scale_count(Index count, double scale) { return static_cast<Index>(std::lround(count * scale)); }
-
 // Splits `total` into `part_count` parts of at least `minimum`, with lognormal shares of the remainder.
 std::vector<Index> split_unevenly(Index total, std::size_t part_count, Index minimum, double log_sigma,
                                   Random& random) {
@@ -60,42 +50,6 @@ std::vector<Index> split_unevenly(Index total, std::size_t part_count, Index min
     parts.push_back(minimum + boundary - std::exchange(previous_boundary, boundary));
   }
   return parts;
-}
-
-// The list lengths are coprime, so names repeat only after every combination is used.
-std::string make_substation_name(Index index) {
-  constexpr std::array kPrefixes{"Al",  "Bel", "Cas", "Dor", "Es",  "Fal", "Gran", "Hel", "Is",
-                                 "Jor", "Kal", "Lun", "Mar", "Nor", "Or",  "Pel",  "Ros"};
-  constexpr std::array kSuffixes{"mora", "vara", "tano", "ena", "tera", "cona", "ada", "vik", "ola", "dana", "mont"};
-  const std::size_t cycle = index / (kPrefixes.size() * kSuffixes.size());
-  return fmt::format("{}{}{}", kPrefixes[index % kPrefixes.size()], kSuffixes[index % kSuffixes.size()],
-                     cycle == 0 ? "" : std::to_string(cycle + 1));
-}
-
-// Returns substations on a jittered triangular lattice, each with up to six neighbors.
-std::vector<Substation> locate_substations(Index count, Random& random) {
-  const auto column_count = static_cast<Index>(std::ceil(std::sqrt(1.3 * count)));
-  std::vector<Substation> substations(count);
-  const auto connect_neighbors = [&](Index first, Index second) {
-    substations[first].neighbors.push_back(second);
-    substations[second].neighbors.push_back(first);
-  };
-  for (Index index = 0; index < count; ++index) {
-    const Index row = index / column_count;
-    const Index column = index % column_count;
-    const bool is_shifted_east = row % 2 == 1;
-    const Position lattice_point(column + (is_shifted_east ? 0.5 : 0), row * std::numbers::sqrt3 / 2);
-    const Position jitter{random.draw_uniform(-0.22, 0.22), random.draw_uniform(-0.22, 0.22)};
-    substations[index].name = make_substation_name(index);
-    substations[index].position = kSubstationSpacingKm * (lattice_point + jitter + Position(1, 1));
-
-    if (column > 0) connect_neighbors(index, index - 1);
-    if (row == 0) continue;
-    connect_neighbors(index, index - column_count);
-    if (is_shifted_east && column + 1 < column_count) connect_neighbors(index, index - column_count + 1);
-    if (!is_shifted_east && column > 0) connect_neighbors(index, index - column_count - 1);
-  }
-  return substations;
 }
 
 void add_substation_equipment(Index index, Random& random, GridBuilder& builder) {
@@ -144,11 +98,10 @@ void add_high_voltage_grid(GridBuilder& builder) {
 }
 
 // Returns the distance from `substation` along `direction` to the boundary of its Voronoi cell.
-double compute_supply_radius_km(const std::vector<Substation>& substations, const Substation& substation,
-                                Complex direction) {
+double compute_supply_radius_km(const Substation& substation, Complex direction) {
   double radius_km = 0.6 * kSubstationSpacingKm;
-  for (const Index neighbor : substation.neighbors) {
-    const Position offset = substations[neighbor].position - substation.position;
+  for (const Position neighbor : substation.neighbor_positions) {
+    const Position offset = neighbor - substation.position;
     const double projection = (offset * std::conj(direction)).real();
     if (projection > 0) radius_km = std::min(radius_km, std::norm(offset) / (2 * projection));
   }
@@ -162,13 +115,12 @@ void add_feeder_ring(Index substation_index, std::span<const Index> node_counts,
   const double total_node_count = std::accumulate(node_counts.begin(), node_counts.end(), 0.0);
   const Substation& substation = builder.get_substations()[substation_index];
   // The first sector faces a neighbor, so that even a ring of few feeders has a short tie to it.
-  const Position neighbor_position = builder.get_substations()[substation.neighbors.front()].position;
+  const Position neighbor_position = substation.neighbor_positions.front();
   double angle = compute_angle(neighbor_position - substation.position) - random.draw_uniform(0.2, 0.8);
   for (const Index node_count : node_counts) {
     const double share = 0.75 * node_count / total_node_count + 0.25 / static_cast<double>(node_counts.size());
     const double width = std::min(2 * std::numbers::pi * share, kMaxSectorAngle);
-    const double supply_radius_km =
-        compute_supply_radius_km(builder.get_substations(), substation, make_unit_phasor(angle + width / 2));
+    const double supply_radius_km = compute_supply_radius_km(substation, make_unit_phasor(angle + width / 2));
     add_feeder({.substation = substation_index,
                 .node_count = node_count,
                 .is_urban = is_urban,
@@ -183,21 +135,17 @@ void add_feeder_ring(Index substation_index, std::span<const Index> node_counts,
 
 }  // namespace
 
-void add_region(const GeneratorOptions& options, GridBuilder& builder) {
-  Random random(options.seed, RandomPurpose::kLayout);
-  const Index substation_count = std::max(scale_count(kCuvaraSubstationCount, options.scale), kMinSubstationCount);
-  builder.get_substations() = locate_substations(substation_count, random);
+void add_region(const Region& region, GridBuilder& builder) {
+  Random random = region.layout_random;
+  const std::size_t substation_count = region.substations.size();
   for (Index index = 0; index < substation_count; ++index) add_substation_equipment(index, random, builder);
   add_high_voltage_grid(builder);
 
-  const Index feeder_count =
-      std::max(scale_count(kCuvaraFeederCount, options.scale), kMinFeedersPerSubstation * substation_count);
-  const auto feeder_node_count =
-      static_cast<Index>(scale_count(kCuvaraNodeCount, options.scale) - builder.get_sites().size());
+  const auto feeder_node_count = static_cast<Index>(region.node_count - builder.get_sites().size());
   const std::vector<Index> feeder_counts =
-      split_unevenly(feeder_count, substation_count, kMinFeedersPerSubstation, 0.25, random);
+      split_unevenly(region.feeder_count, substation_count, kMinFeedersPerSubstation, 0.25, random);
   const std::vector<Index> node_counts =
-      split_unevenly(feeder_node_count, feeder_count, kMinNodesPerFeeder, 0.9, random);
+      split_unevenly(feeder_node_count, region.feeder_count, kMinNodesPerFeeder, 0.9, random);
 
   std::span<const Index> remaining = node_counts;
   for (Index index = 0; index < substation_count; ++index) {

@@ -15,10 +15,6 @@ struct OperationsByKind {
   std::vector<SwitchingOperation> tie_toggles, load_transfers, tap_steps, outages;
 };
 
-grid::ElementChange make_line_change(const grid::Line& line, bool is_closed) {
-  return {.id = line.id, .component = grid::Component::kLine, .statuses = {true, is_closed}};
-}
-
 std::vector<Index> count_subtree_nodes(const std::vector<Site>& sites) {
   std::vector<Index> counts(sites.size(), 1);
   for (std::size_t node = sites.size(); node-- > 0;) {
@@ -73,6 +69,10 @@ void add_transformer_operations(const grid::Network& network, Random& random, Op
 }
 
 }  // namespace
+
+grid::ElementChange make_line_change(const grid::Line& line, bool is_closed) {
+  return {.id = line.id, .component = grid::Component::kLine, .statuses = {true, is_closed}};
+}
 
 std::vector<SwitchingOperation> plan_switching_operations(std::uint64_t seed, std::vector<Tie> ties,
                                                           GridBuilder& builder) {

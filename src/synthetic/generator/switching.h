@@ -13,6 +13,9 @@ namespace gridse::synthetic {
 // step, or the outage of a low-voltage grid. No two operations share an element, and any subset may be in effect.
 using SwitchingOperation = grid::TopologyChange;
 
+// Switches `line` at its `to` end.
+grid::ElementChange make_line_change(const grid::Line& line, bool is_closed);
+
 // Returns the operations in the order of execution, in which the kinds alternate.
 std::vector<SwitchingOperation> plan_switching_operations(std::uint64_t seed, std::vector<Tie> ties,
                                                           GridBuilder& builder);

@@ -28,6 +28,8 @@ enum class RandomPurpose : std::uint8_t {
   kGrossError,
   kSensorDropout,
   kStreamDropout,
+  kRegionSeed,
+  kBorderNodes,
 };
 
 class Random {

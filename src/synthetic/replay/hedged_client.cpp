@@ -34,11 +34,13 @@ HedgedClient::HedgedClient(net::EventLoop& loop, const ClusterAccess& access, ne
   }
 }
 
-void HedgedClient::open_connections(net::Duration timeout, const std::function<void()>& on_finished) {
-  const auto pending_count = std::make_shared<std::size_t>(active_gateways_.size() * kMaxInFlightPerGateway);
+void HedgedClient::open_connections(std::size_t request_count, net::Duration timeout,
+                                    const std::function<void()>& on_finished) {
+  const std::size_t connection_count = std::clamp<std::size_t>(request_count, 1, kMaxInFlightPerGateway);
+  const auto pending_count = std::make_shared<std::size_t>(active_gateways_.size() * connection_count);
   for (const std::size_t gateway_index : active_gateways_) {
     net::HttpClient& client = *gateways_[gateway_index].client;
-    for (std::size_t index = 0; index < kMaxInFlightPerGateway; ++index) {
+    for (std::size_t index = 0; index < connection_count; ++index) {
       client.send_request({.target = "/readyz"}, timeout, [pending_count, on_finished](const net::HttpResult&) {
         if (--*pending_count == 0) on_finished();
       });

@@ -31,9 +31,9 @@ class HedgedClient {
   // `attempt_timeout` limits one exchange with one gateway. `loop` must not run after this object is destroyed.
   HedgedClient(net::EventLoop& loop, const ClusterAccess& access, net::Duration attempt_timeout);
 
-  // Fills the two connection pools in use, so that no later request waits for a TLS handshake. Calls `on_finished` once
-  // each connection has been opened or has failed, at the latest after `timeout`.
-  void open_connections(net::Duration timeout, const std::function<void()>& on_finished);
+  // Opens connections for `request_count` concurrent requests, at least 1, so that none of them waits for a TLS
+  // handshake. Calls `on_finished` once each connection has been opened or has failed, at the latest after `timeout`.
+  void open_connections(std::size_t request_count, net::Duration timeout, const std::function<void()>& on_finished);
 
   // Calls `callback` exactly once, at the latest after `timeout`.
   void send_request(net::HttpRequest request, net::Duration timeout, Callback callback);

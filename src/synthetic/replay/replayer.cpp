@@ -6,6 +6,7 @@
 #include "common/input_error.h"
 #include "synthetic/generator/switching.h"
 #include "synthetic/replay/frame_encoder.h"
+#include "synthetic/replay/routed_client.h"
 #include "synthetic/replay/topology_sender.h"
 #include "synthetic/telemetry/devices.h"
 
@@ -16,8 +17,6 @@ using std::chrono::milliseconds;
 using Clock = std::chrono::system_clock;
 using SnapshotTime = std::chrono::time_point<Clock, milliseconds>;
 
-constexpr milliseconds kLongPollDuration{4000};
-constexpr milliseconds kAttemptTimeout{5000};
 // How long after its deadline a snapshot counts as not received.
 constexpr milliseconds kOutcomeTimeout{8000};
 constexpr milliseconds kPollInterval{200};
@@ -42,20 +41,21 @@ class Replayer {
       : source_(source),
         options_(options),
         on_record_(on_record),
+        cluster_(cluster),
         period_(cluster.period),
+        scope_(source.get_scope()),
         index_(source.get_network()),
         catalog_(source.get_network()),
-        frame_client_(loop_, cluster, cluster.period),
+
         control_client_(loop_, cluster, kAttemptTimeout),
-        topology_sender_(control_client_, source.get_network(), index_) {
+        topology_sender_(control_client_, source.get_network(), index_,
+                         scope_ ? std::optional(scope_->switched_ids) : std::nullopt) {
     if (options.telemetry_path) devices_.emplace(loop_, *options.telemetry_path, source.get_network(), period_);
   }
 
   void run_replay() {
     loop_.handle_termination_signals([this] { stop_replay(); });
-    fetch_at_startup("/readyz", [this](std::string_view) {
-      frame_client_.open_connections(kAttemptTimeout, [this] { read_topology_log(); });
-    });
+    fetch_at_startup("/readyz", [this](std::string_view) { discover_gateways(); });
     loop_.run();
   }
 
@@ -69,6 +69,19 @@ class Replayer {
                                  });
   }
 
+  void discover_gateways() {
+    const auto open_routes = [this](const std::vector<Route>& routes) {
+      routed_client_.emplace(loop_, cluster_, routes).open_connections([this] { read_topology_log(); });
+    };
+    if (scope_) {
+      fetch_at_startup("/v1/areas", [=, this](std::string_view areas) { open_routes(plan_routes(areas, *scope_)); });
+    } else {
+      const auto& streams = catalog_.get_stream_names();
+      open_routes(
+          {{.gateway_urls = cluster_.gateway_urls, .streams = {streams.begin(), streams.end()}, .read_queries = {""}}});
+    }
+  }
+
   // Reads the cluster's topology log page by page, then starts the first snapshot.
   void read_topology_log() {
     fetch_at_startup(topology_sender_.get_next_log_target(), [this](std::string_view page) {
@@ -76,7 +89,7 @@ class Replayer {
         read_topology_log();
       } else {
         wait_for_devices(Clock::now() + options_.startup_timeout);
-        if (source_.accepts_overrides()) poll_operator_changes();
+        if (source_.accepts_overrides() && !scope_) poll_operator_changes();
       }
     });
   }
@@ -87,7 +100,16 @@ class Replayer {
     if (reason) {
       loop_.post_after(kPollInterval, [this, deadline] { wait_for_devices(deadline); });
     } else {
-      loop_.post_after(devices_ ? kDeviceSettlingTime : milliseconds(0), [this] { prepare_snapshot(0); });
+      loop_.post_after(devices_ ? kDeviceSettlingTime : milliseconds(0), [this] { start_snapshots(); });
+    }
+  }
+
+  void start_snapshots() {
+    if (options_.start_time_ms) {
+      first_time_ = round_up_to_period(SnapshotTime(milliseconds(*options_.start_time_ms)));
+      schedule_preparation(0);
+    } else {
+      prepare_snapshot(0);
     }
   }
 
@@ -142,10 +164,7 @@ class Replayer {
 
   void schedule_snapshot(std::uint64_t index) {
     first_unscheduled_index_ = index + 1;
-    if (index == 0) {
-      const auto earliest = Clock::now() + std::max(options_.switching_lead, period_ / 2);
-      first_time_ = SnapshotTime((earliest.time_since_epoch() / period_ + 1) * period_);
-    }
+    if (!first_time_) first_time_ = round_up_to_period(Clock::now() + std::max(options_.switching_lead, period_ / 2));
     const SnapshotTime time = get_snapshot_time(index);
     post_at(time - options_.switching_lead,
             [this, index, topology = unsent_snapshots_.at(index).topology] { send_topology(index, topology); });
@@ -180,30 +199,36 @@ class Replayer {
 
   void send_frame(std::uint64_t index, const EncodedFrame& frame, std::size_t frame_count) {
     const bool is_json = options_.frame_format == WireFormat::kJson;
-    frame_client_.send_request(
-        {.method = "POST",
-         .target = fmt::format("/v1/snapshots/{}/streams/{}", get_snapshot_id(index), frame.stream),
-         .headers = {{"Content-Type", is_json ? "application/json" : "application/octet-stream"}},
-         .body = frame.body},
-        period_, [this, index, frame_count](const CallResult& result) {
-          if (result.status == CallStatus::kSucceeded) return;
-          if (index == 0 && result.status == CallStatus::kRefused && ++first_refusal_count_ == frame_count) {
-            throw InputError("the cluster refused every frame; check its network and period: {}", result.error);
-          }
-          if (std::exchange(last_warning_index_, index) == index) return;
-          fmt::print(stderr, "warning: a frame of snapshot {} was not delivered: {}\n", get_snapshot_id(index),
-                     result.error);
-        });
+    routed_client_->get_frame_client(frame.stream)
+        .send_request(
+            {.method = "POST",
+             .target = fmt::format("/v1/snapshots/{}/streams/{}", get_snapshot_id(index), frame.stream),
+             .headers = {{"Content-Type", is_json ? "application/json" : "application/octet-stream"}},
+             .body = frame.body},
+            period_, [this, index, frame_count](const CallResult& result) {
+              if (result.status == CallStatus::kSucceeded) return;
+              if (index == 0 && result.status == CallStatus::kRefused && ++first_refusal_count_ == frame_count) {
+                throw InputError("the cluster refused every frame; check its network and period: {}", result.error);
+              }
+              if (std::exchange(last_warning_index_, index) == index) return;
+              fmt::print(stderr, "warning: a frame of snapshot {} was not delivered: {}\n", get_snapshot_id(index),
+                         result.error);
+            });
   }
 
   void read_estimate(std::uint64_t index, std::vector<Complex> true_voltages) {
     const milliseconds deadline(static_cast<std::int64_t>(options_.hit_criteria.deadline_ms));
-    control_client_.send_request(
-        {.target = fmt::format("/v1/estimates/{}?wait_ms={}", get_snapshot_id(index), kLongPollDuration.count()),
-         .headers = {{"Accept", std::string(get_estimate_media_type(options_.estimate_format))}}},
-        deadline + kOutcomeTimeout, [this, index, true_voltages = std::move(true_voltages)](const CallResult& result) {
-          finish_snapshot(index, assess_result(index, result, true_voltages));
-        });
+    const auto records = std::make_shared<std::vector<SnapshotRecord>>();
+    const auto truth = std::make_shared<std::vector<Complex>>(std::move(true_voltages));
+    const auto add_result = [=, this](const CallResult& result) {
+      records->push_back(assess_result(index, result, *truth));
+      if (records->size() < routed_client_->get_read_count()) return;
+      // A transfer moves buses between parts, so only the sum over all parts is known.
+      const auto bus_count = scope_ ? std::nullopt : std::optional<Index>(source_.get_network().nodes.size());
+      finish_snapshot(index, combine_records(*records, bus_count));
+    };
+    routed_client_->read_estimate(get_snapshot_id(index), options_.estimate_format, deadline + kOutcomeTimeout,
+                                  add_result);
   }
 
   [[nodiscard]] SnapshotRecord assess_result(std::uint64_t index, const CallResult& result,
@@ -216,7 +241,7 @@ class Replayer {
       throw std::runtime_error(
           fmt::format("requested snapshot {}, but received {}", snapshot_id, estimate.snapshot_id));
     }
-    return assess_estimate(estimate, wait_ms, options_.hit_criteria, source_.get_network(), index_, true_voltages);
+    return assess_estimate(estimate, wait_ms, options_.hit_criteria, index_, true_voltages);
   }
 
   void finish_snapshot(std::uint64_t index, SnapshotRecord record) {
@@ -240,6 +265,10 @@ class Replayer {
     loop_.post_after(time - Clock::now(), std::move(callback));
   }
 
+  [[nodiscard]] SnapshotTime round_up_to_period(Clock::time_point time) const {
+    return SnapshotTime((time.time_since_epoch() + period_ - Clock::duration(1)) / period_ * period_);
+  }
+
   [[nodiscard]] SnapshotTime get_snapshot_time(std::uint64_t index) const {
     return first_time_.value() + static_cast<std::int64_t>(index) * period_;
   }
@@ -255,13 +284,15 @@ class Replayer {
   SnapshotSource& source_;
   const ReplayOptions& options_;
   const std::function<void(const SnapshotRecord&)>& on_record_;
+  const ClusterAccess& cluster_;
   const milliseconds period_;
+  const std::optional<PartScope> scope_;
   const grid::ElementIndex index_;
   const grid::SensorCatalog catalog_;
 
   net::EventLoop loop_;
-  HedgedClient frame_client_;
-  HedgedClient control_client_;  // separate, so that reads and topology changes never queue behind frames
+  HedgedClient control_client_;
+  std::optional<RoutedClient> routed_client_;
   TopologySender topology_sender_;
   std::optional<Devices> devices_;
 

@@ -4,6 +4,8 @@
 //
 // The load is open-loop: each snapshot's frames leave at the snapshot's time, whatever became of earlier snapshots,
 // and its wait is measured from that time. If the replayer itself is late, that adds to the wait.
+//
+// A source with one part of the network is sent to, and read from, the gateways of its substations' areas.
 
 #include <functional>
 
@@ -14,7 +16,9 @@
 namespace gridse::synthetic {
 
 struct ReplayOptions {
-  std::optional<std::uint64_t> snapshot_count;          // positive; unlimited if empty
+  std::optional<std::uint64_t> snapshot_count;  // positive; unlimited if empty
+  // The first snapshot is the first at or after this Unix time in ms. If empty, it follows once the cluster is ready.
+  std::optional<std::int64_t> start_time_ms;
   std::optional<std::filesystem::path> telemetry_path;  // replaces HTTP for frames and topology changes
   WireFormat frame_format = WireFormat::kBinary;
   WireFormat estimate_format = WireFormat::kBinary;

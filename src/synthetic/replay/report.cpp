@@ -4,12 +4,20 @@
 
 #include <algorithm>
 
+#include "common/file_io.h"
 #include "common/json_writer.h"
 
 namespace gridse::synthetic {
 namespace {
 
-std::string format_nonzero_count(Index count, std::string_view label) {
+constexpr std::array kOutcomeNames{"published", "skipped", "not received", "inconsistent"};
+
+void print_line(const std::string& line) {
+  fmt::print("{}\n", line);
+  std::fflush(stdout);
+}
+
+std::string format_nonzero_count(std::uint64_t count, std::string_view label) {
   return count == 0 ? "" : fmt::format(" ({} {})", count, label);
 }
 
@@ -20,7 +28,7 @@ std::string format_snapshot_line(const SnapshotRecord& record) {
       fmt::format("{:%H:%M:%S}.{:03}Z  snapshot {}  {:4}", fmt::gmtime(record.snapshot_id / 1000),
                   record.snapshot_id % 1000, record.snapshot_id, record.is_hit ? "hit" : "MISS");
   if (record.outcome != Outcome::kPublished) {
-    return fmt::format("{}  {}: {:?}", prefix, record.outcome == Outcome::kSkipped ? "skipped" : "not received",
+    return fmt::format("{}  {}: {:?}", prefix, kOutcomeNames.at(static_cast<std::size_t>(record.outcome)),
                        record.reason);
   }
   const std::optional<double> rms_error = record.magnitude_errors.get_rms();
@@ -55,6 +63,7 @@ std::string ReplaySummary::format_text() const {
                                  get_outcome_count(Outcome::kPublished), get_outcome_count(Outcome::kSkipped),
                                  get_outcome_count(Outcome::kNotReceived));
   if (waits_ms_.empty()) return text;
+  text += format_nonzero_count(get_outcome_count(Outcome::kInconsistent), "INCONSISTENT");
   if (const std::optional<double> rms_error = magnitude_errors_.get_rms()) {
     text += fmt::format("\nvoltage magnitude error: RMS {:.2e} pu, max {:.2e} pu (published sigma: RMS {:.2e} pu)",
                         *rms_error, magnitude_errors_.get_maximum().value(), published_sigmas_.get_rms().value_or(0));
@@ -72,6 +81,7 @@ std::string ReplaySummary::format_json() const {
   writer.write_member("published_count", get_outcome_count(Outcome::kPublished));
   writer.write_member("skipped_count", get_outcome_count(Outcome::kSkipped));
   writer.write_member("not_received_count", get_outcome_count(Outcome::kNotReceived));
+  writer.write_member("inconsistent_count", get_outcome_count(Outcome::kInconsistent));
   writer.write_member("hit_count", hit_count_);
   writer.write_member("hit_rate", compute_hit_rate());
   writer.write_member("wait_p50_ms", compute_wait_percentile_ms(50));
@@ -94,6 +104,16 @@ double ReplaySummary::compute_hit_rate() const {
 
 std::uint64_t ReplaySummary::get_outcome_count(Outcome outcome) const {
   return outcome_counts_.at(static_cast<std::size_t>(outcome));
+}
+
+void ReportPrinter::print_record(const SnapshotRecord& record) {
+  summary_.add_record(record);
+  print_line(format_snapshot_line(record));
+}
+
+void ReportPrinter::print_summary(const std::filesystem::path& summary_path) const {
+  print_line(summary_.format_text());
+  if (!summary_path.empty()) write_file_atomically(summary_path, summary_.format_json() + "\n");
 }
 
 }  // namespace gridse::synthetic

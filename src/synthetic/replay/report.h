@@ -2,6 +2,8 @@
 
 // The replayer's output (docs/simulation.md). No text ends with a newline.
 
+#include <filesystem>
+
 #include "synthetic/replay/snapshot_record.h"
 
 namespace gridse::synthetic {
@@ -24,7 +26,7 @@ class ReplaySummary {
   [[nodiscard]] std::uint64_t get_outcome_count(Outcome outcome) const;
 
   std::vector<double> waits_ms_;
-  std::array<std::uint64_t, 3> outcome_counts_{};  // by Outcome
+  std::array<std::uint64_t, 4> outcome_counts_{};  // by Outcome
   std::uint64_t hit_count_ = 0;
   std::uint64_t stale_zone_count_ = 0;
   std::uint64_t suspect_zone_count_ = 0;
@@ -32,6 +34,17 @@ class ReplaySummary {
   ErrorStatistics magnitude_errors_;
   ErrorStatistics phasor_errors_;
   ErrorStatistics published_sigmas_;
+};
+
+// Prints to standard output.
+class ReportPrinter {
+ public:
+  void print_record(const SnapshotRecord& record);
+  // Also writes the summary as JSON, unless `summary_path` is empty.
+  void print_summary(const std::filesystem::path& summary_path) const;
+
+ private:
+  ReplaySummary summary_;
 };
 
 }  // namespace gridse::synthetic

@@ -10,21 +10,24 @@
 
 namespace gridse::synthetic {
 
-class ErrorStatistics {
- public:
+struct ErrorStatistics {
+  std::uint64_t sample_count = 0;
+  double sum_of_squares = 0;
+  double maximum = 0;
+
   void add_sample(double error);
   void merge_samples(const ErrorStatistics& other);
   // Both are empty without samples.
   [[nodiscard]] std::optional<double> get_rms() const;
   [[nodiscard]] std::optional<double> get_maximum() const;
-
- private:
-  std::uint64_t sample_count_ = 0;
-  double sum_of_squares_ = 0;
-  double maximum_ = 0;
 };
 
-enum class Outcome : std::uint8_t { kPublished, kSkipped, kNotReceived };
+enum class Outcome : std::uint8_t {
+  kPublished,
+  kSkipped,
+  kNotReceived,
+  kInconsistent,  // two reads gave different statuses or topology versions
+};
 
 struct SnapshotRecord {
   std::int64_t snapshot_id = 0;
@@ -39,7 +42,7 @@ struct SnapshotRecord {
   Index stale_zone_count = 0;
   Index suspect_zone_count = 0;
   Index bus_count = 0;
-  Index withheld_bus_count = 0;  // nodes of the network without a magnitude or without an angle
+  Index withheld_bus_count = 0;  // absent, or without a magnitude or an angle
 
   // Over the energized buses, in per unit.
   ErrorStatistics magnitude_errors;
@@ -53,9 +56,13 @@ struct HitCriteria {
   bool allow_unobservable = false;
 };
 
-// `true_voltages` is by node index, or empty.
+// Assesses the buses that `estimate` has. `true_voltages` is by node index, or empty. A bus that `index` lacks has no
+// truth.
 SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms, const HitCriteria& criteria,
-                               const grid::Network& network, const grid::ElementIndex& index,
-                               std::span<const Complex> true_voltages);
+                               const grid::ElementIndex& index, std::span<const Complex> true_voltages);
+
+// Combines the records of one snapshot from reads of disjoint sets of buses, of which there must be at least one. The
+// result is a hit if all are and they have `expected_bus_count` buses, and its wait is the longest.
+SnapshotRecord combine_records(std::span<const SnapshotRecord> records, std::optional<Index> expected_bus_count);
 
 }  // namespace gridse::synthetic

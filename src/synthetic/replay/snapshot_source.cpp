@@ -11,11 +11,15 @@ namespace {
 
 class GeneratedSource final : public SnapshotSource {
  public:
-  explicit GeneratedSource(const GeneratorOptions& options) : generator_(options) {}
+  GeneratedSource(const GeneratorOptions& options, std::optional<Part> part)
+      : generator_(options, part.value_or(Part{})), is_part_(part.has_value()) {}
 
   [[nodiscard]] const grid::Network& get_network() const override { return generator_.get_network(); }
   [[nodiscard]] std::optional<std::uint64_t> get_cycle_length() const override { return std::nullopt; }
   [[nodiscard]] bool accepts_overrides() const override { return true; }
+  [[nodiscard]] std::optional<PartScope> get_scope() const override {
+    return is_part_ ? std::optional(generator_.get_scope()) : std::nullopt;
+  }
 
   SourceSnapshot produce_snapshot(std::uint64_t snapshot_index, const grid::TopologyChange& overrides) override {
     GeneratedSnapshot snapshot = generator_.generate_snapshot(snapshot_index, overrides);
@@ -24,6 +28,7 @@ class GeneratedSource final : public SnapshotSource {
 
  private:
   SnapshotGenerator generator_;
+  bool is_part_;
 };
 
 class FileSource final : public SnapshotSource {
@@ -51,6 +56,7 @@ class FileSource final : public SnapshotSource {
   [[nodiscard]] const grid::Network& get_network() const override { return network_; }
   [[nodiscard]] std::optional<std::uint64_t> get_cycle_length() const override { return scenarios_.size(); }
   [[nodiscard]] bool accepts_overrides() const override { return false; }
+  [[nodiscard]] std::optional<PartScope> get_scope() const override { return std::nullopt; }
 
   SourceSnapshot produce_snapshot(std::uint64_t snapshot_index, const grid::TopologyChange& /*overrides*/) override {
     const std::size_t index = snapshot_index % scenarios_.size();
@@ -65,8 +71,8 @@ class FileSource final : public SnapshotSource {
 
 }  // namespace
 
-std::unique_ptr<SnapshotSource> make_generated_source(const GeneratorOptions& options) {
-  return std::make_unique<GeneratedSource>(options);
+std::unique_ptr<SnapshotSource> make_generated_source(const GeneratorOptions& options, std::optional<Part> part) {
+  return std::make_unique<GeneratedSource>(options, part);
 }
 
 std::unique_ptr<SnapshotSource> make_file_source(const ReplayFiles& files) {

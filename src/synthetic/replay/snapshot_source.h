@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "grid/scenario.h"
-#include "synthetic/generator/options.h"
+#include "synthetic/generator/part_scope.h"
 
 namespace gridse::synthetic {
 
@@ -22,6 +22,8 @@ class SnapshotSource {
   [[nodiscard]] virtual const grid::Network& get_network() const = 0;
   // Returns the number of snapshots after which the sequence repeats, if it does.
   [[nodiscard]] virtual std::optional<std::uint64_t> get_cycle_length() const = 0;
+  // Empty unless it has only one part of the cluster's network.
+  [[nodiscard]] virtual std::optional<PartScope> get_scope() const = 0;
   // Whether it simulates the grid, and so can take `overrides`: states of lines and transformers that replace its own.
   [[nodiscard]] virtual bool accepts_overrides() const = 0;
   virtual SourceSnapshot produce_snapshot(std::uint64_t snapshot_index, const grid::TopologyChange& overrides) = 0;
@@ -33,7 +35,7 @@ struct ReplayFiles {
   std::filesystem::path truth;  // optional: a sym_output dataset with one scenario per update
 };
 
-std::unique_ptr<SnapshotSource> make_generated_source(const GeneratorOptions& options);
+std::unique_ptr<SnapshotSource> make_generated_source(const GeneratorOptions& options, std::optional<Part> part);
 // Throws InputError.
 std::unique_ptr<SnapshotSource> make_file_source(const ReplayFiles& files);
 

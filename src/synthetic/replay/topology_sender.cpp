@@ -1,9 +1,10 @@
 #include "synthetic/replay/topology_sender.h"
 
+#include <nlohmann/json.hpp>
 #include <random>
 
+#include "common/input_error.h"
 #include "synthetic/generator/switching.h"
-#include "synthetic/replay/json_members.h"
 
 namespace gridse::synthetic {
 namespace {
@@ -12,10 +13,12 @@ constexpr auto kCallTimeout = std::chrono::seconds(30);
 
 }  // namespace
 
-TopologySender::TopologySender(HedgedClient& client, const grid::Network& network, const grid::ElementIndex& index)
+TopologySender::TopologySender(HedgedClient& client, const grid::Network& network, const grid::ElementIndex& index,
+                               std::optional<std::set<Id>> switched_ids)
     : client_(client),
       network_(network),
       index_(index),
+      switched_ids_(std::move(switched_ids)),
       tracker_(network, index),
       request_id_prefix_(fmt::format("replay-{:08x}", std::random_device()())) {}
 
@@ -24,15 +27,21 @@ std::string TopologySender::get_next_log_target() const {
 }
 
 std::vector<TopologySender::LoggedChange> TopologySender::parse_log_page(std::string_view json) {
-  const grid::JsonDocument page(json);
+  const auto page = nlohmann::json::parse(json);
   std::vector<LoggedChange> changes;
-  for (const grid::JsonValue change : read_member<grid::JsonArray>(page.get_root(), "changes")) {
-    const auto request_id = read_member<std::string_view>(change, "request_id");
+  for (const nlohmann::json& change : page.at("changes")) {
+    const std::string request_id = change.at("request_id");
     const bool is_by_operator = !request_id.starts_with(request_id_prefix_) && !request_id.starts_with("telemetry-");
-    last_recorded_version_ = read_member<std::int64_t>(change, "topology_version");
-    const std::string update = simdjson::minify(read_member<grid::JsonValue>(change, "update"));
+    last_recorded_version_ = change.at("topology_version");
+    nlohmann::json update;
+    for (const auto& [component, elements] : change.at("update").items()) {
+      for (const nlohmann::json& element : elements) {
+        if (!is_foreign(element.at("id"))) update[component].push_back(element);
+      }
+    }
+    LoggedChange& entry = changes.emplace_back(is_by_operator);
     try {
-      changes.push_back({is_by_operator, grid::parse_topology_change(update, network_, index_)});
+      if (!update.empty()) entry.change = grid::parse_topology_change(update.dump(), network_, index_);
     } catch (const InputError& error) {
       throw InputError("the cluster's topology version {} does not fit the replayed network: {}",
                        last_recorded_version_, error.what());
@@ -61,7 +70,8 @@ bool TopologySender::record_operator_changes(std::string_view json) {
   return overrides_ != previous_overrides;
 }
 
-void TopologySender::send_state(std::int64_t snapshot_id, const grid::TopologyChange& deviation) {
+void TopologySender::send_state(std::int64_t snapshot_id, grid::TopologyChange deviation) {
+  std::erase_if(deviation, [this](const grid::ElementChange& element) { return is_foreign(element.id); });
   const grid::TopologyChange change = tracker_.advance_to_state(deviation);
   if (change.empty()) return;
   request_bodies_.push_back(

@@ -9,8 +9,9 @@ namespace gridse::synthetic {
 
 class TopologySender {
  public:
-  // All arguments must outlive this object.
-  TopologySender(HedgedClient& client, const grid::Network& network, const grid::ElementIndex& index);
+  // The references must outlive this object. With `switched_ids`, it neither reads nor sets any other element's state.
+  TopologySender(HedgedClient& client, const grid::Network& network, const grid::ElementIndex& index,
+                 std::optional<std::set<Id>> switched_ids);
 
   // Returns the request target of the first page of the cluster's topology log that is not yet recorded.
   [[nodiscard]] std::string get_next_log_target() const;
@@ -24,7 +25,7 @@ class TopologySender {
 
   // Sends the change, if any, that gives the cluster the network with `deviation` from `snapshot_id` on. Changes are
   // sent one at a time, in order, each until it is acknowledged. A refusal throws InputError from the event loop.
-  void send_state(std::int64_t snapshot_id, const grid::TopologyChange& deviation);
+  void send_state(std::int64_t snapshot_id, grid::TopologyChange deviation);
 
  private:
   struct LoggedChange {
@@ -33,11 +34,13 @@ class TopologySender {
   };
 
   std::vector<LoggedChange> parse_log_page(std::string_view json);
+  [[nodiscard]] bool is_foreign(Id id) const { return switched_ids_ && !switched_ids_->contains(id); }
   void send_first_request();
 
   HedgedClient& client_;
   const grid::Network& network_;
   const grid::ElementIndex& index_;
+  std::optional<std::set<Id>> switched_ids_;
   TopologyTracker tracker_;
   grid::TopologyChange overrides_;
   std::int64_t last_recorded_version_ = 0;

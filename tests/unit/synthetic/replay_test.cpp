@@ -19,7 +19,8 @@ class EstimateAssessment : public testing::Test {
  protected:
   [[nodiscard]] SnapshotRecord assess_snapshot(double wait_ms, const HitCriteria& criteria = {}) const {
     const std::vector<Complex> true_voltages{1, {0, 1}, 0};
-    return assess_estimate(estimate_, wait_ms, criteria, network_, grid::ElementIndex(network_), true_voltages);
+    return combine_records(
+        {{assess_estimate(estimate_, wait_ms, criteria, grid::ElementIndex(network_), true_voltages)}}, 3);
   }
 
   grid::Network network_ = make_three_node_network();
@@ -48,10 +49,15 @@ TEST_F(EstimateAssessment, MissesWithAStaleZone) {
   EXPECT_FALSE(assess_snapshot(20, {.allow_unobservable = true}).is_hit);
 }
 
-TEST_F(EstimateAssessment, MissesWithAWithheldOrAbsentBusUnlessAllowed) {
+TEST_F(EstimateAssessment, MissesWithAnAbsentBus) {
   estimate_.buses.pop_back();
+  EXPECT_EQ(assess_snapshot(20).withheld_bus_count, 1);
+  EXPECT_FALSE(assess_snapshot(20, {.allow_unobservable = true}).is_hit);
+}
+
+TEST_F(EstimateAssessment, MissesWithAWithheldBusUnlessAllowed) {
   estimate_.buses[0].u_angle.reset();
-  EXPECT_EQ(assess_snapshot(20).withheld_bus_count, 2);
+  EXPECT_EQ(assess_snapshot(20).withheld_bus_count, 1);
   EXPECT_FALSE(assess_snapshot(20).is_hit);
   EXPECT_TRUE(assess_snapshot(20, {.allow_unobservable = true}).is_hit);
 }

@@ -1,0 +1,86 @@
+#pragma once
+
+// Generates one region and its snapshots, each a pure function of (options, region, snapshot index).
+
+#include "grid/scenario.h"
+#include "synthetic/generator/part_scope.h"
+#include "synthetic/generator/sensor_errors.h"
+
+namespace gridse::synthetic {
+
+struct GrossError {
+  Id sensor_id = 0;
+  GrossErrorKind kind = GrossErrorKind::kSpike;
+  double normalized_error = 0;  // in standard deviations; a frozen or zero value may be close to the truth
+};
+
+// A line or transformer whose true state differs from the reported one.
+struct UnreportedSwitching {
+  Id id = 0;
+  grid::Component component = grid::Component::kLine;
+  // The largest effect on any node, compared with the power flow in the reported state.
+  double max_magnitude_change_pu = 0;
+  double max_phasor_change_pu = 0;
+};
+
+struct InjectedErrors {
+  std::vector<GrossError> gross_errors;
+  std::vector<Id> dropped_sensor_ids;  // excludes the sensors of dropped streams
+  std::vector<std::string> dropped_streams;
+  std::optional<UnreportedSwitching> unreported_switching;
+
+  void append_errors(const InjectedErrors& other);
+};
+
+struct TrueState {
+  grid::TopologyChange topology;  // relative to the network
+  OperatingPoint operating_point;
+  std::vector<Complex> voltages;  // per unit, in the phasor units' frame, by node index
+};
+
+struct GeneratedSnapshot {
+  grid::Scenario scenario;  // what the estimator receives
+  TrueState truth;
+  InjectedErrors errors;
+};
+
+class RegionGenerator {
+ public:
+  RegionGenerator(const GeneratorOptions& options, const Region& region);
+  RegionGenerator(const RegionGenerator&) = delete;
+  RegionGenerator& operator=(const RegionGenerator&) = delete;
+
+  [[nodiscard]] const RegionGrid& get_grid() const { return grid_; }
+
+  // Has the readings of the substations that are in the part. `overrides` are states of lines and transformers, of any
+  // region, that replace the generator's own.
+  GeneratedSnapshot generate_snapshot(std::uint64_t snapshot_index, const grid::TopologyChange& overrides = {});
+
+ private:
+  struct MeasuredObject {
+    grid::ElementLocation element;
+    Index node = 0;  // at the measured terminal
+  };
+
+  [[nodiscard]] MeasuredObject locate_measured_object(const grid::Sensor& sensor) const;
+  TrueState solve_state(grid::TopologyChange topology, OperatingPoint point);
+  // Requires that `state` is the result of the last call to solve_state.
+  [[nodiscard]] Complex compute_true_value(Index sensor_index, const TrueState& state) const;
+  [[nodiscard]] grid::TopologyChange compute_switching_state(std::uint64_t snapshot_index) const;
+  [[nodiscard]] bool has_unreported_switching(std::uint64_t snapshot_index) const;
+  void add_unreported_switching(std::uint64_t snapshot_index, GeneratedSnapshot& snapshot);
+  void add_reading(std::uint64_t snapshot_index, Index sensor_index, GeneratedSnapshot& snapshot) const;
+
+  GeneratorOptions options_;
+  std::uint64_t seed_;
+  Index region_index_;
+  Index region_count_;
+  RegionGrid grid_;
+  std::set<std::string> part_streams_;
+  grid::ElementIndex index_;
+  PowerFlow power_flow_;
+  std::vector<MeasuredObject> measured_objects_;  // by sensor index
+  std::vector<Complex> frozen_values_;            // by sensor index
+};
+
+}  // namespace gridse::synthetic
