@@ -7,6 +7,7 @@
 #include <random>
 
 #include "grid/network_json.h"
+#include "grid/planning/incremental_planner.h"
 #include "grid/planning/plan_codec.h"
 #include "grid/planning/planner.h"
 #include "synthetic/generator/grid_generator.h"
@@ -75,12 +76,17 @@ void run_benchmark(synthetic::SyntheticGrid grid, const PlannerOptions& options)
   samples["full planning, ms"].push_back(measure_milliseconds([&] { planner.emplace(grid.network, options); }));
   measure_shape(planner->get_plan(), samples);
 
-  const ElementIndex index(grid.network);
+  IncrementalPlanner incremental_planner(make_planning_model(grid.network, options.target_zone_size));
   grid.switching_operations.resize(std::min(grid.switching_operations.size(), kOperationCount));
   for (const TopologyChange& change : grid.switching_operations) {
-    apply_topology_change(change, index, grid.network);
-    samples["replanning, ms"].push_back(
-        measure_milliseconds([&] { planner->replan_network(grid.network, change, index); }));
+    std::vector<Id> feeder_ids;
+    samples["replanning, ms"].push_back(measure_milliseconds([&] {
+      feeder_ids = incremental_planner.apply_change(change).feeder_ids;
+      for (const Id feeder_id : feeder_ids) {
+        std::ignore = incremental_planner.plan_feeder(feeder_id);
+      }
+    }));
+    samples["replanned feeders"].push_back(feeder_ids.size());
   }
 
   fmt::print("{:24}{:>9}{:>12}{:>10}{:>10}{:>10}\n", "", "count", "sum", "min", "median", "max");

@@ -27,6 +27,14 @@ void read_component(ElementReader& reader, Network& network) {
   });
 }
 
+void emit_equipment(const Network& network, const ElementSink& sink) {
+  visit_equipment(network, [&](Component component, const auto& elements) {
+    for (auto element : elements) {
+      sink(component, bind_attributes(element));
+    }
+  });
+}
+
 }  // namespace
 
 Network parse_network(std::string_view json, std::size_t violation_limit) {
@@ -54,11 +62,7 @@ Network load_network(const std::filesystem::path& path, std::size_t violation_li
 
 std::string format_network(const Network& network) {
   const auto emit_network = [&](const ElementSink& sink) {
-    visit_equipment(network, [&](Component component, const auto& elements) {
-      for (auto element : elements) {
-        sink(component, bind_attributes(element));
-      }
-    });
+    emit_equipment(network, sink);
     emit_elements(network.sensors, sink);
   };
   JsonWriter writer;
@@ -69,6 +73,20 @@ std::string format_network(const Network& network) {
   write_extension(network, writer);
   writer.end_object();
   return writer.take_text() + '\n';
+}
+
+std::string format_equipment(const Network& network) {
+  return format_components([&](const ElementSink& sink) { emit_equipment(network, sink); });
+}
+
+Network parse_equipment(std::string_view json) {
+  const JsonDocument document(json);
+  Network network;
+  ViolationList violations;
+  read_components(document.get_root(), {}, UnknownKeys::kReject, violations,
+                  [&](ElementReader& reader) { read_component(reader, network); });
+  violations.throw_if_any();
+  return network;
 }
 
 }  // namespace gridse::grid

@@ -16,4 +16,8 @@ Network load_network(const std::filesystem::path& path, std::size_t violation_li
 // Parsing the result restores every bit of `network`, except that its sensors are then grouped by component.
 std::string format_network(const Network& network);
 
+// The same for the `data` object of a part of a network, without sensors. References to nodes are not validated.
+std::string format_equipment(const Network& network);
+Network parse_equipment(std::string_view json);
+
 }  // namespace gridse::grid

@@ -25,10 +25,11 @@ std::vector<Id> list_element_ids(const Network& network, Component component) {
 }
 
 template <typename Update>
-void append_updates(ElementReader& reader, UpdateTargetValidator& targets, std::vector<Update>& updates) {
+void append_updates(ElementReader& reader, const ElementIndex& index, UpdateTargetValidator& targets,
+                    std::vector<Update>& updates) {
   updates.reserve(updates.size() + reader.count_elements());
   reader.read_elements<Update>([&](const Update& update) {
-    targets.validate_target(update.component, update.id);
+    targets.validate_target(update.component, update.id, index.find_element(update.id));
     updates.push_back(update);
   });
 }
@@ -36,16 +37,16 @@ void append_updates(ElementReader& reader, UpdateTargetValidator& targets, std::
 Scenario read_scenario(JsonValue json, const CompactColumns& columns, const Network& network,
                        const ElementIndex& index) {
   ViolationList violations;
-  UpdateTargetValidator targets(index, violations);
+  UpdateTargetValidator targets(violations);
   Scenario scenario;
   read_components(json, columns, UnknownKeys::kIgnore, violations, [&](ElementReader& reader) {
     if (reader.omits_ids()) {
       reader.set_implicit_ids(list_element_ids(network, reader.get_component()));
     }
     if (is_sensor(reader.get_component())) {
-      append_updates(reader, targets, scenario.sensors);
+      append_updates(reader, index, targets, scenario.sensors);
     } else {
-      append_updates(reader, targets, scenario.topology_change);
+      append_updates(reader, index, targets, scenario.topology_change);
     }
   });
   violations.throw_if_any();

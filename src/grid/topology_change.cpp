@@ -21,15 +21,11 @@ void validate_live_change(const ElementChange& change, const Network& network, E
   if (change == ElementChange{change.id, change.component} && violations.get_violations().empty()) {
     violations.add(change.component, change.id, "", "sets neither a status nor tap_pos");
   }
-  visit_element(network, location, [&](const auto& element) {
-    if constexpr (requires { element.tap_pos; }) {
-      const auto [lowest, highest] = std::minmax(element.tap_min, element.tap_max);
-      if (change.tap_pos && (*change.tap_pos < lowest || *change.tap_pos > highest)) {
-        violations.add(change.component, change.id, "tap_pos",
-                       fmt::format("expected {} to {}, got {}", lowest, highest, *change.tap_pos));
-      }
-    }
-  });
+  if (const std::optional<TapRange> range = find_tap_range(network, location);
+      range && change.tap_pos && (*change.tap_pos < range->first || *change.tap_pos > range->second)) {
+    violations.add(change.component, change.id, "tap_pos",
+                   fmt::format("expected {} to {}, got {}", range->first, range->second, *change.tap_pos));
+  }
 }
 
 // Swaps each value that `change` gives with the element's, which turns `change` into its inverse.
@@ -72,10 +68,28 @@ void swap_sensor_status(ElementChange& change, std::set<Id>& excluded_sensors) {
 
 }  // namespace
 
+std::optional<TapRange> find_tap_range(const Network& network, ElementLocation location) {
+  const auto get_range = [](const auto& transformer) -> TapRange {
+    return std::minmax(transformer.tap_min, transformer.tap_max);
+  };
+  switch (location.component) {
+    case Component::kTransformer:
+      return get_range(network.transformers[location.index]);
+    case Component::kThreeWindingTransformer:
+      return get_range(network.three_winding_transformers[location.index]);
+    default:
+      return std::nullopt;
+  }
+}
+
 TopologyChange parse_topology_change(std::string_view json, const Network& network, const ElementIndex& index) {
+  return parse_topology_change(json, network, std::bind_front(&ElementIndex::find_element, &index));
+}
+
+TopologyChange parse_topology_change(std::string_view json, const Network& network, const ElementFinder& find_element) {
   const JsonDocument document(json);
   ViolationList violations;
-  UpdateTargetValidator targets(index, violations);
+  UpdateTargetValidator targets(violations);
   TopologyChange change;
   read_components(document.get_root(), {}, UnknownKeys::kReject, violations, [&](ElementReader& reader) {
     if (reader.get_component() == Component::kNode) {
@@ -84,8 +98,9 @@ TopologyChange parse_topology_change(std::string_view json, const Network& netwo
       return;
     }
     reader.read_elements<ElementChange>([&](const ElementChange& element) {
-      if (targets.validate_target(element.component, element.id)) {
-        validate_live_change(element, network, index.get_element(element.id), violations);
+      const std::optional<ElementLocation> location = find_element(element.id);
+      if (targets.validate_target(element.component, element.id, location) && location) {
+        validate_live_change(element, network, *location, violations);
         change.push_back(element);
       }
     });
@@ -105,9 +120,9 @@ std::string format_topology_change(const TopologyChange& change) {
 
 TopologyChange apply_topology_change(const TopologyChange& change, const ElementIndex& index, Network& network) {
   ViolationList violations;
-  UpdateTargetValidator targets(index, violations);
+  UpdateTargetValidator targets(violations);
   for (const ElementChange& element : change) {
-    targets.validate_target(element.component, element.id);
+    targets.validate_target(element.component, element.id, index.find_element(element.id));
   }
   violations.throw_if_any();
   TopologyChange inverse = change;

@@ -6,6 +6,8 @@
 //
 // Unlike in PGM, a sensor has a `status` too: 0 adds it to Network::excluded_sensors, and 1 removes it.
 
+#include <functional>
+
 #include "grid/network.h"
 
 namespace gridse::grid {
@@ -26,10 +28,20 @@ struct ElementChange {
 // At most one entry per element.
 using TopologyChange = std::vector<ElementChange>;
 
+// The lowest and the highest valid tap_pos.
+using TapRange = std::pair<int, int>;
+
+// Returns std::nullopt unless the element is a transformer.
+std::optional<TapRange> find_tap_range(const Network& network, ElementLocation location);
+
+using ElementFinder = std::function<std::optional<ElementLocation>(Id)>;
+
 // Throws InputError for malformed JSON, an unknown or repeated element, an attribute that is neither a status nor
 // tap_pos, a tap_pos outside the tap range, or a change that sets nothing. Validity does not depend on the current
 // statuses and taps, so `network` may be of any topology version.
 TopologyChange parse_topology_change(std::string_view json, const Network& network, const ElementIndex& index);
+// The same with another index. Only the transformers of `network` are read.
+TopologyChange parse_topology_change(std::string_view json, const Network& network, const ElementFinder& find_element);
 
 // Returns canonical JSON: changes that set the same attributes to the same values have the same bytes.
 std::string format_topology_change(const TopologyChange& change);

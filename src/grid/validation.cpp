@@ -224,8 +224,7 @@ bool validate_update_target(Component component, Id id, std::optional<Component>
   return actual == component;
 }
 
-bool UpdateTargetValidator::validate_target(Component component, Id id) {
-  const auto location = index_->find_element(id);
+bool UpdateTargetValidator::validate_target(Component component, Id id, std::optional<ElementLocation> location) {
   if (!validate_update_target(component, id, location ? std::optional(location->component) : std::nullopt,
                               *violations_)) {
     return false;

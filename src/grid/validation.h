@@ -20,13 +20,12 @@ bool validate_update_target(Component component, Id id, std::optional<Component>
 // Checks that each update of one scenario refers to an existing element that no other refers to.
 class UpdateTargetValidator {
  public:
-  UpdateTargetValidator(const ElementIndex& index, ViolationList& violations)
-      : index_(&index), violations_(&violations) {}
+  explicit UpdateTargetValidator(ViolationList& violations) : violations_(&violations) {}
 
-  bool validate_target(Component component, Id id);
+  // `location` is that of the element with this ID, if any.
+  bool validate_target(Component component, Id id, std::optional<ElementLocation> location);
 
  private:
-  const ElementIndex* index_;
   ViolationList* violations_;
   boost::unordered_flat_set<Id> updated_ids_;
 };

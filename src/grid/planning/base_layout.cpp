@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/disjoint_sets.h"
+#include "common/input_error.h"
 #include "grid/planning/clustering.h"
 #include "grid/planning/feeder_tracing.h"
 
@@ -104,11 +105,11 @@ void split_large_feeders(const NetworkGraph& graph, Index target_zone_size, std:
   }
 }
 
-std::vector<BaseAssignment> draw_feeders(const Network& network, const NetworkGraph& graph, Index target_zone_size) {
+std::vector<BaseAssignment> draw_feeders(const NetworkGraph& graph, Index target_zone_size) {
   std::vector<BaseAssignment> assignments;
   assignments.reserve(graph.get_vertex_count());
   std::vector<Index> without_substation;
-  for (const std::optional<BaseAssignment>& traced : trace_feeders(network, graph)) {
+  for (const std::optional<BaseAssignment>& traced : trace_feeders(graph)) {
     if (!traced) {
       without_substation.push_back(assignments.size());
     }
@@ -176,10 +177,13 @@ VertexGroups draw_zones(const NetworkGraph& graph, std::span<const BaseAssignmen
 }  // namespace
 
 BaseLayout draw_base_layout(const Network& network, const NetworkGraph& graph, Index target_zone_size) {
+  if (target_zone_size == 0) {
+    throw InputError("target_zone_size is 0, but must be at least 1");
+  }
   const bool has_fixed_zones = !network.zones.empty();
   const bool is_automatic = !has_fixed_zones && network.feeders.empty();
   // Small islands are merged only if the file leaves both partitions open.
-  BaseLayout layout{draw_feeders(network, graph, is_automatic ? target_zone_size : 1), has_fixed_zones};
+  BaseLayout layout{draw_feeders(graph, is_automatic ? target_zone_size : 1), has_fixed_zones};
   if (!is_automatic) {
     apply_file_feeders(network, graph, layout.vertices);
   }

@@ -34,7 +34,7 @@ struct BaseLayout {
   bool has_fixed_zones = false;
 };
 
-// `graph` must hold the states of `network`.
+// `graph` must hold the states of `network`. Throws InputError if `target_zone_size` is 0.
 BaseLayout draw_base_layout(const Network& network, const NetworkGraph& graph, Index target_zone_size);
 
 }  // namespace gridse::grid

@@ -1,29 +1,36 @@
 #include "grid/planning/bus_table.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 namespace gridse::grid {
 
 BusTable::BusTable(const NetworkGraph& graph, const BaseLayout& layout)
     : graph_(graph), layout_(layout), buses_(graph.get_vertex_count()) {
   std::iota(buses_.begin(), buses_.end(), 0U);
+  std::vector<Index> linked_vertices;
+  for (const Edge& edge : graph.edges) {
+    if (edge.is_closed_link()) {
+      linked_vertices.push_back(edge.vertices[0]);
+    }
+  }
+  update_buses(linked_vertices);
 }
 
 std::vector<Index> BusTable::update_buses(std::span<const Index> touched) {
   std::vector<Index> visited;
-  std::vector<bool> is_visited(graph_.get_vertex_count());
+  boost::unordered_flat_set<Index> visited_set;
   const auto try_visit = [&](Index vertex) {
-    if (is_visited[vertex]) {
+    if (!visited_set.insert(vertex).second) {
       return false;
     }
-    is_visited[vertex] = true;
     visited.push_back(vertex);
     merged_members_.erase(vertex);
     buses_[vertex] = vertex;
     return true;
   };
   for (const Index seed : touched) {
-    if (try_visit(seed)) {
+    if (has_link(seed) && try_visit(seed)) {
       assign_linked_group(graph_.search_vertices(
           {seed}, [&](const Edge& edge, Index vertex) { return edge.is_closed_link() && try_visit(vertex); }));
     }
@@ -34,6 +41,11 @@ std::vector<Index> BusTable::update_buses(std::span<const Index> touched) {
 std::span<const Index> BusTable::get_members(Index bus) const {
   const auto merged = merged_members_.find(bus);
   return merged == merged_members_.end() ? std::span(&buses_[bus], 1) : std::span(merged->second);
+}
+
+bool BusTable::has_link(Index vertex) const {
+  return std::ranges::any_of(graph_.edges_by_vertex[vertex],
+                             [&](Index edge) { return graph_.edges[edge].kind == BranchKind::kLink; });
 }
 
 void BusTable::assign_linked_group(std::vector<Index> group) {

@@ -12,10 +12,11 @@ namespace gridse::grid {
 
 class BusTable {
  public:
-  // Both arguments must outlive the table. Every vertex starts as its own bus.
+  // Both arguments must outlive the table.
   BusTable(const NetworkGraph& graph, const BaseLayout& layout);
 
-  // `touched` must hold both ends of every link whose status changed. Returns the vertices of their linked groups.
+  // `touched` must hold both ends of every link whose status changed. Returns the vertices of the linked
+  // groups that may have changed.
   std::vector<Index> update_buses(std::span<const Index> touched);
 
   [[nodiscard]] Index get_bus(Index vertex) const { return buses_[vertex]; }
@@ -23,6 +24,7 @@ class BusTable {
   [[nodiscard]] std::span<const Index> get_members(Index bus) const;
 
  private:
+  [[nodiscard]] bool has_link(Index vertex) const;
   void assign_linked_group(std::vector<Index> group);
 
   const NetworkGraph& graph_;

@@ -1,182 +1,141 @@
 #include "grid/planning/feeder_assignment.h"
 
-#include <utility>
-
 #include "common/disjoint_sets.h"
 
 namespace gridse::grid {
-namespace {
-
-void keep_minimum(std::optional<Index>& minimum, std::optional<Index> candidate) {
-  if (candidate && (!minimum || *candidate < *minimum)) {
-    minimum = candidate;
-  }
-}
-
-}  // namespace
 
 FeederAssignment::FeederAssignment(const NetworkGraph& graph, const BaseLayout& layout)
-    : graph_(graph), layout_(layout), sections_by_vertex_(graph.get_vertex_count()) {
-  for (Index edge = 0; edge < graph.edges.size(); ++edge) {
-    const auto [from, to] = graph.edges[edge].vertices;
-    if (layout.vertices[from].feeder != layout.vertices[to].feeder) {
-      boundary_edges_.push_back(edge);
-    }
-  }
-  states_.reserve(graph.get_vertex_count());
-  for (const BaseAssignment& base : layout.vertices) {
-    states_.push_back({.feeder = base.feeder, .is_energized = true});
-  }
+    : graph_(graph), layout_(layout), sections_(graph, layout) {
+  std::vector<Index> all_sections(sections_.get_index_limit());
+  std::iota(all_sections.begin(), all_sections.end(), 0U);
+  std::vector<StateChange> changes;
+  assign_sections(all_sections, changes);
 }
 
 std::vector<FeederAssignment::StateChange> FeederAssignment::update_states(std::span<const Index> touched) {
-  rebuild_sections(touched);
-  const std::vector<Connection> connections = list_connections();
-  std::vector<Supply> supplies = trace_islands(connections);
-  assign_head_sections(connections, supplies);
-  assign_transferred_sections(connections, supplies);
-
   std::vector<StateChange> changes;
-  for (Index slot = 0; slot < sections_.size(); ++slot) {
-    const Supply& supply = supplies[slot];
-    if (std::exchange(sections_[slot].supply, supply) == supply) {
-      continue;
-    }
-    for (const Index vertex : sections_[slot].vertices) {
-      const VertexState state{.feeder = supply.feeder.value(),
-                              .is_energized = supply.reference_vertex.has_value(),
-                              .is_angle_reference = supply.reference_vertex == vertex};
-      if (const VertexState previous = std::exchange(states_[vertex], state); previous != state) {
-        changes.push_back({vertex, previous.feeder.id});
-      }
-    }
+  for (const Index vertex : touched) {
+    remove_supply(sections_.get_section_index(vertex), changes);
   }
+  assign_sections(sections_.update_sections(touched), changes);
+  std::erase_if(changes,
+                [this](const StateChange& change) { return get_state(change.vertex) == change.previous_state; });
   return changes;
 }
 
-void FeederAssignment::collect_vertices(VerticesByFeeder& vertices_by_feeder) const {
-  for (const Section& section : sections_) {
-    if (const auto entry = vertices_by_feeder.find(section.supply.feeder->id); entry != vertices_by_feeder.end()) {
-      entry->second.insert(entry->second.end(), section.vertices.begin(), section.vertices.end());
+std::vector<Id> FeederAssignment::list_feeder_ids() const {
+  std::vector<Id> feeder_ids;
+  for (const auto& [feeder_id, section] : feeder_sections_) {
+    if (feeder_ids.empty() || feeder_ids.back() != feeder_id) {
+      feeder_ids.push_back(feeder_id);
     }
   }
+  return feeder_ids;
 }
 
-// Every section that results from splitting or joining sections contains a touched vertex.
-void FeederAssignment::rebuild_sections(std::span<const Index> touched) {
-  for (const Index seed : touched) {
-    if (const std::optional<Index> slot = sections_by_vertex_[seed]) {
-      for (const Index vertex : sections_[*slot].vertices) {
-        sections_by_vertex_[vertex].reset();
-      }
-      sections_[*slot] = {};
-      free_slots_.push_back(*slot);
-    }
+std::vector<Index> FeederAssignment::list_vertices(Id feeder_id) const {
+  std::vector<Index> vertices;
+  for (auto entry = feeder_sections_.lower_bound({feeder_id, 0});
+       entry != feeder_sections_.end() && entry->first == feeder_id; ++entry) {
+    std::ranges::copy(sections_.get_section(entry->second).vertices, std::back_inserter(vertices));
   }
-  for (const Index seed : touched) {
-    if (!sections_by_vertex_[seed]) {
-      add_section(seed);
-    }
-  }
+  return vertices;
 }
 
-void FeederAssignment::add_section(Index seed) {
-  if (free_slots_.empty()) {
-    free_slots_.push_back(sections_.size());
-    sections_.emplace_back();
+// Extends `affected` to whole regions of transferred sections, to whole islands whose energization changed, and to
+// their neighbors.
+void FeederAssignment::assign_sections(std::span<const Index> affected, std::vector<StateChange>& changes) {
+  SectionFeeders feeders;
+  for (const Index section : affected) {
+    feeders[section] = find_own_feeder(section);
   }
-  const Index slot = free_slots_.back();
-  free_slots_.pop_back();
-
-  Section& section = sections_[slot];
-  section.base_feeder = layout_.vertices[seed].feeder;
-  sections_by_vertex_[seed] = slot;
-  section.vertices = graph_.search_vertices({seed}, [&](const Edge& edge, Index vertex) {
-    return edge.is_closed() && layout_.vertices[vertex].feeder == section.base_feeder &&
-           !std::exchange(sections_by_vertex_[vertex], slot);
-  });
-  for (const Index vertex : section.vertices) {
-    section.is_pinned |= layout_.vertices[vertex].is_pinned;
-    keep_minimum(section.first_source, graph_.find_connected_source(vertex));
-  }
-}
-
-std::vector<FeederAssignment::Connection> FeederAssignment::list_connections() const {
-  std::vector<Connection> connections;
-  for (const Index index : boundary_edges_) {
-    const Edge& edge = graph_.edges[index];
-    if (edge.is_closed()) {
-      for (const Index vertex : edge.vertices) {
-        connections.push_back({.branch_id = edge.id,
-                               .from_section = *sections_by_vertex_[edge.get_opposite(vertex)],
-                               .to_section = *sections_by_vertex_[vertex],
-                               .ends_at_feeder_head = layout_.vertices[vertex].is_feeder_head});
+  for (std::vector<Index> stack(affected.begin(), affected.end()); !stack.empty();) {
+    const Section& section = sections_.get_section(stack.back());
+    stack.pop_back();
+    for (const Section::Connection& connection : section.connections) {
+      const Index neighbor = sections_.get_section_index(connection.outer_vertex);
+      const auto [entry, is_new] = feeders.try_emplace(neighbor, find_own_feeder(neighbor));
+      if (is_new &&
+          (!entry->second || supplies_[neighbor].is_energized != sections_.find_island_source(neighbor).has_value())) {
+        stack.push_back(neighbor);
       }
     }
   }
-  return connections;
-}
-
-// Finds each section's angle reference and applies rule 1.
-std::vector<FeederAssignment::Supply> FeederAssignment::trace_islands(std::span<const Connection> connections) const {
-  DisjointSets islands(sections_.size());
-  for (const Connection& connection : connections) {
-    islands.merge_sets(connection.from_section, connection.to_section);
-  }
-  std::vector<std::optional<Index>> first_sources(sections_.size());
-  for (Index slot = 0; slot < sections_.size(); ++slot) {
-    keep_minimum(first_sources[islands.find_root(slot)], sections_[slot].first_source);
-  }
-
-  std::vector<Supply> supplies(sections_.size());
-  for (Index slot = 0; slot < sections_.size(); ++slot) {
-    const Section& section = sections_[slot];
-    const std::optional<Index> island_source = first_sources[islands.find_root(slot)];
-    if (island_source) {
-      supplies[slot].reference_vertex = graph_.appliances[*island_source].node;
-    }
-    if (section.is_pinned || section.first_source || !island_source) {
-      supplies[slot].feeder = section.base_feeder;
-    }
-  }
-  return supplies;
-}
-
-// Rules 2 and 3.
-void FeederAssignment::assign_head_sections(std::span<const Connection> connections, std::span<Supply> supplies) const {
-  const auto is_unassigned_head = [&](const Connection& connection) {
-    const Section& from = sections_[connection.from_section];
-    return from.is_pinned && from.base_feeder.kind == FeederKind::kSubstation &&
-           !supplies[connection.to_section].feeder;
-  };
-  for (const Connection& connection : connections) {
-    if (connection.ends_at_feeder_head && is_unassigned_head(connection)) {
-      supplies[connection.to_section].feeder = sections_[connection.to_section].base_feeder;
-    }
-  }
-  for (const Connection& connection : connections) {
-    if (is_unassigned_head(connection)) {
-      supplies[connection.to_section].feeder = {connection.branch_id, FeederKind::kFeeder,
-                                                sections_[connection.from_section].base_feeder.substation_id};
-    }
+  assign_transferred_sections(feeders);
+  supplies_.resize(sections_.get_index_limit());
+  for (const auto& [section, feeder] : feeders) {
+    set_supply(section, feeder.value(), changes);
   }
 }
 
-// Rule 4, as a spanning forest in which no tree has two assigned sections. The edge order is fixed, so the choice
-// between several neighbors does not depend on switches elsewhere.
-void FeederAssignment::assign_transferred_sections(std::span<const Connection> connections,
-                                                   std::span<Supply> supplies) {
-  DisjointSets trees(supplies.size());
-  for (const Connection& connection : connections) {
-    const std::optional<FeederLabel> from_feeder = supplies[trees.find_root(connection.from_section)].feeder;
-    const std::optional<FeederLabel> to_feeder = supplies[trees.find_root(connection.to_section)].feeder;
-    if (!from_feeder || !to_feeder) {
-      trees.merge_sets(connection.from_section, connection.to_section);
-      supplies[trees.find_root(connection.to_section)].feeder = from_feeder ? from_feeder : to_feeder;
+// Rules 1 to 3.
+std::optional<FeederLabel> FeederAssignment::find_own_feeder(Index section) const {
+  const Section& own = sections_.get_section(section);
+  if (own.is_pinned || own.first_source || !sections_.find_island_source(section)) {
+    return own.base_feeder;
+  }
+  std::optional<FeederLabel> new_feeder;
+  for (const auto& [edge_index, outer_vertex] : own.connections) {
+    const Edge& edge = graph_.edges[edge_index];
+    const Section& outer = sections_.get_section(sections_.get_section_index(outer_vertex));
+    if (outer.is_pinned && outer.base_feeder.kind == FeederKind::kSubstation) {
+      if (layout_.vertices[edge.get_opposite(outer_vertex)].is_feeder_head) {
+        return own.base_feeder;
+      }
+      new_feeder = new_feeder.value_or(FeederLabel{edge.id, FeederKind::kFeeder, outer.base_feeder.substation_id});
     }
   }
-  for (Index slot = 0; slot < supplies.size(); ++slot) {
-    supplies[slot].feeder = supplies[trees.find_root(slot)].feeder;
+  return new_feeder;
+}
+
+// Rule 4, as a spanning forest in which no tree has two sections with their own feeder. The edge order is fixed, so the
+// choice between several neighbors does not depend on switches elsewhere.
+void FeederAssignment::assign_transferred_sections(SectionFeeders& feeders) const {
+  boost::unordered_flat_map<Index, Index> members_by_section;
+  std::vector<std::optional<FeederLabel>> tree_feeders;  // by member; valid at roots
+  std::set<Index> edges;
+  for (const auto& [section, feeder] : feeders) {
+    members_by_section.emplace(section, tree_feeders.size());
+    tree_feeders.push_back(feeder);
+    if (!feeder) {
+      std::ranges::transform(sections_.get_section(section).connections, std::inserter(edges, edges.end()),
+                             &Section::Connection::edge);
+    }
+  }
+  DisjointSets trees(feeders.size());
+  const auto find_tree = [&](Index section) { return trees.find_root(members_by_section.at(section)); };
+  for (const Index edge : edges) {
+    const Index from = find_tree(sections_.get_section_index(graph_.edges[edge].vertices[0]));
+    const Index to = find_tree(sections_.get_section_index(graph_.edges[edge].vertices[1]));
+    if (!tree_feeders[from] || !tree_feeders[to]) {
+      trees.merge_sets(from, to);
+      tree_feeders[trees.find_root(to)] = tree_feeders[tree_feeders[from] ? from : to];
+    }
+  }
+  for (auto& [section, feeder] : feeders) {
+    feeder = tree_feeders[find_tree(section)];
+  }
+}
+
+void FeederAssignment::set_supply(Index section, const FeederLabel& feeder, std::vector<StateChange>& changes) {
+  const std::optional<Index> source = sections_.find_island_source(section);
+  Supply supply{.feeder = feeder, .is_energized = source.has_value()};
+  if (source && source == sections_.get_section(section).first_source) {
+    supply.reference_vertex = graph_.appliances[*source].node;
+  }
+  if (supply != supplies_[section]) {
+    remove_supply(section, changes);
+  }
+  supplies_[section] = supply;
+  feeder_sections_.emplace(feeder.id, section);
+}
+
+// Appends the state of each of the section's vertices to `changes`, unless the section has no supply.
+void FeederAssignment::remove_supply(Index section, std::vector<StateChange>& changes) {
+  if (feeder_sections_.erase({supplies_[section].feeder.id, section}) > 0) {
+    for (const Index vertex : sections_.get_section(section).vertices) {
+      changes.push_back({vertex, get_state(vertex)});
+    }
   }
 }
 

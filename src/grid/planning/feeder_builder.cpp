@@ -61,13 +61,8 @@ OwnedBuses assign_zones(const Topology& topology, Id feeder_id, std::span<const 
 class ZoneBuilder {
  public:
   // Appends the index into Network::sensors of each of the zone's sensors to `sensor_indices`.
-  ZoneBuilder(const Network& network, const Topology& topology, const OwnedBuses& feeder_buses,
-              std::vector<Index>& sensor_indices)
-      : network_(network),
-        topology_(topology),
-        graph_(topology.graph),
-        feeder_buses_(feeder_buses),
-        sensor_indices_(sensor_indices) {}
+  ZoneBuilder(const Topology& topology, const OwnedBuses& feeder_buses, std::vector<Index>& sensor_indices)
+      : topology_(topology), graph_(topology.graph), feeder_buses_(feeder_buses), sensor_indices_(sensor_indices) {}
 
   ZonePlan build_zone(Id zone_id, std::span<const Index> owned_buses) && {
     zone_.id = zone_id;
@@ -178,7 +173,7 @@ class ZoneBuilder {
         add_sensor(sensor, zone_.branches.size());
       }
     }
-    const BranchModel model = graph_.compute_edge_model(network_, edge);
+    const BranchModel model = graph_.compute_edge_model(edge);
     zone_.branches.push_back({.id = edge.id,
                               .kind = edge.kind,
                               .ends = {make_branch_end(edge, 0), make_branch_end(edge, 1)},
@@ -188,7 +183,6 @@ class ZoneBuilder {
                               .rating = model.rating});
   }
 
-  const Network& network_;
   const Topology& topology_;
   const NetworkGraph& graph_;
   const OwnedBuses& feeder_buses_;
@@ -199,7 +193,12 @@ class ZoneBuilder {
 
 }  // namespace
 
-PlannedFeeder build_feeder(const Network& network, const Topology& topology, std::vector<Index> buses) {
+std::optional<PlannedFeeder> build_feeder(const Topology& topology, Id feeder_id) {
+  std::vector<Index> buses = topology.feeders.list_vertices(feeder_id);
+  std::erase_if(buses, [&](Index vertex) { return topology.buses.get_bus(vertex) != vertex; });
+  if (buses.empty()) {
+    return std::nullopt;
+  }
   std::ranges::sort(buses, {}, [&](Index bus) { return topology.graph.vertices[bus].id; });
   const FeederLabel label = topology.get_owner(buses.front());
   const OwnedBuses owned = assign_zones(topology, label.id, buses);
@@ -211,14 +210,14 @@ PlannedFeeder build_feeder(const Network& network, const Topology& topology, std
   FeederPlan plan{.id = label.id};
   std::vector<Index> sensor_indices;
   for (const auto& [zone_id, zone_buses] : buses_by_zone) {
-    plan.zones.push_back(ZoneBuilder(network, topology, owned, sensor_indices).build_zone(zone_id, zone_buses));
+    plan.zones.push_back(ZoneBuilder(topology, owned, sensor_indices).build_zone(zone_id, zone_buses));
     plan.zones.back().feeder_id = label.id;
   }
-  return {.id = label.id,
-          .kind = label.kind,
-          .substation_id = label.substation_id,
-          .plan = std::make_shared<const FeederPlan>(std::move(plan)),
-          .sensor_indices = std::make_shared<const std::vector<Index>>(std::move(sensor_indices))};
+  return PlannedFeeder{.id = label.id,
+                       .kind = label.kind,
+                       .substation_id = label.substation_id,
+                       .plan = std::make_shared<const FeederPlan>(std::move(plan)),
+                       .sensor_indices = std::make_shared<const std::vector<Index>>(std::move(sensor_indices))};
 }
 
 }  // namespace gridse::grid

@@ -4,8 +4,7 @@
 
 namespace gridse::grid {
 
-// Builds the plan of the feeder that owns exactly `buses`, which is not empty and may be in any order. `topology` must
-// hold the states of `network`.
-PlannedFeeder build_feeder(const Network& network, const Topology& topology, std::vector<Index> buses);
+// Returns std::nullopt if the feeder owns no bus. The time depends only on the size of the feeder.
+std::optional<PlannedFeeder> build_feeder(const Topology& topology, Id feeder_id);
 
 }  // namespace gridse::grid

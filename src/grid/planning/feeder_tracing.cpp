@@ -44,9 +44,8 @@ std::vector<bool> find_pendant_vertices(const NetworkGraph& graph, const Substat
 // queue, whose order interleaves all feeders and misses the cache on large networks.
 class FeederTracer {
  public:
-  FeederTracer(const Network& network, const NetworkGraph& graph)
-      : network_(network),
-        graph_(graph),
+  explicit FeederTracer(const NetworkGraph& graph)
+      : graph_(graph),
         substations_(find_substations(graph)),
         is_pendant_(find_pendant_vertices(graph, substations_)),
         assignments_(graph.get_vertex_count()) {}
@@ -87,7 +86,7 @@ class FeederTracer {
       return;
     }
     path.open_count += edge.is_closed() ? 0 : 1;
-    path.impedance += 1 / std::sqrt(std::norm(graph_.compute_edge_model(network_, edge).series_admittance));
+    path.impedance += 1 / std::sqrt(std::norm(graph_.compute_edge_model(edge).series_admittance));
     path.vertex = neighbor;
     path.is_feeder_head =
         path.feeder.kind == FeederKind::kSubstation && substations_.roles[neighbor] == VertexRole::kDistribution;
@@ -101,7 +100,6 @@ class FeederTracer {
     }
   }
 
-  const Network& network_;
   const NetworkGraph& graph_;
   Substations substations_;
   std::vector<bool> is_pendant_;
@@ -112,8 +110,8 @@ class FeederTracer {
 
 }  // namespace
 
-std::vector<std::optional<BaseAssignment>> trace_feeders(const Network& network, const NetworkGraph& graph) {
-  return FeederTracer(network, graph).assign_vertices();
+std::vector<std::optional<BaseAssignment>> trace_feeders(const NetworkGraph& graph) {
+  return FeederTracer(graph).assign_vertices();
 }
 
 }  // namespace gridse::grid

@@ -65,7 +65,35 @@ void add_element(const Element& element, ElementLocation location, const Element
   }
 }
 
-void set_edge_state(Edge& edge, std::array<bool, 2> statuses, int tap_pos, std::vector<Index>& touched) {
+bool is_branch(Component component) {
+  return component >= Component::kLine && component <= Component::kThreeWindingTransformer;
+}
+
+template <typename Element>
+ElementChange describe_state(const Element& element) {
+  ElementChange state;
+  if constexpr (TwoTerminalBranch<Element>) {
+    state.statuses = {element.from_status, element.to_status};
+  } else if constexpr (std::is_same_v<Element, ThreeWindingTransformer>) {
+    std::ranges::transform(element.sides, state.statuses.begin(), &TransformerSide::status);
+  } else if constexpr (Appliance<Element>) {
+    state.statuses = {element.status};
+  }
+  if constexpr (requires { element.tap_pos; }) {
+    const auto [lowest, highest] = std::minmax(element.tap_min, element.tap_max);
+    state.tap_pos = std::clamp(element.tap_pos.value_or(element.tap_nom), lowest, highest);
+  }
+  if constexpr (std::is_same_v<Element, Shunt>) {
+    state.g1 = element.g1;
+    state.b1 = element.b1;
+  }
+  return state;
+}
+
+void set_edge_state(Edge& edge, const ElementChange& change, std::vector<Index>& touched) {
+  const std::array statuses{change.statuses[0].value_or(edge.statuses[0]),
+                            change.statuses[1].value_or(edge.statuses[1])};
+  const int tap_pos = change.tap_pos.value_or(edge.tap_pos);
   if (edge.statuses != statuses || edge.tap_pos != tap_pos) {
     edge.statuses = statuses;
     edge.tap_pos = tap_pos;
@@ -73,29 +101,15 @@ void set_edge_state(Edge& edge, std::array<bool, 2> statuses, int tap_pos, std::
   }
 }
 
-template <typename Element>
-void copy_state(const Element& element, ElementLocation location, NetworkGraph& graph, std::vector<Index>& touched) {
-  [[maybe_unused]] const Index index = get_graph_index(graph, location);
-  [[maybe_unused]] int tap_pos = 0;
-  if constexpr (requires { element.tap_pos; }) {
-    tap_pos = element.tap_pos.value_or(element.tap_nom);
+void set_appliance_state(NetworkGraph& graph, Index index, const ElementChange& change, std::vector<Index>& touched) {
+  PlanAppliance updated = graph.appliances[index];
+  updated.is_connected = change.statuses[0].value_or(updated.is_connected);
+  if (change.g1 && change.b1) {
+    updated.admittance =
+        compute_shunt_admittance({.g1 = *change.g1, .b1 = *change.b1}, graph.vertices[updated.node].u_rated);
   }
-  if constexpr (TwoTerminalBranch<Element>) {
-    set_edge_state(graph.edges[index], {element.from_status, element.to_status}, tap_pos, touched);
-  } else if constexpr (std::is_same_v<Element, ThreeWindingTransformer>) {
-    for (Index side = 0; side < kLegCount; ++side) {
-      set_edge_state(graph.edges[index + side], {element.sides[side].status, true}, tap_pos, touched);
-    }
-  } else if constexpr (Appliance<Element>) {
-    PlanAppliance updated = graph.appliances[index];
-    updated.is_connected = element.status;
-    if constexpr (std::is_same_v<Element, Shunt>) {
-      updated.admittance = compute_shunt_admittance(element, graph.vertices[updated.node].u_rated);
-    }
-    if (updated != graph.appliances[index]) {
-      graph.appliances[index] = updated;
-      touched.push_back(updated.node);
-    }
+  if (std::exchange(graph.appliances[index], updated) != updated) {
+    touched.push_back(updated.node);
   }
 }
 
@@ -135,8 +149,7 @@ std::array<Index, 2> get_measured_vertices(const NetworkGraph& graph, const Plan
   }
 }
 
-void copy_exclusion(const Network& network, Index sensor, NetworkGraph& graph, std::vector<Index>& touched) {
-  const bool is_excluded = network.excluded_sensors.contains(graph.sensors[sensor].id);
+void set_exclusion(NetworkGraph& graph, Index sensor, bool is_excluded, std::vector<Index>& touched) {
   if (graph.is_sensor_excluded[sensor] != is_excluded) {
     graph.is_sensor_excluded[sensor] = is_excluded;
     const std::array<Index, 2> vertices = get_measured_vertices(graph, graph.sensors[sensor]);
@@ -182,7 +195,12 @@ void index_sensors(NetworkGraph& graph) {
 
 }  // namespace
 
-NetworkGraph::NetworkGraph(const Network& network) : vertices(network.nodes), node_count(network.nodes.size()) {
+NetworkGraph::NetworkGraph(const Network& network)
+    : vertices(network.nodes),
+      node_count(network.nodes.size()),
+      nameplates{.generic_branches = network.generic_branches,
+                 .transformers = network.transformers,
+                 .three_winding_transformers = network.three_winding_transformers} {
   const ElementIndex element_index(network);
   visit_equipment(network, [&]<typename Element>(Component component, const std::vector<Element>& elements) {
     component_offsets.at(static_cast<std::size_t>(component)) = Appliance<Element> ? appliances.size() : edges.size();
@@ -190,37 +208,74 @@ NetworkGraph::NetworkGraph(const Network& network) : vertices(network.nodes), no
       add_element(elements[index], {component, index}, element_index, *this);
     }
   });
+  lines.reserve(network.lines.size());
+  for (const Line& line : network.lines) {
+    const Edge& edge = edges[get_graph_index(*this, {Component::kLine, static_cast<Index>(lines.size())})];
+    const BranchModel model = compute_line_model(line, vertices[edge.vertices[1]].u_rated, network.frequency_hz);
+    lines.push_back({model.series_admittance, model.shunt_admittance, model.rating});
+  }
   sensors.reserve(network.sensors.size());
   for (const Sensor& sensor : network.sensors) {
     sensors.push_back(convert_sensor(sensor, element_index, *this));
   }
   is_sensor_excluded.resize(sensors.size());
-  index_equipment(*this);
-  index_sensors(*this);
+  index_elements();
   std::vector<Index> touched;
-  refresh_all_elements(network, touched);
+  copy_states(network, touched);
 }
 
-void NetworkGraph::refresh_all_elements(const Network& network, std::vector<Index>& touched) {
+void NetworkGraph::index_elements() {
+  index_equipment(*this);
+  index_sensors(*this);
+}
+
+ElementChange NetworkGraph::get_state(ElementLocation location) const {
+  const Component component = location.component;
+  if (is_sensor(component)) {
+    return {sensors[location.index].id, component, {!is_sensor_excluded[location.index]}};
+  }
+  const Index index = get_graph_index(*this, location);
+  if (!is_branch(component)) {
+    return {appliances[index].id, component, {appliances[index].is_connected}};
+  }
+  const Edge& edge = edges[index];
+  ElementChange state{edge.id, component, {edge.statuses[0], edge.statuses[1]}};
+  if (edge.is_leg()) {
+    state.statuses = {edge.statuses[0], edges[index + 1].statuses[0], edges[index + 2].statuses[0]};
+  }
+  if (edge.kind >= BranchKind::kTransformer) {
+    state.tap_pos = edge.tap_pos;
+  }
+  return state;
+}
+
+void NetworkGraph::set_state(ElementLocation location, const ElementChange& change, std::vector<Index>& touched) {
+  if (is_sensor(location.component)) {
+    set_exclusion(*this, location.index, !change.statuses[0].value_or(!is_sensor_excluded[location.index]), touched);
+    return;
+  }
+  const Index index = get_graph_index(*this, location);
+  if (location.component == Component::kThreeWindingTransformer) {
+    for (Index side = 0; side < kLegCount; ++side) {
+      set_edge_state(edges[index + side], {.statuses = {change.statuses[side], true}, .tap_pos = change.tap_pos},
+                     touched);
+    }
+  } else if (is_branch(location.component)) {
+    set_edge_state(edges[index], change, touched);
+  } else if (location.component != Component::kNode) {
+    set_appliance_state(*this, index, change, touched);
+  }
+}
+
+void NetworkGraph::copy_states(const Network& network, std::vector<Index>& touched) {
   visit_equipment(network, [&](Component component, const auto& elements) {
     for (Index index = 0; index < elements.size(); ++index) {
-      copy_state(elements[index], {component, index}, *this, touched);
+      set_state({component, index}, describe_state(elements[index]), touched);
     }
   });
   for (Index sensor = 0; sensor < sensors.size(); ++sensor) {
-    copy_exclusion(network, sensor, *this, touched);
+    set_exclusion(*this, sensor, network.excluded_sensors.contains(sensors[sensor].id), touched);
   }
-}
-
-void NetworkGraph::refresh_element(const Network& network, ElementLocation location, std::vector<Index>& touched) {
-  if (is_sensor(location.component)) {
-    copy_exclusion(network, location.index, *this, touched);
-  }
-  visit_equipment(network, [&](Component component, const auto& elements) {
-    if (component == location.component) {
-      copy_state(elements.at(location.index), location, *this, touched);
-    }
-  });
 }
 
 std::optional<Index> NetworkGraph::find_connected_source(Index vertex) const {
@@ -232,20 +287,28 @@ std::optional<Index> NetworkGraph::find_connected_source(Index vertex) const {
   return std::nullopt;
 }
 
-BranchModel NetworkGraph::compute_edge_model(const Network& network, const Edge& edge) const {
+BranchModel NetworkGraph::compute_edge_model(const Edge& edge) const {
   const double u_from = vertices[edge.vertices[0]].u_rated;
   const double u_to = vertices[edge.vertices[1]].u_rated;
+  const auto set_tap = [&edge](auto transformer) {
+    transformer.tap_pos = edge.tap_pos;
+    return transformer;
+  };
   switch (edge.kind) {
-    case BranchKind::kLine:
-      return compute_line_model(network.lines[edge.element], u_to, network.frequency_hz);
+    case BranchKind::kLine: {
+      const LineModel& line = lines[edge.element];
+      return {.series_admittance = line.series_admittance,
+              .shunt_admittance = line.shunt_admittance,
+              .rating = line.rating};
+    }
     case BranchKind::kLink:
       return kLinkModel;
     case BranchKind::kGeneric:
-      return compute_generic_branch_model(network.generic_branches[edge.element], u_to);
+      return compute_generic_branch_model(nameplates.generic_branches[edge.element], u_to);
     case BranchKind::kTransformer:
-      return compute_transformer_model(network.transformers[edge.element], u_from, u_to);
+      return compute_transformer_model(set_tap(nameplates.transformers[edge.element]), u_from, u_to);
     default:
-      return compute_leg_model(network.three_winding_transformers[edge.element],
+      return compute_leg_model(set_tap(nameplates.three_winding_transformers[edge.element]),
                                static_cast<Index>(edge.kind) - static_cast<Index>(BranchKind::kLeg1), u_from, u_to);
   }
 }

@@ -1,18 +1,19 @@
 #pragma once
 
 // A network as a multigraph with dense indices. A vertex is a node or the star point of a three-winding transformer,
-// and an edge is a branch or a leg. The structure is fixed; the refresh functions update statuses, taps and shunts.
+// and an edge is a branch or a leg. The structure is fixed; statuses, taps and shunt admittances can change. The graph
+// holds all that a plan needs, in a fraction of the memory of a Network.
 
-#include "grid/network.h"
 #include "grid/plan.h"
 #include "grid/planning/branch_model.h"
 #include "grid/planning/index_groups.h"
+#include "grid/topology_change.h"
 
 namespace gridse::grid {
 
 struct Edge {
   Id id = 0;
-  Index element = 0;                // index into the Network vector that `kind` selects
+  Index element = 0;                // index into NetworkGraph::lines, or into the Network vector that `kind` selects
   std::array<Index, 2> vertices{};  // from, to
   int tap_pos = 0;
   BranchKind kind = BranchKind::kLine;
@@ -24,12 +25,25 @@ struct Edge {
   [[nodiscard]] Index get_opposite(Index vertex) const { return vertices[vertices[0] == vertex ? 1 : 0]; }
 };
 
+// The members of a BranchModel that a line uses.
+struct LineModel {
+  Complex series_admittance;
+  Complex shunt_admittance;
+  std::optional<double> rating;
+};
+
 struct NetworkGraph {
+  NetworkGraph() = default;
   explicit NetworkGraph(const Network& network);
 
-  // Both copy states from `network`, and append the vertices of each element whose state changed to `touched`.
-  void refresh_all_elements(const Network& network, std::vector<Index>& touched);
-  void refresh_element(const Network& network, ElementLocation location, std::vector<Index>& touched);
+  // Derives the IndexGroups members from the others.
+  void index_elements();
+
+  // Returns all statuses and the tap position of an element other than a node.
+  [[nodiscard]] ElementChange get_state(ElementLocation location) const;
+  // Both append the vertices of each element whose state changes to `touched`. A change sets g1 and b1 together.
+  void set_state(ElementLocation location, const ElementChange& change, std::vector<Index>& touched);
+  void copy_states(const Network& network, std::vector<Index>& touched);
 
   [[nodiscard]] Index get_vertex_count() const { return vertices.size(); }
   [[nodiscard]] bool is_node(Index vertex) const { return vertex < node_count; }
@@ -38,7 +52,7 @@ struct NetworkGraph {
   }
   // Returns the index into `appliances` of the first connected source at `vertex`.
   [[nodiscard]] std::optional<Index> find_connected_source(Index vertex) const;
-  [[nodiscard]] BranchModel compute_edge_model(const Network& network, const Edge& edge) const;
+  [[nodiscard]] BranchModel compute_edge_model(const Edge& edge) const;
 
   // Calls visit(edge, opposite vertex) once for each edge at `vertex`.
   template <typename Visitor>
@@ -65,6 +79,9 @@ struct NetworkGraph {
   std::vector<Node> vertices;
   Index node_count = 0;
   std::vector<Edge> edges;
+  std::vector<LineModel> lines;
+  // Holds only the generic branches and the transformers. Their statuses and taps are those of `edges`.
+  Network nameplates;
   // Their `node` and `object` members index the vectors of this graph. Sensors are in the order of Network::sensors.
   std::vector<PlanAppliance> appliances;
   std::vector<PlanSensor> sensors;

@@ -4,7 +4,6 @@
 #include <span>
 
 #include "grid/plan.h"
-#include "grid/planning/sensor_locations.h"
 #include "grid/reading.h"
 
 namespace gridse::grid {
@@ -23,7 +22,7 @@ struct PlannedFeeder {
   Id substation_id = 0;
   // Never empty. The pointer equals that in the planner's previous plan exactly if the contents are equal.
   std::shared_ptr<const FeederPlan> plan;
-  // For each of the feeder's readings, the index into Network::sensors.
+  // For each of the feeder's readings, the index into Network::sensors. An excluded sensor is in no feeder.
   std::shared_ptr<const std::vector<Index>> sensor_indices;
 };
 
@@ -31,8 +30,6 @@ struct PlannedFeeder {
 struct NetworkPlan {
   // Ascending by ID. Switching can remove a feeder, by transferring all of its buses, and can add one.
   std::vector<PlannedFeeder> feeders;
-  // Every sensor is in exactly one feeder, except that an excluded one is in none and has an unspecified location.
-  SensorLocations sensor_locations;
 
   // Returns an index into `feeders`.
   [[nodiscard]] std::optional<Index> find_feeder(Id feeder_id) const;

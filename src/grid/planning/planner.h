@@ -4,13 +4,16 @@
 //
 // A plan is a pure function of the network as loaded, the options, and the current statuses, taps and shunt
 // admittances. The planner caches its previous plan only to share the feeders that did not change, so planners that
-// reach one state along different paths return equal plans.
+// reach one state along different paths return equal plans. IncrementalPlanner gives the same plans without keeping
+// them.
 
 #include "grid/network.h"
 #include "grid/planning/network_plan.h"
 #include "grid/topology_change.h"
 
 namespace gridse::grid {
+
+struct Topology;
 
 struct PlannerOptions {
   // The approximate mean number of buses that an automatic zone owns; at least 1. An island of at most this many buses
@@ -35,13 +38,11 @@ class Planner {
   // state in the previous plan.
   NetworkPlan replan_network(const Network& current);
 
-  // The same without the comparison: `change` must list every element whose state differs from the previous plan.
-  // Only its IDs are read; the states are those of `current`.
-  NetworkPlan replan_network(const Network& current, const TopologyChange& change, const ElementIndex& index);
-
  private:
-  class State;
-  std::unique_ptr<State> state_;
+  void rebuild_feeders(std::span<const Id> feeder_ids);
+
+  std::unique_ptr<Topology> topology_;
+  NetworkPlan plan_;
 };
 
 inline NetworkPlan plan_network(const Network& network, const PlannerOptions& options = {}) {

@@ -8,20 +8,18 @@
 namespace gridse::grid {
 
 struct Topology {
-  // The first call of apply_changes must list every vertex.
-  Topology(const Network& loaded, Index target_zone_size)
-      : graph(loaded), layout(draw_base_layout(loaded, graph, target_zone_size)) {}
+  // `current_graph` may hold any states.
+  Topology(NetworkGraph current_graph, BaseLayout base_layout)
+      : graph(std::move(current_graph)), layout(std::move(base_layout)) {}
   Topology(const Topology&) = delete;
   Topology& operator=(const Topology&) = delete;
 
-  // Updates `buses` and `feeders` after `graph` was refreshed at the vertices `touched`. Returns the buses, possibly
-  // none, of every feeder whose plan may have changed.
-  VerticesByFeeder apply_changes(std::span<const Index> touched);
+  // Updates `buses` and `feeders` after states of `graph` changed at the vertices `touched`. Returns the ascending IDs
+  // of the feeders whose plans may have changed, appeared or disappeared.
+  std::vector<Id> update_feeders(std::span<const Index> touched);
 
   // Returns the feeder that owns the bus of `vertex`.
-  [[nodiscard]] const FeederLabel& get_owner(Index vertex) const {
-    return feeders.get_state(buses.get_bus(vertex)).feeder;
-  }
+  [[nodiscard]] FeederLabel get_owner(Index vertex) const { return feeders.get_state(buses.get_bus(vertex)).feeder; }
 
   NetworkGraph graph;
   BaseLayout layout;

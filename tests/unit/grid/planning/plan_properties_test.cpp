@@ -2,9 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <ranges>
 #include <set>
 
+#include "grid/planning/incremental_planner.h"
 #include "grid/planning/plan_codec.h"
 #include "grid/planning/planner.h"
 #include "unit/grid/planning/test_networks.h"
@@ -175,9 +177,7 @@ void expect_sensor_locations(const Network& network, const NetworkPlan& plan) {
   std::size_t sensor_count = 0;
   visit_zones(plan, [&](const PlannedFeeder& feeder, const ZonePlan& zone) {
     for (const PlanSensor& sensor : zone.sensors) {
-      const SensorLocation location{feeder.id, offsets_by_feeder[feeder.id]++};
-      const Index index = feeder.sensor_indices->at(location.offset);
-      EXPECT_EQ(plan.sensor_locations.get_location(index), location);
+      const Index index = feeder.sensor_indices->at(offsets_by_feeder[feeder.id]++);
       EXPECT_EQ(sensor.id, network.sensors[index].id);
       EXPECT_EQ(get_measured_id(zone, sensor), network.sensors[index].measured_object);
       ++sensor_count;
@@ -198,11 +198,12 @@ void expect_valid_plan(const Network& network, const NetworkPlan& plan) {
   expect_sensor_locations(network, plan);
 }
 
-auto encode_network_plan(const NetworkPlan& plan) {
-  std::vector<std::tuple<Id, FeederKind, Id, std::string>> feeders;
+auto hash_feeder_plans(const NetworkPlan& plan) {
+  std::vector<std::tuple<Id, FeederKind, Id, std::size_t>> feeders;
   feeders.reserve(plan.feeders.size());
   for (const PlannedFeeder& feeder : plan.feeders) {
-    feeders.emplace_back(feeder.id, feeder.kind, feeder.substation_id, encode_feeder_plan(*feeder.plan));
+    feeders.emplace_back(feeder.id, feeder.kind, feeder.substation_id,
+                         std::hash<std::string>()(encode_feeder_plan(*feeder.plan)));
   }
   return feeders;
 }
@@ -239,20 +240,88 @@ TEST(PlanPropertiesTest, InvariantsHoldUnderSwitching) {
   });
 }
 
-TEST(PlanPropertiesTest, PlanDoesNotDependOnSwitchingOrder) {
-  check_random_networks([](RandomNetwork& random, const PlannerOptions& options) {
-    const Network loaded = random.network;
-    const ElementIndex index(loaded);
-    Planner planner(loaded, options);
-    const NetworkPlan initial = planner.get_plan();
-    for (int step = 0; step < 25; ++step) {
-      const TopologyChange change{{.id = random.switch_random_element()}};
-      const NetworkPlan incremental = planner.replan_network(random.network, change, index);
-      const NetworkPlan direct = Planner(loaded, options).replan_network(random.network);
-      ASSERT_EQ(encode_network_plan(incremental), encode_network_plan(direct));
-      expect_sensor_locations(random.network, incremental);
+void replan_feeders(const IncrementalPlanner& planner, const std::vector<Id>& feeder_ids, NetworkPlan& plan) {
+  for (const Id feeder_id : feeder_ids) {
+    std::erase_if(plan.feeders, [&](const PlannedFeeder& feeder) { return feeder.id == feeder_id; });
+    if (const std::optional<PlannedFeeder> feeder = planner.plan_feeder(feeder_id)) {
+      plan.feeders.push_back(*feeder);
     }
-    EXPECT_EQ(encode_network_plan(planner.replan_network(loaded)), encode_network_plan(initial));
+  }
+  std::ranges::sort(plan.feeders, {}, &PlannedFeeder::id);
+}
+
+// Plans every feeder of `current` without any incremental update.
+NetworkPlan plan_from_scratch(PlanningModel model, const Network& current) {
+  std::vector<Index> touched;
+  model.graph.copy_states(current, touched);
+  const IncrementalPlanner planner(std::move(model));
+  NetworkPlan plan;
+  replan_feeders(planner, planner.list_feeder_ids(), plan);
+  return plan;
+}
+
+// Returns the states in `current` of the elements with these IDs.
+TopologyChange describe_states(const Network& current, const std::set<Id>& ids) {
+  const NetworkGraph graph(current);
+  const ElementIndex index(current);
+  TopologyChange change;
+  for (const Id id : ids) {
+    const ElementLocation location = index.get_element(id);
+    change.push_back(graph.get_state(location));
+    if (location.component == Component::kShunt) {
+      change.back().g1 = current.shunts[location.index].g1;
+      change.back().b1 = current.shunts[location.index].b1;
+    }
+  }
+  return change;
+}
+
+PlanningModel copy_through_codec(const PlanningModel& model) {
+  std::vector<std::string> chunks;
+  encode_planning_model(model, [&](std::string chunk) { chunks.push_back(std::move(chunk)); });
+  return decode_planning_model([&, index = 0]() mutable { return chunks.at(index++); });
+}
+
+TEST(PlanPropertiesTest, ReplanningTheAffectedFeedersEqualsPlanningFromScratch) {
+  check_random_networks([](RandomNetwork& random, const PlannerOptions& options) {
+    const PlanningModel model = make_planning_model(random.network, options.target_zone_size);
+    IncrementalPlanner incremental_planner(copy_through_codec(model));
+    Planner planner(random.network, options);
+    NetworkPlan plan = planner.get_plan();
+    for (int step = 0; step < 24; ++step) {
+      std::set<Id> switched_ids;
+      std::generate_n(std::inserter(switched_ids, switched_ids.end()), 1 + (step % 3),
+                      [&] { return random.switch_random_element(); });
+      const auto effect = incremental_planner.apply_change(describe_states(random.network, switched_ids));
+      replan_feeders(incremental_planner, effect.feeder_ids, plan);
+      const auto expected = hash_feeder_plans(plan_from_scratch(model, random.network));
+      ASSERT_EQ(hash_feeder_plans(plan), expected);
+      ASSERT_EQ(hash_feeder_plans(planner.replan_network(random.network)), expected);
+    }
+  });
+}
+
+TEST(PlanPropertiesTest, CumulativeChangeRestoresTheStatesAndInversesUndoThem) {
+  check_random_networks([](RandomNetwork& random, const PlannerOptions& options) {
+    const PlanningModel model = make_planning_model(random.network, options.target_zone_size);
+    const std::vector<Shunt> shunts = random.network.shunts;
+    IncrementalPlanner planner(model);
+    std::deque<TopologyChange> inverses;
+    while (inverses.size() < 20 || planner.get_cumulative_change().empty()) {
+      const Id id = random.switch_random_element();
+      random.network.shunts = shunts;  // A live change cannot set an admittance.
+      inverses.push_front(planner.apply_change(describe_states(random.network, {id})).inverse);
+    }
+    IncrementalPlanner restored(model);
+    restored.apply_change(restored.parse_change(format_topology_change(planner.get_cumulative_change())));
+    NetworkPlan plan;
+    replan_feeders(restored, restored.list_feeder_ids(), plan);
+    EXPECT_EQ(hash_feeder_plans(plan), hash_feeder_plans(plan_from_scratch(model, random.network)));
+
+    for (const TopologyChange& inverse : inverses) {
+      planner.apply_change(inverse);
+    }
+    EXPECT_THAT(planner.get_cumulative_change(), testing::IsEmpty());
   });
 }
 
@@ -278,7 +347,7 @@ TEST(PlanPropertiesTest, ExclusionRemovesOnlyTheExcludedSensors) {
       for (std::size_t sensor = 0; sensor < network.sensors.size(); sensor += 1 + (network.sensors.size() / 10)) {
         const TopologyChange change{{network.sensors[sensor].id, network.sensors[sensor].component, {status}}};
         apply_topology_change(change, index, network);
-        expect_equal_except_sensors(planner.replan_network(network, change, index), complete, network.excluded_sensors);
+        expect_equal_except_sensors(planner.replan_network(network), complete, network.excluded_sensors);
       }
       expect_equal_except_sensors(plan_network(network, options), complete, network.excluded_sensors);
     }

@@ -1,0 +1,50 @@
+#include "grid/planning/incremental_planner.h"
+
+#include <algorithm>
+
+#include "grid/planning/feeder_builder.h"
+
+namespace gridse::grid {
+
+std::optional<ElementLocation> IncrementalPlanner::find_element(Id id) const {
+  const auto element = std::ranges::lower_bound(elements_, id, {}, &PlanningModel::Element::id);
+  if (element == elements_.end() || element->id != id) {
+    return std::nullopt;
+  }
+  return ElementLocation{element->component, element->index};
+}
+
+TopologyChange IncrementalPlanner::parse_change(std::string_view json) const {
+  return parse_topology_change(json, topology_.graph.nameplates,
+                               std::bind_front(&IncrementalPlanner::find_element, this));
+}
+
+IncrementalPlanner::ChangeEffect IncrementalPlanner::apply_change(const TopologyChange& change) {
+  NetworkGraph& graph = topology_.graph;
+  TopologyChange inverse;
+  std::vector<Index> touched;
+  for (const ElementChange& element : change) {
+    const ElementLocation location = find_element(element.id).value();
+    inverse.push_back(graph.get_state(location));
+    graph.set_state(location, element, touched);
+    if (const auto initial = initial_states_.try_emplace(element.id, inverse.back()).first;
+        initial->second == graph.get_state(location)) {
+      initial_states_.erase(initial);
+    }
+  }
+  return {topology_.update_feeders(touched), std::move(inverse)};
+}
+
+TopologyChange IncrementalPlanner::get_cumulative_change() const {
+  TopologyChange change;
+  for (const auto& [id, initial_state] : initial_states_) {
+    change.push_back(topology_.graph.get_state(find_element(id).value()));
+  }
+  return change;
+}
+
+std::optional<PlannedFeeder> IncrementalPlanner::plan_feeder(Id feeder_id) const {
+  return build_feeder(topology_, feeder_id);
+}
+
+}  // namespace gridse::grid

@@ -1,0 +1,42 @@
+#pragma once
+
+// Builds the plan of one feeder at a time, and names the feeders that a topology change affects. Its plans equal those
+// of Planner. It keeps no plan and no Network, and the time of a change does not depend on the size of the network.
+
+#include "grid/planning/planning_model.h"
+#include "grid/planning/topology.h"
+
+namespace gridse::grid {
+
+class IncrementalPlanner {
+ public:
+  struct ChangeEffect {
+    // Ascending. The plan of every other feeder is unchanged.
+    std::vector<Id> feeder_ids;
+    TopologyChange inverse;
+  };
+
+  explicit IncrementalPlanner(PlanningModel model)
+      : elements_(std::move(model.elements)), topology_(std::move(model.graph), std::move(model.layout)) {}
+
+  [[nodiscard]] std::optional<ElementLocation> find_element(Id id) const;
+  // Throws InputError like parse_topology_change.
+  [[nodiscard]] TopologyChange parse_change(std::string_view json) const;
+  // `change` must be valid.
+  ChangeEffect apply_change(const TopologyChange& change);
+  // Returns one change that leads from the model to the current states; it is empty if they are equal.
+  [[nodiscard]] TopologyChange get_cumulative_change() const;
+
+  // Ascending. Includes every feeder that has a plan.
+  [[nodiscard]] std::vector<Id> list_feeder_ids() const { return topology_.feeders.list_feeder_ids(); }
+  // Returns std::nullopt if the feeder owns no bus.
+  [[nodiscard]] std::optional<PlannedFeeder> plan_feeder(Id feeder_id) const;
+
+ private:
+  std::vector<PlanningModel::Element> elements_;
+  Topology topology_;
+  // By ID: the state in the model of each element whose current state differs.
+  std::map<Id, ElementChange> initial_states_;
+};
+
+}  // namespace gridse::grid

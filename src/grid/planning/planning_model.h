@@ -1,0 +1,34 @@
+#pragma once
+
+// All that planning needs of a network, with the base layout already drawn, and its stored form
+// (planning_model.proto). Loading it takes a fraction of the time and memory of parsing the network file.
+
+#include <functional>
+
+#include "grid/planning/base_layout.h"
+
+namespace gridse::grid {
+
+struct PlanningModel {
+  struct Element {
+    Id id = 0;
+    Component component = Component::kNode;
+    Index index = 0;  // ElementLocation::index
+  };
+
+  NetworkGraph graph;
+  BaseLayout layout;
+  std::vector<Element> elements;  // ascending by ID
+};
+
+// `network` must be validated. Throws InputError if `target_zone_size` is 0.
+PlanningModel make_planning_model(const Network& network, Index target_zone_size);
+
+// Passes the stored form to `consume_chunk`, in chunks of a few MB. Equal models have equal bytes.
+void encode_planning_model(const PlanningModel& model, const std::function<void(std::string)>& consume_chunk);
+
+// `read_chunk` returns the next chunk. Throws InputError for a malformed chunk or a newer format version. Indices are
+// not validated, so the caller must have verified a checksum.
+PlanningModel decode_planning_model(const std::function<std::string()>& read_chunk);
+
+}  // namespace gridse::grid
