@@ -391,6 +391,41 @@ paths:
               schema: {$ref: "#/components/schemas/Status"}
         default: *problem
 
+  /v1/timings:
+    get:
+      operationId: getTimings
+      summary: The wait of the last 1,024 published snapshots at this gateway, by stage
+      responses:
+        "200":
+          description: Ascending by snapshot ID; see monitoring.md
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [timings]
+                properties:
+                  timings:
+                    type: array
+                    items:
+                      type: object
+                      required: [snapshot_id, wait_ms, stages_ms]
+                      properties:
+                        snapshot_id: *snapshot_id
+                        wait_ms: {type: integer}
+                        stages_ms: {type: object, additionalProperties: {type: integer}}
+        default: *problem
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Metrics for Prometheus
+      responses:
+        "200":
+          description: The metrics of monitoring.md
+          content:
+            text/plain:
+              schema: {type: string}
+        default: *problem
+
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}

@@ -49,7 +49,7 @@ Future<net::HttpResponse> get_view(Services& services, const Request& request, c
                             negotiate_format(request.message.headers)};
   const auto encode_outcome = [&services, query](const Outcome& outcome) {
     if (const auto* publication = std::get_if<protocol::Publication>(&outcome)) {
-      return services.encoder.encode_estimate(*publication, query);
+      return deliver_estimate(services, *publication, query);
     }
     return Future(net::share_bytes(query.format.encode_report({.metadata = std::get<Json>(outcome)})));
   };

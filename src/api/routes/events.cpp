@@ -79,7 +79,7 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
       }
       return Future(Buffers{net::share_bytes(format_event(snapshot_id, description))});
     }
-    return services_.encoder.encode_estimate(publication, *query_).then([snapshot_id](const net::SharedBytes& body) {
+    return deliver_estimate(services_, publication, *query_).then([snapshot_id](const net::SharedBytes& body) {
       return Buffers{net::share_bytes(fmt::format("id: {}\ndata: ", snapshot_id)), body, net::share_bytes("\n\n")};
     });
   }

@@ -4,6 +4,7 @@
 
 #include "alarms/monitor.h"
 #include "api/estimate_encoder.h"
+#include "api/metrics/outcome_recorder.h"
 #include "ingest/telemetry.h"
 #include "protocol/gateway/ingest.h"
 
@@ -14,11 +15,14 @@ struct Services {
   static constexpr std::size_t kBodyCacheBytes = std::size_t{64} << 20;
 
   Services(protocol::Environment& environment, protocol::ClusterDescription description)
-      : cluster(std::move(description)), ingest(protocol::make_ingest(environment, cluster)), reader(environment) {}
+      : cluster(std::move(description)), ingest(protocol::make_ingest(environment, cluster)), reader(environment) {
+    reader.log.set_commit_observer(std::bind_front(&OutcomeRecorder::record_commit, &outcomes));
+  }
 
   protocol::ClusterDescription cluster;
   std::unique_ptr<protocol::Ingest> ingest;
   protocol::Reader reader;
+  OutcomeRecorder outcomes{*ingest, cluster.period};
   BodyCache bodies{reader.environment, kBodyCacheBytes};
   EstimateEncoder encoder{reader, bodies};
   alarms::AlarmStore alarm_store{reader.environment};
@@ -26,6 +30,16 @@ struct Services {
   AccessControl access;
   std::optional<ingest::Telemetry> telemetry;
 };
+
+// Encodes an estimate for a reader, which ends the delivery stage of the snapshot's wait.
+inline Future<net::SharedBytes> deliver_estimate(Services& services, const protocol::Publication& publication,
+                                                 const EstimateQuery& query) {
+  return services.encoder.encode_estimate(publication, query)
+      .then([&services, snapshot_id = publication.snapshot_id()](const net::SharedBytes& body) {
+        services.outcomes.record_delivery(snapshot_id);
+        return body;
+      });
+}
 
 inline Future<net::HttpResponse> respond_with_body(const Future<net::SharedBytes>& body,
                                                    std::string_view media_type = kJsonMediaType) {
@@ -47,6 +61,7 @@ void add_alarm_routes(Router& router, Services& services);
 void add_estimate_routes(Router& router, Services& services);
 void add_event_routes(Router& router, Services& services);
 void add_history_routes(Router& router, Services& services);
+void add_metrics_routes(Router& router, Services& services);
 void add_status_routes(Router& router, Services& services);
 void add_telemetry_routes(Router& router, Services& services);
 void add_topology_routes(Router& router, Services& services);

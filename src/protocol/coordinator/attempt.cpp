@@ -23,6 +23,7 @@ Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology t
       topology_(std::move(topology)),
       missing_count_(missing_count),
       scope_(context.environment) {
+  statistics_.set_factors_ms(get_elapsed_ms());
   for (int index = 0; index < std::ssize(selection); ++index) {
     if (selection[index]) {
       factors_[topology_.layout->feeders(index).feeder_id()] = std::move(selection[index]);
@@ -32,6 +33,7 @@ Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology t
                    factors = factors_] { return solve_borders(snapshot_id, version, factors); },
                   [this](Solution solution) {
                     solution_ = std::move(solution);
+                    statistics_.set_solve_ms(get_elapsed_ms());
                     last_progress_time_ms_ = context_.get_time_ms();
                     send_corrections();
                     context_.trigger.schedule_run();
@@ -86,6 +88,7 @@ bool Attempt::add_shard(const ShardReport& report) {
   if (report.solve_digest() == solution_.digest && factors_.contains(report.feeder_id()) &&
       shards_.try_emplace(report.feeder_id(), report).second) {
     border_check_.add_report(report.border());
+    statistics_.set_shards_ms(get_elapsed_ms());
     last_progress_time_ms_ = context_.get_time_ms();
     return true;
   }
@@ -149,6 +152,10 @@ Manifest Attempt::build_manifest(const FactorSlots& slots) const {
 }
 
 void Attempt::store_manifest(Manifest manifest) {
+  statistics_.set_missing_stream_count(manifest.missing_streams_size());
+  for (const FeederManifest& feeder : manifest.feeders()) {
+    statistics_.set_stale_zone_count(statistics_.stale_zone_count() + feeder.stale_zones_size());
+  }
   const Blob blob = make_blob(encode_record(std::move(manifest)), snapshot_id_,
                               select_nodes(context_.stores, snapshot_id_, kCopyCount));
   Publication publication;
@@ -159,24 +166,25 @@ void Attempt::store_manifest(Manifest manifest) {
   context_.blobs.put_blobs({blob}, context_.cluster.get_frame_lead_limit(),
                            scope_.guard_callback([this, publication](bool is_durable) {
                              if (is_durable) {
-                               publication_ = publication;
+                               statistics_.set_manifest_ms(get_elapsed_ms());
+                               *publication_.emplace(publication).mutable_statistics() = statistics_;
                                context_.trigger.schedule_run();
                              }
                            }));
 }
 
-std::string Attempt::describe_failure() const {
+SkipReason Attempt::describe_failure() const {
   if (const std::optional<Id> bus_id = border_check_.get_mismatched_bus_id()) {
-    return fmt::format("zones reported different values for border bus {}", *bus_id);
+    return {BORDER_MISMATCH, fmt::format("zones reported different values for border bus {}", *bus_id)};
   }
   if (solution_.digest.empty()) {
-    return "the border solve did not finish before the cutoff";
+    return {SOLVE_TIMEOUT, "the border solve did not finish before the cutoff"};
   }
   if (shards_.size() < factors_.size()) {
-    return fmt::format("the results of {} of {} feeders were not durable before the cutoff",
-                       factors_.size() - shards_.size(), factors_.size());
+    return {SHARD_TIMEOUT, fmt::format("the results of {} of {} feeders were not durable before the cutoff",
+                                       factors_.size() - shards_.size(), factors_.size())};
   }
-  return "the estimate was not committed before the cutoff";
+  return {COMMIT_TIMEOUT, "the estimate was not committed before the cutoff"};
 }
 
 }  // namespace gridse::protocol

@@ -9,6 +9,11 @@
 
 namespace gridse::protocol {
 
+struct SkipReason {
+  SkipCause cause;
+  std::string text;
+};
+
 class Attempt {
  public:
   // Starts the solve. `missing_count` is the sum of count_missing_parts over `selection`.
@@ -31,7 +36,7 @@ class Attempt {
 
   [[nodiscard]] bool has_shard(Id feeder_id) const { return shards_.contains(feeder_id); }
   [[nodiscard]] std::size_t get_missing_count() const { return missing_count_; }
-  [[nodiscard]] std::string describe_failure() const;
+  [[nodiscard]] SkipReason describe_failure() const;
 
  private:
   struct Solution {
@@ -44,6 +49,7 @@ class Attempt {
                                 const std::map<Id, std::shared_ptr<const Factor>>& factors);
   [[nodiscard]] Manifest build_manifest(const FactorSlots& slots) const;
   void store_manifest(Manifest manifest);
+  [[nodiscard]] std::int64_t get_elapsed_ms() const { return context_.get_time_ms() - snapshot_id_; }
 
   CoordinatorContext& context_;
   SnapshotId snapshot_id_;
@@ -60,6 +66,7 @@ class Attempt {
   bool has_timed_out_ = false;
   BorderCheck border_check_;
   bool is_manifest_started_ = false;
+  PublicationStatistics statistics_;
   std::optional<Publication> publication_;
 };
 

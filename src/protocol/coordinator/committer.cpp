@@ -14,11 +14,12 @@ constexpr Duration kTwinTimeout{40};
 // Bounds the memory that an outage of etcd takes.
 constexpr std::size_t kPendingSkipLimit = 16;
 
-CommitRecord make_record(SnapshotId first_snapshot_id, SnapshotId last_snapshot_id, const std::string& skip_reason) {
+CommitRecord make_record(SnapshotId first_snapshot_id, SnapshotId last_snapshot_id, const SkipReason& reason) {
   CommitRecord record;
   record.set_first_snapshot_id(first_snapshot_id);
   record.set_snapshot_id(last_snapshot_id);
-  record.set_skip_reason(skip_reason);
+  record.set_skip_cause(reason.cause);
+  record.set_skip_reason(reason.text);
   return record;
 }
 
@@ -91,13 +92,14 @@ void Committer::advance_committer() {
   }
 }
 
-void Committer::add_pending_skip(SnapshotId snapshot_id, const std::string& reason) {
-  spdlog::warn("snapshot {} passed its commit cutoff: {}", snapshot_id, reason);
+void Committer::add_pending_skip(SnapshotId snapshot_id, const SkipReason& reason) {
+  spdlog::warn("snapshot {} passed its commit cutoff: {}", snapshot_id, reason.text);
   if (pending_skips_.size() < kPendingSkipLimit) {
     pending_skips_[snapshot_id] = make_record(snapshot_id, snapshot_id, reason);
   } else {
     const SnapshotId first_id = pending_skips_.extract(std::prev(pending_skips_.end())).mapped().first_snapshot_id();
-    pending_skips_[snapshot_id] = make_record(first_id, snapshot_id, "the commit log was unavailable");
+    pending_skips_[snapshot_id] =
+        make_record(first_id, snapshot_id, {COMMIT_TIMEOUT, "the commit log was unavailable"});
   }
 }
 
@@ -115,14 +117,14 @@ std::optional<CommitRecord> Committer::prepare_record() {
   if (!head) {
     const SnapshotId snapshot_id =
         context_.cluster.round_down_to_snapshot(context_.get_time_ms() - context_.cluster.cutoffs.skip.count());
-    return make_record(snapshot_id, snapshot_id, "the cluster had not started");
+    return make_record(snapshot_id, snapshot_id, {NO_FRAMES, "the cluster had not started"});
   }
   if (head->record.has_last_publication()) {
     context_.freshness.track_publication(head->record.last_publication());
   }
   const SnapshotId snapshot_id = head->record.snapshot_id() + context_.cluster.period.count();
   if (std::optional<Publication> publication = prepare_publication(snapshot_id)) {
-    CommitRecord record = make_record(snapshot_id, snapshot_id, "");
+    CommitRecord record = make_record(snapshot_id, snapshot_id, {NOT_SKIPPED});
     *record.mutable_last_publication() = std::move(*publication);
     return record;
   }
@@ -190,7 +192,7 @@ std::optional<CommitRecord> Committer::prepare_skip(SnapshotId snapshot_id) {
   if (!pending_skips_.empty()) {
     const CommitRecord& skip = pending_skips_.begin()->second;
     if (skip.first_snapshot_id() <= snapshot_id) {
-      return make_record(snapshot_id, skip.snapshot_id(), skip.skip_reason());
+      return make_record(snapshot_id, skip.snapshot_id(), {skip.skip_cause(), skip.skip_reason()});
     }
     last_time_ms = std::min(last_time_ms, skip.first_snapshot_id() - 1);
   }
@@ -203,7 +205,7 @@ std::optional<CommitRecord> Committer::prepare_skip(SnapshotId snapshot_id) {
     last_time_ms = std::min(last_time_ms, round_id - 1);
   }
   return make_record(snapshot_id, context_.cluster.round_down_to_snapshot(last_time_ms),
-                     "no frame reached a coordinator before the cutoff");
+                     {NO_FRAMES, "no frame reached a coordinator before the cutoff"});
 }
 
 }  // namespace gridse::protocol

@@ -27,7 +27,7 @@ class Committer {
  private:
   // Returns nullptr for an expired snapshot.
   SnapshotRound* find_or_add_round(SnapshotId snapshot_id);
-  void add_pending_skip(SnapshotId snapshot_id, const std::string& reason);
+  void add_pending_skip(SnapshotId snapshot_id, const SkipReason& reason);
   [[nodiscard]] LoadShedding compute_load_shedding(const CommitRecord& record) const;
   std::optional<CommitRecord> prepare_record();
   std::optional<Publication> prepare_publication(SnapshotId snapshot_id);

@@ -9,6 +9,9 @@ namespace gridse::protocol {
 void SnapshotRound::add_frame(const std::string& gateway, const FrameIdentity& frame) {
   if (slots_.add_frame(gateway, frame)) {
     record_progress();
+    if (attempts_.empty()) {
+      frame_time_ = busy_time_;
+    }
     postpone_cutoff(context_.cluster.cutoffs.frames);
   }
 }
@@ -195,8 +198,9 @@ void SnapshotRound::start_attempt() {
 std::optional<Publication> SnapshotRound::prepare_publication() {
   std::map<std::size_t, Publication> publications;
   for (Attempt& attempt : attempts_) {
-    if (const std::optional<Publication> publication = attempt.prepare_publication(slots_);
+    if (std::optional<Publication> publication = attempt.prepare_publication(slots_);
         publication && context_.check_time_reached(snapshot_id_ + get_publication_delay(attempt).count())) {
+      publication->mutable_statistics()->set_frames_ms(frame_time_.count());
       publications.emplace(attempt.get_missing_count(), *publication);
     }
   }
@@ -220,12 +224,12 @@ Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
   return is_outranked || lacks_announced_frame_ ? cutoffs.skip - (2 * cutoffs.get_stage_timeout()) : cutoffs.shards;
 }
 
-std::string SnapshotRound::describe_failure() const {
+SkipReason SnapshotRound::describe_failure() const {
   if (!attempts_.empty()) {
     return attempts_.back().describe_failure();
   }
-  return slots_.get_slot_count() > 0 ? "no feeder had a usable result before the cutoff"
-                                     : "no worker reported a result before the cutoff";
+  return {NO_FACTORS, slots_.get_slot_count() > 0 ? "no feeder had a usable result before the cutoff"
+                                                  : "no worker reported a result before the cutoff"};
 }
 
 }  // namespace gridse::protocol

@@ -34,7 +34,7 @@ class SnapshotRound {
   // Whether this coordinator or its twin has started an attempt.
   [[nodiscard]] bool has_attempts() const { return has_attempts_; }
   [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
-  [[nodiscard]] std::string describe_failure() const;
+  [[nodiscard]] SkipReason describe_failure() const;
 
  private:
   void adopt_topology(Topology topology);
@@ -65,6 +65,8 @@ class SnapshotRound {
   Duration cutoff_delay_{0};
   // From the snapshot's time to the last progress.
   Duration busy_time_{0};
+  // From the snapshot's time to the last frame before the first attempt.
+  Duration frame_time_{0};
   std::int64_t next_request_time_ms_ = 0;
   // The feeder at which the last search for an unsettled one stopped.
   int unsettled_index_ = 0;

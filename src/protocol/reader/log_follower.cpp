@@ -157,6 +157,9 @@ void LogFollower::observe_commit(const CommitEntry& entry) {
 }
 
 void LogFollower::append_commit(const CommitEntry& entry) {
+  if (commit_observer_ && !recent_.empty()) {
+    commit_observer_(entry.record);
+  }
   recent_.emplace(entry.record.snapshot_id(), entry);
   if (recent_.size() > kRecentRecordLimit) {
     recent_.erase(recent_.begin());

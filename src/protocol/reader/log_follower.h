@@ -20,6 +20,10 @@ class LogFollower {
 
   void start_polling();
   void handle_message(const Envelope& message);
+  // `observer` receives each record after the one that was the head at the start, in order and before any reader.
+  void set_commit_observer(std::function<void(const CommitRecord&)> observer) {
+    commit_observer_ = std::move(observer);
+  }
 
   // A barrier through etcd's log.
   Future<LogHeads> read_heads();
@@ -31,6 +35,8 @@ class LogFollower {
   // Estimates before this snapshot have expired, according to the newest record seen.
   [[nodiscard]] SnapshotId get_first_retained_id() const { return first_retained_id_; }
 
+  // Returns the last snapshot of the followed records, or 0 before the first.
+  [[nodiscard]] SnapshotId get_followed_id() const { return recent_.empty() ? 0 : recent_.rbegin()->first; }
   // Ready when the followed records reach `snapshot_id`, or after `timeout`.
   Future<std::monostate> wait_for_commit(SnapshotId snapshot_id, Duration timeout);
   // Returns the cluster's first snapshot. The commit log must not be empty.
@@ -42,7 +48,6 @@ class LogFollower {
   Future<std::vector<TopologyRecord>> read_topologies(TopologyVersion first_version, TopologyVersion last_version);
 
  private:
-  [[nodiscard]] SnapshotId get_followed_id() const { return recent_.empty() ? 0 : recent_.rbegin()->first; }
   void observe_commit(const CommitEntry& entry);
   void append_commit(const CommitEntry& entry);
   void fetch_next_commits();
@@ -51,6 +56,7 @@ class LogFollower {
 
   Environment& environment_;
   LogReader log_reader_;
+  std::function<void(const CommitRecord&)> commit_observer_;
   // The end of the verified hash chain, by snapshot_id, without gaps.
   std::map<SnapshotId, CommitEntry> recent_;
   // The snapshot_id of the newest record seen. It exceeds get_followed_id() while a gap is being fetched.

@@ -1,0 +1,77 @@
+# docs/runbook.md has an entry for each alert. Use one job per cluster, with a name that starts with "gridse".
+groups:
+  - name: gridse
+    rules:
+      - alert: GridseDown
+        expr: max by (job) (up{job=~"gridse.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Prometheus cannot scrape any gateway."}
+      - alert: GridseNotPublishing
+        expr: >-
+          max by (job) (increase(gridse_snapshots_total{outcome="published"}[2m])) == 0
+          and (max by (job) (increase(gridse_snapshots_total{outcome="skipped"}[2m])) > 0
+          or max by (job) (gridse_ready) == 0)
+        labels: {severity: critical}
+        annotations: {summary: "No estimate was published for 2 minutes."}
+      - alert: GridseSnapshotsSkipped
+        expr: max by (job, reason) (increase(gridse_snapshots_total{outcome="skipped"}[10m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Snapshots were skipped with the reason {{ $labels.reason }}."}
+      - alert: GridseStaleZones
+        expr: max by (job) (increase(gridse_stale_zones_total[10m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Estimates were published with stale zones."}
+      - alert: GridseStreamsMissing
+        expr: max by (job) (increase(gridse_missing_streams_total[1m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A stream keeps missing its frames."}
+      - alert: GridseSlowPublication
+        expr: histogram_quantile(0.99, rate(gridse_wait_seconds_bucket[10m])) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of the estimates reach {{ $labels.instance }} later than 1 s."}
+      - alert: GridseGatewayUnavailable
+        expr: up{job=~"gridse.*"} == 0 or gridse_ready * gridse_etcd_quorum == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The gateway {{ $labels.instance }} cannot serve its clients."}
+      - alert: GridseNodeDown
+        expr: max by (job, node) (gridse_node_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} does not report to any coordinator."}
+      - alert: GridseFeederWithoutTwin
+        expr: max by (job) (gridse_workers_per_feeder) < 2
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "A feeder has fewer than two workers."}
+      - alert: GridseEtcdMemberNotVoting
+        expr: max by (job, node) (gridse_etcd_voting) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The etcd member of {{ $labels.node }} does not vote."}
+      - alert: GridseStoreNotSynchronized
+        expr: max by (job, node) (gridse_store_synchronized) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} may lack copies of blobs."}
+      - alert: GridseStoreCannotWrite
+        expr: max by (job, node) (gridse_store_writable) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} cannot write to its disk."}
+      - alert: GridseStoreCorruption
+        expr: max by (job, node) (increase(gridse_store_corruptions_total[1h])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} found corrupt or missing data on its disk."}
+      - alert: GridseDiskFilling
+        expr: max by (job, node) (gridse_store_space_low == 1 or gridse_disk_available_bytes < 2^30)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.node }} is filling up."}
+      - alert: GridseCertificateExpiring
+        expr: min by (job) (gridse_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A certificate expires within 30 days."}

@@ -1,0 +1,34 @@
+#include <prometheus/text_serializer.h>
+
+#include "api/routes/routes.h"
+
+namespace gridse::api {
+namespace {
+
+constexpr std::string_view kMetricsMediaType = "text/plain; version=0.0.4; charset=utf-8";
+
+Future<net::HttpResponse> get_metrics(Services& services, const Request& /*request*/) {
+  return respond_with_body(
+      Future(net::share_bytes(prometheus::TextSerializer().Serialize(services.outcomes.collect_metrics()))),
+      kMetricsMediaType);
+}
+
+Future<net::HttpResponse> get_timings(Services& services, const Request& /*request*/) {
+  Json timings = Json::array();
+  for (const auto& [snapshot_id, timing] : services.outcomes.get_timings()) {
+    timings.push_back({{"snapshot_id", snapshot_id}, {"wait_ms", timing.wait.count()}});
+    for (const auto& [stage, duration] : timing.stages) {
+      timings.back()["stages_ms"][stage] = duration.count();
+    }
+  }
+  return Future(make_json_response({{"timings", std::move(timings)}}));
+}
+
+}  // namespace
+
+void add_metrics_routes(Router& router, Services& services) {
+  router.add_route({"GET", "/metrics", AccessRole::kViewer, {}, bind_services(get_metrics, services)});
+  router.add_route({"GET", "/v1/timings", AccessRole::kViewer, {}, bind_services(get_timings, services)});
+}
+
+}  // namespace gridse::api
