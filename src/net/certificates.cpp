@@ -15,7 +15,6 @@
 namespace gridse::net {
 namespace {
 
-constexpr int kValidityDays = 3653;
 constexpr int kBackdatingDays = 30;  // A machine whose clock is behind must still accept a new certificate.
 constexpr int kSerialNumberBits = 127;
 constexpr std::size_t kMaxCommonNameLength = 64;
@@ -37,10 +36,13 @@ Owner<Object> take_ownership(Object* object, void (*free_object)(Object*)) {
   return {object, free_object};
 }
 
+Owner<BIO> open_input(const std::string& pem) {
+  return take_ownership(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free_all);
+}
+
 template <typename Object>
 Owner<Object> read_pem(const std::string& pem, auto read_object, void (*free_object)(Object*)) {
-  const auto input = take_ownership(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free_all);
-  return take_ownership(read_object(input.get(), nullptr, nullptr, nullptr), free_object);
+  return take_ownership(read_object(open_input(pem).get(), nullptr, nullptr, nullptr), free_object);
 }
 
 std::string write_pem(auto write_object, auto... arguments) {
@@ -52,7 +54,7 @@ std::string write_pem(auto write_object, auto... arguments) {
 }
 
 // The certificate is self-signed if `issuer` and `issuer_key` are null.
-Credentials create_credentials(const std::string& name, const Extensions& extensions, X509* issuer,
+Credentials create_credentials(const std::string& name, const Extensions& extensions, int validity_days, X509* issuer,
                                EVP_PKEY* issuer_key) {
   const auto key = take_ownership(EVP_EC_gen("P-256"), EVP_PKEY_free);
   const auto owner = take_ownership(X509_new(), X509_free);
@@ -67,7 +69,7 @@ Credentials create_credentials(const std::string& name, const Extensions& extens
   check_success(BN_rand(serial_number.get(), kSerialNumberBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY));
   check_success(BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)));
   check_success(X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatingDays, 0, nullptr));
-  check_success(X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr));
+  check_success(X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr));
   check_success(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
                                            reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0));
   check_success(X509_set_issuer_name(certificate, X509_get_subject_name(issuer)));
@@ -91,18 +93,31 @@ Credentials create_certificate_authority(const std::string& common_name) {
   const Extensions extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                  {NID_key_usage, "critical,keyCertSign,cRLSign"},
                                  {NID_subject_key_identifier, "hash"}};
-  return create_credentials(common_name, extensions, nullptr, nullptr);
+  return create_credentials(common_name, extensions, kDefaultValidityDays, nullptr, nullptr);
 }
 
-Credentials issue_certificate(const Credentials& authority, const std::string& host) {
+Credentials issue_certificate(const Credentials& authority, const std::string& host, int validity_days) {
   check_host(host);  // A comma would add a second name to the certificate.
   const Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                  {NID_key_usage, "critical,digitalSignature"},
                                  {NID_ext_key_usage, "serverAuth,clientAuth"},
                                  {NID_authority_key_identifier, "keyid"},
                                  {NID_subject_alt_name, (is_ip_address(host) ? "IP:" : "DNS:") + host}};
-  return create_credentials(host, extensions, read_pem(authority.certificate_pem, PEM_read_bio_X509, X509_free).get(),
+  return create_credentials(host, extensions, validity_days,
+                            read_pem(authority.certificate_pem, PEM_read_bio_X509, X509_free).get(),
                             read_pem(authority.private_key_pem, PEM_read_bio_PrivateKey, EVP_PKEY_free).get());
+}
+
+std::chrono::sys_seconds find_earliest_expiry(const std::string& pem) {
+  const auto input = open_input(pem);
+  auto earliest = std::chrono::sys_seconds::max();
+  while (const Owner<X509> certificate{PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free}) {
+    std::tm expiry{};
+    check_success(ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry));
+    earliest = std::min(earliest, std::chrono::sys_seconds(std::chrono::seconds(timegm(&expiry))));
+  }
+  ERR_clear_error();  // OpenSSL reports the end of the input as an error.
+  return earliest;
 }
 
 }  // namespace gridse::net

@@ -1,10 +1,13 @@
 #pragma once
 
-// A minimal certificate authority for one cluster: P-256 keys and X.509 certificates that are valid for ten years.
+// A minimal certificate authority for one cluster: P-256 keys and X.509 certificates.
 
+#include <chrono>
 #include <string>
 
 namespace gridse::net {
+
+inline constexpr int kDefaultValidityDays = 3653;
 
 struct Credentials {
   std::string certificate_pem;
@@ -14,6 +17,10 @@ struct Credentials {
 Credentials create_certificate_authority(const std::string& common_name);
 
 // Returns credentials for both the server and the client side. `host` is a DNS name or an IP address.
-Credentials issue_certificate(const Credentials& authority, const std::string& host);
+Credentials issue_certificate(const Credentials& authority, const std::string& host,
+                              int validity_days = kDefaultValidityDays);
+
+// Returns the earliest end of validity among the certificates in `pem`.
+std::chrono::sys_seconds find_earliest_expiry(const std::string& pem);
 
 }  // namespace gridse::net

@@ -24,38 +24,14 @@ using ReadBuffer = std::array<char, std::size_t{64} << 10>;
 constexpr std::size_t kMaxBuffersPerWrite = 64;
 constexpr int kIdleSecondsBeforeProbe = 10;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
-
-TlsContext make_tls_context(const TlsFiles& files, ssl::context::method method, ssl::verify_mode verify_mode) {
-  auto context = std::make_shared<ssl::context>(method);
-  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
-  context->set_verify_mode(verify_mode);
-  try {
-    if (!files.authority.empty()) {
-      context->load_verify_file(files.authority);
-    } else if (method == ssl::context::tls_client) {
-      context->set_default_verify_paths();
-    }
-    if (!files.certificate.empty() || method == ssl::context::tls_server) {
-      context->use_certificate_chain_file(files.certificate);
-      context->use_private_key_file(files.private_key, ssl::context::pem);
-    }
-  } catch (const boost::system::system_error& error) {
-    throw InputError(R"(cannot load the TLS files (authority "{}", certificate "{}", private_key "{}"): {})",
-                     files.authority.string(), files.certificate.string(), files.private_key.string(), error.what());
-  }
-  return context;
-}
-
-TlsContext make_server_tls_context(const TlsFiles& files) {
-  return make_tls_context(
-      files, ssl::context::tls_server,
-      files.authority.empty() ? ssl::verify_none : ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
-}
+constexpr Duration kAuthorityPollInterval = std::chrono::seconds(1);
+// Limits the handshakes after a change of the authority to a small fraction of one core.
+constexpr Duration kReauthenticationInterval = std::chrono::milliseconds(50);
 
 }  // namespace
 
 TlsContext make_client_tls_context(const TlsFiles& files) {
-  return make_tls_context(files, ssl::context::tls_client, ssl::verify_peer);
+  return std::make_shared<TlsLoader>(files, TlsSide::kClient);
 }
 
 struct Connection::Socket {
@@ -64,7 +40,7 @@ struct Connection::Socket {
   tcp::resolver resolver;
   Timer attempt_timer;
   std::optional<Duration> acknowledgement_timeout;
-  TlsContext tls_context;
+  std::shared_ptr<ssl::context> tls_context;
   std::unique_ptr<ssl::stream<tcp::socket&>> tls_stream;
   std::unique_ptr<ReadBuffer> read_buffer = std::make_unique_for_overwrite<ReadBuffer>();
   std::deque<SharedBytes> write_queue;
@@ -99,8 +75,8 @@ struct Connection::Socket {
   }
 
   void enable_tls(const TlsContext& context) {
-    tls_context = context;
-    tls_stream = std::make_unique<ssl::stream<tcp::socket&>>(tcp_socket, *context);
+    tls_context = context->load_files().context;
+    tls_stream = std::make_unique<ssl::stream<tcp::socket&>>(tcp_socket, *tls_context);
   }
 
   void connect_next_endpoint(std::deque<tcp::endpoint> endpoints, Duration timeout) {
@@ -271,8 +247,24 @@ struct Listener::State : std::enable_shared_from_this<State> {
   Timer retry_timer;
   TlsContext tls_context;
   ConnectionFactory make_connection;
+  Timer authority_timer;
+  // The connections with a client certificate, oldest first, and the digest of the authority that applied to each.
+  std::deque<std::pair<std::weak_ptr<Connection>, Digest>> authenticated_connections;
 
-  explicit State(EventLoop& loop) : acceptor(loop.get_context()), retry_timer(loop) {}
+  explicit State(EventLoop& loop) : acceptor(loop.get_context()), retry_timer(loop), authority_timer(loop) {}
+
+  void close_next_outdated_connection() {
+    std::erase_if(authenticated_connections, [](const auto& entry) { return entry.first.expired(); });
+    const bool is_outdated = !authenticated_connections.empty() &&
+                             authenticated_connections.front().second != tls_context->load_files().authority_digest;
+    authority_timer.start(is_outdated ? kReauthenticationInterval : kAuthorityPollInterval,
+                          [this] { close_next_outdated_connection(); });
+    if (is_outdated) {
+      const std::shared_ptr<Connection> connection = authenticated_connections.front().first.lock();
+      authenticated_connections.pop_front();
+      connection->abort("the certificate authority changed");
+    }
+  }
 
   void accept_next() {
     acceptor.async_accept([weak_state = weak_from_this()](error_code error, tcp::socket socket) {
@@ -291,6 +283,9 @@ struct Listener::State : std::enable_shared_from_this<State> {
     if (const auto connection = make_connection()) {
       connection->socket_->tcp_socket = std::move(socket);
       if (tls_context) {
+        if (tls_context->has_authority()) {
+          authenticated_connections.emplace_back(connection, tls_context->load_files().authority_digest);
+        }
         connection->socket_->enable_tls(tls_context);
       }
       connection->socket_->start_handshake(ssl::stream_base::server);
@@ -302,7 +297,10 @@ Listener::Listener(EventLoop& loop, const Address& address, const std::optional<
                    ConnectionFactory factory)
     : state_(std::make_shared<State>(loop)) {
   state_->make_connection = std::move(factory);
-  state_->tls_context = tls ? make_server_tls_context(*tls) : nullptr;
+  if (tls) {
+    state_->tls_context = std::make_shared<TlsLoader>(*tls, TlsSide::kServer);
+    state_->close_next_outdated_connection();
+  }
   try {
     const auto endpoints = tcp::resolver(loop.get_context()).resolve(address.host, std::to_string(address.port));
     state_->acceptor = tcp::acceptor(loop.get_context(), endpoints.begin()->endpoint(), /*reuse_addr=*/true);

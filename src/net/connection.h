@@ -14,15 +14,11 @@
 #include "net/address.h"
 #include "net/event_loop.h"
 #include "net/shared_bytes.h"
-#include "net/tls.h"
-
-namespace boost::asio::ssl {
-class context;  // NOLINT(readability-identifier-naming)
-}
+#include "net/tls_loader.h"
 
 namespace gridse::net {
 
-using TlsContext = std::shared_ptr<boost::asio::ssl::context>;
+using TlsContext = std::shared_ptr<TlsLoader>;
 
 // Throws InputError if a file is invalid.
 TlsContext make_client_tls_context(const TlsFiles& files);
@@ -74,6 +70,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Timer timeout_timer_;
 };
 
+// If the authority of a listener with mutual TLS changes, it closes the connections that it accepted before, so that
+// every peer authenticates again.
 class Listener {
  public:
   // Returns the object that serves an accepted socket, or null to refuse it.

@@ -4,7 +4,7 @@
 
 namespace gridse::net {
 
-// Paths of PEM files.
+// Paths of PEM files. A change of the files applies to the next connection.
 //
 // A server needs `certificate` and `private_key`. With `authority` it also requires a client certificate.
 // A client verifies the server's certificate and host name against `authority` (if empty, against the system's
