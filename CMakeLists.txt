@@ -26,3 +26,5 @@ foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
 endforeach()
+
+include(cmake/install.cmake)

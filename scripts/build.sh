@@ -17,6 +17,7 @@ case "$*" in
     install_packages build test
     install_python_packages
     unpack_executable mosquitto usr/sbin/mosquitto
+    unpack_executable prometheus usr/bin/promtool
     target=all
     configure_options=(-DBUILD_TESTING=ON)
     ;;
