@@ -4,16 +4,24 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "storage/etcd/gateway.h"
 #include "storage/etcd/transaction_codec.h"
 
 namespace gridse::storage {
+namespace {
+
+// Per call and Raft term. One of two members is healthy, and each further attempt would cost etcd a TLS handshake.
+constexpr std::size_t kPendingAttemptLimit = 2;
+
+}  // namespace
 
 class EtcdClient::Implementation {
  public:
-  Implementation(net::EventLoop& loop, const EtcdClientOptions& options) : loop_(loop), options_(options) {
+  Implementation(net::EventLoop& loop, const EtcdClientOptions& options)
+      : loop_(loop), options_(options), probe_timer_(loop) {
     for (const std::string& url : options.urls) {
       members_.emplace_back(loop, url, options.tls);
     }
@@ -24,9 +32,13 @@ class EtcdClient::Implementation {
     Call& call = calls_.try_emplace(id, loop_).first->second;
     call.request = encode_transaction(transaction);
     call.callback = std::move(callback);
-    call.first_member_index = preferred_member_index_;
     call.timeout_timer.start(options_.timeout, [this, id] { finish_call(id, std::nullopt); });
-    start_attempt(id);
+    if (is_available_) {
+      call.hedge_timer.start(options_.hedge_delay, [this, id] { start_hedging(id); });
+      send_attempt(id, leader_index_.value_or(last_answering_index_));
+    } else {
+      start_hedging(id);
+    }
   }
 
  private:
@@ -37,9 +49,10 @@ class EtcdClient::Implementation {
 
     Json request;
     protocol::TransactionCallback callback;
-    std::size_t first_member_index = 0;
-    std::size_t attempt_count = 0;
-    std::string last_error = "no member answered";
+    // The indices of the members with an unanswered attempt that was sent in `term_`.
+    std::set<std::size_t> pending_members;
+    std::size_t error_count = 0;
+    std::string last_error = "no member with a leader answered";
     net::Timer hedge_timer;
     net::Timer timeout_timer;
   };
@@ -48,38 +61,59 @@ class EtcdClient::Implementation {
     Member(net::EventLoop& loop, const std::string& url, const net::TlsFiles& tls) : gateway(loop, url, tls) {}
 
     EtcdGateway gateway;
-    std::size_t pending_count = 0;
-    std::uint64_t answer_count = 0;
-    // An attempt has failed, and the member has answered nothing since that attempt began.
-    bool is_unresponsive = false;
+    bool is_probe_pending = false;
   };
 
-  // A member is asked again even if an attempt is pending there: a follower silently drops a proposal that it has
-  // forwarded to a failed leader. An unresponsive one gets one attempt at a time, because each attempt opens a
-  // connection, and a backlog of TLS handshakes would starve the member when it returns.
-  void start_attempt(CallId id) {
-    Call& call = calls_.at(id);
-    call.hedge_timer.start(options_.hedge_delay, [this, id] { start_attempt(id); });
-    for (std::size_t skipped_count = 0; skipped_count < members_.size(); ++skipped_count) {
-      const std::size_t member_index = (call.first_member_index + call.attempt_count++) % members_.size();
-      if (const Member& member = members_[member_index]; !member.is_unresponsive || member.pending_count == 0) {
-        send_request(id, member_index);
-        return;
+  void start_hedging(CallId id) {
+    hedged_calls_.insert(id);
+    if (hedged_calls_.size() == 1) {
+      probe_members();
+    }
+  }
+
+  // A member answers a status request even during an election, so probes reuse one connection.
+  void probe_members() {
+    if (hedged_calls_.empty()) {
+      return;
+    }
+    probe_timer_.start(options_.hedge_delay, [this] { probe_members(); });
+    leader_index_.reset();
+    for (std::size_t index = 0; index < members_.size(); ++index) {
+      if (!std::exchange(members_[index].is_probe_pending, true)) {
+        members_[index].gateway.post_json(kStatusPath, Json::object(), options_.timeout,
+                                          std::bind_front(&Implementation::handle_status, this, index));
       }
     }
   }
 
-  void send_request(CallId id, std::size_t member_index) {
-    Member& member = members_[member_index];
-    ++member.pending_count;
-    const auto on_result = [this, id, member_index, &member,
-                            earlier_count = member.answer_count](const GatewayResult& response) {
-      --member.pending_count;
-      member.answer_count += response.body ? 1 : 0;
-      member.is_unresponsive = member.answer_count == earlier_count;
-      handle_response(id, member_index, response);
-    };
-    member.gateway.post_json(kTransactionPath, calls_.at(id).request, options_.timeout, on_result);
+  void handle_status(std::size_t member_index, const GatewayResult& response) {
+    members_[member_index].is_probe_pending = false;
+    const MemberStatus status = decode_member_status(response);
+    if (!status.has_leader || status.is_learner) {
+      return;
+    }
+    // A follower silently drops a proposal that it has forwarded to the leader of an earlier term.
+    if (status.term > term_) {
+      term_ = status.term;
+      for (auto& [id, call] : calls_) {
+        call.pending_members.clear();
+      }
+    }
+    if (status.is_leader && status.term == term_) {
+      leader_index_ = member_index;
+    }
+    for (const CallId id : hedged_calls_) {
+      send_attempt(id, member_index);
+    }
+  }
+
+  void send_attempt(CallId id, std::size_t member_index) {
+    Call& call = calls_.at(id);
+    if (call.pending_members.size() < kPendingAttemptLimit && call.pending_members.insert(member_index).second) {
+      members_[member_index].gateway.post_json(
+          kTransactionPath, call.request, options_.timeout,
+          std::bind_front(&Implementation::handle_response, this, id, member_index));
+    }
   }
 
   void handle_response(CallId id, std::size_t member_index, const GatewayResult& response) {
@@ -88,19 +122,24 @@ class EtcdClient::Implementation {
     }
     std::optional<DecodedResult> decoded = decode_transaction_result(response);
     if (decoded && decoded->corrupt_value_count == 0) {
-      preferred_member_index_ = member_index;
+      last_answering_index_ = member_index;
       finish_call(id, std::move(decoded->result));
       return;
     }
+    if (leader_index_ == member_index) {
+      leader_index_.reset();
+    }
     Call& call = calls_.at(id);
+    call.pending_members.erase(member_index);
     call.last_error = options_.urls[member_index] + ": " + (response.body ? "corrupt response" : response.error);
-    // After every member has been tried once, only the timer retries.
-    if (call.attempt_count < members_.size()) {
-      start_attempt(id);
+    // After one error per member, only the probes cause further attempts.
+    if (++call.error_count < members_.size()) {
+      send_attempt(id, (member_index + 1) % members_.size());
     }
   }
 
   void finish_call(CallId id, std::optional<protocol::TransactionResult> result) {
+    hedged_calls_.erase(id);
     const auto entry = calls_.extract(id);
     if (std::exchange(is_available_, result.has_value()) && !result) {
       spdlog::warn("etcd is unavailable: {}", entry.mapped().last_error);
@@ -112,9 +151,13 @@ class EtcdClient::Implementation {
   EtcdClientOptions options_;
   std::deque<Member> members_;
   std::map<CallId, Call> calls_;
+  std::set<CallId> hedged_calls_;
+  net::Timer probe_timer_;
   CallId next_call_id_ = 0;
-  std::size_t preferred_member_index_ = 0;
-  bool is_available_ = false;
+  std::uint64_t term_ = 0;  // The highest in which a member has reported a leader.
+  std::optional<std::size_t> leader_index_;
+  std::size_t last_answering_index_ = 0;
+  bool is_available_ = false;  // The last call to finish had a result.
 };
 
 EtcdClient::EtcdClient(net::EventLoop& loop, const EtcdClientOptions& options)

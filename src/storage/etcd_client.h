@@ -2,8 +2,9 @@
 
 // Runs transactions through etcd's JSON gateway.
 //
-// A transaction goes first to the member that answered last, then to the next one whenever an attempt fails or
-// `hedge_delay` passes, so it may be evaluated more than once. Values are stored with a checksum; a member that returns
+// A transaction goes to the leader, or else to the member that answered last. If it is unanswered after `hedge_delay`,
+// the client polls the status of all members at that interval, and repeats the transaction on those that have a leader:
+// on two per Raft term. So it may be evaluated more than once. Values are stored with a checksum; a member that returns
 // a corrupt value counts as not having answered.
 
 #include <chrono>

@@ -118,24 +118,23 @@ void MemberRun::poll_status() {
   if (process_) {
     process_->limit_output_size();
   }
-  gateway_.post_json("/v3/maintenance/status", Json::object(), kStatusTimeout,
-                     [this](const GatewayResult& status) { handle_status(status); });
+  gateway_.post_json(kStatusPath, Json::object(), kStatusTimeout,
+                     [this](const GatewayResult& status) { handle_status(decode_member_status(status)); });
 }
 
-void MemberRun::handle_status(const GatewayResult& status) {
-  const bool has_leader = process_ && status.body && status.body->contains("leader");
-  const bool is_learner = status.body && status.body->value("isLearner", false);
-  if (has_leader && is_learner && join_ && !std::exchange(is_promotion_requested_, true)) {
+void MemberRun::handle_status(const MemberStatus& status) {
+  const bool has_leader = process_ && status.has_leader;
+  if (has_leader && status.is_learner && join_ && !std::exchange(is_promotion_requested_, true)) {
     disk_.set_redundant(false);  // From the promotion on, this log may hold one of the two copies of an entry.
     join_->promote_learner();
   }
-  if (has_leader && !is_learner && !scrub_) {
+  if (has_leader && !status.is_learner && !scrub_) {
     scrub_values();
   }
   poll_timer_.start(phase_ == ConsensusMessage::VOTING ? kPollInterval : kStartupPollInterval,
                     [this] { poll_status(); });
   // A learner has no election timeout, so it keeps naming a leader that has failed.
-  call_handler(handlers_.on_status, phase_, has_leader && !is_learner);
+  call_handler(handlers_.on_status, phase_, has_leader && !status.is_learner);
 }
 
 void MemberRun::scrub_values() {

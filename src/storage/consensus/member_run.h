@@ -43,7 +43,7 @@ class MemberRun {
   void schedule_learner_restart(const InitialCluster& initial_cluster, net::Duration timeout);
   void report_start_failure(const char* reason);
   void poll_status();
-  void handle_status(const GatewayResult& status);
+  void handle_status(const MemberStatus& status);
   void scrub_values();
 
   net::EventLoop& loop_;

@@ -34,6 +34,17 @@ void EtcdGateway::send_request(net::HttpRequest request, net::Duration timeout, 
   });
 }
 
+MemberStatus decode_member_status(const GatewayResult& response) {
+  if (!response.body) {
+    return {};
+  }
+  const Json& status = *response.body;
+  return {.has_leader = status.contains("leader"),
+          .is_leader = status.value("leader", "") == status.at("header").at("member_id"),
+          .is_learner = status.value("isLearner", false),
+          .term = std::stoull(status.value("raftTerm", "0"))};
+}
+
 const Json& get_array(const Json& object, const char* key) {
   static const Json empty_array = Json::array();
   return object.contains(key) ? object.at(key) : empty_array;

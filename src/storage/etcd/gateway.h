@@ -35,6 +35,18 @@ class EtcdGateway {
   net::HttpClient client_;
 };
 
+inline constexpr const char* kStatusPath = "/v3/maintenance/status";
+
+// A member's own view. The defaults describe one that did not answer.
+struct MemberStatus {
+  bool has_leader = false;
+  bool is_leader = false;
+  bool is_learner = false;
+  std::uint64_t term = 0;
+};
+
+MemberStatus decode_member_status(const GatewayResult& response);
+
 // The gateway omits an empty array.
 const Json& get_array(const Json& object, const char* key);
 

@@ -1,40 +1,68 @@
 #include "storage/etcd_client.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "net/http_server.h"
+#include "storage/etcd/gateway.h"
 
 namespace gridse::storage {
 namespace {
 
-TEST(EtcdClientTest, SendsOneAttemptAtATimeToAnUnresponsiveMember) {
-  net::EventLoop loop;
-  std::vector<std::shared_ptr<net::HttpResponder>> unanswered_requests;
-  int put_count = 0;
-  const net::HttpServer server(loop, {.address = {"127.0.0.1", 0}},
-                               [&](const net::HttpRequest& request, auto responder) {
-                                 put_count += request.body->find("request_put") == std::string::npos ? 0 : 1;
-                                 unanswered_requests.push_back(std::move(responder));
-                               });
-  EtcdClient client(loop, {.urls = {"http://127.0.0.1:" + std::to_string(server.get_port())}});
-  const auto run_until_timeout = [&](const protocol::Transaction& transaction, int call_count) {
+// Member 1 of an etcd cluster. It answers no transaction, like a follower that has forwarded them to a failed leader.
+class EtcdClientTest : public testing::Test {
+ protected:
+  void handle_request(const net::HttpRequest& request, std::shared_ptr<net::HttpResponder> responder) {
+    if (request.target == kStatusPath && get_status_) {
+      responder->send_response({.body = net::share_bytes(get_status_())});
+      return;
+    }
+    put_count_ += request.body->find("request_put") == std::string::npos ? 0 : 1;
+    unanswered_requests_.push_back(std::move(responder));
+  }
+
+  static std::string format_follower_status(int term) {
+    return fmt::format(R"({{"header": {{"member_id": "1"}}, "leader": "2", "raftTerm": "{}"}})", term);
+  }
+
+  void run_puts_until_timeout(int call_count) {
     int finished_count = 0;
     for (int index = 0; index < call_count; ++index) {
-      client.run_transaction(transaction, [&](const auto& result) {
+      client_.run_transaction({.on_success = {protocol::PutOperation{"key", "value"}}}, [&](const auto& result) {
         EXPECT_FALSE(result.has_value());
         if (++finished_count == call_count) {
-          loop.stop();
+          loop_.stop();
         }
       });
     }
-    loop.run();
-  };
+    loop_.run();
+  }
 
-  run_until_timeout({}, 1);
-  run_until_timeout({}, 1);
-  run_until_timeout({.on_success = {protocol::PutOperation{"key", "value"}}}, 20);
-  EXPECT_LE(put_count, 2);
-  EXPECT_FALSE(unanswered_requests.empty());
+  net::EventLoop loop_;
+  std::function<std::string()> get_status_;  // Empty while the member is unresponsive.
+  std::vector<std::shared_ptr<net::HttpResponder>> unanswered_requests_;
+  int put_count_ = 0;
+  net::HttpServer server_{loop_, {.address = {"127.0.0.1", 0}}, std::bind_front(&EtcdClientTest::handle_request, this)};
+  EtcdClient client_{loop_, {.urls = {fmt::format("http://127.0.0.1:{}", server_.get_port())}}};
+};
+
+TEST_F(EtcdClientTest, SendsOneProbeAtATimeToAnUnresponsiveMember) {
+  run_puts_until_timeout(20);
+  EXPECT_EQ(put_count_, 0);
+  EXPECT_GE(unanswered_requests_.size(), 1);
+  EXPECT_LE(unanswered_requests_.size(), 2);
+}
+
+TEST_F(EtcdClientTest, SendsNoTransactionToAMemberWithoutALeader) {
+  get_status_ = [] { return R"({"header": {"member_id": "1"}, "raftTerm": "2"})"; };
+  run_puts_until_timeout(5);
+  EXPECT_EQ(put_count_, 0);
+}
+
+TEST_F(EtcdClientTest, RepeatsATransactionOncePerTerm) {
+  get_status_ = [this] { return format_follower_status(put_count_ < 5 ? 2 : 3); };
+  run_puts_until_timeout(5);
+  EXPECT_EQ(put_count_, 10);
 }
 
 }  // namespace
