@@ -2,10 +2,12 @@
 
 #include <sched.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <future>
 
 #include "protocol/messages.pb.h"
 
@@ -19,6 +21,10 @@ using protocol::Duration;
 constexpr std::uint32_t kProtocolVersion = 1;
 constexpr std::ptrdiff_t kMinComputeThreadCount = 4;
 constexpr std::size_t kDiskThreadCount = 4;
+// etcd goes before the other roles, and those before a worker's compute threads. A worker that computed while slices
+// waited in its sockets would run its passes in the order of arrival instead of by priority.
+constexpr int kRoleNicenessIncrement = 5;
+constexpr int kEstimationNicenessIncrement = 14;
 // Above this size, opening every connection that might be used would take a quadratic number of handshakes.
 constexpr std::size_t kMaxFullyConnectedNodeCount = 64;
 
@@ -54,6 +60,24 @@ bool should_connect_in_advance(NodeRole role, NodeRole peer_role, std::size_t no
   return peer_role == NodeRole::kCoordinator || (is_bulk_data_path && node_count <= kMaxFullyConnectedNodeCount);
 }
 
+// Applies to the calling thread and to those that it creates later. Nodes on loopback keep their priority, because they
+// share the machine with the user's other programs.
+void increase_niceness(const NodeConfig& node, int increment) {
+  if (node.role != NodeRole::kConsensus && !net::is_loopback_host(node.host)) {
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + increment);
+  }
+}
+
+std::unique_ptr<boost::asio::thread_pool> make_compute_pool(const ClusterConfig& config, const NodeConfig& node) {
+  const auto make_pool = [&] {
+    increase_niceness(node, node.role == NodeRole::kWorker ? kEstimationNicenessIncrement : 0);
+    return std::make_unique<boost::asio::thread_pool>(
+        std::max(kMinComputeThreadCount, count_available_cores(config, node)));
+  };
+  increase_niceness(node, kRoleNicenessIncrement);
+  return std::async(std::launch::async, make_pool).get();
+}
+
 std::uint64_t generate_seed() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
@@ -76,8 +100,7 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
       etcd_client_(loop, {.urls = config.get_urls(NodeRole::kConsensus, &NodeConfig::etcd_client_port),
                           .tls = config.tls.value_or(net::TlsFiles{})}),
       random_engine_(generate_seed()),
-      compute_pool_(std::make_unique<boost::asio::thread_pool>(
-          std::max(kMinComputeThreadCount, count_available_cores(config, node)))),
+      compute_pool_(make_compute_pool(config, node)),
       disk_pool_(std::make_unique<boost::asio::thread_pool>(kDiskThreadCount)) {
   for (const NodeConfig& peer : config.nodes) {
     if (should_connect_in_advance(node.role, peer.role, config.nodes.size())) {
