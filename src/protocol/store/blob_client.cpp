@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <numeric>
+#include <span>
 #include <utility>
 
 #include "common/digest.h"
@@ -151,10 +152,13 @@ class GetBlobsOperation final : public StoreOperation {
   // Spreads reads over the replicas by digest, and puts slow stores last.
   [[nodiscard]] std::vector<std::string> order_stores(const BlobReference& reference) const {
     std::vector<std::string> stores(reference.stores().begin(), reference.stores().end());
-    if (!stores.empty() && !reference.digest().empty()) {
-      const auto first_index = static_cast<unsigned char>(reference.digest().front()) % std::ssize(stores);
-      std::rotate(stores.begin(), stores.begin() + first_index, stores.end());
-      std::partition(stores.begin(), stores.end(), [&](const auto& store) { return !channel_.is_slow(store); });
+    const auto slow_stores =
+        std::ranges::partition(stores, [this](const auto& store) { return !channel_.is_slow(store); });
+    const std::span candidates(stores.begin(),
+                               slow_stores.size() == stores.size() ? stores.end() : slow_stores.begin());
+    if (!candidates.empty() && !reference.digest().empty()) {
+      const auto first_index = static_cast<unsigned char>(reference.digest().front()) % std::ssize(candidates);
+      std::ranges::rotate(candidates, candidates.begin() + first_index);
     }
     return stores;
   }

@@ -8,7 +8,7 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kSlowStoreAvoidance{5000};
+constexpr Duration kSlowStoreProbeInterval{500};
 constexpr Duration kMaximumWriteSilence{1500};
 // Per store.
 constexpr std::size_t kUnacknowledgedWriteLimit = 4096;
@@ -52,7 +52,7 @@ void StoreChannel::handle_message(const std::string& sender, const Envelope& mes
   if (!message.has_store()) {
     return;
   }
-  slow_until_.erase(sender);
+  slow_stores_.erase(sender);
   if (is_write_acknowledgement(message.store())) {
     record_acknowledgement(write_histories_[sender], message.store().request_id());
   }
@@ -91,12 +91,17 @@ bool StoreChannel::is_write_queued(const std::string& store, std::uint64_t reque
 }
 
 void StoreChannel::mark_slow(const std::string& store) {
-  slow_until_[store] = environment_.get_monotonic_time() + kSlowStoreAvoidance;
+  slow_stores_.insert(store);
+  probe_trigger_.schedule_run(kSlowStoreProbeInterval);
 }
 
-bool StoreChannel::is_slow(const std::string& store) const {
-  const auto entry = slow_until_.find(store);
-  return entry != slow_until_.end() && environment_.get_monotonic_time() < entry->second;
+void StoreChannel::probe_slow_stores() {
+  Envelope request;
+  request.mutable_store()->mutable_status_request();
+  for (const std::string& store : slow_stores_) {
+    environment_.send_message(store, request);
+    probe_trigger_.schedule_run(kSlowStoreProbeInterval);
+  }
 }
 
 }  // namespace gridse::protocol

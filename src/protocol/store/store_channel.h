@@ -8,10 +8,11 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "protocol/environment.h"
+#include "protocol/scheduling.h"
 #include "protocol/store/store.pb.h"
 
 namespace gridse::protocol {
@@ -52,14 +53,15 @@ class StoreOperation : public std::enable_shared_from_this<StoreOperation> {
 
 class StoreChannel {
  public:
-  explicit StoreChannel(Environment& environment) : environment_(environment) {}
+  explicit StoreChannel(Environment& environment)
+      : environment_(environment), probe_trigger_(environment, [this] { probe_slow_stores(); }) {}
 
   Environment& get_environment() { return environment_; }
   void handle_message(const std::string& sender, const Envelope& message);
 
-  // A store counts as slow until its next reply, or for a few seconds.
+  // A store counts as slow until its next reply. It is probed meanwhile, so that no read has to find out.
   void mark_slow(const std::string& store);
-  [[nodiscard]] bool is_slow(const std::string& store) const;
+  [[nodiscard]] bool is_slow(const std::string& store) const { return slow_stores_.contains(store); }
 
   void record_write(const std::string& store, std::uint64_t request_id);
   // Whether `store` is still acknowledging earlier writes. It has stopped once it has been silent for `minimum_timeout`
@@ -81,11 +83,13 @@ class StoreChannel {
     Duration latency{};
   };
 
+  void probe_slow_stores();
   void record_acknowledgement(WriteHistory& history, std::uint64_t request_id);
 
   Environment& environment_;
   std::map<std::uint64_t, StoreReplyHandler> reply_handlers_;
-  std::map<std::string, Duration> slow_until_;
+  std::set<std::string> slow_stores_;
+  Trigger probe_trigger_;
   std::map<std::string, WriteHistory> write_histories_;
 };
 
