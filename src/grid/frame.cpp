@@ -18,8 +18,12 @@ constexpr std::array kLabelledOrigins = {Origin::kHeld, Origin::kPseudo};
 class ReadingCollector {
  public:
   // Accepts only the sensors of `stream`, if there is one.
-  ReadingCollector(const SensorCatalog& catalog, std::optional<Index> stream, UnlistedValues unlisted_values)
-      : catalog_(&catalog), stream_(stream), unlisted_values_(unlisted_values) {
+  ReadingCollector(const SensorCatalog& catalog, std::optional<Index> stream, UnlistedValues unlisted_values,
+                   std::span<const Id> removed_sensor_ids = {})
+      : catalog_(&catalog),
+        stream_(stream),
+        unlisted_values_(unlisted_values),
+        removed_sensor_ids_(removed_sensor_ids) {
     readings_.reserve(stream ? catalog.get_stream_sensors(*stream).size() : catalog.get_entries().size());
   }
 
@@ -27,6 +31,9 @@ class ReadingCollector {
 
   void add_update(const SensorUpdate& update) {
     const std::optional<Index> index = catalog_->find_sensor(update.id);
+    if (std::ranges::binary_search(removed_sensor_ids_, update.id) && !(index && matches_entry(update, *index))) {
+      return;
+    }
     if (!index) {
       violations_.add(update.component, update.id, "id", "unknown; the network has no sensor with this ID");
       return;
@@ -65,6 +72,11 @@ class ReadingCollector {
   }
 
  private:
+  [[nodiscard]] bool matches_entry(const SensorUpdate& update, Index index) const {
+    const SensorCatalog::Entry& entry = catalog_->get_entries()[index];
+    return entry.sensor.component == update.component && entry.stream == stream_;
+  }
+
   void overlay_values(const SensorUpdate& update) {
     for (std::size_t phase = 0; phase < sensor_.phases.size(); ++phase) {
       const SensorValues& values = update.phases.at(phase);
@@ -80,6 +92,7 @@ class ReadingCollector {
   const SensorCatalog* catalog_;
   std::optional<Index> stream_;
   UnlistedValues unlisted_values_;
+  std::span<const Id> removed_sensor_ids_;
   ViolationList violations_;
   std::vector<SensorReading> readings_;
   Sensor sensor_;  // the current sensor with its update applied
@@ -119,7 +132,8 @@ std::map<Id, Origin> read_origins(JsonValue root) {
   return origins;
 }
 
-void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index stream, ReadingCollector& collector) {
+void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index stream, bool requires_ids,
+                     ReadingCollector& collector) {
   const JsonDocument document(body);
   const Dataset dataset = read_dataset(document.get_root(), "update");
   if (dataset.is_batch) {
@@ -132,6 +146,11 @@ void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index 
                     if (!is_sensor(reader.get_component())) {
                       violations.add(get_component_name(reader.get_component()), "",
                                      "a frame holds only sensors; send statuses and taps as a topology change");
+                      return;
+                    }
+                    if (reader.omits_ids() && requires_ids) {
+                      violations.add(get_component_name(reader.get_component()), "id",
+                                     "required, because the last model activation changed the sensors of this stream");
                       return;
                     }
                     if (reader.omits_ids()) {
@@ -179,17 +198,19 @@ std::string encode_json_frame(std::span<const SensorUpdate> updates) {
   return writer.take_text();
 }
 
-std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::string_view stream, std::string_view body) {
+std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::string_view stream, std::string_view body,
+                                        std::optional<std::span<const Id>> removed_sensor_ids) {
   const std::optional<Index> stream_index = catalog.find_stream(stream);
   if (!stream_index) {
     throw InputError("unknown stream {}", quote_text(stream));
   }
-  ReadingCollector collector(catalog, stream_index, UnlistedValues::kDrop);
+  ReadingCollector collector(catalog, stream_index, UnlistedValues::kDrop,
+                             removed_sensor_ids.value_or(std::span<const Id>()));
   if (body.starts_with(kBinaryFrameMagic)) {
     read_binary_frame(body, collector.get_violations(),
                       [&](const SensorUpdate& update) { collector.add_update(update); });
   } else {
-    read_json_frame(body, catalog, *stream_index, collector);
+    read_json_frame(body, catalog, *stream_index, removed_sensor_ids.has_value(), collector);
   }
   return collector.take_readings();
 }

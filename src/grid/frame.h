@@ -31,7 +31,11 @@ struct SensorReading {
 // Decodes either form, which it recognizes by the first bytes of `body`. Returns the readings in ascending sensor
 // index. Throws InputError for a malformed body, an unknown stream or sensor, another stream's sensor, a duplicate, a
 // non-finite value or an invalid sigma. Thread-safe.
-std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::string_view stream, std::string_view body);
+//
+// `removed_sensor_ids`, ascending, is given if the previous model had other sensors in this stream, or another order.
+// The source may still encode for that model, so these sensors are ignored, and elements without an ID are refused.
+std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::string_view stream, std::string_view body,
+                                        std::optional<std::span<const Id>> removed_sensor_ids = std::nullopt);
 
 // Whether a measured value that an update does not give was not delivered, or is the network file's as in PGM.
 enum class UnlistedValues : std::uint8_t { kDrop, kKeep };

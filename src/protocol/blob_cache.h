@@ -21,6 +21,7 @@ class BlobCache {
   // `on_load` runs after each load, whether it succeeded or timed out.
   BlobCache(Environment& environment, BlobClient& blobs, Decoder decoder, Callback on_load)
       : environment_(environment),
+        scope_(environment),
         blobs_(blobs),
         decoder_(std::move(decoder)),
         on_load_(std::move(on_load)),
@@ -53,11 +54,12 @@ class BlobCache {
   };
 
   void load_blobs(const std::vector<BlobReference>& references) {
-    blobs_.get_blobs(references, kLoadTimeout, [this, references](std::vector<std::optional<std::string>> contents) {
-      for (std::size_t index = 0; index < references.size(); ++index) {
-        decode_blob(references[index].digest(), std::move(contents[index]));
-      }
-    });
+    blobs_.get_blobs(references, kLoadTimeout,
+                     scope_.guard_callback([this, references](std::vector<std::optional<std::string>> contents) {
+                       for (std::size_t index = 0; index < references.size(); ++index) {
+                         decode_blob(references[index].digest(), std::move(contents[index]));
+                       }
+                     }));
   }
 
   void decode_blob(const Digest& digest, std::optional<std::string> content) {
@@ -66,15 +68,15 @@ class BlobCache {
       on_load_();
       return;
     }
-    run_task(
-        environment_, [decoder = decoder_, content = std::move(*content)] { return decoder(content); },
-        [this, digest](Pointer value) {
-          entries_.at(digest) = {std::move(value), environment_.get_monotonic_time()};
-          on_load_();
-        });
+    scope_.run_task([decoder = decoder_, content = std::move(*content)] { return decoder(content); },
+                    [this, digest](Pointer value) {
+                      entries_.at(digest) = {std::move(value), environment_.get_monotonic_time()};
+                      on_load_();
+                    });
   }
 
   Environment& environment_;
+  CancellationScope scope_;
   BlobClient& blobs_;
   Decoder decoder_;
   Callback on_load_;

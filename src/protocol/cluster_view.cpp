@@ -19,7 +19,8 @@ ClusterView::ClusterView(Environment& environment, const ClusterDescription& clu
       cluster_(cluster),
       on_change_(std::move(on_change)),
       log_reader_(environment, blobs),
-      layouts_(environment, blobs, decode_shared_record<Layout>, on_change_) {}
+      layouts_(environment, blobs, decode_shared_record<Layout>, on_change_),
+      activations_(environment, blobs, decode_shared_record<ModelActivation>, on_change_) {}
 
 void ClusterView::refresh_view() {
   if (std::exchange(is_refreshing_, true)) {
@@ -68,19 +69,30 @@ bool ClusterView::has_contact(Duration maximum_age) const {
   return last_contact_time_ && environment_.get_monotonic_time() - *last_contact_time_ <= maximum_age;
 }
 
-std::optional<Topology> ClusterView::find_topology(SnapshotId undecided_snapshot_id) {
+const TopologyRecord* ClusterView::find_topology_record(SnapshotId undecided_snapshot_id) {
   for (TopologyVersion version = get_topology_version(); version >= kInitialTopologyVersion; --version) {
     const auto entry = versions_.find(version);
     if (entry == versions_.end()) {
       load_versions_up_to(version);
       break;
     }
-    if (const TopologyRecord& record = entry->second; record.effective_snapshot_id() <= undecided_snapshot_id) {
-      const auto layout = layouts_.find_or_load(record.layout());
-      return layout ? std::optional(Topology{version, record.layout(), layout}) : std::nullopt;
+    if (entry->second.effective_snapshot_id() <= undecided_snapshot_id) {
+      return &entry->second;
     }
   }
-  return std::nullopt;
+  return nullptr;
+}
+
+std::optional<Topology> ClusterView::find_topology(SnapshotId undecided_snapshot_id) {
+  const TopologyRecord* record = find_topology_record(undecided_snapshot_id);
+  const auto layout = record != nullptr ? layouts_.find_or_load(record->layout()) : nullptr;
+  return layout ? std::optional(Topology{record->version(), record->layout(), layout, record->model_version()})
+                : std::nullopt;
+}
+
+std::shared_ptr<const ModelActivation> ClusterView::find_activation(const TopologyRecord& record) {
+  return record.has_activation() ? activations_.find_or_load(record.activation())
+                                 : std::make_shared<const ModelActivation>();
 }
 
 std::vector<std::string> ClusterView::get_workers(Id feeder_id) const {
@@ -97,6 +109,7 @@ void ClusterView::apply_commit(const CommitEntry& entry) {
     versions_.erase(versions_.begin(), versions_.find(oldest->version));
   }
   layouts_.evict_idle_entries();
+  activations_.evict_idle_entries();
   on_change_();
 }
 

@@ -18,6 +18,7 @@ struct Topology {
   TopologyVersion version = 0;
   BlobReference layout_reference;
   std::shared_ptr<const Layout> layout;
+  TopologyVersion model_version = 0;
 };
 
 class ClusterView {
@@ -46,9 +47,13 @@ class ClusterView {
   // Whether etcd has answered within `maximum_age`.
   [[nodiscard]] bool has_contact(Duration maximum_age) const;
 
+  // Returns nullptr, and starts loading, if a record is not known yet.
+  const TopologyRecord* find_topology_record(SnapshotId undecided_snapshot_id);
   // Both return std::nullopt, and start loading, if a record or the layout is not known yet.
   std::optional<Topology> find_topology(SnapshotId undecided_snapshot_id);
   std::optional<Topology> find_newest_topology() { return find_topology(std::numeric_limits<SnapshotId>::max()); }
+  // Returns nullptr while it is loading. That of the initial model is empty.
+  std::shared_ptr<const ModelActivation> find_activation(const TopologyRecord& record);
 
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
   // 0 until a placement exists.
@@ -69,6 +74,7 @@ class ClusterView {
   Callback on_change_;
   LogReader log_reader_;
   BlobCache<Layout> layouts_;
+  BlobCache<ModelActivation> activations_;
 
   LogHeads heads_;
   // May have gaps.

@@ -31,6 +31,11 @@ std::shared_ptr<const Record> decode_shared_record(std::string_view bytes) {
   return std::make_shared<const Record>(decode_record<Record>(bytes));
 }
 
+// Whether the version replaces the network model.
+inline bool is_activation(const TopologyRecord& record) {
+  return record.has_activation() && record.model_version() == record.version();
+}
+
 inline bool is_published(const CommitRecord& record) { return record.skip_reason().empty(); }
 
 }  // namespace gridse::protocol

@@ -82,13 +82,14 @@ class CancellationScope {
 // must request again the later runs that it still needs.
 class Trigger {
  public:
-  Trigger(Environment& environment, Callback callback) : environment_(environment), callback_(std::move(callback)) {}
+  Trigger(Environment& environment, Callback callback)
+      : environment_(environment), scope_(environment), callback_(std::move(callback)) {}
 
   void schedule_run(Duration delay = Duration(0)) {
     const Duration run_time = environment_.get_monotonic_time() + delay;
     if (run_times_.empty() || run_time < *run_times_.begin()) {
       run_times_.insert(run_time);
-      environment_.set_timer(delay, [this, run_time] {
+      scope_.set_timer(delay, [this, run_time] {
         run_times_.erase(run_time);
         callback_();
       });
@@ -97,6 +98,7 @@ class Trigger {
 
  private:
   Environment& environment_;
+  CancellationScope scope_;
   Callback callback_;
   std::set<Duration> run_times_;
 };

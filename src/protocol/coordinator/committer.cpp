@@ -27,7 +27,7 @@ CommitRecord make_record(SnapshotId first_snapshot_id, SnapshotId last_snapshot_
 
 void Committer::record_message(const std::string& sender, const Envelope& message) {
   if (SnapshotRound* round = find_or_add_round(message.frame_notice().snapshot_id())) {
-    round->add_frame(sender, message.frame_notice().frame());
+    round->add_frame(sender, message.frame_notice());
   }
   for (const FactorReport& report : message.factor_batch().reports()) {
     if (SnapshotRound* round = find_or_add_round(report.snapshot_id())) {

@@ -15,8 +15,8 @@ namespace gridse::protocol {
 
 struct CoordinatorOptions {
   std::string node_name;
-  // The contents of the network file. It becomes the initial topology version if the cluster has none. If the cluster
-  // was created with another network or period, a callback throws InputError, which stops the node.
+  // The contents of the network file. It becomes the initial topology version if the cluster has none, and is
+  // ignored otherwise. If the cluster was created with another period, a callback throws InputError.
   std::optional<std::string> network_json;
   // The number of log records per archive. etcd holds between one and two times as many per log.
   std::size_t archive_record_count = 256;

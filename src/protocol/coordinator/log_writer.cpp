@@ -1,5 +1,7 @@
 #include "protocol/coordinator/log_writer.h"
 
+#include <span>
+
 #include "protocol/log_keys.h"
 
 namespace gridse::protocol {
@@ -67,6 +69,25 @@ SnapshotId compute_first_retained_id(const CoordinatorContext& context, const Co
   return context.cluster.round_up_to_snapshot(std::max(previous_id, oldest_time_ms));
 }
 
+TopologyVersion get_oldest_recognized_version(TopologyVersion version) {
+  return std::max<TopologyVersion>(version - kIdempotencyWindow, 0);
+}
+
+// The keys under which `request_id` may have been recorded before `version`.
+std::array<std::string, 2> list_request_keys(TopologyVersion version, std::string_view request_id) {
+  return {get_request_key(get_oldest_recognized_version(version), request_id), get_request_key(version, request_id)};
+}
+
+// The last two ranges of `result` are those of list_request_keys.
+std::optional<TopologyVersion> decode_existing_version(const TransactionResult& result) {
+  for (const std::vector<KeyValue>& range : std::span(result.ranges).last(2)) {
+    if (!range.empty()) {
+      return std::stoll(range.front().value);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void append_commit(CoordinatorContext& context, CommitRecord record, Callback callback) {
@@ -79,30 +100,36 @@ void append_commit(CoordinatorContext& context, CommitRecord record, Callback ca
 void append_topology(CoordinatorContext& context, TopologyRecord record,
                      std::function<void(std::optional<TopologyVersion> existing_version)> callback) {
   const TopologyVersion version = record.version();
-  const TopologyVersion oldest_version = std::max<TopologyVersion>(version - kIdempotencyWindow, 0);
-  const std::string request_key = get_request_key(version, record.request_id());
+  const TopologyVersion oldest_version = get_oldest_recognized_version(version);
   Transaction transaction = make_guarded_transaction(context.view.get_heads());
-  const std::size_t head_count = transaction.on_failure.size();
-  for (const std::string& key : {get_request_key(oldest_version, record.request_id()), request_key}) {
+  for (const std::string& key : list_request_keys(version, record.request_id())) {
     transaction.comparisons.push_back({key, 0});
     transaction.on_failure.emplace_back(RangeOperation{key});
   }
-  transaction.on_success.emplace_back(PutOperation{request_key, std::to_string(version)});
+  transaction.on_success.emplace_back(
+      PutOperation{get_request_key(version, record.request_id()), std::to_string(version)});
   if (oldest_version >= kIdempotencyWindow) {
     transaction.on_success.emplace_back(DeleteOperation{get_request_prefix(0), get_request_prefix(oldest_version)});
   }
-  const auto report_existing_version =
-      [head_count, callback = std::move(callback)](const std::optional<TransactionResult>& result) {
-        std::optional<TopologyVersion> existing_version;
-        for (std::size_t index = head_count; result && index < result->ranges.size(); ++index) {
-          for (const KeyValue& request : result->ranges[index]) {
-            existing_version = std::stoll(request.value);
-          }
-        }
-        callback(existing_version);
-      };
+  const auto report_existing_version = [callback =
+                                            std::move(callback)](const std::optional<TransactionResult>& result) {
+    callback(result && !result->succeeded ? decode_existing_version(*result) : std::nullopt);
+  };
   append_record<TopologyRecord>(context, {kTopologyLog, &LogHeads::topology, &Envelope::mutable_topology_notice},
                                 std::move(record), std::move(transaction), report_existing_version);
+}
+
+void look_up_request(CoordinatorContext& context, std::string_view request_id,
+                     std::function<void(bool is_new, std::optional<TopologyVersion> existing_version)> callback) {
+  Transaction transaction{.on_success = {PutOperation{kBarrierKey, ""}}};
+  for (const std::string& key : list_request_keys(context.view.get_topology_version() + 1, request_id)) {
+    transaction.on_success.emplace_back(RangeOperation{key});
+  }
+  context.environment.run_transaction(
+      std::move(transaction), [callback = std::move(callback)](const std::optional<TransactionResult>& result) {
+        const std::optional<TopologyVersion> version = result ? decode_existing_version(*result) : std::nullopt;
+        callback(result && !version, version);
+      });
 }
 
 }  // namespace gridse::protocol

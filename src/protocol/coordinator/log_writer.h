@@ -15,4 +15,8 @@ void append_commit(CoordinatorContext& context, CommitRecord record, Callback ca
 void append_topology(CoordinatorContext& context, TopologyRecord record,
                      std::function<void(std::optional<TopologyVersion> existing_version)> callback);
 
+// Reads through a barrier whether a version has `request_id`. If etcd does not answer, neither argument is set.
+void look_up_request(CoordinatorContext& context, std::string_view request_id,
+                     std::function<void(bool is_new, std::optional<TopologyVersion> existing_version)> callback);
+
 }  // namespace gridse::protocol

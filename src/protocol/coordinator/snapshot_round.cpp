@@ -6,8 +6,8 @@
 
 namespace gridse::protocol {
 
-void SnapshotRound::add_frame(const std::string& gateway, const FrameIdentity& frame) {
-  if (slots_.add_frame(gateway, frame)) {
+void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& notice) {
+  if (admit_model(notice.model_version()) && slots_.add_frame(gateway, notice.frame())) {
     record_progress();
     if (attempts_.empty()) {
       frame_time_ = busy_time_;
@@ -17,7 +17,7 @@ void SnapshotRound::add_frame(const std::string& gateway, const FrameIdentity& f
 }
 
 void SnapshotRound::add_factor(const std::string& worker, const FactorReport& report) {
-  if (!slots_.add_factor(worker, report) || !topology_.layout) {
+  if (!admit_model(report.model_version()) || !slots_.add_factor(worker, report) || !topology_.layout) {
     return;
   }
   record_progress();
@@ -28,6 +28,16 @@ void SnapshotRound::add_factor(const std::string& worker, const FactorReport& re
   if (expected_end <= cutoffs.shards) {
     postpone_cutoff(cutoffs.feeders);
   }
+}
+
+bool SnapshotRound::admit_model(TopologyVersion model_version) {
+  if (model_version > model_version_) {
+    model_version_ = model_version;
+    slots_ = {};
+    topology_ = {};
+    attempts_.clear();
+  }
+  return model_version == model_version_;
 }
 
 // Moves all cutoffs so that `cutoff` is at least one stage timeout away.
@@ -56,7 +66,7 @@ void SnapshotRound::add_twin_attempt(const std::string& twin, const AttemptNotic
 
 void SnapshotRound::advance_round() {
   if (Topology topology = context_.view.find_topology(snapshot_id_).value_or(Topology());
-      topology.version != topology_.version) {
+      topology.version != topology_.version && (!topology.layout || admit_model(topology.model_version))) {
     adopt_topology(std::move(topology));
   }
   if (!topology_.layout) {
@@ -94,6 +104,7 @@ void SnapshotRound::start_feeders_without_sensors() {
     if (feeder.streams().empty()) {
       Envelope message;
       message.mutable_slice_batch()->set_snapshot_id(snapshot_id_);
+      message.mutable_slice_batch()->set_model_version(model_version_);
       *message.mutable_slice_batch()->add_entries()->mutable_feeder() = feeder;
       broadcast_message(context_.environment, context_.view.get_workers(feeder.feeder_id()), message);
     }
@@ -134,6 +145,7 @@ void SnapshotRound::request_factors() {
   }
   for (auto& [worker, message] : messages) {
     message.mutable_factor_request()->set_snapshot_id(snapshot_id_);
+    message.mutable_factor_request()->set_model_version(model_version_);
     context_.environment.send_message(worker, message);
   }
 }

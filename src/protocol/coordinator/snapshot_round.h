@@ -19,7 +19,7 @@ class SnapshotRound {
  public:
   SnapshotRound(CoordinatorContext& context, SnapshotId snapshot_id) : context_(context), snapshot_id_(snapshot_id) {}
 
-  void add_frame(const std::string& gateway, const FrameIdentity& frame);
+  void add_frame(const std::string& gateway, const FrameNotice& notice);
   void add_factor(const std::string& worker, const FactorReport& report);
   void add_shard(const ShardReport& report);
   void add_twin_attempt(const std::string& twin, const AttemptNotice& notice);
@@ -37,6 +37,8 @@ class SnapshotRound {
   [[nodiscard]] SkipReason describe_failure() const;
 
  private:
+  // Returns false for an outdated model. A newer model discards all frames, factors and attempts.
+  bool admit_model(TopologyVersion model_version);
   void adopt_topology(Topology topology);
   void postpone_cutoff(Duration cutoff);
   void start_feeders_without_sensors();
@@ -55,6 +57,8 @@ class SnapshotRound {
 
   CoordinatorContext& context_;
   SnapshotId snapshot_id_;
+  // The model of `slots_` and of every attempt.
+  TopologyVersion model_version_ = 0;
   FactorSlots slots_;
 
   // Has no layout while the snapshot's version is unknown. Every attempt belongs to this version.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "grid/model_transition.h"
 #include "grid/network_json.h"
 #include "grid/planning/plan_codec.h"
 #include "protocol/placement.h"
@@ -15,6 +16,10 @@ namespace {
 constexpr std::uint64_t kFixedFeederCost = 50;
 
 }  // namespace
+
+Blob make_permanent_blob(std::string content, const std::vector<NodeDescription>& stores) {
+  return make_blob(std::move(content), kPermanentSnapshotId, select_nodes(stores, 0, kCopyCount));
+}
 
 TopologyPlanner::TopologyPlanner(std::string_view network_json, std::vector<NodeDescription> stores,
                                  const grid::PlannerOptions& options)
@@ -52,8 +57,7 @@ std::vector<Blob> TopologyPlanner::plan_network(const Layout& stored_layout) {
     }
     *layout.add_feeders() = feeder;
   }
-  blobs.push_back(
-      make_blob(encode_record(std::move(layout)), kPermanentSnapshotId, select_nodes(stores_, 0, kCopyCount)));
+  blobs.push_back(make_permanent_blob(encode_record(std::move(layout)), stores_));
   return blobs;
 }
 
@@ -62,6 +66,23 @@ std::vector<Blob> TopologyPlanner::plan_change(std::string_view update_json, con
   const grid::TopologyChange inverse = grid::apply_topology_change(change, element_index_, network_);
   std::vector<Blob> blobs = plan_network(stored_layout);
   grid::apply_topology_change(inverse, element_index_, network_);
+  return blobs;
+}
+
+std::vector<Blob> TopologyPlanner::plan_activation(const TopologyPlanner& previous, const Layout& stored_layout) {
+  ModelActivation activation;
+  for (const auto& [name, removed_ids] : grid::find_changed_streams(previous.catalog_, catalog_)) {
+    ModelActivation::ChangedStream& stream = *activation.add_changed_streams();
+    stream.set_name(name);
+    stream.mutable_removed_sensor_ids()->Add(removed_ids.begin(), removed_ids.end());
+  }
+  const grid::TopologyChange retained = grid::compute_retained_states(previous.network_, network_);
+  if (!retained.empty()) {
+    activation.set_update_json(grid::format_topology_change(retained));
+  }
+  std::vector<Blob> blobs =
+      retained.empty() ? plan_network(stored_layout) : plan_change(activation.update_json(), stored_layout);
+  blobs.insert(blobs.begin(), make_permanent_blob(encode_record(std::move(activation)), stores_));
   return blobs;
 }
 

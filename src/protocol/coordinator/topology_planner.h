@@ -12,6 +12,9 @@
 
 namespace gridse::protocol {
 
+// For a blob that belongs to no feeder and never expires.
+Blob make_permanent_blob(std::string content, const std::vector<NodeDescription>& stores);
+
 class TopologyPlanner {
  public:
   TopologyPlanner(std::string_view network_json, std::vector<NodeDescription> stores,
@@ -24,6 +27,8 @@ class TopologyPlanner {
   std::vector<Blob> plan_network(const Layout& stored_layout);
   // The same for the network with one more change, which is then undone. Throws InputError for an invalid change.
   std::vector<Blob> plan_change(std::string_view update_json, const Layout& stored_layout);
+  // The same for this model with the states that it retains from `previous`, preceded by the ModelActivation.
+  std::vector<Blob> plan_activation(const TopologyPlanner& previous, const Layout& stored_layout);
 
  private:
   struct EncodedFeeder {

@@ -1,5 +1,7 @@
 #include "protocol/coordinator/topology_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <variant>
 
@@ -8,8 +10,6 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr std::size_t kRequestCountLimit = 256;
-constexpr Duration kRequestTimeout{10'000};
 constexpr Duration kBlobTimeout{30'000};
 constexpr Duration kRetryDelay{10};
 constexpr std::size_t kVersionsPerRead = 256;
@@ -32,98 +32,101 @@ void set_effective_snapshot(const ClusterDescription& cluster, const CommitRecor
   }
 }
 
-bool is_record_of_request(const TopologyRecord& record, const TopologyRequest& request) {
-  return record.request_id() == request.request_id() && record.update_json() == request.update_json();
+TopologyRecord make_record(const TopologyRequest& request) {
+  TopologyRecord record;
+  record.set_request_id(request.request_id());
+  record.set_author(request.author());
+  record.set_update_json(request.update_json());
+  if (request.has_effective_time_ms()) {
+    record.set_effective_time_ms(request.effective_time_ms());
+  }
+  return record;
 }
 
 }  // namespace
 
 TopologyWriter::TopologyWriter(CoordinatorContext& context, std::optional<std::string> network_json,
                                const grid::PlannerOptions& planner_options)
-    : context_(context), planner_options_(planner_options) {
+    : context_(context), requests_(context.environment), loader_(context, planner_options) {
   if (network_json) {
-    model_ = std::make_shared<const Blob>(
-        make_blob(std::move(*network_json), kPermanentSnapshotId, select_nodes(context.stores, 0, kCopyCount)));
+    initial_model_ = make_permanent_blob(std::move(*network_json), context.stores);
   }
-}
-
-void TopologyWriter::add_request(const std::string& gateway, const TopologyRequest& request) {
-  const auto is_same_call = [&request](const PendingRequest& pending) {
-    return pending.request.call_id() == request.call_id();
-  };
-  if (requests_.size() >= kRequestCountLimit || std::ranges::any_of(requests_, is_same_call)) {
-    return;
-  }
-  requests_.push_back({gateway, request, context_.environment.get_monotonic_time() + kRequestTimeout});
 }
 
 bool TopologyWriter::has_pending_change(SnapshotId snapshot_id) const {
-  return std::ranges::any_of(requests_, [snapshot_id](const PendingRequest& pending) {
-    return pending.request.has_effective_time_ms() && pending.request.effective_time_ms() <= snapshot_id;
-  });
+  return requests_.find_request([snapshot_id](const TopologyRequest& request) {
+    return request.has_effective_time_ms() && request.effective_time_ms() <= snapshot_id;
+  }) != nullptr;
 }
 
 void TopologyWriter::advance_writer() {
-  while (!requests_.empty() && requests_.front().expiry_time < context_.environment.get_monotonic_time()) {
-    requests_.pop_front();
-  }
+  requests_.remove_expired_requests();
   if (is_step_in_flight_) {
     return;
   }
   const LogHeads& heads = context_.view.get_heads();
-  if (!planner_) {
-    load_planner();
-  } else if (planner_version_ < context_.view.get_topology_version()) {
-    read_new_versions();
-  } else if (proposal_ &&
-             (!heads.topology || (!requests_.empty() && is_record_of_request(*proposal_, requests_.front().request)))) {
-    append_proposal(*proposal_);
-  } else if (!heads.topology) {
-    plan_initial_version();
-  } else if (heads.commit && !requests_.empty()) {
-    plan_request(requests_.front().request, heads.topology->record);
-  }
-}
-
-void TopologyWriter::load_planner() {
-  const std::optional<TopologyEntry>& head = context_.view.get_heads().topology;
-  if (model_) {
-    create_planner(model_);
-  } else if (head) {
-    is_step_in_flight_ = true;
-    context_.blobs.get_blobs({head->record.model()}, kBlobTimeout,
-                             [this](std::vector<std::optional<std::string>> contents) {
-                               if (std::optional<std::string>& content = contents.front()) {
-                                 const auto model = std::make_shared<Blob>();
-                                 model->set_content(std::move(*content));
-                                 create_planner(model);
-                               } else {
-                                 finish_step();
-                               }
-                             });
-  }
-}
-
-void TopologyWriter::create_planner(std::shared_ptr<const Blob> model) {
-  is_step_in_flight_ = true;
-  run_task(
-      context_.environment,
-      [model = std::move(model), stores = context_.stores, options = planner_options_] {
-        return std::make_shared<TopologyPlanner>(model->content(), stores, options);
-      },
-      [this](std::shared_ptr<TopologyPlanner> planner) {
-        planner_ = std::move(planner);
-        finish_step();
-      });
-}
-
-void TopologyWriter::read_new_versions() {
-  is_step_in_flight_ = true;
-  if (const auto& head = context_.view.get_heads().topology; head && head->record.version() == planner_version_ + 1) {
-    apply_versions({*head});
+  if (!heads.topology) {
+    if (initial_model_) {
+      create_initial_version(*initial_model_);
+    }
     return;
   }
-  context_.view.get_log_reader().read_topologies(planner_version_ + 1, kVersionsPerRead, [this](const auto& entries) {
+  initial_model_.reset();
+  const TopologyRecord& head = heads.topology->record;
+  requests_.answer_requests(head);
+  if (model_version_ < head.model_version()) {
+    adopt_model(head);
+  } else if (planner_version_ < head.version()) {
+    read_new_versions(*heads.topology);
+  } else if (heads.commit) {
+    serve_requests(head);
+  }
+}
+
+void TopologyWriter::create_initial_version(const Blob& model) {
+  if (proposal_) {
+    append_proposal(*proposal_);
+  } else if (!loader_.has_model(model.reference())) {
+    loader_.start_loading(model);
+  } else if (const auto planner = loader_.find_planner(model.reference())) {
+    is_step_in_flight_ = true;
+    run_task(
+        context_.environment, [planner] { return planner->plan_network(Layout()); },
+        [this, model](std::vector<Blob> blobs) {
+          TopologyRecord record;
+          *record.mutable_model() = model.reference();
+          record.set_model_version(kInitialTopologyVersion);
+          blobs.insert(blobs.begin(), model);
+          store_proposal(std::move(record), std::move(blobs));
+        });
+  }
+}
+
+// The versions before the activation are not needed, because it records the states that they led to.
+void TopologyWriter::adopt_model(const TopologyRecord& head) {
+  if (!loader_.has_model(head.model())) {
+    loader_.start_loading(head.model());
+  }
+  const std::shared_ptr<TopologyPlanner> planner = loader_.find_planner(head.model());
+  const std::shared_ptr<const ModelActivation> activation = context_.view.find_activation(head);
+  if (planner && activation) {
+    spdlog::info("using the network model of topology version {}", head.model_version());
+    loader_.discard_model();
+    planner_ = planner;
+    model_version_ = head.model_version();
+    apply_updates({activation->update_json()}, model_version_);
+  }
+}
+
+void TopologyWriter::read_new_versions(const TopologyEntry& head) {
+  is_step_in_flight_ = true;
+  if (head.record.version() == planner_version_ + 1) {
+    apply_versions({head});
+    return;
+  }
+  // A version after `head` may have another model.
+  const auto count = std::min<std::size_t>(kVersionsPerRead, head.record.version() - planner_version_);
+  context_.view.get_log_reader().read_topologies(planner_version_ + 1, count, [this](const auto& entries) {
     if (entries && !entries->empty()) {
       apply_versions(*entries);
     } else {
@@ -133,77 +136,101 @@ void TopologyWriter::read_new_versions() {
 }
 
 void TopologyWriter::apply_versions(const std::vector<TopologyEntry>& entries) {
-  const TopologyRecord& newest = entries.back().record;
-  if (const auto model = std::exchange(model_, nullptr);
-      model && model->reference().digest() != newest.model().digest()) {
-    throw InputError("the network file has SHA-256 {}, but the cluster was created with {}",
-                     encode_hex(model->reference().digest()), encode_hex(newest.model().digest()));
-  }
-  proposal_.reset();
   std::vector<std::string> updates;
   for (const TopologyEntry& entry : entries) {
-    if (entry.record.version() > kInitialTopologyVersion) {
-      answer_requests(entry.record);
-      updates.push_back(entry.record.update_json());
-    }
+    requests_.answer_requests(entry.record);
+    updates.push_back(entry.record.update_json());
   }
+  apply_updates(std::move(updates), entries.back().record.version());
+}
+
+void TopologyWriter::apply_updates(std::vector<std::string> updates, TopologyVersion version) {
+  std::erase(updates, "");
+  proposal_.reset();
+  is_step_in_flight_ = true;
   run_task(
       context_.environment,
-      [planner = planner_, updates = std::move(updates), version = newest.version()] {
+      [planner = planner_, updates = std::move(updates), version] {
         for (const std::string& update_json : updates) {
           planner->apply_recorded_change(update_json);
         }
         return version;
       },
-      [this](TopologyVersion version) {
-        planner_version_ = version;
+      [this](TopologyVersion applied_version) {
+        planner_version_ = applied_version;
         finish_step();
       });
 }
 
-void TopologyWriter::plan_initial_version() {
-  is_step_in_flight_ = true;
-  run_task(
-      context_.environment, [planner = planner_] { return planner->plan_network(Layout()); },
-      [this](std::vector<Blob> blobs) {
-        TopologyRecord record;
-        *record.mutable_model() = model_->reference();
-        blobs.insert(blobs.begin(), *model_);
-        store_proposal(std::move(record), std::move(blobs));
-      });
+void TopologyWriter::serve_requests(const TopologyRecord& head) {
+  const TopologyRequest* activation = requests_.find_request(&TopologyRequest::has_model);
+  // An activation follows a commit, which gives the other nodes most of a period to load the model and its plans.
+  const TopologyRequest* request = requests_.find_request([this](const TopologyRequest& candidate) {
+    return candidate.model_version() == model_version_ &&
+           (!candidate.has_model() || loader_.has_commit_since_load(candidate.model()));
+  });
+  if (activation == nullptr) {
+    loader_.discard_model();
+  }
+  if (request == nullptr) {
+    if (activation != nullptr && !loader_.has_model(activation->model())) {
+      check_request_is_new(*activation, [this, model = activation->model()] { loader_.start_loading(model); });
+    }
+  } else if (proposal_ && is_record_of_request(*proposal_, *request)) {
+    append_proposal(*proposal_);
+  } else if (const std::optional<Topology> topology = context_.view.find_newest_topology()) {
+    request->has_model() ? plan_activation(*request, topology->layout) : plan_change(*request, head, topology->layout);
+  }
 }
 
-void TopologyWriter::plan_request(const TopologyRequest& request, const TopologyRecord& head) {
-  const std::optional<Topology> topology = context_.view.find_newest_topology();
-  if (!topology) {
-    return;
-  }
-  TopologyRecord record;
+void TopologyWriter::plan_change(const TopologyRequest& request, const TopologyRecord& head,
+                                 std::shared_ptr<const Layout> layout) {
+  TopologyRecord record = make_record(request);
   *record.mutable_model() = head.model();
-  record.set_request_id(request.request_id());
-  record.set_author(request.author());
-  record.set_update_json(request.update_json());
-  if (request.has_effective_time_ms()) {
-    record.set_effective_time_ms(request.effective_time_ms());
+  record.set_model_version(head.model_version());
+  if (head.has_activation()) {
+    *record.mutable_activation() = head.activation();
   }
   using BlobsOrError = std::variant<std::vector<Blob>, std::string>;
   is_step_in_flight_ = true;
   run_task(
       context_.environment,
-      [planner = planner_, update_json = request.update_json(), layout = topology->layout]() -> BlobsOrError {
+      [planner = planner_, update_json = request.update_json(), layout = std::move(layout)]() -> BlobsOrError {
         try {
           return planner->plan_change(update_json, *layout);
         } catch (const InputError& error) {
           return error.what();
         }
       },
-      [this, record, call_id = request.call_id()](BlobsOrError result) {
+      [this, record, request](BlobsOrError result) {
         if (const std::string* error = std::get_if<std::string>(&result)) {
-          refuse_request(call_id, *error);
-          finish_step();
+          refuse_request(request, *error);
         } else {
           store_proposal(record, std::get<std::vector<Blob>>(std::move(result)));
         }
+      });
+}
+
+void TopologyWriter::plan_activation(const TopologyRequest& request, std::shared_ptr<const Layout> layout) {
+  std::shared_ptr<TopologyPlanner> planner;
+  try {
+    planner = loader_.find_planner(request.model());
+  } catch (const InputError& error) {
+    refuse_request(request, error.what());
+    return;
+  }
+  TopologyRecord record = make_record(request);
+  *record.mutable_model() = request.model();
+  record.set_model_version(planner_version_ + 1);
+  is_step_in_flight_ = true;
+  run_task(
+      context_.environment,
+      [planner, previous = planner_, layout = std::move(layout)] {
+        return planner->plan_activation(*previous, *layout);
+      },
+      [this, record](std::vector<Blob> blobs) mutable {
+        *record.mutable_activation() = blobs.front().reference();
+        store_proposal(std::move(record), std::move(blobs));
       });
 }
 
@@ -225,54 +252,36 @@ void TopologyWriter::append_proposal(TopologyRecord record) {
     set_effective_snapshot(context_.cluster, heads.commit->record, heads.topology->record, record);
   }
   is_step_in_flight_ = true;
-  append_topology(context_, std::move(record), [this](std::optional<TopologyVersion> existing_version) {
-    if (!existing_version || *existing_version > planner_version_) {
-      finish_step(kRetryDelay);
-      return;
-    }
-    context_.view.get_log_reader().read_topologies(*existing_version, 1, [this](const auto& entries) {
-      if (entries && !entries->empty()) {
-        answer_requests(entries->front().record);
-      }
-      finish_step();
-    });
-  });
+  append_topology(context_, std::move(record), std::bind_front(&TopologyWriter::answer_from_version, this));
 }
 
-void TopologyWriter::answer_requests(const TopologyRecord& record) {
-  std::erase_if(requests_, [&](const PendingRequest& pending) {
-    if (pending.request.request_id() != record.request_id()) {
-      return false;
-    }
-    TopologyReply reply;
-    if (is_record_of_request(record, pending.request)) {
-      *reply.mutable_record() = record;
-    } else {
-      reply.set_conflict_reason(
-          fmt::format("request_id \"{}\" already created topology version {} with a different update",
-                      record.request_id(), record.version()));
-    }
-    send_reply(pending, std::move(reply));
-    return true;
-  });
+void TopologyWriter::check_request_is_new(const TopologyRequest& request, Callback callback) {
+  is_step_in_flight_ = true;
+  look_up_request(context_, request.request_id(),
+                  [this, callback = std::move(callback)](bool is_new, std::optional<TopologyVersion> existing_version) {
+                    if (is_new) {
+                      callback();
+                    }
+                    answer_from_version(existing_version);
+                  });
 }
 
-void TopologyWriter::refuse_request(std::uint64_t call_id, const std::string& reason) {
-  const auto pending =
-      std::ranges::find(requests_, call_id, [](const PendingRequest& entry) { return entry.request.call_id(); });
-  if (pending != requests_.end()) {
-    TopologyReply reply;
-    reply.set_invalid_reason(reason);
-    send_reply(*pending, std::move(reply));
-    requests_.erase(pending);
+void TopologyWriter::answer_from_version(std::optional<TopologyVersion> version) {
+  if (!version) {
+    finish_step(kRetryDelay);
+    return;
   }
+  context_.view.get_log_reader().read_topologies(*version, 1, [this](const auto& entries) {
+    if (entries && !entries->empty()) {
+      requests_.answer_requests(entries->front().record);
+    }
+    finish_step();
+  });
 }
 
-void TopologyWriter::send_reply(const PendingRequest& pending, TopologyReply reply) {
-  Envelope message;
-  reply.set_call_id(pending.request.call_id());
-  *message.mutable_topology_reply() = std::move(reply);
-  context_.environment.send_message(pending.gateway, message);
+// A repeated request may have been recorded under an earlier model, in which it was valid.
+void TopologyWriter::refuse_request(const TopologyRequest& request, const std::string& reason) {
+  check_request_is_new(request, [this, request, reason] { requests_.refuse_request(request, reason); });
 }
 
 void TopologyWriter::finish_step(Duration delay) {

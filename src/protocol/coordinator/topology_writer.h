@@ -1,13 +1,13 @@
 #pragma once
 
-// Appends topology versions: the initial one, then one per request, in order of arrival. A change is validated and
-// planned, and its blobs are made durable, before it enters the log, so every version in the log can be used at once.
-// Every coordinator works on every request; one wins, and the others answer from its record.
+// Appends topology versions: the initial one, then one per request. A version is validated and planned, and its blobs
+// are made durable, before it enters the log, so every version in the log can be used at once. Every coordinator works
+// on every request; one wins, and the others answer from its record.
+//
+// Changes are appended in order of arrival. They overtake the activation of a model that is still loading.
 
-#include <deque>
-
-#include "protocol/coordinator/coordinator_context.h"
-#include "protocol/coordinator/topology_planner.h"
+#include "protocol/coordinator/model_loader.h"
+#include "protocol/coordinator/request_queue.h"
 
 namespace gridse::protocol {
 
@@ -16,40 +16,41 @@ class TopologyWriter {
   TopologyWriter(CoordinatorContext& context, std::optional<std::string> network_json,
                  const grid::PlannerOptions& planner_options);
 
-  void add_request(const std::string& gateway, const TopologyRequest& request);
+  void add_request(const std::string& gateway, const TopologyRequest& request) {
+    requests_.add_request(gateway, request);
+  }
   // Starts the next step unless one is in flight. The view must have been read from etcd at least once.
   void advance_writer();
   // Whether a change that took effect at or before the snapshot's time is waiting to be appended.
   [[nodiscard]] bool has_pending_change(SnapshotId snapshot_id) const;
 
  private:
-  struct PendingRequest {
-    std::string gateway;
-    TopologyRequest request;
-    Duration expiry_time;
-  };
-
-  void load_planner();
-  void create_planner(std::shared_ptr<const Blob> model);
-  void read_new_versions();
+  void create_initial_version(const Blob& model);
+  void adopt_model(const TopologyRecord& head);
+  void read_new_versions(const TopologyEntry& head);
   void apply_versions(const std::vector<TopologyEntry>& entries);
-  void plan_initial_version();
-  void plan_request(const TopologyRequest& request, const TopologyRecord& head);
+  void apply_updates(std::vector<std::string> updates, TopologyVersion version);
+  void serve_requests(const TopologyRecord& head);
+  void plan_change(const TopologyRequest& request, const TopologyRecord& head, std::shared_ptr<const Layout> layout);
+  void plan_activation(const TopologyRequest& request, std::shared_ptr<const Layout> layout);
   void store_proposal(TopologyRecord record, std::vector<Blob> blobs);
   void append_proposal(TopologyRecord record);
-  void answer_requests(const TopologyRecord& record);
-  void refuse_request(std::uint64_t call_id, const std::string& reason);
-  void send_reply(const PendingRequest& pending, TopologyReply reply);
+  // Runs `callback` if no version has the request's request_id. Otherwise answers the request from that version.
+  void check_request_is_new(const TopologyRequest& request, Callback callback);
+  void answer_from_version(std::optional<TopologyVersion> version);
+  void refuse_request(const TopologyRequest& request, const std::string& reason);
   void finish_step(Duration delay = Duration(0));
 
   CoordinatorContext& context_;
-  grid::PlannerOptions planner_options_;
+  RequestQueue requests_;
+  ModelLoader loader_;
   // The network file that this node was started with; released once the log has an initial version.
-  std::shared_ptr<const Blob> model_;
+  std::optional<Blob> initial_model_;
+  // Holds the network of `planner_version_`, whose model is that of `model_version_`.
   std::shared_ptr<TopologyPlanner> planner_;
   TopologyVersion planner_version_ = 0;
-  std::deque<PendingRequest> requests_;
-  // The next version, for the first request. Its blobs are durable.
+  TopologyVersion model_version_ = 0;
+  // The next version. Its blobs are durable.
   std::optional<TopologyRecord> proposal_;
   bool is_step_in_flight_ = false;
 };

@@ -21,10 +21,11 @@ bool has_stream(const FeederLayout& feeder, Index stream) {
 }
 
 std::size_t count_bytes(const Frame& frame) {
-  return sizeof(Frame) + (frame.readings.capacity() * sizeof(grid::SensorReading));
+  return sizeof(Frame) + frame.body->size() + (frame.readings.capacity() * sizeof(grid::SensorReading));
 }
 
-std::map<std::string, Envelope> build_slice_batches(const Frame& frame, const std::vector<Delivery>& deliveries) {
+std::map<std::string, Envelope> build_slice_batches(const Frame& frame, TopologyVersion model_version,
+                                                    const std::vector<Delivery>& deliveries) {
   std::map<std::string, Envelope> messages;
   for (const Delivery& delivery : deliveries) {
     SliceBatch::Entry entry;
@@ -34,6 +35,7 @@ std::map<std::string, Envelope> build_slice_batches(const Frame& frame, const st
     for (const std::string& worker : delivery.workers) {
       SliceBatch& batch = *messages[worker].mutable_slice_batch();
       batch.set_snapshot_id(frame.snapshot_id);
+      batch.set_model_version(model_version);
       entry.set_is_backup(worker != delivery.primary_worker);
       *batch.add_entries() = entry;
     }
@@ -43,10 +45,11 @@ std::map<std::string, Envelope> build_slice_batches(const Frame& frame, const st
 
 }  // namespace
 
-FrameRouter::FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view,
+FrameRouter::FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version,
                          std::shared_ptr<const grid::SensorCatalog> catalog)
     : environment_(environment),
       view_(view),
+      model_version_(model_version),
       trigger_(environment, [this] { route_frames(); }),
       routes_(
           environment, blobs,
@@ -79,6 +82,21 @@ void FrameRouter::remove_frames_up_to(SnapshotId expired_snapshot_id) {
   }
 }
 
+std::vector<std::shared_ptr<const Frame>> FrameRouter::take_outdated_frames() {
+  std::vector<std::shared_ptr<const Frame>> outdated_frames;
+  std::erase_if(frames_, [&](const auto& entry) {
+    const std::shared_ptr<const Frame>& frame = entry.second.frame;
+    const TopologyRecord* record = view_.find_topology_record(frame->snapshot_id);
+    if (record == nullptr || record->model_version() == model_version_) {
+      return false;
+    }
+    byte_count_ -= count_bytes(*frame);
+    outdated_frames.push_back(frame);
+    return true;
+  });
+  return outdated_frames;
+}
+
 bool FrameRouter::is_stream_shed(SnapshotId snapshot_id, Index stream) {
   const LoadShedding& shedding = view_.get_load_shedding();
   const bool is_shedding = shedding.shed_fraction() > 0 && snapshot_id > view_.get_decided_snapshot_id();
@@ -99,7 +117,8 @@ void FrameRouter::route_frames() {
   for (auto& [key, state] : frames_) {
     route_frame(state);
   }
-  if (const std::optional<Topology> topology = view_.find_newest_topology()) {
+  if (const std::optional<Topology> topology = view_.find_newest_topology();
+      topology && topology->model_version == model_version_) {
     const auto is_loading = [this](const FeederLayout& feeder) { return !routes_.find_or_load(feeder.plan()); };
     is_ready_ |= std::ranges::count_if(topology->layout->feeders(), is_loading) == 0;
     routes_.evict_idle_entries();
@@ -108,7 +127,7 @@ void FrameRouter::route_frames() {
 
 void FrameRouter::route_frame(FrameState& state) {
   const std::optional<Topology> topology = view_.find_topology(state.frame->snapshot_id);
-  if (!topology) {
+  if (!topology || topology->model_version != model_version_) {
     return;
   }
   const LoadShedding& shedding = view_.get_load_shedding();
@@ -139,7 +158,9 @@ void FrameRouter::route_frame(FrameState& state) {
   }
   run_task(
       environment_,
-      [frame = state.frame, deliveries = std::move(deliveries)] { return build_slice_batches(*frame, deliveries); },
+      [frame = state.frame, model_version = model_version_, deliveries = std::move(deliveries)] {
+        return build_slice_batches(*frame, model_version, deliveries);
+      },
       [this](const std::map<std::string, Envelope>& messages) {
         for (const auto& [worker, message] : messages) {
           environment_.send_message(worker, message);

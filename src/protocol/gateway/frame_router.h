@@ -1,7 +1,8 @@
 #pragma once
 
 // Keeps decoded frames until their snapshot expires, and sends each feeder's slice to the feeder's workers. After a
-// change of topology or placement it sends exactly the slices that a worker has not been sent yet.
+// change of topology or placement it sends exactly the slices that a worker has not been sent yet. A router serves
+// one network model.
 
 #include <map>
 #include <set>
@@ -16,17 +17,21 @@ struct Frame {
   Index stream = 0;
   std::vector<grid::SensorReading> readings;
   Digest digest;
+  // To decode the frame again if another model is activated for its snapshot.
+  std::shared_ptr<const std::string> body;
 };
 
 class FrameRouter {
  public:
-  FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view,
+  FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version,
               std::shared_ptr<const grid::SensorCatalog> catalog);
 
   // Returns the frame that stands: `frame`, or an earlier one of the same snapshot and stream.
   std::shared_ptr<const Frame> add_frame(std::shared_ptr<const Frame> frame);
   void resend_slices(SnapshotId snapshot_id, Index stream, const std::string& worker);
   void remove_frames_up_to(SnapshotId expired_snapshot_id);
+  // Removes and returns the frames whose snapshot now has another model.
+  std::vector<std::shared_ptr<const Frame>> take_outdated_frames();
   // Called when the view has changed, and periodically.
   void schedule_routing() { trigger_.schedule_run(); }
 
@@ -50,6 +55,7 @@ class FrameRouter {
 
   Environment& environment_;
   ClusterView& view_;
+  TopologyVersion model_version_;
   Trigger trigger_;
   BlobCache<FeederRoutes> routes_;
   std::map<std::pair<SnapshotId, Index>, FrameState> frames_;

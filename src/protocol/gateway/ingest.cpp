@@ -17,8 +17,23 @@ namespace {
 constexpr std::size_t kFrameByteLimit = 512'000'000;
 // With more bodies than this waiting, one whose snapshot has expired is discarded without validation.
 constexpr std::size_t kDecodeBacklogThreshold = 8;
+constexpr Duration kModelPollInterval{10};
 constexpr const char* kNoCoordinatorReason = "no coordinator answers";
 constexpr const char* kNoModelReason = "the gateway is loading the network model";
+
+struct Submission {
+  SnapshotId snapshot_id = 0;
+  std::string stream;
+  std::shared_ptr<const std::string> body;
+  Ingest::FrameCallback callback;
+};
+
+struct Model {
+  TopologyVersion version = 0;
+  std::shared_ptr<const grid::SensorCatalog> catalog;
+  std::shared_ptr<const ModelActivation> activation;
+  std::unique_ptr<FrameRouter> router;
+};
 
 using FrameOrRefusal = std::variant<std::shared_ptr<const Frame>, FrameResult>;
 
@@ -30,10 +45,23 @@ FrameResult make_late_result(SnapshotId snapshot_id) {
   return {IngestStatus::kLate, fmt::format("snapshot {} is already decided or past its cutoff", snapshot_id)};
 }
 
-FrameOrRefusal decode_body(const grid::SensorCatalog& catalog, SnapshotId snapshot_id, const std::string& stream,
-                           std::string_view body) {
+std::optional<std::span<const Id>> find_removed_sensor_ids(const ModelActivation& activation,
+                                                           const std::string& stream) {
+  const auto changed = std::ranges::find(activation.changed_streams(), stream, &ModelActivation::ChangedStream::name);
+  if (changed == activation.changed_streams().end()) {
+    return std::nullopt;
+  }
+  return std::span(changed->removed_sensor_ids().data(), changed->removed_sensor_ids().size());
+}
+
+FrameOrRefusal decode_body(const grid::SensorCatalog& catalog, const ModelActivation& activation,
+                           const Submission& submission) {
+  const auto& [snapshot_id, stream, body, callback] = submission;
   try {
-    Frame frame{snapshot_id, catalog.find_stream(stream).value_or(0), grid::decode_frame(catalog, stream, body)};
+    Frame frame{.snapshot_id = snapshot_id,
+                .stream = catalog.find_stream(stream).value_or(0),
+                .readings = grid::decode_frame(catalog, stream, *body, find_removed_sensor_ids(activation, stream)),
+                .body = body};
     frame.digest = compute_frame_digest(frame.readings);
     return std::make_shared<const Frame>(std::move(frame));
   } catch (const InputError& error) {
@@ -49,8 +77,8 @@ class GatewayIngest final : public Ingest {
         coordinators_(cluster.get_node_names(NodeRole::kCoordinator)),
         blobs_(environment),
         clock_(environment, 1),
-        view_(environment, cluster_, blobs_, [this] { update_router(); }),
-        catalogs_(environment, blobs_, decode_catalog, [this] { update_router(); }),
+        view_(environment, cluster_, blobs_, [this] { update_models(); }),
+        catalogs_(environment, blobs_, decode_catalog, [this] { update_models(); }),
         topology_client_(environment, cluster) {}
 
   void start() override {
@@ -68,37 +96,20 @@ class GatewayIngest final : public Ingest {
       handle_heartbeat_reply(sender, message.heartbeat_reply());
     } else if (message.has_topology_reply()) {
       topology_client_.handle_reply(message.topology_reply());
-    } else if (message.has_slice_request() && router_) {
-      router_->resend_slices(message.slice_request().snapshot_id(), message.slice_request().stream(), sender);
+    } else if (message.has_slice_request()) {
+      for (auto& [version, model] : models_) {
+        model.router->resend_slices(message.slice_request().snapshot_id(), message.slice_request().stream(), sender);
+      }
     }
   }
 
   void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body,
                     FrameCallback callback) override {
-    const std::size_t body_size = body.size();
-    if (const std::optional<FrameResult> refusal = find_refusal(snapshot_id, body_size)) {
+    if (const std::optional<FrameResult> refusal = find_refusal(snapshot_id, body.size())) {
       callback(*refusal);
       return;
     }
-    if (is_frame_shed(snapshot_id, stream)) {
-      callback({IngestStatus::kLate, fmt::format("overload excludes this stream from snapshot {}", snapshot_id)});
-      return;
-    }
-    decoding_byte_count_ += body_size;
-    const bool has_backlog = ++decoding_count_ > kDecodeBacklogThreshold;
-    run_task(
-        environment_,
-        [catalog = catalog_, &expired_id = expired_snapshot_id_, snapshot_id, stream, has_backlog,
-         body = std::move(body)] {
-          return has_backlog && snapshot_id <= expired_id ? make_late_result(snapshot_id)
-                                                          : decode_body(*catalog, snapshot_id, stream, body);
-        },
-        [this, body_size, callback = std::move(callback)](const FrameOrRefusal& result) {
-          decoding_byte_count_ -= body_size;
-          --decoding_count_;
-          const FrameResult* refusal = std::get_if<FrameResult>(&result);
-          callback(refusal != nullptr ? *refusal : accept_frame(std::get<std::shared_ptr<const Frame>>(result)));
-        });
+    start_submission({snapshot_id, stream, std::make_shared<const std::string>(std::move(body)), std::move(callback)});
   }
 
   void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) override {
@@ -120,7 +131,8 @@ class GatewayIngest final : public Ingest {
     if (!reason.empty()) {
       return reason;
     }
-    if (!router_ || !router_->is_ready() || view_.get_placement_revision() == 0) {
+    if (std::ranges::none_of(models_, [](const auto& entry) { return entry.second.router->is_ready(); }) ||
+        view_.get_placement_revision() == 0) {
       return kNoModelReason;
     }
     return std::nullopt;
@@ -148,22 +160,51 @@ class GatewayIngest final : public Ingest {
 
   void expire_snapshots_up_to(SnapshotId snapshot_id) {
     expired_snapshot_id_ = std::max(expired_snapshot_id_.load(), snapshot_id);
-    if (router_) {
-      router_->remove_frames_up_to(snapshot_id);
+    for (auto& [version, model] : models_) {
+      model.router->remove_frames_up_to(snapshot_id);
     }
   }
 
-  void update_router() {
+  // Returns nullptr while the model is loading. A decided snapshot gets the model of the first undecided one.
+  const Model* find_or_load_model(SnapshotId snapshot_id) {
+    const TopologyRecord* record = view_.find_topology_record(std::max(snapshot_id, get_next_snapshot_id()));
+    if (record == nullptr) {
+      return nullptr;
+    }
+    const TopologyVersion version = record->model_version();
+    if (!models_.contains(version)) {
+      const auto catalog = catalogs_.find_or_load(record->model());
+      const auto activation = view_.find_activation(*record);
+      if (!catalog || !activation) {
+        return nullptr;
+      }
+      models_[version] = {version, catalog, activation,
+                          std::make_unique<FrameRouter>(environment_, blobs_, view_, version, catalog)};
+    }
+    return &models_.at(version);
+  }
+
+  void update_models() {
     expire_snapshots_up_to(view_.get_decided_snapshot_id());
-    if (const std::optional<TopologyEntry>& head = view_.get_heads().topology; head && !catalog_) {
-      catalog_ = catalogs_.find_or_load(head->record.model());
+    find_or_load_model(std::numeric_limits<SnapshotId>::max());
+    for (auto& [version, model] : models_) {
+      for (const std::shared_ptr<const Frame>& frame : model.router->take_outdated_frames()) {
+        start_submission({frame->snapshot_id, model.catalog->get_stream_names()[frame->stream], frame->body,
+                          [](const FrameResult&) {}});
+      }
+      model.router->schedule_routing();
     }
-    if (catalog_ && !router_) {
-      router_ = std::make_unique<FrameRouter>(environment_, blobs_, view_, catalog_);
+    if (const Model* oldest = find_or_load_model(0); oldest != nullptr && oldest->router->is_ready()) {
+      models_.erase(models_.begin(), models_.find(oldest->version));
     }
-    if (router_) {
-      router_->schedule_routing();
+    catalogs_.evict_idle_entries();
+    if (const std::optional<TopologyEntry>& head = view_.get_heads().topology) {
+      topology_client_.set_model_version(head->record.model_version());
     }
+  }
+
+  [[nodiscard]] SnapshotId get_next_snapshot_id() const {
+    return view_.get_decided_snapshot_id() + cluster_.period.count();
   }
 
   [[nodiscard]] std::optional<FrameResult> find_refusal(SnapshotId snapshot_id, std::size_t body_size) const {
@@ -173,7 +214,7 @@ class GatewayIngest final : public Ingest {
                                      cluster_.period.count())};
     }
     const std::optional<std::int64_t> time_ms = clock_.get_time_ms();
-    if (!time_ms || !router_) {
+    if (!time_ms || models_.empty()) {
       return FrameResult{IngestStatus::kUnavailable, time_ms ? kNoModelReason : kNoCoordinatorReason};
     }
     if (snapshot_id > *time_ms + cluster_.get_frame_lead_limit().count()) {
@@ -181,7 +222,11 @@ class GatewayIngest final : public Ingest {
                          fmt::format("snapshot ID {} is more than {} ms ahead of the cluster time {}", snapshot_id,
                                      cluster_.get_frame_lead_limit().count(), *time_ms)};
     }
-    if (decoding_byte_count_ + router_->get_byte_count() + body_size > kFrameByteLimit) {
+    std::size_t byte_count = decoding_byte_count_ + body_size;
+    for (const auto& [version, model] : models_) {
+      byte_count += model.router->get_byte_count();
+    }
+    if (byte_count > kFrameByteLimit) {
       return FrameResult{IngestStatus::kOverloaded,
                          fmt::format("the frames of undecided snapshots exceed {} bytes", kFrameByteLimit)};
     }
@@ -189,28 +234,82 @@ class GatewayIngest final : public Ingest {
   }
 
   // An early frame is kept, because the overload may end before its snapshot begins.
-  bool is_frame_shed(SnapshotId snapshot_id, const std::string& stream) {
-    const SnapshotId next_snapshot_id = view_.get_decided_snapshot_id() + cluster_.period.count();
-    const std::optional<Index> stream_index = catalog_->find_stream(stream);
-    return stream_index && snapshot_id <= std::max(next_snapshot_id, clock_.get_time_ms().value_or(0)) &&
-           router_->is_stream_shed(snapshot_id, *stream_index);
+  [[nodiscard]] bool is_frame_shed(const Model& model, const Submission& submission) const {
+    const std::optional<Index> stream = model.catalog->find_stream(submission.stream);
+    return stream && submission.snapshot_id <= std::max(get_next_snapshot_id(), clock_.get_time_ms().value_or(0)) &&
+           model.router->is_stream_shed(submission.snapshot_id, *stream);
   }
 
-  FrameResult accept_frame(const std::shared_ptr<const Frame>& frame) {
+  void start_submission(const Submission& submission) {
+    decoding_byte_count_ += submission.body->size();
+    ++decoding_count_;
+    decode_submission(submission);
+  }
+
+  void finish_submission(const Submission& submission, const FrameResult& result) {
+    decoding_byte_count_ -= submission.body->size();
+    --decoding_count_;
+    submission.callback(result);
+  }
+
+  void decode_submission(const Submission& submission) {
+    const SnapshotId snapshot_id = submission.snapshot_id;
+    const Model* model = find_or_load_model(snapshot_id);
+    if (model == nullptr) {
+      wait_for_model(submission);
+      return;
+    }
+    if (is_frame_shed(*model, submission)) {
+      finish_submission(submission, {IngestStatus::kLate,
+                                     fmt::format("overload excludes this stream from snapshot {}", snapshot_id)});
+      return;
+    }
+    run_task(
+        environment_,
+        [catalog = model->catalog, activation = model->activation, &expired_id = expired_snapshot_id_, snapshot_id,
+         stream = submission.stream, body = submission.body, has_backlog = decoding_count_ > kDecodeBacklogThreshold] {
+          return has_backlog && snapshot_id <= expired_id
+                     ? make_late_result(snapshot_id)
+                     : decode_body(*catalog, *activation, {snapshot_id, stream, body});
+        },
+        [this, submission, version = model->version](const FrameOrRefusal& result) {
+          const FrameResult* refusal = std::get_if<FrameResult>(&result);
+          if (const Model* current = find_or_load_model(submission.snapshot_id);
+              current == nullptr || current->version != version) {
+            decode_submission(submission);
+          } else {
+            finish_submission(submission, refusal != nullptr
+                                              ? *refusal
+                                              : accept_frame(*current, std::get<std::shared_ptr<const Frame>>(result)));
+          }
+        });
+  }
+
+  void wait_for_model(const Submission& submission) {
+    const std::optional<std::int64_t> time_ms = clock_.get_time_ms();
+    if (time_ms && *time_ms < submission.snapshot_id + cluster_.cutoffs.commit.count()) {
+      environment_.set_timer(kModelPollInterval, [this, submission] { decode_submission(submission); });
+    } else {
+      finish_submission(submission, make_late_result(submission.snapshot_id));
+    }
+  }
+
+  FrameResult accept_frame(const Model& model, const std::shared_ptr<const Frame>& frame) {
     if (frame->snapshot_id <= expired_snapshot_id_) {
       return make_late_result(frame->snapshot_id);
     }
     Envelope message;
     FrameNotice& notice = *message.mutable_frame_notice();
     notice.set_snapshot_id(frame->snapshot_id);
+    notice.set_model_version(model.version);
     notice.mutable_frame()->set_stream(frame->stream);
     notice.mutable_frame()->set_digest(frame->digest);
     broadcast_message(environment_, coordinators_, message);
-    if (router_->add_frame(frame)->digest == frame->digest) {
+    if (model.router->add_frame(frame)->digest == frame->digest) {
       return {};
     }
     const std::string conflict = fmt::format("stream \"{}\" already delivered different readings for snapshot {}",
-                                             catalog_->get_stream_names()[frame->stream], frame->snapshot_id);
+                                             model.catalog->get_stream_names()[frame->stream], frame->snapshot_id);
     spdlog::warn("{}", conflict);
     return {IngestStatus::kConflict, conflict};
   }
@@ -224,9 +323,8 @@ class GatewayIngest final : public Ingest {
   BlobCache<grid::SensorCatalog> catalogs_;
   TopologyClient topology_client_;
 
-  // Both are null until the model is loaded.
-  std::shared_ptr<const grid::SensorCatalog> catalog_;
-  std::unique_ptr<FrameRouter> router_;
+  // The loaded models that an undecided snapshot may have, by model version.
+  std::map<TopologyVersion, Model> models_;
   std::map<std::string, CoordinatorStatus> coordinator_statuses_;
   // Also read by decoding tasks.
   std::atomic<SnapshotId> expired_snapshot_id_ = 0;

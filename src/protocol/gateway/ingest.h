@@ -34,6 +34,8 @@ struct TopologyChangeRequest {
   // The request's `update` object, not yet validated.
   std::string update_json;
   std::string author;
+  // A durable, valid network file to activate, instead of an update.
+  std::optional<BlobReference> model;
 };
 
 struct TopologyChangeResult {

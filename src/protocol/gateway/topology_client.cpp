@@ -13,6 +13,7 @@ constexpr std::size_t kRequestIdSizeLimit = 256;
 // An append carries the record twice, and etcd refuses requests above 1.5 MiB.
 constexpr std::size_t kUpdateSizeLimit = 500'000;
 constexpr Duration kCallTimeout{5000};
+constexpr Duration kActivationTimeout{120'000};
 constexpr Duration kResendInterval{200};
 
 }  // namespace
@@ -28,13 +29,16 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
     return;
   }
   const std::uint64_t call_id = environment_.generate_random_number();
-  Call& call = calls_[call_id] = {.expiry_time = environment_.get_monotonic_time() + kCallTimeout,
-                                  .callback = std::move(callback)};
+  Call& call = calls_[call_id] = {.start_time = environment_.get_monotonic_time(), .callback = std::move(callback)};
   TopologyRequest& message = *call.message.mutable_topology_request();
   message.set_call_id(call_id);
   message.set_request_id(request.request_id);
   message.set_author(request.author);
   message.set_update_json(request.update_json);
+  message.set_model_version(model_version_);
+  if (request.model) {
+    *message.mutable_model() = *request.model;
+  }
   if (request.effective_time_ms) {
     message.set_effective_time_ms(*request.effective_time_ms);
   }
@@ -65,8 +69,18 @@ void TopologyClient::handle_reply(const TopologyReply& reply) {
     finish_call(reply.call_id(), {.record = reply.record()});
   } else if (reply.has_conflict_reason()) {
     finish_call(reply.call_id(), {IngestStatus::kConflict, reply.conflict_reason()});
-  } else {
+  } else if (reply.model_version() == model_version_) {
     finish_call(reply.call_id(), {IngestStatus::kInvalid, reply.invalid_reason()});
+  }
+}
+
+void TopologyClient::set_model_version(TopologyVersion model_version) {
+  if (std::exchange(model_version_, model_version) == model_version) {
+    return;
+  }
+  for (auto& [call_id, call] : calls_) {
+    call.message.mutable_topology_request()->set_model_version(model_version);
+    broadcast_message(environment_, coordinators_, call.message);
   }
 }
 
@@ -75,11 +89,12 @@ void TopologyClient::send_call(std::uint64_t call_id) {
   if (call == calls_.end()) {
     return;
   }
-  if (environment_.get_monotonic_time() >= call->second.expiry_time) {
+  const Duration timeout = call->second.message.topology_request().has_model() ? kActivationTimeout : kCallTimeout;
+  if (environment_.get_monotonic_time() >= call->second.start_time + timeout) {
     finish_call(call_id,
                 {IngestStatus::kUnavailable,
                  fmt::format("no coordinator confirmed the change within {} ms; repeat it with the same request_id",
-                             kCallTimeout.count())});
+                             timeout.count())});
     return;
   }
   broadcast_message(environment_, coordinators_, call->second.message);

@@ -21,11 +21,13 @@ class TopologyClient {
   void submit_change(const TopologyChangeRequest& request, std::int64_t cluster_time_ms,
                      Ingest::TopologyChangeCallback callback);
   void handle_reply(const TopologyReply& reply);
+  // Repeats the pending changes at once if the model has changed, because coordinators serve only those of their model.
+  void set_model_version(TopologyVersion model_version);
 
  private:
   struct Call {
     Envelope message;
-    Duration expiry_time;
+    Duration start_time;
     Ingest::TopologyChangeCallback callback;
   };
 
@@ -38,6 +40,7 @@ class TopologyClient {
   Duration period_;
   std::vector<std::string> coordinators_;
   std::map<std::uint64_t, Call> calls_;
+  TopologyVersion model_version_ = 0;
 };
 
 }  // namespace gridse::protocol

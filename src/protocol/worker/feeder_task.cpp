@@ -88,6 +88,7 @@ void FeederTask::start_pass() {
   have_inputs_changed_ = false;
   FeederInputs inputs;
   inputs.set_snapshot_id(snapshot_id_);
+  inputs.set_model_version(model_version_);
   inputs.set_plan_digest(feeder_.plan().digest());
   for (const auto& [stream, slice] : slices_) {
     *inputs.add_slices() = slice;

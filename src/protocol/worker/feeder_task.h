@@ -37,11 +37,12 @@ struct PassQueue {
 class FeederTask {
  public:
   FeederTask(WorkerContext& context, EstimatorCache& estimators, PassQueue& queue, SnapshotId snapshot_id,
-             FeederLayout feeder)
+             TopologyVersion model_version, FeederLayout feeder)
       : context_(context),
         estimators_(estimators),
         queue_(queue),
         snapshot_id_(snapshot_id),
+        model_version_(model_version),
         feeder_(std::move(feeder)) {}
 
   // Of different frames of one stream, the one with the smallest digest stands, so that all workers converge on it.
@@ -63,6 +64,7 @@ class FeederTask {
   EstimatorCache& estimators_;
   PassQueue& queue_;
   SnapshotId snapshot_id_;
+  TopologyVersion model_version_;
   FeederLayout feeder_;
 
   EstimatorCache::Pointer estimator_;

@@ -14,6 +14,7 @@ FactorReport describe_inputs(Id feeder_id, const FeederInputs& inputs) {
   FactorReport report;
   report.set_feeder_id(feeder_id);
   report.set_snapshot_id(inputs.snapshot_id());
+  report.set_model_version(inputs.model_version());
   report.set_plan_digest(inputs.plan_digest());
   for (const Slice& slice : inputs.slices()) {
     FrameIdentity& frame = *report.add_frames();

@@ -53,6 +53,7 @@ class Worker final : public Role {
  private:
   struct SnapshotState {
     PassQueue queue;
+    TopologyVersion model_version = 0;
     bool has_corrections = false;
     // By plan digest.
     std::map<Digest, FeederTask> tasks;
@@ -69,15 +70,29 @@ class Worker final : public Role {
     return snapshots_.contains(snapshot_id);
   }
 
+  // Also returns false for an outdated model. A newer model discards all work on the snapshot.
+  bool admit_snapshot(SnapshotId snapshot_id, TopologyVersion model_version) {
+    if (const auto entry = snapshots_.find(snapshot_id);
+        entry != snapshots_.end() && !entry->second.tasks.empty() && entry->second.model_version < model_version) {
+      snapshots_.erase(entry);
+    }
+    if (!admit_snapshot(snapshot_id) || snapshots_.at(snapshot_id).model_version > model_version) {
+      return false;
+    }
+    snapshots_.at(snapshot_id).model_version = model_version;
+    return true;
+  }
+
   FeederTask& get_task(SnapshotId snapshot_id, const FeederLayout& feeder) {
     SnapshotState& snapshot = snapshots_.at(snapshot_id);
     return snapshot.tasks
-        .try_emplace(feeder.plan().digest(), context_, estimators_, snapshot.queue, snapshot_id, feeder)
+        .try_emplace(feeder.plan().digest(), context_, estimators_, snapshot.queue, snapshot_id, snapshot.model_version,
+                     feeder)
         .first->second;
   }
 
   void handle_slices(const SliceBatch& batch) {
-    if (admit_snapshot(batch.snapshot_id())) {
+    if (admit_snapshot(batch.snapshot_id(), batch.model_version())) {
       for (const SliceBatch::Entry& entry : batch.entries()) {
         FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
         if (entry.has_slice()) {
@@ -89,7 +104,7 @@ class Worker final : public Role {
   }
 
   void handle_factor_request(const FactorRequest& request) {
-    if (!admit_snapshot(request.snapshot_id())) {
+    if (!admit_snapshot(request.snapshot_id(), request.model_version())) {
       return;
     }
     std::set<std::pair<std::string, Index>> lost_frames;

@@ -139,11 +139,13 @@ TEST_F(TopologyLogTest, CoordinatorThatMissedAVersionCannotPublishUnderTheOldOne
   expect_complete_estimate(outcome, Duration(200));
 }
 
-TEST_F(TopologyLogTest, RefusesToResumeWithAnotherNetwork) {
+TEST_F(TopologyLogTest, ResumesWithTheStoredModelInsteadOfItsFile) {
   start_cluster();
   coordinator_options.network_json =
       R"({"version":"1.0","type":"input","is_batch":false,"attributes":{},"data":{"node":[{"id":1,"u_rated":400}]}})";
-  EXPECT_THAT([this] { start_cluster(); }, testing::ThrowsMessage<InputError>(HasSubstr("was created with")));
+  start_cluster();
+  EXPECT_EQ(change_topology({"a", std::nullopt, make_transfer(true)}).record.version(), 2);
+  expect_complete_estimate(run_snapshot());
 }
 
 }  // namespace

@@ -1,0 +1,47 @@
+#pragma once
+
+// Builds the planner of a stored network model in the background, so that switching continues under the active model.
+// It works on one model at a time.
+
+#include <variant>
+
+#include "protocol/coordinator/coordinator_context.h"
+#include "protocol/coordinator/topology_planner.h"
+
+namespace gridse::protocol {
+
+class ModelLoader {
+ public:
+  ModelLoader(CoordinatorContext& context, const grid::PlannerOptions& options)
+      : context_(context), options_(options), scope_(context.environment) {}
+
+  // Discards any other model. Schedules the coordinator's trigger when the load ends.
+  void start_loading(const BlobReference& model);
+  // The same for a model that need not be stored.
+  void start_loading(Blob model);
+  void discard_model();
+
+  // Whether `model` is loading or loaded.
+  [[nodiscard]] bool has_model(const BlobReference& model) const { return model.digest() == digest_; }
+  // Returns a planner with the states of the model's file, or nullptr unless `model` is loaded. Throws InputError if
+  // the model is invalid.
+  [[nodiscard]] std::shared_ptr<TopologyPlanner> find_planner(const BlobReference& model) const;
+  // Whether `model` is loaded, and a snapshot has been decided since.
+  [[nodiscard]] bool has_commit_since_load(const BlobReference& model) const {
+    return has_model(model) && result_ && context_.view.get_decided_snapshot_id() > decided_id_at_load_;
+  }
+
+ private:
+  using PlannerOrError = std::variant<std::shared_ptr<TopologyPlanner>, std::string>;
+
+  void create_planner(std::string network_json);
+
+  CoordinatorContext& context_;
+  grid::PlannerOptions options_;
+  CancellationScope scope_;
+  Digest digest_;
+  std::optional<PlannerOrError> result_;
+  SnapshotId decided_id_at_load_ = 0;
+};
+
+}  // namespace gridse::protocol
