@@ -54,21 +54,6 @@ void bind_reference(SQLite::Statement& statement, const BlobReference& reference
   bind_bytes(statement, ":stores", replica_set.SerializeAsString());
 }
 
-// Returns false if the row has changed since it was compressed.
-bool move_blob(SQLite::Database& database, const CompressedBlob& blob, const FrameLocation& location) {
-  SQLite::Statement insert(database, R"(
-    REPLACE INTO packed_blobs SELECT snapshot_id, digest, stores, length(:content), :pack_id, :offset, :frame_size
-    FROM blobs WHERE rowid = :row_id AND content = :content)");
-  insert.bind(":pack_id", location.pack_id);
-  insert.bind(":offset", location.offset);
-  insert.bind(":frame_size", std::ssize(blob.frame));
-  insert.bind(":row_id", blob.row_id);
-  bind_bytes(insert, ":content", blob.content);
-  SQLite::Statement deletion(database, "DELETE FROM blobs WHERE rowid = :row_id");
-  deletion.bind(":row_id", blob.row_id);
-  return insert.exec() > 0 && deletion.exec() > 0;
-}
-
 }  // namespace
 
 Segment::Segment(const std::filesystem::path& path)
@@ -155,35 +140,48 @@ void Segment::list_blobs(const std::optional<BlobReference>& position, std::size
 std::vector<CompressedBlob> Segment::compress_blobs(std::size_t byte_limit) {
   std::vector<CompressedBlob> blobs;
   SQLite::Statement query(database_, "SELECT rowid, content FROM blobs ORDER BY rowid");
+  SQLite::Statement frame_query(database_, R"(
+    SELECT pack_id, frame_offset FROM blobs JOIN packed_blobs USING (snapshot_id, digest) JOIN packs USING (pack_id)
+    WHERE blobs.rowid = :row_id AND substr(frames, frame_offset + 1, frame_size) = :frame)");
   for (std::size_t byte_count = 0; byte_count < byte_limit && query.executeStep();) {
     CompressedBlob blob{.row_id = query.getColumn(0).getInt64(), .content = query.getColumn(1).getString()};
     blob.frame = compress_content(blob.content);
-    blob.location = find_frame(blob);
+    frame_query.bind(":row_id", blob.row_id);
+    bind_bytes(frame_query, ":frame", blob.frame);
+    if (frame_query.executeStep()) {
+      blob.location = {frame_query.getColumn(0).getInt64(), frame_query.getColumn(1).getInt64()};
+    }
+    frame_query.reset();
     byte_count += blob.content.size();
     blobs.push_back(std::move(blob));
   }
   return blobs;
 }
 
-std::optional<FrameLocation> Segment::find_frame(const CompressedBlob& blob) {
-  SQLite::Statement query(database_, R"(
-    SELECT pack_id, frame_offset FROM blobs JOIN packed_blobs USING (snapshot_id, digest) JOIN packs USING (pack_id)
-    WHERE blobs.rowid = :row_id AND substr(frames, frame_offset + 1, frame_size) = :frame)");
-  query.bind(":row_id", blob.row_id);
-  bind_bytes(query, ":frame", blob.frame);
-  if (!query.executeStep()) {
-    return std::nullopt;
-  }
-  return FrameLocation{query.getColumn(0).getInt64(), query.getColumn(1).getInt64()};
-}
-
 std::size_t Segment::pack_blobs(const std::vector<CompressedBlob>& blobs) {
   SQLite::Transaction transaction(database_);
+  SQLite::Statement entry_insert(database_, R"(
+    REPLACE INTO packed_blobs SELECT snapshot_id, digest, stores, length(:content), :pack_id, :offset, :frame_size
+    FROM blobs WHERE rowid = :row_id AND content = :content)");
+  SQLite::Statement deletion(database_, "DELETE FROM blobs WHERE rowid = :row_id");
+  // Returns false if the row has changed since it was compressed.
+  const auto move_blob = [&](const CompressedBlob& blob, const FrameLocation& location) {
+    entry_insert.reset();
+    entry_insert.bind(":pack_id", location.pack_id);
+    entry_insert.bind(":offset", location.offset);
+    entry_insert.bind(":frame_size", std::ssize(blob.frame));
+    entry_insert.bind(":row_id", blob.row_id);
+    bind_bytes(entry_insert, ":content", blob.content);
+    deletion.reset();
+    deletion.bind(":row_id", blob.row_id);
+    return entry_insert.exec() > 0 && deletion.exec() > 0;
+  };
+
   std::int64_t pack_id = database_.execAndGet("SELECT max(pack_id) FROM packs").getInt64() + 1;
   std::string frames;
   std::size_t byte_count = 0;
   for (const CompressedBlob& blob : blobs) {
-    if (move_blob(database_, blob, blob.location.value_or(FrameLocation{pack_id, std::ssize(frames)}))) {
+    if (move_blob(blob, blob.location.value_or(FrameLocation{pack_id, std::ssize(frames)}))) {
       byte_count += blob.content.size();
     }
     if (!blob.location) {

@@ -58,8 +58,6 @@ class Segment {
   bool has_moved();
 
  private:
-  std::optional<FrameLocation> find_frame(const CompressedBlob& blob);
-
   SQLite::Database database_;
 };
 
