@@ -13,6 +13,7 @@ class RoutedService final : public Service {
     services_.access.set_tokens(tokens);
     add_ingest_routes(router_, services_);
     add_alarm_routes(router_, services_);
+    add_backup_routes(router_, services_);
     add_estimate_routes(router_, services_);
     add_event_routes(router_, services_);
     add_history_routes(router_, services_);
@@ -30,6 +31,7 @@ class RoutedService final : public Service {
 
   void handle_message(const std::string& sender, const protocol::Envelope& message) override {
     services_.reader.handle_message(sender, message);
+    services_.backup_blobs.handle_message(sender, message);
     services_.ingest->handle_message(sender, message);
   }
 

@@ -44,6 +44,8 @@ void configure_init(CLI::App& command) {
   command.add_option("--output", options->output_directory, "A new or empty directory")->required();
   command.add_option("--retention", options->retention, "How long estimates are kept, such as 12h or 90d, or forever")
       ->required();
+  command.add_flag("--await-restore", options->should_await_restore,
+                   "Create a cluster that stays empty until `gridse backup restore`");
   command.add_option("--base-port", options->layout.base_port, "The first port on each host")
       ->check(CLI::Range(1, 65535))
       ->capture_default_str();

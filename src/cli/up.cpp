@@ -37,6 +37,10 @@ void configure_up(CLI::App& command) {
                   std::string("How long estimates are kept, such as 12h or 90d. Default: forever, or with --demo ") +
                       node::kDemoRetention)
       ->each(node::parse_retention);
+  command
+      .add_flag("--await-restore", options->should_await_restore,
+                "Create a cluster that stays empty until `gridse backup restore`")
+      ->excludes(demo_flag);
   add_forwarded_option(command, "--scale", demo->preset_arguments, "The network's size relative to the preset");
   add_forwarded_option(command, "--seed", demo->preset_arguments, "The generator's seed");
   add_forwarded_option(command, "--snapshots", demo->replay_arguments, "Stop after this many snapshots");

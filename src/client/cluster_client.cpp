@@ -33,8 +33,11 @@ ClusterClient::ClusterClient(const std::filesystem::path& cluster_file, net::Dur
 }
 
 std::string ClusterClient::fetch_body(const std::string& target, std::string_view media_type) {
-  const net::HttpRequest request{
-      .target = target, .headers = {{"Authorization", "Bearer " + access_.token}, {"Accept", std::string(media_type)}}};
+  return send_request({.target = target, .headers = {{"Accept", std::string(media_type)}}});
+}
+
+std::string ClusterClient::send_request(net::HttpRequest request) {
+  request.headers.emplace_back("Authorization", "Bearer " + access_.token);
   std::map<std::size_t, net::HttpClient::RequestId> request_ids;  // by gateway
   std::optional<net::HttpResponse> response;
   std::vector<std::string> errors;
@@ -65,7 +68,8 @@ std::string ClusterClient::fetch_body(const std::string& target, std::string_vie
     gateways_[gateway]->cancel_request(request_id);
   }
   if (!response) {
-    throw protocol::UnavailableError(fmt::format("GET {} failed:\n  {}", target, fmt::join(errors, "\n  ")));
+    throw protocol::UnavailableError(
+        fmt::format("{} {} failed:\n  {}", request.method, request.target, fmt::join(errors, "\n  ")));
   }
   if (response->status == 410) {
     throw ExpiredError(describe_problem(*response));

@@ -1,6 +1,6 @@
 #pragma once
 
-// Blocking reads from the gateways of a cluster.json, for the command line.
+// Blocking requests to the gateways of a cluster.json, for the command line.
 
 #include <filesystem>
 #include <vector>
@@ -26,6 +26,8 @@ class ClusterClient {
   // or is slow. Throws ExpiredError, api::HttpError for another 4xx status except 429, or protocol::UnavailableError
   // when each gateway has failed once.
   std::string fetch_body(const std::string& target, std::string_view media_type = api::kJsonMediaType);
+  // The same for any idempotent request.
+  std::string send_request(net::HttpRequest request);
   api::Json fetch_json(const std::string& target) { return api::Json::parse(fetch_body(target)); }
   api::Report fetch_report(const std::string& target);
 

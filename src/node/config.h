@@ -82,6 +82,8 @@ struct ClusterConfig {
   protocol::Duration period = protocol::kDefaultPeriod;
   std::optional<protocol::Cutoffs> cutoffs;  // Default: scaled to `period`.
   std::string retention = kUnlimitedRetention;
+  // The logs come from a backup, so the coordinators do not create them from `network_path`.
+  bool should_await_restore = false;
   std::filesystem::path network_path = kNetworkFileName;
   std::filesystem::path data_directory = "data";  // Each node uses the subdirectory with its name.
   std::optional<std::filesystem::path> etcd_path;

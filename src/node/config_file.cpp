@@ -120,6 +120,8 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
     config.retention = take_string(root, "retention");
     parse_retention(config.retention);
   }
+  config.should_await_restore =
+      root.contains("await_restore") && take_value<bool>(root, "await_restore", "true or false").get();
   if (root.contains("etcd_path")) {
     config.etcd_path = take_path(root, "etcd_path");
   }
@@ -176,6 +178,9 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
         .first->second.as_array()
         ->push_back(
             toml::table{{"name", token.name}, {"role", api::get_role_name(token.role)}, {"secret", token.secret}});
+  }
+  if (config.should_await_restore) {
+    root.insert("await_restore", true);
   }
   if (config.etcd_path) {
     root.insert("etcd_path", config.etcd_path->string());

@@ -29,6 +29,7 @@ struct LocalClusterOptions {
   std::optional<int> base_port;
   std::optional<std::int64_t> period_ms;
   std::optional<std::string> retention;
+  bool should_await_restore = false;  // Applies only to a new cluster.
 };
 
 // Creates or resumes the cluster. Returns after a termination signal, or when the demo's replayer has finished.

@@ -16,6 +16,7 @@ namespace gridse::protocol {
 
 inline constexpr const char* kBarrierKey = "gridse/barrier";
 inline constexpr const char* kPlacementKey = "gridse/placement";
+inline constexpr const char* kRestoreKey = "gridse/restore";
 
 // A request_id is recognized at least until this many later topology versions exist.
 inline constexpr std::int64_t kIdempotencyWindow = 1000;

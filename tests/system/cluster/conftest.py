@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 from .broker import BROKER_PORT_OFFSET, Broker
-from .harness import SMALL_PRESET, Supervisor, reserve_ports
+from .harness import SMALL_PRESET, Supervisor, reserve_ports, wait_until
 
 
 @pytest.fixture(scope="session")
@@ -37,12 +37,15 @@ def start_supervisor(gridse_binary, base_port):
 def start_cluster(start_supervisor, network_file, base_port, tmp_path):
     """A function that runs `gridse up` with further arguments and returns its Supervisor once it is ready."""
 
-    def run_up(*arguments, network=network_file, port=base_port):
-        directory = tmp_path / "cluster"
+    def run_up(*arguments, network=network_file, port=base_port, name="cluster"):
+        directory = tmp_path / name
         cluster = start_supervisor(
             directory, "up", "--network", network, "--data-dir", directory, "--base-port", port, *arguments
         )
-        cluster.wait_until_ready()
+        if "--await-restore" in arguments:
+            wait_until(cluster.cluster_file.exists, "cluster.json exists")
+        else:
+            cluster.wait_until_ready()
         return cluster
 
     return run_up

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -60,6 +61,16 @@ def find_live_processes(group_ids):
             if int(group_id) in group_ids and state != "Z":
                 process_ids.append(int(directory.name))
     return process_ids
+
+
+def read_next_hits(cluster, replay, count):
+    estimates = {}
+    for _ in range(count):
+        line = replay.stdout.readline()
+        match = re.search(r"snapshot (\d+) +hit", line)
+        assert match, line
+        estimates[match[1]] = cluster.read_estimate(match[1]).content
+    return estimates
 
 
 class ClusterClient:

@@ -1,14 +1,13 @@
 """Stores and consensus members recover from lost and corrupt disks without an operator."""
 
 import random
-import re
 import shutil
 import signal
 from pathlib import Path
 
 import pytest
 
-from .harness import wait_until
+from .harness import read_next_hits, wait_until
 
 
 def get_data_directory(cluster, name):
@@ -37,16 +36,6 @@ def wait_until_synchronized(cluster):
         return cluster.send_request("GET", "/v1/status").json()["redundancy"]["synchronized_store_count"]
 
     wait_until(lambda: count_synchronized_stores() == 3, "all stores are synchronized")
-
-
-def read_next_hits(cluster, replay, count):
-    estimates = {}
-    for _ in range(count):
-        line = replay.stdout.readline()
-        match = re.search(r"snapshot (\d+) +hit", line)
-        assert match, line
-        estimates[match[1]] = cluster.read_estimate(match[1]).content
-    return estimates
 
 
 def assert_estimates_are_on_disk(cluster, expected):

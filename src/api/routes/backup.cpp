@@ -1,0 +1,139 @@
+#include "api/routes/routes.h"
+#include "protocol/checkpoint.h"
+
+namespace gridse::api {
+namespace {
+
+using protocol::BlobReference;
+using protocol::Checkpoint;
+
+constexpr protocol::Duration kBlobTimeout{20'000};
+constexpr std::size_t kMaxUploadBytes = std::size_t{1} << 30;
+constexpr std::size_t kMaxReferenceListBytes = std::size_t{64} << 10;
+constexpr int kConcurrencyLimit = 4;
+
+HttpError make_existing_log_error() {
+  return {409, "the cluster already has a log; a restore needs a new cluster that was created with --await-restore"};
+}
+
+net::HttpResponse make_binary_response(std::string body) {
+  return {200, make_headers("application/octet-stream"), net::share_bytes(std::move(body))};
+}
+
+template <typename Message>
+Message parse_body(const Request& request) {
+  Message message;
+  if (!message.ParseFromString(*request.message.body)) {
+    throw InputError("the body is not a {}", message.GetTypeName());
+  }
+  return message;
+}
+
+void check_reference(const std::vector<std::string>& store_names, const BlobReference& reference) {
+  if (reference.snapshot_id() < 0 || reference.stores().empty()) {
+    throw InputError("a blob has snapshot_id {} and {} stores", reference.snapshot_id(), reference.stores_size());
+  }
+  for (const std::string& name : reference.stores()) {
+    if (std::ranges::count(store_names, name) == 0) {
+      throw InputError("a blob belongs on {:?}, which is not one of this cluster's {} stores", name,
+                       store_names.size());
+    }
+  }
+}
+
+// Prevents a cluster that was created anew from replacing the backup of its predecessor.
+Future<std::monostate> check_base_record(Services& services, const Request& request) {
+  const std::optional<protocol::SnapshotId> snapshot_id = request.find_integer("base_snapshot_id");
+  if (!snapshot_id) {
+    return Future(std::monostate());
+  }
+  return services.reader.log.read_commits(*snapshot_id, 1)
+      .then([id = *snapshot_id, digest = request.find_text("base_digest")](const auto& records) {
+        if (records.empty() || encode_hex(compute_digest(records.front().SerializeAsString())) != digest) {
+          throw HttpError(409, fmt::format("the backup's record of snapshot {} is not in this cluster's log", id));
+        }
+        return std::monostate();
+      });
+}
+
+Future<net::HttpResponse> get_checkpoint(Services& services, const Request& request) {
+  return check_base_record(services, request)
+      .then([&services](std::monostate) { return protocol::read_checkpoint(services.reader.environment); })
+      .then([](const Checkpoint& checkpoint) { return make_binary_response(protocol::encode_record(checkpoint)); });
+}
+
+Future<net::HttpResponse> read_blobs(Services& services, const Request& request) {
+  const auto message = parse_body<protocol::GetRequest>(request);
+  const std::vector<BlobReference> references(message.references().begin(), message.references().end());
+  Future<net::HttpResponse> response;
+  const auto respond = [response, references](std::vector<std::optional<std::string>> contents) {
+    protocol::GetReply reply;
+    for (std::size_t index = 0; index < contents.size(); ++index) {
+      if (std::optional<std::string>& content = contents[index]) {
+        protocol::Blob& blob = *reply.add_blobs();
+        *blob.mutable_reference() = references[index];
+        blob.set_content(std::move(*content));
+      }
+    }
+    response.set_result(make_binary_response(reply.SerializeAsString()));
+  };
+  services.backup_blobs.get_blobs(references, kBlobTimeout, respond, protocol::AbsentBlobs::kSkip);
+  return response;
+}
+
+Future<net::HttpResponse> restore_blobs(Services& services, const Request& request) {
+  auto message = parse_body<protocol::PutRequest>(request);
+  const std::vector<std::string> store_names = services.cluster.get_node_names(protocol::NodeRole::kStore);
+  std::vector<protocol::Blob> blobs;
+  for (protocol::Blob& blob : *message.mutable_blobs()) {
+    check_reference(store_names, blob.reference());
+    blobs.push_back(std::move(blob));
+  }
+  return services.reader.log.read_heads()
+      .then([&services, blobs = std::move(blobs)](const protocol::LogHeads& heads) mutable {
+        if (heads.topology) {
+          throw make_existing_log_error();
+        }
+        Future<bool> result;
+        services.backup_blobs.put_blobs(std::move(blobs), kBlobTimeout,
+                                        [result](bool is_durable) { result.set_result(is_durable); });
+        return result;
+      })
+      .then([](bool is_durable) {
+        if (!is_durable) {
+          throw protocol::UnavailableError("no majority of the stores has acknowledged the blobs");
+        }
+        return make_json_response(Json::object());
+      });
+}
+
+Future<net::HttpResponse> restore_checkpoint(Services& services, const Request& request) {
+  const auto checkpoint = protocol::decode_record<Checkpoint>(*request.message.body);
+  const std::int64_t period_ms = get_topology_head(checkpoint).record.period_ms();
+  if (period_ms != services.cluster.period.count()) {
+    throw InputError("the backup has a period of {} ms, but the cluster was created with --period-ms {}", period_ms,
+                     services.cluster.period.count());
+  }
+  const protocol::SnapshotId snapshot_id = get_commit_head(checkpoint).record.snapshot_id();
+  return protocol::restore_checkpoint(services.reader.environment, checkpoint).then([snapshot_id](bool is_restored) {
+    if (!is_restored) {
+      throw make_existing_log_error();
+    }
+    return make_json_response({{"decided_snapshot_id", snapshot_id}});
+  });
+}
+
+}  // namespace
+
+void add_backup_routes(Router& router, Services& services) {
+  const auto bind = [&](auto handler) {
+    return limit_concurrency(kConcurrencyLimit, bind_services(handler, services));
+  };
+  constexpr AccessRole kRole = AccessRole::kAdmin;
+  router.add_route({"GET", "/v1/backup/checkpoint", kRole, {"base_snapshot_id", "base_digest"}, bind(get_checkpoint)});
+  router.add_route({"POST", "/v1/backup/blobs", kRole, {}, bind(read_blobs), kMaxReferenceListBytes});
+  router.add_route({"POST", "/v1/restore/blobs", kRole, {}, bind(restore_blobs), kMaxUploadBytes});
+  router.add_route({"POST", "/v1/restore/checkpoint", kRole, {}, bind(restore_checkpoint), kMaxUploadBytes});
+}
+
+}  // namespace gridse::api

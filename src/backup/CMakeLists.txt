@@ -1,0 +1,1 @@
+gridse_add_module(backup gridse_client gridse_storage)

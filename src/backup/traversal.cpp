@@ -1,0 +1,154 @@
+#include "backup/traversal.h"
+
+#include <algorithm>
+#include <map>
+#include <unordered_set>
+
+#include "protocol/log_keys.h"
+
+namespace gridse::backup {
+namespace {
+
+namespace protobuf = google::protobuf;
+using References = std::vector<TypedReference>;
+
+constexpr std::size_t kBatchSize = 128;
+
+const protobuf::Descriptor* get_message_type(const std::string& name) {
+  const auto* type = protobuf::DescriptorPool::generated_pool()->FindMessageTypeByName("gridse.protocol." + name);
+  if (type == nullptr) {
+    throw std::logic_error(fmt::format("the message type {:?} is unknown", name));
+  }
+  return type;
+}
+
+void add_record_references(const protobuf::Descriptor* type, const std::string& bytes, References& references);
+
+void add_references(const protobuf::Message& message, References& references) {
+  if (const auto* archive = dynamic_cast<const protocol::LogArchive*>(&message)) {
+    for (const std::string& record : archive->records()) {
+      add_record_references(get_message_type(archive->record_type()), record, references);
+    }
+  }
+  const protobuf::Reflection& reflection = *message.GetReflection();
+  std::vector<const protobuf::FieldDescriptor*> fields;
+  reflection.ListFields(message, &fields);
+  for (const protobuf::FieldDescriptor* field : fields) {
+    const int count = field->is_repeated() ? reflection.FieldSize(message, field) : 1;
+    for (int index = 0; field->message_type() != nullptr && index < count; ++index) {
+      const protobuf::Message& value = field->is_repeated() ? reflection.GetRepeatedMessage(message, field, index)
+                                                            : reflection.GetMessage(message, field);
+      if (const auto* reference = dynamic_cast<const BlobReference*>(&value)) {
+        references.push_back({*reference, get_content_type(*field)});
+      } else {
+        add_references(value, references);
+      }
+    }
+  }
+  // An unknown field could be a reference.
+  if (!reflection.GetUnknownFields(message).empty()) {
+    throw InputError("a {} has a field that this release does not know", message.GetTypeName());
+  }
+}
+
+void add_record_references(const protobuf::Descriptor* type, const std::string& bytes, References& references) {
+  const std::unique_ptr<protobuf::Message> record(
+      protobuf::MessageFactory::generated_factory()->GetPrototype(type)->New());
+  if (!record->ParseFromString(bytes)) {
+    throw InputError("{} of {} bytes is malformed", type->name(), bytes.size());
+  }
+  add_references(*record, references);
+}
+
+class Traversal {
+ public:
+  Traversal(const BlobVisitor& visitor, protocol::SnapshotId first_retained_id)
+      : visitor_(visitor), first_retained_id_(first_retained_id) {}
+
+  void visit_references(const References& references) {
+    Batch batch;
+    for (const TypedReference& entry : references) {
+      std::string key = entry.reference.SerializeAsString();
+      const bool has_expired = !is_permanent(entry.reference) && entry.reference.snapshot_id() < first_retained_id_;
+      if (!has_expired && !visited_keys_.contains(key) && !visitor_.should_skip(entry)) {
+        batch.emplace(std::move(key), entry);
+      }
+      if (batch.size() == kBatchSize || (&entry == &references.back() && !batch.empty())) {
+        visit_batch(std::exchange(batch, {}));
+      }
+    }
+  }
+
+ private:
+  // By serialized reference.
+  using Batch = std::map<std::string, TypedReference>;
+
+  static bool is_permanent(const BlobReference& reference) {
+    return reference.snapshot_id() == protocol::kPermanentSnapshotId;
+  }
+
+  void visit_batch(Batch batch) {
+    std::vector<BlobReference> references;
+    for (const auto& [key, entry] : batch) {
+      references.push_back(entry.reference);
+    }
+    std::vector<Blob> blobs = visitor_.read_blobs(references);
+    std::ranges::sort(blobs, {}, [](const Blob& blob) { return blob.reference().snapshot_id(); });
+    References children;
+    std::vector<std::string> permanent_keys;
+    for (const Blob& blob : blobs) {
+      const auto entry = batch.extract(blob.reference().SerializeAsString());
+      if (!entry || compute_digest(blob.content()) != blob.reference().digest()) {
+        throw MissingBlobError(blob.reference());
+      }
+      if (entry.mapped().type != nullptr) {
+        add_record_references(entry.mapped().type, blob.content(), children);
+      }
+      if (is_permanent(blob.reference())) {
+        permanent_keys.push_back(entry.key());
+      }
+    }
+    if (!batch.empty()) {
+      throw MissingBlobError(batch.begin()->second.reference);
+    }
+    visit_references(children);
+    visitor_.visit_blobs(std::move(blobs));
+    visited_keys_.insert(permanent_keys.begin(), permanent_keys.end());
+  }
+
+  const BlobVisitor& visitor_;
+  protocol::SnapshotId first_retained_id_;
+  // Of permanent blobs only, since no others are shared between snapshots.
+  std::unordered_set<std::string> visited_keys_;
+};
+
+}  // namespace
+
+MissingBlobError::MissingBlobError(const BlobReference& reference)
+    : std::runtime_error(fmt::format("blob {} of snapshot {} is missing or corrupt", encode_hex(reference.digest()),
+                                     reference.snapshot_id())),
+      snapshot_id(reference.snapshot_id()) {}
+
+void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor) {
+  References references;
+  for (const Checkpoint::Entry& entry : checkpoint.entries()) {
+    for (const protocol::LogKeys& log : {protocol::kCommitLog, protocol::kTopologyLog}) {
+      if (entry.key() >= log.get_archive_key(0) && entry.key() < log.get_archive_key(protocol::kEndPosition)) {
+        add_record_references(protocol::ArchiveRecord::descriptor(), entry.value(), references);
+      } else if (entry.key().starts_with(log.prefix)) {
+        add_record_references(get_message_type(log.record_type), entry.value(), references);
+      }
+    }
+  }
+  Traversal(visitor, get_commit_head(checkpoint).record.first_retained_snapshot_id()).visit_references(references);
+}
+
+const protobuf::Descriptor* get_content_type(const protobuf::FieldDescriptor& field) {
+  if (!field.options().HasExtension(protocol::content_type)) {
+    throw std::logic_error(field.full_name() + " lacks the content_type option");
+  }
+  const std::string& name = field.options().GetExtension(protocol::content_type);
+  return name.empty() ? nullptr : get_message_type(name);
+}
+
+}  // namespace gridse::backup

@@ -1,0 +1,23 @@
+#pragma once
+
+// A checkpoint is the part of a backup that comes from etcd. Blobs are immutable, so a checkpoint and the blobs that it
+// reaches are consistent however long they take to copy.
+
+#include "protocol/checkpoint.pb.h"
+#include "protocol/log_reader.h"
+#include "protocol/reader/future.h"
+
+namespace gridse::protocol {
+
+// Includes every record that was acknowledged before the call.
+Future<Checkpoint> read_checkpoint(Environment& environment);
+
+// Writes the keys to etcd, the heads last, so that nodes see either an empty log or the complete one. A repeated call
+// resumes. The result is false if the cluster has a log of another origin. Throws InputError for an invalid key.
+Future<bool> restore_checkpoint(Environment& environment, const Checkpoint& checkpoint);
+
+// Both throw InputError if the head is absent or malformed.
+CommitEntry get_commit_head(const Checkpoint& checkpoint);
+TopologyEntry get_topology_head(const Checkpoint& checkpoint);
+
+}  // namespace gridse::protocol

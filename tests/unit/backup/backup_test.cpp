@@ -1,0 +1,217 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "backup/backup_directory.h"
+#include "common/file_io.h"
+#include "protocol/log_keys.h"
+#include "storage/blob_disk.h"
+#include "support/memory_blob_disk.h"
+#include "support/simulation.h"
+#include "support/temporary_directory.h"
+
+namespace gridse::backup {
+namespace {
+
+using protocol::encode_record;
+using protocol::kCommitLog;
+using protocol::kTopologyLog;
+using protocol::SnapshotId;
+
+constexpr SnapshotId kHourMs = 3'600'000;
+constexpr int kFeederCount = 100;
+constexpr int kBlobsPerSnapshot = 2 * kFeederCount + 1;
+
+void add_entry(Checkpoint& checkpoint, const std::string& key, const std::string& value) {
+  Checkpoint::Entry& entry = *checkpoint.add_entries();
+  entry.set_key(key);
+  entry.set_value(value);
+}
+
+// Has one snapshot per hour, each in an archive of an archive.
+class FakeSource final : public BackupSource {
+ public:
+  void publish_snapshots(int count) {
+    for (int index = 0; index < count; ++index) {
+      const SnapshotId snapshot_id = head_.snapshot_id() + kHourMs;
+      protocol::Manifest manifest;
+      for (int feeder_index = 0; feeder_index < kFeederCount; ++feeder_index) {
+        protocol::FeederInputs inputs;
+        inputs.set_plan_digest(std::to_string(feeder_index));
+        protocol::Shard shard;
+        *shard.mutable_inputs() = store_blob(encode_record(inputs), snapshot_id);
+        *manifest.add_feeders()->mutable_shard() = store_blob(encode_record(shard), snapshot_id);
+      }
+      head_.set_snapshot_id(snapshot_id);
+      *head_.mutable_last_publication()->mutable_manifest() = store_blob(encode_record(manifest), snapshot_id);
+      add_entry(archives_, kCommitLog.get_archive_key(snapshot_id),
+                archive_record("ArchiveRecord", archive_record("CommitRecord", encode_record(head_))));
+    }
+  }
+
+  void expire_snapshots_before(SnapshotId snapshot_id) {
+    head_.set_first_retained_snapshot_id(snapshot_id);
+    disk.delete_snapshots_before(snapshot_id);
+  }
+
+  Checkpoint read_checkpoint(const std::optional<protocol::CommitEntry>& /*base*/) override {
+    Checkpoint checkpoint = archives_;
+    protocol::TopologyRecord topology;
+    *topology.mutable_model() = store_blob("model", 0);
+    add_entry(checkpoint, kCommitLog.get_head_key(), encode_record(head_));
+    add_entry(checkpoint, kTopologyLog.get_head_key(), encode_record(topology));
+    return checkpoint;
+  }
+
+  std::vector<Blob> read_blobs(const std::vector<BlobReference>& references) override {
+    before_read(read_count++);
+    std::vector<Blob> blobs;
+    for (const BlobReference& reference : references) {
+      if (const auto content = disk.read_blob(reference)) {
+        blobs.push_back(protocol::make_blob(*content, reference.snapshot_id(), {"a"}));
+      }
+    }
+    return blobs;
+  }
+
+  protocol::MemoryBlobDisk disk;
+  std::function<void(int read_index)> before_read = [](int) {};
+  int read_count = 0;
+
+ private:
+  BlobReference store_blob(std::string content, SnapshotId snapshot_id) {
+    const Blob blob = protocol::make_blob(std::move(content), snapshot_id, {"a"});
+    disk.write_blobs({&blob});
+    return blob.reference();
+  }
+
+  std::string archive_record(const char* type, const std::string& record) {
+    protocol::LogArchive archive;
+    archive.set_record_type(type);
+    archive.add_records(record);
+    protocol::ArchiveRecord result;
+    *result.mutable_archive() = store_blob(encode_record(archive), 0);
+    return encode_record(result);
+  }
+
+  protocol::CommitRecord head_;
+  Checkpoint archives_;
+};
+
+class BackupTest : public testing::Test {
+ protected:
+  BackupTest() { source_.publish_snapshots(3); }
+
+  std::uint64_t update_backup(bool should_verify = false) {
+    source_.read_count = 0;
+    return BackupDirectory(directory_.get_path()).update_backup(source_, should_verify).blob_count;
+  }
+
+  std::uint64_t verify_backup() {
+    return BackupDirectory(directory_.get_path()).read_all_blobs([](const auto&) {}).blob_count;
+  }
+
+  TemporaryDirectory directory_;
+  FakeSource source_;
+};
+
+TEST(TraversalTest, EveryStoredReferenceDeclaresItsContentType) {
+  const google::protobuf::FileDescriptor& file = *BlobReference::descriptor()->file();
+  for (int type_index = 0; type_index < file.message_type_count(); ++type_index) {
+    for (int index = 0; index < file.message_type(type_index)->field_count(); ++index) {
+      if (const auto& field = *file.message_type(type_index)->field(index);
+          field.message_type() == BlobReference::descriptor()) {
+        EXPECT_NO_THROW(get_content_type(field));
+      }
+    }
+  }
+}
+
+TEST_F(BackupTest, CopiesOnlyNewBlobs) {
+  EXPECT_GT(update_backup(), 3 * kBlobsPerSnapshot);
+  EXPECT_EQ(update_backup(), 0);
+  source_.publish_snapshots(1);
+  EXPECT_EQ(update_backup(), kBlobsPerSnapshot + 2);
+  EXPECT_GE(verify_backup(), source_.disk.get_blob_count());
+}
+
+TEST_F(BackupTest, InterruptionKeepsThePreviousBackupAndResumes) {
+  update_backup();
+  for (int failing_index = 0; failing_index < 6; ++failing_index) {
+    const std::uint64_t previous_count = verify_backup();
+    source_.publish_snapshots(3);
+    source_.before_read = [failing_index](int index) {
+      if (index == failing_index) {
+        throw std::runtime_error("interrupted");
+      }
+    };
+    EXPECT_ANY_THROW(update_backup());
+    EXPECT_EQ(verify_backup(), previous_count);
+    source_.before_read = [](int) {};
+    update_backup();
+    EXPECT_GE(verify_backup(), source_.disk.get_blob_count());
+  }
+}
+
+TEST_F(BackupTest, ConcurrentExpiryMovesToANewerCheckpoint) {
+  source_.before_read = [this](int index) { source_.expire_snapshots_before(index < 4 ? 0 : 2 * kHourMs); };
+  update_backup();
+  EXPECT_GE(verify_backup(), source_.disk.get_blob_count());
+  const Checkpoint checkpoint = BackupDirectory(directory_.get_path()).load_checkpoint();
+  EXPECT_EQ(get_commit_head(checkpoint).record.first_retained_snapshot_id(), 2 * kHourMs);
+}
+
+TEST_F(BackupTest, FailsIfTheSourceLacksARetainedBlob) {
+  source_.disk.delete_snapshots_before(2 * kHourMs);
+  EXPECT_THROW(update_backup(), MissingBlobError);
+  EXPECT_THROW(verify_backup(), InputError);
+}
+
+TEST_F(BackupTest, DetectsAndReplacesALostSegmentAndACorruptBlob) {
+  update_backup();
+  std::filesystem::remove(directory_.get_path() / "store/blobs-v1/3600000.sqlite");
+  EXPECT_THROW(verify_backup(), MissingBlobError);
+  EXPECT_EQ(update_backup(), kBlobsPerSnapshot);
+
+  Blob corrupt_blob;
+  *corrupt_blob.mutable_reference() = source_.disk.list_blobs(std::nullopt, kBlobsPerSnapshot).back();
+  storage::open_blob_disk(directory_.get_path() / "store")->write_blobs({&corrupt_blob});
+  EXPECT_THROW(verify_backup(), MissingBlobError);
+  EXPECT_EQ(update_backup(/*should_verify=*/true), 1);
+  EXPECT_NO_THROW(verify_backup());
+}
+
+TEST_F(BackupTest, RefusesACorruptOrNewerCheckpoint) {
+  update_backup();
+  Checkpoint checkpoint = source_.read_checkpoint({});
+  checkpoint.set_format_version(protocol::kRecordFormatVersion + 1);
+  const std::string record = checkpoint.SerializeAsString();
+  for (const auto& [suffix, expected] : {std::pair{"", "format_version"}, {"x", "digest"}}) {
+    write_file_atomically(directory_.get_path() / "checkpoint", compute_digest(record) + record + suffix);
+    EXPECT_THAT([this] { update_backup(); }, testing::ThrowsMessage<InputError>(testing::HasSubstr(expected)));
+  }
+}
+
+TEST_F(BackupTest, RestoresACheckpointOnceEvenIfRequestedConcurrently) {
+  protocol::Simulation simulation;
+  protocol::SimulatedNode& node = simulation.start_node("gateway");
+  const auto get_result = [&](const auto& future) {
+    simulation.run_for(std::chrono::seconds(10));
+    return future.get_value();
+  };
+  node.run_transaction({.on_success = {protocol::PutOperation{kCommitLog.get_record_key(0), "leftover"}}},
+                       [](const auto&) {});
+  Checkpoint checkpoint = source_.read_checkpoint({});
+  for (int position = 1; position < 500; ++position) {
+    add_entry(checkpoint, kTopologyLog.get_record_key(position), "record");
+  }
+  const auto duplicate = restore_checkpoint(node, checkpoint);
+  EXPECT_TRUE(get_result(restore_checkpoint(node, checkpoint)));
+  EXPECT_TRUE(get_result(duplicate));
+  EXPECT_FALSE(get_result(restore_checkpoint(node, source_.read_checkpoint({}))));
+  EXPECT_EQ(encode_record(get_result(protocol::read_checkpoint(node))), encode_record(checkpoint));
+  add_entry(checkpoint, protocol::kPlacementKey, "");
+  EXPECT_THROW(restore_checkpoint(node, checkpoint), InputError);
+}
+
+}  // namespace
+}  // namespace gridse::backup
