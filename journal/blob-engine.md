@@ -14,7 +14,8 @@ This was reasoned, not measured.
 
 60 snapshots of 400 random blobs, log-uniform from 2 to 100 KB (10 MB), in 8 synced commits. Three alternating runs on a
 busy shared VM; the times are noisy, the last two columns repeat. RSS includes 16 MB of test data.
-The program is in commit 4ef1926, removed in 8b8104c.
+The losing designs (append-only files, LMDB, RocksDB, SQLite with a rollback journal) are in commit 4ef1926 and were removed
+in 8b8104c. Each is the engine's write path in one benchmark; only SQLite was built into a complete store.
 
 | Engine | Median ms per snapshot | Maximum | CPU ms | Write amplification | Peak RSS, MB |
 |---|---|---|---|---|---|
@@ -48,10 +49,7 @@ Wrong guesses:
 
 ## Compression
 
-zstd on the 819 real blobs of two snapshots (7.7 MB), one frame each, with the command-line tool: level 1 gives 61% of the
-size for 29 ms of CPU per snapshot, level 3 gives 60% for 48 ms. On the write path that is more than half of the 50 ms
-goal for the whole wait, on each store, so it is not done. Rewriting closed segments in the background would gain the
-same 39% without latency; it is not built.
+See [compression.md](compression.md).
 
 ## Retention
 

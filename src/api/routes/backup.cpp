@@ -24,7 +24,7 @@ template <typename Message>
 Message parse_body(const Request& request) {
   Message message;
   if (!message.ParseFromString(*request.message.body)) {
-    throw InputError("the body is not a {}", message.GetTypeName());
+    throw InputError("the body is an invalid or too deeply nested {}", message.GetTypeName());
   }
   return message;
 }
@@ -108,7 +108,7 @@ Future<net::HttpResponse> restore_blobs(Services& services, const Request& reque
 }
 
 Future<net::HttpResponse> restore_checkpoint(Services& services, const Request& request) {
-  const auto checkpoint = protocol::decode_record<Checkpoint>(*request.message.body);
+  const auto checkpoint = parse_body<Checkpoint>(request);
   const std::int64_t period_ms = get_topology_head(checkpoint).record.period_ms();
   if (period_ms != services.cluster.period.count()) {
     throw InputError("the backup has a period of {} ms, but the cluster was created with --period-ms {}", period_ms,
