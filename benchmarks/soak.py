@@ -44,7 +44,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--gridse", default=str(Path(__file__).parents[1] / "build/release/gridse"))
     parser.add_argument("--snapshots", type=int, default=50_000)
-    parser.add_argument("--period-ms", default="30")
+    parser.add_argument("--period-ms", default="40")
     parser.add_argument("--scale", default="0.01")
     parser.add_argument("--base-port", default="17100")
     options = parser.parse_args()
