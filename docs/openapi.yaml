@@ -379,6 +379,48 @@ paths:
             schema: *alarm_settings
       responses: *settings_responses
 
+  /v1/backup/checkpoint:
+    get:
+      operationId: getCheckpoint
+      summary: The logs at one revision, as a Protobuf Checkpoint
+      security: [token: [admin]]
+      parameters:
+        - {name: base_snapshot_id, in: query, description: A commit record that the log must contain, schema: *snapshot_id}
+        - {name: base_digest, in: query, description: Its SHA-256 digest in hexadecimal, schema: {type: string}}
+      responses: &protobuf_responses
+        "200":
+          description: The message
+          content: {application/octet-stream: {}}
+        default: *problem
+
+  /v1/backup/blobs:
+    post:
+      operationId: readBlobs
+      summary: Answers a Protobuf GetRequest with a GetReply
+      security: [token: [admin]]
+      requestBody: &protobuf_body {required: true, content: {application/octet-stream: {}}}
+      responses: *protobuf_responses
+
+  /v1/restore/blobs:
+    post:
+      operationId: restoreBlobs
+      summary: Store the blobs of a Protobuf PutRequest in a cluster without a log
+      security: [token: [admin]]
+      requestBody: *protobuf_body
+      responses: &restore_responses
+        "200":
+          description: The data is durable
+          content: {application/json: {schema: {type: object}}}
+        default: *problem
+
+  /v1/restore/checkpoint:
+    post:
+      operationId: restoreCheckpoint
+      summary: Install a Protobuf Checkpoint, whose blobs are stored, in a cluster without a log
+      security: [token: [admin]]
+      requestBody: *protobuf_body
+      responses: *restore_responses
+
   /v1/status:
     get:
       operationId: getStatus

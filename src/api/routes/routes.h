@@ -22,6 +22,8 @@ struct Services {
   protocol::ClusterDescription cluster;
   std::unique_ptr<protocol::Ingest> ingest;
   protocol::Reader reader;
+  // Its batches are large, so it hedges late.
+  protocol::BlobClient backup_blobs{reader.environment, protocol::Duration(250)};
   OutcomeRecorder outcomes{*ingest, cluster.period};
   BodyCache bodies{reader.environment, kBodyCacheBytes};
   EstimateEncoder encoder{reader, bodies};
@@ -58,6 +60,7 @@ Json describe_topology_record(const protocol::TopologyRecord& record);
 
 void add_ingest_routes(Router& router, Services& services);
 void add_alarm_routes(Router& router, Services& services);
+void add_backup_routes(Router& router, Services& services);
 void add_estimate_routes(Router& router, Services& services);
 void add_event_routes(Router& router, Services& services);
 void add_history_routes(Router& router, Services& services);
