@@ -61,6 +61,11 @@ protocol::WorkerOptions make_worker_options(const ClusterConfig& config, const N
   return options;
 }
 
+protocol::CoordinatorOptions make_coordinator_options(const ClusterConfig& config, const NodeConfig& node) {
+  return {.node_name = node.name,
+          .network_json = config.should_await_restore ? std::nullopt : std::optional(read_file(config.network_path))};
+}
+
 storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, const std::string& name) {
   storage::ConsensusOptions options{.name = name,
                                     .cluster_id = config.cluster_id,
@@ -106,8 +111,7 @@ class Node {
       case NodeRole::kWorker:
         return protocol::make_worker(environment_, cluster_, make_worker_options(config, node));
       case NodeRole::kCoordinator:
-        return protocol::make_coordinator(environment_, cluster_,
-                                          {.node_name = node.name, .network_json = read_file(config.network_path)});
+        return protocol::make_coordinator(environment_, cluster_, make_coordinator_options(config, node));
       case NodeRole::kStore:
         return protocol::make_store_role(environment_, node.name, cluster_.get_node_names(NodeRole::kStore),
                                          storage::open_blob_disk(config.data_directory / node.name));
