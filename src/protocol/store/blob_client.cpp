@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kClockTolerance{25};
 constexpr Duration kResendDelay{100};
+constexpr Duration kHedgeDelay{25};
+constexpr Duration kBackgroundHedgeDelay = kBackgroundReadDelayLimit + Duration(300);
 constexpr Duration kReadRetryDelayLimit{200};
 constexpr Duration kWriteRetryDelayLimit{800};
 // A large request is not resent before a slow link and disk could have processed it.
@@ -121,14 +123,15 @@ class PutBlobsOperation final : public StoreOperation {
 
 class GetBlobsOperation final : public StoreOperation {
  public:
-  GetBlobsOperation(StoreChannel& channel, std::vector<BlobReference> references, Duration hedge_delay,
-                    Duration timeout, AbsentBlobs absent_blobs, BlobClient::GetCallback callback)
+  GetBlobsOperation(StoreChannel& channel, std::vector<BlobReference> references, Duration timeout, ReadPurpose purpose,
+                    BlobClient::GetCallback callback)
       : StoreOperation(channel),
         contents_(references.size()),
         timeout_(timeout),
-        absent_blobs_(absent_blobs),
+        purpose_(purpose),
         callback_(std::move(callback)),
-        retry_delay_(hedge_delay) {
+        is_background_(purpose == ReadPurpose::kRepair),
+        retry_delay_(is_background_ ? kBackgroundHedgeDelay : kHedgeDelay) {
     for (BlobReference& reference : references) {
       std::vector<std::string> stores = order_stores(reference);
       reads_.push_back({.reference = std::move(reference), .stores = std::move(stores)});
@@ -167,7 +170,15 @@ class GetBlobsOperation final : public StoreOperation {
     Indices indices(reads_.size());
     std::iota(indices.begin(), indices.end(), 0);
     request_missing_blobs(indices);
-    set_timer(retry_delay_, [this] { hedge_reads(); });
+    restart_hedge_timer();
+  }
+
+  void restart_hedge_timer() {
+    set_timer(retry_delay_, [this, timer_id = ++hedge_timer_id_] {
+      if (timer_id == hedge_timer_id_) {
+        hedge_reads();
+      }
+    });
     retry_delay_ = increase_retry_delay(retry_delay_, kReadRetryDelayLimit, timeout_);
   }
 
@@ -196,6 +207,7 @@ class GetBlobsOperation final : public StoreOperation {
   void send_batch(const std::string& store, const Indices& indices) {
     const auto request_id = register_request([this, indices](const auto& reply) { handle_reply(indices, reply); });
     Envelope request;
+    request.mutable_store()->mutable_get_request()->set_is_background(is_background_);
     request.mutable_store()->set_request_id(request_id);
     for (const std::size_t index : indices) {
       reads_[index].unanswered_request_id = request_id;
@@ -206,6 +218,10 @@ class GetBlobsOperation final : public StoreOperation {
 
   void handle_reply(const Indices& indices, const StoreMessage& reply) {
     accept_blobs(indices, reply.get_reply());
+    if (reply.get_reply().needs_background_request() && !std::exchange(is_background_, true)) {
+      retry_delay_ = std::max(retry_delay_, kBackgroundHedgeDelay);
+      restart_hedge_timer();
+    }
     Indices retry_indices;
     for (const std::size_t index : indices) {
       Read& read = reads_[index];
@@ -219,7 +235,7 @@ class GetBlobsOperation final : public StoreOperation {
         // Each store is asked at most once between two retries by the timer.
         ++read.attempt_index;
         retry_indices.push_back(index);
-      } else if (absent_blobs_ == AbsentBlobs::kSkip) {
+      } else if (purpose_ == ReadPurpose::kRepair) {
         read.is_finished = true;
       }
     }
@@ -247,9 +263,11 @@ class GetBlobsOperation final : public StoreOperation {
   std::vector<Read> reads_;
   std::vector<std::optional<std::string>> contents_;
   Duration timeout_;
-  AbsentBlobs absent_blobs_;
+  ReadPurpose purpose_;
   BlobClient::GetCallback callback_;
+  bool is_background_;
   Duration retry_delay_;
+  int hedge_timer_id_ = 0;
 };
 
 using StatusReplies = std::map<std::string, StoreMessage>;
@@ -318,9 +336,8 @@ void BlobClient::put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallbac
 }
 
 void BlobClient::get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback,
-                           AbsentBlobs absent_blobs) {
-  std::make_shared<GetBlobsOperation>(channel_, std::move(references), hedge_delay_, timeout, absent_blobs,
-                                      std::move(callback))
+                           ReadPurpose purpose) {
+  std::make_shared<GetBlobsOperation>(channel_, std::move(references), timeout, purpose, std::move(callback))
       ->start(timeout);
 }
 

@@ -22,8 +22,11 @@ inline constexpr std::int64_t kPermanentSnapshotId = 0;
 // Computes the digest of `content`. Thread-safe, so a compute task can call it.
 Blob make_blob(std::string content, std::int64_t snapshot_id, const std::vector<std::string>& stores);
 
-// What a read does about a blob that every one of its stores has reported as absent.
-enum class AbsentBlobs : std::uint8_t { kRetry, kSkip };
+// The longest time for which a store postpones a background read. A snapshot's writes normally take less.
+inline constexpr Duration kBackgroundReadDelayLimit{700};
+
+// A read for repair runs in the background, and skips a blob that every one of its stores has reported as absent.
+enum class ReadPurpose : std::uint8_t { kDefault, kRepair };
 
 class BlobClient {
  public:
@@ -33,18 +36,17 @@ class BlobClient {
   // does not mean that the blob does not exist.
   using GetCallback = std::function<void(std::vector<std::optional<std::string>> contents)>;
 
-  // A read goes to a second store after `hedge_delay`.
-  explicit BlobClient(Environment& environment, Duration hedge_delay = Duration(25))
-      : channel_(environment), hedge_delay_(hedge_delay) {}
+  explicit BlobClient(Environment& environment) : channel_(environment) {}
 
   // Sends each blob to all of its stores, one message per store, with retries. Succeeds as soon as every blob is
   // fsynced on a majority of its stores, and fails after `timeout`.
   void put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallback callback);
 
   // Requests each blob from one of its stores, and from the next if that store is slow, lacks the blob or returns
-  // content with a wrong digest. Retries until all blobs have arrived or `timeout` has passed.
+  // content with a wrong digest. Retries until all blobs have arrived or `timeout` has passed. A read of
+  // several megabytes of permanent blobs, as by a starting node, continues in the background.
   void get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback,
-                 AbsentBlobs absent_blobs = AbsentBlobs::kRetry);
+                 ReadPurpose purpose = ReadPurpose::kDefault);
 
   // Receives a Unix time in ms that the clocks of a majority of `stores` reached during this call, or std::nullopt if
   // no majority answered within `timeout`. One wrong clock can neither advance nor hold back the result while the other
@@ -61,7 +63,6 @@ class BlobClient {
 
  private:
   StoreChannel channel_;
-  Duration hedge_delay_;
 };
 
 }  // namespace gridse::protocol

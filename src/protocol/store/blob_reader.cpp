@@ -5,11 +5,16 @@
 #include <utility>
 
 #include "common/digest.h"
+#include "protocol/store/blob_client.h"
 
 namespace gridse::protocol {
 namespace {
 
 constexpr std::size_t kMaxReplyBytes = std::size_t{16} << 20;
+// More than the plans that a switch changes, and less than a model or all plans of a node.
+constexpr std::size_t kMaxForegroundPermanentBytes = std::size_t{512} << 10;
+// From a snapshot's last write until the gateways have read its estimate.
+constexpr Duration kSnapshotIdleDelay{150};
 // Fewer than the disk threads, so that a write never waits behind reads.
 constexpr int kMaxRunningReads = 2;
 constexpr std::size_t kMaxQueuedReads = 1024;
@@ -23,27 +28,43 @@ constexpr std::size_t kScrubBytesPerMs = 20'000;
 }  // namespace
 
 void BlobReader::read_blobs(const GetRequest& request, std::function<void(GetReply)> callback) {
-  if (queued_reads_.size() == kMaxQueuedReads) {
-    queued_reads_.front().callback({});
-    queued_reads_.pop_front();
+  std::deque<Read>& queue = request.is_background() ? background_reads_ : foreground_reads_;
+  if (queue.size() == kMaxQueuedReads) {
+    queue.front().callback({});
+    queue.pop_front();
   }
-  queued_reads_.push_back({request, std::move(callback)});
-  start_next_read();
+  queue.push_back({request, std::move(callback), environment_.get_monotonic_time()});
+  start_due_reads();
 }
 
-void BlobReader::start_next_read() {
-  if (queued_reads_.empty() || running_read_count_ == kMaxRunningReads) {
+void BlobReader::record_snapshot_write() { idle_start_time_ = environment_.get_monotonic_time() + kSnapshotIdleDelay; }
+
+void BlobReader::start_due_reads() {
+  while (!foreground_reads_.empty() && running_read_count_ < kMaxRunningReads) {
+    start_first_read(foreground_reads_);
+  }
+  if (background_reads_.empty() || running_read_count_ == kMaxRunningReads) {
     return;
   }
-  Read read = std::move(queued_reads_.front());
-  queued_reads_.pop_front();
+  const Duration due_time =
+      std::min(idle_start_time_, background_reads_.front().arrival_time + kBackgroundReadDelayLimit);
+  if (const Duration time = environment_.get_monotonic_time(); time < due_time) {
+    read_trigger_.schedule_run(due_time - time);
+  } else {
+    start_first_read(background_reads_);
+  }
+}
+
+void BlobReader::start_first_read(std::deque<Read>& queue) {
+  Read read = std::move(queue.front());
+  queue.pop_front();
   ++running_read_count_;
   const auto summary = std::make_shared<ReadSummary>();
   access_disk(
       environment_, [this, summary, request = std::move(read.request)] { return build_reply(request, *summary); },
       [this, summary, callback = std::move(read.callback)](DiskResult<GetReply> reply) {
         --running_read_count_;
-        start_next_read();
+        start_due_reads();
         callback(std::move(reply.value));
         report_corruption(std::move(summary->corrupt_blobs));
       });
@@ -51,12 +72,19 @@ void BlobReader::start_next_read() {
 
 GetReply BlobReader::build_reply(const GetRequest& request, ReadSummary& summary) {
   GetReply reply;
+  std::size_t permanent_byte_count = 0;
   for (const BlobReference& reference : request.references()) {
     if (summary.byte_count >= kMaxReplyBytes) {
       reply.set_truncated(true);
       break;
     }
     if (auto content = read_intact_blob(reference, summary)) {
+      permanent_byte_count += reference.snapshot_id() == kPermanentSnapshotId ? content->size() : 0;
+      if (permanent_byte_count > kMaxForegroundPermanentBytes && !request.is_background()) {
+        reply.set_truncated(true);
+        reply.set_needs_background_request(true);
+        break;
+      }
       Blob& blob = *reply.add_blobs();
       *blob.mutable_reference() = reference;
       blob.set_content(std::move(*content));

@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/scheduling.h"
 #include "protocol/store/blob_disk.h"
 
 namespace gridse::protocol {
@@ -19,10 +20,15 @@ class BlobReader {
   using CorruptionHandler = std::function<void(std::vector<BlobReference> deleted_blobs)>;
 
   BlobReader(Environment& environment, BlobDisk& disk, CorruptionHandler on_corruption)
-      : environment_(environment), disk_(disk), on_corruption_(std::move(on_corruption)) {}
+      : environment_(environment),
+        disk_(disk),
+        on_corruption_(std::move(on_corruption)),
+        read_trigger_(environment, [this] { start_due_reads(); }) {}
 
   // Under overload, the oldest queued read receives an empty reply.
   void read_blobs(const GetRequest& request, std::function<void(GetReply)> callback);
+  // Postpones background reads while a snapshot is being written.
+  void record_snapshot_write();
   void start_scrubbing();
 
   [[nodiscard]] std::uint64_t get_corrupt_blob_count() const { return corrupt_blob_count_; }
@@ -37,9 +43,11 @@ class BlobReader {
   struct Read {
     GetRequest request;
     std::function<void(GetReply)> callback;
+    Duration arrival_time;
   };
 
-  void start_next_read();
+  void start_due_reads();
+  void start_first_read(std::deque<Read>& queue);
   // Runs on a disk thread.
   GetReply build_reply(const GetRequest& request, ReadSummary& summary);
   // Runs on a disk thread. Returns std::nullopt if the copy is absent, unreadable or corrupt.
@@ -50,7 +58,10 @@ class BlobReader {
   Environment& environment_;
   BlobDisk& disk_;
   CorruptionHandler on_corruption_;
-  std::deque<Read> queued_reads_;
+  Trigger read_trigger_;
+  std::deque<Read> foreground_reads_;
+  std::deque<Read> background_reads_;
+  Duration idle_start_time_ = Duration::min();
   int running_read_count_ = 0;
   std::uint64_t corrupt_blob_count_ = 0;
   std::uint64_t completed_scrub_count_ = 0;

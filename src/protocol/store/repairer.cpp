@@ -12,10 +12,9 @@ constexpr Duration kMinPollInterval{1000};
 // Limits a store to 20 polls per second in a large cluster.
 constexpr Duration kPollIntervalPerPeer{50};
 constexpr int kMaxMissedPolls = 4;
-constexpr Duration kHedgeDelay{250};
 constexpr Duration kFetchTimeout{10'000};
 constexpr std::size_t kBatchSize = 256;
-// After a batch, repair waits as long as the batch took, up to this limit.
+// After a batch, repair waits as long as its disk access took, up to this limit.
 constexpr Duration kMaxIdleTime{1000};
 
 }  // namespace
@@ -25,7 +24,7 @@ Repairer::Repairer(Environment& environment, BlobDisk& disk, BlobWriter& writer,
     : environment_(environment),
       disk_(disk),
       writer_(writer),
-      client_(environment, kHedgeDelay),
+      client_(environment),
       poll_interval_(std::max<Duration>(kMinPollInterval, kPollIntervalPerPeer * std::ssize(peer_names))) {
   for (const std::string& name : peer_names) {
     peers_[name] = {};
@@ -153,8 +152,7 @@ void Repairer::fetch_next_batch() {
   const auto batch_end = missing.begin() + static_cast<std::ptrdiff_t>(std::min(missing.size(), kBatchSize));
   const std::vector<BlobReference> batch(missing.begin(), batch_end);
   missing.erase(missing.begin(), batch_end);
-  const Duration start_time = environment_.get_monotonic_time();
-  const auto store_contents = [this, batch, start_time](std::vector<std::optional<std::string>> contents) {
+  const auto store_contents = [this, batch](std::vector<std::optional<std::string>> contents) {
     std::vector<Blob> blobs;
     for (std::size_t index = 0; index < batch.size(); ++index) {
       if (contents[index]) {
@@ -164,18 +162,19 @@ void Repairer::fetch_next_batch() {
         jobs_.front().has_failed = true;
       }
     }
-    store_batch(std::move(blobs), start_time);
+    store_batch(std::move(blobs));
   };
   // The only copy of an unacknowledged blob may be lost, and waiting for it would delay every other job.
-  client_.get_blobs(batch, kFetchTimeout, store_contents, AbsentBlobs::kSkip);
+  client_.get_blobs(batch, kFetchTimeout, store_contents, ReadPurpose::kRepair);
 }
 
-void Repairer::store_batch(std::vector<Blob> blobs, Duration start_time) {
+void Repairer::store_batch(std::vector<Blob> blobs) {
   if (blobs.empty()) {
     finish_job();  // The source is unreachable; waiting for the remaining batches would delay the other jobs.
     return;
   }
   const std::size_t blob_count = blobs.size();
+  const Duration start_time = environment_.get_monotonic_time();
   writer_.write_blobs(std::move(blobs), [this, blob_count, start_time](const std::string& error) {
     if (error.empty()) {
       repaired_blob_count_ += blob_count;

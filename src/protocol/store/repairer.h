@@ -1,8 +1,8 @@
 #pragma once
 
 // Restores this store's copies: follows the inventory of every other store, and fetches each listed blob that is
-// missing here. One small batch is in progress at a time, with a delay after each, so repair leaves most of the disk
-// and the network to current snapshots.
+// missing here. One small batch is in progress at a time, with a delay after each, and the other stores send it between
+// snapshots.
 
 #include <cstdint>
 #include <deque>
@@ -61,7 +61,7 @@ class Repairer {
   void find_missing_blobs();
   void schedule_next_batch(Duration start_time);
   void fetch_next_batch();
-  void store_batch(std::vector<Blob> blobs, Duration start_time);
+  void store_batch(std::vector<Blob> blobs);
   void finish_job();
 
   Environment& environment_;

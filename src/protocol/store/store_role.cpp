@@ -81,6 +81,9 @@ class StoreRole final : public Role {
   }
 
   void handle_put(const Request& request, const PutRequest& put) {
+    if (!put.blobs().empty() && put.blobs(0).reference().snapshot_id() != kPermanentSnapshotId) {
+      reader_.record_snapshot_write();
+    }
     writer_.write_blobs({put.blobs().begin(), put.blobs().end()}, [this, request](const std::string& error) {
       StoreMessage reply;
       reply.mutable_put_reply()->set_error(error);

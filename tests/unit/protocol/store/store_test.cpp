@@ -107,6 +107,7 @@ TEST_F(StoreTest, OnePausedStoreDelaysNoPutAndOnlyTheFirstGet) {
   EXPECT_EQ(call_duration_, 3ms);
   EXPECT_EQ(count_readable_blobs(blobs), 30);
   EXPECT_LT(call_duration_, 50ms);
+  simulation_.run_for(10s);
   EXPECT_EQ(count_readable_blobs(blobs), 30);
   EXPECT_EQ(call_duration_, 3ms);
 }
@@ -165,6 +166,29 @@ TEST_F(StoreTest, ContinuesATruncatedReply) {
   ASSERT_TRUE(put_blobs(blobs));
   EXPECT_EQ(count_readable_blobs(blobs), 5);
   EXPECT_EQ(call_duration_, 9ms);
+}
+
+TEST_F(StoreTest, SendsAModelOnceAndAfterTheWritesOfASnapshot) {
+  const Blob model = make_blob(std::string(2'000'000, 'x'), kPermanentSnapshotId, replicas_);
+  ASSERT_TRUE(put_blobs({model}));
+  int transfer_count = 0;
+  simulation_.get_fault_model().get_message_delays = [&](const auto&, const auto&, const Envelope& message) {
+    const int blob_count = message.store().get_reply().blobs_size();
+    transfer_count += blob_count;
+    return std::vector{blob_count > 0 ? 200ms : 1ms};
+  };
+  Contents contents;
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_TRUE(put_blobs({make_blob(std::to_string(index), 2000, replicas_)}));
+    if (index == 0) {
+      client_.get_blobs({model.reference()}, 30s, [&](Contents result) { contents = std::move(result); });
+    }
+    simulation_.run_for(100ms);
+  }
+  EXPECT_EQ(transfer_count, 0);
+  simulation_.run_for(500ms);
+  EXPECT_EQ(transfer_count, 1);
+  EXPECT_TRUE(contents == Contents{model.content()});
 }
 
 TEST_F(StoreTest, ClientRejectsWrongContentFromAStore) {
