@@ -17,7 +17,8 @@
 
 namespace gridse::protocol {
 
-class Envelope;  // protocol/messages.proto
+class Envelope;    // protocol/messages.proto
+class NodeReport;  // protocol/node_report.proto
 
 using Duration = std::chrono::milliseconds;
 using Callback = std::function<void()>;
@@ -59,6 +60,8 @@ class Role {
   virtual void start() = 0;
   // `sender` is a node name. A role ignores message types that it does not handle, so one node can run several roles.
   virtual void handle_message(const std::string& sender, const Envelope& message) = 0;
+  // Adds the role's state to the node's periodic report.
+  virtual void fill_report(NodeReport& /*report*/) const {}
 };
 
 }  // namespace gridse::protocol

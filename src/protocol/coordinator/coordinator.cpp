@@ -3,6 +3,7 @@
 #include "protocol/coordinator/committer.h"
 #include "protocol/coordinator/log_archiver.h"
 #include "protocol/coordinator/progress_relay.h"
+#include "protocol/coordinator/report_relay.h"
 #include "protocol/coordinator/worker_pool.h"
 
 namespace gridse::protocol {
@@ -38,6 +39,7 @@ class Coordinator final : public Role {
   void handle_message(const std::string& sender, const Envelope& message) override {
     context_.blobs.handle_message(sender, message);
     context_.view.apply_notice(message);
+    report_relay_.handle_message(sender, message);
     if (message.has_store()) {
       context_.clock.add_reply(message.store().request_id(), sender, message.store().store_time_ms());
     } else if (message.has_heartbeat()) {
@@ -127,6 +129,7 @@ class Coordinator final : public Role {
   Committer committer_;
   ProgressRelay progress_relay_;
   WorkerPool worker_pool_;
+  ReportRelay report_relay_{context_.environment, context_.cluster};
   // Set once the cluster time and the log heads are known.
   bool has_started_ = false;
   SnapshotId announced_expired_id_ = 0;

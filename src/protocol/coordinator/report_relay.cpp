@@ -1,0 +1,48 @@
+#include "protocol/coordinator/report_relay.h"
+
+#include "protocol/scheduling.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr int kMissedReportLimit = 4;
+
+// A coordinator receives at most 200 reports per second.
+Duration get_report_interval(const ClusterDescription& cluster) {
+  return std::max(Duration(1000), Duration(5) * std::ssize(cluster.nodes));
+}
+
+}  // namespace
+
+void start_node_reports(Environment& environment, const ClusterDescription& cluster,
+                        std::function<NodeReport()> make_report) {
+  const auto send_report = [&environment, coordinators = cluster.get_node_names(NodeRole::kCoordinator),
+                            make_report = std::move(make_report)] {
+    Envelope message;
+    *message.mutable_node_report() = make_report();
+    broadcast_message(environment, coordinators, message);
+  };
+  const Duration interval = get_report_interval(cluster);
+  // The random phase spreads the reports of nodes that start together.
+  environment.set_timer(
+      Duration(environment.generate_random_number() % interval.count()),
+      [&environment, interval, send_report] { run_periodically(environment, interval, send_report); });
+}
+
+void ReportRelay::handle_message(const std::string& sender, const Envelope& message) {
+  if (message.has_node_report()) {
+    entries_[sender] = {message.node_report(), environment_.get_monotonic_time()};
+  } else if (message.has_node_report_request()) {
+    const Duration oldest_time =
+        environment_.get_monotonic_time() - (kMissedReportLimit * get_report_interval(cluster_));
+    std::erase_if(entries_, [oldest_time](const auto& entry) { return entry.second.arrival_time < oldest_time; });
+    Envelope reply;
+    reply.mutable_node_report_reply()->set_request_id(message.node_report_request().request_id());
+    for (const auto& [name, entry] : entries_) {
+      (*reply.mutable_node_report_reply()->mutable_reports())[name] = entry.report;
+    }
+    environment_.send_message(sender, reply);
+  }
+}
+
+}  // namespace gridse::protocol
