@@ -73,8 +73,4 @@ planner finds 190 feeders and 697 zones by itself, and 19,000 and 69,748 at scal
 - A restarted replayer reads the topology log and sends the difference. Resetting only its own switches would miss those
   that a run with other files had changed.
 
-## Open
-
-At scale 100 one process needs 60 s for the network and 11 to 16 s per encoded snapshot. Restricting a process to its own
-streams removes the sensor and encoding share, but the network-wide power flow alone takes 3.3 to 5.8 s with a switch.
-A distributed replayer needs a partitioned power flow or a precomputed cycle of states.
+Networks above scale 1 and their replay are in [distributed-replay.md](distributed-replay.md).

@@ -2,9 +2,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/file_io.h"
 #include "common/input_error.h"
+#include "support/temporary_directory.h"
 #include "synthetic/generator/grid_generator.h"
+#include "synthetic/replay/record_file.h"
 #include "synthetic/replay/report.h"
+#include "synthetic/replay/routes.h"
 #include "synthetic/replay/topology_tracker.h"
 #include "synthetic/replay/truth_file.h"
 
@@ -79,6 +83,71 @@ TEST(ReplaySummary, CountsASkippedSnapshotAsAMissWithAnInfiniteWait) {
 TEST(ReplaySummary, IsValidWithoutSnapshots) {
   EXPECT_EQ(ReplaySummary().format_text(), "snapshots: 0 (0 published, 0 skipped, 0 not received)");
   EXPECT_TRUE(nlohmann::json::parse(ReplaySummary().format_json()).at("wait_p50_ms").is_null());
+}
+
+class PartRecords : public testing::Test {
+ protected:
+  // Returns the files of two parts of a network of 10 buses. The first part has a hit with 4 buses after 20 ms.
+  std::vector<std::filesystem::path> write_files(const std::optional<SnapshotRecord>& second_record) {
+    std::vector paths{directory_.get_path() / "0.jsonl", directory_.get_path() / "1.jsonl"};
+    RecordFileWriter(paths[0], {0, 2}, 10).append_record(make_hit(20, 4));
+    RecordFileWriter second(paths[1], {1, 2}, 10);
+    if (second_record) second.append_record(*second_record);
+    return paths;
+  }
+
+  std::string format_merged_line(const std::optional<SnapshotRecord>& second_record) {
+    return format_snapshot_line(merge_record_files(write_files(second_record)).at(0));
+  }
+
+  static SnapshotRecord make_hit(double wait_ms, Index bus_count, std::int64_t topology_version = 3) {
+    return {.outcome = Outcome::kPublished,
+            .is_hit = true,
+            .wait_ms = wait_ms,
+            .topology_version = topology_version,
+            .bus_count = bus_count};
+  }
+
+  TemporaryDirectory directory_;
+};
+
+TEST_F(PartRecords, GiveAHitWithTheLongestWait) {
+  EXPECT_THAT(format_merged_line(make_hit(35, 6)), HasSubstr("hit   wait   35.0 ms  topology 3  0 zones  10 buses"));
+}
+
+TEST_F(PartRecords, GiveAMissUnlessEveryBusArrivesInTime) {
+  SnapshotRecord late = make_hit(1600, 6);
+  late.is_hit = false;
+  EXPECT_THAT(format_merged_line(late), HasSubstr("MISS  wait 1600.0 ms"));
+  EXPECT_THAT(format_merged_line(std::nullopt), HasSubstr(R"(MISS  not received: "part 1: no record")"));
+  EXPECT_THAT(format_merged_line(make_hit(35, 5)), testing::ContainsRegex("MISS.*1 withheld"));
+  EXPECT_THAT(format_merged_line(make_hit(35, 7)), HasSubstr("MISS"));
+}
+
+TEST_F(PartRecords, AreInconsistentWithDifferentLabels) {
+  EXPECT_THAT(format_merged_line(make_hit(35, 6, 4)), HasSubstr(R"(MISS  inconsistent: "topology 3 and topology 4")"));
+  EXPECT_THAT(format_merged_line(SnapshotRecord{.outcome = Outcome::kSkipped}), HasSubstr("MISS  inconsistent"));
+}
+
+TEST_F(PartRecords, AreRefusedUnlessEachPartHasOneValidFile) {
+  const auto paths = write_files(make_hit(35, 6));
+  EXPECT_THROW(merge_record_files({{paths[0]}}), InputError);
+  EXPECT_THROW(merge_record_files({{paths[0], paths[0]}}), InputError);
+  write_file_atomically(paths[1], read_file(paths[1]) + "[2000,0,1]\n");
+  EXPECT_THROW(merge_record_files(paths), InputError);
+}
+
+TEST(Routes, FollowTheAreasOfThePartsSubstations) {
+  constexpr std::string_view kAreas = R"({"areas": [
+      {"gateways": ["a", "b"], "substation_ids": [1, 2], "streams": ["one", "two"]},
+      {"gateways": ["c", "d"], "substation_ids": [3], "streams": ["three"]},
+      {"gateways": ["e", "f"], "substation_ids": [4], "streams": ["four"]}]})";
+  using Strings = std::vector<std::string>;
+  EXPECT_THAT(plan_routes(kAreas, {.substations = {{2, {2, 20}, {"two"}}, {4, {4}, {"four"}}}}),
+              testing::ElementsAre(
+                  testing::FieldsAre(Strings{"a", "b"}, Strings{"two"}, Strings{"&allow_absent=true&feeder=2,20"}),
+                  testing::FieldsAre(Strings{"e", "f"}, Strings{"four"}, Strings{"&allow_absent=true&feeder=4"})));
+  EXPECT_THROW(plan_routes(kAreas, {.substations = {{2, {2}, {"five"}}}}), InputError);
 }
 
 TEST(TopologyTracker, ReachesEachStateFromAnAlreadyChangedCluster) {
