@@ -77,7 +77,7 @@ Future<net::HttpResponse> read_blobs(Services& services, const Request& request)
     }
     response.set_result(make_binary_response(reply.SerializeAsString()));
   };
-  services.backup_blobs.get_blobs(references, kBlobTimeout, respond, protocol::AbsentBlobs::kSkip);
+  services.backup_blobs.get_blobs(references, kBlobTimeout, respond, protocol::ReadPurpose::kCopy);
   return response;
 }
 

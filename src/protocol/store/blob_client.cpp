@@ -130,7 +130,7 @@ class GetBlobsOperation final : public StoreOperation {
         timeout_(timeout),
         purpose_(purpose),
         callback_(std::move(callback)),
-        is_background_(purpose == ReadPurpose::kRepair),
+        is_background_(purpose == ReadPurpose::kCopy),
         retry_delay_(is_background_ ? kBackgroundHedgeDelay : kHedgeDelay) {
     for (BlobReference& reference : references) {
       std::vector<std::string> stores = order_stores(reference);
@@ -235,7 +235,7 @@ class GetBlobsOperation final : public StoreOperation {
         // Each store is asked at most once between two retries by the timer.
         ++read.attempt_index;
         retry_indices.push_back(index);
-      } else if (purpose_ == ReadPurpose::kRepair) {
+      } else if (purpose_ == ReadPurpose::kCopy) {
         read.is_finished = true;
       }
     }

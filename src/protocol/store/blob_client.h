@@ -25,8 +25,8 @@ Blob make_blob(std::string content, std::int64_t snapshot_id, const std::vector<
 // The longest time for which a store postpones a background read. A snapshot's writes normally take less.
 inline constexpr Duration kBackgroundReadDelayLimit{700};
 
-// A read for repair runs in the background, and skips a blob that every one of its stores has reported as absent.
-enum class ReadPurpose : std::uint8_t { kDefault, kRepair };
+// A read for a repair or a backup runs in the background, and skips a blob that all of its stores report as absent.
+enum class ReadPurpose : std::uint8_t { kDefault, kCopy };
 
 class BlobClient {
  public:

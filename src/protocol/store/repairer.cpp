@@ -165,7 +165,7 @@ void Repairer::fetch_next_batch() {
     store_batch(std::move(blobs));
   };
   // The only copy of an unacknowledged blob may be lost, and waiting for it would delay every other job.
-  client_.get_blobs(batch, kFetchTimeout, store_contents, ReadPurpose::kRepair);
+  client_.get_blobs(batch, kFetchTimeout, store_contents, ReadPurpose::kCopy);
 }
 
 void Repairer::store_batch(std::vector<Blob> blobs) {
