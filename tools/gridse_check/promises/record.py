@@ -13,7 +13,7 @@ from http import HTTPStatus
 from pathlib import Path
 from typing import Any, NamedTuple
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 FINAL_READER = "final reader"
 """The client that reads everything again after the load has ended."""
@@ -31,6 +31,8 @@ class Kind(StrEnum):
     EVENT = "event"
     ESTIMATE = "estimate"
     ZONE = "zone"
+    NEIGHBORS = "neighbors"
+    AREAS = "areas"
     INPUTS = "inputs"
     SENSORS = "sensors"
     AUDIT = "audit"
@@ -72,6 +74,7 @@ class Run(NamedTuple):
     first_snapshot_id: int
     last_snapshot_id: int
     network_digest: str
+    scope_digest: str | None
 
     @property
     def snapshot_ids(self) -> range:

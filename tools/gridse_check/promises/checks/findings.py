@@ -42,12 +42,16 @@ class Violation(NamedTuple):
 
 @dataclass
 class Findings:
-    """`coverage` counts the situations that the run contained. `margins` has the largest error / tolerance ratios."""
+    """`coverage` counts the situations that the run contained. `margins` has the largest error / tolerance ratios.
+
+    The run passes without evidence for `optional_checks`.
+    """
 
     evidence: Counter[Check] = field(default_factory=Counter)
     violations: list[Violation] = field(default_factory=list)
     coverage: Counter[str] = field(default_factory=Counter)
     margins: dict[Check, float] = field(default_factory=dict)
+    optional_checks: tuple[Check, ...] = ()
 
     def add_violation(self, check: Check, message: str) -> None:
         self.violations.append(Violation(check, message))
@@ -73,11 +77,12 @@ class Findings:
 
     @property
     def has_passed(self) -> bool:
-        return not self.violations and all(self.evidence[check] for check in Check)
+        return not self.violations and all(self.evidence[check] for check in Check if check not in self.optional_checks)
 
     def _format_check(self, check: Check) -> list[str]:
         messages = [violation.message for violation in self.violations if violation.check == check]
-        verdict = f"{len(messages)} VIOLATED" if messages else "ok" if self.evidence[check] else "NO EVIDENCE"
+        empty_verdict = "not covered" if check in self.optional_checks else "NO EVIDENCE"
+        verdict = f"{len(messages)} VIOLATED" if messages else "ok" if self.evidence[check] else empty_verdict
         evidence = f"{self.evidence[check]:,} {check.evidence_unit}"
         if check in self.margins:
             evidence += f", largest error {self.margins[check]:.0%} of the tolerance"

@@ -48,6 +48,8 @@ def check_inputs(grid: Grid, frames: FramesByStream, inputs: Document, findings:
     magnitudes = {}
     columns = (inputs["readings"][name] for name in ("id", "quantity", "value"))
     for sensor_id, quantity, value in zip(*columns, strict=True):
+        if grid.scope and sensor_id not in grid.stream_by_sensor:
+            continue
         sensors_by_stream[grid.stream_by_sensor[sensor_id]].add(sensor_id)
         if quantity == "u_pu":
             magnitudes[sensor_id] = value
@@ -63,13 +65,13 @@ def check_missing_streams(
 ) -> None:
     """A sensor that the inputs lack must be in a stream that the estimate names, or at a stale or de-energized bus."""
     values = get_bus_values(estimate)
-    flagged_nodes = {bus_id for bus_id, value in values.items() if value.status in ("stale", "deenergized")}
+    live_nodes = {bus_id for bus_id, value in values.items() if value.status not in ("stale", "deenergized")}
     expected_ids = {sensor_id for sensor_id, stream in grid.stream_by_sensor.items() if stream not in frames}
     expected_ids.update(*(_get_sensor_ids(bodies[0]) for bodies in frames.values()))
     incomplete_streams = {
         grid.stream_by_sensor[sensor_id]
         for sensor_id in expected_ids - set(inputs["readings"]["id"])
-        if not grid.get_sensor_nodes(sensor_id) & flagged_nodes
+        if grid.get_sensor_nodes(sensor_id) <= live_nodes
     }
     unreported = sorted(incomplete_streams - set(estimate["missing_streams"]))
     message = f"snapshot {estimate['snapshot_id']} lacks readings of {unreported}, which are not in missing_streams"

@@ -9,11 +9,13 @@ from typing import NamedTuple
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.history import History, check_history
 from gridse_check.promises.checks.inputs import check_inputs, check_missing_streams, read_sent_frames
+from gridse_check.promises.checks.subnetwork import check_subnetwork_values
 from gridse_check.promises.checks.topology import TopologyLog, check_topology
 from gridse_check.promises.checks.values import build_dataset, check_values
-from gridse_check.promises.checks.zones import check_flags, check_last_fresh_ids, check_zone_reports
-from gridse_check.promises.grid import Grid, SwitchState
+from gridse_check.promises.checks.zones import check_flags, check_last_fresh_ids, check_zone_reports, get_bus_values
+from gridse_check.promises.grid import Grid, SwitchState, read_grid
 from gridse_check.promises.record import Document, Kind, open_record
+from gridse_check.reference.solver import ConvergenceError
 
 
 class _Publication(NamedTuple):
@@ -25,7 +27,7 @@ class _Publication(NamedTuple):
 @cache
 def _load_grid(record_path: Path) -> Grid:
     with open_record(record_path) as record:
-        return Grid(record.read_document(record.read_run().network_digest))
+        return read_grid(record)
 
 
 def _check_publication(record_path: Path, publication: _Publication) -> tuple[Findings, list[Document]]:
@@ -34,14 +36,19 @@ def _check_publication(record_path: Path, publication: _Publication) -> tuple[Fi
     with open_record(record_path) as record:
         views = [record.read_responses(kind, snapshot_id) for kind in (Kind.ESTIMATE, Kind.INPUTS, Kind.SENSORS)]
         zone_reports = record.read_responses(Kind.ZONE, snapshot_id)
+        neighbors = record.read_responses(Kind.NEIGHBORS, snapshot_id)
         frames = read_sent_frames(record, snapshot_id)
     if not all(views):
         findings.add_violation(Check.DURABILITY, f"snapshot {snapshot_id}: its values or inputs were never readable")
         return findings, []
     estimate, inputs, sensors = (responses[0] for responses in views)
-    check_flags(estimate, grid.node_ids, findings)
+    bus_ids = estimate["buses"]["id"]
+    values = {bus_id: value for body in (estimate, *neighbors) for bus_id, value in get_bus_values(body).items()}
+    check_flags(estimate, list(set(bus_ids)) if grid.scope else grid.node_ids, findings)
+    if absent_ids := grid.find_neighbors(bus_ids) - values.keys():
+        findings.add_violation(Check.FLAGS, f"snapshot {snapshot_id}: no read returned bus {min(absent_ids)}")
     is_well_formed = not findings.violations
-    check_zone_reports(estimate, zone_reports, findings)
+    check_zone_reports(estimate, values, zone_reports, findings)
     check_inputs(grid, frames, inputs, findings)
     check_missing_streams(grid, frames, estimate, inputs, findings)
     # Readings that contradict the labelled topology have no defined estimate, provided that the cluster flags them.
@@ -49,7 +56,10 @@ def _check_publication(record_path: Path, publication: _Publication) -> tuple[Fi
         findings.coverage["estimates not compared: suspect, and a change was too late for them"] += 1
     elif is_well_formed:
         dataset = build_dataset(grid, publication.switch_state, frames, estimate, inputs, sensors)
-        check_values(grid, dataset, estimate, findings)
+        try:
+            (check_subnetwork_values if grid.scope else check_values)(grid, dataset, estimate, values, findings)
+        except ConvergenceError:
+            findings.coverage["estimates not compared: the reference found no solution"] += 1
     return findings, estimate["zones"]
 
 
@@ -58,6 +68,7 @@ def check_record(record_path: Path, process_count: int | None = None) -> Finding
     findings = Findings()
     with open_record(record_path) as record:
         run, history, log = record.read_run(), History(record), TopologyLog(record)
+        findings.optional_checks = (Check.TOPOLOGY_LOG, Check.AUDIT) if run.scope_digest else ()
         check_history(history, run, findings)
         check_topology(record, log, history, findings)
         for audit in {attempt.path: attempt for attempt in record.read_operations(Kind.AUDIT)}.values():
@@ -74,5 +85,5 @@ def check_record(record_path: Path, process_count: int | None = None) -> Finding
         for publication, (estimate_findings, zones) in zip(publications, results, strict=True):
             findings.merge_findings(estimate_findings)
             zones_by_snapshot[publication.snapshot_id] = zones
-    check_last_fresh_ids(zones_by_snapshot, run.first_snapshot_id, findings)
+    check_last_fresh_ids(zones_by_snapshot, run, findings)
     return findings

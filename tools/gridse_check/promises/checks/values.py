@@ -4,14 +4,16 @@ The cluster's own reports only select the readings: those that it lacked, reject
 out. All values come from the record of the writer. journal/promise-checker.md derives the tolerances.
 """
 
+import cmath
 import itertools
 from collections import defaultdict
+from enum import Enum
 
 import numpy as np
 
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.inputs import FramesByStream
-from gridse_check.promises.checks.zones import get_bus_values
+from gridse_check.promises.checks.zones import BusValue, get_bus_values
 from gridse_check.promises.grid import Grid, SwitchState
 from gridse_check.promises.record import Document
 from gridse_check.reference.arrays import ComplexArray, FloatArray, IntArray
@@ -34,6 +36,14 @@ SMALL_SIGMA_TOLERANCE = 0.02
 UNDETERMINED_SIGMA_PU = 10 * SIGMA_LIMIT_PU
 SIGMA_BATCH_SIZE = 32
 MEDIAN_SAMPLE_SIZE = 255
+
+
+class Bound(Enum):
+    """What a reference sigma is to the published one. Each value is the range of relative errors that count."""
+
+    EXACT = -np.inf, np.inf
+    LOWER = -np.inf, 0
+    UPPER = 0, np.inf
 
 
 def build_dataset(
@@ -59,14 +69,14 @@ def build_dataset(
     return dataset
 
 
-def _select_sigma_nodes(grid: Grid, estimate: Document, sigmas: FloatArray) -> IntArray:
+def _select_sigma_nodes(node_ids: list[int], estimate: Document, sigmas: FloatArray) -> IntArray:
     """Returns the indices of each feeder's nodes with the smallest and the largest sigma. Each costs one solve."""
     feeder_by_zone = {zone["id"]: zone["feeder_id"] for zone in estimate["zones"]}
     zone_by_node = dict(zip(estimate["buses"]["id"], estimate["buses"]["zone_id"], strict=True))
     nodes_by_feeder = defaultdict(list)
     for index in np.argsort(sigmas):
-        if sigmas[index] > 0:
-            nodes_by_feeder[feeder_by_zone[zone_by_node[grid.node_ids[index]]]].append(index)
+        if sigmas[index] > 0 and node_ids[index] in zone_by_node:
+            nodes_by_feeder[feeder_by_zone[zone_by_node[node_ids[index]]]].append(index)
     return np.array(sorted({nodes[end] for nodes in nodes_by_feeder.values() for end in (0, -1)}), dtype=np.int64)
 
 
@@ -77,11 +87,15 @@ def _solve_problem(problem: Problem) -> ComplexArray:
         return solve_regularized_wls(problem, problem.flat_start)
 
 
-class _Comparison:
+class Comparison:
     """The arrays have one entry per node. Those with two rows hold the magnitudes, then the angles."""
 
-    def __init__(self, grid: Grid, estimate: Document, problem: Problem, findings: Findings) -> None:
-        self._grid, self._estimate, self._findings = grid, estimate, findings
+    def __init__(
+        self, dataset: Dataset, frequency_hz: float, estimate: Document, values: dict[int, BusValue], findings: Findings
+    ) -> None:
+        self._estimate, self._findings = estimate, findings
+        self._node_ids: list[int] = [node["id"] for node in dataset["node"]]
+        problem = Problem(dataset, Network(dataset, frequency_hz))
         bus_voltages = _solve_problem(problem)
         self._system = AugmentedSystem(problem, bus_voltages)
         self._buses = problem.network.node_buses
@@ -89,8 +103,7 @@ class _Comparison:
         self._reference_voltages = bus_voltages[self._buses] * is_energized
         self._reference_sigmas = self._system.sample_sigmas(SIGMA_SAMPLE_COUNT).reshape(2, -1)[:, self._buses]
         self._reference_sigmas *= is_energized
-        values = get_bus_values(estimate)
-        columns = np.array([values[node_id][1:] for node_id in grid.node_ids], dtype=np.float64).T
+        columns = np.array([values[node_id][1:] for node_id in self._node_ids], dtype=np.float64).T
         self._magnitudes, self._angles, self._sigmas = columns
         self.is_well_determined = np.isfinite(self._angles).all() and self._reference_sigmas.max() < WEAK_SIGMA_PU
 
@@ -103,13 +116,21 @@ class _Comparison:
         worst = ratios.argmax()
         message = (
             f"snapshot {self._estimate['snapshot_id']}: {quantity} of {np.sum(ratios > 1)} buses exceeds its limit; "
-            f"at bus {self._grid.node_ids[nodes[worst]]} it is {errors[worst]:.2e}, limit {tolerances[worst]:.2e}"
+            f"at bus {self._node_ids[nodes[worst]]} it is {errors[worst]:.2e}, limit {tolerances[worst]:.2e}"
         )
         self._findings.add_result(check, ratios[worst] <= 1, message, len(nodes))
         self._findings.add_margin(check, ratios[worst])
 
-    def check_voltages(self) -> None:
-        sigma_factor = VOLTAGE_TOLERANCE_SIGMAS if self.is_well_determined else DEGRADED_VOLTAGE_TOLERANCE_SIGMAS
+    def get_reference_voltage(self, node_id: int) -> tuple[float, float]:
+        return cmath.polar(self._reference_voltages[self._node_ids.index(node_id)])
+
+    def check_optimum(self) -> None:
+        """Compares the voltages with the tolerance for a reference that has the same optimum as the cluster."""
+        quality = "well determined" if self.is_well_determined else "degraded"
+        self._findings.coverage[f"estimates compared as {quality}"] += 1
+        self.check_voltages(VOLTAGE_TOLERANCE_SIGMAS if self.is_well_determined else DEGRADED_VOLTAGE_TOLERANCE_SIGMAS)
+
+    def check_voltages(self, sigma_factor: float) -> None:
         tolerances = VOLTAGE_TOLERANCE_PU + sigma_factor * self._reference_sigmas
         angle_errors = np.angle(np.exp(1j * self._angles) * self._reference_voltages.conj())
         errors_by_quantity = {
@@ -129,33 +150,28 @@ class _Comparison:
         batches = np.array_split(self._buses[nodes], len(nodes) // SIGMA_BATCH_SIZE + 1)
         return np.concatenate([self._system.compute_sigmas(batch) for batch in batches])
 
-    def check_sigmas(self) -> None:
-        nodes = _select_sigma_nodes(self._grid, self._estimate, self._sigmas)
+    def check_sigmas(self, bound: Bound) -> None:
+        (self._check_extreme_sigmas if self.is_well_determined else self._check_median_sigma)(bound)
+
+    def _check_extreme_sigmas(self, bound: Bound) -> None:
+        nodes = _select_sigma_nodes(self._node_ids, self._estimate, self._sigmas)
         expected = self._compute_exact_sigmas(nodes)
         limits = np.where(expected < SMALL_SIGMA_PU, SMALL_SIGMA_TOLERANCE, SIGMA_TOLERANCE)
-        errors = self._sigmas[nodes] / expected - 1
+        errors = np.clip(self._sigmas[nodes] / expected - 1, *bound.value)
         self._check_errors(Check.STANDARD_DEVIATIONS, "the relative error of u_sigma_pu", nodes, errors, limits)
 
-    def check_median_sigma(self) -> None:
+    def _check_median_sigma(self, bound: Bound) -> None:
         nodes = np.random.default_rng(0).permutation(np.flatnonzero(self._sigmas > 0))[:MEDIAN_SAMPLE_SIZE]
-        errors = self._sigmas[nodes] / self._compute_exact_sigmas(nodes) - 1
+        errors = np.clip(self._sigmas[nodes] / self._compute_exact_sigmas(nodes) - 1, *bound.value)
         median = np.argsort(errors)[len(nodes) // 2 :][:1]
         quantity, limits = "the median relative error of u_sigma_pu", np.array([SIGMA_TOLERANCE])
         self._check_errors(Check.STANDARD_DEVIATIONS, quantity, nodes[median], errors[median], limits)
 
 
-def check_values(grid: Grid, dataset: Dataset, estimate: Document, findings: Findings) -> None:
-    try:
-        comparison = _Comparison(grid, estimate, Problem(dataset, Network(dataset, grid.frequency_hz)), findings)
-    except ConvergenceError:
-        findings.coverage["estimates not compared: the reference found no solution"] += 1
-        return
-    findings.coverage[
-        f"estimates compared as {'well determined' if comparison.is_well_determined else 'degraded'}"
-    ] += 1
-    comparison.check_voltages()
+def check_values(
+    grid: Grid, dataset: Dataset, estimate: Document, values: dict[int, BusValue], findings: Findings
+) -> None:
+    comparison = Comparison(dataset, grid.frequency_hz, estimate, values, findings)
+    comparison.check_optimum()
     comparison.check_observability()
-    if comparison.is_well_determined:
-        comparison.check_sigmas()
-    else:
-        comparison.check_median_sigma()
+    comparison.check_sigmas(Bound.EXACT)

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from gridse_check.promises.checks.findings import Check, Findings
-from gridse_check.promises.record import Document
+from gridse_check.promises.record import Document, Run
 
 BUS_STATUSES_BY_ZONE_STATUS = {
     "fresh": {"estimated", "magnitude_only", "unobservable", "deenergized"},
@@ -18,6 +18,10 @@ class BusValue(NamedTuple):
     u_pu: float | None
     u_angle: float | None
     u_sigma_pu: float | None
+
+    @property
+    def polar_voltage(self) -> tuple[float, float] | None:
+        return None if self.u_pu is None or self.u_angle is None else (self.u_pu, self.u_angle)
 
     @property
     def matches_status(self) -> bool:
@@ -49,9 +53,10 @@ def check_flags(estimate: Document, node_ids: list[int], findings: Findings) -> 
     findings.coverage["estimates with an unobservable bus"] += "unobservable" in estimate["buses"]["status"]
 
 
-def check_zone_reports(estimate: Document, zone_reports: list[Document], findings: Findings) -> None:
+def check_zone_reports(
+    estimate: Document, expected_values: dict[int, BusValue], zone_reports: list[Document], findings: Findings
+) -> None:
     """Every zone must report the estimate's own values, and so those of its neighbors. A stale zone reports none."""
-    expected_values = get_bus_values(estimate)
     for report in zone_reports:
         (zone,) = report["zones"]
         prefix = f"snapshot {estimate['snapshot_id']}: zone {zone['id']}"
@@ -70,13 +75,15 @@ def check_zone_reports(estimate: Document, zone_reports: list[Document], finding
         findings.add_result(Check.BORDERS, not errors, f"{prefix} reports {errors[:1]}", sum(report["buses"]["border"]))
 
 
-def check_last_fresh_ids(zones_by_snapshot: dict[int, list[Document]], first_id: int, findings: Findings) -> None:
-    """`zones_by_snapshot` has the zones of every estimate from `first_id` on, in ascending order of snapshot ID."""
+def check_last_fresh_ids(zones_by_snapshot: dict[int, list[Document]], run: Run, findings: Findings) -> None:
+    """`zones_by_snapshot` has the zones of every estimate of `run`, in ascending order of snapshot ID."""
     last_fresh_ids: dict[int, int] = {}
     for snapshot_id, zones in zones_by_snapshot.items():
         findings.evidence[Check.LAST_FRESH] += len(zones)
         for removed_zone_id in last_fresh_ids.keys() - {zone["id"] for zone in zones}:
             del last_fresh_ids[removed_zone_id]
+        # A zone that a transfer moves into a scope may have been fresh outside it.
+        first_id = snapshot_id if run.scope_digest else run.first_snapshot_id
         for zone in zones:
             actual_id, expected_id = zone.get("last_fresh_snapshot_id"), last_fresh_ids.get(zone["id"])
             is_correct = actual_id == expected_id if expected_id else (actual_id or 0) < first_id

@@ -22,6 +22,7 @@ REQUEST_TIMEOUT_S = 6
 RETRY_DELAY_S = 0.05
 # Parsing a whole estimate would hold the interpreter lock for long enough to delay the frames.
 SNAPSHOT_ID_PATTERN = re.compile(rb'"snapshot_id":\s*(\d+)')
+FILTERED_KINDS = (Kind.LATEST, Kind.ESTIMATE, Kind.INPUTS, Kind.SENSORS, Kind.SUBSCRIPTION)
 _CLOCK_OFFSET_S = time.time() - time.monotonic()
 
 
@@ -61,14 +62,27 @@ class ClusterClient:
     def __init__(self, cluster_path: Path, record: Record) -> None:
         cluster = json.loads(cluster_path.read_bytes())
         self.period_ms: int = cluster["period_ms"]
-        self.gateway_indices = range(len(cluster["gateways"]))
         self._record = record
-        self._urls = [urlsplit(url) for url in cluster["gateways"]]
         self._headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
         authority = cluster.get("certificate_authority")
         self._tls_context = ssl.create_default_context(cafile=authority and cluster_path.parent / authority)
-        self._idle_connections = [queue.LifoQueue[HTTPConnection]() for _ in self._urls]
+        self._idle_connections: list[queue.LifoQueue[HTTPConnection]] = []
+        self.select_targets(cluster["gateways"], feeder_ids=[])
+
+    def select_targets(self, gateway_urls: list[str], feeder_ids: list[int]) -> None:
+        """Restricts later reads to `feeder_ids`, unless that is empty. No request may be in progress."""
+        self.close()
+        self.gateway_indices = range(len(gateway_urls))
+        self._urls = [urlsplit(url) for url in gateway_urls]
+        self._feeder_ids = feeder_ids
+        self._idle_connections = [queue.LifoQueue() for _ in self._urls]
         self._last_success_ms = [0.0] * len(self._urls)
+
+    def _build_target(self, request: Request) -> str:
+        if not self._feeder_ids or request.kind not in FILTERED_KINDS:
+            return request.path
+        target = f"{request.path}{'&' if '?' in request.path else '?'}feeder={','.join(map(str, self._feeder_ids))}"
+        return target if request.kind == Kind.SUBSCRIPTION else f"{target}&allow_absent=true"
 
     def shuffle_gateways(self, rng: random.Random) -> list[int]:
         """Returns the gateway indices in random order, except that those without a 200 for one period are last."""
@@ -87,10 +101,10 @@ class ClusterClient:
                 self._idle_connections[gateway_index].get_nowait().close()
 
     def close(self) -> None:
-        for gateway_index in self.gateway_indices:
+        for gateway_index in range(len(self._idle_connections)):
             self._close_idle_connections(gateway_index)
 
-    def _record_operation(self, request: Request, gateway_index: int, start_ms: float, response: Response) -> None:
+    def record_operation(self, request: Request, gateway_index: int, start_ms: float, response: Response) -> None:
         end_ms = get_time_ms()
         client, kind, path, snapshot_id, request_body = request
         if response.status == HTTPStatus.OK:
@@ -109,7 +123,8 @@ class ClusterClient:
             connection = self._create_connection(gateway_index)
         start_ms = get_time_ms()
         try:
-            connection.request("POST" if request.body else "GET", request.path, request.body or None, self._headers)
+            method = "POST" if request.body else "GET"
+            connection.request(method, self._build_target(request), request.body or None, self._headers)
             http_response = connection.getresponse()
             response = Response(http_response.status, http_response.read())
             self._idle_connections[gateway_index].put(connection)
@@ -117,7 +132,7 @@ class ClusterClient:
             response = Response(None, repr(error).encode())
             connection.close()
             self._close_idle_connections(gateway_index)
-        self._record_operation(request, gateway_index, start_ms, response)
+        self.record_operation(request, gateway_index, start_ms, response)
         return response
 
     def retry_request(self, request: Request, gateway_indices: Iterable[int], timeout_s: float) -> bytes:
@@ -138,9 +153,9 @@ class ClusterClient:
         start_ms = get_time_ms()
         connection = self._create_connection(gateway_index)
         with contextlib.closing(connection), contextlib.suppress(OSError, HTTPException):
-            connection.request("GET", request.path, headers=self._headers | headers)
+            connection.request("GET", self._build_target(request), headers=self._headers | headers)
             http_response = connection.getresponse()
-            self._record_operation(request, gateway_index, start_ms, Response(http_response.status, b""))
+            self.record_operation(request, gateway_index, start_ms, Response(http_response.status, b""))
             fields: dict[bytes, bytes] = {}
             for line in http_response:
                 if line.strip():
@@ -149,7 +164,7 @@ class ClusterClient:
                 elif data := fields.pop(b"data", None):
                     event_id = int(fields[b"id"])
                     event = request._replace(kind=Kind.EVENT, snapshot_id=event_id)
-                    self._record_operation(event, gateway_index, start_ms, Response(http_response.status, data))
+                    self.record_operation(event, gateway_index, start_ms, Response(http_response.status, data))
                     yield event_id
                 else:
                     yield None

@@ -38,6 +38,10 @@ class Transmission(NamedTuple):
     request: Request
 
 
+def build_frame_request(snapshot_id: int, stream: str, body: bytes) -> Request:
+    return Request("writer", Kind.FRAME, f"/v1/snapshots/{snapshot_id}/streams/{quote(stream)}", snapshot_id, body)
+
+
 def _plan_transmissions(
     schedule: Schedule, snapshot_id: int, irregularity: Irregularity | None, gateways: list[int], rng: random.Random
 ) -> Iterator[Transmission]:
@@ -59,9 +63,8 @@ def _plan_transmissions(
                 bodies[gateways[-1]] = scenario.conflicting_frames[stream]
             case Irregularity.SINGLE_GATEWAY, _:
                 bodies = {rng.choice(gateways): frame}
-        path = f"/v1/snapshots/{snapshot_id}/streams/{quote(stream)}"
         for offset, (gateway_index, body) in itertools.product(offsets_in_periods, bodies.items()):
-            request = Request("writer", Kind.FRAME, path, snapshot_id, body)
+            request = build_frame_request(snapshot_id, stream, body)
             yield Transmission(snapshot_id + offset * schedule.period_ms, gateway_index, request)
 
 

@@ -7,6 +7,7 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 
+from gridse_check.promises.grid import Grid
 from gridse_check.promises.record import FINAL_READER, Kind
 from gridse_check.promises.workload.client import ClusterClient, Request, UnavailableError
 from gridse_check.promises.workload.schedule import Schedule
@@ -16,6 +17,7 @@ MAX_EVENTS_PER_SUBSCRIPTION = 6
 AUDIT_INTERVAL = 4
 FINAL_READER_THREAD_COUNT = 4
 MAX_READER_BYTES_PER_S = 2e6
+MAX_IDS_PER_FILTER = 1000
 
 
 def _build_estimate_request(name: str, snapshot_id: int, query: str = "") -> Request:
@@ -33,6 +35,17 @@ def _build_detail_requests(name: str, snapshot_id: int, estimate_body: bytes) ->
         *((Kind.ZONE, f"zones/{zone['id']}") for zone in zones),
     ]
     return [Request(name, kind, f"/v1/estimates/{snapshot_id}/{suffix}", snapshot_id) for kind, suffix in views]
+
+
+def _build_neighbor_requests(grid: Grid, estimate_body: bytes, zone_bodies: list[bytes]) -> list[Request]:
+    """Returns the reads of the buses that the estimate of a scope lacks, but that are next to it or in its zones."""
+    estimate = json.loads(estimate_body)
+    snapshot_id, own_ids = estimate["snapshot_id"], estimate["buses"]["id"]
+    zone_bus_ids = (json.loads(body)["buses"]["id"] for body in zone_bodies)
+    ids = list(map(str, sorted(grid.find_neighbors(own_ids).union(*zone_bus_ids).difference(own_ids))))
+    filters = (",".join(ids[start : start + MAX_IDS_PER_FILTER]) for start in range(0, len(ids), MAX_IDS_PER_FILTER))
+    path = f"/v1/estimates/{snapshot_id}"
+    return [Request(FINAL_READER, Kind.NEIGHBORS, f"{path}?bus={bus_filter}", snapshot_id) for bus_filter in filters]
 
 
 def _limit_read_rate(schedule: Schedule, body: bytes) -> None:
@@ -84,7 +97,7 @@ def reread_history(client: ClusterClient, schedule: Schedule, rng: random.Random
         _limit_read_rate(schedule, body)
 
 
-def read_all_outcomes(client: ClusterClient, snapshot_ids: range, timeout_s: float) -> None:
+def read_all_outcomes(client: ClusterClient, grid: Grid, snapshot_ids: range, timeout_s: float) -> None:
     """Reads each outcome from every gateway and its details from one, then audits every AUDIT_INTERVAL-th estimate.
 
     After one read has failed for `timeout_s`, the others get one attempt. The checks report the failures.
@@ -105,11 +118,16 @@ def read_all_outcomes(client: ClusterClient, snapshot_ids: range, timeout_s: flo
             return False
         gateway_index, body = random.Random(snapshot_id).choice(bodies)
         detail_requests = _build_detail_requests(FINAL_READER, snapshot_id, body)
-        for request in detail_requests:
-            read_body(request, gateway_index)
+        details = [(request.kind, read_body(request, gateway_index)) for request in detail_requests]
+        if grid.scope and details:
+            zone_bodies = [detail for kind, detail in details if kind == Kind.ZONE and detail]
+            for request in _build_neighbor_requests(grid, body, zone_bodies):
+                read_body(request, gateway_index)
         return bool(detail_requests)
 
     with ThreadPoolExecutor(FINAL_READER_THREAD_COUNT) as pool:
         published_ids = list(itertools.compress(snapshot_ids, pool.map(read_outcome, snapshot_ids)))
-    for snapshot_id, gateway_index in zip(published_ids[::AUDIT_INTERVAL], itertools.cycle(client.gateway_indices)):
+    # An audit recomputes the whole network on one gateway.
+    audited_ids = [] if grid.scope else published_ids[::AUDIT_INTERVAL]
+    for snapshot_id, gateway_index in zip(audited_ids, itertools.cycle(client.gateway_indices)):
         read_body(Request(FINAL_READER, Kind.AUDIT, f"/v1/estimates/{snapshot_id}/audit", snapshot_id), gateway_index)

@@ -1,6 +1,7 @@
 """The snapshots of a run, shared by all its threads."""
 
 import itertools
+import math
 import threading
 from collections.abc import Iterator
 
@@ -11,9 +12,11 @@ from gridse_check.promises.workload.scenarios import Scenario
 class Schedule:
     """Snapshot k after `first_snapshot_id` has scenario k modulo the scenario count."""
 
-    def __init__(self, period_ms: int, scenarios: list[Scenario]) -> None:
+    def __init__(self, period_ms: int, scenarios: list[Scenario], start_time_ms: int | None = None) -> None:
         self.period_ms = period_ms
-        self.first_snapshot_id = self.get_current_snapshot_id() + 2 * period_ms
+        start_time_ms = start_time_ms or self.get_current_snapshot_id() + 2 * period_ms
+        self.first_snapshot_id = math.ceil(start_time_ms / period_ms) * period_ms
+        self.scenario_count = len(scenarios)
         self.stop_event = threading.Event()
         self._scenarios = scenarios
 
@@ -21,7 +24,7 @@ class Schedule:
         return int(get_time_ms()) // self.period_ms * self.period_ms
 
     def get_scenario(self, snapshot_id: int) -> Scenario:
-        return self._scenarios[(snapshot_id - self.first_snapshot_id) // self.period_ms % len(self._scenarios)]
+        return self._scenarios[(snapshot_id - self.first_snapshot_id) // self.period_ms % self.scenario_count]
 
     def sleep_until(self, time_ms: float) -> bool:
         """Returns True at `time_ms`, or False as soon as the run is stopped."""
