@@ -22,8 +22,7 @@ struct Services {
   protocol::ClusterDescription cluster;
   std::unique_ptr<protocol::Ingest> ingest;
   protocol::Reader reader;
-  // Its batches are large, so it hedges late.
-  protocol::BlobClient backup_blobs{reader.environment, protocol::Duration(250)};
+  protocol::BlobClient backup_blobs{reader.environment};
   OutcomeRecorder outcomes{*ingest, cluster.period};
   BodyCache bodies{reader.environment, kBodyCacheBytes};
   EstimateEncoder encoder{reader, bodies};
