@@ -41,7 +41,12 @@ def test_package_runs_the_demo_and_a_purge_keeps_the_data(gridse_binary, run_dem
     root = tmp_path / "root"
     (root / "var/lib/dpkg").mkdir(parents=True)
     # The root holds no other package, so the scripts and the executable use the programs and libraries of the host.
-    dpkg = ("dpkg", f"--root={root}", f"--log={tmp_path}/dpkg.log", "--force-depends,not-root,script-chrootless,bad-path")
+    dpkg = (
+        "dpkg",
+        f"--root={root}",
+        f"--log={tmp_path}/dpkg.log",
+        "--force-depends,not-root,script-chrootless,bad-path",
+    )
     run_command(*dpkg, "--install", package)
     assert "gridse:" in (root / "etc/passwd").read_text()
     executable = root / "usr/bin/gridse"
