@@ -705,5 +705,8 @@ components:
               feeder_ids: *ids
               store:
                 type: object
-                properties: {unsynchronized_stores: *strings}
+                properties:
+                  unsynchronized_stores: *strings
+                  seconds_until_full: {type: number}
+                  space_warning: {type: string}
                 additionalProperties: {type: integer, format: int64}

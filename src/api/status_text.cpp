@@ -62,6 +62,12 @@ std::string format_status_text(const Json& status) {
   for (const Json& problem : status.at("problems")) {
     add_line("Problem", problem);
   }
+  for (const Json& node : status.at("nodes")) {
+    if (node.contains("store") && node["store"].contains("space_warning")) {
+      add_line("Warning",
+               node.at("name").get<std::string>() + ": " + node["store"]["space_warning"].get<std::string>());
+    }
+  }
   return text;
 }
 

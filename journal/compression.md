@@ -1,0 +1,57 @@
+# Compression
+
+A store took 4.68 MB per snapshot of the preset, 202 GB per day. The goal for the whole wait is 50 ms, so the codec must not
+run before the acknowledgement. All times here are from a shared machine at a load average of 25 to 95.
+
+## Codecs
+
+The 1,227 blobs of three snapshots, 3.84 MB per snapshot, 30% of it shards. Sizes are relative to the raw blobs. CPU is per
+snapshot, for zstd alone. The program is in commit 254a845, removed in f02ab7b.
+
+| One frame per blob | All | Shards | Inputs | CPU ms |
+|---|---|---|---|---|
+| **zstd 1** | 61.1% | 86.6% | 50.2% | 17 |
+| zstd 3 | 60.3% | 85.4% | 49.6% | 25 |
+| zstd 9 | 60.0% | 84.8% | 49.4% | 103 |
+| zstd 3, an earlier snapshot as the dictionary | 60.1% | 84.7% | 49.6% | 61 |
+| The whole blob transposed with a stride of 8 bytes, zstd 1 | 71.4% | 79.6% | 67.9% | 17 |
+| The same with a stride of 32 | 59.9% | 85.4% | 49.0% | 10 |
+| Each float column extracted and transposed, zstd 1 | 57.3% | 77.6% | 48.8% | 11 |
+| The same with zstd 6 and the dictionary | 54.1% | 72.2% | 46.5% | 64 |
+
+One frame for all three snapshots gives 55.4% at level 3, but a bus's history reads one blob of each snapshot.
+
+Transposition and the dictionary were expected to gain much more. Most of what plain zstd leaves is mantissas that contain
+measurement noise. Column transposition saves another 6%, and would make the store parse every record format, so it is
+not used.
+
+## When to compress
+
+| Option | Verdict |
+|---|---|
+| In the store's write | 17 to 29 ms on the one thread that every snapshot waits for. Not built |
+| In the workers | Once for three stores, but still before the acknowledgement and on the busiest cores. Not built |
+| Rewrite each closed segment at low priority | A segment is never closed, since repair writes to any. Needs a swap protocol and space for a second file. Not built |
+| **Replace the rows in place when writes pause** | A transaction makes it atomic, and the next snapshot reuses the freed pages |
+
+The codec runs outside the write lock, and a transaction covers 2 MB of blobs, which bounds what a late write can wait
+for. Each frame is decompressed and compared before its blob is deleted, because all three stores would repeat a codec's bug.
+
+## Page waste mattered more than the codec
+
+With one SQLite row per frame, the 61% became 76% on 16 KB pages, 70% on 4 KB and 65% on 1 KB. Concatenating frames into rows
+of 128 KB gives 63% with the index, and keeps the 16 KB pages of the write path. A read then loads a whole row: 29 µs from
+the page cache, where SQLite's incremental blob API would take 11 µs. That is not used yet.
+
+## Result
+
+Two clusters at the same time, 26 snapshots each, one run, at a load average of up to 95:
+
+| | Disk per snapshot | Per day | Model and plans | A store's CPU per snapshot | Median wait | Hits |
+|---|---|---|---|---|---|---|
+| Before | 4.68 MB | 202 GB | 21.5 MB | 107 ms | 858 ms | 26 |
+| After | 2.46 MB | 106 GB | 7.9 MB | 203 ms | 899 ms | 25 |
+
+The sizes are exact. The machine was too overloaded for the waits to show whether compression affects them; that needs an
+idle one. Compression about doubles a store's CPU, and zstd is only 20% of the total in a profile: SQLite and the kernel
+write everything a second time.
