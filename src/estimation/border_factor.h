@@ -98,13 +98,20 @@ struct Verdict {
   }
 };
 
+// The solution of the linearized problem on some buses.
+struct LinearSolution {
+  std::vector<double> steps;
+  std::vector<double> covariance_root;  // square and row-major; covariance = U' U
+
+  bool operator==(const LinearSolution&) const = default;
+};
+
 // The answer to one BorderFactor.
 struct Correction {
   std::vector<BusSolution> buses;
-  std::vector<double> steps;            // the linear solution in the factor's unknowns, for residual tests
-  std::vector<double> covariance_root;  // square and row-major; covariance = U' U
-  // The same for steps from the final voltages, along which a barely determined angle does not leak into a magnitude.
-  std::vector<double> final_covariance_root;
+  // In the factor's unknowns.
+  LinearSolution exact;           // for residual tests
+  LinearSolution polar;           // under Linearization::kPolarFactors, for standard deviations
   std::vector<Verdict> verdicts;  // one per deferred measurement
   // A feeder that shares a bus with this one contradicts the rest of the network, or its own switch states.
   bool has_suspect_neighbor = false;

@@ -83,6 +83,19 @@ void decode_measurement(const wire::Measurement& message, BorderFactor& factor) 
   factor.deferred.append_measurement(item, terms, contributions);
 }
 
+void encode_linear_solution(const LinearSolution& solution, wire::LinearSolution& message) {
+  message.mutable_steps()->Assign(solution.steps.begin(), solution.steps.end());
+  message.mutable_covariance_root()->Assign(solution.covariance_root.begin(), solution.covariance_root.end());
+}
+
+LinearSolution decode_linear_solution(const wire::LinearSolution& message, std::size_t unknown_count) {
+  LinearSolution solution{{message.steps().begin(), message.steps().end()},
+                          {message.covariance_root().begin(), message.covariance_root().end()}};
+  require_consistent(solution.steps.size() == unknown_count, "steps");
+  require_consistent(solution.covariance_root.size() == unknown_count * unknown_count, "covariance_root");
+  return solution;
+}
+
 }  // namespace
 
 std::string encode_factor(const BorderFactor& factor) {
@@ -161,10 +174,8 @@ std::string encode_correction(const Correction& correction) {
     entry.set_is_suspect(bus.is_suspect);
     entry.set_reason_if_undetermined(static_cast<std::uint32_t>(bus.reason_if_undetermined));
   }
-  message.mutable_final_covariance_root()->Assign(correction.final_covariance_root.begin(),
-                                                  correction.final_covariance_root.end());
-  message.mutable_steps()->Assign(correction.steps.begin(), correction.steps.end());
-  message.mutable_covariance_root()->Assign(correction.covariance_root.begin(), correction.covariance_root.end());
+  encode_linear_solution(correction.exact, *message.mutable_exact());
+  if (correction.polar != correction.exact) encode_linear_solution(correction.polar, *message.mutable_polar());
   for (const Verdict& verdict : correction.verdicts) {
     wire::Verdict& entry = *message.add_verdicts();
     entry.set_state(static_cast<std::uint32_t>(verdict.state));
@@ -179,20 +190,15 @@ std::string encode_correction(const Correction& correction) {
 
 Correction decode_correction(std::string_view bytes) {
   const auto message = parse_message<wire::Correction>(bytes);
-  Correction correction{
-      .steps = {message.steps().begin(), message.steps().end()},
-      .covariance_root = {message.covariance_root().begin(), message.covariance_root().end()},
-      .final_covariance_root = {message.final_covariance_root().begin(), message.final_covariance_root().end()},
-      .has_suspect_neighbor = message.has_suspect_neighbor()};
+  Correction correction{.has_suspect_neighbor = message.has_suspect_neighbor()};
   for (const wire::BusSolution& entry : message.buses()) {
     correction.buses.push_back({Complex(entry.voltage_real(), entry.voltage_imaginary()), entry.magnitude_sigma(),
                                 entry.angle_sigma(), Residue{entry.null_magnitude()}, Residue{entry.null_angle()},
                                 static_cast<StatusReason>(entry.reason_if_undetermined()), entry.is_suspect()});
   }
   const std::size_t size = kUnknownsPerBus * correction.buses.size();
-  require_consistent(correction.steps.size() == size, "steps");
-  require_consistent(correction.covariance_root.size() == size * size, "covariance_root");
-  require_consistent(correction.final_covariance_root.size() == size * size, "final_covariance_root");
+  correction.exact = decode_linear_solution(message.exact(), size);
+  correction.polar = message.has_polar() ? decode_linear_solution(message.polar(), size) : correction.exact;
   for (const wire::Verdict& entry : message.verdicts()) {
     correction.verdicts.push_back({static_cast<MeasurementState>(entry.state()), static_cast<FaultCause>(entry.cause()),
                                    std::array{entry.first_residual_variance(), entry.second_residual_variance()},

@@ -62,7 +62,8 @@ FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr
     disagreements.push_back(posterior.compute_child_disagreement(disagreements.size()));
     measurements.push_back({zone->zone_index, &zone->level.get_problem().measurements});
     const bool is_final = zone->factor.bus_ids.empty();
-    if (!is_final && zone->consistency != Consistency::kConsistent) is_consistent = false;
+    if (!is_final && (zone->consistency != Consistency::kConsistent || zone->level.has_unmeasured_injections()))
+      is_consistent = false;
     if (model.options.reject_bad_data && disagreements.back().exceeds(kJoinSigmaCount)) is_consistent = false;
   }
   if (!is_consistent) {
@@ -72,6 +73,7 @@ FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr
     estimate_level(pass.level, model.select_policy(RejectionPolicy::kMostLikely));
   }
   pass.factor = pass.level.build_factor();
+  pass.factor.damped_rows = pass.level.compute_damped_rows();
   pass.factor.islands = model.layout.fragments;
   for (const auto& zone : pass.zones) {
     model.mark_phasors(zone->zone_index, zone->level.get_problem().measurements, pass.factor.islands);
@@ -93,6 +95,7 @@ FeederPass repeat_feeder_step(const FeederPass& pass, const Correction& correcti
   }
   next.level.relinearize(extract_voltages(solution.buses), factors, damping_scale);
   next.factor = next.level.build_factor();
+  next.factor.damped_rows = next.level.compute_damped_rows();
   next.factor.islands = pass.factor.islands;
   return next;
 }

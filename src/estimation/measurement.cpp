@@ -90,7 +90,7 @@ void linearize_measurement(const Measurement& item, std::span<const Term> terms,
   const bool is_power = item.kind == MeasurementKind::kPower;
   const Complex multiplier = is_power ? voltage : voltage / compute_magnitude(voltage);
   // The derivative through the multiplier, which only the first term's bus has.
-  Complex computed = linearization == Linearization::kExact ? item.value - residual : Complex();
+  Complex computed = linearization == Linearization::kWithoutCurrents ? Complex() : item.value - residual;
   for (std::size_t index = 0; index < terms.size(); ++index) {
     const Complex derivative = multiplier * std::conj(terms[index].admittance * voltages[terms[index].bus]);
     write_column(kUnknownsPerBus * index, is_power ? derivative + computed : derivative);

@@ -114,8 +114,13 @@ inline Complex get_bus_step(std::span<const double> steps, std::size_t bus) {
 // Returns measured minus computed. Angles are wrapped.
 Complex compute_residual(const Measurement& item, std::span<const Term> terms, std::span<const Complex> voltages);
 
-// At a start point the computed currents mean nothing, so the derivative takes them as zero.
-enum class Linearization : std::uint8_t { kExact, kWithoutCurrents };
+enum class Linearization : std::uint8_t {
+  kExact,
+  // At a start point the computed currents mean nothing, so the derivative takes them as zero.
+  kWithoutCurrents,
+  // Exact for measurements. A factor keeps its own derivative by magnitudes and angles (level/frame_alignment.h).
+  kPolarFactors,
+};
 
 // Writes the weighted Jacobian rows and residuals.
 void linearize_measurement(const Measurement& item, std::span<const Term> terms, std::span<const Complex> voltages,

@@ -73,7 +73,8 @@ void NetworkEstimator::update_plans(const std::vector<std::shared_ptr<const grid
 }
 
 NetworkEstimator::Pass NetworkEstimator::run_pass(
-    const std::function<std::shared_ptr<const FeederPass>(std::size_t)>& run_feeder) const {
+    const std::function<std::shared_ptr<const FeederPass>(std::size_t)>& run_feeder,
+    std::optional<double> damping_scale) const {
   Pass pass;
   pass.feeders.resize(feeders_.size());
   pass.results.resize(feeders_.size());
@@ -82,7 +83,7 @@ NetworkEstimator::Pass NetworkEstimator::run_pass(
     pass.feeders[feeder] = run_feeder(feeder);
     factors[feeder] = &get_border_factor(*pass.feeders[feeder]);
   });
-  pass.corrections = solve_substation(factors, options_);
+  pass.corrections = solve_substation(factors, options_, damping_scale);
   visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t feeder) {
     pass.results[feeder] = feeders_[feeder].apply_correction(*pass.feeders[feeder], pass.corrections[feeder]);
   });
@@ -112,10 +113,12 @@ std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
   double damping_scale = 1;
   int discarded_count = 0;
   for (int count = 1; count < kPassLimit && discarded_count < kDiscardLimit; ++count) {
-    Pass next = run_pass([&](std::size_t feeder) {
-      return std::make_shared<FeederPass>(
-          repeat_feeder_step(*pass.feeders[feeder], pass.corrections[feeder], damping_scale));
-    });
+    Pass next = run_pass(
+        [&](std::size_t feeder) {
+          return std::make_shared<FeederPass>(
+              repeat_feeder_step(*pass.feeders[feeder], pass.corrections[feeder], damping_scale));
+        },
+        damping_scale);
     const double change = compute_largest_change(pass.results, next.results).distance_pu;
     if (change > kTrustRadius || compute_largest_change(first_results, next.results).sigma_count > kDriftSigmaCount ||
         compute_cost(next.results) > compute_cost(pass.results) + 1) {

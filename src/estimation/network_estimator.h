@@ -30,7 +30,8 @@ class NetworkEstimator {
     std::vector<FeederResult> results;
   };
 
-  [[nodiscard]] Pass run_pass(const std::function<std::shared_ptr<const FeederPass>(std::size_t)>& run_feeder) const;
+  [[nodiscard]] Pass run_pass(const std::function<std::shared_ptr<const FeederPass>(std::size_t)>& run_feeder,
+                              std::optional<double> damping_scale = {}) const;
   [[nodiscard]] Pass run_first_pass(std::span<const std::vector<grid::Reading>> readings) const;
 
   std::vector<FeederEstimator> feeders_;

@@ -46,6 +46,14 @@ std::unordered_set<Id> find_reference_buses(std::span<const BorderFactor* const>
   return references;
 }
 
+std::vector<Complex> collect_child_voltages(const Problem& problem) {
+  std::vector<Complex> voltages(problem.bus_ids.size());
+  for (const ChildFactor& child : problem.children) {
+    for (std::size_t bus = 0; bus < child.buses.size(); ++bus) voltages[child.buses[bus]] = child.factor->voltages[bus];
+  }
+  return voltages;
+}
+
 // Whether a rejection points to the model: an injection's error that no sensor fault explains, or a flow's error that a
 // wrong tap would drive through its branch, which is a voltage in phase with the bus's.
 bool indicates_model_error(const Problem& problem, const Measurement& item) {
@@ -69,7 +77,7 @@ std::vector<bool> find_suspect_buses(const Problem& problem, std::span<const Cor
         std::span(problem.measurements.items).subspan(child.first_measurement, child.factor->deferred.items.size()),
         [&](const Measurement& item) { return indicates_model_error(problem, item); });
     if (has_model_error || child.factor->has_model_error || child.weight < 1 ||
-        compute_disagreement(child.factor->get_rows(), corrections[index]).exceeds(kSpreadSigmaCount)) {
+        compute_disagreement(child.factor->get_rows(), corrections[index].exact).exceeds(kSpreadSigmaCount)) {
       for (const Index bus : child.buses) is_suspect[bus] = true;
     }
     for (std::size_t position = 0; position < child.factor->is_bus_suspect.size(); ++position) {
@@ -133,10 +141,11 @@ Level estimate_borders(std::span<const BorderFactor* const> factors, const std::
 
 }  // namespace
 
-std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors,
-                                         const EstimatorOptions& options) {
+std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors, const EstimatorOptions& options,
+                                         std::optional<double> damping_scale) {
   thread_local EliminationTreeCache cache;
   Level level = estimate_borders(factors, {}, find_reference_buses(factors), options, cache);
+  if (damping_scale) level.relinearize(collect_child_voltages(level.get_problem()), {}, *damping_scale);
   level.refine_voltages({}, kBorderRefinement);
   level.eliminate_undamped();
   return compute_corrections(level, {});
@@ -146,10 +155,11 @@ ReducedFactors reduce_factors(std::span<const BorderFactor* const> factors, cons
                               const EstimatorOptions& options, EliminationTreeCache& cache) {
   const auto level = std::make_shared<const Level>(estimate_borders(factors, border_ids, {}, options, cache));
   BorderFactor factor = level->build_factor();
+  factor.damped_rows = level->compute_damped_rows();
   const Posterior posterior = Posterior::solve_locally(*level);
   std::vector<Correction> local_corrections;
   for (const BorderFactor* child : factors) {
-    local_corrections.push_back(posterior.build_child_correction(local_corrections.size()));
+    local_corrections.push_back({.exact = posterior.select_child_solution(local_corrections.size())});
     factor.islands.insert(factor.islands.end(), child->islands.begin(), child->islands.end());
   }
   const std::vector<bool> is_suspect = find_suspect_buses(level->get_problem(), local_corrections);

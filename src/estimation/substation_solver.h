@@ -13,8 +13,10 @@ class Level;
 
 // The substation coordinator's step: solves the buses between feeders from the factors that arrived, given in ascending
 // feeder ID. Returns one correction per factor. A pure function of its arguments.
+// A repeated pass gives its `damping_scale`, and continues from the factors' common linearization point.
 std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors,
-                                         const EstimatorOptions& options = {});
+                                         const EstimatorOptions& options = {},
+                                         std::optional<double> damping_scale = {});
 
 // The part of that step that concerns only one group of feeders. `factor` takes the place of the feeders' factors.
 struct ReducedFactors {

@@ -7,6 +7,9 @@ namespace {
 
 // Above this standard deviation, the noise in a linear step is large enough for its square to matter.
 constexpr double kWeakSigma = 0.01;
+// The covariance describes the linear estimate. A magnitude further from it than this many standard deviations has
+// followed the square of a barely determined angle, and its standard deviation grows to match.
+constexpr double kNonlinearitySigmaCount = 3;
 
 // Returns the mean ratio of the given border voltages to the linearization point, for each group; 1 without a
 // border.
@@ -48,22 +51,21 @@ std::vector<Complex> substitute_voltages(const Level& level, std::span<const Com
   return voltages;
 }
 
-// Back-substitution with step control, for a level with barely determined buses. Returns it eliminated at the result.
-Level iterate_level(Level level, std::span<const Complex> border_voltages) {
+// Back-substitution with step control, for a level with barely determined buses.
+std::vector<Complex> iterate_voltages(Level level, std::span<const Complex> border_voltages) {
   const Problem& problem = level.get_problem();
   level.scale_fragments(compute_border_ratios(level, problem.bus_fragments, problem.fragments.size(), border_voltages));
   level.refine_voltages(border_voltages, {.tolerance = 1e-5, .iteration_limit = 4, .relaxes_damping = false});
-  level.eliminate_undamped();
-  return level;
+  return problem.voltages;
 }
 
 bool has_weak_buses(const Level& level, const Posterior& posterior) {
-  return !level.get_rank_analysis().get_free_unknowns().empty() || level.has_damped_children() ||
+  return !level.get_rank_analysis().get_free_unknowns().empty() || level.has_unmeasured_injections() ||
          std::ranges::any_of(posterior.compute_sigmas(), [](double sigma) { return sigma > kWeakSigma; });
 }
 
 std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction,
-                                     std::span<const Complex> voltages, std::span<const double> sigmas) {
+                                     std::span<const Complex> voltages, const Posterior& posterior) {
   const Problem& problem = level.get_problem();
   const std::vector<Index>& border = level.get_tree().pattern.border;
   std::vector<StatusReason> reasons(problem.parts.size(), StatusReason::kUnderdetermined);
@@ -79,11 +81,14 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
   }
   const auto null_vector = level.get_rank_analysis().extend_null_vector(border_null_vector, problem.bus_ids);
 
+  const std::vector<double> sigmas = posterior.compute_sigmas();
   std::vector<BusSolution> buses(voltages.size());
   for (std::size_t bus = 0; bus < buses.size(); ++bus) {
     const std::size_t first = kUnknownsPerBus * bus;
+    const double scale = compute_magnitude(problem.voltages[bus]);
+    const double nonlinearity = compute_magnitude(voltages[bus]) - (scale * (1 + posterior.get_steps()[first]));
     buses[bus] = {.voltage = voltages[bus],
-                  .magnitude_sigma = sigmas[first] * compute_magnitude(problem.voltages[bus]),
+                  .magnitude_sigma = std::max(sigmas[first] * scale, std::abs(nonlinearity) / kNonlinearitySigmaCount),
                   .angle_sigma = sigmas[first + 1],
                   .null_magnitude = null_vector[first],
                   .null_angle = null_vector[first + 1],
@@ -120,16 +125,17 @@ std::vector<Verdict> judge_measurements(const Level& level, const Correction& co
   return verdicts;
 }
 
-// `posterior` is that of the level as it went up, and `final_posterior` that at `voltages`.
+// Residual tests use `posterior`, and standard deviations `polar_posterior`.
 LevelSolution build_solution(const Level& level, const Correction& correction, const Posterior& posterior,
-                             std::span<const Complex> voltages, const Posterior& final_posterior) {
-  LevelSolution solution{solve_buses(level, correction, voltages, final_posterior.compute_sigmas()),
+                             std::span<const Complex> voltages, const Posterior& polar_posterior) {
+  LevelSolution solution{solve_buses(level, correction, voltages, polar_posterior),
                          judge_measurements(level, correction, posterior)};
   const std::vector<ChildFactor>& children = level.get_problem().children;
   for (std::size_t index = 0; index < children.size(); ++index) {
     const ChildFactor& child = children[index];
-    Correction& answer = solution.corrections.emplace_back(posterior.build_child_correction(index));
-    answer.final_covariance_root = final_posterior.select_block_solution(level.get_child_block(index)).covariance_root;
+    Correction& answer = solution.corrections.emplace_back();
+    answer.exact = posterior.select_child_solution(index);
+    answer.polar = &polar_posterior == &posterior ? answer.exact : polar_posterior.select_child_solution(index);
     for (const Index bus : child.buses) answer.buses.push_back(solution.buses[bus]);
     const auto first = solution.verdicts.begin() + child.first_measurement;
     answer.verdicts.assign(first, first + std::ssize(child.factor->deferred.items));
@@ -140,14 +146,15 @@ LevelSolution build_solution(const Level& level, const Correction& correction, c
 }  // namespace
 
 LevelSolution solve_level(const Level& level, const Correction& correction) {
-  const Posterior posterior(level, correction.steps, correction.covariance_root);
+  const Posterior posterior(level, correction.exact);
   const std::vector<Complex> border_voltages = extract_voltages(correction.buses);
   if (!has_weak_buses(level, posterior)) {
     return build_solution(level, correction, posterior, substitute_voltages(level, border_voltages), posterior);
   }
-  const Level iterated = iterate_level(level, border_voltages);
-  return build_solution(level, correction, posterior, iterated.get_problem().voltages,
-                        Posterior(iterated, correction.steps, correction.final_covariance_root));
+  Level polar = level;
+  if (!level.get_problem().children.empty()) polar.eliminate_undamped(Linearization::kPolarFactors);
+  return build_solution(level, correction, posterior, iterate_voltages(level, border_voltages),
+                        Posterior(polar, correction.polar));
 }
 
 }  // namespace gridse::estimation

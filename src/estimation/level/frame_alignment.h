@@ -8,6 +8,10 @@
 //
 // The term j alpha leaves rotation-invariant rows unchanged and is exact for angle readings, so the same map serves
 // factors with and without phasors.
+//
+// Its derivative mixes angles into magnitudes in proportion to w - 1, so an undetermined angle would spoil the standard
+// deviation of a determined magnitude. Covariances therefore use Linearization::kPolarFactors, which maps each bus's
+// magnitude and angle to its own, and so preserves every null vector.
 
 #include "estimation/border_factor.h"
 
@@ -16,10 +20,11 @@ namespace gridse::estimation {
 class FrameAlignment {
  public:
   // The factor's bus i has the voltage voltages[buses[i]].
-  FrameAlignment(const BorderFactor& factor, std::span<const Index> buses, std::span<const Complex> voltages);
+  FrameAlignment(const BorderFactor& factor, std::span<const Index> buses, std::span<const Complex> voltages,
+                 Linearization linearization);
 
   // Writes the factor's rows `source` in the receiver's unknowns.
-  void linearize_factor(MatrixView<const double> source, Linearization linearization, MatrixView<double> rows) const;
+  void linearize_factor(MatrixView<const double> source, MatrixView<double> rows) const;
 
   // Replaces a change of the receiver's unknowns by the change of the factor's.
   void transform_direction(std::span<double> values) const;
@@ -30,9 +35,11 @@ class FrameAlignment {
   [[nodiscard]] Complex get_offset(std::size_t bus) const;
 
   const BorderFactor* factor_;
+  Linearization linearization_;
   std::vector<Complex> ratios_;     // w, by bus
   std::vector<double> angles_;      // alpha, by part
   std::vector<double> ratio_sums_;  // the sum of w, which is real, by part
+  std::vector<double> scales_;      // the mean of w, by part
 };
 
 }  // namespace gridse::estimation

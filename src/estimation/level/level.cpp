@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "estimation/level/frame_alignment.h"
 #include "estimation/level/gross_error_model.h"
 
 namespace gridse::estimation {
@@ -14,8 +13,11 @@ constexpr double kDampingSigma = 0.003;
 constexpr double kMaximumDampingSigmaPerBus = 0.1;
 // The voltage drop that one unmeasured injection causes at the linearization point.
 constexpr double kStartInjectionSigma = 0.02;
-// One step of the voltage across a branch.
-constexpr double kDifferenceStepSigma = 0.05;
+// One step of the angle across a branch. A factor's is shorter, because no later step corrects its square.
+constexpr double kDifferenceStepSigma = 0.15;
+constexpr double kFactorDifferenceStepSigma = 0.05;
+// The model is almost linear in magnitudes, so their steps may be this many times longer.
+constexpr double kMagnitudeStepRatio = 10;
 constexpr double kWeakenedConstraintSigma = 0.01;
 constexpr double kFeederFlow = 0.3;  // pu
 constexpr double kPlausibilitySigma = 0.3;
@@ -23,12 +25,11 @@ constexpr double kPlausibilitySigma = 0.3;
 constexpr double kLinearizationTolerance = 5e-3;
 constexpr int kDampedIterationLimit = 12;
 
-// Fixing one unknown per null dimension exactly would act as a voltage reading if its share of that dimension is small.
-constexpr double kUndeterminedSigma = 3;
-// Below this damping weight, the undetermined unknowns get that prior instead.
-constexpr double kPinningWeight = 0.1;
+// Bounds the size of null vectors, whose rounding errors would otherwise reach determined unknowns.
+constexpr double kUndeterminedSigma = 300;
+constexpr double kRefinementSigma = 1;
 // A refinement step up to this size may be larger than the previous one.
-constexpr double kSafeStep = 0.02;
+constexpr double kSafeStep = 0.1;
 constexpr double kRefinementDistanceLimit = 0.1;
 constexpr double kRelaxation = 3;
 // Voltages are implausible beyond this distance from the start point, relative to it.
@@ -59,8 +60,9 @@ void write_difference_rows(const Problem& problem, std::span<const Index> buses,
   std::ranges::fill(rows.get_entries(), 0.0);
   for (std::size_t row = 0; row < rows.row_count; ++row) {
     if (problem.bus_fragments[buses[0]] != problem.bus_fragments[buses[1 + (row / kUnknownsPerBus)]]) continue;
-    rows[row][row % kUnknownsPerBus] = weight;
-    rows[row][kUnknownsPerBus + row] = -weight;
+    const double row_weight = row % kUnknownsPerBus == 0 ? weight / kMagnitudeStepRatio : weight;
+    rows[row][row % kUnknownsPerBus] = row_weight;
+    rows[row][kUnknownsPerBus + row] = -row_weight;
   }
 }
 
@@ -142,8 +144,13 @@ void Level::defer_to_parent(std::span<const std::size_t> indices) {
   *this = Level(std::move(problem_), cache);
 }
 
-bool Level::has_damped_children() const {
-  return std::ranges::any_of(problem_.children,
+FrameAlignment Level::align_child(std::size_t child) const {
+  return {*problem_.children[child].factor, problem_.children[child].buses, problem_.voltages, linearization_};
+}
+
+bool Level::has_unmeasured_injections() const {
+  return std::ranges::any_of(problem_.measurements.items, is_unmeasured_injection) ||
+         std::ranges::any_of(problem_.children,
                              [](const ChildFactor& child) { return !child.factor->damped_rows.empty(); });
 }
 
@@ -178,7 +185,7 @@ std::vector<bool> Level::linearize_blocks(Linearization linearization, const Dam
     const ChildFactor& child = problem_.children[index];
     const auto rows = child.factor->get_rows(damping.difference_weight > 0 || damping.injection_weight > 0);
     const auto block = append_block(get_child_block(index), rows.row_count);
-    FrameAlignment(*child.factor, child.buses, problem_.voltages).linearize_factor(rows, linearization, block);
+    FrameAlignment(*child.factor, child.buses, problem_.voltages, linearization).linearize_factor(rows, block);
     if (child.weight < 1) weaken_rows(child, block);
   }
   return is_active;
@@ -202,15 +209,8 @@ void Level::analyze_rank() {
 
 void Level::eliminate_blocks(Linearization linearization, const Damping& damping) {
   const std::vector<bool> is_active = linearize_blocks(linearization, damping, blocks_);
-  std::vector<double> weights(kUnknownsPerBus * problem_.bus_ids.size(), damping.bus_weight);
-  if (damping.bus_weight < kPinningWeight) {
-    if (!is_rank_current_) analyze_rank();
-    const std::vector<Residue> null_vector = rank_analysis_.extend_null_vector({}, problem_.bus_ids);
-    for (std::size_t unknown = 0; unknown < weights.size(); ++unknown) {
-      if (!null_vector[unknown].is_zero()) weights[unknown] = 1 / kUndeterminedSigma;
-    }
-  }
-  elimination_.eliminate_interior(*tree_, blocks_, is_active, weights);
+  linearization_ = linearization;
+  elimination_.eliminate_interior(*tree_, blocks_, is_active, damping.bus_weight);
 }
 
 std::optional<double> Level::apply_step(std::span<const double> border_steps, double step_limit) {
@@ -245,7 +245,7 @@ bool Level::find_linearization_point() {
 }
 
 void Level::refine_voltages(std::span<const Complex> border_voltages, const RefinementOptions& options) {
-  Damping damping{damping_scale_ / kPlausibilitySigma, damping_scale_ / kDifferenceStepSigma};
+  Damping damping{damping_scale_ / kRefinementSigma, damping_scale_ / kDifferenceStepSigma};
   double previous_step = std::numeric_limits<double>::infinity();
   double distance = 0;
   bool is_contracting = true;
@@ -277,7 +277,10 @@ void Level::scale_fragments(std::span<const Complex> multipliers) {
   }
 }
 
-void Level::eliminate_undamped() { eliminate_blocks(Linearization::kExact, {}); }
+void Level::eliminate_undamped(Linearization linearization) {
+  if (!is_rank_current_) analyze_rank();
+  eliminate_blocks(linearization, {has_unmeasured_injections() ? 1 / kUndeterminedSigma : 0});
+}
 
 void Level::eliminate_at_start() {
   problem_.voltages = start_voltages_;
@@ -313,16 +316,6 @@ BorderFactor Level::build_factor() const {
   }
   const auto rows = elimination_.get_border_rows().get_entries();
   factor.rows.assign(rows.begin(), rows.end());
-  if (has_damped_children() || std::ranges::any_of(problem_.measurements.items, is_unmeasured_injection)) {
-    MatrixList<double> blocks;
-    const std::vector<bool> is_active =
-        linearize_blocks(Linearization::kExact, {0, damping_scale_ / kDifferenceStepSigma}, blocks);
-    Elimination damped;
-    damped.eliminate_interior(*tree_, blocks, is_active,
-                              std::vector<double>(kUnknownsPerBus * problem_.bus_ids.size()));
-    const auto damped_rows = damped.get_border_rows().get_entries();
-    factor.damped_rows.assign(damped_rows.begin(), damped_rows.end());
-  }
   const auto generic_rows = rank_analysis_.get_border_rows().get_entries();
   factor.generic_rows.assign(generic_rows.begin(), generic_rows.end());
   for (const Measurement& item : problem_.measurements.items) {
@@ -331,6 +324,17 @@ BorderFactor Level::build_factor() const {
     }
   }
   return factor;
+}
+
+std::vector<double> Level::compute_damped_rows() const {
+  if (!has_unmeasured_injections()) return {};
+  MatrixList<double> blocks;
+  const std::vector<bool> is_active =
+      linearize_blocks(Linearization::kExact, {0, damping_scale_ / kFactorDifferenceStepSigma}, blocks);
+  Elimination damped;
+  damped.eliminate_interior(*tree_, blocks, is_active, 0);
+  const auto rows = damped.get_border_rows().get_entries();
+  return {rows.begin(), rows.end()};
 }
 
 }  // namespace gridse::estimation

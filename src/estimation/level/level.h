@@ -3,6 +3,7 @@
 // One level of the hierarchy: a Problem with its linearization and elimination.
 // Block i is measurement i; the children's factors follow the measurements.
 
+#include "estimation/level/frame_alignment.h"
 #include "estimation/level/problem.h"
 #include "estimation/linear/elimination.h"
 #include "estimation/linear/rank_analysis.h"
@@ -30,7 +31,10 @@ class Level {
     return problem_.measurements.items.size() + child;
   }
 
-  [[nodiscard]] bool has_damped_children() const;
+  // Whether an injection is unmeasured, here or below, so that a flow may be barely determined.
+  [[nodiscard]] bool has_unmeasured_injections() const;
+  // Returns the map to a child's unknowns that the current elimination used.
+  [[nodiscard]] FrameAlignment align_child(std::size_t child) const;
 
   void set_measurement_state(std::size_t index, MeasurementState state, FaultCause cause = FaultCause::kSensor);
   void set_measurement_weight(std::size_t index, double weight);
@@ -49,8 +53,8 @@ class Level {
   // Multiplies the voltages of each fragment. Invalidates the elimination.
   void scale_fragments(std::span<const Complex> multipliers);
 
-  // Linearizes and eliminates without damping. Only the unknowns that no level can determine get a wide prior.
-  void eliminate_undamped();
+  // Linearizes and eliminates without damping.
+  void eliminate_undamped(Linearization linearization = Linearization::kExact);
 
   // Linearizes at the start point and eliminates with a prior that only excludes impossible voltages.
   void eliminate_at_start();
@@ -59,8 +63,9 @@ class Level {
   // Later steps have `damping_scale` times the usual damping.
   void relinearize(std::vector<Complex> voltages, std::span<const BorderFactor* const> factors, double damping_scale);
 
-  // Requires eliminate_undamped.
+  // Requires eliminate_undamped. Leaves damped_rows empty.
   [[nodiscard]] BorderFactor build_factor() const;
+  [[nodiscard]] std::vector<double> compute_damped_rows() const;
 
  private:
   // Each weight is 1 / sigma of a step in pu of voltage; 0 disables it.
@@ -84,6 +89,7 @@ class Level {
   std::shared_ptr<const EliminationTree> tree_;
   MatrixList<double> blocks_;
   std::vector<bool> is_block_active_;
+  Linearization linearization_ = Linearization::kExact;
   Elimination elimination_;
   RankAnalysis rank_analysis_;
   bool is_rank_current_ = false;

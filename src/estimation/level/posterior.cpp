@@ -3,8 +3,6 @@
 #include <Eigen/Cholesky>
 #include <Eigen/LU>
 
-#include "estimation/level/frame_alignment.h"
-
 namespace gridse::estimation {
 namespace {
 
@@ -33,16 +31,15 @@ bool ChiSquare::exceeds(double sigma_count) const {
 
 double ResidualStatistics::compute_chi_square() const { return residuals.dot(covariance.inverse() * residuals); }
 
-Posterior::Posterior(const Level& level, std::span<const double> border_steps,
-                     std::span<const double> border_covariance_root)
+Posterior::Posterior(const Level& level, const LinearSolution& border)
     : level_(&level),
-      steps_(level.get_elimination().substitute_back(border_steps)),
+      steps_(level.get_elimination().substitute_back(border.steps)),
       roots_(level.get_elimination().propagate_covariance(
-          {border_covariance_root.data(), border_steps.size(), border_steps.size()})) {}
+          {border.covariance_root.data(), border.steps.size(), border.steps.size()})) {}
 
 Posterior Posterior::solve_locally(const Level& level) {
   const DampedBorder border(level.get_elimination().get_border_rows(), 1 / kLocalBorderSigma);
-  return {level, border.compute_values(), border.compute_covariance_root()};
+  return {level, {border.compute_values(), border.compute_covariance_root()}};
 }
 
 MatrixView<const double> Posterior::get_root(Index front) const {
@@ -91,26 +88,25 @@ ResidualStatistics Posterior::compute_residual_statistics(std::size_t measuremen
   return statistics;
 }
 
-Correction Posterior::select_block_solution(std::size_t block) const {
+LinearSolution Posterior::select_block_solution(std::size_t block) const {
   const EliminationTree& tree = level_->get_tree();
   const auto buses = tree.pattern.block_buses[block];
   const std::size_t size = kUnknownsPerBus * buses.size();
-  Correction solution{.steps = std::vector<double>(size), .covariance_root = std::vector<double>(size * size)};
+  LinearSolution solution{.steps = std::vector<double>(size), .covariance_root = std::vector<double>(size * size)};
   for (std::size_t column = 0; column < size; ++column) solution.steps[column] = steps_[get_unknown(buses, column)];
   select_covariance_root(get_root(tree.block_fronts[block]), tree.positions_in_front[block],
                          {solution.covariance_root.data(), size, size});
   return solution;
 }
 
-Correction Posterior::build_child_correction(std::size_t child) const {
-  const ChildFactor& entry = level_->get_problem().children[child];
-  const FrameAlignment alignment(*entry.factor, entry.buses, level_->get_problem().voltages);
-  Correction correction = select_block_solution(level_->get_child_block(child));
-  alignment.transform_step(correction.steps);
-  const std::size_t size = correction.steps.size();
+LinearSolution Posterior::select_child_solution(std::size_t child) const {
+  const FrameAlignment alignment = level_->align_child(child);
+  LinearSolution solution = select_block_solution(level_->get_child_block(child));
+  alignment.transform_step(solution.steps);
+  const std::size_t size = solution.steps.size();
   for (std::size_t row = 0; row < size; ++row)
-    alignment.transform_direction({&correction.covariance_root[row * size], size});
-  return correction;
+    alignment.transform_direction({&solution.covariance_root[row * size], size});
+  return solution;
 }
 
 ChiSquare Posterior::compute_child_disagreement(std::size_t child) const {
@@ -118,19 +114,19 @@ ChiSquare Posterior::compute_child_disagreement(std::size_t child) const {
   return compute_disagreement(level_->get_block(block), select_block_solution(block));
 }
 
-ChiSquare compute_disagreement(MatrixView<const double> factor_rows, const Correction& correction) {
-  const auto size = std::ssize(correction.steps);
+ChiSquare compute_disagreement(MatrixView<const double> factor_rows, const LinearSolution& solution) {
+  const auto size = std::ssize(solution.steps);
   const auto row_count = static_cast<Eigen::Index>(factor_rows.row_count);
   if (row_count == 0) return {};
   const RowMajorMap rows(factor_rows.data, row_count, size + 1);
   // Coefficient-wise products, because the blocking of Eigen's general product depends on the CPU's cache sizes.
   const Eigen::MatrixXd responses =
-      rows.leftCols(size).lazyProduct(RowMajorMap(correction.covariance_root.data(), size, size).transpose());
+      rows.leftCols(size).lazyProduct(RowMajorMap(solution.covariance_root.data(), size, size).transpose());
   Eigen::MatrixXd covariance = -responses.lazyProduct(responses.transpose());
   covariance.diagonal().array() += 1 + kFactorVarianceFloor;
   const Eigen::LDLT<Eigen::MatrixXd> decomposition(covariance);
   const Eigen::VectorXd residuals =
-      rows.col(size) - rows.leftCols(size).lazyProduct(RowMajorMap(correction.steps.data(), size, 1));
+      rows.col(size) - rows.leftCols(size).lazyProduct(RowMajorMap(solution.steps.data(), size, 1));
   const Eigen::VectorXd independent = decomposition.matrixL().solve(decomposition.transpositionsP() * residuals);
   const Eigen::ArrayXd variances = decomposition.vectorD().array().max(kFactorVarianceFloor);
   return {(independent.array().square() / variances).sum(), (1 - kFactorVarianceFloor / variances).sum()};

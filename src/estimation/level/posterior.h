@@ -35,7 +35,7 @@ struct ResidualStatistics {
 class Posterior {
  public:
   // Given the border's solution from the level above.
-  Posterior(const Level& level, std::span<const double> border_steps, std::span<const double> border_covariance_root);
+  Posterior(const Level& level, const LinearSolution& border);
 
   // Given only that the border voltages are physically possible.
   static Posterior solve_locally(const Level& level);
@@ -45,11 +45,11 @@ class Posterior {
   [[nodiscard]] ResidualStatistics compute_residual_statistics(std::size_t measurement) const;
   // How far a child's factor is from what all other rows say about its buses.
   [[nodiscard]] ChiSquare compute_child_disagreement(std::size_t child) const;
-  // Returns the steps and the covariance root in the child's unknowns; the other members are empty.
-  [[nodiscard]] Correction build_child_correction(std::size_t child) const;
+  // Returns the solution on a child's buses, in its unknowns.
+  [[nodiscard]] LinearSolution select_child_solution(std::size_t child) const;
 
   // The same in this level's unknowns.
-  [[nodiscard]] Correction select_block_solution(std::size_t block) const;
+  [[nodiscard]] LinearSolution select_block_solution(std::size_t block) const;
 
  private:
   [[nodiscard]] MatrixView<const double> get_root(Index front) const;
@@ -60,6 +60,6 @@ class Posterior {
 };
 
 // How far a factor is from what the rest of the network says about its buses, given the solution that includes it.
-ChiSquare compute_disagreement(MatrixView<const double> factor_rows, const Correction& correction);
+ChiSquare compute_disagreement(MatrixView<const double> factor_rows, const LinearSolution& solution);
 
 }  // namespace gridse::estimation

@@ -9,6 +9,7 @@ namespace {
 
 // A deferred magnitude may be wrong, so it moves the start point by at most this fraction.
 constexpr double kUncheckedScaleLimit = 0.08;
+constexpr double kPreciseSigmaCount = 15;
 
 struct Evidence {
   std::vector<double> scales;
@@ -33,6 +34,17 @@ Complex compute_multiplier(Evidence& evidence) {
     scale = std::clamp(compute_median(evidence.unchecked_scales), 1 - kUncheckedScaleLimit, 1 + kUncheckedScaleLimit);
   }
   return std::polar(scale, evidence.rotations.empty() ? 0 : compute_circular_median(evidence.rotations));
+}
+
+// A precise reading of a shunt's power gives the magnitude of its voltage.
+std::optional<double> compute_shunt_scale(const Problem& problem, const Measurement& item) {
+  const Term& term = problem.measurements.get_terms(item)[0];
+  const double power = compute_magnitude(item.value);
+  if (item.kind != MeasurementKind::kPower || term.admittance == Complex() ||
+      power * std::ranges::min(item.weights) < kPreciseSigmaCount) {
+    return std::nullopt;
+  }
+  return std::sqrt(power / compute_magnitude(term.admittance)) / compute_magnitude(problem.voltages[term.bus]);
 }
 
 }  // namespace
@@ -79,12 +91,14 @@ void join_child_voltages(Problem& problem) {
 void fit_voltages_to_readings(Problem& problem) {
   std::vector<Evidence> evidence(problem.fragments.size());
   for (const Measurement& item : problem.measurements.items) {
-    if (item.get_row_count() != 1 || item.state > MeasurementState::kDeferred) continue;
+    if (item.term_count != 1 || item.state > MeasurementState::kDeferred) continue;
     const Index bus = problem.measurements.get_bus(item);
     Evidence& part = evidence[problem.bus_fragments[bus]];
     if (item.kind == MeasurementKind::kMagnitude) {
       (item.is_active() ? part.scales : part.unchecked_scales)
           .push_back(item.value.real() / compute_magnitude(problem.voltages[bus]));
+    } else if (item.get_row_count() == 2) {
+      if (const auto scale = compute_shunt_scale(problem, item)) part.unchecked_scales.push_back(*scale);
     } else if (item.is_active()) {
       part.rotations.push_back(item.value.real() - std::arg(problem.voltages[bus]));
     }

@@ -8,8 +8,8 @@
 namespace gridse::estimation {
 namespace {
 
-// A pivot below kWeakPivot gets a prior with a standard deviation of 100 pu. An unknown that is undetermined only for
-// these particular impedances then ends far above the sigma limit, and does not consume a row through rounding errors.
+// A pivot below kWeakPivot gets a prior with a standard deviation of 100 pu. That is one prior per null dimension, so
+// it says nothing about the determined unknowns, and no undetermined one consumes a row through rounding errors.
 constexpr double kWeakPivot = 10;
 constexpr double kRegularizationWeight = 1e-2;
 
@@ -36,7 +36,7 @@ void solve_triangle(MatrixView<const double> rows, double* values) {
 }  // namespace
 
 void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks,
-                                     const std::vector<bool>& is_block_active, std::span<const double> prior_weights) {
+                                     const std::vector<bool>& is_block_active, double prior_weight) {
   auto& [reflector, remainders, storage] = get_workspace();
   tree_ = &tree;
   conditionals_.clear();
@@ -45,9 +45,7 @@ void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixLi
     MatrixView<double> matrix = assemble_front<1>(tree, front, remainders, blocks, is_block_active, storage);
     const std::size_t pivot_count = kUnknownsPerBus * tree.pivot_counts[front];
     for (std::size_t column = 0; column < pivot_count; ++column) {
-      const Index bus = tree.front_buses[front][column / kUnknownsPerBus];
-      const double weight = prior_weights[(kUnknownsPerBus * bus) + (column % kUnknownsPerBus)];
-      if (weight > 0) matrix[matrix.row_count++][column] = weight;
+      if (prior_weight > 0) matrix[matrix.row_count++][column] = prior_weight;
       if (!reflector.eliminate_column(matrix, column, column) || std::abs(matrix[column][column]) < kWeakPivot) {
         matrix[matrix.row_count++][column] = kRegularizationWeight;
         reflector.eliminate_column(matrix, column, column);

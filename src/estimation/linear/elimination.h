@@ -15,9 +15,9 @@ namespace gridse::estimation {
 
 class Elimination {
  public:
-  // Adds the row prior_weights[u] * x[u] = 0 for each eliminated unknown u with a nonzero weight.
+  // Adds the row prior_weight * x = 0 for each eliminated unknown x.
   void eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks,
-                          const std::vector<bool>& is_block_active, std::span<const double> prior_weights);
+                          const std::vector<bool>& is_block_active, double prior_weight);
 
   [[nodiscard]] MatrixView<const double> get_border_rows() const { return conditionals_[tree_->get_border_front()]; }
 

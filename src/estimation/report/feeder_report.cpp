@@ -36,7 +36,7 @@ FeederResult build_feeder_result(const FeederModel& model, const FeederPass& pas
   for (const grid::ZonePlan& zone : model.plan->zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
 
   const LevelSolution feeder = solve_level(pass.level, correction);
-  const ChiSquare feeder_disagreement = compute_disagreement(pass.factor.get_rows(), correction);
+  const ChiSquare feeder_disagreement = compute_disagreement(pass.factor.get_rows(), correction.exact);
   const bool does_feeder_disagree = feeder_disagreement.exceeds(kSuspectSigmaCount);
   FeederEvidence evidence(model.layout);
   bool has_suspect_zone = false;
@@ -46,7 +46,7 @@ FeederResult build_feeder_result(const FeederModel& model, const FeederPass& pas
     double chi_square = 0;
     if (pass.joined_zones.empty()) {
       const ChiSquare disagreement =
-          compute_disagreement(pass.zones[child]->factor.get_rows(), feeder.corrections[child]);
+          compute_disagreement(pass.zones[child]->factor.get_rows(), feeder.corrections[child].exact);
       if (disagreement.exceeds(kSuspectSigmaCount)) zone.suspicion = {SuspectReason::kBorderDisagreement};
       chi_square = disagreement.value;
     } else {

@@ -61,8 +61,8 @@ TEST(FrameAlignment, JacobianMatchesFiniteDifferences) {
   const BorderFactor factor = make_factor();
   expect_exact_jacobian([&](const Voltages& voltages) {
     Rows rows{};
-    FrameAlignment(factor, kBuses, voltages)
-        .linearize_factor(factor.get_rows(), Linearization::kExact, {rows.data(), 2, 5});
+    FrameAlignment(factor, kBuses, voltages, Linearization::kExact)
+        .linearize_factor(factor.get_rows(), {rows.data(), 2, 5});
     return rows;
   });
 }
@@ -71,8 +71,16 @@ TEST(FrameAlignment, MapsAnyRotationToAnAngleStep) {
   const BorderFactor factor = make_factor();
   const Voltages rotated{factor.voltages[0] * std::polar(1.0, 3.0), factor.voltages[1] * std::polar(1.0, 3.0)};
   std::array steps{0.0, 0.5, 0.0, 0.5};
-  FrameAlignment(factor, kBuses, rotated).transform_step(steps);
+  FrameAlignment(factor, kBuses, rotated, Linearization::kExact).transform_step(steps);
   for (std::size_t column = 0; column < 4; ++column) EXPECT_NEAR(steps[column], column % 2 == 0 ? 0 : 3.5, 1e-14);
+}
+
+TEST(FrameAlignment, PolarFactorsKeepTheAngleOfOneBusOutOfAllMagnitudes) {
+  const BorderFactor factor = make_factor();
+  const Voltages turned{factor.voltages[0] * std::polar(1.05, 0.1), factor.voltages[1]};
+  std::array direction{0.0, 100.0, 0.0, 0.0};
+  FrameAlignment(factor, kBuses, turned, Linearization::kPolarFactors).transform_direction(direction);
+  EXPECT_EQ(direction, (std::array{0.0, 100.0, 0.0, 0.0}));
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ TEST(Elimination, MatchesDenseLeastSquaresAndCovariance) {
     const RandomSystem system(seed, 20, 160, seed % 5);
     const EliminationTree tree(system.pattern);
     Elimination elimination;
-    elimination.eliminate_interior(tree, system.blocks, system.is_active, std::vector<double>(40));
+    elimination.eliminate_interior(tree, system.blocks, system.is_active, 0);
     const DampedBorder border(elimination.get_border_rows(), 1e-2);
     const std::vector<double> values = elimination.substitute_back(border.compute_values());
     const std::size_t size = 2 * system.pattern.border.size();
@@ -82,7 +82,7 @@ TEST(Elimination, HoldsAConstraintBesideLightRows) {
                     blocks.append_matrix(3, 3).data);
   const EliminationTree tree(pattern);
   Elimination elimination;
-  elimination.eliminate_interior(tree, blocks, {true}, std::vector<double>(2));
+  elimination.eliminate_interior(tree, blocks, {true}, 0);
   for (const double value : elimination.substitute_back({})) EXPECT_NEAR(value, 2, 1e-14);
 }
 
