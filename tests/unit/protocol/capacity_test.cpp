@@ -18,7 +18,7 @@ bool is_complete(const SnapshotOutcome& outcome) {
 class CapacityTest : public ClusterTest {
  public:
   CapacityTest() {
-    const auto source = synthetic::make_generated_source({.scale = 0.25});
+    const auto source = synthetic::make_generated_source({.scale = 0.25}, std::nullopt);
     frames_ =
         synthetic::encode_frames(grid::SensorCatalog(source->get_network()),
                                  source->produce_snapshot(0, {}).scenario.sensors, synthetic::WireFormat::kBinary);
