@@ -99,6 +99,26 @@ class Evaluation {
     std::ranges::for_each(flows.three_winding_transformers, observe_flow);
   }
 
+  // An element that a model activation has removed would otherwise keep its alarm open for ever.
+  void remove_absent_elements(const protocol::Estimate& estimate) {
+    std::set<Id> absent_ids;
+    for (const auto& [key, tracker] : trackers_) {
+      if (tracker.observed_count < tracker.element_ids.size()) {
+        absent_ids.insert(tracker.element_ids.begin(), tracker.element_ids.end());
+      }
+    }
+    for (auto feeder = estimate.feeders.begin(); feeder != estimate.feeders.end() && !absent_ids.empty(); ++feeder) {
+      for (const grid::ZonePlan& zone : feeder->plan->zones) {
+        const auto mark_present = [&absent_ids](const auto& element) { absent_ids.erase(element.id); };
+        std::ranges::for_each(zone.nodes, mark_present);
+        std::ranges::for_each(zone.branches, mark_present);
+      }
+    }
+    for (auto& [key, tracker] : trackers_) {
+      std::erase_if(tracker.element_ids, [&absent_ids](Id id) { return absent_ids.contains(id); });
+    }
+  }
+
   void store_alarms() {
     for (auto& [key, tracker] : trackers_) {
       store_alarm(tracker);
@@ -194,6 +214,7 @@ void evaluate_estimate(const protocol::Estimate& estimate, AlarmState& state) {
       }
     }
   }
+  evaluation.remove_absent_elements(estimate);
   evaluation.store_alarms();
 }
 

@@ -17,6 +17,7 @@ class RoutedService final : public Service {
     add_estimate_routes(router_, services_);
     add_event_routes(router_, services_);
     add_history_routes(router_, services_);
+    add_model_routes(router_, services_);
     add_status_routes(router_, services_);
     add_telemetry_routes(router_, services_);
     add_topology_routes(router_, services_);
@@ -46,7 +47,7 @@ class RoutedService final : public Service {
   }
 
   void start_telemetry(net::EventLoop& loop, const ingest::TelemetryOptions& options) override {
-    services_.telemetry.emplace(loop, options, services_.cluster, *services_.ingest, services_.reader.log);
+    services_.telemetry.emplace(loop, options, services_.cluster, *services_.ingest, services_.reader);
   }
 
  private:

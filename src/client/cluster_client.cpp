@@ -9,7 +9,6 @@ namespace gridse::client {
 namespace {
 
 constexpr std::size_t kGatewayLimit = 3;
-constexpr std::chrono::milliseconds kHedgeDelay{500};
 
 bool is_final(const net::HttpResult& result) {
   return result.response && result.response->status < 500 && result.response->status != 429;
@@ -36,7 +35,7 @@ std::string ClusterClient::fetch_body(const std::string& target, std::string_vie
   return send_request({.target = target, .headers = {{"Accept", std::string(media_type)}}});
 }
 
-std::string ClusterClient::send_request(net::HttpRequest request) {
+std::string ClusterClient::send_request(net::HttpRequest request, net::Duration hedge_delay) {
   request.headers.emplace_back("Authorization", "Bearer " + access_.token);
   std::map<std::size_t, net::HttpClient::RequestId> request_ids;  // by gateway
   std::optional<net::HttpResponse> response;
@@ -47,7 +46,7 @@ std::string ClusterClient::send_request(net::HttpRequest request) {
       return;
     }
     const std::size_t gateway = (preferred_gateway_ + request_ids.size()) % gateways_.size();
-    hedge_timer.start(kHedgeDelay, send_next_request);
+    hedge_timer.start(hedge_delay, send_next_request);
     request_ids[gateway] = gateways_[gateway]->send_request(request, timeout_, [&, gateway](net::HttpResult result) {
       if (is_final(result)) {
         response = std::move(result.response);

@@ -27,7 +27,7 @@ class ClusterClient {
   // when each gateway has failed once.
   std::string fetch_body(const std::string& target, std::string_view media_type = api::kJsonMediaType);
   // The same for any idempotent request.
-  std::string send_request(net::HttpRequest request);
+  std::string send_request(net::HttpRequest request, net::Duration hedge_delay = std::chrono::milliseconds(500));
   api::Json fetch_json(const std::string& target) { return api::Json::parse(fetch_body(target)); }
   api::Report fetch_report(const std::string& target);
 

@@ -150,7 +150,7 @@ void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index 
                     }
                     if (reader.omits_ids() && requires_ids) {
                       violations.add(get_component_name(reader.get_component()), "id",
-                                     "required, because the last model activation changed the sensors of this stream");
+                                     "required, because a model activation changed the sensors of this stream");
                       return;
                     }
                     if (reader.omits_ids()) {

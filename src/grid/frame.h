@@ -32,7 +32,7 @@ struct SensorReading {
 // index. Throws InputError for a malformed body, an unknown stream or sensor, another stream's sensor, a duplicate, a
 // non-finite value or an invalid sigma. Thread-safe.
 //
-// `removed_sensor_ids`, ascending, is given if the previous model had other sensors in this stream, or another order.
+// `removed_sensor_ids`, ascending, is given if an earlier model had other sensors in this stream, or another order.
 // The source may still encode for that model, so these sensors are ignored, and elements without an ID are refused.
 std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::string_view stream, std::string_view body,
                                         std::optional<std::span<const Id>> removed_sensor_ids = std::nullopt);

@@ -69,11 +69,8 @@ std::map<std::string, std::vector<Id>> find_changed_streams(const SensorCatalog&
   for (Index stream = 0; stream < current.get_stream_names().size(); ++stream) {
     const std::string& name = current.get_stream_names()[stream];
     const std::optional<Index> next_stream = next.find_stream(name);
-    if (!next_stream) {
-      continue;
-    }
     auto current_sensors = list_sensors(current, stream);
-    auto next_sensors = list_sensors(next, *next_stream);
+    auto next_sensors = next_stream ? list_sensors(next, *next_stream) : decltype(current_sensors)();
     if (current_sensors == next_sensors) {
       continue;
     }

@@ -45,8 +45,8 @@ void visit_element_pairs(const Network& current, const Network& next, Visitor vi
 // position outside the new tap range is not retained.
 TopologyChange compute_retained_states(const Network& current, const Network& next);
 
-// The streams of both networks whose sensors, or their order, differ, each with the ascending IDs of the sensors that
-// it has lost.
+// The streams of `current` that `next` lacks, or in which it has other sensors or another order, each with the
+// ascending IDs of the sensors that it has lost.
 std::map<std::string, std::vector<Id>> find_changed_streams(const SensorCatalog& current, const SensorCatalog& next);
 
 }  // namespace gridse::grid

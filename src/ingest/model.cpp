@@ -87,10 +87,11 @@ TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork 
   }
 }
 
-TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network) {
+TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network,
+                                    UnknownElements unknown_elements) {
   const TelemetryConfig config = load_telemetry_config(config_path);
   IndexedNetwork indexed_network(std::move(network));
-  PointMap map = load_point_map(config.point_map_path, indexed_network);
+  PointMap map = load_point_map(config.point_map_path, indexed_network, unknown_elements);
   return call_with_error_context(config.point_map_path.string(),
                                  [&] { return TelemetryModel(config, std::move(indexed_network), std::move(map)); });
 }

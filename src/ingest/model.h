@@ -26,6 +26,7 @@ struct TelemetryModel {
 };
 
 // Throws InputError.
-TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network);
+TelemetryModel load_telemetry_model(const std::filesystem::path& config_path, grid::Network network,
+                                    UnknownElements unknown_elements = UnknownElements::kRefuse);
 
 }  // namespace gridse::ingest

@@ -1,7 +1,7 @@
 #include "ingest/switch_publisher.h"
 
 #include "protocol/gateway/ingest.h"
-#include "protocol/reader/log_follower.h"
+#include "protocol/reader/reader.h"
 
 namespace gridse::ingest {
 namespace {
@@ -15,12 +15,13 @@ constexpr std::int64_t kVersionsPerRead = 256;
 }  // namespace
 
 SwitchPublisher::SwitchPublisher(net::EventLoop& loop, const TelemetryModel& model, protocol::Ingest& ingest,
-                                 protocol::LogFollower& log)
+                                 protocol::Reader& reader)
     : ingest_(ingest),
-      log_(log),
+      reader_(reader),
       reconciler_(model),
       timer_(loop),
-      recorded_version_(protocol::kInitialTopologyVersion) {
+      recorded_version_(protocol::kInitialTopologyVersion),
+      model_version_(protocol::kInitialTopologyVersion) {
   if (reconciler_.has_points()) schedule_poll();
 }
 
@@ -31,28 +32,47 @@ void SwitchPublisher::add_reports(const std::vector<SwitchReport>& reports) {
 
 void SwitchPublisher::read_log() {
   if (std::exchange(is_busy_, true)) return;
-  const auto read_page = [this](const TopologyRecord& head) {
-    if (head.version() <= recorded_version_) return protocol::Future(true);
-    return log_.read_topologies(recorded_version_ + 1, std::min(head.version(), recorded_version_ + kVersionsPerRead))
-        .then([this, head_version = head.version()](const std::vector<TopologyRecord>& records) {
-          for (const TopologyRecord& record : records) {
-            const std::int64_t time_ms =
-                record.has_effective_time_ms() ? record.effective_time_ms() : record.recorded_time_ms();
+  reader_.log.read_topology(std::nullopt)
+      .then(std::bind_front(&SwitchPublisher::read_page, this))
+      .on_ready([this](const protocol::Future<bool>& has_reached_head) {
+        is_busy_ = false;
+        schedule_poll();
+        try {
+          has_reached_head.get_value() ? submit_next_request() : read_log();
+        } catch (const std::exception& error) {
+          if (reconciler_.find_next_request()) status_.record_error("failed_reads", error.what());
+        }
+      });
+}
+
+protocol::Future<bool> SwitchPublisher::read_page(const TopologyRecord& head) {
+  return reader_.log
+      .read_topologies(recorded_version_ + 1, std::min(head.version(), recorded_version_ + kVersionsPerRead))
+      .then([this, head](const std::vector<TopologyRecord>& records) {
+        for (const TopologyRecord& record : records) {
+          const std::int64_t time_ms =
+              record.has_effective_time_ms() ? record.effective_time_ms() : record.recorded_time_ms();
+          if (!protocol::is_activation(record))
             reconciler_.record_version(record.version(), time_ms, record.update_json());
-            recorded_version_ = record.version();
-          }
-          return recorded_version_ == head_version;
-        });
-  };
-  log_.read_topology(std::nullopt).then(read_page).on_ready([this](const protocol::Future<bool>& has_reached_head) {
-    is_busy_ = false;
-    schedule_poll();
-    try {
-      has_reached_head.get_value() ? submit_next_request() : read_log();
-    } catch (const std::exception& error) {
-      if (reconciler_.find_next_request()) status_.record_error("failed_reads", error.what());
-    }
-  });
+          recorded_version_ = record.version();
+        }
+        const bool has_reached_head = recorded_version_ >= head.version();
+        return has_reached_head && model_version_ < head.model_version() ? read_network(head)
+                                                                         : protocol::Future(has_reached_head);
+      });
+}
+
+protocol::Future<bool> SwitchPublisher::read_network(const TopologyRecord& head) {
+  return reader_.networks.load_sources(head)
+      .then([this](const protocol::NetworkSources& sources) {
+        return reader_.bulk_tasks.run_task(
+            [sources] { return std::make_shared<const IndexedNetwork>(sources.build_network()); });
+      })
+      .then([this, model_version = head.model_version()](const std::shared_ptr<const IndexedNetwork>& network) {
+        reconciler_.record_network(*network);
+        model_version_ = model_version;
+        return true;
+      });
 }
 
 void SwitchPublisher::submit_next_request() {

@@ -5,10 +5,12 @@
 
 #include "ingest/switch_reconciler.h"
 #include "net/event_loop.h"
+#include "protocol/reader/future.h"
 
 namespace gridse::protocol {
 class Ingest;
-class LogFollower;
+struct Reader;
+class TopologyRecord;
 }  // namespace gridse::protocol
 
 namespace gridse::ingest {
@@ -17,21 +19,25 @@ class SwitchPublisher {
  public:
   // All references must outlive this object, and `loop` must not run after its destruction.
   SwitchPublisher(net::EventLoop& loop, const TelemetryModel& model, protocol::Ingest& ingest,
-                  protocol::LogFollower& log);
+                  protocol::Reader& reader);
 
   void add_reports(const std::vector<SwitchReport>& reports);
 
  private:
   void read_log();
+  // Both return whether the reconciler has reached `head`.
+  protocol::Future<bool> read_page(const protocol::TopologyRecord& head);
+  protocol::Future<bool> read_network(const protocol::TopologyRecord& head);
   void submit_next_request();
   void schedule_poll();
 
   protocol::Ingest& ingest_;
-  protocol::LogFollower& log_;
+  protocol::Reader& reader_;
   SwitchReconciler reconciler_;
   SourceStatus status_{"switch states"};
   net::Timer timer_;
   std::int64_t recorded_version_;
+  std::int64_t model_version_;
   bool is_busy_ = false;
 };
 

@@ -6,7 +6,9 @@
 #include <ranges>
 
 #include "common/digest.h"
+#include "grid/json/dataset_reader.h"
 #include "grid/topology_change.h"
+#include "ingest/points/row_parser.h"
 
 namespace gridse::ingest {
 namespace {
@@ -15,13 +17,26 @@ namespace {
 constexpr std::size_t kElementCountLimit = 4000;
 constexpr std::size_t kRequestDigestSize = 12;
 
+grid::TopologyChange parse_recorded_change(std::string_view update_json) {
+  const grid::JsonDocument document(update_json);
+  grid::ViolationList violations;
+  grid::TopologyChange change;
+  grid::read_components(document.get_root(), {}, grid::UnknownKeys::kReject, violations,
+                        [&](grid::ElementReader& reader) {
+                          reader.read_elements<grid::ElementChange>(
+                              [&](const grid::ElementChange& element) { change.push_back(element); });
+                        });
+  violations.throw_if_any();
+  return change;
+}
+
 }  // namespace
 
 SwitchReconciler::SwitchReconciler(const TelemetryModel& model) : model_(model) {
   for (Index index = 0; index < model.map.points.size(); ++index) {
     const Point& point = model.map.points[index];
     for (const SwitchAttribute& attribute : point.attributes) {
-      states_[{point.element_id, attribute.index}] = {*model.point_sources[index], attribute.initial_value};
+      states_[{point.element_id, attribute.index}] = {*model.point_sources[index], attribute, attribute.initial_value};
     }
   }
 }
@@ -42,8 +57,7 @@ void SwitchReconciler::add_report(const SwitchReport& report) {
 }
 
 void SwitchReconciler::record_version(std::int64_t version, std::int64_t time_ms, std::string_view update_json) {
-  for (const grid::ElementChange& change :
-       grid::parse_topology_change(update_json, model_.network.network, model_.network.index)) {
+  for (const grid::ElementChange& change : parse_recorded_change(update_json)) {
     for (std::uint8_t attribute = 0; attribute <= kTapAttribute; ++attribute) {
       const std::optional<int> value = get_attribute(change, attribute);
       const auto entry = states_.find({change.id, attribute});
@@ -53,6 +67,20 @@ void SwitchReconciler::record_version(std::int64_t version, std::int64_t time_ms
       entry->second.logged_time_ms = time_ms;
       update_difference(entry->first, entry->second);
     }
+  }
+}
+
+void SwitchReconciler::record_network(const IndexedNetwork& network) {
+  for (auto& [key, state] : states_) {
+    const auto [id, index] = key;
+    state.attribute.reset();
+    for (const SwitchAttribute& attribute :
+         list_switch_attributes(network, id, model_.network.index.get_element(id).component)) {
+      if (attribute.index != index) continue;
+      state.attribute = attribute;
+      state.logged_value = attribute.initial_value;
+    }
+    update_difference(key, state);
   }
 }
 
@@ -82,8 +110,9 @@ std::optional<SwitchRequest> SwitchReconciler::find_next_request() const {
 }
 
 void SwitchReconciler::update_difference(const Key& key, const State& state) {
-  if (!state.reported_value || state.reported_value == state.logged_value ||
-      state.last_report_time_ms <= state.logged_time_ms) {
+  const bool is_valid = state.attribute && state.reported_value >= state.attribute->minimum &&
+                        state.reported_value <= state.attribute->maximum;
+  if (!is_valid || state.reported_value == state.logged_value || state.last_report_time_ms <= state.logged_time_ms) {
     differences_.erase(key);
   } else {
     differences_[key] =

@@ -24,8 +24,11 @@ class SwitchReconciler {
 
   [[nodiscard]] bool has_points() const { return !states_.empty(); }
   void add_report(const SwitchReport& report);
-  // Call it for each version of the log, in order. Throws InputError if the update does not fit the network.
+  // Call it for each change of the log, in order. The update may belong to any model.
   void record_version(std::int64_t version, std::int64_t time_ms, std::string_view update_json);
+  // Call it after a model activation, with the network of the last recorded version. Reports that this network would
+  // refuse are then not requested.
+  void record_network(const IndexedNetwork& network);
 
   // Returns the earliest difference, together with all others of the same time.
   [[nodiscard]] std::optional<SwitchRequest> find_next_request() const;
@@ -35,6 +38,7 @@ class SwitchReconciler {
 
   struct State {
     Index source = 0;
+    std::optional<SwitchAttribute> attribute;  // in the active model
     int logged_value = 0;
     std::int64_t logged_version = 0;
     std::int64_t logged_time_ms = 0;

@@ -10,11 +10,13 @@
 #include "ingest/receiver.h"
 #include "ingest/switch_publisher.h"
 #include "protocol/gateway/ingest.h"
+#include "protocol/reader/reader.h"
 
 namespace gridse::ingest {
 namespace {
 
 constexpr std::size_t kDefaultGatewayCount = 2;
+constexpr Milliseconds kModelRetryDelay{100};
 constexpr Milliseconds kClockSampleInterval{100};
 
 std::int64_t get_monotonic_time_ms() { return std::chrono::steady_clock::now().time_since_epoch() / Milliseconds(1); }
@@ -61,13 +63,15 @@ void check_telemetry(const std::filesystem::path& config_path, std::string_view 
 class Telemetry::Implementation {
  public:
   Implementation(net::EventLoop& loop, TelemetryOptions options, protocol::ClusterDescription cluster,
-                 protocol::Ingest& ingest, protocol::LogFollower& log)
+                 protocol::Ingest& ingest, protocol::Reader& reader)
       : options_(std::move(options)),
         cluster_(std::move(cluster)),
         main_loop_(loop),
         ingest_(ingest),
-        log_(log),
-        clock_timer_(loop) {
+        reader_(reader),
+        clock_timer_(loop),
+        model_timer_(loop) {
+    post_configuration_step([this] { select_gateway_index(); });
     sample_cluster_time();
     thread_ = std::jthread([this] { run_thread(); });
   }
@@ -90,26 +94,49 @@ class Telemetry::Implementation {
 
   void run_thread() {
     pthread_setname_np(pthread_self(), "telemetry");
-    try {
-      start_receiver();
-    } catch (const InputError& error) {
-      status_.record_error("invalid_configurations", error.what());
-    }
     loop_.run();
     receiver_.reset();
   }
 
-  void start_receiver() {
+  void post_configuration_step(std::function<void()> step) {
+    loop_.post([this, step = std::move(step)] {
+      try {
+        step();
+      } catch (const InputError& error) {
+        status_.record_error("invalid_configurations", error.what());
+      }
+    });
+  }
+
+  void select_gateway_index() {
     const std::vector<std::string> gateways = select_gateways(load_telemetry_config(options_.config_path), cluster_);
-    const auto gateway = std::ranges::find(gateways, options_.gateway_name);
-    if (gateway == gateways.end()) return;
-    model_ = load_telemetry_model(options_.config_path, grid::load_network(options_.network_path));
-    main_loop_.post([this] { switch_publisher_.emplace(main_loop_, *model_, ingest_, log_); });
+    if (const auto gateway = std::ranges::find(gateways, options_.gateway_name); gateway != gateways.end()) {
+      gateway_index_ = gateway - gateways.begin();
+      main_loop_.post([this] { load_active_model(); });
+    }
+  }
+
+  void load_active_model() {
+    reader_.log.read_topology(std::nullopt)
+        .then([this](const protocol::TopologyRecord& record) { return reader_.networks.load_model(record); })
+        .on_ready([this](const auto& model_json) {
+          if (model_json.get_error()) {
+            model_timer_.start(kModelRetryDelay, [this] { load_active_model(); });
+          } else {
+            post_configuration_step([this, json = model_json.get_value()] { start_receiver(*json); });
+          }
+        });
+  }
+
+  void start_receiver(std::string_view network_json) {
+    model_ = load_telemetry_model(options_.config_path, grid::parse_network(network_json), UnknownElements::kSkip);
+    for (const std::string& error : model_->map.skipped_row_errors) status_.record_error("skipped_rows", error);
+    main_loop_.post([this] { switch_publisher_.emplace(main_loop_, *model_, ingest_, reader_); });
     const auto get_time_ms = [this] { return get_monotonic_time_ms() + clock_offset_ms_; };
     const auto post_reports = [this](std::vector<SwitchReport> reports) {
       main_loop_.post([this, reports = std::move(reports)] { switch_publisher_->add_reports(reports); });
     };
-    receiver_.emplace(loop_, *model_, select_timing(model_->config, cluster_), gateway - gateways.begin(), get_time_ms,
+    receiver_.emplace(loop_, *model_, select_timing(model_->config, cluster_), gateway_index_, get_time_ms,
                       Collector::Handlers{std::bind_front(&Implementation::post_frame, this), post_reports});
   }
 
@@ -161,20 +188,22 @@ class Telemetry::Implementation {
   // Used on the main thread.
   net::EventLoop& main_loop_;
   protocol::Ingest& ingest_;
-  protocol::LogFollower& log_;
+  protocol::Reader& reader_;
   net::Timer clock_timer_;
+  net::Timer model_timer_;
   std::optional<SwitchPublisher> switch_publisher_;
 
   // Used on thread_.
   net::EventLoop loop_;
   SourceStatus status_{options_.gateway_name};
+  std::size_t gateway_index_ = 0;
   std::optional<Receiver> receiver_;
   std::jthread thread_;  // last, so that it is joined first
 };
 
 Telemetry::Telemetry(net::EventLoop& loop, const TelemetryOptions& options, const protocol::ClusterDescription& cluster,
-                     protocol::Ingest& ingest, protocol::LogFollower& log)
-    : implementation_(std::make_unique<Implementation>(loop, options, cluster, ingest, log)) {}
+                     protocol::Ingest& ingest, protocol::Reader& reader)
+    : implementation_(std::make_unique<Implementation>(loop, options, cluster, ingest, reader)) {}
 
 Telemetry::~Telemetry() = default;
 

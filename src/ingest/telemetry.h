@@ -3,6 +3,9 @@
 // A gateway's telemetry. Sockets, decoding and frame assembly run on a thread of their own; finished frames and switch
 // states enter the gateway's write path as those of an HTTP client do. It keeps no durable state and has no leader:
 // each configured gateway receives everything, so the loss of one needs no failover.
+//
+// The point map is bound to the model that is active when the gateway starts. The write path accepts the resulting
+// frames under every later model too.
 
 #include <filesystem>
 #include <memory>
@@ -12,7 +15,7 @@
 
 namespace gridse::protocol {
 class Ingest;
-class LogFollower;
+struct Reader;
 }  // namespace gridse::protocol
 
 namespace gridse::ingest {
@@ -32,7 +35,7 @@ class Telemetry {
   // All references must outlive this object, and `loop`, the gateway's main thread, must not run after its destruction.
   // An invalid file is logged and reported in the status, and does not stop the gateway.
   Telemetry(net::EventLoop& loop, const TelemetryOptions& options, const protocol::ClusterDescription& cluster,
-            protocol::Ingest& ingest, protocol::LogFollower& log);
+            protocol::Ingest& ingest, protocol::Reader& reader);
   ~Telemetry();
 
   // Passes the state and the counters of each source, as JSON, to `callback` on the main thread.

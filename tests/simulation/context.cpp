@@ -3,13 +3,27 @@
 #include "grid/network_json.h"
 
 namespace gridse::simulation {
+namespace {
+
+std::vector<Model> draw_models(Random random) {
+  const RandomNetwork initial(random.split_stream());
+  const RandomNetwork revision = initial.draw_revision(random.split_stream());
+  return {Model(initial), Model(revision), Model(revision.draw_revision(random.split_stream()))};
+}
+
+}  // namespace
+
+Model::Model(RandomNetwork random_network)
+    : generator(std::move(random_network)),
+      json(grid::format_network(generator.get_network())),
+      network(grid::parse_network(json)) {}
 
 Context::Context(std::uint64_t seed, bool traces_messages)
     : random(seed),
-      network(grid::parse_network(grid::format_network(generator.get_network()))),
+      models(draw_models(random.split_stream())),
       cluster{.simulation = protocol::Simulation(seed), .cluster = scenario.cluster},
       log(simulation, traces_messages) {
-  cluster.coordinator_options.network_json = grid::format_network(network);
+  cluster.coordinator_options.network_json = models.front().json;
   cluster.coordinator_options.archive_record_count = scenario.archive_record_count;
   cluster.coordinator_options.planner_options.target_zone_size = scenario.zone_size;
   for (const std::string& name : scenario.get_all_nodes()) {

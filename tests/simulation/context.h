@@ -18,6 +18,16 @@ using protocol::Callback;
 
 inline constexpr const char* kAccessToken = "simulation";
 
+struct Model {
+  explicit Model(RandomNetwork random_network);
+
+  RandomNetwork generator;
+  std::string json;
+  // As the nodes parse it, which fixes the sensor indices.
+  grid::Network network;
+  grid::SensorCatalog catalog{network};
+};
+
 struct Context {
   Context(std::uint64_t seed, bool traces_messages);
 
@@ -32,10 +42,8 @@ struct Context {
 
   Random random;
   const Scenario scenario = draw_scenario(random.split_stream());
-  const RandomNetwork generator{random.split_stream()};
-  // As the nodes parse it, which fixes the sensor indices.
-  const grid::Network network;
-  const grid::SensorCatalog catalog{network};
+  // The initial model, then those that the operator may activate.
+  const std::vector<Model> models;
   const std::vector<std::string> gateways = scenario.cluster.get_node_names(NodeRole::kGateway);
   protocol::SimulatedCluster cluster;
   protocol::Simulation& simulation = cluster.simulation;

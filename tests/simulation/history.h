@@ -18,8 +18,8 @@
 namespace gridse::simulation {
 
 struct SentSnapshot {
-  // By stream and frame digest.
-  std::map<std::pair<Index, Digest>, std::vector<grid::SensorReading>> frames;
+  // By stream.
+  std::multimap<std::string, std::vector<grid::SensorUpdate>> frames;
   // The streams that a hit must include: each was sent before the frame cutoff, to a gateway that is not faulty.
   std::set<std::string> punctual_streams;
 };
@@ -27,6 +27,8 @@ struct SentSnapshot {
 struct SentChange {
   std::string update_json;
   std::optional<std::int64_t> effective_time_ms;
+  // Set in an activation, which has no update: an index into Context::models.
+  std::optional<std::size_t> model_index;
   bool is_acknowledged = false;
 };
 
@@ -61,11 +63,17 @@ struct Outcome {
 };
 
 struct History {
+  [[nodiscard]] std::size_t get_model_index(SnapshotId snapshot_id) const {
+    return std::prev(model_indices.upper_bound(snapshot_id))->second;
+  }
+
   std::map<SnapshotId, SentSnapshot> sent_snapshots;
   // By request ID. Valid changes only.
   std::map<std::string, SentChange> sent_changes;
   std::map<TopologyVersion, protocol::TopologyRecord> versions;
   std::map<SnapshotId, Outcome> outcomes;
+  // By the first snapshot of each model: its index in Context::models.
+  std::map<SnapshotId, std::size_t> model_indices{{0, 0}};
   // Both are 0 before the first.
   SnapshotId last_decided_id = 0;
   SnapshotId last_published_id = 0;

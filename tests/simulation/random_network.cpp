@@ -42,6 +42,34 @@ RandomNetwork::RandomNetwork(Random random) : random_(random) {
   }
 }
 
+RandomNetwork RandomNetwork::draw_revision(Random random) const {
+  RandomNetwork revision = *this;
+  grid::Network& network = revision.network_;
+  const Id busbar = network.sources.front().node;
+  if (random.draw_bernoulli(0.5)) {
+    revision.add_feeder(busbar, 0);
+  }
+  if (random.draw_bernoulli(0.5)) {
+    grid::Line& line = network.lines[random.draw_index(network_.lines.size())];
+    line.r1 *= 2;
+    line.from_status = !line.from_status;  // An activation must ignore this.
+  }
+  *network.sensors[random.draw_index(network.sensors.size())].phases.front().sigma *= 2;
+  for (auto& [name, sensor_ids] : network.streams) {
+    if (sensor_ids.size() > 1 && random.draw_bernoulli(0.5)) {
+      std::erase_if(network.sensors, [id = sensor_ids.back()](const grid::Sensor& sensor) { return sensor.id == id; });
+      sensor_ids.pop_back();
+    }
+  }
+  if (random.draw_bernoulli(0.5)) {
+    network.streams["added-stream"].push_back(revision.next_id_);  // sorts first
+    network.sensors.push_back(
+        {.id = revision.next_id_++, .measured_object = busbar, .phases = {{.sigma = kVoltageSigma}}});
+  }
+  random.shuffle_elements(network.sensors);
+  return revision;
+}
+
 Id RandomNetwork::add_node() { return network_.nodes.emplace_back(grid::Node{next_id_++, kRatedVoltage}).id; }
 
 void RandomNetwork::add_line(Id from_node, Id to_node, bool is_closed) {

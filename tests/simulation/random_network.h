@@ -18,6 +18,10 @@ class RandomNetwork {
 
   [[nodiscard]] const grid::Network& get_network() const { return network_; }
 
+  // Returns another model with the same lines, so that it accepts the same changes. It has other sensors, sigmas and
+  // stream indices, and may have other impedances and one more feeder.
+  [[nodiscard]] RandomNetwork draw_revision(Random random) const;
+
   // Every call returns different readings.
   std::vector<grid::SensorUpdate> draw_frame(const std::string& stream, Random& random) const;
 

@@ -65,6 +65,7 @@ export type Update = Record<string, Attributes[]>;
 
 export interface TopologyChange {
   topology_version: number;
+  model_version: number;
   effective_snapshot_id: number;
   update: Update;
   author?: string;

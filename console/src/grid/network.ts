@@ -1,4 +1,4 @@
-// The network as loaded, which is topology version 1. A `bus` is an index into the buses in ascending order of ID, and
+// The active model, with the states of its activation. A `bus` is an index into the buses in ascending order of ID, and
 // so also a row of an estimate's bus table.
 
 import type { Attributes, NetworkDataset } from "../api/types";

@@ -5,7 +5,7 @@ import { type Element, getStatusKeys } from "./network";
 export class Topology {
   private readonly changedAttributes = new Map<number, Attributes>();
 
-  /** `changes` are all changes up to that version, in order. */
+  /** `changes` are all changes from the model's activation up to that version, in order. */
   constructor(readonly changes: TopologyChange[]) {
     for (const update of changes.flatMap((change) => Object.values(change.update).flat())) {
       const givenValues = Object.fromEntries(Object.entries(update).filter(([, value]) => value !== null));

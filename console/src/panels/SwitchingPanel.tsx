@@ -4,6 +4,7 @@ import type { Attributes } from "../api/types";
 import { formatTime } from "../format";
 import { type Element, getBusName, getElementName, getStatusKeys, isSensor } from "../grid/network";
 import { type Column, ElementLink, Section, Table } from "../shell/widgets";
+import { modelVersion } from "../state/outcomes";
 import { newestTopology, selectedBus } from "../state/selection";
 import type { Model } from "../state/session";
 import { ChangeButton } from "./ChangeDialog";
@@ -133,7 +134,7 @@ export function SwitchingPanel({ model }: { model: Model }) {
   );
   return (
     <>
-      <p class="message">States under the newest topology, version {topology.changes.length + 1}</p>
+      <p class="message">States under the newest topology, version {modelVersion.value + topology.changes.length}</p>
       {bus !== undefined && (
         <Section title="Switches at the selected bus" note={getBusName(model, bus)}>
           <SwitchTable

@@ -4,7 +4,7 @@ import { computed, signal } from "@preact/signals";
 import { type Outcome, sortBusesByVoltage } from "../grid/snapshot";
 import { Topology } from "../grid/topology";
 import { newestOutcome, newestSnapshot, serviceLossReason } from "./live";
-import { loadOutcome, topologyChanges } from "./outcomes";
+import { loadOutcome, modelVersion, topologyChanges } from "./outcomes";
 import { type Resource, settleResource } from "./resource";
 
 export type PanelName = "Buses" | "Alarms" | "Borders" | "Sensors" | "Switching" | "Cluster";
@@ -36,9 +36,9 @@ export const busesByVoltage = computed(() =>
   displayedSnapshot.value ? sortBusesByVoltage(displayedSnapshot.value) : [],
 );
 
-const displayedVersion = computed(() => displayedSnapshot.value?.topology_version ?? 1);
+const displayedVersion = computed(() => displayedSnapshot.value?.topology_version ?? modelVersion.value);
 export const displayedTopology = computed(
-  () => new Topology(topologyChanges.peek().slice(0, displayedVersion.value - 1)),
+  () => new Topology(topologyChanges.peek().slice(0, displayedVersion.value - modelVersion.value)),
 );
 /** The version to which an operator's change applies, whichever snapshot is displayed. */
 export const newestTopology = computed(() => new Topology(topologyChanges.value));

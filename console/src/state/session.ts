@@ -2,13 +2,14 @@
 
 import { signal } from "@preact/signals";
 import { describeError, getJson, hasStatus, removeToken } from "../api/client";
-import type { ClusterStatus, NetworkDataset } from "../api/types";
+import type { ClusterStatus, NetworkDataset, TopologyChange } from "../api/types";
 import { buildSupplyForest } from "../grid/forest";
 import { buildNetwork, type Network, type Point } from "../grid/network";
 import { Topology } from "../grid/topology";
 import { computePositions } from "../map/layout";
 import { alarmList, loadAlarms } from "./alarms";
 import { followOutcomes, periodMs } from "./live";
+import { modelVersion } from "./outcomes";
 import { pollResource, type Resource, waitForDuration } from "./resource";
 
 const NETWORK_TIMEOUT_MS = 120_000;
@@ -30,8 +31,9 @@ export const clusterStatus = signal<Resource<ClusterStatus>>({});
 const loadStatus = () => getJson<ClusterStatus>("status");
 
 async function loadModel(): Promise<Model> {
+  modelVersion.value = (await getJson<{ models: TopologyChange[] }>("models")).models[0].model_version;
   const network = buildNetwork(
-    await getJson<NetworkDataset>("topology/1/network", { signal: AbortSignal.timeout(NETWORK_TIMEOUT_MS) }),
+    await getJson<NetworkDataset>(`topology/${modelVersion.value}/network`, { signal: AbortSignal.timeout(NETWORK_TIMEOUT_MS) }),
   );
   const forest = buildSupplyForest(network, new Topology([]));
   return { ...network, positions: computePositions(network, forest), supplyOrder: [...forest.keys()] };

@@ -15,13 +15,17 @@ struct HistoryRow {
   SnapshotId snapshot_id = 0;
   std::optional<protocol::TopologyVersion> topology_version;  // empty if the snapshot was skipped
   estimation::BusEstimate bus;
+  bool is_absent = false;  // the version's model lacks the bus
 };
+
+// By model version: whether the model has the bus.
+using BusPresence = std::map<protocol::TopologyVersion, bool>;
 
 // Reads the commit log page by page, so that its memory does not grow with the number of estimates that it opens.
 class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
  public:
-  HistoryScan(Services& services, Id bus_id, SnapshotId last_id)
-      : services_(services), bus_id_(bus_id), last_id_(last_id) {}
+  HistoryScan(Services& services, Id bus_id, BusPresence presence, SnapshotId last_id)
+      : services_(services), bus_id_(bus_id), presence_(std::move(presence)), last_id_(last_id) {}
 
   Future<std::vector<HistoryRow>> scan_from(SnapshotId first_id) {
     if (first_id > last_id_) {
@@ -51,6 +55,11 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
   }
 
   Future<HistoryRow> load_row(const protocol::Publication& publication) {
+    if (!std::prev(presence_.upper_bound(publication.topology_version()))->second) {
+      return Future(HistoryRow{.snapshot_id = publication.snapshot_id(),
+                               .topology_version = publication.topology_version(),
+                               .is_absent = true});
+    }
     const protocol::EstimateFilter filter{.bus_ids = {bus_id_}};
     const auto extract_row = [filter, bus_id = bus_id_](const protocol::Estimate& estimate) {
       const SelectedZone zone = select_zones(estimate, filter).at(0);
@@ -62,6 +71,7 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
 
   Services& services_;
   Id bus_id_;
+  BusPresence presence_;
   SnapshotId last_id_;
   std::vector<HistoryRow> rows_;
 };
@@ -70,11 +80,44 @@ Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows) {
   TableBuilder table("history", rows);
   table.add_column("snapshot_id", &HistoryRow::snapshot_id);
   table.add_column("topology_version", &HistoryRow::topology_version);
-  table.add_column("status", [](const HistoryRow& row) {
+  table.add_column("status", [](const HistoryRow& row) -> std::string_view {
+    if (row.is_absent) {
+      return "absent";
+    }
     return row.topology_version ? results::get_status_name(row.bus.status) : "skipped";
   });
   add_voltage_columns(table);
   return {{{"bus_id", bus_id}}, list_tables(table.take_table())};
+}
+
+Future<bool> check_bus_exists(Services& services, Id bus_id, const protocol::TopologyRecord& record) {
+  const Future<std::monostate> completion;
+  const Future<protocol::PlanList> plans = services.reader.plans.load_plans(record.layout(), {.bus_ids = {bus_id}});
+  plans.on_ready([completion](const auto&) { completion.set_result(std::monostate()); });
+  return completion.then([plans](std::monostate) {
+    try {
+      return !plans.get_value().empty();
+    } catch (const protocol::NotFoundError&) {
+      return false;
+    }
+  });
+}
+
+// Fails with NotFoundError if none of the models has the bus.
+Future<BusPresence> load_presence(Services& services, Id bus_id,
+                                  const std::vector<protocol::TopologyRecord>& activations) {
+  std::vector<Future<bool>> results(activations.size());
+  std::ranges::transform(activations, results.begin(), std::bind_front(check_bus_exists, std::ref(services), bus_id));
+  return join_futures(results).then([activations, bus_id](const std::vector<bool>& has_bus) {
+    if (std::ranges::count(has_bus, true) == 0) {
+      throw protocol::NotFoundError(fmt::format("bus {} does not exist", bus_id));
+    }
+    BusPresence presence;
+    for (std::size_t index = 0; index < activations.size(); ++index) {
+      presence[activations[index].version()] = has_bus[index];
+    }
+    return presence;
+  });
 }
 
 Future<std::vector<HistoryRow>> read_history(Services& services, Id bus_id, std::optional<std::int64_t> from_ms,
@@ -96,10 +139,10 @@ Future<std::vector<HistoryRow>> read_history(Services& services, Id bus_id, std:
       throw InputError("from: the range from {} to {} has {} snapshots; the limit is {}", first_id, last_id, count,
                        kSnapshotLimit);
     }
-    // Loading the plan refuses an unknown bus even if the range has no published snapshot.
-    return services.reader.plans.load_plans(heads.topology->record.layout(), {.bus_ids = {bus_id}})
-        .then([=, &services](const protocol::PlanList&) {
-          return std::make_shared<HistoryScan>(services, bus_id, last_id)
+    return services.reader.networks.read_activations(std::numeric_limits<std::size_t>::max(), first_id)
+        .then(std::bind_front(load_presence, std::ref(services), bus_id))
+        .then([=, &services](const BusPresence& presence) {
+          return std::make_shared<HistoryScan>(services, bus_id, presence, last_id)
               ->scan_from(std::max(first_id, services.reader.log.get_first_retained_id()));
         });
   });

@@ -43,11 +43,8 @@ Future<net::HttpResponse> post_frame(Services& services, const Request& request)
 Future<net::HttpResponse> post_topology_change(Services& services, const Request& request) {
   protocol::TopologyChangeRequest change = parse_change_request(*request.message.body);
   change.author = request.client_name;
-  const Future<protocol::TopologyChangeResult> submitted;
-  services.ingest->submit_topology_change(change, [submitted](const auto& result) { submitted.set_result(result); });
-  return submitted.then([](const protocol::TopologyChangeResult& result) {
-    throw_if_refused(result);
-    return make_json_response(describe_topology_record(result.record));
+  return submit_topology_change(services, change).then([](const protocol::TopologyRecord& record) {
+    return make_json_response(describe_topology_record(record));
   });
 }
 
@@ -62,6 +59,16 @@ Future<net::HttpResponse> get_readiness(Services& services, const Request& /*req
 }
 
 }  // namespace
+
+Future<protocol::TopologyRecord> submit_topology_change(Services& services,
+                                                        const protocol::TopologyChangeRequest& change) {
+  const Future<protocol::TopologyChangeResult> submitted;
+  services.ingest->submit_topology_change(change, [submitted](const auto& result) { submitted.set_result(result); });
+  return submitted.then([](const protocol::TopologyChangeResult& result) {
+    throw_if_refused(result);
+    return result.record;
+  });
+}
 
 void add_ingest_routes(Router& router, Services& services) {
   router.add_route({"GET", "/readyz", std::nullopt, {}, bind_services(get_readiness, services)});

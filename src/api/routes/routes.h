@@ -56,6 +56,9 @@ std::function<Result(Arguments...)> bind_services(Result (*handler)(Services&, A
 
 // Returns the members of a topology version that come from its log record.
 Json describe_topology_record(const protocol::TopologyRecord& record);
+// Fails with the HttpError of a refusal.
+Future<protocol::TopologyRecord> submit_topology_change(Services& services,
+                                                        const protocol::TopologyChangeRequest& change);
 
 void add_ingest_routes(Router& router, Services& services);
 void add_alarm_routes(Router& router, Services& services);
@@ -64,6 +67,7 @@ void add_estimate_routes(Router& router, Services& services);
 void add_event_routes(Router& router, Services& services);
 void add_history_routes(Router& router, Services& services);
 void add_metrics_routes(Router& router, Services& services);
+void add_model_routes(Router& router, Services& services);
 void add_status_routes(Router& router, Services& services);
 void add_telemetry_routes(Router& router, Services& services);
 void add_topology_routes(Router& router, Services& services);

@@ -1,6 +1,5 @@
 #include "api/routes/routes.h"
 #include "grid/network_json.h"
-#include "grid/topology_change.h"
 
 namespace gridse::api {
 namespace {
@@ -70,15 +69,6 @@ std::string encode_topology(const TopologyRecord& record, const protocol::Layout
   return writer.take_text();
 }
 
-std::string encode_network(const std::string& model, const std::vector<TopologyRecord>& changes) {
-  grid::Network network = grid::parse_network(model);
-  const grid::ElementIndex index(network);
-  for (const TopologyRecord& change : changes) {
-    grid::apply_topology_change(grid::parse_topology_change(change.update_json(), network, index), index, network);
-  }
-  return grid::format_network(network);
-}
-
 Future<net::SharedBytes> load_topology(Services& services, const protocol::EstimateFilter& filter,
                                        const TopologyRecord& record) {
   return services.bodies.find_or_load(fmt::format("topology/{}/{}", record.version(), format_filter(filter)), [&] {
@@ -94,11 +84,9 @@ Future<net::SharedBytes> load_topology(Services& services, const protocol::Estim
 Future<net::SharedBytes> load_network(Services& services, const TopologyRecord& record) {
   return services.bodies.find_or_load(fmt::format("network/{}", record.version()), [&] {
     protocol::Reader& reader = services.reader;
-    const auto changes = reader.log.read_topologies(protocol::kInitialTopologyVersion + 1, record.version());
-    return reader.models.load_blob(record.model()).then([&reader, changes](const net::SharedBytes& model) {
-      return changes.then([&reader, model](const std::vector<TopologyRecord>& records) {
-        return reader.bulk_tasks.run_task([=] { return make_cached_body(encode_network(*model, records)); });
-      });
+    return reader.networks.load_sources(record).then([&reader](const protocol::NetworkSources& sources) {
+      return reader.bulk_tasks.run_task(
+          [=] { return make_cached_body(grid::format_network(sources.build_network())); });
     });
   });
 }
@@ -133,10 +121,16 @@ Future<net::HttpResponse> get_changes(Services& services, const Request& request
 
 Json describe_topology_record(const TopologyRecord& record) {
   Json json = {{"topology_version", record.version()}, {"effective_snapshot_id", record.effective_snapshot_id()}};
-  if (!record.update_json().empty()) {
+  json["model_version"] = record.model_version();
+  if (record.model_version() == record.version()) {
+    json["model_sha256"] = encode_hex(record.model().digest());
+  }
+  if (record.version() > protocol::kInitialTopologyVersion) {
     json["request_id"] = record.request_id();
     json["author"] = record.author();
     json["recorded_time_ms"] = record.recorded_time_ms();
+  }
+  if (!record.update_json().empty()) {
     json["update"] = Json::parse(record.update_json());
   }
   if (record.has_effective_time_ms()) {

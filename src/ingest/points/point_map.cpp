@@ -65,7 +65,7 @@ void check_targets(const std::vector<Point>& points, grid::ViolationList& violat
 
 }  // namespace
 
-PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network) {
+PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, UnknownElements unknown_elements) {
   const CsvTable table(csv, get_point_columns());
   RowParser parser(table, network);
   PointMap map{.ignored_columns = table.get_unknown_columns()};
@@ -75,7 +75,11 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network) {
     try {
       map.points.push_back(parser.parse_row(row));
     } catch (const InputError& error) {
-      add_row_violation(violations, row.number, error.what());
+      if (unknown_elements == UnknownElements::kSkip && parser.has_unknown_element()) {
+        map.skipped_row_errors.push_back(fmt::format("row {}: {}", row.number, error.what()));
+      } else {
+        add_row_violation(violations, row.number, error.what());
+      }
     }
   }
   violations.throw_if_any();
@@ -88,9 +92,10 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network) {
   return map;
 }
 
-PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network) {
+PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network,
+                        UnknownElements unknown_elements) {
   const std::string csv = read_file(path);
-  return call_with_error_context(path.string(), [&] { return parse_point_map(csv, network); });
+  return call_with_error_context(path.string(), [&] { return parse_point_map(csv, network, unknown_elements); });
 }
 
 void print_ignored_columns(const PointMap& map) {

@@ -27,11 +27,17 @@ struct PointMap {
   // or both powers, for each of its phases.
   std::vector<Point> points;
   std::vector<std::string> ignored_columns;
+  std::vector<std::string> skipped_row_errors;
 };
 
+// A gateway skips the rows of elements that the active model lacks, so that a rollback does not invalidate its map.
+enum class UnknownElements : std::uint8_t { kRefuse, kSkip };
+
 // Both throw an InputError that names the row, the column and the value of up to 20 errors.
-PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network);
-PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network);
+PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network,
+                         UnknownElements unknown_elements = UnknownElements::kRefuse);
+PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network,
+                        UnknownElements unknown_elements = UnknownElements::kRefuse);
 
 // Warns on standard error, because an ignored column may be a misspelled one.
 void print_ignored_columns(const PointMap& map);

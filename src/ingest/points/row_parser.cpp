@@ -78,6 +78,16 @@ std::optional<double> find_network_sigma(const grid::Sensor& sensor, const Point
 
 std::span<const CsvColumn> get_point_columns() { return kColumns; }
 
+std::vector<SwitchAttribute> list_switch_attributes(const IndexedNetwork& network, Id id, grid::Component component) {
+  std::vector<SwitchAttribute> attributes;
+  if (const std::optional<grid::ElementLocation> location = network.index.find_element(id);
+      location && location->component == component) {
+    grid::visit_element(network.network, *location,
+                        [&](const auto& element) { attributes = list_attributes(element); });
+  }
+  return attributes;
+}
+
 RowParser::RowParser(const CsvTable& table, const IndexedNetwork& network) : table_(table), network_(network) {
   for (const auto& [id, name] : network.network.names) ids_by_name_.emplace(name, id);
 }
@@ -139,13 +149,22 @@ void RowParser::require_empty(std::initializer_list<std::string_view> columns, s
   }
 }
 
-Id RowParser::read_element_id() const {
-  const std::string_view text = get_text("sensor");
-  const std::optional<double> number = table_.convert_number(text);
+std::optional<Id> RowParser::find_element_by_id() const {
+  const std::optional<double> number = table_.convert_number(get_text("sensor"));
   if (number && *number == std::round(*number) && std::abs(*number) <= std::numeric_limits<Id>::max() &&
       network_.index.find_element(static_cast<Id>(*number))) {
     return static_cast<Id>(*number);
   }
+  return std::nullopt;
+}
+
+bool RowParser::has_unknown_element() const {
+  return !find_element_by_id() && !ids_by_name_.contains(get_text("sensor"));
+}
+
+Id RowParser::read_element_id() const {
+  if (const std::optional<Id> id = find_element_by_id()) return *id;
+  const std::string_view text = get_text("sensor");
   const std::size_t match_count = ids_by_name_.count(text);
   if (match_count == 0) throw InputError("the network has no element with the ID or name {:?}", text);
   if (match_count > 1) throw InputError("{} elements have the name {:?}; use the ID", match_count, text);
@@ -173,8 +192,7 @@ void RowParser::read_switch(const Unit& unit, Point& point) const {
                 "for a status or a tap");
   if (point.kind == PointKind::kStatus && point.scale != 1)
     throw InputError("ratio: expected 1 for a status, got {}", point.scale);
-  grid::visit_element(network_.network, network_.index.get_element(point.element_id),
-                      [&point](const auto& element) { point.attributes = list_attributes(element); });
+  point.attributes = list_switch_attributes(network_, point.element_id, point.component);
   std::erase_if(point.attributes, [&unit](const SwitchAttribute& attribute) {
     return unit.attribute ? attribute.index != *unit.attribute : attribute.index == kTapAttribute;
   });

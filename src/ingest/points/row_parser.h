@@ -10,6 +10,9 @@ namespace gridse::ingest {
 
 std::span<const CsvColumn> get_point_columns();
 
+// The statuses and the tap of an element. Empty if the network lacks it, or has it as another component.
+std::vector<SwitchAttribute> list_switch_attributes(const IndexedNetwork& network, Id id, grid::Component component);
+
 class RowParser {
  public:
   // Both arguments must outlive the parser.
@@ -17,6 +20,8 @@ class RowParser {
 
   // Throws an InputError that names the column.
   Point parse_row(const CsvRow& row);
+  // Whether the network lacks the element of the last parsed row.
+  [[nodiscard]] bool has_unknown_element() const;
 
  private:
   [[nodiscard]] std::string_view get_text(std::string_view column) const { return table_.get_text(*row_, column); }
@@ -26,6 +31,7 @@ class RowParser {
   // Throws unless the cells of `columns` are empty.
   void require_empty(std::initializer_list<std::string_view> columns, std::string_view reason) const;
 
+  [[nodiscard]] std::optional<Id> find_element_by_id() const;
   [[nodiscard]] Id read_element_id() const;
   [[nodiscard]] bool read_inversion() const;
   [[nodiscard]] std::uint8_t read_phase() const;

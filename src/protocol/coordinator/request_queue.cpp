@@ -28,8 +28,10 @@ void RequestQueue::add_request(const std::string& gateway, const TopologyRequest
   }
 }
 
-void RequestQueue::remove_expired_requests() {
-  std::erase_if(entries_, [this](const Entry& entry) { return entry.expiry_time < environment_.get_monotonic_time(); });
+void RequestQueue::remove_expired_requests(TopologyVersion model_version) {
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return entry.expiry_time < environment_.get_monotonic_time() || entry.request.model_version() < model_version;
+  });
 }
 
 const TopologyRequest* RequestQueue::find_request(const std::function<bool(const TopologyRequest&)>& predicate) const {

@@ -17,7 +17,8 @@ class RequestQueue {
   explicit RequestQueue(Environment& environment) : environment_(environment) {}
 
   void add_request(const std::string& gateway, const TopologyRequest& request);
-  void remove_expired_requests();
+  // Also removes those for a model before `model_version`, which their gateways repeat if they are still pending.
+  void remove_expired_requests(TopologyVersion model_version);
   // Returns the oldest request that satisfies `predicate`, or nullptr.
   [[nodiscard]] const TopologyRequest* find_request(const std::function<bool(const TopologyRequest&)>& predicate) const;
   // Answers the requests that have the record's request_id.

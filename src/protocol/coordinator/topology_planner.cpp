@@ -15,6 +15,21 @@ namespace {
 // The messages, tasks and blobs of one feeder, in units of one bus or sensor.
 constexpr std::uint64_t kFixedFeederCost = 50;
 
+ModelActivation merge_changed_streams(const ModelActivation& previous,
+                                      std::map<std::string, std::vector<Id>> changed_streams) {
+  for (const ModelActivation::ChangedStream& stream : previous.changed_streams()) {
+    std::ranges::copy(stream.removed_sensor_ids(), std::back_inserter(changed_streams[stream.name()]));
+  }
+  ModelActivation activation;
+  for (const auto& [name, removed_ids] : changed_streams) {
+    const std::set<Id> unique_ids(removed_ids.begin(), removed_ids.end());
+    ModelActivation::ChangedStream& stream = *activation.add_changed_streams();
+    stream.set_name(name);
+    stream.mutable_removed_sensor_ids()->Add(unique_ids.begin(), unique_ids.end());
+  }
+  return activation;
+}
+
 }  // namespace
 
 Blob make_permanent_blob(std::string content, const std::vector<NodeDescription>& stores) {
@@ -69,13 +84,11 @@ std::vector<Blob> TopologyPlanner::plan_change(std::string_view update_json, con
   return blobs;
 }
 
-std::vector<Blob> TopologyPlanner::plan_activation(const TopologyPlanner& previous, const Layout& stored_layout) {
-  ModelActivation activation;
-  for (const auto& [name, removed_ids] : grid::find_changed_streams(previous.catalog_, catalog_)) {
-    ModelActivation::ChangedStream& stream = *activation.add_changed_streams();
-    stream.set_name(name);
-    stream.mutable_removed_sensor_ids()->Add(removed_ids.begin(), removed_ids.end());
-  }
+std::vector<Blob> TopologyPlanner::plan_activation(const TopologyPlanner& previous,
+                                                   const ModelActivation& previous_activation,
+                                                   const Layout& stored_layout) {
+  ModelActivation activation =
+      merge_changed_streams(previous_activation, grid::find_changed_streams(previous.catalog_, catalog_));
   const grid::TopologyChange retained = grid::compute_retained_states(previous.network_, network_);
   if (!retained.empty()) {
     activation.set_update_json(grid::format_topology_change(retained));

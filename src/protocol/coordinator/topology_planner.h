@@ -28,7 +28,8 @@ class TopologyPlanner {
   // The same for the network with one more change, which is then undone. Throws InputError for an invalid change.
   std::vector<Blob> plan_change(std::string_view update_json, const Layout& stored_layout);
   // The same for this model with the states that it retains from `previous`, preceded by the ModelActivation.
-  std::vector<Blob> plan_activation(const TopologyPlanner& previous, const Layout& stored_layout);
+  std::vector<Blob> plan_activation(const TopologyPlanner& previous, const ModelActivation& previous_activation,
+                                    const Layout& stored_layout);
 
  private:
   struct EncodedFeeder {

@@ -60,13 +60,9 @@ bool TopologyWriter::has_pending_change(SnapshotId snapshot_id) const {
 }
 
 void TopologyWriter::advance_writer() {
-  requests_.remove_expired_requests();
-  if (is_step_in_flight_) {
-    return;
-  }
   const LogHeads& heads = context_.view.get_heads();
   if (!heads.topology) {
-    if (initial_model_) {
+    if (initial_model_ && !is_step_in_flight_) {
       create_initial_version(*initial_model_);
     }
     return;
@@ -74,6 +70,10 @@ void TopologyWriter::advance_writer() {
   initial_model_.reset();
   const TopologyRecord& head = heads.topology->record;
   requests_.answer_requests(head);
+  requests_.remove_expired_requests(head.model_version());
+  if (is_step_in_flight_) {
+    return;
+  }
   if (model_version_ < head.model_version()) {
     adopt_model(head);
   } else if (planner_version_ < head.version()) {
@@ -179,7 +179,8 @@ void TopologyWriter::serve_requests(const TopologyRecord& head) {
   } else if (proposal_ && is_record_of_request(*proposal_, *request)) {
     append_proposal(*proposal_);
   } else if (const std::optional<Topology> topology = context_.view.find_newest_topology()) {
-    request->has_model() ? plan_activation(*request, topology->layout) : plan_change(*request, head, topology->layout);
+    request->has_model() ? plan_activation(*request, head, topology->layout)
+                         : plan_change(*request, head, topology->layout);
   }
 }
 
@@ -211,7 +212,12 @@ void TopologyWriter::plan_change(const TopologyRequest& request, const TopologyR
       });
 }
 
-void TopologyWriter::plan_activation(const TopologyRequest& request, std::shared_ptr<const Layout> layout) {
+void TopologyWriter::plan_activation(const TopologyRequest& request, const TopologyRecord& head,
+                                     std::shared_ptr<const Layout> layout) {
+  const std::shared_ptr<const ModelActivation> previous_activation = context_.view.find_activation(head);
+  if (!previous_activation) {
+    return;
+  }
   std::shared_ptr<TopologyPlanner> planner;
   try {
     planner = loader_.find_planner(request.model());
@@ -225,8 +231,8 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, std::shared
   is_step_in_flight_ = true;
   run_task(
       context_.environment,
-      [planner, previous = planner_, layout = std::move(layout)] {
-        return planner->plan_activation(*previous, *layout);
+      [planner, previous = planner_, previous_activation, layout = std::move(layout)] {
+        return planner->plan_activation(*previous, *previous_activation, *layout);
       },
       [this, record](std::vector<Blob> blobs) mutable {
         *record.mutable_activation() = blobs.front().reference();

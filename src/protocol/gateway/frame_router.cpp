@@ -161,9 +161,9 @@ void FrameRouter::route_frame(FrameState& state) {
       [frame = state.frame, model_version = model_version_, deliveries = std::move(deliveries)] {
         return build_slice_batches(*frame, model_version, deliveries);
       },
-      [this](const std::map<std::string, Envelope>& messages) {
+      [&environment = environment_](const std::map<std::string, Envelope>& messages) {
         for (const auto& [worker, message] : messages) {
-          environment_.send_message(worker, message);
+          environment.send_message(worker, message);
         }
       });
 }

@@ -5,6 +5,7 @@
 // evict live estimates.
 
 #include "protocol/reader/estimate_loader.h"
+#include "protocol/reader/network_loader.h"
 #include "protocol/reader/status_probe.h"
 
 namespace gridse::protocol {
@@ -26,9 +27,7 @@ struct Reader final : Role {
   PlanLoader plans{environment, blobs, tasks};
   EstimateLoader estimates{environment, blobs, tasks, plans};
   EstimateLoader bulk_estimates{environment, blobs, bulk_tasks, plans};
-  // Network files. With a capacity of 0, only the last one is kept.
-  BlobLoader<std::string> models{environment, blobs, bulk_tasks,
-                                 [](std::string_view json) { return std::string(json); }, 0};
+  NetworkLoader networks{environment, blobs, bulk_tasks, log};
   bool has_preloaded_plans = false;
 };
 

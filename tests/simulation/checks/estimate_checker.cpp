@@ -3,6 +3,7 @@
 #include "estimation/substation_solver.h"
 #include "grid/topology_change.h"
 #include "protocol/record_codec.h"
+#include "protocol/slices.h"
 #include "results/shard_codec.h"
 
 namespace gridse::simulation {
@@ -21,6 +22,22 @@ std::map<Id, Id> map_bus_owners(const grid::NetworkPlan& plan) {
     }
   }
   return owners;
+}
+
+// Returns the readings of the sent frame that `slice` names, without the sensors that the model lacks.
+std::optional<std::vector<grid::SensorReading>> find_sent_frame(const SentSnapshot& sent,
+                                                                const grid::SensorCatalog& catalog,
+                                                                const protocol::Slice& slice) {
+  const std::string& stream = catalog.get_stream_names().at(slice.stream());
+  for (auto [entry, end] = sent.frames.equal_range(stream); entry != end; ++entry) {
+    std::vector<grid::SensorUpdate> updates = entry->second;
+    std::erase_if(updates, [&](const grid::SensorUpdate& update) { return !catalog.find_sensor(update.id); });
+    std::vector<grid::SensorReading> readings = grid::decode_frame(catalog, stream, grid::encode_binary_frame(updates));
+    if (protocol::compute_frame_digest(readings) == slice.frame_digest()) {
+      return readings;
+    }
+  }
+  return std::nullopt;
 }
 
 void check_borders(SnapshotId snapshot_id, const ExpectedEstimate& estimate) {
@@ -45,14 +62,30 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
   }
   const grid::NetworkPlan previous = planner_.get_plan();
   if (record.version() > protocol::kInitialTopologyVersion) {
-    const std::string& update_json = history_.sent_changes.at(record.request_id()).update_json;
-    grid::apply_topology_change(grid::parse_topology_change(update_json, network_, element_index_), element_index_,
-                                network_);
+    if (const SentChange& sent = history_.sent_changes.at(record.request_id()); sent.model_index) {
+      blobs_.add_blob(record.activation());
+      activate_model(context_.models[*sent.model_index]);
+    } else {
+      const grid::ElementIndex index(network_);
+      grid::apply_topology_change(grid::parse_topology_change(sent.update_json, network_, index), index, network_);
+    }
   }
   const grid::NetworkPlan& plan = plans_[record.version()] = planner_.replan_network(network_);
   context_.log.increment_counter("topology: buses moved between feeders",
                                  map_bus_owners(plan) != map_bus_owners(previous));
   context_.log.increment_counter("topology: feeder added or removed", plan.feeders.size() != previous.feeders.size());
+}
+
+// The operator switches only lines.
+void EstimateChecker::activate_model(const Model& model) {
+  const grid::Network previous = std::exchange(network_, model.network);
+  planner_ = grid::Planner(network_, planner_options_);
+  for (grid::Line& line : network_.lines) {
+    if (const auto match = std::ranges::find(previous.lines, line.id, &grid::Line::id); match != previous.lines.end()) {
+      line.from_status = match->from_status;
+    }
+  }
+  context_.log.increment_counter("topology: model activated");
 }
 
 ExpectedEstimate EstimateChecker::check_publication(const protocol::Publication& publication) {
@@ -119,24 +152,27 @@ std::vector<grid::Reading> EstimateChecker::collect_sent_readings(const grid::Pl
                                                                   Recomputation& recomputation) {
   const SnapshotId snapshot_id = recomputation.manifest.snapshot_id();
   const auto sent = history_.sent_snapshots.find(snapshot_id);
-  std::vector<grid::Reading> readings_by_sensor(network_.sensors.size());
+  const grid::SensorCatalog& catalog = context_.models[history_.get_model_index(snapshot_id)].catalog;
+  std::vector<grid::Reading> readings_by_sensor(catalog.get_entries().size());
   for (const protocol::Slice& slice : inputs.slices()) {
     const std::pair key(slice.stream(), slice.frame_digest());
-    check_property(sent != history_.sent_snapshots.end() && sent->second.frames.contains(key), kProvenance,
+    const auto frame =
+        sent == history_.sent_snapshots.end() ? std::nullopt : find_sent_frame(sent->second, catalog, slice);
+    check_property(frame.has_value(), kProvenance,
                    "snapshot {}: feeder {} used a frame of stream {} that was not sent for it", snapshot_id, feeder.id,
                    slice.stream());
     check_property(recomputation.frame_digests.insert(key).first->second == slice.frame_digest(), kProvenance,
                    "snapshot {}: the feeders used different frames of stream {}", snapshot_id, slice.stream());
-    for (const auto& [sensor, reading] : sent->second.frames.at(key)) {
+    for (const auto& [sensor, reading] : frame.value()) {
       readings_by_sensor[sensor] = reading;
     }
   }
   std::vector<grid::Reading> readings;
   for (const Index sensor : *feeder.sensor_indices) {
     readings.push_back(readings_by_sensor[sensor]);
-    const Index stream = context_.catalog.get_entries()[sensor].stream;
+    const Index stream = catalog.get_entries()[sensor].stream;
     if (std::ranges::count(inputs.slices(), stream, &protocol::Slice::stream) == 0) {
-      recomputation.estimate.missing_streams.insert(context_.catalog.get_stream_names()[stream]);
+      recomputation.estimate.missing_streams.insert(catalog.get_stream_names()[stream]);
     }
   }
   return readings;

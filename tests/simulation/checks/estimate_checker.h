@@ -30,6 +30,7 @@ class EstimateChecker {
     std::map<Index, Digest> frame_digests;
   };
 
+  void activate_model(const Model& model);
   // Sets the feeder's entry of `recomputation.estimate` to the published result. Returns nullptr if it has no shard.
   FeederPass repeat_upward_pass(int feeder_index, Recomputation& recomputation);
   std::vector<grid::Reading> collect_sent_readings(const grid::PlannedFeeder& feeder,
@@ -41,9 +42,9 @@ class EstimateChecker {
   Context& context_;
   const History& history_;
   AcknowledgedBlobs& blobs_;
-  grid::Network network_ = context_.network;
-  grid::ElementIndex element_index_{network_};
-  grid::Planner planner_{network_, {.target_zone_size = context_.scenario.zone_size}};
+  grid::Network network_ = context_.models.front().network;
+  grid::PlannerOptions planner_options_{.target_zone_size = context_.scenario.zone_size};
+  grid::Planner planner_{network_, planner_options_};
   std::map<TopologyVersion, grid::NetworkPlan> plans_;
   std::map<std::shared_ptr<const grid::FeederPlan>, estimation::FeederEstimator> estimators_;
   // By zone ID.

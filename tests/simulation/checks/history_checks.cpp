@@ -38,7 +38,8 @@ void check_availability(Context& context, const History& history) {
     } else if (scenario.late_frame_probability == 0) {
       check_hit(kAvailability, snapshot_id, history, kMaximumWait);
       context.log.increment_counter("hit: required with punctual frames");
-    } else if (sent.punctual_streams.size() == context.catalog.get_stream_names().size() ||
+    } else if (sent.punctual_streams.size() ==
+                   context.models[history.get_model_index(snapshot_id)].catalog.get_stream_names().size() ||
                !history.outcomes.at(snapshot_id).has_switch_in_flight) {
       // A switch may abort a snapshot that has spent its time waiting for a frame.
       check_hit(kAvailability, snapshot_id, history, scenario.cluster.cutoffs.commit + kDeliveryTime);

@@ -70,6 +70,9 @@ void LogChecker::check_version(const TopologyRecord& record) {
     const auto sent = history_.sent_changes.find(record.request_id());
     check_property(sent != history_.sent_changes.end() && sent->second.effective_time_ms <= effective_id, kTopologyLog,
                    "version {} has no valid request, or starts before its effective_time_ms", version);
+    if (sent->second.model_index) {
+      history_.model_indices[effective_id] = *sent->second.model_index;
+    }
     context_.log.increment_counter("topology: switch in flight", effective_id <= context_.get_time_ms());
     context_.log.increment_counter("topology: switch too late", record.has_too_late_for());
   }

@@ -9,7 +9,7 @@ void FrameSource::schedule_frames() {
   const Scenario& scenario = context_.scenario;
   for (SnapshotId snapshot_id = scenario.cluster.round_up_to_snapshot(scenario.fault_start_ms);
        snapshot_id <= scenario.last_snapshot_id; snapshot_id += scenario.cluster.period.count()) {
-    for (Index stream = 0; stream < context_.catalog.get_stream_names().size(); ++stream) {
+    for (const std::string& stream : context_.models.back().catalog.get_stream_names()) {
       schedule_frame(snapshot_id, stream);
     }
   }
@@ -19,9 +19,12 @@ bool FrameSource::draw_anomaly(SnapshotId snapshot_id, double probability) {
   return snapshot_id < context_.scenario.fault_end_ms && random_.draw_bernoulli(probability);
 }
 
-std::optional<Duration> FrameSource::draw_send_delay(SnapshotId snapshot_id, Index stream) {
+std::optional<Duration> FrameSource::draw_send_delay(SnapshotId snapshot_id, const std::string& stream) {
   const Scenario& scenario = context_.scenario;
-  if (draw_anomaly(snapshot_id, has_silent_stream_ && stream == 0 ? 1 : scenario.late_frame_probability / 3)) {
+  if (draw_anomaly(snapshot_id,
+                   has_silent_stream_ && stream == context_.models.front().catalog.get_stream_names().front()
+                       ? 1
+                       : scenario.late_frame_probability / 3)) {
     return std::nullopt;
   }
   if (draw_anomaly(snapshot_id, scenario.late_frame_probability)) {
@@ -35,9 +38,8 @@ std::optional<Duration> FrameSource::draw_send_delay(SnapshotId snapshot_id, Ind
   return Duration(0);
 }
 
-void FrameSource::schedule_frame(SnapshotId snapshot_id, Index stream) {
+void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stream) {
   const Scenario& scenario = context_.scenario;
-  const std::string& stream_name = context_.catalog.get_stream_names()[stream];
   const std::optional<Duration> send_delay = draw_send_delay(snapshot_id, stream);
   if (!send_delay) {
     return;
@@ -45,8 +47,9 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, Index stream) {
   const std::int64_t time_ms = snapshot_id + send_delay->count();
   const bool is_punctual = *send_delay <= scenario.cluster.cutoffs.frames * 3 / 4 &&
                            !draw_anomaly(snapshot_id, scenario.late_frame_probability / 3);
-  if (is_punctual) {
-    history_.sent_snapshots[snapshot_id].punctual_streams.insert(stream_name);
+  // A stream of a later model is refused until the gateway and the source both have that model.
+  if (is_punctual && context_.models.front().catalog.find_stream(stream)) {
+    history_.sent_snapshots[snapshot_id].punctual_streams.insert(stream);
   }
 
   std::vector<std::pair<std::string, std::int64_t>> deliveries;
@@ -58,12 +61,15 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, Index stream) {
     const Duration delay = random_.draw_log_duration(2 * scenario.cluster.period);
     deliveries.emplace_back(random_.draw_element(context_.gateways), time_ms + delay.count());
   }
-  const std::string target = fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream_name);
-  const std::string first_body = draw_body(snapshot_id, stream);
+  const std::string target = fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream);
+  const auto first_body = std::make_shared<std::string>();
   for (const auto& [gateway, send_time_ms] : deliveries) {
-    const std::string body =
-        draw_anomaly(snapshot_id, conflict_probability_) ? draw_body(snapshot_id, stream) : first_body;
-    context_.schedule_at(send_time_ms, [this, gateway, target, body] {
+    context_.schedule_at(send_time_ms, [this, snapshot_id, stream, gateway, target, first_body] {
+      if (first_body->empty()) {
+        *first_body = draw_body(snapshot_id, stream);
+      }
+      const std::string body =
+          draw_anomaly(snapshot_id, conflict_probability_) ? draw_body(snapshot_id, stream) : *first_body;
       // A gateway whose cluster time lags answers 400, because the frame seems too early.
       send_request(context_, gateway, target, body, {202, 400, 409}, [this](int status, const std::string&) {
         context_.log.increment_counter(fmt::format("http: frame {}", status));
@@ -84,14 +90,21 @@ std::vector<std::string> FrameSource::draw_gateways(bool is_single_gateway, bool
   return gateways;
 }
 
-std::string FrameSource::draw_body(SnapshotId snapshot_id, Index stream) {
-  const std::string& stream_name = context_.catalog.get_stream_names()[stream];
-  const std::vector<grid::SensorUpdate> updates = context_.generator.draw_frame(stream_name, random_);
-  std::string body =
-      random_.draw_bernoulli(0.1) ? grid::encode_json_frame(updates) : grid::encode_binary_frame(updates);
-  const std::vector<grid::SensorReading> readings = grid::decode_frame(context_.catalog, stream_name, body);
-  history_.sent_snapshots[snapshot_id].frames[{stream, protocol::compute_frame_digest(readings)}] = readings;
-  return body;
+const Model& FrameSource::draw_model(SnapshotId snapshot_id, const std::string& stream) {
+  // Only a decided snapshot's model is final.
+  const Duration lag = random_.draw_duration(2 * context_.scenario.cluster.period);
+  const Model& model =
+      context_.models[history_.get_model_index(std::min(snapshot_id - lag.count(), history_.last_decided_id))];
+  const auto has_stream = [&stream](const Model& candidate) {
+    return candidate.catalog.find_stream(stream).has_value();
+  };
+  return has_stream(model) ? model : *std::ranges::find_if(context_.models, has_stream);
+}
+
+std::string FrameSource::draw_body(SnapshotId snapshot_id, const std::string& stream) {
+  const std::vector<grid::SensorUpdate> updates = draw_model(snapshot_id, stream).generator.draw_frame(stream, random_);
+  history_.sent_snapshots[snapshot_id].frames.emplace(stream, updates);
+  return random_.draw_bernoulli(0.1) ? grid::encode_json_frame(updates) : grid::encode_binary_frame(updates);
 }
 
 }  // namespace gridse::simulation

@@ -2,6 +2,9 @@
 
 // Sends every stream's frame of every snapshot, open-loop and without retries. Until the faults end, a frame may be
 // early, late, absent, repeated, sent to one gateway only, or sent with different readings to each gateway.
+//
+// Each frame is encoded for the model of a recent snapshot, which an activation may have replaced. The streams of all
+// models are always sent.
 
 #include "simulation/context.h"
 #include "simulation/history.h"
@@ -15,20 +18,22 @@ class FrameSource {
   void schedule_frames();
 
  private:
-  void schedule_frame(SnapshotId snapshot_id, Index stream);
+  void schedule_frame(SnapshotId snapshot_id, const std::string& stream);
   bool draw_anomaly(SnapshotId snapshot_id, double probability);
   // Relative to the snapshot's time. Returns std::nullopt for a frame that is never sent.
-  std::optional<Duration> draw_send_delay(SnapshotId snapshot_id, Index stream);
+  std::optional<Duration> draw_send_delay(SnapshotId snapshot_id, const std::string& stream);
   // Under FaultMode::kSingleMachine, a punctual frame goes to at least one gateway outside the faulty machine.
   std::vector<std::string> draw_gateways(bool is_single_gateway, bool is_punctual);
+  const Model& draw_model(SnapshotId snapshot_id, const std::string& stream);
   // Also records the frame in the history.
-  std::string draw_body(SnapshotId snapshot_id, Index stream);
+  std::string draw_body(SnapshotId snapshot_id, const std::string& stream);
 
   Context& context_;
   History& history_;
   Random random_ = context_.random.split_stream();
-  bool has_silent_stream_ = context_.scenario.late_frame_probability > 0 &&
-                            context_.catalog.get_stream_names().size() > 1 && random_.draw_bernoulli(0.5);
+  bool has_silent_stream_ =
+      context_.scenario.late_frame_probability > 0 &&
+      context_.models.front().catalog.get_stream_names().size() > 1 && random_.draw_bernoulli(0.5);
   double early_probability_ = random_.draw_choice({0.0, 0.0, 0.3});
   double repeat_probability_ = random_.draw_choice({0.0, 0.1});
   double single_gateway_probability_ = random_.draw_choice({0.0, 0.0, 0.3, 1.0});

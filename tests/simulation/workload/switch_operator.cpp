@@ -25,6 +25,11 @@ void SwitchOperator::schedule_changes() {
     context_.schedule_at(context_.scenario.draw_event_time(random_),
                          [this, index] { start_change(fmt::format("change-{}", index)); });
   }
+  const int activation_count = random_.draw_choice({0, 0, 1, 3});
+  for (int index = 0; index < activation_count; ++index) {
+    context_.schedule_at(context_.scenario.draw_event_time(random_),
+                         [this, index] { start_activation(fmt::format("activation-{}", index)); });
+  }
 }
 
 void SwitchOperator::start_change(const std::string& request_id) {
@@ -35,11 +40,18 @@ void SwitchOperator::start_change(const std::string& request_id) {
   const protocol::ClusterDescription& cluster = context_.scenario.cluster;
   const std::int64_t time_ms = context_.get_time_ms();
   const SentChange& change = history_.sent_changes[request_id] = {
-      context_.generator.draw_update(random_),
+      context_.models.front().generator.draw_update(random_),
       random_.draw_choice<std::optional<std::int64_t>>({std::nullopt, time_ms, cluster.round_down_to_snapshot(time_ms),
                                                         time_ms - random_.draw_duration(3 * cluster.period).count(),
                                                         time_ms + random_.draw_duration(cluster.period).count()})};
   context_.log.add_line("operator sends {}", format_request(request_id, change));
+  send_valid_change(request_id);
+}
+
+void SwitchOperator::start_activation(const std::string& request_id) {
+  const std::size_t model_index = random_.draw_index(context_.models.size());
+  history_.sent_changes[request_id].model_index = model_index;
+  context_.log.add_line("operator sends {} of model {}", request_id, model_index);
   send_valid_change(request_id);
 }
 
@@ -53,6 +65,11 @@ void SwitchOperator::send_valid_change(const std::string& request_id) {
                                          [this, request_id] { send_valid_change(request_id); });
     }
   };
+  if (const std::optional<std::size_t> model_index = history_.sent_changes.at(request_id).model_index) {
+    send_request(context_, random_.draw_element(context_.gateways), "/v1/models?request_id=" + request_id,
+                 context_.models[*model_index].json, {200, 429}, handle_response);
+    return;
+  }
   // A gateway whose cluster time lags answers 400, because the effective time seems too far ahead.
   send_request(context_, random_.draw_element(context_.gateways), kTarget,
                format_request(request_id, history_.sent_changes.at(request_id)), {200, 400}, handle_response);
@@ -68,7 +85,7 @@ void SwitchOperator::handle_acknowledgement(const std::string& request_id, const
     return;
   }
   context_.simulation.schedule_event(random_.draw_duration(context_.scenario.cluster.period), [=, this] {
-    const std::string other_update = context_.generator.draw_update(random_);
+    const std::string other_update = context_.models.front().generator.draw_update(random_);
     if (other_update != change.update_json && random_.draw_bernoulli(0.3)) {
       send_invalid_change(request_id, other_update, 409);
     } else {

@@ -2,6 +2,7 @@
 
 // Sends topology changes with past, present, future or no effective time, and repeats each on random gateways until it
 // is acknowledged. Some are sent again after that, unchanged or with another update, and some are invalid.
+// Model activations, rollbacks included, are sent and repeated in the same way.
 
 #include "simulation/context.h"
 #include "simulation/history.h"
@@ -16,6 +17,7 @@ class SwitchOperator {
 
  private:
   void start_change(const std::string& request_id);
+  void start_activation(const std::string& request_id);
   void send_valid_change(const std::string& request_id);
   void handle_acknowledgement(const std::string& request_id, const std::string& response);
   void send_invalid_change(const std::string& request_id, const std::string& update_json, int expected_status);

@@ -78,5 +78,13 @@ TEST(PointMapTest, RejectsInvalidRows) {
   EXPECT_EQ(describe_csv("address,sensor\nmq/a,20"), "no header row has the columns address, sensor, unit");
 }
 
+TEST(PointMapTest, SkipsOnlyTheRowsOfUnknownElementsOnRequest) {
+  const IndexedNetwork network = make_sample_network();
+  const PointMap map = parse_point_map("address,sensor,unit\nmq/a,99,V\nmq/b,11,tap", network, UnknownElements::kSkip);
+  EXPECT_EQ(map.points.size(), 1);
+  EXPECT_THAT(map.skipped_row_errors, testing::ElementsAre(testing::HasSubstr("row 2")));
+  EXPECT_THROW(parse_point_map("address,sensor,unit\nmq/a,11,V", network, UnknownElements::kSkip), InputError);
+}
+
 }  // namespace
 }  // namespace gridse::ingest

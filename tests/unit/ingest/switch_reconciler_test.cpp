@@ -70,5 +70,19 @@ TEST_F(SwitchReconcilerTest, CorrectsAStaleChangeFromAPausedGatewayWithANewReque
   EXPECT_NE(get_request().request_id, first_request.request_id);
 }
 
+TEST_F(SwitchReconcilerTest, RequestsOnlyWhatTheActiveModelAccepts) {
+  reconciler_.add_report({kLinePoint, 0, 100});
+  reconciler_.add_report({kTapPoint, 2, 200});
+  grid::Network revision = model_.network.network;
+  revision.lines.clear();
+  revision.sensors.clear();
+  revision.transformers.front().tap_max = 1;
+  reconciler_.record_network(IndexedNetwork(revision));
+  reconciler_.record_version(3, 300, R"({"link":[{"id":99,"to_status":0}]})");
+  EXPECT_FALSE(reconciler_.find_next_request());
+  reconciler_.record_network(model_.network);
+  EXPECT_EQ(get_request().update_json, kOpenLine);
+}
+
 }  // namespace
 }  // namespace gridse::ingest

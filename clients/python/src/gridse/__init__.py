@@ -3,7 +3,7 @@
 from .client import Client
 from .errors import GridseError, NotFoundError, RequestError, UnavailableError
 from .frames import Frame, SensorTable, encode_frame
-from .results import Alarm, AlarmList, Estimate, Expired, Outcome, Skip, TopologyChange
+from .results import Alarm, AlarmList, Estimate, Expired, ModelActivation, Outcome, Skip, TopologyChange
 from .subscription import Subscription
 
 __all__ = [
@@ -14,6 +14,7 @@ __all__ = [
     "Expired",
     "Frame",
     "GridseError",
+    "ModelActivation",
     "NotFoundError",
     "Outcome",
     "RequestError",

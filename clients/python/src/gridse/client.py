@@ -13,7 +13,7 @@ from urllib.parse import quote, urlencode
 import numpy as np
 import pandas as pd
 
-from .errors import RequestError
+from .errors import GridseError, RequestError
 from .frames import Frame, encode_frame
 from .results import (
     BINARY_MEDIA_TYPE,
@@ -21,6 +21,7 @@ from .results import (
     AlarmList,
     Estimate,
     Expired,
+    ModelActivation,
     Outcome,
     TopologyChange,
     decode_outcome,
@@ -32,8 +33,12 @@ from .transport import Transport
 DEFAULT_PERIOD_MS = 2000
 DEFAULT_TIMEOUT_S = 10
 LONG_POLL_S = 5
+MODEL_WAIT_S = 120
+MODEL_HEDGE_DELAY_S = 15
 
 View: TypeAlias = Literal["voltages", "flows", "sensors", "inputs"]
+# A power-grid-model input dataset, the path of one, or a topology version whose model is activated again.
+Model: TypeAlias = Mapping[str, Any] | str | os.PathLike[str] | int
 
 
 class Filters(TypedDict, total=False):
@@ -168,6 +173,26 @@ class Client:
         """Return the network under that version, as a power-grid-model input dataset."""
         return self._exchange_json("GET", f"/v1/topology/{version}/network")
 
+    def list_models(self) -> list[ModelActivation]:
+        """Return the last 100 activations, newest first, without their differences."""
+        return [ModelActivation.from_json(model) for model in self._exchange_json("GET", "/v1/models")["models"]]
+
+    def compare_model(self, model: Model) -> dict[str, Any]:
+        """Validate `model`, and return what its activation would change."""
+        return self._post_model(model, {"dry_run": "true"})["difference"]
+
+    def activate_model(self, model: Model, *, request_id: str | None = None) -> ModelActivation:
+        """Replace the network model. Elements of both models keep their current statuses and taps."""
+        request_id = str(uuid.uuid4()) if request_id is None else request_id
+        return ModelActivation.from_json(self._post_model(model, {"request_id": request_id}))
+
+    def roll_back_model(self) -> ModelActivation:
+        """Activate the model that the active one replaced."""
+        models = self.list_models()
+        if len(models) == 1:
+            raise GridseError("the active model is the initial one, so there is no earlier model")
+        return self.activate_model(models[1].topology_version)
+
     def get_alarms(self) -> AlarmList:
         document = self._exchange_json("GET", "/v1/alarms")
         return AlarmList.from_json(document | {"alarms": [Alarm.from_json(alarm) for alarm in document["alarms"]]})
@@ -186,6 +211,19 @@ class Client:
 
     def get_status(self) -> dict[str, Any]:
         return self._exchange_json("GET", "/v1/status")
+
+    def _post_model(self, model: Model, parameters: Mapping[str, str]) -> dict[str, Any]:
+        path, body = "/v1/models", None
+        if isinstance(model, int):
+            path = f"/v1/models/{model}/activation"
+        elif isinstance(model, Mapping):
+            body = json.dumps(model, default=_convert_numpy_value).encode()
+        else:
+            body = Path(model).read_bytes()
+        response = self._transport.send_request(
+            "POST", f"{path}?{urlencode(parameters)}", body, wait_s=MODEL_WAIT_S, hedge_delay_s=MODEL_HEDGE_DELAY_S
+        )
+        return json.loads(response)
 
     def _read_outcome(
         self, snapshot: int | str, view: View, parameters: Mapping[str, Any], wait_s: float = 0

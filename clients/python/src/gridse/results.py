@@ -73,6 +73,17 @@ class TopologyChange(_Record):
 
 
 @dataclass(frozen=True)
+class ModelActivation(_Record):
+    """A topology version that replaced the network model (docs/models.md). The initial model has no author."""
+
+    topology_version: int
+    effective_snapshot_id: int
+    model_sha256: str
+    author: str | None = None
+    difference: dict[str, Any] | None = None
+
+
+@dataclass(frozen=True)
 class Alarm(_Record):
     """One feeder's violation of one kind of limit (docs/alarms.md)."""
 

@@ -49,11 +49,12 @@ class Transport:
         media_type: str = "application/json",
         copy_count: int = 1,
         wait_s: float = 0,
+        hedge_delay_s: float = HEDGE_DELAY_S,
     ) -> bytes:
         """Return the body of the first successful response.
 
         `copy_count` gateways get the request at once, starting with the one that answered last. One more gets it after
-        each failure and each HEDGE_DELAY_S. `media_type` is that of `body`, or without one that of the response.
+        each failure and each `hedge_delay_s`. `media_type` is that of `body`, or without one that of the response.
         `wait_s` is the time for which a gateway may hold the request.
         """
         headers = self._headers | {"Accept" if body is None else "Content-Type": media_type}
@@ -79,7 +80,7 @@ class Transport:
                     errors[url] = "no response"
                     threading.Thread(target=send_copy, args=(url,), daemon=True).start()
                 with contextlib.suppress(queue.Empty):
-                    url, result = results.get(timeout=HEDGE_DELAY_S)
+                    url, result = results.get(timeout=hedge_delay_s)
                     if isinstance(result, bytes):
                         self._preferred_url = url
                         return result

@@ -1,0 +1,118 @@
+#include "api/model_difference.h"
+#include "api/routes/routes.h"
+#include "grid/network_json.h"
+#include "protocol/coordinator/topology_planner.h"
+
+namespace gridse::api {
+namespace {
+
+using protocol::TopologyRecord;
+
+constexpr std::size_t kModelSizeLimit = std::size_t{1} << 30;
+constexpr std::size_t kListedModelLimit = 100;
+constexpr int kConcurrentActivationLimit = 2;
+constexpr protocol::Duration kStoreTimeout{30'000};
+
+// Returns std::nullopt for a dry run.
+std::optional<protocol::TopologyChangeRequest> parse_activation_request(const Request& request) {
+  if (request.get_flag("dry_run")) {
+    return std::nullopt;
+  }
+  const std::optional<std::string> request_id = request.find_text("request_id");
+  if (!request_id) {
+    throw InputError("request_id: the parameter is required unless dry_run is true");
+  }
+  return protocol::TopologyChangeRequest{.request_id = *request_id, .author = request.client_name};
+}
+
+Future<Json> load_difference(Services& services, const net::SharedBytes& model_json, const TopologyRecord& base) {
+  return services.reader.networks.load_sources(base).then(
+      [&services, model_json, version = base.version()](const protocol::NetworkSources& sources) {
+        return services.reader.bulk_tasks.run_task([=] {
+          grid::Network next = grid::parse_network(*model_json);
+          return Json{{"compared_topology_version", version},
+                      {"difference", compare_models(sources.build_network(), std::move(next))}};
+        });
+      });
+}
+
+Future<protocol::BlobReference> store_valid_model(Services& services, const net::SharedBytes& model_json) {
+  const auto make_valid_blob = [model_json, stores = services.cluster.get_nodes(protocol::NodeRole::kStore)] {
+    grid::parse_network(*model_json);
+    return protocol::make_permanent_blob(*model_json, stores);
+  };
+  return services.reader.bulk_tasks.run_task(make_valid_blob).then([&services](const protocol::Blob& blob) {
+    const Future<bool> written;
+    services.reader.blobs.put_blobs({blob}, kStoreTimeout,
+                                    [written](bool is_durable) { written.set_result(is_durable); });
+    return written.then([reference = blob.reference()](bool is_durable) {
+      if (!is_durable) {
+        throw HttpError(503,
+                        fmt::format("no majority of the stores saved the model within {} ms", kStoreTimeout.count()));
+      }
+      return reference;
+    });
+  });
+}
+
+// The comparison follows the activation, so that it is exact, and equal for a repeated request.
+Future<Json> activate_model(Services& services, protocol::TopologyChangeRequest change,
+                            const net::SharedBytes& model_json) {
+  const auto submit_model = [&services, change = std::move(change)](const protocol::BlobReference& model) mutable {
+    change.model = model;
+    return submit_topology_change(services, change);
+  };
+  return store_valid_model(services, model_json)
+      .then(submit_model)
+      .then([&services, model_json](const TopologyRecord& record) {
+        return services.reader.log.read_topology(record.version() - 1)
+            .then(std::bind_front(load_difference, std::ref(services), model_json))
+            .then([record](const Json& comparison) {
+              Json json = describe_topology_record(record);
+              json.update(comparison);
+              return json;
+            });
+      });
+}
+
+Future<net::HttpResponse> handle_activation(Services& services,
+                                            const std::optional<protocol::TopologyChangeRequest>& change,
+                                            const net::SharedBytes& model_json) {
+  const Future<Json> result = change ? activate_model(services, *change, model_json)
+                                     : services.reader.log.read_topology(std::nullopt)
+                                           .then(std::bind_front(load_difference, std::ref(services), model_json));
+  return result.then([](const Json& json) { return make_json_response(json); });
+}
+
+Future<net::HttpResponse> post_model(Services& services, const Request& request) {
+  return handle_activation(services, parse_activation_request(request), request.message.body);
+}
+
+Future<net::HttpResponse> post_reactivation(Services& services, const Request& request) {
+  return services.reader.log.read_topology(request.find_integer("version").value())
+      .then([&services](const TopologyRecord& record) { return services.reader.networks.load_model(record); })
+      .then(std::bind_front(handle_activation, std::ref(services), parse_activation_request(request)));
+}
+
+Future<net::HttpResponse> get_models(Services& services, const Request& /*request*/) {
+  return services.reader.networks.read_activations(kListedModelLimit)
+      .then([](const std::vector<TopologyRecord>& records) {
+        Json::array_t models(records.size());
+        std::ranges::transform(records, models.begin(), describe_topology_record);
+        return make_json_response({{"models", models}});
+      });
+}
+
+}  // namespace
+
+void add_model_routes(Router& router, Services& services) {
+  const std::vector<std::string> parameters = {"request_id", "dry_run"};
+  router.add_route({"GET", "/v1/models", AccessRole::kViewer, {}, bind_services(get_models, services)});
+  router.add_route({"POST", "/v1/models", AccessRole::kAdmin, parameters,
+                    limit_concurrency(kConcurrentActivationLimit, bind_services(post_model, services)),
+                    kModelSizeLimit});
+  router.add_route({"POST", "/v1/models/{version}/activation", AccessRole::kAdmin, parameters,
+                    limit_concurrency(kConcurrentActivationLimit, bind_services(post_reactivation, services))});
+}
+
+}  // namespace gridse::api

@@ -1,0 +1,114 @@
+#include "client/model_commands.h"
+
+#include <fmt/chrono.h>
+
+#include "common/digest.h"
+#include "common/file_io.h"
+#include "common/input_error.h"
+#include "net/random_bytes.h"
+
+namespace gridse::client {
+namespace {
+
+using api::Json;
+
+constexpr std::chrono::seconds kRequestTimeout{180};
+constexpr std::chrono::seconds kHedgeDelay{15};
+constexpr std::size_t kRequestIdBytes = 12;
+
+std::string format_element(const Json& element) {
+  const std::string change = element.at("change");
+  const Json& before = element.at("old");
+  const Json& after = element.at("new");
+  Json attributes = before;
+  attributes.update(after);
+  std::vector<std::string> parts;
+  for (const auto& [name, value] : attributes.items()) {
+    parts.push_back(change == "changed" ? fmt::format("{} {} -> {}", name, before.value(name, Json()).dump(),
+                                                      after.value(name, Json()).dump())
+                                        : fmt::format("{} {}", name, value.dump()));
+  }
+  return fmt::format("{:8}{} {}: {}", change, element.at("component").get<std::string>(), element.at("id").dump(),
+                     fmt::join(parts, ", "));
+}
+
+std::vector<std::string> format_difference(const Json& difference) {
+  std::vector<std::string> lines;
+  std::ranges::transform(difference.at("elements"), std::back_inserter(lines), format_element);
+  for (const auto& [component, counts] : difference.at("counts").items()) {
+    lines.push_back(fmt::format("{}: {} added, {} removed, {} changed", component, counts.at("added").dump(),
+                                counts.at("removed").dump(), counts.at("changed").dump()));
+  }
+  const auto add_list = [&lines](std::string_view label, const Json& list) {
+    if (!list.empty()) {
+      lines.push_back(fmt::format("{}: {}", label, list.dump()));
+    }
+  };
+  add_list("Added streams", difference.at("streams").at("added"));
+  add_list("Removed streams", difference.at("streams").at("removed"));
+  add_list("Changed streams, whose frames must name their sensor IDs", difference.at("streams").at("changed"));
+  add_list("Changed settings", difference.at("settings"));
+  if (lines.empty()) {
+    lines.emplace_back("The models are equal.");
+  }
+  for (const auto& [component, states] : difference.at("retained_states").items()) {
+    add_list(fmt::format("Current {} states that override the file's", component), states);
+  }
+  return lines;
+}
+
+void post_activation(ClusterClient& client, const ModelOptions& options, const std::string& path, std::string body) {
+  const std::string request_id = encode_hex(net::generate_random_bytes(kRequestIdBytes));
+  const std::string target = fmt::format("{}?request_id={}&dry_run={}", path, request_id, options.is_dry_run);
+  const Json result = Json::parse(client.send_request(
+      {.method = "POST", .target = target, .body = net::share_bytes(std::move(body))}, kHedgeDelay));
+  if (options.prints_json) {
+    fmt::print("{}\n", result.dump(2));
+    return;
+  }
+  fmt::print("{}\n", fmt::join(format_difference(result.at("difference")), "\n"));
+  if (options.is_dry_run) {
+    fmt::print("Dry run against topology version {}: the model is valid, and nothing was changed.\n",
+               result.at("compared_topology_version").dump());
+  } else {
+    fmt::print("Activated as topology version {}, from snapshot {}.\n", result.at("topology_version").dump(),
+               result.at("effective_snapshot_id").dump());
+  }
+}
+
+}  // namespace
+
+void activate_model(const ModelOptions& options, const std::filesystem::path& network_file) {
+  ClusterClient client(options.cluster_file, kRequestTimeout);
+  post_activation(client, options, "/v1/models", read_file(network_file));
+}
+
+void roll_back_model(const ModelOptions& options, std::optional<std::int64_t> topology_version) {
+  ClusterClient client(options.cluster_file, kRequestTimeout);
+  if (!topology_version) {
+    const Json models = client.fetch_json("/v1/models").at("models");
+    if (models.size() == 1) {
+      throw InputError("the active model is the initial one, so there is no earlier model");
+    }
+    topology_version = models.at(1).at("topology_version").get<std::int64_t>();
+  }
+  post_activation(client, options, fmt::format("/v1/models/{}/activation", *topology_version), "");
+}
+
+void list_models(const ModelOptions& options) {
+  const Json result = ClusterClient(options.cluster_file).fetch_json("/v1/models");
+  if (options.prints_json) {
+    fmt::print("{}\n", result.dump(2));
+    return;
+  }
+  constexpr std::string_view kRowFormat = "{:9}{:21}{:14.12}{}\n";
+  fmt::print(kRowFormat, "VERSION", "FROM (UTC)", "SHA-256", "AUTHOR");
+  for (const Json& model : result.at("models")) {
+    const std::int64_t snapshot_id = model.at("effective_snapshot_id");
+    fmt::print(kRowFormat, model.at("topology_version").dump(),
+               snapshot_id == 0 ? "creation" : fmt::format("{:%F %T}", fmt::gmtime(snapshot_id / 1000)),
+               model.at("model_sha256").get<std::string>(), model.value("author", ""));
+  }
+}
+
+}  // namespace gridse::client

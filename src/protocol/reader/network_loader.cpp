@@ -1,0 +1,60 @@
+#include "protocol/reader/network_loader.h"
+
+#include "grid/network_json.h"
+#include "grid/topology_change.h"
+
+namespace gridse::protocol {
+
+grid::Network NetworkSources::build_network() const {
+  grid::Network network = grid::parse_network(*model_json);
+  const grid::ElementIndex index(network);
+  for (const std::string& update_json : updates) {
+    if (!update_json.empty()) {
+      grid::apply_topology_change(grid::parse_topology_change(update_json, network, index), index, network);
+    }
+  }
+  return network;
+}
+
+// With a capacity of 0, a loader keeps only its last blob.
+NetworkLoader::NetworkLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, LogFollower& log)
+    : log_(log),
+      models_(
+          environment, blobs, tasks, [](std::string_view json) { return std::string(json); }, 0),
+      activations_(environment, blobs, tasks, decode_record<ModelActivation>, 0) {}
+
+Future<NetworkSources> NetworkLoader::load_sources(const TopologyRecord& record) {
+  const auto changes = log_.read_topologies(record.model_version() + 1, record.version());
+  const auto activation = record.has_activation() ? activations_.load_blob(record.activation())
+                                                  : Future(std::make_shared<const ModelActivation>());
+  return load_model(record).then([=](const std::shared_ptr<const std::string>& model_json) {
+    return activation.then([=](const std::shared_ptr<const ModelActivation>& loaded) {
+      return changes.then([=](const std::vector<TopologyRecord>& records) {
+        NetworkSources sources{model_json, {loaded->update_json()}};
+        std::ranges::transform(records, std::back_inserter(sources.updates), &TopologyRecord::update_json);
+        return sources;
+      });
+    });
+  });
+}
+
+Future<std::vector<TopologyRecord>> NetworkLoader::read_activations(std::size_t limit, SnapshotId first_snapshot_id) {
+  return append_activations({}, std::nullopt, limit, first_snapshot_id);
+}
+
+Future<std::vector<TopologyRecord>> NetworkLoader::append_activations(std::vector<TopologyRecord> records,
+                                                                      std::optional<TopologyVersion> version,
+                                                                      std::size_t limit, SnapshotId first_snapshot_id) {
+  return log_.read_topology(version)
+      .then([this](const TopologyRecord& record) { return log_.read_topology(record.model_version()); })
+      .then([this, records = std::move(records), limit, first_snapshot_id](const TopologyRecord& activation) mutable {
+        records.push_back(activation);
+        if (!is_activation(activation) || records.size() >= limit ||
+            activation.effective_snapshot_id() <= first_snapshot_id) {
+          return Future(std::move(records));
+        }
+        return append_activations(std::move(records), activation.version() - 1, limit, first_snapshot_id);
+      });
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,44 @@
+#pragma once
+
+// Loads network models, and the network of any topology version.
+
+#include "grid/network.h"
+#include "protocol/reader/blob_loader.h"
+#include "protocol/reader/log_follower.h"
+
+namespace gridse::protocol {
+
+// What the network of one topology version is built from.
+struct NetworkSources {
+  // Slow, so it belongs in a task.
+  [[nodiscard]] grid::Network build_network() const;
+
+  std::shared_ptr<const std::string> model_json;
+  // The states that the activation retained, then each later change. Any of them may be empty.
+  std::vector<std::string> updates;
+};
+
+class NetworkLoader {
+ public:
+  NetworkLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, LogFollower& log);
+
+  // Returns the network file as it was activated.
+  Future<std::shared_ptr<const std::string>> load_model(const TopologyRecord& record) {
+    return models_.load_blob(record.model());
+  }
+  Future<NetworkSources> load_sources(const TopologyRecord& record);
+  // Returns the versions that activated a model, the initial one included, newest first. The list ends after `limit`
+  // entries, or with the model of `first_snapshot_id`.
+  Future<std::vector<TopologyRecord>> read_activations(std::size_t limit, SnapshotId first_snapshot_id = 0);
+
+ private:
+  Future<std::vector<TopologyRecord>> append_activations(std::vector<TopologyRecord> records,
+                                                         std::optional<TopologyVersion> version, std::size_t limit,
+                                                         SnapshotId first_snapshot_id);
+
+  LogFollower& log_;
+  BlobLoader<std::string> models_;
+  BlobLoader<ModelActivation> activations_;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,188 @@
+#include "grid/network_json.h"
+#include "unit/api/service_fixture.h"
+
+namespace gridse::api {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Id kAddedBusId = 500;
+constexpr Id kAddedLineId = 501;
+
+class ModelsTest : public ServiceTest {
+ public:
+  // Replaces the last bus of the third feeder with a bus without sensors, and halves a sigma of the first feeder.
+  ModelsTest() {
+    const auto is_removed = [this](Id id) { return id >= removed_bus_id; };
+    const auto is_element_removed = [&](const auto& element) { return is_removed(element.id); };
+    grid::visit_equipment(revision,
+                          [&](grid::Component, auto& elements) { std::erase_if(elements, is_element_removed); });
+    std::erase_if(revision.sensors, is_element_removed);
+    std::erase_if(revision.streams.at("stream-2"), is_removed);
+    revision.nodes.push_back({kAddedBusId, 10e3});
+    revision.lines.push_back({.id = kAddedLineId, .from_node = removed_bus_id - 10, .to_node = kAddedBusId, .r1 = 0.1});
+    revision.sensors.front().phases.front().sigma = 5;
+  }
+
+  Exchange& post_revision(const std::string& query) {
+    return post_body("/v1/models?" + query, grid::format_network(revision));
+  }
+
+  Json activate_revision(const std::string& request_id = "activation") {
+    const Exchange& exchange = post_revision("request_id=" + request_id);
+    EXPECT_EQ(exchange.status, 200) << exchange.body;
+    return exchange.parse_body();
+  }
+
+  Exchange& post_frame(SnapshotId snapshot_id, const std::string& stream, const std::optional<std::string>& body = {}) {
+    return post_body(fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream),
+                     body.value_or(grid::encode_binary_frame(network.make_frame(stream, 0))));
+  }
+
+  // Sends the same readings for every snapshot, encoded for the initial model.
+  void post_frames(SnapshotId snapshot_id) {
+    for (const auto& [stream, sensor_ids] : network.get_network().streams) {
+      EXPECT_EQ(post_frame(snapshot_id, stream).parse_body().at("status"), "received");
+    }
+  }
+
+  Json read_estimate(SnapshotId snapshot_id, const std::string& suffix = "?wait_ms=10000") {
+    return get_json(fmt::format("/v1/estimates/{}{}", snapshot_id, suffix));
+  }
+
+  SnapshotId get_next_snapshot_id() { return cluster.round_up_to_snapshot(simulation.get_time_ms() + 1); }
+
+  Id removed_bus_id = ThreeFeederNetwork::get_node_id(2, ThreeFeederNetwork::kBusesPerFeeder - 1);
+  grid::Network revision = network.get_network();
+};
+
+TEST_F(ModelsTest, DryRunReportsTheDifferenceAndChangesNothing) {
+  const Id line_id = ThreeFeederNetwork::get_line_id(0, 100);
+  open_line(line_id);
+  const Json difference = post_revision("dry_run=true").parse_body().at("difference");
+  EXPECT_EQ(difference.at("counts").at("node"), (Json{{"added", 1}, {"removed", 1}, {"changed", 0}}));
+  EXPECT_EQ(difference.at("elements").size(), 7);
+  const Json changed_sensor = {{"component", "sym_power_sensor"},
+                               {"id", revision.sensors.front().id},
+                               {"change", "changed"},
+                               {"old", {{"power_sigma", 10}}},
+                               {"new", {{"power_sigma", 5}}}};
+  EXPECT_EQ(std::ranges::count(difference.at("elements"), changed_sensor), 1);
+  EXPECT_EQ(difference.at("streams").at("changed"), Json::array({"stream-2"}));
+  EXPECT_EQ(difference.at("retained_states").dump(),
+            fmt::format(R"({{"line":[{{"id":{},"from_status":0}}]}})", line_id));
+  EXPECT_EQ(get_json("/v1/topology/latest").at("topology_version"), 2);
+  EXPECT_EQ(activate_revision().at("difference"), difference);
+}
+
+TEST_F(ModelsTest, RefusesInvalidRequestsAndRepeatsTheResponseOfARecordedOne) {
+  EXPECT_THAT(post_revision("").body, HasSubstr("request_id"));
+  EXPECT_EQ(post_body("/v1/models/9/activation?request_id=a", "").status, 404);
+  const Json response = activate_revision();
+  open_line(kAddedLineId);
+  EXPECT_EQ(activate_revision(), response);
+  revision.lines.back().r1 = 0.2;
+  EXPECT_EQ(post_revision("request_id=activation").status, 409);
+  revision.lines.back().to_node = 777;
+  for (const char* query : {"dry_run=true", "request_id=a"}) {
+    EXPECT_THAT(post_revision(query).body, testing::AllOf(HasSubstr("400"), HasSubstr("line 501"), HasSubstr("777")));
+  }
+  EXPECT_EQ(get_json("/v1/topology/latest").at("topology_version"), 3);
+}
+
+TEST_F(ModelsTest, FramesThatArrivedBeforeTheActivationAreDecodedAgain) {
+  const SnapshotId early_id = get_next_snapshot_id() + (2 * cluster.period.count());
+  simulation.run_for(Duration(early_id - 4900 - simulation.get_time_ms()));
+  post_frames(early_id);
+  ASSERT_LE(activate_revision().at("effective_snapshot_id"), early_id);
+  const Json early_estimate = read_estimate(early_id);
+  const SnapshotId punctual_id = get_next_snapshot_id();
+  post_frames(punctual_id);
+  EXPECT_EQ(early_estimate.at("buses"), read_estimate(punctual_id).at("buses"));
+  EXPECT_EQ(early_estimate.at("missing_streams"), Json::array());
+  EXPECT_EQ(early_estimate.at("conflicting_streams"), Json::array());
+}
+
+TEST_F(ModelsTest, ChangedStreamIgnoresRemovedSensorsButRequiresKnownIds) {
+  activate_revision("first");
+  activate_revision("second");
+  const auto post_sensors = [this](std::string_view element) {
+    const std::string body = fmt::format(
+        R"({{"version":"1.0","type":"update","is_batch":false,"attributes":{{}},"data":{{"sym_power_sensor":[{}]}}}})",
+        element);
+    return post_frame(get_next_snapshot_id(), "stream-2", body).body;
+  };
+  EXPECT_THAT(post_sensors(R"({"p_measured":1,"q_measured":1})"), HasSubstr("a model activation changed"));
+  EXPECT_THAT(post_sensors(R"({"id":777,"p_measured":1,"q_measured":1})"), HasSubstr("no sensor with this ID"));
+  EXPECT_EQ(post_frame(get_next_snapshot_id(), "stream-2").status, 202);
+}
+
+TEST_F(ModelsTest, RollbackKeepsLaterSwitchingAndEveryEstimate) {
+  const SnapshotId first_id = publish_snapshot();
+  const Json first_estimate = read_estimate(first_id);
+  activate_revision();
+  open_line(ThreeFeederNetwork::get_line_id(0, 100));
+  const SnapshotId second_id = publish_snapshot();
+  const Json second_estimate = read_estimate(second_id);
+  EXPECT_EQ(post_body("/v1/models/1/activation?request_id=rollback", "").status, 200);
+  const SnapshotId third_id = publish_snapshot();
+
+  start_gateway(0);
+  EXPECT_EQ(read_estimate(first_id), first_estimate);
+  EXPECT_EQ(read_estimate(second_id), second_estimate);
+  const Json buses = read_estimate(third_id).at("buses");
+  EXPECT_EQ(buses.at("id"), first_estimate.at("buses").at("id"));
+  EXPECT_EQ(std::ranges::count(buses.at("status"), Json("deenergized")), ThreeFeederNetwork::kBusesPerFeeder - 100);
+  for (const SnapshotId snapshot_id : {first_id, second_id, third_id}) {
+    EXPECT_EQ(read_estimate(snapshot_id, "/audit").at("confirmed"), true);
+  }
+  const Json models = get_json("/v1/models").at("models");
+  ASSERT_EQ(models.size(), 3);
+  EXPECT_EQ(models.front().at("model_sha256"), models.back().at("model_sha256"));
+}
+
+TEST_F(ModelsTest, HistoryMarksTheSnapshotsWhoseModelLacksTheBus) {
+  publish_snapshot();
+  activate_revision();
+  const SnapshotId last_id = publish_snapshot();
+  const auto read_statuses = [this](Id bus_id) {
+    auto statuses = get_json(fmt::format("/v1/buses/{}/history", bus_id))
+                        .at("history")
+                        .at("status")
+                        .get<std::vector<std::string>>();
+    std::erase(statuses, "skipped");
+    return statuses;
+  };
+  EXPECT_THAT(read_statuses(kAddedBusId), testing::ElementsAre("absent", "estimated"));
+  EXPECT_THAT(read_statuses(removed_bus_id), testing::ElementsAre("estimated", "absent"));
+  EXPECT_EQ(send_request({.target = fmt::format("/v1/buses/{}/history?from={}", removed_bus_id, last_id)}).status, 404);
+}
+
+TEST_F(ModelsTest, ChangeOfARemovedLineIsRefusedUnlessItWasRecorded) {
+  const Id line_id = removed_bus_id + 1;
+  open_line(line_id);
+  activate_revision();
+  open_line(line_id);
+  const Json request = {{"request_id", "close"}, {"update", {{"line", {{{"id", line_id}, {"from_status", 1}}}}}}};
+  EXPECT_EQ(post_body("/v1/topology/changes", request.dump()).status, 400);
+}
+
+TEST_F(ModelsTest, AlarmOfARemovedBusClears) {
+  const auto list_states = [this](double high_pu) {
+    const Json settings = {{"voltage_levels", {{{"low_pu", 0.5}, {"high_pu", high_pu}}}}, {"delay_ms", 0}};
+    EXPECT_EQ(send_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes(settings.dump())}).status, 200);
+    publish_snapshot();
+    simulation.run_for(4 * cluster.period);
+    std::set<std::string> states;
+    for (const Json list = get_json("/v1/alarms"); const Json& alarm : list.at("alarms")) {
+      states.insert(alarm.at("state").get<std::string>());
+    }
+    return states;
+  };
+  EXPECT_THAT(list_states(0.99), testing::ElementsAre("active"));
+  activate_revision();
+  EXPECT_THAT(list_states(1.1), testing::ElementsAre("cleared"));
+}
+
+}  // namespace
+}  // namespace gridse::api

@@ -1,0 +1,48 @@
+#include "grid/model_transition.h"
+
+#include "grid/network_json.h"
+#include "unit/grid/sample_network.h"
+
+namespace gridse::grid {
+namespace {
+
+Network make_changed_network(std::string_view update_json) {
+  Network network = parse_network(kSampleNetwork);
+  const ElementIndex index(network);
+  apply_topology_change(parse_topology_change(update_json, network, index), index, network);
+  return network;
+}
+
+TEST(ModelTransitionTest, RetainsEveryKindOfState) {
+  constexpr std::string_view kUpdate =
+      R"({"line":[{"id":10,"to_status":1}],"transformer":[{"id":13,"tap_pos":-9}],)"
+      R"("three_winding_transformer":[{"id":14,"status_3":0,"tap_pos":1}],"sym_load":[{"id":22,"status":0}],)"
+      R"("sym_gen":[{"id":24,"status":1}],"sym_voltage_sensor":[{"id":30,"status":0}]})";
+  EXPECT_EQ(
+      format_topology_change(compute_retained_states(make_changed_network(kUpdate), parse_network(kSampleNetwork))),
+      kUpdate);
+}
+
+TEST(ModelTransitionTest, RetainsNoStateThatTheNewModelCannotHold) {
+  const Network current = make_changed_network(
+      R"({"transformer":[{"id":13,"tap_pos":-9}],"shunt":[{"id":20,"status":0}],"sym_load":[{"id":22,"status":0}]})");
+  Network next = parse_network(kSampleNetwork);
+  next.transformers.front().tap_max = -8;
+  next.shunts.clear();
+  std::swap(next.sym_loads, next.sym_generators);
+  EXPECT_THAT(compute_retained_states(current, next), testing::IsEmpty());
+}
+
+TEST(ModelTransitionTest, FindsReorderedStreamsAndMovedSensors) {
+  using ChangedStreams = std::map<std::string, std::vector<Id>>;
+  Network next = parse_network(kSampleNetwork);
+  const SensorCatalog current(next);
+  EXPECT_EQ(find_changed_streams(current, SensorCatalog(next)), ChangedStreams());
+  std::swap(next.sensors[0], next.sensors[1]);
+  EXPECT_EQ(find_changed_streams(current, SensorCatalog(next)), (ChangedStreams{{"default", {}}}));
+  next.streams = {{"renamed", {35, 33}}};
+  EXPECT_EQ(find_changed_streams(current, SensorCatalog(next)), (ChangedStreams{{"default", {33}}, {"pmu", {35}}}));
+}
+
+}  // namespace
+}  // namespace gridse::grid
