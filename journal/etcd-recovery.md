@@ -83,6 +83,33 @@ again after 0.7 to 0.9 s.
 The first version missed the corruption in one of the test's three rounds. A read that fails, as during an election,
 counted as a clean result. Such a check is now repeated.
 
+Confirmed on VMs under the preset's load, on three servers and on twelve one-core machines. In each of six rounds, one bit
+of each of about 250 commit records was flipped in a running member's database (the leader's in five), and another machine
+lost power for 2 s. Each time the corrupt member stopped itself within 0.3 s of that machine's return, no intact log was
+discarded, and all three voted again within 3.1 s. All 72 snapshots were hits, with a longest wait of 989 ms.
+
+## Two voters during a rejoin
+
+A rejoin took 1.9 s on a one-core machine. Meanwhile a commit needs both other members, exactly as it did while the machine
+was down, and a learner is promoted only after it has caught up. So a single failure cannot show it. It only prolongs the
+time in which a second failure stops commits, and was left as it is.
+
+## A retry storm after each election
+
+With the leader cut off on twelve one-core machines, the others had a new leader within 0.7 s, yet no transaction finished for
+1.8 s and a snapshot was missed. The limit above applied only to members that had been silent for a whole timeout. Until
+then each of about twelve pending calls opened a TLS connection every 30 ms, and the load caused a second election.
+
+| Option | Verdict |
+|---|---|
+| Exponential backoff | Not built: an election ends after 150 to 300 ms, just when the intervals become long |
+| One repeated call per client | Not built: still a handshake per repeat, and a third go to the dead member |
+| **Poll each member's status on an open connection; repeat on two members per term** | Chosen |
+
+The status also names the leader, so calls go there directly and a follower's failure delays none. In the next run, three
+failures of the leader gave waits of at most 755 ms, against 1,935 ms for the one before. Thread priorities
+([machine-failure.md](machine-failure.md)) changed in the same run.
+
 ## Left open
 
 The marker that calls a learner's log redundant is removed just before promotion. If the quorum is lost then, and that log

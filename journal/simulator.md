@@ -66,7 +66,9 @@ publication. It was not built. The unopposed skip also leaves a narrow race at s
   written from the implementation instead of from the promise.
 - Only one store's clock jumps in a seed, so it missed a bug with two clocks that were wrong one after another.
 - Seed 6349 reported a blob with one copy. The final phase had destroyed a disk without recording its contents, 1 ms
-  before an archive transaction arrived. The check is unchanged; the disk is now recorded like every other.
+  before an archive transaction arrived. The check is unchanged; the disk is now recorded like every other. A second model,
+  which did not write the correction, read it and found it as strict. The record serves only the check that a blob had been
+  *written* on two stores when it was acknowledged. The checks of repair and of reading back use the live disks alone.
 - Corrupting a full disk threw an exception inside the fault injector.
 - The first 15,000 seeds passed, which suggested that the protocol was right. Two planted bugs in the rules for
   incomplete replicas passed too. Such a replica can win only while a frame is missing, and the generator seldom combined

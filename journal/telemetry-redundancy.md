@@ -36,6 +36,9 @@ log, behind a barrier, and the later time wins. Two details came from trying to 
   good. Each new value now gets at least 1 ms more than the last.
 
 A consequence, which a test first took for a bug: a report stamped after an operator's entry reverts that entry.
+A second model reviewed the corrected `test_simulated_grid_follows_an_operators_switching`. The extra snapshot is justified,
+but the test had become weaker: it accepted any topology version, so a tap that alternated for ever could pass. It now
+requires version 2, or 4 after one reversal by telemetry, and the same version and accuracy in the next snapshot.
 
 ## What other implementations taught
 

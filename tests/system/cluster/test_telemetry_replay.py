@@ -124,7 +124,10 @@ def test_simulated_grid_follows_an_operators_switching(start_cluster, config_fil
         assert cluster.send_request("POST", "/v1/topology/changes", json=change).ok
         # A report of the old position that is already under way reverts the change until the next report.
         *_, line = (replayer.stdout.readline() for _ in range(3 if uses_telemetry else 2))
-    version, error = re.search(r"topology (\d+) .* error (\S+) pu", line).groups()
+        lines = line + replayer.stdout.readline()
+    (version, error), (next_version, next_error) = re.findall(r"topology (\d+) .* error (\S+) pu", lines)
+    assert version in (("2", "4") if uses_telemetry else ("2",))
+    assert next_version == version
     (network,) = parse_scenarios(cluster.send_request("GET", f"/v1/topology/{version}/network").json())
     assert find_element(network, tap_id)["tap_pos"] == transformer["tap_max"] != transformer["tap_pos"]
-    assert float(error) < 1e-3
+    assert max(float(error), float(next_error)) < 1e-3
