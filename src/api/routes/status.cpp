@@ -20,10 +20,20 @@ std::map<std::string, std::vector<Id>> group_feeders_by_worker(const protocol::P
 }
 
 Json describe_store(const protocol::StoreStatus& store) {
-  return {
-      {"available_bytes", store.available_bytes()},         {"unsynchronized_stores", store.unsynchronized_stores()},
-      {"repaired_blob_count", store.repaired_blob_count()}, {"corrupt_blob_count", store.corrupt_blob_count()},
-      {"lost_file_count", store.lost_file_count()},         {"completed_scrub_count", store.completed_scrub_count()}};
+  Json json = {{"available_bytes", store.available_bytes()},
+               {"capacity_bytes", store.capacity_bytes()},
+               {"unsynchronized_stores", store.unsynchronized_stores()},
+               {"repaired_blob_count", store.repaired_blob_count()},
+               {"corrupt_blob_count", store.corrupt_blob_count()},
+               {"lost_file_count", store.lost_file_count()},
+               {"completed_scrub_count", store.completed_scrub_count()}};
+  if (store.has_seconds_until_full()) {
+    json["seconds_until_full"] = store.seconds_until_full();
+  }
+  if (!store.space_warning().empty()) {
+    json["space_warning"] = store.space_warning();
+  }
+  return json;
 }
 
 Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterStatus& status) {
