@@ -16,23 +16,19 @@ constexpr Duration kClockTolerance{25};
 constexpr Duration kResendDelay{100};
 constexpr Duration kHedgeDelay{25};
 constexpr Duration kBackgroundHedgeDelay = kBackgroundReadDelayLimit + Duration(300);
-constexpr Duration kReadRetryDelayLimit{200};
-constexpr Duration kWriteRetryDelayLimit{800};
-// A large request is not resent before a slow link and disk could have processed it.
-constexpr std::size_t kSlowPathBytesPerMs = 20'000;
+constexpr Duration kRetryDelayLimit{200};
 
 std::size_t get_majority_count(std::size_t store_count) { return store_count / 2 + 1; }
 
 // A long timeout indicates large blobs, whose transfers should not be repeated at a high rate.
-Duration increase_retry_delay(Duration delay, Duration delay_limit, Duration timeout) {
-  return std::min(2 * delay, std::max({delay, delay_limit, timeout / 8}));
+Duration increase_retry_delay(Duration delay, Duration timeout) {
+  return std::min(2 * delay, std::max({delay, kRetryDelayLimit, timeout / 8}));
 }
 
 class PutBlobsOperation final : public StoreOperation {
  public:
   PutBlobsOperation(StoreChannel& channel, std::vector<Blob> blobs, Duration timeout, BlobClient::PutCallback callback)
       : StoreOperation(channel), blobs_(std::move(blobs)), timeout_(timeout), callback_(std::move(callback)) {
-    std::size_t byte_count = 0;
     for (std::size_t index = 0; index < blobs_.size(); ++index) {
       const auto& stores = blobs_[index].reference().stores();
       missing_copy_counts_.push_back(static_cast<int>(get_majority_count(stores.size())));
@@ -42,9 +38,7 @@ class PutBlobsOperation final : public StoreOperation {
           indices.push_back(index);
         }
       }
-      byte_count += blobs_[index].content().size();
     }
-    retry_delay_ = kResendDelay + Duration(byte_count / kSlowPathBytesPerMs);
   }
 
  private:
@@ -52,36 +46,47 @@ class PutBlobsOperation final : public StoreOperation {
     std::vector<std::size_t> blob_indices;
     // A resent request keeps its ID, so that a store that is still writing it can ignore it.
     std::optional<std::uint64_t> request_id;
+    // Of the probes since the last transmission.
+    std::optional<std::uint64_t> probe_id;
   };
 
   void send_requests() override {
     for (auto& [store, batch] : unacknowledged_) {
       send_batch(store, batch);
-      schedule_resend(store, retry_delay_, retry_delay_);
+      schedule_probe(store, kResendDelay);
     }
   }
 
-  // Resending a write that only waits in a queue would multiply the load of an overloaded store.
-  void schedule_resend(const std::string& store, Duration timer_delay, Duration backoff_delay) {
-    set_timer(timer_delay, [this, store, backoff_delay] {
-      const auto batch = unacknowledged_.find(store);
-      if (batch == unacknowledged_.end()) {
-        return;
+  // Resending a write that only waits in a queue would multiply the load of an overloaded store. A store answers writes
+  // in order, so a write has failed if a later, empty one is answered first (journal/overload.md).
+  void schedule_probe(const std::string& store, Duration delay) {
+    set_timer(delay, [this, store, delay] {
+      if (const auto batch = unacknowledged_.find(store); batch != unacknowledged_.end()) {
+        send_probe(store, batch->second);
+        schedule_probe(store, increase_retry_delay(delay, timeout_));
       }
-      if (channel_.is_write_queued(store, batch->second.request_id.value(), kResendDelay)) {
-        schedule_resend(store, kResendDelay, backoff_delay);
-        return;
-      }
-      send_batch(store, batch->second);
-      const Duration next_delay = increase_retry_delay(backoff_delay, kWriteRetryDelayLimit, timeout_);
-      schedule_resend(store, next_delay, next_delay);
     });
+  }
+
+  void send_probe(const std::string& store, Batch& batch) {
+    if (!batch.probe_id) {
+      batch.probe_id = register_request([this, store](const StoreMessage& reply) {
+        if (const auto failed = unacknowledged_.find(store);
+            failed != unacknowledged_.end() && failed->second.probe_id == reply.request_id()) {
+          failed->second.probe_id.reset();
+          send_batch(store, failed->second);
+        }
+      });
+    }
+    Envelope request;
+    request.mutable_store()->set_request_id(*batch.probe_id);
+    request.mutable_store()->mutable_put_request();
+    channel_.get_environment().send_message(store, request);
   }
 
   void send_batch(const std::string& store, Batch& batch) {
     if (!batch.request_id) {
       batch.request_id = register_request([this, store](const StoreMessage& reply) { handle_reply(store, reply); });
-      channel_.record_write(store, *batch.request_id);
     }
     Envelope request;
     request.mutable_store()->set_request_id(*batch.request_id);
@@ -116,7 +121,6 @@ class PutBlobsOperation final : public StoreOperation {
   std::vector<Blob> blobs_;
   Duration timeout_;
   BlobClient::PutCallback callback_;
-  Duration retry_delay_{};
   std::vector<int> missing_copy_counts_;         // Per blob, to a majority.
   std::map<std::string, Batch> unacknowledged_;  // By store.
 };
@@ -179,7 +183,7 @@ class GetBlobsOperation final : public StoreOperation {
         hedge_reads();
       }
     });
-    retry_delay_ = increase_retry_delay(retry_delay_, kReadRetryDelayLimit, timeout_);
+    retry_delay_ = increase_retry_delay(retry_delay_, timeout_);
   }
 
   void hedge_reads() {

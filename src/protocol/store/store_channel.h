@@ -3,11 +3,9 @@
 // Matches the stores' replies to the operations that sent the requests.
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -63,34 +61,15 @@ class StoreChannel {
   void mark_slow(const std::string& store);
   [[nodiscard]] bool is_slow(const std::string& store) const { return slow_stores_.contains(store); }
 
-  void record_write(const std::string& store, std::uint64_t request_id);
-  // Whether `store` is still acknowledging earlier writes. It has stopped once it has been silent for `minimum_timeout`
-  // and for the latency of its last write.
-  [[nodiscard]] bool is_write_queued(const std::string& store, std::uint64_t request_id,
-                                     Duration minimum_timeout) const;
-
  private:
   friend class StoreOperation;
 
-  struct SentWrite {
-    std::uint64_t request_id = 0;
-    Duration send_time{};
-  };
-
-  struct WriteHistory {
-    std::deque<SentWrite> unacknowledged_writes;
-    std::optional<Duration> acknowledgement_time;
-    Duration latency{};
-  };
-
   void probe_slow_stores();
-  void record_acknowledgement(WriteHistory& history, std::uint64_t request_id);
 
   Environment& environment_;
   std::map<std::uint64_t, StoreReplyHandler> reply_handlers_;
   std::set<std::string> slow_stores_;
   Trigger probe_trigger_;
-  std::map<std::string, WriteHistory> write_histories_;
 };
 
 }  // namespace gridse::protocol
