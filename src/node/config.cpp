@@ -49,7 +49,7 @@ std::vector<std::string> ClusterConfig::get_urls(NodeRole role, std::uint16_t No
 
 std::vector<api::AccessToken> ClusterConfig::list_tokens() const {
   std::vector<api::AccessToken> tokens = access_tokens;
-  tokens.push_back({token, api::AccessRole::kAdmin, "admin"});
+  tokens.push_back({token, api::AccessRole::kAdmin, kAdminTokenName});
   return tokens;
 }
 

@@ -22,6 +22,7 @@ using protocol::NodeRole;
 inline constexpr std::string_view kConfigFileName = "cluster.toml";
 inline constexpr std::string_view kNetworkFileName = "network.json";
 inline constexpr std::string_view kTelemetryDirectoryName = "telemetry";
+inline constexpr const char* kAdminTokenName = "admin";
 inline constexpr const char* kUnlimitedRetention = "forever";
 inline constexpr std::int64_t kMinPeriodMs = 10;
 inline constexpr std::int64_t kMaxPeriodMs = 3'600'000;
@@ -96,7 +97,7 @@ struct ClusterConfig {
   [[nodiscard]] const NodeConfig& get_node(const std::string& name) const;
   // Returns the HTTP or HTTPS URL of `port` on every node with `role`.
   [[nodiscard]] std::vector<std::string> get_urls(NodeRole role, std::uint16_t NodeConfig::* port) const;
-  // Returns `access_tokens` and `token`, which has the name "admin".
+  // Returns `access_tokens` and `token`, which has the name kAdminTokenName.
   [[nodiscard]] std::vector<api::AccessToken> list_tokens() const;
   [[nodiscard]] protocol::ClusterDescription describe_cluster() const;
 };

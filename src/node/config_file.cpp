@@ -159,6 +159,12 @@ ClusterConfig load_config(const fs::path& path) {
                      [&](toml::table& root) { return parse_cluster(root, fs::absolute(path)); });
 }
 
+ClusterConfig load_site_config(const fs::path& directory) {
+  const fs::path path = directory / kConfigFileName;
+  return parse_table(path.string(), load_toml_file(path),
+                     [](toml::table& root) { return parse_cluster(root, kConfigFileName); });
+}
+
 void save_config(const fs::path& path, const ClusterConfig& config) {
   toml::array nodes;
   for (const NodeConfig& node : config.nodes) {

@@ -8,11 +8,11 @@
 #include "common/input_error.h"
 #include "ingest/config.h"
 #include "ingest/telemetry.h"
-#include "net/certificates.h"
 #include "node/config_watcher.h"
 #include "node/logging.h"
 #include "node/network_file.h"
 #include "node/resources.h"
+#include "node/site.h"
 #include "node/supervisor.h"
 
 namespace gridse::node {
@@ -21,23 +21,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMachineFileName = "machine_name";
-
-fs::path get_machine_directory(const DeploymentOptions& options, const std::string& host) {
-  return options.output_directory / "machines" / host;
-}
-
-void write_certificates(const DeploymentOptions& options, const std::string& cluster_id, const net::TlsFiles& files) {
-  const net::Credentials authority = net::create_certificate_authority("gridse cluster " + cluster_id);
-  write_file_atomically(options.output_directory / files.authority, authority.certificate_pem);
-  write_file_atomically(options.output_directory / "ca.key", authority.private_key_pem, {.is_private = true});
-  for (const std::string& host : options.layout.hosts) {
-    const net::Credentials credentials = net::issue_certificate(authority, host);
-    const fs::path directory = get_machine_directory(options, host);
-    write_file_atomically(directory / files.authority, authority.certificate_pem);
-    write_file_atomically(directory / files.certificate, credentials.certificate_pem);
-    write_file_atomically(directory / files.private_key, credentials.private_key_pem, {.is_private = true});
-  }
-}
 
 }  // namespace
 
@@ -48,7 +31,8 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
   config.should_await_restore = options.should_await_restore;
   config.nodes = lay_out_nodes(options.layout);
   if (options.use_tls.value_or(!net::is_loopback_host(options.layout.hosts.front()))) {
-    config.tls = {.authority = "ca.crt", .certificate = "machine.crt", .private_key = "machine.key"};
+    config.tls = {
+        .authority = kAuthorityFileName, .certificate = kCertificateFileName, .private_key = kPrivateKeyFileName};
   }
   const std::string network_json = read_valid_network(options.network_path);
   if (options.telemetry_path) {
@@ -59,34 +43,31 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
     throw InputError("--output directory {} is not empty", options.output_directory.string());
   }
 
-  fs::create_directories(options.output_directory);
-  save_config(options.output_directory / kConfigFileName, config);
-  save_client_file(options.output_directory / kClientFileName, config, {});
+  const fs::path& site = options.output_directory;
+  fs::create_directories(site);
+  save_site_config(site, config);
   for (const std::string& host : options.layout.hosts) {
-    const fs::path directory = get_machine_directory(options, host);
-    fs::create_directories(directory);
-    // The file lists every node, so the size of separate copies would be quadratic in the number of hosts.
-    fs::create_hard_link(options.output_directory / kConfigFileName, directory / kConfigFileName);
-    write_file_atomically(directory / kMachineFileName, host + '\n');
+    write_file_atomically(get_machine_directory(site, host) / kMachineFileName, host + '\n');
   }
   for (const NodeConfig& node : config.nodes) {
     const bool needs_telemetry = node.role == NodeRole::kGateway && options.telemetry_path;
     if (needs_telemetry) {
       ingest::copy_telemetry_files(*options.telemetry_path,
-                                   get_machine_directory(options, node.host) / kTelemetryDirectoryName);
+                                   get_machine_directory(site, node.host) / kTelemetryDirectoryName);
     }
     if (node.role == NodeRole::kCoordinator || needs_telemetry) {
-      write_file_atomically(get_machine_directory(options, node.host) / config.network_path, network_json);
+      write_file_atomically(get_machine_directory(site, node.host) / config.network_path, network_json);
     }
   }
   if (config.tls) {
-    write_certificates(options, config.cluster_id, *config.tls);
+    save_trusted_authorities(site, {}, create_authority_file(site / kSigningAuthorityFileName));
+    write_machine_certificates(site, list_hosts(config));
   }
   return config;
 }
 
 void run_machine(const fs::path& machine_directory) {
-  configure_logging();
+  configure_json_logging("supervisor");
   const fs::path config_path = machine_directory / kConfigFileName;
   const std::string machine = boost::algorithm::trim_copy(read_file(machine_directory / kMachineFileName));
   const ClusterConfig config = load_config(config_path);

@@ -83,11 +83,11 @@ std::size_t choose_node_count(std::string_view option, std::optional<std::size_t
 
 }  // namespace
 
+std::string generate_secret() { return generate_hex_string(32); }
+
 ClusterConfig create_cluster_config(protocol::Duration period) {
-  return {.cluster_id = generate_hex_string(8),
-          .secret = generate_hex_string(32),
-          .token = generate_hex_string(32),
-          .period = period};
+  return {
+      .cluster_id = generate_hex_string(8), .secret = generate_secret(), .token = generate_secret(), .period = period};
 }
 
 std::vector<NodeConfig> lay_out_local_nodes(std::size_t worker_count, int base_port) {

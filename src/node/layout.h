@@ -30,4 +30,7 @@ struct LayoutOptions {
 // No host gets two nodes of one role, so twins and copies never share a machine. Throws InputError.
 std::vector<NodeConfig> lay_out_nodes(const LayoutOptions& options);
 
+// Returns 256 random bits in hexadecimal.
+std::string generate_secret();
+
 }  // namespace gridse::node

@@ -7,11 +7,13 @@
 #include "api/gateway.h"
 #include "common/file_io.h"
 #include "net/file_descriptors.h"
+#include "net/tls_loader.h"
 #include "node/config_watcher.h"
 #include "node/logging.h"
 #include "node/process_environment.h"
 #include "node/resources.h"
 #include "protocol/coordinator/coordinator.h"
+#include "protocol/coordinator/report_relay.h"
 #include "protocol/messages.pb.h"
 #include "protocol/store/store_role.h"
 #include "protocol/worker/worker.h"
@@ -87,13 +89,32 @@ class Node {
   Node(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node)
       : cluster_(config.describe_cluster()),
         environment_(loop, config, node, std::bind_front(&Node::handle_message, this)),
-        role_(make_role(loop, config, node)) {}
+        role_(make_role(loop, config, node)) {
+    if (config.tls) {
+      tls_.emplace(*config.tls, net::TlsSide::kServer);
+    }
+  }
 
   ~Node() { environment_.stop_tasks(); }
 
-  void start_role() { role_->start(); }
+  void start_role() {
+    role_->start();
+    protocol::start_node_reports(environment_, cluster_, [this] { return make_report(); });
+  }
 
  private:
+  protocol::NodeReport make_report() {
+    protocol::NodeReport report;
+    if (tls_) {
+      const net::LoadedTlsFiles& files = tls_->load_files();
+      report.mutable_tls()->set_authority_digest(files.authority_digest);
+      report.mutable_tls()->set_certificate_digest(files.certificate_digest);
+      report.mutable_tls()->set_expiry_time_s(files.expiry_time.time_since_epoch().count());
+    }
+    role_->fill_report(report);
+    return report;
+  }
+
   void handle_message(const std::string& sender, const protocol::Envelope& message) {
     if (message.has_ping()) {
       protocol::Envelope reply;
@@ -124,12 +145,13 @@ class Node {
   protocol::ClusterDescription cluster_;
   ProcessEnvironment environment_;
   std::unique_ptr<protocol::Role> role_;
+  std::optional<net::TlsLoader> tls_;
 };
 
 }  // namespace
 
 void run_node(const std::filesystem::path& config_path, const std::string& name) {
-  configure_logging();
+  configure_json_logging(name);
   net::reserve_file_descriptors();
   const ClusterConfig config = load_config(config_path);
   const NodeConfig& node_config = config.get_node(name);

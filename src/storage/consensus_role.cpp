@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/input_error.h"
+#include "net/tls_loader.h"
 #include "protocol/messages.pb.h"
 #include "storage/consensus/member_run.h"
 #include "storage/consensus/recovery.h"
@@ -23,6 +24,8 @@ constexpr protocol::Duration kTickInterval{100};
 constexpr int kRecoveryTimeoutTicks = 15;
 constexpr int kRejoinTimeoutTicks = 70;
 constexpr int kWaitReportTicks = 100;
+// Longer than a member's last message stays valid, so that two members do not restart on outdated knowledge.
+constexpr int kRestartDelayTicks = 12;
 // Timeouts and the delay before a rejoin grow with the number of consecutive failed runs, up to this count.
 constexpr int kMaxBackoffCount = 10;
 constexpr int kJoinBackoffTicks = 5;
@@ -43,7 +46,11 @@ class ConsensusRole final : public protocol::Role {
         options_(std::move(options)),
         disk_(options_.data_directory),
         recovery_(options_.name, get_member_names(options_), [this] { return environment_.generate_random_number(); }),
-        tick_timer_(loop) {}
+        tick_timer_(loop) {
+    if (options_.tls) {
+      tls_.emplace(*options_.tls, net::TlsSide::kServer);
+    }
+  }
 
   void start() override {
     create_durable_directory(options_.data_directory);
@@ -56,6 +63,16 @@ class ConsensusRole final : public protocol::Role {
     if (message.has_consensus()) {
       recovery_.receive_message(sender, message.consensus());
       advance_state();
+    }
+  }
+
+  void fill_report(protocol::NodeReport& report) const override {
+    std::error_code error;
+    const std::uintmax_t available_bytes = std::filesystem::space(options_.data_directory, error).available;
+    report.mutable_consensus()->set_available_bytes(error ? 0 : available_bytes);
+    report.mutable_consensus()->set_is_voting(is_serving());
+    if (report.has_tls()) {
+      report.mutable_tls()->set_authority_digest(is_serving() ? run_authority_digest_ : Digest());
     }
   }
 
@@ -75,8 +92,21 @@ class ConsensusRole final : public protocol::Role {
     if (!run_ && stalled_tick_count_ % kWaitReportTicks == 0) {
       handle_long_wait();
     }
+    restart_if_authority_changed();
     sent_state_.clear();
     advance_state();
+  }
+
+  Digest load_authority_digest() { return tls_ ? tls_->load_files().authority_digest : Digest(); }
+
+  // etcd reads its certificate for each connection, but its authorities only when it starts.
+  void restart_if_authority_changed() {
+    recovery_.set_needs_restart(run_ && load_authority_digest() != run_authority_digest_);
+    restart_tick_count_ = get_state().needs_restart() && recovery_.may_restart() ? restart_tick_count_ + 1 : 0;
+    if (restart_tick_count_ > kRestartDelayTicks) {
+      spdlog::info("restarting etcd, because the certificate authority changed");
+      end_run();
+    }
   }
 
   void read_exclusion_request() {
@@ -152,6 +182,7 @@ class ConsensusRole final : public protocol::Role {
   }
 
   MemberRun& create_run(ConsensusMessage::Phase phase) {
+    run_authority_digest_ = load_authority_digest();
     stalled_tick_count_ = 0;
     recovery_.set_phase(phase, /*has_leader=*/false);
     return run_.emplace(loop_, options_, get_state().log().condition(),
@@ -236,6 +267,9 @@ class ConsensusRole final : public protocol::Role {
   std::int64_t stalled_tick_count_ = 0;  // Since the member last served, found a leader, started or stopped.
   int failed_run_count_ = 0;
   int data_failure_count_ = 0;
+  std::optional<net::TlsLoader> tls_;
+  Digest run_authority_digest_;
+  int restart_tick_count_ = 0;
 };
 
 }  // namespace

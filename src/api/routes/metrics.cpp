@@ -1,5 +1,6 @@
 #include <prometheus/text_serializer.h>
 
+#include "api/metrics/cluster_metrics.h"
 #include "api/routes/routes.h"
 
 namespace gridse::api {
@@ -8,9 +9,14 @@ namespace {
 constexpr std::string_view kMetricsMediaType = "text/plain; version=0.0.4; charset=utf-8";
 
 Future<net::HttpResponse> get_metrics(Services& services, const Request& /*request*/) {
-  return respond_with_body(
-      Future(net::share_bytes(prometheus::TextSerializer().Serialize(services.outcomes.collect_metrics()))),
-      kMetricsMediaType);
+  const auto encode_metrics = [&services](const protocol::ClusterStatus& status) {
+    const prometheus::TextSerializer serializer;
+    const bool is_ready = !services.ingest->find_unready_reason();
+    return net::share_bytes(serializer.Serialize(services.outcomes.collect_metrics()) +
+                            serializer.Serialize(make_cluster_metrics(services.cluster, status, is_ready)));
+  };
+  const auto status = services.reader.status.probe_cluster(services.cluster, protocol::ProbeScope::kCoordinators);
+  return respond_with_body(status.then(encode_metrics), kMetricsMediaType);
 }
 
 Future<net::HttpResponse> get_timings(Services& services, const Request& /*request*/) {

@@ -36,6 +36,12 @@ Json describe_store(const protocol::StoreStatus& store) {
   return json;
 }
 
+Json describe_tls(const protocol::TlsReport& tls) {
+  return {{"authority_sha256", encode_hex(tls.authority_digest())},
+          {"certificate_sha256", encode_hex(tls.certificate_digest())},
+          {"expiry_time_s", tls.expiry_time_s()}};
+}
+
 Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterStatus& status) {
   auto feeder_ids = group_feeders_by_worker(status.placement.value_or(protocol::Placement()));
   Json nodes = Json::array();
@@ -49,20 +55,12 @@ Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterSt
     } else if (const auto store = status.stores.find(node.name); store != status.stores.end()) {
       nodes.back()["store"] = describe_store(store->second);
     }
+    if (const auto report = status.reports.find(node.name);
+        report != status.reports.end() && report->second.has_tls()) {
+      nodes.back()["tls"] = describe_tls(report->second.tls());
+    }
   }
   return nodes;
-}
-
-// Returns the smallest number of reachable workers that any feeder has.
-std::size_t count_workers_per_feeder(const protocol::Placement& placement, const ClusterStatus& status) {
-  std::size_t minimum = protocol::kTwinCount;
-  for (const protocol::FeederPlacement& feeder : placement.feeders()) {
-    const std::size_t count = std::ranges::count_if(feeder.workers(), [&](std::uint32_t worker) {
-      return status.reachable_nodes.contains(placement.workers().at(worker));
-    });
-    minimum = std::min(minimum, count);
-  }
-  return minimum;
 }
 
 std::vector<std::string> list_problems(const Services& services, const ClusterStatus& status) {
@@ -88,7 +86,7 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
   }
   const std::size_t expected_count =
       std::min(protocol::kTwinCount, services.cluster.get_nodes(protocol::NodeRole::kWorker).size());
-  if (status.placement && count_workers_per_feeder(*status.placement, status) < expected_count) {
+  if (status.count_workers_per_feeder().value_or(expected_count) < expected_count) {
     problems.push_back(fmt::format("a feeder has fewer than {} reachable workers", expected_count));
   }
   return problems;
@@ -98,8 +96,8 @@ Json describe_redundancy(const ClusterStatus& status) {
   const auto is_synchronized = [](const auto& store) { return store.second.unsynchronized_stores().empty(); };
   Json redundancy = {{"etcd_quorum", status.heads.has_value()},
                      {"synchronized_store_count", std::ranges::count_if(status.stores, is_synchronized)}};
-  if (status.placement) {
-    redundancy["workers_per_feeder"] = count_workers_per_feeder(*status.placement, status);
+  if (const std::optional<std::size_t> worker_count = status.count_workers_per_feeder()) {
+    redundancy["workers_per_feeder"] = *worker_count;
   }
   return redundancy;
 }

@@ -2,6 +2,7 @@
 
 #include "protocol/log_keys.h"
 #include "protocol/messages.pb.h"
+#include "protocol/placement.h"
 
 namespace gridse::protocol {
 namespace {
@@ -10,62 +11,111 @@ constexpr Duration kProbeTimeout{1000};
 
 }  // namespace
 
-Future<ClusterStatus> StatusProbe::probe_cluster(const ClusterDescription& cluster) {
-  if (!probe_) {
-    probe_ = Probe{environment_.generate_random_number(), cluster.nodes.size()};
-    join_futures(std::vector{ping_nodes(cluster), query_stores(cluster), read_heads(), read_placement()})
-        .on_ready([this](const auto&) {
-          Probe finished = *std::exchange(probe_, std::nullopt);
-          finished.result.set_result(std::move(finished.status));
-        });
+std::optional<std::size_t> ClusterStatus::count_workers_per_feeder() const {
+  if (!placement) {
+    return std::nullopt;
   }
-  return probe_->result;
+  std::size_t minimum = kTwinCount;
+  const auto is_reachable = [this, &workers = placement->workers()](std::uint32_t worker) {
+    return reachable_nodes.contains(workers.at(worker));
+  };
+  for (const FeederPlacement& feeder : placement->feeders()) {
+    minimum = std::min<std::size_t>(minimum, std::ranges::count_if(feeder.workers(), is_reachable));
+  }
+  return minimum;
 }
 
+Future<ClusterStatus> StatusProbe::probe_cluster(const ClusterDescription& cluster, ProbeScope scope) {
+  if (!probes_.contains(scope)) {
+    Probe& probe = probes_[scope] = {environment_.generate_random_number(), cluster.nodes.size()};
+    std::vector parts = {request_reports(probe, cluster), read_heads(probe), read_placement(probe)};
+    if (scope == ProbeScope::kAllNodes) {
+      parts.insert(parts.end(), {ping_nodes(probe, cluster), query_stores(probe, cluster)});
+    }
+    join_futures(parts).on_ready([this, scope](const auto&) { finish_probe(scope); });
+  }
+  return probes_.at(scope).result;
+}
+
+void StatusProbe::finish_probe(ProbeScope scope) {
+  Probe probe = std::move(probes_.extract(scope).mapped());
+  if (scope == ProbeScope::kCoordinators) {
+    for (const auto& [name, report] : probe.status.reports) {
+      probe.status.reachable_nodes.insert(name);
+    }
+  }
+  probe.result.set_result(std::move(probe.status));
+}
+
+// Setting a result may finish the probe and erase it, so the loop ends there.
 void StatusProbe::handle_message(const std::string& sender, const Envelope& message) {
-  if (message.has_pong() && probe_ && message.pong() == probe_->nonce) {
-    probe_->status.reachable_nodes.insert(sender);
-    if (probe_->status.reachable_nodes.size() == probe_->node_count) {
-      probe_->pings_done.set_result(std::monostate());
+  for (auto& [scope, probe] : probes_) {
+    if (message.has_pong() && message.pong() == probe.nonce) {
+      probe.status.reachable_nodes.insert(sender);
+      if (probe.status.reachable_nodes.size() == probe.node_count) {
+        probe.pings_done.set_result(std::monostate());
+      }
+      return;
+    }
+    if (const NodeReportReply& reply = message.node_report_reply();
+        message.has_node_report_reply() && reply.request_id() == probe.nonce) {
+      probe.status.reports.insert(reply.reports().begin(), reply.reports().end());
+      probe.pending_coordinators.erase(sender);
+      if (probe.pending_coordinators.empty()) {
+        probe.reports_done.set_result(std::monostate());
+      }
+      return;
     }
   }
 }
 
-Future<std::monostate> StatusProbe::ping_nodes(const ClusterDescription& cluster) {
+// A coordinator that has restarted or is cut off lacks reports, so the probe waits for all.
+Future<std::monostate> StatusProbe::request_reports(Probe& probe, const ClusterDescription& cluster) {
   Envelope message;
-  message.set_ping(probe_->nonce);
+  message.mutable_node_report_request()->set_request_id(probe.nonce);
+  for (const std::string& name : cluster.get_node_names(NodeRole::kCoordinator)) {
+    probe.pending_coordinators.insert(name);
+    environment_.send_message(name, message);
+  }
+  environment_.set_timer(kProbeTimeout, [done = probe.reports_done] { done.set_result(std::monostate()); });
+  return probe.reports_done;
+}
+
+Future<std::monostate> StatusProbe::ping_nodes(Probe& probe, const ClusterDescription& cluster) {
+  Envelope message;
+  message.set_ping(probe.nonce);
   for (const NodeDescription& node : cluster.nodes) {
     environment_.send_message(node.name, message);
   }
-  environment_.set_timer(kProbeTimeout, [done = probe_->pings_done] { done.set_result(std::monostate()); });
-  return probe_->pings_done;
+  environment_.set_timer(kProbeTimeout, [done = probe.pings_done] { done.set_result(std::monostate()); });
+  return probe.pings_done;
 }
 
-Future<std::monostate> StatusProbe::query_stores(const ClusterDescription& cluster) {
+Future<std::monostate> StatusProbe::query_stores(Probe& probe, const ClusterDescription& cluster) {
   Future<std::monostate> done;
-  blobs_.get_store_statuses(cluster.get_node_names(NodeRole::kStore), kProbeTimeout, [this, done](auto stores) {
-    probe_->status.stores = std::move(stores);
+  blobs_.get_store_statuses(cluster.get_node_names(NodeRole::kStore), kProbeTimeout, [&probe, done](auto stores) {
+    probe.status.stores = std::move(stores);
     done.set_result(std::monostate());
   });
   return done;
 }
 
-Future<std::monostate> StatusProbe::read_heads() {
+Future<std::monostate> StatusProbe::read_heads(Probe& probe) {
   Future<std::monostate> done;
-  log_.read_heads().on_ready([this, done](const Future<LogHeads>& heads) {
+  log_.read_heads().on_ready([&probe, done](const Future<LogHeads>& heads) {
     if (!heads.get_error()) {
-      probe_->status.heads = heads.get_value();
+      probe.status.heads = heads.get_value();
     }
     done.set_result(std::monostate());
   });
   return done;
 }
 
-Future<std::monostate> StatusProbe::read_placement() {
+Future<std::monostate> StatusProbe::read_placement(Probe& probe) {
   Future<std::monostate> done;
-  environment_.run_transaction({.on_success = {RangeOperation{kPlacementKey}}}, [this, done](const auto& result) {
+  environment_.run_transaction({.on_success = {RangeOperation{kPlacementKey}}}, [&probe, done](const auto& result) {
     if (result && !result->ranges.at(0).empty()) {
-      probe_->status.placement = decode_record<Placement>(result->ranges.at(0).front().value);
+      probe.status.placement = decode_record<Placement>(result->ranges.at(0).front().value);
     }
     done.set_result(std::monostate());
   });

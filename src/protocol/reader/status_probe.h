@@ -5,12 +5,25 @@
 
 #include <set>
 
+#include "protocol/node_report.pb.h"
 #include "protocol/reader/log_follower.h"
 
 namespace gridse::protocol {
 
+enum class ProbeScope : std::uint8_t {
+  // Takes the nodes' state from their last reports to the coordinators, and leaves ClusterStatus::stores empty.
+  kCoordinators,
+  // Also asks every node, which needs a connection to each.
+  kAllNodes,
+};
+
 struct ClusterStatus {
-  // The nodes that answered a ping.
+  // Returns the smallest number of reachable workers that any feeder has, if the placement is known.
+  [[nodiscard]] std::optional<std::size_t> count_workers_per_feeder() const;
+
+  // By node name.
+  std::map<std::string, NodeReport> reports;
+  // The nodes that answered a ping or, with ProbeScope::kCoordinators, have a report.
   std::set<std::string> reachable_nodes;
   std::map<std::string, StoreStatus> stores;
   // Empty if no quorum of etcd answered.
@@ -25,28 +38,32 @@ class StatusProbe {
       : environment_(environment), blobs_(blobs), log_(log) {}
 
   // Takes about one second at most, and never fails. Concurrent calls share one probe.
-  Future<ClusterStatus> probe_cluster(const ClusterDescription& cluster);
+  Future<ClusterStatus> probe_cluster(const ClusterDescription& cluster, ProbeScope scope = ProbeScope::kAllNodes);
   void handle_message(const std::string& sender, const Envelope& message);
 
  private:
   struct Probe {
     std::uint64_t nonce = 0;
     std::size_t node_count = 0;
+    std::set<std::string> pending_coordinators;
     ClusterStatus status;
     Future<std::monostate> pings_done;
+    Future<std::monostate> reports_done;
     Future<ClusterStatus> result;
   };
 
-  // Each fills its part of probe_->status.
-  Future<std::monostate> ping_nodes(const ClusterDescription& cluster);
-  Future<std::monostate> query_stores(const ClusterDescription& cluster);
-  Future<std::monostate> read_heads();
-  Future<std::monostate> read_placement();
+  // Each fills its part of probe.status.
+  Future<std::monostate> ping_nodes(Probe& probe, const ClusterDescription& cluster);
+  Future<std::monostate> query_stores(Probe& probe, const ClusterDescription& cluster);
+  Future<std::monostate> request_reports(Probe& probe, const ClusterDescription& cluster);
+  Future<std::monostate> read_heads(Probe& probe);
+  Future<std::monostate> read_placement(Probe& probe);
+  void finish_probe(ProbeScope scope);
 
   Environment& environment_;
   BlobClient& blobs_;
   LogFollower& log_;
-  std::optional<Probe> probe_;
+  std::map<ProbeScope, Probe> probes_;
 };
 
 }  // namespace gridse::protocol

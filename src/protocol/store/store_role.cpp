@@ -58,6 +58,8 @@ class StoreRole final : public Role {
     }
   }
 
+  void fill_report(NodeReport& report) const override { fill_status(*report.mutable_store()); }
+
  private:
   struct Request {
     std::string sender;
@@ -111,7 +113,11 @@ class StoreRole final : public Role {
 
   void handle_status(const Request& request) {
     StoreMessage reply;
-    StoreStatus& status = *reply.mutable_status_reply();
+    fill_status(*reply.mutable_status_reply());
+    send_reply(request, std::move(reply));
+  }
+
+  void fill_status(StoreStatus& status) const {
     for (const std::string& name : repairer_.get_unsynchronized_peers()) {
       status.add_unsynchronized_stores(name);
     }
@@ -121,7 +127,6 @@ class StoreRole final : public Role {
     status.set_completed_scrub_count(reader_.get_completed_scrub_count());
     space_monitor_.fill_status(status);
     status.set_write_error(writer_.get_last_disk_error());
-    send_reply(request, std::move(reply));
   }
 
   void run_maintenance() {

@@ -137,6 +137,13 @@ bool RecoveryProtocol::is_admitted() const {
          });
 }
 
+bool RecoveryProtocol::may_restart() const {
+  const auto goes_first = [this](const auto& entry) {
+    return entry.first < name_ && entry.second.message.needs_restart();
+  };
+  return (member_names_.size() == 1 || do_others_have_quorum()) && std::ranges::none_of(peers_, goes_first);
+}
+
 std::size_t RecoveryProtocol::count_peers_awaiting_plan() const {
   const auto reports = get_reports().value_or(std::vector<MemberReport>());
   return std::ranges::count_if(reports, [this](const MemberReport& report) {

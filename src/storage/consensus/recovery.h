@@ -63,6 +63,10 @@ class RecoveryProtocol {
   void admit_peer(std::uint64_t nonce) { message_.set_admitted_nonce(nonce); }
   [[nodiscard]] bool is_admitted() const;
 
+  void set_needs_restart(bool needs_restart) { message_.set_needs_restart(needs_restart); }
+  // Whether all other members vote, and none with a smaller name needs a restart.
+  [[nodiscard]] bool may_restart() const;
+
   // Counts the other participants that wait for a plan. 0 if a participant is silent, since no plan can follow then.
   [[nodiscard]] std::size_t count_peers_awaiting_plan() const;
   // Explains to an operator why this member is still waiting.

@@ -1,11 +1,14 @@
 """Fixtures for tests that need a running cluster."""
 
 import contextlib
+import shutil
 
 import pytest
 
 from .broker import BROKER_PORT_OFFSET, Broker
-from .harness import SMALL_PRESET, Supervisor, reserve_ports, wait_until
+from .harness import SMALL_PRESET, ClusterClient, Supervisor, reserve_ports, wait_until
+
+HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 
 
 @pytest.fixture(scope="session")
@@ -63,3 +66,16 @@ def broker(gridse_binary, tmp_path, base_port):
     server = Broker(gridse_binary.parent / "libexec/mosquitto", tmp_path, base_port + BROKER_PORT_OFFSET)
     yield server
     server.stop_process()
+
+
+@pytest.fixture
+def deployment(run_gridse, gridse_binary, network_file, base_port, start_supervisor, tmp_path):
+    """A client of a ready cluster with TLS, and each machine's Supervisor."""
+    output_directory = tmp_path / "deployment"
+    arguments = ("--hosts", ",".join(HOSTS), "--network", network_file, "--base-port", base_port, "--tls")
+    run_gridse("init", "--retention=forever", *arguments, "--output", output_directory)
+    directories = [shutil.copytree(output_directory / "machines" / host, tmp_path / host) for host in HOSTS]
+    machines = [start_supervisor(directory, "start", directory) for directory in directories]
+    client = ClusterClient(gridse_binary, output_directory)
+    client.wait_until_ready()
+    return client, machines

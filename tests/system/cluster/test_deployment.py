@@ -1,6 +1,5 @@
 """`gridse init` and `gridse start`, with a loopback address standing in for each machine."""
 
-import shutil
 import stat
 import tomllib
 
@@ -8,22 +7,8 @@ import gridse
 import pytest
 import requests
 
-from .harness import TIMEOUT_S, ClusterClient
-
-HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
-
-
-@pytest.fixture
-def deployment(run_gridse, gridse_binary, network_file, base_port, start_supervisor, tmp_path):
-    """A client of a ready cluster with TLS, and each machine's Supervisor."""
-    output_directory = tmp_path / "deployment"
-    arguments = ("--hosts", ",".join(HOSTS), "--network", network_file, "--base-port", base_port, "--tls")
-    run_gridse("init", "--retention=forever", *arguments, "--output", output_directory)
-    directories = [shutil.move(output_directory / "machines" / host, tmp_path / host) for host in HOSTS]
-    machines = [start_supervisor(directory, "start", directory) for directory in directories]
-    client = ClusterClient(gridse_binary, output_directory)
-    client.wait_until_ready()
-    return client, machines
+from .conftest import HOSTS
+from .harness import TIMEOUT_S
 
 
 def test_losing_and_restarting_one_machine_costs_no_snapshot(deployment):

@@ -63,6 +63,28 @@ TEST_F(TransportTest, DeliversInOrderWithAndWithoutTls) {
   }
 }
 
+TEST_F(TransportTest, DisconnectsPeerWhoseAuthorityIsRemoved) {
+  const TlsFiles old_files = create_tls_files("old");
+  const TlsFiles new_files = create_tls_files("new");
+  const std::string new_authority = read_file(new_files.authority);
+  write_file_atomically(old_files.authority, read_file(old_files.authority) + new_authority);
+  write_file_atomically(new_files.authority, read_file(old_files.authority));
+  options_.tls = old_files;
+  const auto a = start_node("a");
+  options_.tls = new_files;
+  const auto b = start_node("b");
+  a->send_message("b", share_bytes("1"));
+  wait_for_messages(1);
+
+  write_file_atomically(new_files.authority, new_authority);
+  run_until([&] {
+    received_.clear();
+    a->send_message("b", share_bytes("2"));
+    run_for(milliseconds(500));
+    return received_.empty();
+  });
+}
+
 TEST_F(TransportTest, DeliversToItselfAsynchronously) {
   const auto a = start_node("a");
   a->send_message("a", share_bytes("1"));

@@ -1,0 +1,80 @@
+#include "api/metrics/cluster_metrics.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/registry.h>
+
+namespace gridse::api {
+namespace {
+
+// Adds series that share their labels.
+struct SeriesWriter {
+  void add_gauge(const char* name, const char* help, auto value) const {
+    prometheus::BuildGauge().Name(name).Help(help).Register(registry).Add(labels).Set(static_cast<double>(value));
+  }
+  void add_counter(const char* name, const char* help, std::uint64_t value) const {
+    prometheus::BuildCounter().Name(name).Help(help).Register(registry).Add(labels).Increment(
+        static_cast<double>(value));
+  }
+
+  prometheus::Registry& registry;
+  prometheus::Labels labels;
+};
+
+void add_available_bytes(const SeriesWriter& writer, std::uint64_t byte_count) {
+  writer.add_gauge("gridse_disk_available_bytes", "Free space in the node's data directory.", byte_count);
+}
+
+void add_store_series(const SeriesWriter& writer, const protocol::StoreStatus& store) {
+  add_available_bytes(writer, store.available_bytes());
+  writer.add_gauge("gridse_store_space_low", "Whether the store's disk is nearly full or will be soon.",
+                   !store.space_warning().empty());
+  writer.add_gauge("gridse_store_writable", "Whether the store's last write succeeded.", store.write_error().empty());
+  writer.add_gauge("gridse_store_synchronized", "Whether the store has its copy of every other store's blobs.",
+                   store.unsynchronized_stores().empty());
+  writer.add_counter("gridse_store_corruptions_total", "Corrupt blobs and lost files that the store has found.",
+                     store.corrupt_blob_count() + store.lost_file_count());
+}
+
+void add_report_series(const SeriesWriter& writer, const protocol::NodeReport& report) {
+  if (report.has_tls()) {
+    writer.add_gauge("gridse_certificate_expiry_timestamp_seconds",
+                     "When the node's certificate or a trusted authority expires.", report.tls().expiry_time_s());
+  }
+  if (report.has_store()) {
+    add_store_series(writer, report.store());
+  }
+  if (report.has_consensus()) {
+    add_available_bytes(writer, report.consensus().available_bytes());
+    writer.add_gauge("gridse_etcd_voting", "Whether the node's etcd member votes and knows a leader.",
+                     report.consensus().is_voting());
+  }
+}
+
+}  // namespace
+
+std::vector<prometheus::MetricFamily> make_cluster_metrics(const protocol::ClusterDescription& cluster,
+                                                           const protocol::ClusterStatus& status, bool is_ready) {
+  prometheus::Registry registry;
+  const SeriesWriter writer{registry};
+  writer.add_gauge("gridse_ready", "Whether a snapshot sent to this gateway now would be published.", is_ready);
+  writer.add_gauge("gridse_period_seconds", "The time between snapshots.",
+                   std::chrono::duration<double>(cluster.period).count());
+  writer.add_gauge("gridse_etcd_quorum", "Whether this gateway reaches a quorum of etcd.", status.heads.has_value());
+  if (const std::optional<std::size_t> worker_count = status.count_workers_per_feeder()) {
+    writer.add_gauge("gridse_workers_per_feeder", "The smallest number of live workers that any feeder has.",
+                     *worker_count);
+  }
+  for (const protocol::NodeDescription& node : cluster.nodes) {
+    const SeriesWriter node_writer{registry, {{"node", node.name}, {"machine", node.machine}}};
+    const auto report = status.reports.find(node.name);
+    node_writer.add_gauge("gridse_node_up", "Whether a coordinator receives the node's reports.",
+                          report != status.reports.end());
+    if (report != status.reports.end()) {
+      add_report_series(node_writer, report->second);
+    }
+  }
+  return registry.Collect();
+}
+
+}  // namespace gridse::api

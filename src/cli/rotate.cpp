@@ -1,0 +1,146 @@
+#include <thread>
+
+#include "cli/subcommand.h"
+#include "client/cluster_client.h"
+#include "common/file_io.h"
+#include "node/config_file.h"
+#include "node/rotation.h"
+#include "node/site.h"
+
+namespace gridse::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::chrono::seconds kPollInterval{1};
+// By node::AuthorityStep.
+constexpr std::array kStepDescriptions = {
+    "ca.crt holds the old and the new authority. Give it to every client before step 2",
+    "every machine has a certificate from the new authority",
+    "ca.crt holds only the new authority. Give it to every client"};
+
+struct RotateArguments {
+  fs::path site;
+  std::string token_name = node::kAdminTokenName;
+  bool revokes_old_secrets = false;
+  int validity_days = net::kDefaultValidityDays;
+  int timeout_s = 120;
+  bool is_offline = false;
+};
+
+node::ClusterConfig load_tls_config(const fs::path& site) {
+  node::ClusterConfig config = node::load_site_config(site);
+  if (!config.tls || !fs::exists(node::get_machine_directory(site, config.nodes.front().host))) {
+    throw InputError("{} is not the output directory of `gridse init` for a cluster with TLS", site.string());
+  }
+  return config;
+}
+
+// Returns the names of the nodes that are unreachable, or do not use the files of their machine's directory in `site`.
+std::vector<std::string> find_outdated_nodes(const fs::path& site, const node::ClusterConfig& config,
+                                             const api::Json& status) {
+  std::map<std::string, api::Json> reported;
+  for (const api::Json& node : status.at("nodes")) {
+    reported[node.at("name")] = node.at("reachable") ? node.value("tls", api::Json()) : api::Json();
+  }
+  std::vector<std::string> names;
+  for (const node::NodeConfig& node : config.nodes) {
+    const auto compute_file_digest = [&](std::string_view file_name) {
+      return encode_hex(compute_digest(read_file(node::get_machine_directory(site, node.host) / file_name)));
+    };
+    api::Json& tls = reported[node.name];
+    if (tls["authority_sha256"] != compute_file_digest(node::kAuthorityFileName) ||
+        tls["certificate_sha256"] != compute_file_digest(node::kCertificateFileName)) {
+      names.push_back(node.name);
+    }
+  }
+  return names;
+}
+
+void wait_for_certificates(const RotateArguments& arguments, const node::ClusterConfig& config) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(arguments.timeout_s);
+  client::ClusterClient client(arguments.site / node::kClientFileName);
+  while (true) {
+    const auto names = find_outdated_nodes(arguments.site, config, client.fetch_json("/v1/status"));
+    if (names.empty()) {
+      return;
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      throw std::runtime_error(
+          fmt::format("after --timeout-s {}, these nodes are unreachable or do not use the certificates in {}: {}",
+                      arguments.timeout_s, arguments.site.string(), fmt::join(names, ", ")));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+void print_copy_instruction(const fs::path& site) {
+  fmt::print(stderr, "Copy {} to each HOST.\n", node::get_machine_directory(site, "HOST").string());
+}
+
+void rotate_token(const RotateArguments& arguments) {
+  if (arguments.revokes_old_secrets) {
+    fmt::print(stderr, "Secrets removed: {}.\n", node::revoke_old_secrets(arguments.site, arguments.token_name));
+  } else {
+    fmt::print("{}\n", node::add_token_secret(arguments.site, arguments.token_name));
+    fmt::print(stderr, "The old secret stays valid until you repeat this command with --revoke-old.\n");
+  }
+  fmt::print(stderr, "In a cluster of several machines, copy cluster.toml to each machine now.\n");
+}
+
+void rotate_certificates(const RotateArguments& arguments) {
+  node::write_machine_certificates(arguments.site, node::list_hosts(load_tls_config(arguments.site)),
+                                   arguments.validity_days);
+  print_copy_instruction(arguments.site);
+}
+
+void rotate_authority(const RotateArguments& arguments) {
+  const node::ClusterConfig config = load_tls_config(arguments.site);
+  if (!arguments.is_offline) {
+    wait_for_certificates(arguments, config);
+  }
+  const auto step = static_cast<std::size_t>(node::advance_authority_rotation(arguments.site, arguments.validity_days));
+  fmt::print(stderr, "Step {} of {}: {}.\n", step + 1, kStepDescriptions.size(), kStepDescriptions.at(step));
+  print_copy_instruction(arguments.site);
+}
+
+void verify_certificates(const RotateArguments& arguments) {
+  wait_for_certificates(arguments, load_tls_config(arguments.site));
+  fmt::print(stderr, "Every node uses the certificates in {}.\n", arguments.site.string());
+}
+
+void configure_rotate(CLI::App& app) {
+  const auto arguments = std::make_shared<RotateArguments>();
+  app.require_subcommand(1);
+  const auto add_command = [&](const char* name, const char* description, void (*run_command)(const RotateArguments&)) {
+    CLI::App* command = app.add_subcommand(name, description);
+    command->add_option("directory", arguments->site, "The output directory of `gridse init`")->required();
+    return command->callback([arguments, run_command] { run_command(*arguments); });
+  };
+  CLI::App* token = add_command("token", "Give a token a new secret and print it", rotate_token);
+  CLI::App* certificates =
+      add_command("certificates", "Renew every machine's key and certificate", rotate_certificates);
+  CLI::App* authority =
+      add_command("authority", "Do the next of the three steps that replace the authority", rotate_authority);
+  CLI::App* verify =
+      add_command("verify", "Wait until every node uses the directory's certificates", verify_certificates);
+
+  token->add_option("--name", arguments->token_name, "The token's name")->capture_default_str();
+  token->add_flag("--revoke-old", arguments->revokes_old_secrets, "Remove every secret but the newest instead");
+  authority->add_flag("--offline", arguments->is_offline,
+                      "Do not verify the previous step; for a cluster that is down");
+  for (CLI::App* command : {certificates, authority}) {
+    command->add_option("--validity-days", arguments->validity_days, "Of the machines' certificates")
+        ->check(CLI::Range(1, net::kDefaultValidityDays))
+        ->capture_default_str();
+  }
+  for (CLI::App* command : {authority, verify}) {
+    command->add_option("--timeout-s", arguments->timeout_s, "How long to wait for the nodes")->capture_default_str();
+  }
+}
+
+const SubcommandRegistration kRegistration("rotate", "Replace tokens or certificates of a running cluster",
+                                           configure_rotate);
+
+}  // namespace
+}  // namespace gridse::cli

@@ -1,0 +1,23 @@
+#pragma once
+
+// Replaces the tokens and the certificate authority in a site directory (docs/rotation.md). After each function, the
+// files are compatible with those before it, so the machines may receive them in any order. All throw InputError.
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+namespace gridse::node {
+
+// Gives the token `name` a new secret and returns it. Its earlier secrets stay valid.
+std::string add_token_secret(const std::filesystem::path& site, const std::string& name);
+// Removes every secret of the token `name` but the newest, and returns their number.
+std::size_t revoke_old_secrets(const std::filesystem::path& site, const std::string& name);
+
+enum class AuthorityStep : std::uint8_t { kTrustNewAuthority, kIssueCertificates, kDistrustOldAuthority };
+
+// Performs the next step and returns it. Every node must use the files of the previous step. The next call repeats a
+// step that was interrupted.
+AuthorityStep advance_authority_rotation(const std::filesystem::path& site, int validity_days);
+
+}  // namespace gridse::node

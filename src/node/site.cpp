@@ -1,0 +1,65 @@
+#include "node/site.h"
+
+#include "common/file_io.h"
+#include "net/random_bytes.h"
+#include "node/config_file.h"
+
+namespace gridse::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kAuthorityIdBytes = 8;
+
+}  // namespace
+
+fs::path get_machine_directory(const fs::path& site, const std::string& host) { return site / "machines" / host; }
+
+std::set<std::string> list_hosts(const ClusterConfig& config) {
+  std::set<std::string> hosts;
+  for (const NodeConfig& node : config.nodes) {
+    hosts.insert(node.host);
+  }
+  return hosts;
+}
+
+void save_site_config(const fs::path& site, const ClusterConfig& config) {
+  save_config(site / kConfigFileName, config);
+  save_client_file(site / kClientFileName, config, {});
+  for (const std::string& host : list_hosts(config)) {
+    const fs::path directory = get_machine_directory(site, host);
+    fs::create_directories(directory);
+    fs::remove(directory / kConfigFileName);
+    // The file lists every node, so the size of separate copies would be quadratic in the number of hosts.
+    fs::create_hard_link(site / kConfigFileName, directory / kConfigFileName);
+  }
+}
+
+std::string create_authority_file(const fs::path& path) {
+  const net::Credentials authority = net::create_certificate_authority(
+      "gridse authority " + encode_hex(net::generate_random_bytes(kAuthorityIdBytes)));
+  write_file_atomically(path, authority.certificate_pem + authority.private_key_pem,
+                        {.is_private = true, .is_durable = true});
+  return authority.certificate_pem;
+}
+
+void save_trusted_authorities(const fs::path& site, const std::set<std::string>& hosts,
+                              const std::string& authorities_pem) {
+  for (const std::string& host : hosts) {
+    write_file_atomically(get_machine_directory(site, host) / kAuthorityFileName, authorities_pem);
+  }
+  write_file_atomically(site / kAuthorityFileName, authorities_pem, {.is_durable = true});
+}
+
+void write_machine_certificates(const fs::path& site, const std::set<std::string>& hosts, int validity_days) {
+  const std::string signer_pem = read_file(site / kSigningAuthorityFileName);
+  for (const std::string& host : hosts) {
+    const net::Credentials credentials = net::issue_certificate({signer_pem, signer_pem}, host, validity_days);
+    const fs::path directory = get_machine_directory(site, host);
+    write_file_atomically(directory / kPrivateKeyFileName, credentials.private_key_pem, {.is_private = true});
+    write_file_atomically(directory / kCertificateFileName, credentials.certificate_pem);
+  }
+  save_trusted_authorities(site, hosts, read_file(site / kAuthorityFileName));
+}
+
+}  // namespace gridse::node

@@ -1,0 +1,36 @@
+#pragma once
+
+// The site directory, which `gridse init` creates: cluster.toml, cluster.json, the certificate authority, and one
+// directory per machine. The functions change only local files; the operator copies those to the machines.
+
+#include <filesystem>
+#include <set>
+
+#include "net/certificates.h"
+#include "node/config.h"
+
+namespace gridse::node {
+
+// The certificate and key of the authority that signs new certificates.
+inline constexpr std::string_view kSigningAuthorityFileName = "ca.key";
+// The certificates of the trusted authorities: two during a rotation, else one.
+inline constexpr std::string_view kAuthorityFileName = "ca.crt";
+inline constexpr std::string_view kCertificateFileName = "machine.crt";
+inline constexpr std::string_view kPrivateKeyFileName = "machine.key";
+
+std::filesystem::path get_machine_directory(const std::filesystem::path& site, const std::string& host);
+std::set<std::string> list_hosts(const ClusterConfig& config);
+
+// Writes cluster.json, and cluster.toml for the site and every machine. The paths in `config` must be relative.
+void save_site_config(const std::filesystem::path& site, const ClusterConfig& config);
+
+// Creates a certificate authority, writes its certificate and key to `path`, and returns the certificate.
+std::string create_authority_file(const std::filesystem::path& path);
+// Makes the clients and `hosts` trust exactly the certificates in `authorities_pem`.
+void save_trusted_authorities(const std::filesystem::path& site, const std::set<std::string>& hosts,
+                              const std::string& authorities_pem);
+// Gives each host a new key, a certificate from the signing authority, and the site's trusted authorities.
+void write_machine_certificates(const std::filesystem::path& site, const std::set<std::string>& hosts,
+                                int validity_days = net::kDefaultValidityDays);
+
+}  // namespace gridse::node

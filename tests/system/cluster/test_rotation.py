@@ -1,0 +1,131 @@
+"""`gridse rotate` on three machines with TLS."""
+
+import contextlib
+import json
+import re
+import shutil
+import signal
+import socket
+import ssl
+import time
+import tomllib
+
+import pytest
+
+from .harness import TIMEOUT_S, wait_until
+
+SECONDS_PER_DAY = 86400
+
+
+def copy_site(site, machines):
+    """Overwrite the files in place, so that the nodes also see partial files and mismatched pairs."""
+    for machine in machines:
+        shutil.copytree(site / "machines" / machine.directory.name, machine.directory, dirs_exist_ok=True)
+
+
+def wait_for_next_estimate(client):
+    time_ms = time.time() * 1000
+    client.wait_for_first_estimate()
+    wait_until(lambda: client.read_estimate("latest").json()["snapshot_id"] > time_ms, "a new estimate is published")
+
+
+@contextlib.contextmanager
+def expect_only_hits(client):
+    """Replay snapshots from before the body starts until after it ends, then assert that each was a hit."""
+    summary_file = client.directory / "summary.json"
+    with client.start_replay("--switch-every", 2, "--summary", summary_file) as process:
+        wait_for_next_estimate(client)
+        yield
+        wait_for_next_estimate(client)
+        process.send_signal(signal.SIGTERM)
+        output, _ = process.communicate()
+    summary = json.loads(summary_file.read_text())
+    print(output)
+    assert summary["hit_count"] == summary["snapshot_count"] > 0
+
+
+def list_addresses(site, *port_keys):
+    nodes = tomllib.loads((site / "cluster.toml").read_text())["node"]
+    return [(node["host"], node[key]) for node in nodes for key in port_keys if key in node]
+
+
+def fetch_server_certificate(address, site, credentials_directory):
+    context = ssl.create_default_context(cafile=site / "ca.crt")
+    context.maximum_version = ssl.TLSVersion.TLSv1_2  # With 1.3, a refusal arrives only after the handshake.
+    context.load_cert_chain(credentials_directory / "machine.crt", credentials_directory / "machine.key")
+    with context.wrap_socket(socket.create_connection(address, TIMEOUT_S), server_hostname=address[0]) as connection:
+        return connection.getpeercert(binary_form=True)
+
+
+def assert_servers_use_site_certificates(site):
+    for address in list_addresses(site, "port", "http_port", "etcd_client_port", "etcd_peer_port"):
+        directory = site / "machines" / address[0]
+        expected = ssl.PEM_cert_to_DER_cert((directory / "machine.crt").read_text())
+        assert fetch_server_certificate(address, site, directory) == expected, address
+
+
+def test_certificates_and_authority_rotate_without_a_miss(deployment, run_gridse, tmp_path):
+    client, machines = deployment
+    site = client.directory
+    old_credentials = shutil.copytree(site / "machines" / machines[0].directory.name, tmp_path / "old")
+    expected_pids = [machine.get_pids() for machine in machines]
+    with expect_only_hits(client):
+        run_gridse("rotate", "certificates", site, "--validity-days", 10)
+        copy_site(site, machines)
+        run_gridse("rotate", "verify", site)
+        assert_servers_use_site_certificates(site)
+        metrics = client.send_request("GET", "/metrics").text
+        (expiry_time,) = set(re.findall(r"^gridse_certificate_expiry\S+ (\S+)$", metrics, re.MULTILINE))
+        assert float(expiry_time) == pytest.approx(time.time() + 10 * SECONDS_PER_DAY, abs=600)
+
+        run_gridse("rotate", "authority", site)
+        copy_site(site, machines[:-1])
+        refusal = run_gridse("rotate", "authority", site, "--timeout-s", 0, check=False)
+        assert refusal.returncode == 1
+        assert all(name in refusal.stderr for name in expected_pids[-1])
+        copy_site(site, machines)
+        for step in (2, 3):
+            assert f"Step {step} of 3" in run_gridse("rotate", "authority", site).stderr
+            copy_site(site, machines)
+        run_gridse("rotate", "verify", site)
+
+    assert [machine.get_pids() for machine in machines] == expected_pids
+    assert_servers_use_site_certificates(site)
+    for address in list_addresses(site, "port", "etcd_client_port", "etcd_peer_port"):
+        with pytest.raises((ssl.SSLError, ConnectionResetError)):
+            fetch_server_certificate(address, site, old_credentials)
+
+
+def test_token_rotates_without_a_miss(deployment, run_gridse):
+    client, machines = deployment
+    site = client.directory
+
+    def is_answered_with(status, secret):
+        headers = {"Authorization": f"Bearer {secret}"}
+        return all(client.send_request("GET", "/v1/timings", index, headers).status_code == status for index in (0, 1))
+
+    old_secret = client.read_cluster_file()["token"]
+    old_config = (site / "cluster.toml").read_text()
+    with expect_only_hits(client):
+        new_secret = run_gridse("rotate", "token", site).stdout.strip()
+        copy_site(site, machines)
+        wait_until(lambda: is_answered_with(200, new_secret), "the new secret is accepted")
+    assert is_answered_with(200, old_secret)
+    with expect_only_hits(client):
+        run_gridse("rotate", "token", site, "--revoke-old")
+        copy_site(site, machines)
+        wait_until(lambda: is_answered_with(401, old_secret), "the old secret is refused")
+    assert (site / "cluster.toml").read_text() == old_config.replace(old_secret, new_secret)
+
+
+def test_named_token_keeps_its_role_and_only_its_newest_secret(run_gridse, network_file, tmp_path):
+    hosts = "a.invalid,b.invalid,c.invalid"
+    run_gridse("init", "--retention=forever", "--hosts", hosts, "--network", network_file, "--output", tmp_path)
+    with (tmp_path / "cluster.toml").open("a") as config:
+        config.write('[[access_token]]\nname = "desk-1"\nrole = "operator"\nsecret = "first_secret_of_desk"\n')
+    secrets = [run_gridse("rotate", "token", tmp_path, "--name=desk-1").stdout.strip() for _ in range(2)]
+    run_gridse("rotate", "token", tmp_path, "--name=desk-1", "--revoke-old")
+
+    tokens = tomllib.loads((tmp_path / "machines/a.invalid/cluster.toml").read_text())["access_token"]
+    assert tokens == [{"name": "desk-1", "role": "operator", "secret": secrets[-1]}]
+    assert "desk-2" in run_gridse("rotate", "token", tmp_path, "--name=desk-2", check=False).stderr
