@@ -4,6 +4,34 @@
 #include "grid/topology_change.h"
 
 namespace gridse::protocol {
+namespace {
+
+constexpr TopologyVersion kVersionsPerRead = 256;
+
+// The last version of each distinct update. Updates assign values, so a repetition supersedes the earlier one.
+using UpdateVersions = std::map<std::string, TopologyVersion>;
+
+// Reads one page at a time, so that memory does not grow with the number of versions.
+void read_updates(LogFollower& log, TopologyVersion first_version, TopologyVersion last_version,
+                  const std::shared_ptr<UpdateVersions>& updates, const Future<UpdateVersions>& result) {
+  const TopologyVersion end_version = std::min(first_version + kVersionsPerRead, last_version + 1);
+  log.read_topologies(first_version, end_version - 1).on_ready([=, &log](const auto& page) {
+    if (page.get_error()) {
+      result.set_error(page.get_error());
+      return;
+    }
+    for (const TopologyRecord& record : page.get_value()) {
+      (*updates)[record.update_json()] = record.version();
+    }
+    if (end_version > last_version) {
+      result.set_result(std::move(*updates));
+    } else {
+      read_updates(log, end_version, last_version, updates, result);
+    }
+  });
+}
+
+}  // namespace
 
 grid::Network NetworkSources::build_network() const {
   grid::Network network = grid::parse_network(*model_json);
@@ -24,14 +52,17 @@ NetworkLoader::NetworkLoader(Environment& environment, BlobClient& blobs, TaskQu
       activations_(environment, blobs, tasks, decode_record<ModelActivation>, 0) {}
 
 Future<NetworkSources> NetworkLoader::load_sources(const TopologyRecord& record) {
-  const auto changes = log_.read_topologies(record.model_version() + 1, record.version());
+  const Future<UpdateVersions> changes;
+  read_updates(log_, record.model_version() + 1, record.version(), std::make_shared<UpdateVersions>(), changes);
   const auto activation = record.has_activation() ? activations_.load_blob(record.activation())
                                                   : Future(std::make_shared<const ModelActivation>());
   return load_model(record).then([=](const std::shared_ptr<const std::string>& model_json) {
     return activation.then([=](const std::shared_ptr<const ModelActivation>& loaded) {
-      return changes.then([=](const std::vector<TopologyRecord>& records) {
+      return changes.then([=](const UpdateVersions& versions) {
         NetworkSources sources{model_json, {loaded->update_json()}};
-        std::ranges::transform(records, std::back_inserter(sources.updates), &TopologyRecord::update_json);
+        std::ranges::transform(versions, std::back_inserter(sources.updates), &UpdateVersions::value_type::first);
+        std::ranges::sort(sources.updates.begin() + 1, sources.updates.end(), {},
+                          [&](const std::string& update) { return versions.at(update); });
         return sources;
       });
     });

@@ -62,6 +62,7 @@ def compute_response_digest(cluster, media_type, path):
 
 
 def list_requests(cluster, snapshot_ids):
+    yield "application/json", "/v1/topology/latest/network"
     for snapshot_id in snapshot_ids:
         estimate = cluster.read_estimate(snapshot_id).json()
         suffixes = ("", "/flows", "/sensors", "/inputs", f"/zones/{estimate['zones'][0]['id']}")
