@@ -1,0 +1,26 @@
+# Packaging
+
+**Problem.** gridse ran only from its build directory, and needs an etcd that its own supervisor starts.
+
+| etcd | Verdict |
+|---|---|
+| Depend on `etcd-server` | Installing that package starts a second, unrelated etcd. Disabling it would break a machine that uses it |
+| Download it in `postinst` | Control networks are offline |
+| **Carry Debian's executable in a private directory** | The package is 12 MB, and has the version that the recovery was tested with. An etcd security fix needs a new gridse package |
+
+The executable is installed as `lib/gridse/gridse` beside `libexec/etcd`, and `bin/gridse` is a relative link. So the one
+existing lookup, through `/proc/self/exe`, serves the build tree, the package and a moved prefix.
+
+There is one unit per machine, which runs `gridse start`, and not one per node. Per-node units would repeat `cluster.toml`'s list
+of nodes in systemd, and the fault tests exercise the supervisor. `OOMPolicy=continue` is needed, because by default systemd stops the whole
+unit when the kernel kills one node.
+
+Debian's convention is to restart a service on upgrade. Configuration management would then restart every machine at once, so
+the package restarts nothing. `/var/lib/gridse` is created by systemd and is not in the package, so no removal can delete it.
+
+**Checked.** A test installs the package with `dpkg --root` into a temporary directory, verifies both units with
+`systemd-analyze`, runs the demo, purges, and compares the data directory. A package built from a `file://` clone ran the demo as
+`nobody`, with an empty environment, after the clone was deleted. lintian reports no error and two warnings: there is no manual
+page, and Debian's etcd is not position-independent.
+
+**Not checked.** The units have never run under systemd, so their sandbox options are only syntax-checked, and the logrotate file has never run.
