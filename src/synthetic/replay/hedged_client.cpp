@@ -8,7 +8,10 @@ namespace gridse::synthetic {
 namespace {
 
 constexpr std::size_t kCopyCount = 2;
-constexpr std::size_t kMaxInFlightPerGateway = 64;
+// After a failure the connections are reopened gradually, because 64 TLS handshakes at once would delay the requests to
+// the other gateway by 200 ms.
+constexpr double kInFlightLimitAfterFailure = 8;
+constexpr double kInFlightLimitIncrement = 1.0 / 64;
 constexpr auto kRetryDelay = std::chrono::milliseconds(50);
 
 // 404 is the answer for a snapshot that is not yet decided.
@@ -64,7 +67,8 @@ void HedgedClient::enqueue_attempt(const Attempt& attempt) {
 
 void HedgedClient::send_queued_attempts(std::size_t gateway_index) {
   Gateway& gateway = gateways_[gateway_index];
-  for (; !gateway.queue.empty() && gateway.in_flight_count < kMaxInFlightPerGateway; gateway.queue.pop_front()) {
+  for (; !gateway.queue.empty() && gateway.in_flight_count < static_cast<std::size_t>(gateway.in_flight_limit);
+       gateway.queue.pop_front()) {
     const Attempt& attempt = gateway.queue.front();
     if (std::chrono::steady_clock::now() >= attempt.call->deadline) continue;
     ++gateway.in_flight_count;
@@ -80,6 +84,9 @@ void HedgedClient::send_queued_attempts(std::size_t gateway_index) {
 void HedgedClient::handle_result(const Attempt& attempt, std::size_t gateway_index, const net::HttpResult& result) {
   Call& call = *attempt.call;
   const std::optional<net::HttpResponse>& response = result.response;
+  double& limit = gateways_[gateway_index].in_flight_limit;
+  limit =
+      response ? std::min<double>(limit + kInFlightLimitIncrement, kMaxInFlightPerGateway) : kInFlightLimitAfterFailure;
   if (response && response->status / 100 == 2) {
     call.report_result(CallStatus::kSucceeded, response->body);
     return;

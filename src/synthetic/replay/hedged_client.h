@@ -39,6 +39,8 @@ class HedgedClient {
   void send_request(net::HttpRequest request, net::Duration timeout, Callback callback);
 
  private:
+  static constexpr std::size_t kMaxInFlightPerGateway = 64;
+
   struct Call {
     net::HttpRequest request;
     std::chrono::steady_clock::time_point deadline;
@@ -59,6 +61,7 @@ class HedgedClient {
     std::unique_ptr<net::HttpClient> client;
     std::deque<Attempt> queue;
     std::size_t in_flight_count = 0;
+    double in_flight_limit = kMaxInFlightPerGateway;
   };
 
   void enqueue_attempt(const Attempt& attempt);
