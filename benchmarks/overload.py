@@ -74,11 +74,10 @@ def measure_peak_memory_mb(processes: list[Path], end_time: float) -> float:
 
 
 @contextlib.contextmanager
-def start_process(*command: object) -> Iterator[Iterator[str]]:
-    """Yield the lines of the standard output."""
+def start_process(*command: object) -> Iterator[subprocess.Popen[str]]:
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as process:
         try:
-            yield iter(process.stdout or ())
+            yield process
         finally:
             process.terminate()
 
@@ -96,18 +95,35 @@ def run_cluster(arguments: argparse.Namespace, scale: float, confined_count: int
         stack.enter_context(start_process(gridse, "up", "--network", directory / "input.json", *up_options))
         while not cluster_file.exists():
             time.sleep(0.1)
-        replay_options = ("--cluster", cluster_file, *preset, "--snapshots", snapshot_count)
-        output = stack.enter_context(start_process(gridse, "replay", *replay_options))
-        lines = (line.rstrip() for line in output if " snapshot " in line)
+        replay_options = (
+            "--cluster",
+            cluster_file,
+            *preset,
+            "--snapshots",
+            snapshot_count,
+            "--frames",
+            arguments.frames,
+        )
+        replay = stack.enter_context(start_process(gridse, "replay", *replay_options))
+        lines = (line.rstrip() for line in replay.stdout or () if " snapshot " in line)
         first_line = next(lines)
         start_time = int(first_line.split()[2]) / 1000
         processes = list_processes(cluster_file, ROLES)
+        confined_cores = all_cores[: arguments.cores]
+        set_affinity([Path(f"/proc/{replay.pid}")], all_cores[arguments.cores :])
+        busy_command = ("taskset", "--cpu-list", ",".join(map(str, confined_cores)), "sh", "-c", "while :; do :; done")
+        busy_processes = stack.enter_context(contextlib.ExitStack())
         confined_processes = list_processes(cluster_file, arguments.roles)
         resident_mb = []
         for next_index in range(1, snapshot_count + 1):
             resident_mb.append(measure_peak_memory_mb(processes, start_time + next_index * PERIOD_S - 0.1))
-            is_confined = 0 <= next_index - NORMAL_SNAPSHOT_COUNT < confined_count
-            set_affinity(confined_processes, all_cores[: arguments.cores] if is_confined else all_cores)
+            if next_index == NORMAL_SNAPSHOT_COUNT:
+                set_affinity(confined_processes, confined_cores)
+                for _ in range(arguments.busy_processes):
+                    busy_processes.enter_context(start_process(*busy_command))
+            elif next_index == NORMAL_SNAPSHOT_COUNT + confined_count:
+                set_affinity(confined_processes, all_cores)
+                busy_processes.close()
         return list(map(Snapshot, [first_line, *lines], resident_mb))
 
 
@@ -140,6 +156,8 @@ def main() -> None:
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--cores", type=int, default=1)
     parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES, help="the roles to confine (default: all)")
+    parser.add_argument("--busy-processes", type=int, default=0, help="busy loops that share the confined cores")
+    parser.add_argument("--frames", choices=("binary", "json"), default="binary")
     parser.add_argument("--capacity", type=float, help="the scale that an earlier run measured")
     parser.add_argument("--factor", type=float, default=5)
     parser.add_argument("--snapshots", type=int, default=30)

@@ -1,4 +1,4 @@
-"""Times the reads of one gateway, or loads both with subscribers, while `gridse up --demo` publishes."""
+"""Times the reads of one gateway, or loads both with readers, while `gridse up --demo` publishes."""
 
 import argparse
 import contextlib
@@ -86,14 +86,32 @@ def run_subscribers(cluster_file: Path, subscriber_count: int, duration_s: float
     print(f"{subscriber_count} subscribers received {byte_count / 1e6 / duration_s:.0f} MB/s")
 
 
+def run_stalled_readers(cluster_file: Path, reader_count: int, duration_s: float) -> None:
+    """Request different, nearly whole estimates of random earlier snapshots, and read none of the responses."""
+    feeder_ids = Gateway(cluster_file).list_feeder_ids()
+    log = json.loads(Gateway(cluster_file).read_body("/v1/snapshots"))
+    snapshot_ids = range(log["first_retained_snapshot_id"], log["last_snapshot_id"], log["period_ms"])
+    generator = random.Random(1)
+    with contextlib.ExitStack() as connections:
+        for index in range(reader_count):
+            gateway = Gateway(cluster_file, index % 2)
+            connections.callback(gateway.connection.close)
+            feeders = ",".join(map(str, generator.sample(feeder_ids, len(feeder_ids) - 2)))
+            gateway.send_request(f"/v1/estimates/{generator.choice(snapshot_ids)}?allow_absent=true&feeder={feeders}")
+        time.sleep(duration_s)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cluster_file", type=Path)
     parser.add_argument("--subscribers", type=int, help="subscribe instead; the demo's output shows the effect")
+    parser.add_argument("--stalled-readers", type=int, help="request this many large estimates instead, and stall")
     parser.add_argument("--duration-s", type=float, default=20)
     arguments = parser.parse_args()
     if arguments.subscribers:
         run_subscribers(arguments.cluster_file, arguments.subscribers, arguments.duration_s)
+    elif arguments.stalled_readers:
+        run_stalled_readers(arguments.cluster_file, arguments.stalled_readers, arguments.duration_s)
     else:
         measure_reads(Gateway(arguments.cluster_file))
 
