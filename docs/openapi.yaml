@@ -273,6 +273,55 @@ paths:
               schema: {type: object}
         default: *problem
 
+  /v1/models:
+    post:
+      operationId: activateModel
+      summary: Validate a network, compare it with the current one, and activate it
+      security: &model_security [token: [admin]]
+      parameters:
+        - &request_id
+          name: request_id
+          in: query
+          description: Required unless dry_run is true
+          schema: {type: string}
+          example: gis-export-42
+        - &dry_run {name: dry_run, in: query, schema: {type: boolean, default: false}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, description: A power-grid-model input dataset}
+      responses: &activation_responses
+        "200":
+          description: The difference and, unless this is a dry run, the members of the durable TopologyChange
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [compared_topology_version, difference]
+                properties:
+                  compared_topology_version: {type: integer}
+                  difference: {$ref: "#/components/schemas/ModelDifference"}
+        default: *problem
+    get:
+      operationId: listModels
+      summary: The last 100 versions that activated a model, newest first
+      responses:
+        "200":
+          description: The activations
+          content:
+            application/json:
+              schema: {type: object, properties: {models: {type: array, items: *change}}}
+        default: *problem
+
+  /v1/models/{version}/activation:
+    post:
+      operationId: reactivateModel
+      summary: Activate the model of an earlier topology version again
+      security: *model_security
+      parameters: [{name: version, in: path, required: true, schema: {type: integer}}, *request_id, *dry_run]
+      responses: *activation_responses
+
   /v1/telemetry:
     get:
       operationId: getTelemetry
@@ -652,6 +701,8 @@ components:
       properties:
         topology_version: {type: integer}
         effective_snapshot_id: *snapshot_id
+        model_version: {type: integer, description: The topology version that activated the model}
+        model_sha256: {type: string, description: "Of the network file; only in that version, whose update is empty"}
         request_id: {type: string}
         effective_time_ms: *time
         recorded_time_ms: *time
@@ -660,6 +711,22 @@ components:
         too_late_for:
           type: object
           properties: {first_snapshot_id: *snapshot_id, last_snapshot_id: *snapshot_id}
+
+    ModelDifference:
+      type: object
+      required: [counts, elements, streams, settings, retained_states]
+      properties:
+        counts: {type: object, examples: [{line: {added: 1, removed: 0, changed: 2}}]}
+        elements:
+          type: array
+          maxItems: 10000
+          items:
+            type: object
+            required: [component, id, change, old, new]
+            properties: {change: {enum: [added, removed, changed]}, old: {type: object}, new: {type: object}}
+        streams: {type: object, required: [added, removed, changed]}
+        settings: {type: array, items: {enum: [frequency_hz, coordinates, zones, feeders]}}
+        retained_states: {type: object, description: The current states that override those of the file}
 
     Topology:
       $ref: "#/components/schemas/TopologyChange"

@@ -95,8 +95,9 @@ void PeerConnection::handle_hello(std::string payload) {
   if (!hello.ParseFromString(payload)) {
     abort("the peer's Hello message is malformed");
   } else if (hello.protocol_version() != options_.protocol_version) {
-    abort(fmt::format("the peer has protocol_version {}, expected {}", hello.protocol_version(),
-                      options_.protocol_version));
+    abort(fmt::format(
+        "the peer {:?} has the incompatible protocol_version {}, expected {}; run the same gridse release on both",
+        hello.node_name(), hello.protocol_version(), options_.protocol_version));
   } else if (hello.cluster_id() != options_.cluster_id) {
     abort(fmt::format("the peer has cluster_id {:?}, expected {:?}", hello.cluster_id(), options_.cluster_id));
   } else if (is_outbound_ ? hello.node_name() != peer_name_ : !options_.addresses.contains(hello.node_name())) {

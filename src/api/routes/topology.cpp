@@ -129,9 +129,7 @@ Json describe_topology_record(const TopologyRecord& record) {
     json["request_id"] = record.request_id();
     json["author"] = record.author();
     json["recorded_time_ms"] = record.recorded_time_ms();
-  }
-  if (!record.update_json().empty()) {
-    json["update"] = Json::parse(record.update_json());
+    json["update"] = protocol::is_activation(record) ? Json::object() : Json::parse(record.update_json());
   }
   if (record.has_effective_time_ms()) {
     json["effective_time_ms"] = record.effective_time_ms();

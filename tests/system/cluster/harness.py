@@ -111,6 +111,11 @@ class ClusterClient:
     def wait_for_first_estimate(self):
         wait_until(lambda: self.send_request("GET", "/v1/estimates/latest").ok, "an estimate is published")
 
+    def wait_for_next_estimate(self):
+        time_ms = time.time() * 1000
+        self.wait_for_first_estimate()
+        wait_until(lambda: self.read_estimate("latest").json()["snapshot_id"] > time_ms, "a new estimate is published")
+
     @contextlib.contextmanager
     def start_replay(self, *arguments):
         """Run `gridse replay` on the small preset, and yield the process."""
@@ -130,6 +135,20 @@ class ClusterClient:
             output, _ = process.communicate()
         assert process.returncode == 0, output
         assert json.loads(summary_file.read_text())["hit_count"] == snapshot_count, output
+
+    @contextlib.contextmanager
+    def expect_only_hits(self, *arguments):
+        """Replay snapshots from before the body starts until after it ends, then assert that each was a hit."""
+        summary_file = self.directory / "summary.json"
+        with self.start_replay("--summary", summary_file, *arguments) as process:
+            self.wait_for_next_estimate()
+            yield
+            self.wait_for_next_estimate()
+            process.terminate()
+            output, _ = process.communicate()
+        summary = json.loads(summary_file.read_text())
+        print(output)
+        assert summary["hit_count"] == summary["snapshot_count"] > 0
 
     def publish_snapshots(self, snapshot_count, *arguments):
         with self.expect_hits(snapshot_count, *arguments):

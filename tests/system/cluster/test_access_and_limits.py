@@ -29,12 +29,13 @@ class Endpoint(NamedTuple):
     path: str
     role: str | None
     has_body: bool
+    query: str
 
     def __str__(self):
         return f"{self.method} {self.path}"
 
     def get_target(self, **parameters):
-        return re.sub(r"{(\w+)}", lambda match: str(parameters.get(match[1], 2000)), self.path)
+        return re.sub(r"{(\w+)}", lambda match: str(parameters.get(match[1], 2000)), self.path) + self.query
 
 
 def list_endpoints():
@@ -43,7 +44,12 @@ def list_endpoints():
         for method, operation in operations.items():
             security = operation.get("security", description["security"])
             role = security[0]["token"][0] if security else None
-            yield Endpoint(method.upper(), path, role, "requestBody" in operation)
+            examples = [
+                f"{item['name']}={item['example']}" for item in operation.get("parameters", []) if "example" in item
+            ]
+            yield Endpoint(
+                method.upper(), path, role, "requestBody" in operation, "?" + "&".join(examples) if examples else ""
+            )
 
 
 ENDPOINTS = list(list_endpoints())
