@@ -1,6 +1,7 @@
 #include "api/service.h"
 
 #include "api/routes/routes.h"
+#include "protocol/membership/membership.h"
 
 namespace gridse::api {
 namespace {
@@ -11,6 +12,7 @@ class RoutedService final : public Service {
                 const std::vector<AccessToken>& tokens)
       : services_(environment, cluster), router_(services_.access) {
     services_.access.set_tokens(tokens);
+    environment.get_membership().track_nodes(services_.cluster);
     add_ingest_routes(router_, services_);
     add_alarm_routes(router_, services_);
     add_backup_routes(router_, services_);
@@ -18,6 +20,7 @@ class RoutedService final : public Service {
     add_event_routes(router_, services_);
     add_history_routes(router_, services_);
     add_model_routes(router_, services_);
+    add_node_routes(router_, services_);
     add_status_routes(router_, services_);
     add_telemetry_routes(router_, services_);
     add_topology_routes(router_, services_);

@@ -190,6 +190,16 @@ void Transport::send_message(const std::string& peer_name, SharedBytes payload) 
   state_->connect_if_needed(peer);
 }
 
+void Transport::add_peer(const std::string& peer_name, const Address& address) {
+  state_->options.addresses.emplace(peer_name, address);
+}
+
+void Transport::release_peer(const std::string& peer_name) {
+  if (const auto peer = state_->peers.find(peer_name); peer != state_->peers.end()) {
+    peer->second.is_persistent = false;
+  }
+}
+
 void Transport::connect_peer(const std::string& peer_name) {
   if (peer_name != state_->options.node_name) {
     Peer& peer = state_->get_peer(peer_name);

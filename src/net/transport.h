@@ -53,8 +53,12 @@ class Transport {
 
   // Never blocks. `peer_name` may be this node's name. A message to a name that is not in `addresses` is lost.
   void send_message(const std::string& peer_name, SharedBytes payload);
+  // Adds an entry to `addresses`. Does nothing if the name has one.
+  void add_peer(const std::string& peer_name, const Address& address);
   // Keeps a connection open from now on, so that the first message does not wait for a handshake.
   void connect_peer(const std::string& peer_name);
+  // Undoes connect_peer.
+  void release_peer(const std::string& peer_name);
 
  private:
   struct State;

@@ -65,13 +65,7 @@ void check_tokens(const std::vector<api::AccessToken>& tokens) {
 NodeConfig parse_node(toml::table& table) {
   NodeConfig node{
       .name = take_string(table, "name"), .machine = take_string(table, "machine"), .host = take_string(table, "host")};
-  // The name becomes a file name and a part of etcd's command line.
-  const auto is_name_character = [](unsigned char character) {
-    return std::isalnum(character) != 0 || character == '-';
-  };
-  if (node.name.size() > kMaxNameLength || !std::ranges::all_of(node.name, is_name_character)) {
-    throw InputError("name is {:?}, expected at most {} letters, digits and hyphens", node.name, kMaxNameLength);
-  }
+  protocol::check_node_name(node.name);
   net::check_host(node.host);
   const std::string role_name = take_string(table, "role");
   const auto* role = std::ranges::find(kRoleNames, role_name, &RoleName::name);

@@ -20,8 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kMachineFileName = "machine_name";
-
 }  // namespace
 
 ClusterConfig create_deployment(const DeploymentOptions& options) {

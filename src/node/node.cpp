@@ -14,6 +14,7 @@
 #include "node/resources.h"
 #include "protocol/coordinator/coordinator.h"
 #include "protocol/coordinator/report_relay.h"
+#include "protocol/membership/membership_follower.h"
 #include "protocol/messages.pb.h"
 #include "protocol/store/store_role.h"
 #include "protocol/worker/worker.h"
@@ -43,10 +44,18 @@ api::GatewayOptions make_gateway_options(const ClusterConfig& config, const Node
   return options;
 }
 
+std::chrono::microseconds read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) +
+         std::chrono::floor<std::chrono::microseconds>(std::chrono::nanoseconds(time.tv_nsec));
+}
+
 protocol::WorkerOptions make_worker_options(const ClusterConfig& config, const NodeConfig& node) {
   // A stalled zone occupies one pass, so even one core needs several.
   constexpr std::size_t kMinRunningPassLimit = 4;
-  protocol::WorkerOptions options;
+  protocol::WorkerOptions options{.core_count = std::max<std::size_t>(count_available_cores(config, node), 1),
+                                  .read_thread_cpu_time = read_thread_cpu_time};
   options.running_pass_limit = std::clamp<std::size_t>(2 * count_available_cores(config, node), kMinRunningPassLimit,
                                                        options.running_pass_limit);
   if (!config.zone_stall) {
@@ -89,7 +98,8 @@ class Node {
   Node(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node)
       : cluster_(config.describe_cluster()),
         environment_(loop, config, node, std::bind_front(&Node::handle_message, this)),
-        role_(make_role(loop, config, node)) {
+        role_(make_role(loop, config, node)),
+        membership_follower_(protocol::make_membership_follower(environment_, cluster_, node.role)) {
     if (config.tls) {
       tls_.emplace(*config.tls, net::TlsSide::kServer);
     }
@@ -100,6 +110,7 @@ class Node {
   void start_role() {
     role_->start();
     protocol::start_node_reports(environment_, cluster_, [this] { return make_report(); });
+    membership_follower_->start();
   }
 
  private:
@@ -120,6 +131,8 @@ class Node {
       protocol::Envelope reply;
       reply.set_pong(message.ping());
       environment_.send_message(sender, reply);
+    } else if (message.has_membership()) {
+      membership_follower_->handle_message(sender, message);
     } else {
       role_->handle_message(sender, message);
     }
@@ -146,6 +159,7 @@ class Node {
   ProcessEnvironment environment_;
   std::unique_ptr<protocol::Role> role_;
   std::optional<net::TlsLoader> tls_;
+  std::unique_ptr<protocol::Role> membership_follower_;
 };
 
 }  // namespace

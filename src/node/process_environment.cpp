@@ -102,6 +102,16 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
       random_engine_(generate_seed()),
       compute_pool_(make_compute_pool(config, node)),
       disk_pool_(std::make_unique<boost::asio::thread_pool>(kDiskThreadCount)) {
+  membership_.add_observer([this] {
+    for (const auto& member : membership_.get_record().value().members()) {
+      if (!member.host().empty()) {
+        transport_.add_peer(member.name(), {member.host(), static_cast<std::uint16_t>(member.port())});
+      }
+      if (member.state() == protocol::MembershipRecord::REMOVED) {
+        transport_.release_peer(member.name());
+      }
+    }
+  });
   for (const NodeConfig& peer : config.nodes) {
     if (should_connect_in_advance(node.role, peer.role, config.nodes.size())) {
       transport_.connect_peer(peer.name);

@@ -10,6 +10,7 @@
 #include "net/transport.h"
 #include "node/config.h"
 #include "protocol/environment.h"
+#include "protocol/membership/membership.h"
 #include "storage/etcd_client.h"
 
 namespace boost::asio {
@@ -37,6 +38,7 @@ class ProcessEnvironment : public protocol::Environment {
   [[nodiscard]] protocol::Duration get_monotonic_time() const override;
   void set_timer(protocol::Duration delay, protocol::Callback callback) override;
   std::uint64_t generate_random_number() override;
+  protocol::Membership& get_membership() override { return membership_; }
   void send_message(const std::string& node_name, const protocol::Envelope& message) override;
   void run_compute_task(protocol::Callback task, protocol::Callback completion) override;
   void run_disk_task(protocol::Callback task, protocol::Callback completion) override;
@@ -46,6 +48,7 @@ class ProcessEnvironment : public protocol::Environment {
   void run_task(boost::asio::thread_pool& pool, protocol::Callback task, protocol::Callback completion);
 
   net::EventLoop& loop_;
+  protocol::Membership membership_;
   net::Transport transport_;
   storage::EtcdClient etcd_client_;
   std::mt19937_64 random_engine_;

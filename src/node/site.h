@@ -17,6 +17,7 @@ inline constexpr std::string_view kSigningAuthorityFileName = "ca.key";
 inline constexpr std::string_view kAuthorityFileName = "ca.crt";
 inline constexpr std::string_view kCertificateFileName = "machine.crt";
 inline constexpr std::string_view kPrivateKeyFileName = "machine.key";
+inline constexpr std::string_view kMachineFileName = "machine_name";
 
 std::filesystem::path get_machine_directory(const std::filesystem::path& site, const std::string& host);
 std::set<std::string> list_hosts(const ClusterConfig& config);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "common/input_error.h"
+
 namespace gridse::protocol {
 namespace {
 
@@ -13,6 +15,16 @@ constexpr Duration kFailureTimeout{2000};
 constexpr int kMinimumMissedHeartbeatLimit = 4;
 
 }  // namespace
+
+void check_node_name(const std::string& name) {
+  constexpr std::size_t kMaxNameLength = 64;
+  const auto is_name_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '-';
+  };
+  if (name.empty() || name.size() > kMaxNameLength || !std::ranges::all_of(name, is_name_character)) {
+    throw InputError("name is {:?}, expected at most {} letters, digits and hyphens", name, kMaxNameLength);
+  }
+}
 
 Cutoffs scale_cutoffs(Duration period) {
   const auto scale = [period](Duration cutoff) {

@@ -1,6 +1,7 @@
 #pragma once
 
-// The static description of a cluster. It is identical on every node; addresses and credentials are not part of it.
+// The description of a cluster, without addresses and credentials. Only its workers and stores change while it runs
+// (membership/membership.h).
 
 #include <cstdint>
 #include <optional>
@@ -20,12 +21,22 @@ inline constexpr TopologyVersion kInitialTopologyVersion = 1;
 
 enum class NodeRole : std::uint8_t { kGateway, kWorker, kCoordinator, kStore, kConsensus };
 
+// A joining or draining store gets no new blobs, and a draining worker no new feeders.
+enum class NodeState : std::uint8_t { kJoining, kActive, kDraining, kRemoved };
+
 struct NodeDescription {
   std::string name;
   NodeRole role = NodeRole::kWorker;
   // The failure domain. Twins and copies share a machine only if their role has too few machines.
   std::string machine;
+  NodeState state = NodeState::kActive;
+
+  [[nodiscard]] bool is_active() const { return state == NodeState::kActive; }
+  [[nodiscard]] bool is_draining() const { return state == NodeState::kDraining; }
 };
+
+// Throws InputError unless `name` can be a file name, a URL path segment and a part of etcd's command line.
+void check_node_name(const std::string& name);
 
 // Offsets from a snapshot's time at which each stage stops waiting for missing inputs.
 struct Cutoffs {

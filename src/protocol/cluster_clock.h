@@ -25,6 +25,8 @@ class ClusterClock {
   ClusterClock(Environment& environment, std::size_t quorum_size)
       : environment_(environment), quorum_size_(quorum_size) {}
 
+  void set_quorum_size(std::size_t quorum_size) { quorum_size_ = quorum_size; }
+
   // Returns the ID that the caller sends to every source now. Called once per heartbeat interval.
   std::uint64_t start_probe();
   // Ignores a reply to an unknown probe, or to one that is older than the newest with a quorum.

@@ -1,7 +1,6 @@
 #include "protocol/cluster_view.h"
 
 #include <algorithm>
-#include <set>
 
 #include "protocol/log_keys.h"
 #include "protocol/messages.pb.h"
@@ -96,8 +95,10 @@ std::shared_ptr<const ModelActivation> ClusterView::find_activation(const Topolo
 }
 
 std::vector<std::string> ClusterView::get_workers(Id feeder_id) const {
-  const std::vector<std::string> workers = find_placed_workers(placement_, feeder_id);
-  return workers.empty() ? select_nodes(placed_workers_, feeder_id, kTwinCount) : workers;
+  if (find_feeder_placement(placement_, feeder_id) == nullptr && !placement_.feeders().empty()) {
+    feeder_id = placement_.feeders(static_cast<int>(hash_key(feeder_id) % placement_.feeders_size())).feeder_id();
+  }
+  return find_placed_workers(placement_, feeder_id);
 }
 
 void ClusterView::apply_commit(const CommitEntry& entry) {
@@ -131,9 +132,6 @@ void ClusterView::apply_placement(std::string_view bytes, std::int64_t revision)
   }
   placement_ = decode_record<Placement>(bytes);
   placement_revision_ = revision;
-  const std::set<std::string> names(placement_.workers().begin(), placement_.workers().end());
-  placed_workers_ = cluster_.get_nodes(NodeRole::kWorker);
-  std::erase_if(placed_workers_, [&names](const NodeDescription& worker) { return !names.contains(worker.name); });
   on_change_();
 }
 

@@ -58,7 +58,7 @@ class ClusterView {
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
   // 0 until a placement exists.
   [[nodiscard]] std::int64_t get_placement_revision() const { return placement_revision_; }
-  // A feeder that a switch has just created runs on workers chosen by its ID until the placement lists it.
+  // A feeder that a switch has just created runs on the workers of another until the placement lists it.
   [[nodiscard]] std::vector<std::string> get_workers(Id feeder_id) const;
 
   LogReader& get_log_reader() { return log_reader_; }
@@ -81,7 +81,6 @@ class ClusterView {
   std::map<TopologyVersion, TopologyRecord> versions_;
   Placement placement_;
   std::int64_t placement_revision_ = 0;
-  std::vector<NodeDescription> placed_workers_;
   std::optional<Duration> last_contact_time_;
   bool is_refreshing_ = false;
   bool is_loading_versions_ = false;

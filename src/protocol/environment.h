@@ -18,6 +18,7 @@
 namespace gridse::protocol {
 
 class Envelope;    // protocol/messages.proto
+class Membership;  // protocol/membership/membership.h
 class NodeReport;  // protocol/node_report.proto
 
 using Duration = std::chrono::milliseconds;
@@ -38,6 +39,8 @@ class Environment {
   // Uniformly distributed, and independent between runs of a node.
   virtual std::uint64_t generate_random_number() = 0;
 
+  // The nodes that messages can be sent to. All roles of a node share it.
+  virtual Membership& get_membership() = 0;
   // Never blocks. The message may be lost, delayed, duplicated or reordered.
   virtual void send_message(const std::string& node_name, const Envelope& message) = 0;
 

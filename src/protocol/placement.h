@@ -1,7 +1,7 @@
 #pragma once
 
-// Chooses the stores of each blob and the workers of each feeder. Replicas share a machine only if there are too few
-// machines.
+// Chooses the stores of each blob, and looks up the workers of each feeder. Replicas share a machine only if there are
+// too few machines.
 
 #include <span>
 #include <string>
@@ -16,16 +16,11 @@ namespace gridse::protocol {
 inline constexpr std::size_t kCopyCount = 3;
 inline constexpr std::size_t kTwinCount = 2;
 
-// Returns the names of `count` of the nodes, or of all if there are fewer, starting at a hash of `key`.
+// Returns the names of `count` of the active nodes, or of all if there are fewer, starting at a hash of `key`.
 std::vector<std::string> select_nodes(std::span<const NodeDescription> nodes, std::int64_t key, std::size_t count);
 
-// Balances the feeders' costs over `workers`, which must not be empty. A feeder stays on its previous workers unless
-// they are overloaded, and at most one of its surviving twins moves, so that the other has the plan loaded.
-Placement compute_placement(const Layout& layout, std::span<const NodeDescription> workers, const Placement& previous);
-
-// Returns the largest sum of costs on one worker.
-std::uint64_t compute_peak_load(const Layout& layout, const Placement& placement);
-
+// Returns nullptr for a feeder that `placement` does not list.
+const FeederPlacement* find_feeder_placement(const Placement& placement, Id feeder_id);
 // Returns no workers for a feeder that `placement` does not list.
 std::vector<std::string> find_placed_workers(const Placement& placement, Id feeder_id);
 

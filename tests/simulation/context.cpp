@@ -1,6 +1,7 @@
 #include "simulation/context.h"
 
 #include "grid/network_json.h"
+#include "protocol/record_codec.h"
 
 namespace gridse::simulation {
 namespace {
@@ -26,6 +27,10 @@ Context::Context(std::uint64_t seed, bool traces_messages)
   cluster.coordinator_options.network_json = models.front().json;
   cluster.coordinator_options.archive_record_count = scenario.archive_record_count;
   cluster.coordinator_options.planner_options.target_zone_size = scenario.zone_size;
+  // Erratic CPU times make the coordinators move feeders.
+  cluster.worker_options.read_thread_cpu_time = [stream = random.split_stream(), time = Duration(0)]() mutable {
+    return time += stream.draw_log_duration(Duration(1000));
+  };
   for (const std::string& name : scenario.get_all_nodes()) {
     clock_offsets[name] = random.draw_duration(2 * scenario.clock_skew) - scenario.clock_skew;
   }
@@ -35,12 +40,24 @@ void Context::start_node(const std::string& name) {
   const auto description = std::ranges::find(scenario.cluster.nodes, name, &protocol::NodeDescription::name);
   if (description->role == NodeRole::kGateway) {
     protocol::SimulatedNode& node = simulation.start_node(name);
+    node.add_role(protocol::make_membership_follower(node, scenario.cluster, NodeRole::kGateway));
     services[name] =
         &node.add_role(api::make_service(node, scenario.cluster, {{kAccessToken, api::AccessRole::kAdmin}}));
   } else {
     cluster.start_node(*description);
   }
   set_clock_offset(name, clock_offsets.at(name));
+}
+
+protocol::Membership Context::read_membership() const {
+  const auto& entries = simulation.get_key_value_store().get_entries();
+  const auto entry = entries.find(protocol::kMembershipKey);
+  protocol::Membership membership;
+  membership.update_record(scenario.cluster.nodes,
+                           entry == entries.end()
+                               ? protocol::MembershipRecord()
+                               : protocol::decode_record<protocol::MembershipRecord>(entry->second.value));
+  return membership;
 }
 
 void Context::set_clock_offset(const std::string& name, Duration offset) {

@@ -35,6 +35,8 @@ struct Context {
   void start_node(const std::string& name);
   void set_clock_offset(const std::string& name, Duration offset);
 
+  // As etcd holds it now.
+  [[nodiscard]] protocol::Membership read_membership() const;
   [[nodiscard]] std::int64_t get_time_ms() const { return simulation.get_time_ms(); }
   void schedule_at(std::int64_t time_ms, Callback callback) const {
     simulation.schedule_event(Duration(time_ms - get_time_ms()), std::move(callback));

@@ -6,6 +6,7 @@
 #include "simulation/checks/log_checker.h"
 #include "simulation/faults/fault_injector.h"
 #include "simulation/workload/frame_source.h"
+#include "simulation/workload/membership_operator.h"
 #include "simulation/workload/readers.h"
 #include "simulation/workload/switch_operator.h"
 
@@ -29,6 +30,7 @@ class Run {
     run_workload();
     check_availability(context_, history_);
     check_topology_changes(history_);
+    wait_for_membership_changes();
     wait_for_repair();
     read_back_outcomes();
   }
@@ -57,12 +59,18 @@ class Run {
     fault_injector_.schedule_faults();
     frame_source_.schedule_frames();
     switch_operator_.schedule_changes();
+    membership_operator_.schedule_changes();
     polling_reader_.start_polling();
     subscribers_.emplace_back(context_, history_, response_checker_, context_.gateways.front());
     subscribers_.emplace_back(context_, history_, response_checker_, context_.gateways.back());
     subscribers_.emplace_back(context_, history_, response_checker_, std::nullopt);
     std::ranges::for_each(subscribers_, &Subscriber::maintain_connection);
     run_until_time(scenario_.last_snapshot_id + scenario_.cluster.cutoffs.commit.count());
+  }
+
+  void wait_for_membership_changes() {
+    check_property(run_until([this] { return membership_operator_.is_finished(); }, kRepairTimeout), kRecovery,
+                   "a node is still joining or draining {} ms after the workload", kRepairTimeout.count());
   }
 
   void wait_for_repair() {
@@ -98,6 +106,7 @@ class Run {
   FaultInjector fault_injector_{context_};
   FrameSource frame_source_{context_, history_};
   SwitchOperator switch_operator_{context_, history_};
+  MembershipOperator membership_operator_{context_};
   PollingReader polling_reader_{context_, history_, response_checker_};
   std::list<Subscriber> subscribers_;
   std::set<SnapshotId> unread_ids_;

@@ -6,6 +6,7 @@
 
 #include "protocol/coordinator/coordinator.h"
 #include "protocol/gateway/ingest.h"
+#include "protocol/membership/membership_follower.h"
 #include "protocol/store/store_role.h"
 #include "protocol/worker/worker.h"
 #include "support/memory_blob_disk.h"
@@ -32,6 +33,7 @@ struct SimulatedCluster {
   // Starts the node, or kills and restarts it. A store keeps its disk.
   void start_node(const NodeDescription& description) {
     SimulatedNode& node = simulation.start_node(description.name);
+    node.add_role(make_membership_follower(node, cluster, description.role));
     if (description.role == NodeRole::kStore) {
       const auto disk = disks.try_emplace(description.name, std::make_shared<MemoryBlobDisk>()).first->second;
       node.add_role(make_store_role(node, description.name, cluster.get_node_names(NodeRole::kStore), disk));

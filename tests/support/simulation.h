@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "protocol/environment.h"
+#include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
 #include "support/memory_key_value_store.h"
 
@@ -91,6 +92,7 @@ class SimulatedNode final : public Environment {
   [[nodiscard]] Duration get_monotonic_time() const override;
   void set_timer(Duration delay, Callback callback) override;
   std::uint64_t generate_random_number() override;
+  Membership& get_membership() override { return membership_; }
   void send_message(const std::string& node_name, const Envelope& message) override;
   void run_compute_task(Callback task, Callback completion) override;
   void run_disk_task(Callback task, Callback completion) override;
@@ -111,6 +113,7 @@ class SimulatedNode final : public Environment {
   bool is_paused_ = false;
   Duration clock_offset_{0};
   Duration monotonic_offset_{generate_random_number() >> 40U};
+  Membership membership_;
   std::vector<std::unique_ptr<Role>> roles_;
   std::vector<MessageHandler> handlers_;
   std::vector<Callback> deferred_callbacks_;

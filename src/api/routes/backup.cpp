@@ -29,15 +29,9 @@ Message parse_body(const Request& request) {
   return message;
 }
 
-void check_reference(const std::vector<std::string>& store_names, const BlobReference& reference) {
+void check_reference(const BlobReference& reference) {
   if (reference.snapshot_id() < 0 || reference.stores().empty()) {
     throw InputError("a blob has snapshot_id {} and {} stores", reference.snapshot_id(), reference.stores_size());
-  }
-  for (const std::string& name : reference.stores()) {
-    if (std::ranges::count(store_names, name) == 0) {
-      throw InputError("a blob belongs on {:?}, which is not one of this cluster's {} stores", name,
-                       store_names.size());
-    }
   }
 }
 
@@ -83,10 +77,10 @@ Future<net::HttpResponse> read_blobs(Services& services, const Request& request)
 
 Future<net::HttpResponse> restore_blobs(Services& services, const Request& request) {
   auto message = parse_body<protocol::PutRequest>(request);
-  const std::vector<std::string> store_names = services.cluster.get_node_names(protocol::NodeRole::kStore);
+
   std::vector<protocol::Blob> blobs;
   for (protocol::Blob& blob : *message.mutable_blobs()) {
-    check_reference(store_names, blob.reference());
+    check_reference(blob.reference());
     blobs.push_back(std::move(blob));
   }
   return services.reader.log.read_heads()

@@ -54,6 +54,7 @@ std::function<Result(Arguments...)> bind_services(Result (*handler)(Services&, A
   return std::bind_front(handler, std::ref(services));
 }
 
+std::string_view get_state_name(protocol::NodeState state);
 // Returns the members of a topology version that come from its log record.
 Json describe_topology_record(const protocol::TopologyRecord& record);
 // Fails with the HttpError of a refusal.
@@ -68,6 +69,7 @@ void add_event_routes(Router& router, Services& services);
 void add_history_routes(Router& router, Services& services);
 void add_metrics_routes(Router& router, Services& services);
 void add_model_routes(Router& router, Services& services);
+void add_node_routes(Router& router, Services& services);
 void add_status_routes(Router& router, Services& services);
 void add_telemetry_routes(Router& router, Services& services);
 void add_topology_routes(Router& router, Services& services);

@@ -49,6 +49,7 @@ Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterSt
     nodes.push_back({{"name", node.name},
                      {"role", kRoleNames.at(static_cast<std::size_t>(node.role))},
                      {"machine", node.machine},
+                     {"state", get_state_name(node.state)},
                      {"reachable", status.reachable_nodes.contains(node.name)}});
     if (node.role == protocol::NodeRole::kWorker && status.placement) {
       nodes.back()["feeder_ids"] = feeder_ids[node.name];

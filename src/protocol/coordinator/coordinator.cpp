@@ -2,9 +2,11 @@
 
 #include "protocol/coordinator/committer.h"
 #include "protocol/coordinator/log_archiver.h"
+#include "protocol/coordinator/membership_monitor.h"
 #include "protocol/coordinator/progress_relay.h"
 #include "protocol/coordinator/report_relay.h"
 #include "protocol/coordinator/worker_pool.h"
+#include "protocol/membership/membership.h"
 
 namespace gridse::protocol {
 namespace {
@@ -28,6 +30,7 @@ class Coordinator final : public Role {
   void start() override {
     run_periodically(context_.environment, kViewRefreshInterval, [this] { context_.view.refresh_view(); });
     run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { start_interval(); });
+    run_periodically(context_.environment, kMembershipCheckInterval, [this] { complete_membership_changes(context_); });
     run_periodically(context_.environment, kRetentionNoticeInterval, [this] { send_retention_notice(); });
     const Duration archive_interval = context_.cluster.period * archive_record_count_ / kArchiveChecksPerArchive;
     run_periodically(context_.environment, archive_interval, [this] {
@@ -78,7 +81,8 @@ class Coordinator final : public Role {
   }
 
   void advance_parts() {
-    has_started_ |= context_.clock.get_time_ms() && context_.view.has_contact(kEtcdContactTimeout);
+    has_started_ |= context_.environment.get_membership().get_record() && context_.clock.get_time_ms() &&
+                    context_.view.has_contact(kEtcdContactTimeout);
     if (!has_started_) {
       return;
     }
@@ -130,7 +134,7 @@ class Coordinator final : public Role {
   ProgressRelay progress_relay_;
   WorkerPool worker_pool_;
   ReportRelay report_relay_{context_.environment, context_.cluster};
-  // Set once the cluster time and the log heads are known.
+  // Set once the membership, the cluster time and the log heads are known.
   bool has_started_ = false;
   SnapshotId announced_expired_id_ = 0;
 };

@@ -1,5 +1,7 @@
 #include "protocol/coordinator/coordinator_context.h"
 
+#include "protocol/membership/membership.h"
+
 namespace gridse::protocol {
 namespace {
 
@@ -11,15 +13,21 @@ CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescript
                                        const std::string& node_name, Callback advance)
     : environment(environment),
       cluster(std::move(description)),
-      stores(cluster.get_nodes(NodeRole::kStore)),
-      clock_stores(select_nodes(stores, 0, kClockStoreCount)),
       twins(cluster.get_node_names(NodeRole::kCoordinator)),
       notice_recipients(cluster.get_node_names(NodeRole::kGateway)),
       trigger(environment, std::move(advance)),
       blobs(environment),
-      clock(environment, (clock_stores.size() / 2) + 1),
+      clock(environment, 1),
       view(environment, cluster, blobs, [this] { trigger.schedule_run(); }),
       freshness(environment, blobs, [this] { trigger.schedule_run(); }) {
+  const auto update_stores = [this] {
+    stores = cluster.get_nodes(NodeRole::kStore);
+    clock_stores = select_nodes(stores, 0, kClockStoreCount);
+    clock.set_quorum_size((clock_stores.size() / 2) + 1);
+  };
+  update_stores();
+  environment.get_membership().track_nodes(cluster);
+  environment.get_membership().add_observer(update_stores);
   std::erase(twins, node_name);
   notice_recipients.insert(notice_recipients.end(), twins.begin(), twins.end());
 }

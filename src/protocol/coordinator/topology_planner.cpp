@@ -50,9 +50,9 @@ void TopologyPlanner::apply_recorded_change(std::string_view update_json) {
 }
 
 std::vector<Blob> TopologyPlanner::plan_network(const Layout& stored_layout) {
-  std::set<std::string_view> stored_digests;
+  std::map<std::string_view, BlobReference> stored_plans;
   for (const FeederLayout& feeder : stored_layout.feeders()) {
-    stored_digests.insert(feeder.plan().digest());
+    stored_plans[feeder.plan().digest()] = feeder.plan();
   }
   std::vector<Blob> blobs;
   Layout layout;
@@ -61,14 +61,17 @@ std::vector<Blob> TopologyPlanner::plan_network(const Layout& stored_layout) {
   for (const auto& plan : planner_.replan_network(network_).get_feeder_plans()) {
     FeederLayout& feeder = feeder_layouts_[plan];
     if (const auto previous = previous_layouts.find(plan);
-        previous != previous_layouts.end() && stored_digests.contains(previous->second.plan().digest())) {
+        previous != previous_layouts.end() && stored_plans.contains(previous->second.plan().digest())) {
       feeder = previous->second;
     } else {
       EncodedFeeder encoded = encode_feeder(*plan);
       feeder = std::move(encoded.layout);
-      if (!stored_digests.contains(feeder.plan().digest())) {
+      if (!stored_plans.contains(feeder.plan().digest())) {
         blobs.push_back(std::move(encoded.plan));
       }
+    }
+    if (const auto stored = stored_plans.find(feeder.plan().digest()); stored != stored_plans.end()) {
+      *feeder.mutable_plan() = stored->second;
     }
     *layout.add_feeders() = feeder;
   }

@@ -5,20 +5,34 @@
 #include <algorithm>
 
 #include "protocol/log_keys.h"
+#include "protocol/membership/membership.h"
 
 namespace gridse::protocol {
 namespace {
 
-// Feeders move between live workers only if the peak load falls below this fraction.
-constexpr double kRebalanceThreshold = 0.9;
+// Whether the placement lists no dead worker, and every live one that is not draining.
+bool has_current_workers(const Placement& placement, std::span<const NodeDescription> live_workers) {
+  std::set<std::string_view> unmatched(placement.workers().begin(), placement.workers().end());
+  const auto match_worker = [&](const NodeDescription& node) {
+    return unmatched.erase(node.name) > 0 || node.is_draining();
+  };
+  return std::ranges::all_of(live_workers, match_worker) && unmatched.empty();
+}
 
 }  // namespace
 
 WorkerPool::WorkerPool(CoordinatorContext& context)
     : context_(context), missed_limit_(context.cluster.get_missed_heartbeat_limit()) {
-  for (const std::string& name : context.cluster.get_node_names(NodeRole::kWorker)) {
-    workers_.try_emplace(name);
+  update_workers();
+  context.environment.get_membership().add_observer([this] { update_workers(); });
+}
+
+void WorkerPool::update_workers() {
+  auto previous_workers = std::exchange(workers_, {});
+  for (const std::string& name : context_.cluster.get_node_names(NodeRole::kWorker)) {
+    workers_[name] = std::move(previous_workers[name]);
   }
+  assigned_revision_ = 0;
 }
 
 void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
@@ -27,6 +41,7 @@ void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& he
     worker.missed_count = worker.shared_missed_count = 0;
     worker.has_been_heard = true;
     worker.has_loaded_plans = heartbeat.has_loaded_plans();
+    costs_.add_report(sender, heartbeat.costs(), context_.view.get_placement());
     if (!worker.assignment.digest().empty() && worker.assignment.digest() != heartbeat.assignment_digest()) {
       send_assignment(sender);
     }
@@ -53,8 +68,8 @@ void WorkerPool::start_interval() {
   }
   broadcast_message(context_.environment, context_.twins, message);
 
+  is_placement_check_due_ = true;
   if (const std::optional<Topology> topology = context_.view.find_newest_topology()) {
-    update_placement(*topology->layout);
     is_ready_ = std::ranges::all_of(topology->layout->feeders(), [this](const FeederLayout& feeder) {
       return std::ranges::any_of(context_.view.get_workers(feeder.feeder_id()), [this](const std::string& name) {
         return workers_.contains(name) && workers_[name].has_loaded_plans &&
@@ -66,31 +81,70 @@ void WorkerPool::start_interval() {
 
 void WorkerPool::advance_pool() {
   const std::optional<Topology> topology = context_.view.find_newest_topology();
-  const std::int64_t revision = context_.view.get_placement_revision();
-  if (!topology || revision == 0 || assignment_basis_ == std::pair(revision, topology->version)) {
+  if (!topology) {
     return;
   }
-  if (revision != assignment_basis_.first) {
-    intervals_since_placement_ = 0;
+  const bool has_placement = context_.view.get_placement_revision() > 0;
+  if (has_placement) {
+    update_assignments(topology->layout);
   }
-  assignment_basis_ = {revision, topology->version};
-  update_assignments(*topology->layout);
+  if (is_placement_check_due_ && (!has_placement || !is_ready_ || check_idle_phase())) {
+    is_placement_check_due_ = false;
+    update_placement(*topology->layout);
+  }
 }
 
-void WorkerPool::update_assignments(const Layout& layout) {
-  std::map<std::string, Assignment> assignments;
-  for (const FeederLayout& feeder : layout.feeders()) {
-    for (const std::string& name : context_.view.get_workers(feeder.feeder_id())) {
-      *assignments[name].add_plans() = feeder.plan();
+// A move makes gateways route again and workers compile plans, so it waits until no snapshot is normally in flight.
+bool WorkerPool::check_idle_phase() {
+  const ClusterDescription& cluster = context_.cluster;
+  const std::int64_t busy_time_ms = std::min(cluster.period, kDefaultPeriod).count() / 2;
+  return context_.check_time_reached(cluster.round_down_to_snapshot(context_.get_time_ms() + (busy_time_ms / 2)) +
+                                     busy_time_ms);
+}
+
+// A switch updates only the assignments that contain a changed plan.
+void WorkerPool::update_assignments(const std::shared_ptr<const Layout>& layout) {
+  const std::int64_t revision = context_.view.get_placement_revision();
+  const bool is_new_placement = std::exchange(assigned_revision_, revision) != revision;
+  const std::shared_ptr<const Layout> previous = std::exchange(assigned_layout_, layout);
+  if (is_new_placement) {
+    intervals_since_placement_ = 0;
+  } else if (previous == layout) {
+    return;
+  }
+  const bool is_rebuilt = is_new_placement || !std::ranges::equal(previous->feeders(), layout->feeders(), {},
+                                                                  &FeederLayout::feeder_id, &FeederLayout::feeder_id);
+  std::set<std::string> changed_workers;
+  if (is_rebuilt) {
+    for (auto& [name, worker] : workers_) {
+      worker.feeder_indices.clear();
+      changed_workers.insert(name);
     }
   }
-  for (auto& [name, worker] : workers_) {
-    Assignment& assignment = assignments[name];
-    assignment.set_digest(compute_digest(assignment.SerializeAsString()));
-    if (assignment.digest() != worker.assignment.digest()) {
-      worker.assignment = std::move(assignment);
-      send_assignment(name);
+  for (int index = 0; index < layout->feeders_size(); ++index) {
+    if (!is_rebuilt && layout->feeders(index).plan().digest() == previous->feeders(index).plan().digest()) {
+      continue;
     }
+    for (const std::string& name : context_.view.get_workers(layout->feeders(index).feeder_id())) {
+      if (const auto worker = workers_.find(name); worker != workers_.end()) {
+        worker->second.feeder_indices.insert(index);
+        changed_workers.insert(name);
+      }
+    }
+  }
+  std::ranges::for_each(changed_workers, std::bind_front(&WorkerPool::update_assignment, this));
+}
+
+void WorkerPool::update_assignment(const std::string& worker) {
+  WorkerState& state = workers_.at(worker);
+  Assignment assignment;
+  for (const int index : state.feeder_indices) {
+    *assignment.add_plans() = assigned_layout_->feeders(index).plan();
+  }
+  assignment.set_digest(compute_digest(assignment.SerializeAsString()));
+  if (assignment.digest() != state.assignment.digest()) {
+    state.assignment = std::move(assignment);
+    send_assignment(worker);
   }
 }
 
@@ -119,19 +173,20 @@ void WorkerPool::update_placement(const Layout& layout) {
   const bool has_settled = intervals_since_placement_ > missed_limit_;
   const bool is_starting = current.workers().empty() && live_workers.size() < workers_.size() && !has_settled;
   // A coordinator that hears no majority of the stores is itself cut off, and must not evict the other workers.
-  if (is_writing_placement_ || live_workers.empty() || is_starting || !context_.clock.has_quorum()) {
+  if (is_writing_placement_ || std::ranges::all_of(live_workers, &NodeDescription::is_draining) || is_starting ||
+      !context_.clock.has_quorum()) {
     return;
   }
-  const bool is_outdated = !std::ranges::equal(current.workers(), live_workers, {}, {}, &NodeDescription::name) ||
+  const bool is_outdated = !has_current_workers(current, live_workers) ||
                            !std::ranges::equal(current.feeders(), layout.feeders(), {}, &FeederPlacement::feeder_id,
                                                &FeederLayout::feeder_id);
   if (!is_outdated && !has_settled) {
     return;
   }
   intervals_since_placement_ = 0;
-  Placement proposal = compute_placement(layout, live_workers, current);
-  if (is_outdated || static_cast<double>(compute_peak_load(layout, proposal)) <
-                         kRebalanceThreshold * static_cast<double>(compute_peak_load(layout, current))) {
+  const PlacementProblem problem = costs_.make_problem(layout, live_workers, current);
+  Placement proposal = compute_placement(problem, current);
+  if (is_outdated || proposal.workers_size() != current.workers_size() || is_worth_moving(problem, current, proposal)) {
     write_placement(std::move(proposal));
   }
 }

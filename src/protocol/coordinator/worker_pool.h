@@ -7,6 +7,7 @@
 #include <set>
 
 #include "protocol/coordinator/coordinator_context.h"
+#include "protocol/coordinator/cost_model.h"
 
 namespace gridse::protocol {
 
@@ -29,12 +30,17 @@ class WorkerPool {
     int shared_missed_count = 0;
     bool has_been_heard = false;
     bool has_loaded_plans = false;
+    // Indices into assigned_layout_->feeders.
+    std::set<int> feeder_indices;
     Assignment assignment;
   };
 
-  void update_assignments(const Layout& layout);
+  void update_workers();
+  void update_assignments(const std::shared_ptr<const Layout>& layout);
+  void update_assignment(const std::string& worker);
   void send_assignment(const std::string& worker);
   [[nodiscard]] std::vector<NodeDescription> get_live_workers() const;
+  bool check_idle_phase();
   void update_placement(const Layout& layout);
   void write_placement(Placement placement);
 
@@ -42,8 +48,11 @@ class WorkerPool {
   int missed_limit_;
   std::map<std::string, WorkerState> workers_;
   int intervals_since_placement_ = 0;
-  // The placement revision and topology version of the assignments.
-  std::pair<std::int64_t, TopologyVersion> assignment_basis_;
+  CostModel costs_;
+  // The placement revision and the layout of the assignments.
+  std::int64_t assigned_revision_ = 0;
+  std::shared_ptr<const Layout> assigned_layout_;
+  bool is_placement_check_due_ = false;
   bool is_writing_placement_ = false;
   bool is_ready_ = false;
 };

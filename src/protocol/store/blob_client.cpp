@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/digest.h"
+#include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
@@ -30,7 +31,7 @@ class PutBlobsOperation final : public StoreOperation {
   PutBlobsOperation(StoreChannel& channel, std::vector<Blob> blobs, Duration timeout, BlobClient::PutCallback callback)
       : StoreOperation(channel), blobs_(std::move(blobs)), timeout_(timeout), callback_(std::move(callback)) {
     for (std::size_t index = 0; index < blobs_.size(); ++index) {
-      const auto& stores = blobs_[index].reference().stores();
+      const auto stores = channel.get_environment().get_membership().locate_copies(blobs_[index].reference());
       missing_copy_counts_.push_back(static_cast<int>(get_majority_count(stores.size())));
       for (const std::string& store : stores) {
         auto& indices = unacknowledged_[store].blob_indices;
@@ -158,7 +159,8 @@ class GetBlobsOperation final : public StoreOperation {
 
   // Spreads reads over the replicas by digest, and puts slow stores last.
   [[nodiscard]] std::vector<std::string> order_stores(const BlobReference& reference) const {
-    std::vector<std::string> stores(reference.stores().begin(), reference.stores().end());
+    const Membership& membership = channel_.get_environment().get_membership();
+    std::vector<std::string> stores = membership.locate_copies(reference);
     const auto slow_stores =
         std::ranges::partition(stores, [this](const auto& store) { return !channel_.is_slow(store); });
     const std::span candidates(stores.begin(),
@@ -167,6 +169,8 @@ class GetBlobsOperation final : public StoreOperation {
       const auto first_index = static_cast<unsigned char>(reference.digest().front()) % std::ssize(candidates);
       std::ranges::rotate(candidates, candidates.begin() + first_index);
     }
+    std::ranges::copy(membership.list_fallback_stores(reference, purpose_ == ReadPurpose::kCopy && store_version_ > 0),
+                      std::back_inserter(stores));
     return stores;
   }
 
@@ -187,9 +191,14 @@ class GetBlobsOperation final : public StoreOperation {
   }
 
   void hedge_reads() {
+    const std::int64_t store_version = channel_.get_environment().get_membership().get_store_version();
+    const bool have_stores_changed = std::exchange(store_version_, store_version) != store_version;
     for (Read& read : reads_) {
       if (std::exchange(read.unanswered_request_id, std::nullopt)) {
         channel_.mark_slow(read.get_store());
+      }
+      if (have_stores_changed) {
+        read.stores = order_stores(read.reference);
       }
       read.timer_attempt_index = ++read.attempt_index;
     }
@@ -272,6 +281,7 @@ class GetBlobsOperation final : public StoreOperation {
   bool is_background_;
   Duration retry_delay_;
   int hedge_timer_id_ = 0;
+  std::int64_t store_version_ = channel_.get_environment().get_membership().get_store_version();
 };
 
 using StatusReplies = std::map<std::string, StoreMessage>;

@@ -4,19 +4,22 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/membership/membership.h"
+
 namespace gridse::protocol {
 namespace {
 
 constexpr std::size_t kPageSize = 1024;
 constexpr std::size_t kMaxRecentWrites = 16384;
 
-void add_if_replica(const std::string& requester, const BlobReference& reference, InventoryReply& page) {
-  if (std::ranges::find(reference.stores(), requester) != reference.stores().end()) {
+}  // namespace
+
+void Inventory::add_if_replica(const std::string& requester, const BlobReference& reference,
+                               InventoryReply& page) const {
+  if (std::ranges::count(environment_.get_membership().locate_copies(reference), requester) > 0) {
     *page.add_references() = reference;
   }
 }
-
-}  // namespace
 
 void Inventory::record_write(const BlobReference& reference) {
   ++write_count_;
@@ -51,21 +54,21 @@ void Inventory::add_recent_writes(const std::string& requester, InventoryReply& 
 }
 
 void Inventory::continue_scan(const std::string& requester, InventoryReply page, const PageCallback& callback) {
-  const auto add_stored_blobs = [this, requester, page = std::move(page)]() mutable {
-    InventoryCursor& cursor = *page.mutable_next_cursor();
-    const auto references =
-        disk_.list_blobs(cursor.has_scan_position() ? std::optional(cursor.scan_position()) : std::nullopt, kPageSize);
-    for (const BlobReference& reference : references) {
-      add_if_replica(requester, reference, page);
-    }
-    cursor.clear_scan_position();
-    if (references.size() == kPageSize) {
-      *cursor.mutable_scan_position() = references.back();
-    }
-    return std::optional(std::move(page));
-  };
-  access_disk(environment_, add_stored_blobs,
-              [callback](DiskResult<std::optional<InventoryReply>> result) { callback(std::move(result.value)); });
+  const InventoryCursor& cursor = page.next_cursor();
+  const auto position = cursor.has_scan_position() ? std::optional(cursor.scan_position()) : std::nullopt;
+  page.mutable_next_cursor()->clear_scan_position();
+  access_disk(
+      environment_, [this, position] { return disk_.list_blobs(position, kPageSize); },
+      [this, requester, page = std::move(page), callback](const DiskResult<std::vector<BlobReference>>& listed) {
+        InventoryReply full_page = page;
+        for (const BlobReference& reference : listed.value) {
+          add_if_replica(requester, reference, full_page);
+        }
+        if (listed.value.size() == kPageSize) {
+          *full_page.mutable_next_cursor()->mutable_scan_position() = listed.value.back();
+        }
+        callback(listed.error ? std::nullopt : std::optional(std::move(full_page)));
+      });
 }
 
 }  // namespace gridse::protocol

@@ -30,6 +30,7 @@ class Inventory {
   void read_page(const std::string& requester, const InventoryCursor& cursor, const PageCallback& callback);
 
  private:
+  void add_if_replica(const std::string& requester, const BlobReference& reference, InventoryReply& page) const;
   void add_recent_writes(const std::string& requester, InventoryReply& page) const;
   void continue_scan(const std::string& requester, InventoryReply page, const PageCallback& callback);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
@@ -45,6 +46,18 @@ void Repairer::handle_message(const std::string& sender, const Envelope& message
   }
 }
 
+void Repairer::set_peers(const std::vector<std::string>& peer_names) {
+  rescan_peers();
+  for (auto& [name, peer] : peers_) {
+    peer.is_removed = std::ranges::count(peer_names, name) == 0;
+  }
+  for (const std::string& name : peer_names) {
+    if (peers_.try_emplace(name).second) {
+      request_page(name);
+    }
+  }
+}
+
 void Repairer::restore_blobs(std::vector<BlobReference> references) {
   add_job({std::move(references), [this](bool succeeded) {
              if (!succeeded) {
@@ -64,7 +77,7 @@ std::vector<std::string> Repairer::get_unsynchronized_peers() const {
   const Duration oldest_valid_time = environment_.get_monotonic_time() - kMaxMissedPolls * poll_interval_;
   std::vector<std::string> names;
   for (const auto& [name, peer] : peers_) {
-    if (!peer.synchronized_time || *peer.synchronized_time < oldest_valid_time) {
+    if (!peer.is_removed && (!peer.synchronized_time || *peer.synchronized_time < oldest_valid_time)) {
       names.push_back(name);
     }
   }
@@ -79,12 +92,14 @@ void Repairer::request_page(const std::string& peer_name) {
 
 void Repairer::send_request(const std::string& peer_name, std::uint64_t request_id) {
   const Peer& peer = peers_.at(peer_name);
-  if (peer.unanswered_request_id != request_id) {
+  if (peer.is_removed || peer.unanswered_request_id != request_id) {
     return;
   }
   Envelope request;
   request.mutable_store()->set_request_id(request_id);
   *request.mutable_store()->mutable_inventory_request()->mutable_cursor() = peer.cursor;
+  request.mutable_store()->mutable_inventory_request()->set_store_version(
+      environment_.get_membership().get_store_version());
   environment_.send_message(peer_name, request);
   environment_.set_timer(poll_interval_, [this, peer_name, request_id] { send_request(peer_name, request_id); });
 }

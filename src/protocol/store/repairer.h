@@ -25,6 +25,8 @@ class Repairer {
   void start();
   void handle_message(const std::string& sender, const Envelope& message);
 
+  // Replaces the peers, and reads all inventories from the beginning.
+  void set_peers(const std::vector<std::string>& peer_names);
   // Fetches blobs that this store has lost.
   void restore_blobs(std::vector<BlobReference> references);
   // Reads all inventories from the beginning, after the loss of an unknown set of blobs.
@@ -37,6 +39,8 @@ class Repairer {
 
  private:
   struct Peer {
+    // The entry stays, because pending callbacks refer to it.
+    bool is_removed = false;
     InventoryCursor cursor;
     std::optional<std::uint64_t> unanswered_request_id;
     // A blob before `cursor` may be missing here, so another scan must follow the current one.

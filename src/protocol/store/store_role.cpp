@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
 #include "protocol/store/blob_reader.h"
 #include "protocol/store/blob_writer.h"
@@ -25,8 +26,10 @@ constexpr Duration kMaxMaintenanceInterval{3000};
 
 class StoreRole final : public Role {
  public:
-  StoreRole(Environment& environment, const std::vector<std::string>& peer_names, std::shared_ptr<BlobDisk> disk)
+  StoreRole(Environment& environment, std::string name, const std::vector<std::string>& peer_names,
+            std::shared_ptr<BlobDisk> disk)
       : environment_(environment),
+        name_(std::move(name)),
         disk_(std::move(disk)),
         inventory_(environment, *disk_),
         writer_(environment, *disk_, [this](const BlobReference& reference) { inventory_.record_write(reference); }),
@@ -34,6 +37,7 @@ class StoreRole final : public Role {
         reader_(environment, *disk_, [this](auto references) { repairer_.restore_blobs(std::move(references)); }) {}
 
   void start() override {
+    environment_.get_membership().add_observer([this] { apply_membership(); });
     repairer_.start();
     reader_.start_scrubbing();
     run_maintenance();
@@ -42,11 +46,12 @@ class StoreRole final : public Role {
   void handle_message(const std::string& sender, const Envelope& message) override {
     const StoreMessage& body = message.store();
     const Request request{sender, body.request_id()};
-    if (body.has_put_request() && admit_request(request)) {
+    if (body.has_put_request() && accepts_writes_ && admit_request(request)) {
       handle_put(request, body.put_request());
     } else if (body.has_get_request() && admit_request(request)) {
       handle_get(request, body.get_request());
-    } else if (body.has_inventory_request() && admit_request(request)) {
+    } else if (body.has_inventory_request() && body.inventory_request().store_version() == store_version_ &&
+               admit_request(request)) {
       handle_inventory(request, body.inventory_request());
     } else if (body.has_status_request()) {
       handle_status(request);
@@ -67,6 +72,24 @@ class StoreRole final : public Role {
 
     auto operator<=>(const Request&) const = default;
   };
+
+  // A draining store acknowledges no write, so that a writer with an old membership cannot count on its copy.
+  void apply_membership() {
+    const Membership& membership = environment_.get_membership();
+    if (std::exchange(store_version_, membership.get_store_version()) == membership.get_store_version()) {
+      return;
+    }
+    std::vector<std::string> peer_names;
+    accepts_writes_ = false;
+    for (const NodeDescription& store : membership.get_stores()) {
+      if (store.name == name_) {
+        accepts_writes_ = !store.is_draining();
+      } else if (store.state != NodeState::kJoining) {
+        peer_names.push_back(store.name);
+      }
+    }
+    repairer_.set_peers(peer_names);
+  }
 
   // Refuses a duplicate of a request that is still in progress.
   bool admit_request(const Request& request) {
@@ -121,6 +144,7 @@ class StoreRole final : public Role {
     for (const std::string& name : repairer_.get_unsynchronized_peers()) {
       status.add_unsynchronized_stores(name);
     }
+    status.set_store_version(store_version_);
     status.set_repaired_blob_count(repairer_.get_repaired_blob_count());
     status.set_corrupt_blob_count(reader_.get_corrupt_blob_count());
     status.set_lost_file_count(lost_file_count_);
@@ -176,6 +200,9 @@ class StoreRole final : public Role {
   }
 
   Environment& environment_;
+  std::string name_;
+  std::int64_t store_version_ = 0;
+  bool accepts_writes_ = true;
   std::shared_ptr<BlobDisk> disk_;
   Inventory inventory_;
   BlobWriter writer_;
@@ -193,7 +220,7 @@ class StoreRole final : public Role {
 std::unique_ptr<Role> make_store_role(Environment& environment, const std::string& name,
                                       std::vector<std::string> store_names, std::shared_ptr<BlobDisk> disk) {
   std::erase(store_names, name);
-  return std::make_unique<StoreRole>(environment, store_names, std::move(disk));
+  return std::make_unique<StoreRole>(environment, name, store_names, std::move(disk));
 }
 
 }  // namespace gridse::protocol

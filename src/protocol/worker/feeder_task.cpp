@@ -94,6 +94,7 @@ void FeederTask::start_pass() {
     *inputs.add_slices() = slice;
   }
   PassExecution& pass = passes_.emplace_back(context_, estimator_, std::move(inputs), [this] {
+    context_.costs.add_pass(feeder_, passes_.back().get_cpu_timer());
     is_pass_pending_ = false;
     --queue_.running_count;
     queue_.trigger.schedule_run();

@@ -104,13 +104,13 @@ bool PassExecution::is_zone_stalled(Id zone_id) const {
 void PassExecution::start_zone(Index zone, const Readings& readings) {
   const Id zone_id = estimator_->get_plan().zones[zone].id;
   const auto zone_pass = std::make_shared<std::shared_ptr<const estimation::ZonePass>>();
-  const auto estimate_zone = [zone, zone_id, zone_pass, readings, estimator = estimator_,
+  const auto estimate_zone = [zone, zone_id, zone_pass, readings, estimator = estimator_, timer = cpu_timer_,
                               snapshot_id = factor_report_.snapshot_id(),
                               &hook = context_.options.before_zone_estimate] {
     if (hook) {
       hook(snapshot_id, zone_id);
     }
-    *zone_pass = estimator->estimate_zone(zone, *readings);
+    *zone_pass = timer.measure_task([&] { return estimator->estimate_zone(zone, *readings); });
   };
   const Callback collect_zone = zone_scope_.guard_callback([this, zone, zone_pass] {
     zone_passes_[zone] = *zone_pass;
@@ -144,9 +144,9 @@ void PassExecution::combine_zones_if_due() {
     }
   }
   scope_.run_task(
-      [estimator = estimator_, zones = std::exchange(zone_passes_, {}), report = factor_report_,
+      [estimator = estimator_, timer = cpu_timer_, zones = std::exchange(zone_passes_, {}), report = factor_report_,
        inputs_digest = inputs_reference_.digest()]() mutable {
-        const auto feeder_pass = estimator->combine_zones(std::move(zones));
+        const auto feeder_pass = timer.measure_task([&] { return estimator->combine_zones(std::move(zones)); });
         report.set_factor(estimation::encode_factor(estimation::get_border_factor(*feeder_pass)));
         report.set_pass_digest(compute_digest(inputs_digest + report.SerializeAsString()));
         return std::pair(feeder_pass, std::move(report));

@@ -27,6 +27,8 @@ class PassExecution {
   bool apply_correction(const Digest& solve_digest, const std::string& correction, Callback on_shard);
 
   [[nodiscard]] bool has_factor() const { return feeder_pass_ != nullptr; }
+  // Covers the upward pass.
+  [[nodiscard]] const CpuTimer& get_cpu_timer() const { return cpu_timer_; }
   // Empty until has_factor().
   [[nodiscard]] const Digest& get_pass_digest() const { return factor_report_.pass_digest(); }
 
@@ -45,6 +47,7 @@ class PassExecution {
   Callback on_factor_;
   CancellationScope scope_;
   CancellationScope zone_scope_;
+  CpuTimer cpu_timer_{context_.options};
 
   BlobReference inputs_reference_;
   bool are_inputs_durable_ = false;

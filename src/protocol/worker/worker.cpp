@@ -169,6 +169,7 @@ class Worker final : public Role {
     estimators_.evict_idle_entries();
     Envelope message;
     message.mutable_heartbeat()->set_assignment_digest(assignment_.digest());
+    context_.costs.report_costs(context_.options.core_count, *message.mutable_heartbeat());
     message.mutable_heartbeat()->set_has_loaded_plans(has_loaded_plans_);
     message.mutable_heartbeat()->set_has_write_progress(std::exchange(has_write_progress_, false));
     broadcast_message(context_.environment, context_.coordinators, message);

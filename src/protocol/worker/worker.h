@@ -12,6 +12,9 @@
 namespace gridse::protocol {
 
 struct WorkerOptions {
+  std::size_t core_count = 1;
+  // Runs on compute threads. With the default, placement uses the planned costs only.
+  std::function<std::chrono::microseconds()> read_thread_cpu_time = [] { return std::chrono::microseconds(0); };
   // Keeps the compute queue short, so that feeders finish one after another and urgent work waits behind few tasks. An
   // overloaded worker then completes some feeders instead of starting all (journal/overload.md).
   std::size_t running_pass_limit = 8;

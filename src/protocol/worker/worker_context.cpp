@@ -1,5 +1,7 @@
 #include "protocol/worker/worker_context.h"
 
+#include "protocol/membership/membership.h"
+
 namespace gridse::protocol {
 namespace {
 
@@ -45,6 +47,9 @@ WorkerContext::WorkerContext(Environment& environment, const ClusterDescription&
           [this](auto reports) { send_reports(*this, std::move(reports), &Envelope::mutable_factor_batch); }),
       shard_reports(environment, kBatchLinger,
                     [this](auto reports) { send_reports(*this, std::move(reports), &Envelope::mutable_shard_batch); }),
-      blob_writes(environment, kBatchLinger, [this](auto writes) { write_blobs(*this, std::move(writes)); }) {}
+      blob_writes(environment, kBatchLinger, [this](auto writes) { write_blobs(*this, std::move(writes)); }) {
+  Membership& membership = environment.get_membership();
+  membership.add_observer([this, &membership] { stores = membership.get_stores(); });
+}
 
 }  // namespace gridse::protocol

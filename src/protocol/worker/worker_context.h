@@ -7,7 +7,7 @@
 #include "protocol/messages.pb.h"
 #include "protocol/scheduling.h"
 #include "protocol/store/blob_client.h"
-#include "protocol/worker/worker.h"
+#include "protocol/worker/cost_meter.h"
 
 namespace gridse::protocol {
 
@@ -26,6 +26,7 @@ struct WorkerContext {
   std::vector<NodeDescription> stores;
   std::vector<std::string> coordinators;
   BlobClient blobs;
+  CostMeter costs;
 
   // Each batch becomes one message per peer.
   Batcher<FactorReport> factor_reports;

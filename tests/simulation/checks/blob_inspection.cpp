@@ -38,8 +38,15 @@ const std::string& AcknowledgedBlobs::add_blob(const protocol::BlobReference& re
   std::set<std::string> machines;
   std::size_t written_count = 0;
   for (const std::string& store : reference.stores()) {
-    machines.insert(
-        std::ranges::find(context_.scenario.cluster.nodes, store, &protocol::NodeDescription::name)->machine);
+    // An added store has a machine of its own.
+    const auto node = std::ranges::find(context_.scenario.cluster.nodes, store, &protocol::NodeDescription::name);
+    machines.insert(node == context_.scenario.cluster.nodes.end() ? store : node->machine);
+  }
+  std::set<std::string> stores(reference.stores().begin(), reference.stores().end());
+  const protocol::Membership membership = context_.read_membership();
+  std::ranges::copy(membership.locate_copies(reference), std::inserter(stores, stores.end()));
+  std::ranges::copy(membership.list_fallback_stores(reference), std::inserter(stores, stores.end()));
+  for (const std::string& store : stores) {
     if (std::optional<std::string> content = find_written_blob(context_, store, reference)) {
       blob.set_content(std::move(*content));
       ++written_count;
@@ -54,8 +61,9 @@ const std::string& AcknowledgedBlobs::add_blob(const protocol::BlobReference& re
 }
 
 std::optional<std::string> AcknowledgedBlobs::find_missing_copy() const {
+  const protocol::Membership membership = context_.read_membership();
   for (const auto& [key, blob] : blobs_) {
-    for (const std::string& store : blob.reference().stores()) {
+    for (const std::string& store : membership.locate_copies(blob.reference())) {
       if (context_.cluster.disks.at(store)->read_blob(blob.reference()) != blob.content()) {
         return fmt::format("{} on {}", describe_blob(blob.reference()), store);
       }

@@ -1,5 +1,6 @@
 """`gridse init` and `gridse start`, with a loopback address standing in for each machine."""
 
+import shutil
 import stat
 import tomllib
 
@@ -8,7 +9,7 @@ import pytest
 import requests
 
 from .conftest import HOSTS
-from .harness import TIMEOUT_S
+from .harness import TIMEOUT_S, wait_until
 
 
 def test_losing_and_restarting_one_machine_costs_no_snapshot(deployment):
@@ -78,3 +79,54 @@ def test_init_enables_tls_off_loopback_and_keeps_secrets_private(run_gridse, net
 def test_init_omits_tls_on_loopback_or_on_request(run_gridse, network_file, tmp_path, options):
     run_gridse("init", "--retention=forever", *options, "--network", network_file, "--output", tmp_path)
     assert "tls" not in tomllib.loads((tmp_path / "cluster.toml").read_text())
+
+
+def test_adding_and_draining_nodes_costs_no_snapshot_and_no_estimate(deployment, run_gridse, start_supervisor, base_port):
+    client, machines = deployment
+
+    def add_hosts(*hosts, check=True):
+        options = ("--hosts", ",".join(hosts), "--store", "--worker", "--base-port", base_port)
+        return run_gridse("add", client.directory, *options, check=check)
+
+    def start_machine(host):
+        directory = client.directory / "machines" / host
+        return start_supervisor(directory, "start", directory)
+
+    def drain_nodes(*arguments, check=True):
+        return run_gridse("drain", "--cluster", client.cluster_file, *arguments, check=check)
+
+    def is_settled():
+        status = client.send_request("GET", "/v1/status").json()
+        return status["healthy"] and all(node["state"] == "active" for node in status["nodes"])
+
+    assert "needs at least 3" in drain_nodes("store-0", check=False).stderr
+    assert "is reachable" in drain_nodes("--lost", "worker-0", check=False).stderr
+    assert "already runs" in add_hosts(HOSTS[0], check=False).stderr
+    new_hosts = ("127.0.0.5", "127.0.0.6", "127.0.0.7")
+    with client.expect_hits(12, "--switch-every", 2):
+        client.wait_for_first_estimate()
+        expected = client.read_estimate("latest")
+        add_hosts(*new_hosts)
+        new_machines = [start_machine(host) for host in new_hosts]
+        wait_until(is_settled, "the new nodes are active")
+        drain_nodes(*(f"{role}-{index}" for role in ("store", "worker") for index in range(3)))
+
+    # The first machines restart without their stores' disks, and with the configuration of `gridse init`.
+    for index, machine in enumerate(machines):
+        machine.kill_all_processes()
+        shutil.rmtree(machine.directory / f"data/store-{index}")
+    for machine in machines:
+        machine.start_process()
+    client.wait_until_ready()
+    assert client.read_estimate(expected.json()["snapshot_id"]).content == expected.content
+
+    add_hosts("127.0.0.8")
+    start_machine("127.0.0.8")
+    wait_until(is_settled, "the fourth new machine is active")
+    new_machines[0].kill_all_processes()
+    drain_nodes("--lost", "store-3")
+    drain_nodes("worker-3")
+    assert "store-7" in add_hosts(new_hosts[0]).stdout
+    new_machines[0].start_process()
+    wait_until(is_settled, "the host has returned under new names")
+    client.publish_snapshots(2)

@@ -67,6 +67,7 @@ ServiceTest::ServiceTest() {
 void ServiceTest::start_gateway(int gateway) {
   using enum AccessRole;
   protocol::SimulatedNode& node = simulation.start_node(fmt::format("gateway-{}", gateway));
+  node.add_role(protocol::make_membership_follower(node, cluster, protocol::NodeRole::kGateway));
   services_.at(gateway) = &node.add_role(make_service(
       node, cluster,
       {{"viewer", kViewer}, {"ingest", kIngest}, {"operator", kOperator, "desk-1"}, {"admin", kAdmin, "admin"}}));

@@ -1,19 +1,21 @@
-#include "protocol/placement.h"
-
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <map>
+#include <random>
 #include <set>
+
+#include "protocol/coordinator/cost_model.h"
 
 namespace gridse::protocol {
 namespace {
 
-// Consecutive pairs share a machine, and a name starts with the name of its machine.
-std::vector<NodeDescription> make_nodes(int count) {
+// A name starts with the name of its machine.
+std::vector<NodeDescription> make_nodes(int count, int nodes_per_machine = 1) {
   std::vector<NodeDescription> nodes(count);
   for (int index = 0; index < count; ++index) {
-    nodes[index] = {fmt::format("{}/{}", index / 2, index), NodeRole::kWorker, std::to_string(index / 2)};
+    const std::string machine = std::to_string(index / nodes_per_machine);
+    nodes[index] = {fmt::format("{}/{}", machine, index), NodeRole::kWorker, machine};
   }
   return nodes;
 }
@@ -26,11 +28,10 @@ std::size_t count_machines(const std::vector<std::string>& names) {
   return machines.size();
 }
 
-// 200 feeders with costs from 1 to 100.
-constexpr double kTotalCost = 10'100;
-Layout make_layout() {
+// Costs from 1 to 100.
+Layout make_layout(int feeder_count = 200) {
   Layout layout;
-  for (Id feeder_id = 0; feeder_id < 200; ++feeder_id) {
+  for (Id feeder_id = 0; feeder_id < feeder_count; ++feeder_id) {
     FeederLayout& feeder = *layout.add_feeders();
     feeder.set_feeder_id(feeder_id);
     feeder.set_cost(1 + (feeder_id * 37 % 100));
@@ -38,55 +39,192 @@ Layout make_layout() {
   return layout;
 }
 
+PlacementProblem make_problem(const std::vector<NodeDescription>& workers, int feeder_count = 200) {
+  return CostModel().make_problem(make_layout(feeder_count), workers, {});
+}
+
+// Each is a maximum over the workers, divided by the value that perfect balance gives.
+struct Imbalance {
+  double total = 0;
+  double primary = 0;
+  double failover = 0;
+};
+
+Imbalance compute_imbalance(const PlacementProblem& problem, const Placement& placement) {
+  std::map<std::string, double> capacities;
+  double total_capacity = 0;
+  for (const PlacementProblem::Worker& worker : problem.workers) {
+    total_capacity += capacities[worker.node.name] = worker.capacity;
+  }
+  std::map<std::string, double> loads;
+  std::map<std::string, double> primary_loads;
+  std::map<std::vector<std::string>, double> pair_loads;
+  double total_cost = 0;
+  for (const PlacementProblem::Feeder& feeder : problem.feeders) {
+    const std::vector<std::string> twins = find_placed_workers(placement, feeder.id);
+    EXPECT_EQ(count_machines(twins), 2);
+    for (double* sum :
+         {&total_cost, &loads[twins.at(0)], &loads[twins.at(1)], &primary_loads[twins[0]], &pair_loads[twins]}) {
+      *sum += feeder.get_cost();
+    }
+  }
+  Imbalance imbalance;
+  for (const auto& [name, load] : loads) {
+    const double fair_load = total_cost * capacities.at(name) / total_capacity;
+    imbalance.total = std::max(imbalance.total, load / fair_load / 2);
+    imbalance.primary = std::max(imbalance.primary, primary_loads[name] / fair_load);
+  }
+  for (const auto& [twins, load] : pair_loads) {
+    const double fair_load = total_cost * capacities[twins[1]] / (total_capacity - capacities[twins[0]]);
+    imbalance.failover = std::max(imbalance.failover, (primary_loads[twins[1]] + load) / fair_load);
+  }
+  return imbalance;
+}
+
+void expect_balance(const PlacementProblem& problem, const Placement& placement) {
+  const Imbalance imbalance = compute_imbalance(problem, placement);
+  EXPECT_LE(imbalance.total, 1.1);
+  EXPECT_LE(imbalance.primary, 1.1);
+  EXPECT_LE(imbalance.failover, 1.2);
+}
+
+// Replaces `placement`, and returns the fraction of the load that moved.
+double update_placement(const PlacementProblem& problem, Placement& placement) {
+  const Placement previous = std::exchange(placement, compute_placement(problem, placement));
+  double moved_load = 0;
+  double total_load = 0;
+  for (const PlacementProblem::Feeder& feeder : problem.feeders) {
+    const std::vector<std::string> before = find_placed_workers(previous, feeder.id);
+    const std::vector<std::string> after = find_placed_workers(placement, feeder.id);
+    EXPECT_EQ(std::ranges::count(before, after.at(0)), 1) << "the primary of feeder " << feeder.id << " is new";
+    moved_load += std::ranges::count(before, after.at(1)) == 0 ? feeder.get_cost() : 0;
+    total_load += 2 * feeder.get_cost();
+  }
+  return moved_load / total_load;
+}
+
 TEST(PlacementTest, SelectsNodesOnDifferentMachines) {
   for (int key = 0; key < 50; ++key) {
-    EXPECT_EQ(count_machines(select_nodes(make_nodes(6), key, 3)), 3);
-    EXPECT_EQ(count_machines(select_nodes(make_nodes(4), key, 3)), 2);
-    EXPECT_EQ(select_nodes(make_nodes(4), key, 3).size(), 3);
+    EXPECT_EQ(count_machines(select_nodes(make_nodes(6, 2), key, 3)), 3);
+    EXPECT_EQ(count_machines(select_nodes(make_nodes(4, 2), key, 3)), 2);
+    EXPECT_EQ(select_nodes(make_nodes(4, 2), key, 3).size(), 3);
     EXPECT_EQ(select_nodes(make_nodes(1), key, 3).size(), 1);
   }
 }
 
-TEST(PlacementTest, BalancesCostWithTwinsOnDifferentMachines) {
-  const Layout layout = make_layout();
-  const Placement placement = compute_placement(layout, make_nodes(10), {});
-  EXPECT_LE(compute_peak_load(layout, placement), 1.02 * kTwinCount * kTotalCost / 10);
-  for (const FeederLayout& feeder : layout.feeders()) {
-    EXPECT_EQ(count_machines(find_placed_workers(placement, feeder.feeder_id())), 2);
+TEST(PlacementTest, AnAddedNodeTakesAnEqualShareOfTheKeysAndNoOtherKeyMoves) {
+  std::map<std::string, int> key_counts;
+  for (int key = 0; key < 11'000; ++key) {
+    const std::string name = select_nodes(make_nodes(11), key, 1).at(0);
+    ++key_counts[name];
+    EXPECT_TRUE(name == "10/10" || name == select_nodes(make_nodes(10), key, 1).at(0));
+  }
+  for (const NodeDescription& node : make_nodes(11)) {
+    EXPECT_NEAR(key_counts[node.name], 1000, 100);
   }
 }
 
-TEST(PlacementTest, SpreadsTheBackupsOfEachPrimary) {
-  const Layout layout = make_layout();
-  const Placement placement = compute_placement(layout, make_nodes(6), {});
-  std::map<std::vector<std::string>, double> pair_costs;
-  for (const FeederLayout& feeder : layout.feeders()) {
-    pair_costs[find_placed_workers(placement, feeder.feeder_id())] += static_cast<double>(feeder.cost());
-  }
-  ASSERT_EQ(pair_costs.size(), 24);
-  for (const auto& [workers, cost] : pair_costs) {
-    EXPECT_LE(cost, 1.3 * kTotalCost / 24);
-  }
+TEST(PlacementTest, KeepsTwinsOnDifferentMachines) {
+  const PlacementProblem problem = make_problem(make_nodes(10, 2));
+  expect_balance(problem, compute_placement(problem, {}));
 }
 
-TEST(PlacementTest, LosingOrAddingAWorkerMovesFewFeedersAndKeepsOneTwinOfEach) {
-  const Layout layout = make_layout();
-  const Placement before = compute_placement(layout, make_nodes(10), {});
-  for (const int worker_count : {9, 11}) {
-    const Placement after = compute_placement(layout, make_nodes(worker_count), before);
-    std::uint64_t moved_cost = 0;
-    for (const FeederLayout& feeder : layout.feeders()) {
-      const auto kept_count =
-          std::ranges::count_if(find_placed_workers(after, feeder.feeder_id()), [&](const auto& name) {
-            return std::ranges::count(find_placed_workers(before, feeder.feeder_id()), name) > 0;
-          });
-      EXPECT_GE(kept_count, 1);
-      moved_cost += (kTwinCount - kept_count) * feeder.cost();
+TEST(PlacementTest, LosingAndRestoringAWorkerMovesItsShareAndKeepsTheBalance) {
+  for (const int worker_count : {3, 5, 10}) {
+    const PlacementProblem problem = make_problem(make_nodes(worker_count));
+    Placement placement = compute_placement(problem, {});
+    for (int step = 0; step < 20; ++step) {
+      SCOPED_TRACE(fmt::format("{} workers, step {}", worker_count, step));
+      PlacementProblem reduced = problem;
+      reduced.workers.erase(reduced.workers.begin() + (step % worker_count));
+      for (const PlacementProblem& current : {reduced, problem}) {
+        // The second update makes moved twins primaries.
+        const double moved_fraction = update_placement(current, placement) + update_placement(current, placement);
+        EXPECT_LE(moved_fraction, 1.4 / worker_count);
+        expect_balance(current, placement);
+      }
     }
-    EXPECT_LE(moved_cost, 0.11 * kTwinCount * kTotalCost);
-    EXPECT_LE(compute_peak_load(layout, after), 1.1 * kTwinCount * kTotalCost / worker_count);
   }
 }
+
+TEST(PlacementTest, FeederOnTwoDrainingWorkersMovesInTwoSteps) {
+  PlacementProblem problem = make_problem(make_nodes(5));
+  Placement placement = compute_placement(problem, {});
+  problem.workers[0].node.state = problem.workers[1].node.state = NodeState::kDraining;
+  update_placement(problem, placement);
+  EXPECT_GT(placement.workers_size(), 3);
+  update_placement(problem, placement);
+  EXPECT_EQ(placement.workers_size(), 3);
+}
+
+TEST(PlacementTest, LosingOneOfManyWorkersMovesLittle) {
+  for (const int feeder_count : {200, 1400, 19'000}) {
+    PlacementProblem problem = make_problem(make_nodes(900), feeder_count);
+    Placement placement = compute_placement(problem, {});
+    problem.workers.erase(problem.workers.begin());
+    EXPECT_LE(update_placement(problem, placement), 0.006) << feeder_count << " feeders";
+  }
+}
+
+// Every second worker is half as fast, every tenth feeder costs five times its plan, and each report has 10% noise.
+class MeasuredPlacementTest : public testing::TestWithParam<int> {
+ public:
+  MeasuredPlacementTest() {
+    for (std::size_t index = 0; index < truth.workers.size(); index += 2) {
+      truth.workers[index].capacity = 0.5;
+    }
+    for (std::size_t index = 0; index < truth.feeders.size(); index += 10) {
+      truth.feeders[index].cost_factor = 5;
+    }
+  }
+
+  // Returns whether the placement changed, by the rule of WorkerPool.
+  bool run_report_interval(CostModel& model) {
+    for (const PlacementProblem::Worker& worker : truth.workers) {
+      CostReport report;
+      report.set_core_count(1);
+      for (const PlacementProblem::Feeder& feeder : truth.feeders) {
+        if (std::ranges::count(find_placed_workers(placement, feeder.id), worker.node.name) > 0) {
+          CostReport::Entry& entry = *report.add_entries();
+          entry.set_feeder_id(feeder.id);
+          entry.set_microseconds_per_planned_cost(
+              static_cast<float>(3 * noise_(engine_) * feeder.cost_factor / worker.capacity));
+        }
+      }
+      model.add_report(worker.node.name, report, placement);
+    }
+    const PlacementProblem problem =
+        model.make_problem(make_layout(20 * GetParam()), make_nodes(GetParam()), placement);
+    const Placement proposal = compute_placement(problem, placement);
+    const bool is_better = is_worth_moving(problem, placement, proposal);
+    placement = is_better ? proposal : placement;
+    return is_better;
+  }
+
+  PlacementProblem truth = make_problem(make_nodes(GetParam()), 20 * GetParam());
+  Placement placement = compute_placement(truth, {});
+
+ private:
+  std::mt19937 engine_{1};
+  std::lognormal_distribution<double> noise_{0, 0.1};
+};
+
+TEST_P(MeasuredPlacementTest, ConvergesAndThenIgnoresNoiseAndACoordinatorRestart) {
+  EXPECT_GT(compute_imbalance(truth, placement).total, 1.5);
+  CostModel model;
+  for (int interval = 0; interval < 30; ++interval) {
+    run_report_interval(model);
+  }
+  EXPECT_LT(compute_imbalance(truth, placement).total, 1.25);
+  for (int interval = 0; interval < 200; ++interval) {
+    if (interval == 100) {
+      model = CostModel();
+    }
+    EXPECT_FALSE(run_report_interval(model)) << "interval " << interval;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(WorkerCounts, MeasuredPlacementTest, testing::Values(5, 10, 40));
 
 }  // namespace
 }  // namespace gridse::protocol

@@ -36,6 +36,7 @@ class EtcdCluster::Node final : public protocol::Environment {
 
   std::uint64_t generate_random_number() override { return random_generator_(); }
 
+  protocol::Membership& get_membership() override { throw std::logic_error("consensus nodes use no membership"); }
   void send_message(const std::string& node_name, const protocol::Envelope& message) override {
     last_message_ = message.consensus();
     cluster_.loop_.post([&cluster = cluster_, sender = name_, node_name, message] {

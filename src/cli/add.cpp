@@ -1,0 +1,46 @@
+#include <fmt/format.h>
+
+#include "cli/subcommand.h"
+#include "client/cluster_client.h"
+#include "node/config_file.h"
+#include "node/expansion.h"
+
+namespace gridse::cli {
+namespace {
+
+void run_add(const node::ExpansionOptions& options) {
+  client::ClusterClient client(options.site / node::kClientFileName);
+  std::set<std::string> member_names;
+  for (const api::Json status = client.fetch_json("/v1/status"); const api::Json& node : status.at("nodes")) {
+    member_names.insert(node.at("name").get<std::string>());
+  }
+  node::add_machines(options, member_names, [&client](const node::NodeConfig& node) {
+    const api::Json body = {
+        {"role", node::get_role_name(node.role)}, {"machine", node.machine}, {"host", node.host}, {"port", node.port}};
+    client.send_request({.method = "PUT", .target = "/v1/nodes/" + node.name, .body = net::share_bytes(body.dump())});
+    fmt::print("Added {} on {}.\n", node.name, node.host);
+  });
+  fmt::print("Copy {} to each new HOST and run `gridse start` on that copy.\n",
+             (options.site / "machines/HOST").string());
+}
+
+void configure_add(CLI::App& command) {
+  const auto options = std::make_shared<node::ExpansionOptions>();
+  command.add_option("site", options->site, "The output directory of `gridse init`")->required();
+  command.add_option("--hosts", options->hosts, "DNS names or IP addresses, separated by commas")
+      ->delimiter(',')
+      ->required();
+  auto* roles = command.add_option_group("Roles", "What each new host runs")->require_option(1, 2);
+  roles->add_flag_callback("--store", [options] { options->roles.push_back(node::NodeRole::kStore); }, "A store");
+  roles->add_flag_callback("--worker", [options] { options->roles.push_back(node::NodeRole::kWorker); }, "A worker");
+  command.add_option("--base-port", options->base_port, "The first port on each new host")
+      ->check(CLI::Range(1, 65534))
+      ->capture_default_str();
+  command.callback([options] { run_add(*options); });
+}
+
+const SubcommandRegistration kRegistration("add", "Add machines with a worker or a store to a running cluster",
+                                           configure_add);
+
+}  // namespace
+}  // namespace gridse::cli

@@ -1,0 +1,35 @@
+#pragma once
+
+// Estimates the cost of each feeder and the capacity of each worker from the CPU times that workers report:
+//
+//   CPU time of feeder f on worker w = planned_cost(f) * cost_factor(f) / speed(w)
+//   capacity(w) = speed(w) * core count
+//
+// Both twins time the same work, which separates a costly feeder from a slow worker. An estimate is used only once it
+// differs clearly from the value in the stored placement, so noise moves nothing and all coordinators agree.
+
+#include <map>
+
+#include "protocol/coordinator/load_balancer.h"
+#include "protocol/messages.pb.h"
+
+namespace gridse::protocol {
+
+class CostModel {
+ public:
+  void add_report(const std::string& worker, const CostReport& report, const Placement& placement);
+  // A worker without any report or stored capacity gets the median capacity.
+  [[nodiscard]] PlacementProblem make_problem(const Layout& layout, std::span<const NodeDescription> workers,
+                                              const Placement& placement) const;
+
+ private:
+  struct WorkerEstimate {
+    double log_speed = 0;
+    double core_count = 1;
+  };
+
+  std::map<std::string, WorkerEstimate> workers_;
+  std::map<Id, double> log_cost_factors_;
+};
+
+}  // namespace gridse::protocol

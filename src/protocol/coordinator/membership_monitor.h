@@ -1,0 +1,17 @@
+#pragma once
+
+// Completes the membership changes that operators start.
+//
+//   joining  -> active    a worker is in the placement; a store answers
+//   draining -> removed   a worker has left the placement; every active store has all copies that belong on it
+
+#include "protocol/coordinator/coordinator_context.h"
+
+namespace gridse::protocol {
+
+inline constexpr Duration kMembershipCheckInterval{1000};
+
+// Called once per kMembershipCheckInterval.
+void complete_membership_changes(CoordinatorContext& context);
+
+}  // namespace gridse::protocol

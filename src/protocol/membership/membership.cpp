@@ -1,0 +1,92 @@
+#include "protocol/membership/membership.h"
+
+#include <algorithm>
+#include <set>
+
+namespace gridse::protocol {
+namespace {
+
+// Must be equal on every node and in every release, which std::hash does not guarantee.
+std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed) {
+  constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  for (const char byte : bytes) {
+    seed = (seed ^ static_cast<unsigned char>(byte)) * kMultiplier;
+    seed = (seed ^ (seed >> 32U)) * kMultiplier;
+  }
+  return seed;
+}
+
+}  // namespace
+
+std::vector<NodeDescription> apply_membership(std::vector<NodeDescription> nodes, const MembershipRecord& record) {
+  for (const MembershipRecord::Member& member : record.members()) {
+    const auto state = static_cast<NodeState>(member.state());
+    if (const auto node = std::ranges::find(nodes, member.name(), &NodeDescription::name); node != nodes.end()) {
+      node->state = state;
+    } else if (!member.host().empty()) {
+      nodes.push_back(
+          {member.name(), member.is_store() ? NodeRole::kStore : NodeRole::kWorker, member.machine(), state});
+    }
+  }
+  std::erase_if(nodes, [](const NodeDescription& node) { return node.state == NodeState::kRemoved; });
+  return nodes;
+}
+
+bool Membership::update_record(const std::vector<NodeDescription>& configured_nodes, const MembershipRecord& record) {
+  if (record_ && record.version() <= record_->version()) {
+    return false;
+  }
+  record_ = record;
+  nodes_ = apply_membership(configured_nodes, record);
+  stores_ = ClusterDescription{nodes_}.get_nodes(NodeRole::kStore);
+  active_machines_.clear();
+  for (const NodeDescription& store : stores_) {
+    if (store.is_active()) {
+      active_machines_[store.name] = store.machine;
+    }
+  }
+  for (const Callback& observer : observers_) {
+    observer();
+  }
+  return true;
+}
+
+bool Membership::is_active_store(const std::string& name) const { return !record_ || active_machines_.contains(name); }
+
+// Rendezvous hashing, so a drained store's blobs spread evenly, and a later change moves few of them again.
+std::vector<std::string> Membership::locate_copies(const BlobReference& reference) const {
+  std::vector<std::string> names;
+  std::ranges::copy_if(reference.stores(), std::back_inserter(names),
+                       std::bind_front(&Membership::is_active_store, this));
+  while (std::ssize(names) < reference.stores_size() && names.size() < active_machines_.size()) {
+    std::multiset<std::string_view> used_machines;
+    for (const std::string& name : names) {
+      used_machines.insert(active_machines_.at(name));
+    }
+    std::vector<std::tuple<std::size_t, std::uint64_t, std::string_view>> candidates;
+    const std::uint64_t digest_hash = hash_bytes(reference.digest(), 0);
+    for (const auto& [name, machine] : active_machines_) {
+      if (std::ranges::find(names, name) == names.end()) {
+        candidates.emplace_back(used_machines.count(machine), hash_bytes(name, digest_hash), name);
+      }
+    }
+    names.emplace_back(std::get<2>(std::ranges::min(candidates)));
+  }
+  return names;
+}
+
+std::vector<std::string> Membership::list_fallback_stores(const BlobReference& reference, bool is_exhaustive) const {
+  std::vector<std::string> names;
+  if (!is_exhaustive && std::ranges::all_of(reference.stores(), std::bind_front(&Membership::is_active_store, this))) {
+    return names;
+  }
+  const std::vector<std::string> copies = locate_copies(reference);
+  for (const NodeDescription& store : stores_) {
+    if (std::ranges::find(copies, store.name) == copies.end()) {
+      names.insert(store.is_draining() ? names.begin() : names.end(), store.name);
+    }
+  }
+  return names;
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,58 @@
+#pragma once
+
+// One node's knowledge of the cluster's current nodes: those of its configuration, amended by the newest
+// MembershipRecord that it has seen. It may lag, which costs time but never an acknowledged blob.
+//
+// A BlobReference is immutable, so it keeps naming a store after that store was drained. The copy then belongs on an
+// active store that follows from the blob's digest (journal/membership.md).
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "protocol/cluster.h"
+#include "protocol/membership/membership.pb.h"
+#include "protocol/records.pb.h"
+
+namespace gridse::protocol {
+
+inline constexpr const char* kMembershipKey = "gridse/membership";
+
+// Appends the added nodes that `nodes` lacks, sets every state, and drops the removed nodes.
+std::vector<NodeDescription> apply_membership(std::vector<NodeDescription> nodes, const MembershipRecord& record);
+
+class Membership {
+ public:
+  // Returns false, and changes nothing, unless `record` is the first or a newer one.
+  bool update_record(const std::vector<NodeDescription>& configured_nodes, const MembershipRecord& record);
+  // `observer` runs after every update until the node stops.
+  void add_observer(Callback observer) { observers_.push_back(std::move(observer)); }
+  // Keeps `cluster.nodes` current.
+  void track_nodes(ClusterDescription& cluster) {
+    add_observer([this, &cluster] { cluster.nodes = nodes_; });
+  }
+
+  // Both are empty before the first update.
+  [[nodiscard]] const std::optional<MembershipRecord>& get_record() const { return record_; }
+  [[nodiscard]] const std::vector<NodeDescription>& get_stores() const { return stores_; }
+  [[nodiscard]] std::int64_t get_store_version() const { return record_ ? record_->store_version() : 0; }
+  // True for every name before the first update.
+  [[nodiscard]] bool is_active_store(const std::string& name) const;
+
+  // Returns the stores that must hold the blob: the active ones that it names, and a substitute for each other one.
+  [[nodiscard]] std::vector<std::string> locate_copies(const BlobReference& reference) const;
+  // Returns the other stores that may hold the blob while its copies move; none if all named stores are active,
+  // unless `is_exhaustive`. That covers a store that is added under a name from a restored backup.
+  [[nodiscard]] std::vector<std::string> list_fallback_stores(const BlobReference& reference,
+                                                              bool is_exhaustive = false) const;
+
+ private:
+  std::optional<MembershipRecord> record_;
+  std::vector<NodeDescription> nodes_;
+  std::vector<NodeDescription> stores_;
+  // By the name of an active store.
+  std::map<std::string, std::string> active_machines_;
+  std::vector<Callback> observers_;
+};
+
+}  // namespace gridse::protocol
