@@ -92,7 +92,7 @@ void Repairer::request_page(const std::string& peer_name) {
 
 void Repairer::send_request(const std::string& peer_name, std::uint64_t request_id) {
   const Peer& peer = peers_.at(peer_name);
-  if (peer.is_removed || peer.unanswered_request_id != request_id) {
+  if (peer.unanswered_request_id != request_id) {
     return;
   }
   Envelope request;
@@ -100,7 +100,9 @@ void Repairer::send_request(const std::string& peer_name, std::uint64_t request_
   *request.mutable_store()->mutable_inventory_request()->mutable_cursor() = peer.cursor;
   request.mutable_store()->mutable_inventory_request()->set_store_version(
       environment_.get_membership().get_store_version());
-  environment_.send_message(peer_name, request);
+  if (!peer.is_removed) {  // A joining store becomes a peer again.
+    environment_.send_message(peer_name, request);
+  }
   environment_.set_timer(poll_interval_, [this, peer_name, request_id] { send_request(peer_name, request_id); });
 }
 
