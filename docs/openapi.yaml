@@ -769,6 +769,13 @@ components:
               role: {enum: [gateway, worker, coordinator, store, consensus]}
               machine: {type: string}
               reachable: {type: boolean}
+              tls:
+                type: object
+                description: The TLS files in use, according to the node's last report
+                properties:
+                  authority_sha256: {type: string}
+                  certificate_sha256: {type: string}
+                  expiry_time_s: {type: integer, format: int64}
               feeder_ids: *ids
               store:
                 type: object

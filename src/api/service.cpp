@@ -21,6 +21,7 @@ class RoutedService final : public Service {
     add_history_routes(router_, services_);
     add_model_routes(router_, services_);
     add_node_routes(router_, services_);
+    add_metrics_routes(router_, services_);
     add_status_routes(router_, services_);
     add_telemetry_routes(router_, services_);
     add_topology_routes(router_, services_);

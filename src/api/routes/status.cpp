@@ -129,7 +129,6 @@ Future<net::HttpResponse> get_status(Services& services, const Request& /*reques
 
 void add_status_routes(Router& router, Services& services) {
   router.add_route({"GET", "/v1/status", AccessRole::kViewer, {}, bind_services(get_status, services)});
-  add_metrics_routes(router, services);
 }
 
 }  // namespace gridse::api

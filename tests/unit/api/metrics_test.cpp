@@ -57,6 +57,20 @@ TEST_F(MetricsTest, CountsOutcomesByReason) {
   EXPECT_EQ(metrics.at("gridse_stale_zones_total"), 0);
 }
 
+TEST_F(MetricsTest, ScrapeContactsOnlyTheCoordinators) {
+  simulation.run_for(cluster.period);
+  std::set<std::string> receivers;
+  simulation.get_fault_model().get_message_delays = [&receivers](const auto& sender, const auto& receiver,
+                                                                 const auto&) {
+    if (sender == "gateway-1") {
+      receivers.insert(receiver);
+    }
+    return std::vector{Duration(1)};
+  };
+  EXPECT_EQ(scrape_metrics().at("gridse_etcd_quorum"), 1);
+  EXPECT_THAT(receivers, testing::ElementsAre("coordinator-0", "coordinator-1"));
+}
+
 TEST_F(MetricsTest, CountsStaleZones) {
   const Id feeder_id = get_json(fmt::format("/v1/estimates/{}", publish_snapshot()))["zones"].back()["feeder_id"];
   lose_messages([feeder_id](const auto&, const protocol::Envelope& message) {

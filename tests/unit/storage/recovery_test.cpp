@@ -126,5 +126,25 @@ TEST(RecoveryProtocolTest, DelayedMessagesAndRestartsNeverStartAThirdVoter) {
   EXPECT_GT(quorum_step_count, 1000);
 }
 
+TEST(PlannedRestartTest, WaitsForOtherVotersAndSmallerNames) {
+  RecoveryProtocol member("b", {"a", "b", "c"}, [] { return 1; });
+  const auto receive_state = [&member](const std::string& sender, protocol::ConsensusMessage::Phase phase,
+                                       bool needs_restart) {
+    protocol::ConsensusMessage message;
+    message.set_phase(phase);
+    message.set_has_leader(phase == protocol::ConsensusMessage::VOTING);
+    message.set_needs_restart(needs_restart);
+    member.receive_message(sender, message);
+  };
+  receive_state("c", protocol::ConsensusMessage::VOTING, true);
+  EXPECT_FALSE(member.may_restart());
+  receive_state("a", protocol::ConsensusMessage::VOTING, true);
+  EXPECT_FALSE(member.may_restart());
+  receive_state("a", protocol::ConsensusMessage::JOINING, false);
+  EXPECT_FALSE(member.may_restart());
+  receive_state("a", protocol::ConsensusMessage::VOTING, false);
+  EXPECT_TRUE(member.may_restart());
+}
+
 }  // namespace
 }  // namespace gridse::storage
