@@ -49,6 +49,7 @@ struct BorderFactor {
   MeasurementSet deferred;
   std::vector<IslandFragment> islands;  // in a feeder's factor only
   bool has_model_error = false;         // its rejections point to a wrong switch state
+  bool has_missing_flows = false;       // a flow sensor or an injection, also of a source, is absent or rejected
   // In the factor of a group of feeders, which has no model error as a whole: whether each bus is suspect. Else empty.
   std::vector<bool> is_bus_suspect;
 
@@ -101,7 +102,7 @@ struct Verdict {
 // The solution of the linearized problem on some buses.
 struct LinearSolution {
   std::vector<double> steps;
-  std::vector<double> covariance_root;  // square and row-major; covariance = U' U
+  std::vector<double> covariance_root;  // square and row-major; covariance = L L'
 
   bool operator==(const LinearSolution&) const = default;
 };

@@ -3,9 +3,9 @@
 namespace gridse::estimation {
 
 FeederModel::FeederModel(std::shared_ptr<const grid::FeederPlan> feeder_plan, const EstimatorOptions& estimator_options)
-    : plan(std::move(feeder_plan)), options(estimator_options), layout(*plan), zone_trees(plan->zones.size()) {
+    : plan(std::move(feeder_plan)), options(estimator_options), layout(*plan), zone_structures(plan->zones.size()) {
   for (const grid::ZonePlan& zone : plan->zones) {
-    zones.emplace_back(zone, layout, static_cast<Index>(zones.size()));
+    zones.push_back(list_measurement_sources(zone, layout, static_cast<Index>(zones.size())));
     first_sensors.push_back(first_sensors.back() + zone.sensors.size());
   }
 }

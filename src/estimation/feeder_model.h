@@ -4,7 +4,7 @@
 
 #include "estimation/feeder_layout.h"
 #include "estimation/level/bad_data.h"
-#include "estimation/zone_model.h"
+#include "estimation/zone_measurements.h"
 
 namespace gridse::estimation {
 
@@ -22,11 +22,11 @@ struct FeederModel {
   std::shared_ptr<const grid::FeederPlan> plan;
   EstimatorOptions options;
   FeederLayout layout;
-  std::vector<ZoneModel> zones;
+  std::vector<MeasurementSources> zones;
   std::vector<std::size_t> first_sensors{0};  // of each zone in the feeder's readings, then their count
-  mutable std::deque<EliminationTreeCache> zone_trees;
-  mutable EliminationTreeCache border_tree;
-  mutable EliminationTreeCache joined_tree;
+  mutable std::deque<StructureCache> zone_structures;
+  mutable StructureCache border_structure;
+  mutable StructureCache joined_structure;
 };
 
 }  // namespace gridse::estimation

@@ -1,5 +1,7 @@
 #include "estimation/feeder_step.h"
 
+#include <numeric>
+
 #include "estimation/level/down_pass.h"
 #include "estimation/level/start_point.h"
 
@@ -13,7 +15,6 @@ void mark_feeder_border(const FeederModel& model, Problem& problem) {
   for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus) {
     problem.is_border[bus] = model.layout.border_ids.contains(problem.bus_ids[bus]);
   }
-  defer_measurements(problem);
 }
 
 Level stack_factors(const FeederModel& model, std::span<const std::shared_ptr<const ZonePass>> zones) {
@@ -22,8 +23,42 @@ Level stack_factors(const FeederModel& model, std::span<const std::shared_ptr<co
   Problem problem = builder.take_problem();
   join_child_voltages(problem);
   mark_feeder_border(model, problem);
-  fit_voltages_to_readings(problem);
-  return {std::move(problem), model.border_tree};
+  return {std::move(problem), model.border_structure};
+}
+
+bool needs_joining(const ZonePass& zone) {
+  const bool is_final = zone.factor.bus_ids.empty();
+  return !is_final && (zone.consistency != Consistency::kConsistent || zone.level.has_unmeasured_injections());
+}
+
+void adopt_zone_level(FeederPass& pass) {
+  const ZonePass& zone = *pass.zones[0];
+  pass.level = {pass.zones[0], &zone.level};
+  std::vector<Index>& buses = pass.joined_zones.emplace_back().buses;
+  buses.resize(zone.level.get_problem().bus_ids.size());
+  std::iota(buses.begin(), buses.end(), 0);
+  pass.disagreements.resize(1);
+}
+
+void estimate_feeder_level(const FeederModel& model, FeederPass& pass) {
+  const auto level = std::make_shared<Level>(stack_factors(model, pass.zones));
+  pass.level = level;
+  const auto [consistency, posterior] = estimate_level(*level, model.select_policy(RejectionPolicy::kCertain));
+  bool is_consistent = consistency == Consistency::kConsistent;
+  for (const auto& zone : pass.zones) {
+    pass.disagreements.push_back(posterior.compute_child_disagreement(pass.disagreements.size()));
+    const bool does_disagree = model.options.reject_bad_data && pass.disagreements.back().exceeds(kJoinSigmaCount);
+    if (does_disagree || needs_joining(*zone)) is_consistent = false;
+  }
+  if (is_consistent) return;
+  std::vector<ZoneMeasurements> measurements;
+  measurements.reserve(pass.zones.size());
+  for (const auto& zone : pass.zones)
+    measurements.push_back({zone->zone_index, &zone->level.get_problem().measurements});
+  JoinedProblem joined = join_measurements(model, measurements);
+  *level = Level(std::move(joined.problem), model.joined_structure);
+  pass.joined_zones = std::move(joined.zones);
+  estimate_level(*level, model.select_policy(RejectionPolicy::kMostLikely));
 }
 
 }  // namespace
@@ -46,34 +81,18 @@ JoinedProblem join_measurements(const FeederModel& model, std::span<const ZoneMe
     }
   }
   mark_feeder_border(model, joined.problem);
-  fit_voltages_to_readings(joined.problem);
   return joined;
 }
 
 FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr<const ZonePass>> zones) {
-  FeederPass pass{.level = stack_factors(model, zones)};
-  pass.zones = std::move(zones);
-  bool is_consistent =
-      estimate_level(pass.level, model.select_policy(RejectionPolicy::kCertain)) == Consistency::kConsistent;
-  const Posterior posterior = Posterior::solve_locally(pass.level);
-  std::vector<ChiSquare>& disagreements = pass.disagreements;
-  std::vector<ZoneMeasurements> measurements;
-  for (const auto& zone : pass.zones) {
-    disagreements.push_back(posterior.compute_child_disagreement(disagreements.size()));
-    measurements.push_back({zone->zone_index, &zone->level.get_problem().measurements});
-    const bool is_final = zone->factor.bus_ids.empty();
-    if (!is_final && (zone->consistency != Consistency::kConsistent || zone->level.has_unmeasured_injections()))
-      is_consistent = false;
-    if (model.options.reject_bad_data && disagreements.back().exceeds(kJoinSigmaCount)) is_consistent = false;
+  FeederPass pass{std::move(zones)};
+  if (model.zones.size() == 1 && pass.zones.size() == 1 && !needs_joining(*pass.zones[0])) {
+    adopt_zone_level(pass);
+  } else {
+    estimate_feeder_level(model, pass);
   }
-  if (!is_consistent) {
-    JoinedProblem joined = join_measurements(model, measurements);
-    pass.level = Level(std::move(joined.problem), model.joined_tree);
-    pass.joined_zones = std::move(joined.zones);
-    estimate_level(pass.level, model.select_policy(RejectionPolicy::kMostLikely));
-  }
-  pass.factor = pass.level.build_factor();
-  pass.factor.damped_rows = pass.level.compute_damped_rows();
+  pass.factor = pass.level->build_factor();
+  pass.factor.damped_rows = pass.level->compute_damped_rows();
   pass.factor.islands = model.layout.fragments;
   for (const auto& zone : pass.zones) {
     model.mark_phasors(zone->zone_index, zone->level.get_problem().measurements, pass.factor.islands);
@@ -82,7 +101,7 @@ FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr
 }
 
 FeederPass repeat_feeder_step(const FeederPass& pass, const Correction& correction, double damping_scale) {
-  const LevelSolution solution = solve_level(pass.level, correction);
+  const LevelSolution solution = solve_level(*pass.level, correction);
   FeederPass next = pass;
   std::vector<const BorderFactor*> factors;
   for (std::size_t child = 0; child < solution.corrections.size(); ++child) {
@@ -93,9 +112,11 @@ FeederPass repeat_feeder_step(const FeederPass& pass, const Correction& correcti
     factors.push_back(&zone->factor);
     next.zones[child] = std::move(zone);
   }
-  next.level.relinearize(extract_voltages(solution.buses), factors, damping_scale);
-  next.factor = next.level.build_factor();
-  next.factor.damped_rows = next.level.compute_damped_rows();
+  const auto level = std::make_shared<Level>(*pass.level);
+  next.level = level;
+  level->relinearize(extract_voltages(solution.buses), factors, damping_scale);
+  next.factor = level->build_factor();
+  next.factor.damped_rows = level->compute_damped_rows();
   next.factor.islands = pass.factor.islands;
   return next;
 }

@@ -24,14 +24,14 @@ struct JoinedProblem {
   std::vector<JoinedZone> zones;
 };
 
-// Returns the feeder's problem over all these measurements, at its start point.
+// Returns the feeder's problem over all these measurements, with flat voltages.
 JoinedProblem join_measurements(const FeederModel& model, std::span<const ZoneMeasurements> zones);
 
 struct FeederPass {
   std::vector<std::shared_ptr<const ZonePass>> zones;  // those that arrived
-  Level level;
-  std::vector<JoinedZone> joined_zones;  // empty if the level holds the zones' factors
-  std::vector<ChiSquare> disagreements;  // of each zone's factor with the other zones' factors
+  std::shared_ptr<const Level> level;                  // that of the zone, if the feeder has only one
+  std::vector<JoinedZone> joined_zones;                // empty if the level holds the zones' factors
+  std::vector<ChiSquare> disagreements;                // of each zone's factor with the other zones' factors
   BorderFactor factor;
 };
 

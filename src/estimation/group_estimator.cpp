@@ -1,7 +1,7 @@
 #include "estimation/group_estimator.h"
 
 #include "common/input_error.h"
-#include "estimation/linear/elimination_tree.h"
+#include "estimation/level/structure.h"
 #include "estimation/substation_solver.h"
 
 namespace gridse::estimation {
@@ -43,7 +43,7 @@ GroupEstimator::GroupEstimator(std::shared_ptr<const grid::FeederPlan> plan, con
     : plan_(std::move(plan)),
       options_(options),
       border_ids_(find_border_ids(*plan_)),
-      tree_cache_(std::make_shared<EliminationTreeCache>()) {
+      structure_cache_(std::make_shared<StructureCache>()) {
   const std::vector<grid::ZonePlan>& zones = plan_->zones;
   for (auto first = zones.begin(); first != zones.end();) {
     const auto last = std::ranges::upper_bound(zones, first->feeder_id, {}, &grid::ZonePlan::feeder_id);
@@ -77,7 +77,7 @@ std::shared_ptr<const GroupPass> GroupEstimator::combine_zones(
       factors.push_back(&get_border_factor(*pass->feeders.back()));
     }
   }
-  if (feeders_.size() > 1) pass->reduced = reduce_factors(factors, border_ids_, options_, *tree_cache_);
+  if (feeders_.size() > 1) pass->reduced = reduce_factors(factors, border_ids_, options_, *structure_cache_);
   return pass;
 }
 

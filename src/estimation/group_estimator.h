@@ -13,7 +13,7 @@
 
 namespace gridse::estimation {
 
-class EliminationTreeCache;
+class StructureCache;
 struct GroupPass;
 
 class GroupEstimator {
@@ -41,7 +41,7 @@ class GroupEstimator {
   std::vector<Feeder> feeders_;
   std::size_t sensor_count_ = 0;
   std::unordered_set<Id> border_ids_;
-  std::shared_ptr<EliminationTreeCache> tree_cache_;
+  std::shared_ptr<StructureCache> structure_cache_;
 };
 
 const BorderFactor& get_border_factor(const GroupPass& pass);

@@ -24,7 +24,7 @@ Complex compute_value(MeasurementKind kind, std::span<const Term> terms, std::sp
       return compute_magnitude(voltage);
     case MeasurementKind::kAngle:
     case MeasurementKind::kReferenceAngle:
-      return std::arg(voltage);
+      return compute_angle(voltage);
     case MeasurementKind::kPower:
       return voltage * std::conj(compute_current(terms, voltages));
     case MeasurementKind::kLocalCurrent:
@@ -36,13 +36,41 @@ Complex compute_value(MeasurementKind kind, std::span<const Term> terms, std::sp
 
 }  // namespace
 
+double compute_angle(Complex value) {
+  // atan(k / 8), for k from 0 to 8.
+  static constexpr std::array kAnchors{0.0,
+                                       0.12435499454676144,
+                                       0.24497866312686414,
+                                       0.35877067027057225,
+                                       0.4636476090008061,
+                                       0.5585993153435624,
+                                       0.6435011087932844,
+                                       0.7188299996216245,
+                                       0.7853981633974483};
+  const double real = std::abs(value.real());
+  const double imaginary = std::abs(value.imag());
+  const auto [smaller, larger] = std::minmax(real, imaginary);
+  const double ratio = smaller / larger;
+  if (std::isnan(ratio)) return larger == 0 ? 0 : ratio;
+  const auto anchor = static_cast<int>((16 * ratio) + 1) / 2;
+  // The tangent of the remaining angle is at most 1/16.
+  const double tangent = ((8 * smaller) - (anchor * larger)) / ((8 * larger) + (anchor * smaller));
+  double series = 0;
+  for (const double coefficient : {1.0 / 11, 1.0 / 9, 1.0 / 7, 1.0 / 5, 1.0 / 3, 1.0})
+    series = coefficient - (series * (tangent * tangent));
+  double angle = kAnchors[anchor] + (series * tangent);
+  if (imaginary > real) angle = (std::numbers::pi / 2) - angle;
+  return std::copysign(value.real() < 0 ? std::numbers::pi - angle : angle, value.imag());
+}
+
 Measurement& MeasurementSet::append_measurement(Measurement item, std::span<const Term> item_terms,
                                                 std::span<const Contribution> item_contributions) {
-  item.first_term = static_cast<Index>(terms.size());
+  if (terms.use_count() != 1) terms = std::make_shared<std::vector<Term>>(terms ? *terms : std::vector<Term>());
+  item.first_term = static_cast<Index>(terms->size());
   item.term_count = static_cast<Index>(item_terms.size());
   item.first_contribution = static_cast<Index>(contributions.size());
   item.contribution_count = static_cast<Index>(item_contributions.size());
-  terms.insert(terms.end(), item_terms.begin(), item_terms.end());
+  terms->insert(terms->end(), item_terms.begin(), item_terms.end());
   contributions.insert(contributions.end(), item_contributions.begin(), item_contributions.end());
   return items.emplace_back(item);
 }
@@ -50,11 +78,12 @@ Measurement& MeasurementSet::append_measurement(Measurement item, std::span<cons
 Measurement& MeasurementSet::append_copy(const MeasurementSet& source, const Measurement& item,
                                          std::span<const Index> bus_map) {
   Measurement& copy = append_measurement(item, source.get_terms(item), source.get_contributions(item));
-  for (Term& term : std::span(terms).subspan(copy.first_term)) term.bus = bus_map[term.bus];
+  for (Term& term : std::span(*terms).subspan(copy.first_term)) term.bus = bus_map[term.bus];
   return copy;
 }
 
-Complex compute_residual(const Measurement& item, std::span<const Term> terms, std::span<const Complex> voltages) {
+[[gnu::flatten]] Complex compute_residual(const Measurement& item, std::span<const Term> terms,
+                                          std::span<const Complex> voltages) {
   const Complex residual = item.value - compute_value(item.kind, terms, voltages);
   const bool is_angle = item.kind == MeasurementKind::kAngle || item.kind == MeasurementKind::kReferenceAngle;
   return is_angle ? std::remainder(residual.real(), 2 * std::numbers::pi) : residual;
@@ -96,6 +125,14 @@ void linearize_measurement(const Measurement& item, std::span<const Term> terms,
     write_column(kUnknownsPerBus * index, is_power ? derivative + computed : derivative);
     write_column((kUnknownsPerBus * index) + 1, rotate_quarter(computed - derivative));
     computed = {};
+  }
+}
+
+[[gnu::flatten]] void linearize_measurements(const MeasurementSet& measurements, std::span<const Complex> voltages,
+                                             Linearization linearization, MatrixList<double>& blocks) {
+  for (const Measurement& item : measurements.items) {
+    linearize_measurement(item, measurements.get_terms(item), voltages, linearization,
+                          blocks.append_matrix(item.get_row_count(), (kUnknownsPerBus * item.term_count) + 1));
   }
 }
 

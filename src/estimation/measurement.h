@@ -4,6 +4,7 @@
 // coordinates, turned so that the first is the relative magnitude and the second the angle at the linearization point.
 
 #include <array>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -48,6 +49,8 @@ struct Term {
   // or shunts, with a random admittance for each branch. The first row is (g, -b), the second (b, g).
   Residue generic_conductance;
   Residue generic_susceptance;
+
+  bool operator==(const Term&) const = default;
 };
 
 // One sensor's additive share of a measured value.
@@ -78,6 +81,11 @@ struct Measurement {
 
   [[nodiscard]] std::size_t get_row_count() const { return kind < MeasurementKind::kPower ? 1 : 2; }
   [[nodiscard]] bool is_active() const { return state == MeasurementState::kActive; }
+  // Whether no level uses one of its rows.
+  [[nodiscard]] bool has_missing_row() const {
+    return is_active() ? weights[0] == 0 || weights[get_row_count() - 1] == 0 : state != MeasurementState::kDeferred;
+  }
+  [[nodiscard]] bool is_unmeasured_injection() const { return has_missing_row() && path_impedance > 0; }
   [[nodiscard]] bool is_constraint() const {
     return kind == MeasurementKind::kReferenceAngle || kind == MeasurementKind::kZeroInjection;
   }
@@ -85,16 +93,17 @@ struct Measurement {
 
 struct MeasurementSet {
   std::vector<Measurement> items;
-  std::vector<Term> terms;
+  // Shared between sets until one of them appends a measurement. Null if there is none.
+  std::shared_ptr<std::vector<Term>> terms;
   std::vector<Contribution> contributions;
 
   [[nodiscard]] std::span<const Term> get_terms(const Measurement& item) const {
-    return std::span(terms).subspan(item.first_term, item.term_count);
+    return {terms->data() + item.first_term, item.term_count};
   }
   [[nodiscard]] std::span<const Contribution> get_contributions(const Measurement& item) const {
     return std::span(contributions).subspan(item.first_contribution, item.contribution_count);
   }
-  [[nodiscard]] Index get_bus(const Measurement& item) const { return terms[item.first_term].bus; }
+  [[nodiscard]] Index get_bus(const Measurement& item) const { return (*terms)[item.first_term].bus; }
 
   Measurement& append_measurement(Measurement item, std::span<const Term> item_terms,
                                   std::span<const Contribution> item_contributions);
@@ -102,10 +111,14 @@ struct MeasurementSet {
   Measurement& append_copy(const MeasurementSet& source, const Measurement& item, std::span<const Index> bus_map);
 };
 
-// |value| without std::abs's overflow protection, which costs ten times as much.
-inline double compute_magnitude(Complex value) {
-  return std::sqrt((value.real() * value.real()) + (value.imag() * value.imag()));
+// Without the overflow protection of std::abs and std::norm, which costs ten times as much.
+inline double compute_squared_magnitude(Complex value) {
+  return (value.real() * value.real()) + (value.imag() * value.imag());
 }
+inline double compute_magnitude(Complex value) { return std::sqrt(compute_squared_magnitude(value)); }
+
+// std::arg to within 5e-16 rad, in a third of its time and with the same bits on every CPU.
+double compute_angle(Complex value);
 
 inline Complex get_bus_step(std::span<const double> steps, std::size_t bus) {
   return {steps[kUnknownsPerBus * bus], steps[(kUnknownsPerBus * bus) + 1]};
@@ -125,6 +138,10 @@ enum class Linearization : std::uint8_t {
 // Writes the weighted Jacobian rows and residuals.
 void linearize_measurement(const Measurement& item, std::span<const Term> terms, std::span<const Complex> voltages,
                            Linearization linearization, MatrixView<double> rows);
+
+// Appends one such block for each measurement, whatever its state.
+void linearize_measurements(const MeasurementSet& measurements, std::span<const Complex> voltages,
+                            Linearization linearization, MatrixList<double>& blocks);
 
 // Writes the rows of the observability model.
 void write_generic_rows(const Measurement& item, std::span<const Term> terms, MatrixView<Residue> rows);

@@ -1,5 +1,7 @@
 #include "estimation/network_estimator.h"
 
+#include <unordered_map>
+
 #include "common/parallel_for.h"
 #include "estimation/feeder_step.h"
 #include "estimation/substation_solver.h"

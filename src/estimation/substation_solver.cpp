@@ -1,5 +1,6 @@
 #include "estimation/substation_solver.h"
 
+#include <unordered_map>
 #include <unordered_set>
 
 #include "common/disjoint_sets.h"
@@ -14,7 +15,7 @@ namespace {
 // Stricter than kSuspectSigmaCount, because one busbar makes a whole substation suspect.
 constexpr double kSpreadSigmaCount = 5.5;
 constexpr double kSmallestRatioError = 0.002;
-constexpr RefinementOptions kBorderRefinement{.tolerance = 1e-9, .iteration_limit = 12};
+constexpr RefinementOptions kBorderRefinement{.tolerance = 1e-4, .iteration_limit = 12};
 
 // Returns the reference buses of the islands without a phasor. Fragments that end at a missing feeder may be joined
 // through it, so they count as one island: its angles are never published in two frames.
@@ -118,7 +119,7 @@ std::vector<Correction> compute_corrections(const Level& level, const Correction
 
 Level estimate_borders(std::span<const BorderFactor* const> factors, const std::unordered_set<Id>& border_ids,
                        const std::unordered_set<Id>& reference_ids, const EstimatorOptions& options,
-                       EliminationTreeCache& cache) {
+                       StructureCache& cache) {
   ProblemBuilder builder;
   for (const BorderFactor* factor : factors) builder.add_factor(*factor);
   Problem problem = builder.take_problem();
@@ -128,13 +129,12 @@ Level estimate_borders(std::span<const BorderFactor* const> factors, const std::
   }
   for (Measurement& item : problem.measurements.items) item.needs_substation = false;
   join_child_voltages(problem);
-  defer_measurements(problem);
-  for (Measurement& item : problem.measurements.items) {
-    if (item.is_outsized) item.state = MeasurementState::kRejected;
-  }
-  fit_voltages_to_readings(problem);
 
   Level level(std::move(problem), cache);
+  const std::vector<Measurement>& items = level.get_problem().measurements.items;
+  for (std::size_t index = 0; index < items.size(); ++index) {
+    if (items[index].is_outsized) level.set_measurement_state(index, MeasurementState::kRejected);
+  }
   estimate_level(level, options.reject_bad_data ? RejectionPolicy::kMostLikely : RejectionPolicy::kNone);
   return level;
 }
@@ -143,7 +143,7 @@ Level estimate_borders(std::span<const BorderFactor* const> factors, const std::
 
 std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors, const EstimatorOptions& options,
                                          std::optional<double> damping_scale) {
-  thread_local EliminationTreeCache cache;
+  thread_local StructureCache cache;
   Level level = estimate_borders(factors, {}, find_reference_buses(factors), options, cache);
   if (damping_scale) level.relinearize(collect_child_voltages(level.get_problem()), {}, *damping_scale);
   level.refine_voltages({}, kBorderRefinement);
@@ -152,7 +152,7 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
 }
 
 ReducedFactors reduce_factors(std::span<const BorderFactor* const> factors, const std::unordered_set<Id>& border_ids,
-                              const EstimatorOptions& options, EliminationTreeCache& cache) {
+                              const EstimatorOptions& options, StructureCache& cache) {
   const auto level = std::make_shared<const Level>(estimate_borders(factors, border_ids, {}, options, cache));
   BorderFactor factor = level->build_factor();
   factor.damped_rows = level->compute_damped_rows();

@@ -8,7 +8,7 @@
 
 namespace gridse::estimation {
 
-class EliminationTreeCache;
+class StructureCache;
 class Level;
 
 // The substation coordinator's step: solves the buses between feeders from the factors that arrived, given in ascending
@@ -26,7 +26,7 @@ struct ReducedFactors {
 
 // Eliminates the buses that are not in `border_ids`. `factors` must outlive the result.
 ReducedFactors reduce_factors(std::span<const BorderFactor* const> factors, const std::unordered_set<Id>& border_ids,
-                              const EstimatorOptions& options, EliminationTreeCache& cache);
+                              const EstimatorOptions& options, StructureCache& cache);
 
 // Returns one correction per feeder from the correction of `reduced.factor`.
 std::vector<Correction> expand_correction(const ReducedFactors& reduced, const Correction& correction);

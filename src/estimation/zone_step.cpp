@@ -1,7 +1,5 @@
 #include "estimation/zone_step.h"
 
-#include "estimation/level/start_point.h"
-
 namespace gridse::estimation {
 namespace {
 
@@ -26,20 +24,20 @@ ZonePass run_zone_step(const FeederModel& model, Index zone_index, std::span<con
   Problem problem{.bus_ids = model.layout.zones[zone_index].bus_ids,
                   .voltages = model.layout.zones[zone_index].nominal_voltages,
                   .bus_fragments = model.layout.zones[zone_index].bus_fragments,
-                  .measurements = model.zones[zone_index].build_measurements(readings, model.options)};
+                  .measurements = build_measurements(model.zones[zone_index], readings, model.options)};
   // A zone that holds whole islands has all the information that there is, and finishes by itself.
   const bool is_final = std::ranges::none_of(plan.buses, is_shared);
-  for (const grid::PlanBus& bus : plan.buses) {
-    problem.is_border.push_back(is_shared(bus) || (bus.is_angle_reference && !is_final));
+  problem.is_border.resize(plan.buses.size());
+  for (Index bus = 0; bus < plan.buses.size(); ++bus) {
+    if (is_shared(plan.buses[bus]) || (plan.buses[bus].is_angle_reference && !is_final)) problem.is_border[bus] = true;
   }
   if (is_final) add_reference_angles(model, zone_index, problem);
-  defer_measurements(problem);
-  fit_voltages_to_readings(problem);
 
   ZonePass pass{
-      zone_index, {readings.begin(), readings.end()}, Level(std::move(problem), model.zone_trees[zone_index])};
-  pass.consistency = estimate_level(
-      pass.level, model.select_policy(is_final ? RejectionPolicy::kMostLikely : RejectionPolicy::kCertain));
+      zone_index, {readings.begin(), readings.end()}, Level(std::move(problem), model.zone_structures[zone_index])};
+  pass.consistency = estimate_level(pass.level, model.select_policy(is_final ? RejectionPolicy::kMostLikely
+                                                                             : RejectionPolicy::kCertain))
+                         .consistency;
   if (is_final) {
     pass.level.refine_voltages({}, kIslandRefinement);
     pass.level.eliminate_undamped();

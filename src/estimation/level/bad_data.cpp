@@ -44,7 +44,7 @@ std::vector<Candidate> find_candidates(const Level& level, const Posterior& post
   for (std::size_t index = 0; index < measurements.items.size(); ++index) {
     const Measurement& item = measurements.items[index];
     if (!item.is_active() || item.is_constraint()) continue;
-    const ResidualStatistics statistics = posterior.compute_residual_statistics(index);
+    const ResidualStatistics& statistics = posterior.get_residual_statistics(index);
     const double chi_square = statistics.compute_chi_square();
     if (chi_square > get_rejection_threshold(item)) largest = std::max(largest, chi_square);
     if (chi_square > get_rejection_threshold(item) / 2) candidates.push_back({index, statistics, chi_square});
@@ -69,22 +69,18 @@ class BadDataSearch {
     reject_distant_angles();
   }
 
-  Consistency run_rounds() {
+  LocalEstimate run_rounds() {
     for (int round = 0;; ++round) {
       const bool is_plausible = level_->find_linearization_point();
-      if (is_plausible) {
-        level_->eliminate_undamped();
-      } else {
-        level_->eliminate_at_start();
-      }
-      const Posterior posterior = Posterior::solve_locally(*level_);
+      if (!is_plausible) level_->eliminate_at_start();
+      Posterior posterior = Posterior::solve_locally(*level_);
       const std::vector<Candidate> candidates = find_candidates(*level_, posterior);
       if (candidates.empty() && is_plausible) {
-        if (round >= kRoundLimit) return Consistency::kConsistent;
+        if (round >= kRoundLimit) return {Consistency::kConsistent, std::move(posterior)};
         if (policy_ == RejectionPolicy::kMostLikely && contain_worst_child(posterior)) continue;
-        if (!restore_consistent_measurements(posterior)) return Consistency::kConsistent;
+        if (!restore_consistent_measurements(posterior)) return {Consistency::kConsistent, std::move(posterior)};
       } else if (candidates.empty() || round >= kRoundLimit || !remove_cause(posterior, candidates)) {
-        return is_plausible ? Consistency::kInconsistent : Consistency::kDiverged;
+        return {is_plausible ? Consistency::kInconsistent : Consistency::kDiverged, std::move(posterior)};
       }
     }
   }
@@ -130,7 +126,7 @@ class BadDataSearch {
     bool is_changed = false;
     for (std::size_t index = 0; index < items.size(); ++index) {
       if (items[index].state != MeasurementState::kRejected || was_restored_[index]) continue;
-      const double chi_square = posterior.compute_residual_statistics(index).compute_chi_square();
+      const double chi_square = posterior.get_residual_statistics(index).compute_chi_square();
       if (chi_square > get_rejection_threshold(items[index]) / 2) continue;
       if (!is_credible(items[index])) continue;
       level_->set_measurement_state(index, MeasurementState::kActive);
@@ -257,17 +253,22 @@ double get_rejection_threshold(const Measurement& item) {
   return item.weights[0] > 0 && item.weights[1] > 0 ? 21.6 : 18.2;
 }
 
-Consistency estimate_level(Level& level, RejectionPolicy policy) {
+LocalEstimate estimate_level(Level& level, RejectionPolicy policy) {
   Consistency consistency = Consistency::kConsistent;
   if (policy != RejectionPolicy::kNone) {
     BadDataSearch search(level, policy);
-    consistency = search.run_rounds();
-    if (!search.restore_problem() && consistency != Consistency::kDiverged) return consistency;
+    LocalEstimate estimate = search.run_rounds();
+    consistency = estimate.consistency;
+    level.update_rank_analysis();
+    if (!search.restore_problem() && consistency != Consistency::kDiverged) return estimate;
     if (consistency == Consistency::kDiverged) consistency = Consistency::kInconsistent;
   }
-  if (!level.find_linearization_point()) consistency = Consistency::kDiverged;
-  level.eliminate_undamped();
-  return consistency;
+  if (!level.find_linearization_point()) {
+    consistency = Consistency::kDiverged;
+    level.eliminate_undamped();
+  }
+  level.update_rank_analysis();
+  return {consistency, Posterior::solve_locally(level)};
 }
 
 }  // namespace gridse::estimation

@@ -23,7 +23,12 @@ enum class Consistency : std::uint8_t {
 // The chi-square above which a measurement fails. A good one exceeds it with a probability of 2e-5.
 double get_rejection_threshold(const Measurement& item);
 
+struct LocalEstimate {
+  Consistency consistency = Consistency::kConsistent;
+  Posterior posterior;
+};
+
 // Finds the linearization point, rejects bad data, and leaves the level eliminated without damping.
-Consistency estimate_level(Level& level, RejectionPolicy policy);
+LocalEstimate estimate_level(Level& level, RejectionPolicy policy);
 
 }  // namespace gridse::estimation

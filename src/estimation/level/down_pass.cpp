@@ -33,12 +33,13 @@ std::vector<Complex> substitute_voltages(const Level& level, std::span<const Com
   std::vector<Complex> offsets;
   for (Complex& rotor : rotors) {
     rotor /= compute_magnitude(rotor);
-    offsets.emplace_back(1, -std::arg(rotor));
+    offsets.emplace_back(1, -compute_angle(rotor));
   }
   std::vector<Complex> voltages = problem.voltages;
   for (std::size_t bus = 0; bus < voltages.size(); ++bus) voltages[bus] *= rotors[problem.bus_parts[bus]];
 
   std::vector<double> border_steps;
+  border_steps.reserve(kUnknownsPerBus * border_voltages.size());
   for (std::size_t position = 0; position < border_voltages.size(); ++position) {
     const Index bus = level.get_tree().pattern.border[position];
     const Complex step = border_voltages[position] / voltages[bus] - offsets[problem.bus_parts[bus]];
@@ -61,7 +62,8 @@ std::vector<Complex> iterate_voltages(Level level, std::span<const Complex> bord
 
 bool has_weak_buses(const Level& level, const Posterior& posterior) {
   return !level.get_rank_analysis().get_free_unknowns().empty() || level.has_unmeasured_injections() ||
-         std::ranges::any_of(posterior.compute_sigmas(), [](double sigma) { return sigma > kWeakSigma; });
+         std::ranges::any_of(posterior.get_variances(),
+                             [](double variance) { return variance > kWeakSigma * kWeakSigma; });
 }
 
 std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction,
@@ -74,6 +76,7 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
     if (problem.parts[part].reading_count == 0) reasons[part] = StatusReason::kNoReadings;
   }
   std::vector<Residue> border_null_vector;
+  border_null_vector.reserve(kUnknownsPerBus * border.size());
   for (std::size_t position = 0; position < border.size(); ++position) {
     const BusSolution& bus = correction.buses[position];
     border_null_vector.insert(border_null_vector.end(), {bus.null_magnitude, bus.null_angle});
@@ -81,15 +84,16 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
   }
   const auto null_vector = level.get_rank_analysis().extend_null_vector(border_null_vector, problem.bus_ids);
 
-  const std::vector<double> sigmas = posterior.compute_sigmas();
+  const auto variances = posterior.get_variances();
   std::vector<BusSolution> buses(voltages.size());
   for (std::size_t bus = 0; bus < buses.size(); ++bus) {
     const std::size_t first = kUnknownsPerBus * bus;
     const double scale = compute_magnitude(problem.voltages[bus]);
     const double nonlinearity = compute_magnitude(voltages[bus]) - (scale * (1 + posterior.get_steps()[first]));
     buses[bus] = {.voltage = voltages[bus],
-                  .magnitude_sigma = std::max(sigmas[first] * scale, std::abs(nonlinearity) / kNonlinearitySigmaCount),
-                  .angle_sigma = sigmas[first + 1],
+                  .magnitude_sigma =
+                      std::max(std::sqrt(variances[first]) * scale, std::abs(nonlinearity) / kNonlinearitySigmaCount),
+                  .angle_sigma = std::sqrt(variances[first + 1]),
                   .null_magnitude = null_vector[first],
                   .null_angle = null_vector[first + 1],
                   .reason_if_undetermined = reasons[problem.bus_parts[bus]]};
@@ -109,7 +113,7 @@ std::vector<Verdict> judge_measurements(const Level& level, const Correction& co
     if (item.state == MeasurementState::kDeferred) {
       verdicts[index] = *deferred++;
     } else if (!item.is_constraint() || !item.is_active()) {
-      const ResidualStatistics statistics = posterior.compute_residual_statistics(index);
+      const ResidualStatistics& statistics = posterior.get_residual_statistics(index);
       verdicts[index] = {.state = item.state,
                          .cause = item.cause,
                          .residual_variances = {statistics.covariance(0, 0), statistics.covariance(1, 1)},
@@ -131,11 +135,13 @@ LevelSolution build_solution(const Level& level, const Correction& correction, c
   LevelSolution solution{solve_buses(level, correction, voltages, polar_posterior),
                          judge_measurements(level, correction, posterior)};
   const std::vector<ChildFactor>& children = level.get_problem().children;
+  solution.corrections.reserve(children.size());
   for (std::size_t index = 0; index < children.size(); ++index) {
     const ChildFactor& child = children[index];
     Correction& answer = solution.corrections.emplace_back();
     answer.exact = posterior.select_child_solution(index);
     answer.polar = &polar_posterior == &posterior ? answer.exact : polar_posterior.select_child_solution(index);
+    answer.buses.reserve(child.buses.size());
     for (const Index bus : child.buses) answer.buses.push_back(solution.buses[bus]);
     const auto first = solution.verdicts.begin() + child.first_measurement;
     answer.verdicts.assign(first, first + std::ssize(child.factor->deferred.items));
@@ -146,6 +152,7 @@ LevelSolution build_solution(const Level& level, const Correction& correction, c
 }  // namespace
 
 LevelSolution solve_level(const Level& level, const Correction& correction) {
+  level.prefetch_data();
   const Posterior posterior(level, correction.exact);
   const std::vector<Complex> border_voltages = extract_voltages(correction.buses);
   if (!has_weak_buses(level, posterior)) {

@@ -13,6 +13,8 @@
 // deviation of a determined magnitude. Covariances therefore use Linearization::kPolarFactors, which maps each bus's
 // magnitude and angle to its own, and so preserves every null vector.
 
+#include <boost/container/small_vector.hpp>
+
 #include "estimation/border_factor.h"
 
 namespace gridse::estimation {
@@ -26,20 +28,27 @@ class FrameAlignment {
   // Writes the factor's rows `source` in the receiver's unknowns.
   void linearize_factor(MatrixView<const double> source, MatrixView<double> rows) const;
 
-  // Replaces a change of the receiver's unknowns by the change of the factor's.
-  void transform_direction(std::span<double> values) const;
+  // Replaces each column, a change of the receiver's unknowns, by the change of the factor's.
+  void transform_directions(MatrixView<double> directions) const;
   // Replaces a step from the receiver's linearization point by the step from the factor's.
   void transform_step(std::span<double> values) const;
 
  private:
+  struct Frame {
+    Complex sum;  // of X / V0
+    double bus_count = 0;
+    double angle = 0;      // alpha
+    double ratio_sum = 0;  // the sum of w, which is real
+
+    [[nodiscard]] double get_scale() const { return ratio_sum / bus_count; }
+  };
+
   [[nodiscard]] Complex get_offset(std::size_t bus) const;
 
   const BorderFactor* factor_;
   Linearization linearization_;
-  std::vector<Complex> ratios_;     // w, by bus
-  std::vector<double> angles_;      // alpha, by part
-  std::vector<double> ratio_sums_;  // the sum of w, which is real, by part
-  std::vector<double> scales_;      // the mean of w, by part
+  boost::container::small_vector<Complex, 16> ratios_;  // w, by bus
+  boost::container::small_vector<Frame, 4> frames_;     // by part
 };
 
 }  // namespace gridse::estimation

@@ -14,6 +14,7 @@ constexpr double kUnexplainedErrorMultiple = 6;
 // An error that moves a voltage this far is explained only by a known fault ratio.
 constexpr double kSeriousVoltageChange = 0.006;
 constexpr double kTypicalVoltageError = 0.1;  // pu or rad
+constexpr double kFeederFlow = 0.3;           // pu
 
 // Any other error is normal, with one of these multiples of the typical error as its standard deviation.
 struct ErrorScale {
@@ -57,6 +58,21 @@ bool is_unexplained_error(const Measurement& item, Complex error) {
   const bool is_too_large = size > kUnexplainedErrorMultiple * typical_error;
   return size * item.path_impedance > (is_too_large ? kHarmlessVoltageChange : kSeriousVoltageChange) &&
          std::ranges::none_of(kFaultRatios, is_matched);
+}
+
+bool has_model_error(const Problem& problem) {
+  const MeasurementSet& measurements = problem.measurements;
+  std::size_t rejected_count = 0;
+
+  for (const Measurement& item : measurements.items) {
+    if (item.state != MeasurementState::kRejected) continue;
+    if (item.cause == FaultCause::kClosedSwitch) return true;
+    ++rejected_count;
+    // Only a large flow reaches other feeders.
+    const Complex error = compute_residual(item, measurements.get_terms(item), problem.voltages);
+    if (compute_magnitude(error) > kFeederFlow && is_unexplained_error(item, error)) return true;
+  }
+  return rejected_count > 2 + (measurements.items.size() / 8);
 }
 
 FaultAssessment assess_fault(const Measurement& item, std::span<const Contribution> contributions,

@@ -19,6 +19,9 @@ inline constexpr double kHarmlessVoltageChange = 0.003;
 // Whether an injection's error is harmful, and larger than any fault of its sensor would make it.
 bool is_unexplained_error(const Measurement& item, Complex error);
 
+// Whether the rejections of `problem` point to a wrong switch state that also affects other feeders.
+bool has_model_error(const Problem& problem);
+
 struct FaultAssessment {
   // The logarithm of the likelihood ratio of "this measurement is wrong" to "none is", up to a common constant.
   double score = 0;

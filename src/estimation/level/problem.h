@@ -3,7 +3,7 @@
 // The least-squares problem of one level. A zone has measurements only; a coordinator has its children's factors and
 // the measurements that they deferred.
 
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "estimation/border_factor.h"
 
@@ -40,7 +40,7 @@ class ProblemBuilder {
 
  private:
   Problem problem_;
-  std::unordered_map<Id, Index> bus_indices_;
+  boost::unordered_flat_map<Id, Index> bus_indices_;
 };
 
 // Groups the buses that active measurements and the children's parts connect.

@@ -1,5 +1,6 @@
 #include "estimation/level/start_point.h"
 
+#include <boost/container/small_vector.hpp>
 #include <numbers>
 
 #include "estimation/median.h"
@@ -12,15 +13,16 @@ constexpr double kUncheckedScaleLimit = 0.08;
 constexpr double kPreciseSigmaCount = 15;
 
 struct Evidence {
-  std::vector<double> scales;
-  std::vector<double> unchecked_scales;
+  using Scales = boost::container::small_vector<double, 128>;
+  Scales scales;
+  Scales unchecked_scales;
   std::vector<double> rotations;
 };
 
 double compute_circular_median(std::vector<double>& angles) {
   Complex sum;
   for (const double angle : angles) sum += std::polar(1.0, angle);
-  const double mean = std::arg(sum);
+  const double mean = compute_angle(sum);
   for (double& angle : angles) angle = std::remainder(angle - mean, 2 * std::numbers::pi);
   return mean + compute_median(angles);
 }
@@ -28,7 +30,7 @@ double compute_circular_median(std::vector<double>& angles) {
 Complex compute_multiplier(Evidence& evidence) {
   double scale = 1;
   if (!evidence.scales.empty()) {
-    scale = compute_median(evidence.scales);
+    scale = compute_median({evidence.scales.data(), evidence.scales.size()});
   } else if (!evidence.unchecked_scales.empty()) {
     if (evidence.unchecked_scales.size() == 2) evidence.unchecked_scales.push_back(1);
     scale = std::clamp(compute_median(evidence.unchecked_scales), 1 - kUncheckedScaleLimit, 1 + kUncheckedScaleLimit);
@@ -54,7 +56,7 @@ void join_child_voltages(Problem& problem) {
     const ChildFactor* child;
     std::size_t position;
   };
-  std::vector<std::vector<Holder>> holders(problem.bus_ids.size());
+  std::vector<boost::container::small_vector<Holder, 3>> holders(problem.bus_ids.size());
   for (const ChildFactor& child : problem.children) {
     for (std::size_t position = 0; position < child.buses.size(); ++position) {
       holders[child.buses[position]].push_back({&child, position});
@@ -100,7 +102,7 @@ void fit_voltages_to_readings(Problem& problem) {
     } else if (item.get_row_count() == 2) {
       if (const auto scale = compute_shunt_scale(problem, item)) part.unchecked_scales.push_back(*scale);
     } else if (item.is_active()) {
-      part.rotations.push_back(item.value.real() - std::arg(problem.voltages[bus]));
+      part.rotations.push_back(item.value.real() - compute_angle(problem.voltages[bus]));
     }
   }
   for (const ChildFactor& child : problem.children) {
@@ -110,7 +112,7 @@ void fit_voltages_to_readings(Problem& problem) {
       const Complex ratio = child.factor->voltages[position] / problem.voltages[bus];
       Evidence& part = evidence[problem.bus_fragments[bus]];
       if (counts.magnitude_count > 0) part.scales.push_back(compute_magnitude(ratio));
-      if (counts.angle_count > 0) part.rotations.push_back(std::arg(ratio));
+      if (counts.angle_count > 0) part.rotations.push_back(compute_angle(ratio));
     }
   }
   std::vector<Complex> multipliers(evidence.size());

@@ -1,7 +1,7 @@
 #include "estimation/linear/elimination.h"
 
-#include <cmath>
-#include <utility>
+#include <numeric>
+#include <ranges>
 
 #include "estimation/linear/householder.h"
 
@@ -12,11 +12,18 @@ namespace {
 // it says nothing about the determined unknowns, and no undetermined one consumes a row through rounding errors.
 constexpr double kWeakPivot = 10;
 constexpr double kRegularizationWeight = 1e-2;
+// A smaller column counts as zero, since its products underflow.
+constexpr double kNegligibleSquaredNorm = 1e-200;
+// A small front leaves up to this many more rows than unknowns. Carrying them costs less than reducing them each time.
+constexpr std::size_t kSurplusRowLimit = 6;
+
+using Pair = Panel<kUnknownsPerBus, kUnknownsPerBus>;
 
 struct Workspace {
-  HouseholderReflector reflector;
-  MatrixList<double> remainders;
-  std::vector<double> matrix;
+  Buffer<double> stack;  // the rows of the fronts whose parent is still to come, in that parent's columns
+  Buffer<double> triangle;
+  Buffer<ColumnEntry> column;
+  Buffer<std::size_t> stack_offsets;  // where the rows of each of those fronts begin
 };
 
 Workspace& get_workspace() {
@@ -24,37 +31,225 @@ Workspace& get_workspace() {
   return workspace;
 }
 
-// On entry `values` holds the right side of each row, then the known unknowns. On return it holds all unknowns.
-void solve_triangle(MatrixView<const double> rows, double* values) {
-  for (std::size_t row = rows.row_count; row-- > 0;) {
-    double sum = values[row];
-    for (std::size_t column = rows.column_count - 2; column > row; --column) sum -= rows[row][column] * values[column];
-    values[row] = sum / rows[row][row];
+template <typename Value>
+[[gnu::noinline]] void grow_buffer(Buffer<Value>& buffer, std::size_t count) {
+  buffer.resize(2 * count);
+}
+
+template <typename Value>
+Value* reserve_entries(Buffer<Value>& buffer, std::size_t count) {
+  if (buffer.size() < count) [[unlikely]]
+    grow_buffer(buffer, count);
+  return buffer.data();
+}
+
+struct FrontStorage {
+  Workspace* workspace;
+  // The children's rows on the stack.
+  std::size_t first_offset;
+  std::size_t end_offset;
+  std::size_t new_row_count;  // an upper bound, with one row for priors
+};
+
+// The rows of one front. If kIsNarrow, each is one panel long, which removes the loops over panels.
+template <std::size_t kLaneCount, bool kIsNarrow>
+class FrontMatrix {
+ public:
+  FrontMatrix(const EliminationTree& tree, const Front& front, const FrontStorage& storage)
+      : tree_(&tree),
+        front_(&front),
+        members_(tree.get_members(front)),
+        workspace_(storage.workspace),
+        offset_(storage.first_offset),
+        matrix_{nullptr, 0, kIsNarrow ? kRowPanelSize : front.row_length} {
+    matrix_.row_count = (storage.end_offset - offset_) / matrix_.column_count;
+    const std::size_t row_limit = matrix_.row_count + storage.new_row_count;
+    if constexpr (!kIsNarrow) reserve_entries(workspace_->column, row_limit);
+    matrix_.data = reserve_entries(workspace_->stack, offset_ + (row_limit * matrix_.column_count)) + offset_;
+  }
+
+  void append_block(MatrixView<const double> block, std::span<const Index> positions) {
+    std::size_t row = 0;
+    for (; row + 1 < block.row_count; row += 2) append_rows<2>(block[row], positions);
+    if (row < block.row_count) append_rows<1>(block[row], positions);
+  }
+
+  // Moves one row per unknown of the first `bus_count` members to `conditional`.
+  void eliminate_buses(std::size_t bus_count, double prior_weight, double* conditional) {
+    if (bus_count == 0) return;
+    Reflection reflection(workspace_->column.data());
+    reflection.select_column(matrix_, get_column(0));
+    for (std::size_t unknown = 0; unknown < kUnknownsPerBus * bus_count; ++unknown) {
+      if (prior_weight > 0 || reflection.get_squared_norm() < kWeakPivot * kWeakPivot) {
+        double* const row = append_zero_row();
+        row[get_column(unknown)] =
+            std::max(prior_weight, reflection.get_squared_norm() < kWeakPivot * kWeakPivot ? kRegularizationWeight : 0);
+        reflection.add_row(matrix_, matrix_.row_count - 1);
+      }
+      const double variance = 1 / reflection.get_squared_norm();
+      const double sigma = std::sqrt(reflection.get_squared_norm()) * variance;
+      reflection.extract_row(matrix_, variance, conditional, get_column(unknown + 1));
+      conditional += matrix_.column_count;
+      conditional[-2] = sigma;
+    }
+  }
+
+  // Reduces the rows to at most one per unknown after the pivots.
+  void triangularize() {
+    const std::size_t unknown_count = kUnknownsPerBus * front_->member_count;
+    MatrixView<double> triangle{reserve_entries(workspace_->triangle, unknown_count * matrix_.column_count), 0,
+                                matrix_.column_count};
+    Reflection reflection(workspace_->column.data());
+    reflection.select_column(matrix_, get_column(kUnknownsPerBus * front_->pivot_count));
+    for (std::size_t unknown = kUnknownsPerBus * front_->pivot_count; unknown < unknown_count; ++unknown) {
+      if (reflection.get_squared_norm() < kNegligibleSquaredNorm) {
+        reflection.select_column(matrix_, get_column(unknown + 1));
+      } else {
+        reflection.extract_row(matrix_, 1 / std::sqrt(reflection.get_squared_norm()), triangle[triangle.row_count++],
+                               get_column(unknown + 1));
+      }
+    }
+    matrix_.row_count = triangle.row_count;
+    std::ranges::copy(triangle.get_entries(), matrix_.data);
+  }
+
+  // Leaves the remaining rows on the stack, in the parent's columns. Returns the offset of their end.
+  std::size_t pass_to_parent() {
+    const auto members = members_.subspan(front_->pivot_count);
+    if (front_->shares_parent_columns) {
+      if (matrix_.row_count > (kUnknownsPerBus * members.size()) + kSurplusRowLimit) triangularize();
+      return offset_ + matrix_.get_entries().size();
+    }
+    triangularize();
+    const Front& parent = tree_->fronts[front_->parent];
+    const MatrixView<const double> triangle{workspace_->triangle.data(), matrix_.row_count, matrix_.column_count};
+    const std::size_t end_offset = offset_ + (triangle.row_count * parent.row_length);
+    double* target = reserve_entries(workspace_->stack, end_offset) + offset_;
+    for (std::size_t row = 0; row < triangle.row_count; ++row, target += parent.row_length) {
+      clear_panels(target, parent.row_length);
+      for (const FrontMember& member : members) {
+        copy_bus_entries(triangle[row] + member.column,
+                         target + tree_->get_members(parent)[member.position_in_parent].column);
+      }
+      target[parent.row_length - 1] = triangle[row][triangle.column_count - 1];
+    }
+    return end_offset;
+  }
+
+  // For the border's front, whose columns are consecutive.
+  void copy_rows(std::vector<double>& rows) const {
+    const std::size_t unknown_count = kUnknownsPerBus * front_->member_count;
+    rows.resize(matrix_.row_count * (unknown_count + 1));
+    for (std::size_t row = 0; row < matrix_.row_count; ++row) {
+      *std::copy_n(matrix_[row], unknown_count, &rows[row * (unknown_count + 1)]) =
+          matrix_[row][matrix_.column_count - 1];
+    }
+  }
+
+ private:
+  using Reflection = std::conditional_t<kIsNarrow, NarrowReflection<kLaneCount>, WideReflection<kLaneCount>>;
+
+  static void copy_bus_entries(const double* source, double* target) { Pair::load(source).store(target); }
+  static void clear_panels(double* row, std::size_t length) {
+    for (std::size_t first = 0; first < length; first += kRowPanelSize)
+      Panel<kLaneCount, kRowPanelSize>().store(row + first);
+  }
+
+  [[nodiscard]] std::size_t get_column(std::size_t unknown) const {
+    if (unknown == kUnknownsPerBus * members_.size()) return matrix_.column_count - 1;
+    return members_[unknown / kUnknownsPerBus].column + (unknown % kUnknownsPerBus);
+  }
+
+  template <std::size_t kRowCount>
+  void append_rows(const double* source, std::span<const Index> positions) {
+    const std::size_t length = (kUnknownsPerBus * positions.size()) + 1;
+    std::array<double*, kRowCount> rows{};
+    for (std::size_t row = 0; row < kRowCount; ++row) {
+      rows[row] = append_zero_row();
+      rows[row][matrix_.column_count - 1] = source[(row * length) + length - 1];
+    }
+    for (const Index position : positions) {
+      const Index column = members_[position].column;
+      for (std::size_t row = 0; row < kRowCount; ++row) copy_bus_entries(source + (row * length), rows[row] + column);
+      source += kUnknownsPerBus;
+    }
+  }
+
+  double* append_zero_row() {
+    clear_panels(matrix_[matrix_.row_count], matrix_.column_count);
+    return matrix_[matrix_.row_count++];
+  }
+
+  const EliminationTree* tree_;
+  const Front* front_;
+  std::span<const FrontMember> members_;
+  Workspace* workspace_;
+  std::size_t offset_;
+  MatrixView<double> matrix_;
+};
+
+template <std::size_t kLaneCount, typename Visitor>
+void visit_front_matrix(const EliminationTree& tree, const Front& front, const FrontStorage& storage,
+                        const Visitor& visit) {
+  if (front.row_length == kRowPanelSize) {
+    visit(FrontMatrix<kLaneCount, true>(tree, front, storage));
+  } else {
+    visit(FrontMatrix<kLaneCount, false>(tree, front, storage));
   }
 }
 
 }  // namespace
 
 void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks,
-                                     const std::vector<bool>& is_block_active, double prior_weight) {
-  auto& [reflector, remainders, storage] = get_workspace();
+                                     std::span<const std::uint8_t> is_block_active, double prior_weight) {
+  Workspace& workspace = get_workspace();
   tree_ = &tree;
-  conditionals_.clear();
-  remainders.clear();
-  for (Index front = 0; front <= tree.get_border_front(); ++front) {
-    MatrixView<double> matrix = assemble_front<1>(tree, front, remainders, blocks, is_block_active, storage);
-    const std::size_t pivot_count = kUnknownsPerBus * tree.pivot_counts[front];
-    for (std::size_t column = 0; column < pivot_count; ++column) {
-      if (prior_weight > 0) matrix[matrix.row_count++][column] = prior_weight;
-      if (!reflector.eliminate_column(matrix, column, column) || std::abs(matrix[column][column]) < kWeakPivot) {
-        matrix[matrix.row_count++][column] = kRegularizationWeight;
-        reflector.eliminate_column(matrix, column, column);
-      }
-    }
-    const std::size_t end_row = reflector.triangularize(matrix, pivot_count, matrix.column_count - 1);
-    conditionals_.append_submatrix(matrix, 0, front == tree.get_border_front() ? end_row : pivot_count, 0);
-    remainders.append_submatrix(matrix, pivot_count, end_row, pivot_count);
+  if (conditionals_.size() != tree.conditional_size) {
+    conditionals_.resize(tree.conditional_size);
+    prefetch_data();
   }
+  // Returns the end of the stack.
+  const auto eliminate_front = [&](Index index, auto& matrix) -> std::size_t {
+    const Front& front = tree.fronts[index];
+    double* const conditional = conditionals_.data() + front.conditional_offset;
+    for (const Index block : tree.front_blocks[index]) {
+      if (is_block_active[block] != 0) matrix.append_block(blocks[block], tree.positions_in_front[block]);
+    }
+    if (index != tree.get_border_front()) {
+      matrix.eliminate_buses(front.pivot_count, prior_weight, conditional);
+      return matrix.pass_to_parent();
+    }
+    matrix.triangularize();
+    matrix.copy_rows(border_rows_);
+    return 0;
+  };
+  run_vectorized([&]<std::size_t kLaneCount>() {
+    std::size_t* offsets = reserve_entries(workspace.stack_offsets, tree.fronts.size() + 1);
+    *offsets = 0;
+    for (Index index = 0; index < tree.fronts.size(); ++index) {
+      const Front& front = tree.fronts[index];
+      const FrontStorage storage{&workspace, *(offsets - front.child_count), *offsets,
+                                 (tree.front_blocks[index].size() * blocks.get_largest_row_count()) + 1};
+      offsets = offsets - front.child_count + 1;
+      visit_front_matrix<kLaneCount>(tree, front, storage,
+                                     [&](auto matrix) { *offsets = eliminate_front(index, matrix); });
+    }
+  });
+}
+
+void Elimination::eliminate_border(double prior_weight) {
+  const Front& front = tree_->fronts.back();
+  const std::size_t length = (kUnknownsPerBus * front.member_count) + 1;
+  const MatrixView<const double> rows{border_rows_.data(), border_rows_.size() / length, length};
+  std::vector<Index> positions(front.member_count);
+  std::iota(positions.begin(), positions.end(), 0);
+  const FrontStorage storage{&get_workspace(), 0, 0, rows.row_count + 1};
+  run_vectorized([&]<std::size_t kLaneCount>() {
+    visit_front_matrix<kLaneCount>(*tree_, front, storage, [&](auto matrix) {
+      matrix.append_block(rows, positions);
+      matrix.eliminate_buses(front.member_count, prior_weight, conditionals_.data() + front.conditional_offset);
+    });
+  });
 }
 
 std::vector<double> Elimination::substitute_back(std::span<const double> border_values) const {
@@ -62,86 +257,26 @@ std::vector<double> Elimination::substitute_back(std::span<const double> border_
   for (std::size_t column = 0; column < border_values.size(); ++column) {
     values[get_unknown(tree_->pattern.border, column)] = border_values[column];
   }
-  std::vector<double> local;
-  for (Index front = tree_->get_border_front(); front-- > 0;) {
-    const auto rows = conditionals_[front];
-    const auto buses = tree_->front_buses[front];
-    const std::size_t unknown_count = rows.column_count - 1;
-    if (local.size() < unknown_count) local.resize(2 * unknown_count);
-    for (std::size_t row = 0; row < rows.row_count; ++row) local[row] = rows[row][unknown_count];
-    for (std::size_t column = rows.row_count; column < unknown_count; ++column)
-      local[column] = values[get_unknown(buses, column)];
-    solve_triangle(rows, local.data());
-    for (std::size_t row = 0; row < rows.row_count; ++row) values[get_unknown(buses, row)] = local[row];
-  }
-  return values;
-}
-
-MatrixList<double> Elimination::propagate_covariance(MatrixView<const double> border_root) const {
-  MatrixList<double> roots;
-  std::ranges::copy(border_root.get_entries(),
-                    roots.append_matrix(border_root.row_count, border_root.column_count).data);
-  const Index border_front = tree_->get_border_front();
-  for (Index front = border_front; front-- > 0;) {
-    // Each row of a root is the response of the unknowns to one independent unit error.
-    const auto rows = conditionals_[front];
-    const std::size_t size = rows.column_count - 1;
-    const MatrixView<double> root = roots.append_matrix(size, size);
-    std::ranges::fill(root.get_entries(), 0.0);
-    select_covariance_root(std::as_const(roots)[border_front - tree_->parents[front]],
-                           tree_->positions_in_parent[front], root);
-    for (std::size_t row = 0; row < rows.row_count; ++row) root[size - 1 - row][row] = 1;
-    for (std::size_t row = 0; row < size; ++row) solve_triangle(rows, root[row]);
-  }
-  return roots;
-}
-
-void select_covariance_root(MatrixView<const double> root, std::span<const Index> positions,
-                            MatrixView<double> target) {
-  // With the columns reversed, the root of a front is already triangular, so most reflections are short.
-  Workspace& workspace = get_workspace();
-  const std::size_t size = kUnknownsPerBus * positions.size();
-  if (workspace.matrix.size() < root.row_count * size) workspace.matrix.resize(root.row_count * size);
-  const MatrixView<double> selected{workspace.matrix.data(), root.row_count, size};
-  for (std::size_t row = 0; row < root.row_count; ++row) {
-    double* entry = selected[row] + size;
-    for (const Index position : positions) {
-      for (std::size_t part = 0; part < kUnknownsPerBus; ++part)
-        *--entry = root[row][(kUnknownsPerBus * position) + part];
+  for (const Front& front : std::views::reverse(tree_->fronts)) {
+    const auto members = tree_->get_members(front);
+    const bool is_local_border = front.pivot_count == 0 && border_values.empty();
+    for (std::size_t pivot = is_local_border ? members.size() : front.pivot_count; pivot-- > 0;) {
+      const BusConditional rows = get_conditional(front, pivot);
+      Pair magnitude_sum;
+      Pair angle_sum;
+      for (const FrontMember& member : std::views::reverse(members.subspan(pivot + 1))) {
+        const Pair known = Pair::load(&values[kUnknownsPerBus * member.bus]);
+        magnitude_sum = magnitude_sum + Pair::load(rows.magnitude_row + member.column) * known;
+        angle_sum = angle_sum + Pair::load(rows.angle_row + member.column) * known;
+      }
+      const double angle = rows.get_right_side(rows.angle_row) - angle_sum.sum_entries();
+      double* const unknowns = &values[kUnknownsPerBus * members[pivot].bus];
+      unknowns[0] = rows.get_right_side(rows.magnitude_row) - magnitude_sum.sum_entries() -
+                    (rows.magnitude_row[members[pivot].column + 1] * angle);
+      unknowns[1] = angle;
     }
   }
-  const std::size_t rank = workspace.reflector.triangularize(selected, 0, size);
-  for (std::size_t row = 0; row < rank; ++row) {
-    std::reverse_copy(selected[row], selected[row] + size, target[row] + target.column_count - size);
-  }
-}
-
-DampedBorder::DampedBorder(MatrixView<const double> border_rows, double prior_weight)
-    : unknown_count_(border_rows.column_count - 1),
-      triangle_((border_rows.row_count + unknown_count_) * border_rows.column_count) {
-  const MatrixView<double> matrix{triangle_.data(), border_rows.row_count + unknown_count_, border_rows.column_count};
-  std::ranges::copy(border_rows.get_entries(), matrix.data);
-  for (std::size_t column = 0; column < unknown_count_; ++column) {
-    matrix[border_rows.row_count + column][column] = prior_weight;
-  }
-  get_workspace().reflector.triangularize(matrix, 0, unknown_count_);
-}
-
-std::vector<double> DampedBorder::compute_values() const {
-  const MatrixView<const double> rows{triangle_.data(), unknown_count_, unknown_count_ + 1};
-  std::vector<double> values(unknown_count_);
-  for (std::size_t row = 0; row < unknown_count_; ++row) values[row] = rows[row][unknown_count_];
-  solve_triangle(rows, values.data());
   return values;
-}
-
-std::vector<double> DampedBorder::compute_covariance_root() const {
-  std::vector<double> root(unknown_count_ * unknown_count_);
-  for (std::size_t row = 0; row < unknown_count_; ++row) {
-    root[(row * unknown_count_) + unknown_count_ - 1 - row] = 1;
-    solve_triangle({triangle_.data(), unknown_count_, unknown_count_ + 1}, &root[row * unknown_count_]);
-  }
-  return root;
 }
 
 }  // namespace gridse::estimation

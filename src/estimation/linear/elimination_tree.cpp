@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <new>
 #include <numeric>
+#include <ranges>
 #include <utility>
+
+#include "estimation/linear/panel.h"
 
 namespace gridse::estimation {
 namespace {
@@ -87,6 +90,69 @@ std::vector<Supernode> find_supernodes(const SparsityPattern& pattern, std::span
   return nodes;
 }
 
+std::vector<Index> list_in_postorder(std::span<const Supernode> nodes) {
+  std::vector<Index> order;
+  std::vector<Index> pending{static_cast<Index>(nodes.size() - 1)};
+  while (!pending.empty()) {
+    order.push_back(pending.back());
+    pending.pop_back();
+    pending.insert(pending.end(), nodes[order.back()].children.begin(), nodes[order.back()].children.end());
+  }
+  std::ranges::reverse(order);
+  return order;
+}
+
+std::span<FrontMember> get_mutable_members(EliminationTree& tree, const Front& front) {
+  return std::span(tree.members).subspan(front.first_member, front.member_count);
+}
+
+void assign_columns(EliminationTree& tree, Front& front) {
+  const Front& parent = tree.fronts[front.parent];
+  const auto members = get_mutable_members(tree, front);
+  front.row_length = round_up((kUnknownsPerBus * members.size()) + 1, kRowPanelSize);
+  front.shares_parent_columns = &parent != &front && std::max(front.row_length, parent.row_length) == kRowPanelSize;
+  const std::size_t new_count = front.shares_parent_columns ? front.pivot_count : members.size();
+  const auto inherited = members.subspan(new_count);
+  for (FrontMember& member : inherited) member.column = tree.get_members(parent)[member.position_in_parent].column;
+  Index column = 0;
+  for (FrontMember& member : members.first(new_count)) {
+    while (std::ranges::count(inherited, column, &FrontMember::column) > 0) column += kUnknownsPerBus;
+    member.column = std::exchange(column, column + kUnknownsPerBus);
+  }
+}
+
+void assign_root_rows(EliminationTree& tree, Front& front) {
+  const Front& parent = tree.fronts[front.parent];
+  const auto members = get_mutable_members(tree, front);
+  const Index inherited_count = parent.first_pivot_error + (kUnknownsPerBus * parent.pivot_count);
+  front.root_length = round_up(kUnknownsPerBus * members.size(), kRootPanelSize);
+  front.first_pivot_error = kUnknownsPerBus * (members.size() - front.pivot_count);
+  front.shares_parent_root = &parent != &front && parent.root_length <= 2 * front.root_length &&
+                             inherited_count + (kUnknownsPerBus * front.pivot_count) <= parent.root_length;
+  if (front.shares_parent_root) {
+    front.root_length = parent.root_length;
+    front.first_pivot_error = inherited_count;
+  }
+  const std::size_t new_count = front.shares_parent_root ? front.pivot_count : members.size();
+  for (FrontMember& member : members.subspan(new_count)) {
+    member.root_offset = tree.get_members(parent)[member.position_in_parent].root_offset;
+  }
+  for (FrontMember& member : members.first(new_count)) {
+    member.root_offset = std::exchange(tree.root_size, tree.root_size + (kUnknownsPerBus * front.root_length));
+  }
+}
+
+void assign_storage(EliminationTree& tree) {
+  for (Front& front : std::views::reverse(tree.fronts)) {
+    assign_columns(tree, front);
+    assign_root_rows(tree, front);
+    // The way down reads these in ascending order. The border has a conditional for its local solution.
+    const std::size_t bus_count = &front == &tree.fronts.back() ? front.member_count : front.pivot_count;
+    front.conditional_offset = tree.conditional_size;
+    tree.conditional_size += kUnknownsPerBus * bus_count * front.row_length;
+  }
+}
+
 }  // namespace
 
 EliminationTree::EliminationTree(SparsityPattern sparsity)
@@ -94,47 +160,41 @@ EliminationTree::EliminationTree(SparsityPattern sparsity)
   const std::vector<Index> order = order_buses(pattern);
   std::vector<Index> ranks(order.size());
   for (Index rank = 0; rank < order.size(); ++rank) ranks[order[rank]] = rank;
+  const auto find_position = [&](Index bus, Index front) {
+    const auto candidates = get_members(fronts[front]);
+    const auto get_rank = [&](const FrontMember& member) { return ranks[member.bus]; };
+    return static_cast<Index>(std::ranges::lower_bound(candidates, ranks[bus], {}, get_rank) - candidates.begin());
+  };
 
   const std::vector<Supernode> nodes = find_supernodes(pattern, ranks);
   std::vector<Index> node_fronts(nodes.size());
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
+  for (const Index index : list_in_postorder(nodes)) {
     const Supernode& node = nodes[index];
-    if (node.pivots.empty() && index + 1 < nodes.size()) continue;
-    const Index front = node_fronts[index] = front_buses.size();
-    for (const Index rank : node.pivots) front_buses.append_index(order[rank]);
-    for (const Index rank : node.separator) front_buses.append_index(order[rank]);
-    front_buses.finish_list();
-    pivot_counts.push_back(static_cast<Index>(node.pivots.size()));
-    parents.push_back(front);
-    for (const Index child : node.children) {
-      children.append_index(node_fronts[child]);
-      parents[node_fronts[child]] = front;
+    const Index front = node_fronts[index] = fronts.size();
+    fronts.push_back({.first_member = static_cast<Index>(members.size()),
+                      .member_count = static_cast<Index>(node.pivots.size() + node.separator.size()),
+                      .pivot_count = static_cast<Index>(node.pivots.size()),
+                      .parent = front,
+                      .child_count = static_cast<Index>(node.children.size())});
+    for (const Index rank : node.pivots) members.push_back({order[rank]});
+    for (const Index rank : node.separator) members.push_back({order[rank]});
+    for (const Index child_node : node.children) {
+      Front& child = fronts[node_fronts[child_node]];
+      child.parent = front;
+      for (FrontMember& member : get_mutable_members(*this, child).subspan(child.pivot_count)) {
+        member.position_in_parent = find_position(member.bus, front);
+      }
     }
-    children.finish_list();
     front_blocks.append_list(node.blocks);
     for (const Index block : node.blocks) block_fronts[block] = front;
   }
-
-  const auto append_positions = [&](IndexLists& positions, std::span<const Index> buses, Index front) {
-    const auto members = front_buses[front];
-    for (const Index bus : buses) {
-      const auto member = std::ranges::lower_bound(members, ranks[bus], {}, [&](Index other) { return ranks[other]; });
-      positions.append_index(static_cast<Index>(member - members.begin()));
-    }
-    positions.finish_list();
-  };
-  for (Index front = 0; front < get_border_front(); ++front) {
-    append_positions(positions_in_parent, front_buses[front].subspan(pivot_counts[front]), parents[front]);
-  }
   for (Index block = 0; block < block_fronts.size(); ++block) {
-    append_positions(positions_in_front, pattern.block_buses[block], block_fronts[block]);
+    for (const Index bus : pattern.block_buses[block]) {
+      positions_in_front.append_index(find_position(bus, block_fronts[block]));
+    }
+    positions_in_front.finish_list();
   }
-}
-
-std::shared_ptr<const EliminationTree> EliminationTreeCache::get_tree(SparsityPattern pattern) {
-  const std::scoped_lock lock(mutex_);
-  if (!tree_ || tree_->pattern != pattern) tree_ = std::make_shared<EliminationTree>(std::move(pattern));
-  return tree_;
+  assign_storage(*this);
 }
 
 }  // namespace gridse::estimation

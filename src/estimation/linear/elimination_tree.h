@@ -4,11 +4,10 @@
 // A front eliminates its pivot buses from its blocks and from the rows that its children leave, and leaves rows on its
 // remaining buses to its parent. The last front has no pivots: it collects the rows on the border.
 
-#include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
+#include "estimation/linear/prefetch.h"
 #include "grid/types.h"
 
 namespace gridse::estimation {
@@ -33,6 +32,7 @@ class IndexLists {
   std::span<const Index> operator[](std::size_t list) const {
     return {indices_.data() + offsets_[list], indices_.data() + offsets_[list + 1]};
   }
+  void prefetch_data() const { prefetch_arrays(offsets_, indices_); }
   bool operator==(const IndexLists&) const = default;
 
  private:
@@ -48,32 +48,58 @@ struct SparsityPattern {
   bool operator==(const SparsityPattern&) const = default;
 };
 
+// A front's rows are a multiple of this many doubles long, and the rows of its covariance root a multiple of that many.
+inline constexpr std::size_t kRowPanelSize = 16;
+inline constexpr std::size_t kRootPanelSize = 32;
+
+// One bus of one front.
+struct FrontMember {
+  Index bus = 0;
+  Index position_in_parent = 0;  // unless it is a pivot
+  Index column = 0;              // of its first unknown in the front's rows
+  Index root_offset = 0;         // of its first unknown's row among all rows of covariance roots
+};
+
+struct Front {
+  Index first_member = 0;
+  Index member_count = 0;
+  Index pivot_count = 0;
+  Index parent = 0;
+  Index child_count = 0;
+  Index row_length = 0;
+  Index conditional_offset = 0;
+  Index root_length = 0;
+  Index first_pivot_error = 0;  // the column of the root at which the pivots' own errors begin
+  // Its buses keep their columns in the parent, so the rows that it leaves need no copy.
+  bool shares_parent_columns = false;
+  // Its buses keep their rows of the parent's root, so those need no reduction to fewer columns.
+  bool shares_parent_root = false;
+};
+
 struct EliminationTree {
   explicit EliminationTree(SparsityPattern sparsity);
 
-  [[nodiscard]] Index get_border_front() const { return front_buses.size() - 1; }
+  [[nodiscard]] Index get_border_front() const { return static_cast<Index>(fronts.size() - 1); }
+  // Pivots first, in elimination order.
+  [[nodiscard]] std::span<const FrontMember> get_members(const Front& front) const {
+    return {members.data() + front.first_member, front.member_count};
+  }
+  void prefetch_data() const {
+    prefetch_arrays(pattern.border, fronts, members);
+    front_blocks.prefetch_data();
+    positions_in_front.prefetch_data();
+  }
 
   SparsityPattern pattern;
-  // By front, children before parents.
-  IndexLists front_buses;  // pivots first
-  std::vector<Index> pivot_counts;
-  std::vector<Index> parents;
-  IndexLists children;
+  std::vector<Front> fronts;  // in postorder
+  std::vector<FrontMember> members;
   IndexLists front_blocks;
-  IndexLists positions_in_parent;  // of the buses after the pivots
   // By block.
   std::vector<Index> block_fronts;
   IndexLists positions_in_front;
-};
-
-// Keeps the most recent tree, since consecutive snapshots usually have the same pattern. Thread-safe.
-class EliminationTreeCache {
- public:
-  std::shared_ptr<const EliminationTree> get_tree(SparsityPattern pattern);
-
- private:
-  std::mutex mutex_;
-  std::shared_ptr<const EliminationTree> tree_;
+  // The numbers of doubles in all conditionals and in all covariance roots.
+  std::size_t conditional_size = 0;
+  std::size_t root_size = 0;
 };
 
 }  // namespace gridse::estimation

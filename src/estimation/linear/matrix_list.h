@@ -1,12 +1,18 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/align/aligned_allocator.hpp>
+#include <boost/core/noinit_adaptor.hpp>
 #include <span>
 #include <vector>
 
 #include "estimation/linear/elimination_tree.h"
 
 namespace gridse::estimation {
+
+// Aligned to cache lines. resize leaves new entries uninitialized.
+template <typename Scalar>
+using Buffer = std::vector<Scalar, boost::noinit_adaptor<boost::alignment::aligned_allocator<Scalar, 64>>>;
 
 // A dense row-major matrix that does not own its entries.
 template <typename Scalar>
@@ -26,14 +32,26 @@ class MatrixList {
   void clear() {
     shapes_.clear();
     entry_count_ = 0;
+    largest_row_count_ = 0;
+  }
+
+  [[nodiscard]] std::size_t get_largest_row_count() const { return largest_row_count_; }
+
+  void prefetch_data() const { prefetch_arrays(shapes_, entries_); }
+
+  void reserve(std::size_t matrix_count, std::size_t entry_count) {
+    shapes_.reserve(matrix_count);
+    if (entry_count > entries_.size()) entries_.resize(entry_count);
   }
 
   // The new matrix's entries are unspecified.
   MatrixView<Scalar> append_matrix(std::size_t row_count, std::size_t column_count) {
-    shapes_.push_back({entry_count_, static_cast<Index>(row_count), static_cast<Index>(column_count)});
+    shapes_.push_back(
+        {static_cast<Index>(entry_count_), static_cast<Index>(row_count), static_cast<Index>(column_count)});
+    largest_row_count_ = std::max(largest_row_count_, row_count);
     entry_count_ += row_count * column_count;
     if (entry_count_ > entries_.size()) entries_.resize(entry_count_ + (entry_count_ / 2) + kMinimumGrowth);
-    return (*this)[shapes_.size() - 1];
+    return {entries_.data() + entry_count_ - (row_count * column_count), row_count, column_count};
   }
 
   // Appends rows [first_row, end_row) of `source` from `first_column` on.
@@ -55,45 +73,14 @@ class MatrixList {
  private:
   static constexpr std::size_t kMinimumGrowth = 256;
   struct Shape {
-    std::size_t offset;
+    Index offset;
     Index row_count;
     Index column_count;
   };
   std::vector<Shape> shapes_;
-  std::vector<Scalar> entries_;
+  std::vector<Scalar, boost::noinit_adaptor<std::allocator<Scalar>>> entries_;
   std::size_t entry_count_ = 0;
+  std::size_t largest_row_count_ = 0;
 };
-
-// Stacks, in `storage`, the rows that the children of `front` left and the rows of its active blocks. Each row has
-// kRightSideCount entries after its unknowns. The storage has zeroed room for two more rows per pivot unknown.
-template <std::size_t kRightSideCount, typename Scalar>
-MatrixView<Scalar> assemble_front(const EliminationTree& tree, Index front, const MatrixList<Scalar>& remainders,
-                                  const MatrixList<Scalar>& blocks, const std::vector<bool>& is_block_active,
-                                  std::vector<Scalar>& storage) {
-  std::size_t row_limit = 2 * kUnknownsPerBus * tree.pivot_counts[front];
-  for (const Index child : tree.children[front]) row_limit += remainders[child].row_count;
-  for (const Index block : tree.front_blocks[front]) row_limit += blocks[block].row_count;
-  const std::size_t unknown_count = kUnknownsPerBus * tree.front_buses[front].size();
-  storage.clear();
-  storage.resize(row_limit * (unknown_count + kRightSideCount));
-  MatrixView<Scalar> matrix{storage.data(), 0, unknown_count + kRightSideCount};
-
-  const auto scatter_rows = [&](MatrixView<const Scalar> source, std::span<const Index> positions) {
-    const Scalar* entry = source.data;
-    for (std::size_t row = 0; row < source.row_count; ++row) {
-      Scalar* target = matrix[matrix.row_count++];
-      for (const Index position : positions) {
-        for (std::size_t part = 0; part < kUnknownsPerBus; ++part)
-          target[(kUnknownsPerBus * position) + part] = *entry++;
-      }
-      if constexpr (kRightSideCount == 1) target[unknown_count] = *entry++;
-    }
-  };
-  for (const Index child : tree.children[front]) scatter_rows(remainders[child], tree.positions_in_parent[child]);
-  for (const Index block : tree.front_blocks[front]) {
-    if (is_block_active[block]) scatter_rows(blocks[block], tree.positions_in_front[block]);
-  }
-  return matrix;
-}
 
 }  // namespace gridse::estimation

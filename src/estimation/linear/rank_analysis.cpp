@@ -5,6 +5,10 @@ namespace {
 
 constexpr std::uint32_t kNullVectorSalt = 100;
 
+std::size_t get_member_unknown(std::span<const FrontMember> members, std::size_t column) {
+  return (kUnknownsPerBus * members[column / kUnknownsPerBus].bus) + (column % kUnknownsPerBus);
+}
+
 void swap_rows(MatrixView<Residue> matrix, std::size_t first, std::size_t second) {
   if (first != second) std::swap_ranges(matrix[first], matrix[first] + matrix.column_count, matrix[second]);
 }
@@ -27,21 +31,55 @@ bool eliminate_column(MatrixView<Residue> matrix, std::size_t pivot_row, std::si
   return true;
 }
 
+// Appends the rows of `source`, whose bus i is the front's member get_position(i).
+template <typename Function>
+void scatter_rows(MatrixView<const Residue> source, const Function& get_position, MatrixView<Residue>& matrix) {
+  for (std::size_t row = 0; row < source.row_count; ++row, ++matrix.row_count) {
+    for (std::size_t column = 0; column < source.column_count; column += kUnknownsPerBus) {
+      std::copy_n(source[row] + column, kUnknownsPerBus,
+                  matrix[matrix.row_count] + (kUnknownsPerBus * get_position(column / kUnknownsPerBus)));
+    }
+  }
+}
+
+// Stacks the rows that `children` left and the front's blocks, with a zeroed spare row per pivot unknown.
+MatrixView<Residue> assemble_front(const EliminationTree& tree, Index front, std::span<const Index> children,
+                                   const MatrixList<Residue>& remainders, const MatrixList<Residue>& blocks,
+                                   std::vector<Residue>& storage) {
+  std::size_t row_limit = kUnknownsPerBus * tree.fronts[front].pivot_count;
+  for (const Index child : children) row_limit += remainders[child].row_count;
+  for (const Index block : tree.front_blocks[front]) row_limit += blocks[block].row_count;
+  const std::size_t column_count = kUnknownsPerBus * tree.fronts[front].member_count;
+  storage.assign(row_limit * column_count, {});
+  MatrixView<Residue> matrix{storage.data(), 0, column_count};
+  for (const Index child : children) {
+    const auto members = tree.get_members(tree.fronts[child]).subspan(tree.fronts[child].pivot_count);
+    scatter_rows(remainders[child], [&](std::size_t bus) { return members[bus].position_in_parent; }, matrix);
+  }
+  for (const Index block : tree.front_blocks[front]) {
+    scatter_rows(blocks[block], [&](std::size_t bus) { return tree.positions_in_front[block][bus]; }, matrix);
+  }
+  return matrix;
+}
+
 }  // namespace
 
-void RankAnalysis::eliminate_interior(const EliminationTree& tree, const MatrixList<Residue>& blocks,
-                                      const std::vector<bool>& is_block_active) {
+void RankAnalysis::eliminate_interior(const EliminationTree& tree, const MatrixList<Residue>& blocks) {
   tree_ = &tree;
   conditionals_.clear();
   free_unknowns_.clear();
   MatrixList<Residue> remainders;
   std::vector<Residue> storage;
+  std::vector<Index> unassembled_fronts;
   for (Index front = 0; front <= tree.get_border_front(); ++front) {
-    MatrixView<Residue> matrix = assemble_front<0>(tree, front, remainders, blocks, is_block_active, storage);
-    const std::size_t pivot_count = kUnknownsPerBus * tree.pivot_counts[front];
+    const auto children = std::span(unassembled_fronts).last(tree.fronts[front].child_count);
+    MatrixView<Residue> matrix = assemble_front(tree, front, children, remainders, blocks, storage);
+    unassembled_fronts.resize(unassembled_fronts.size() - children.size());
+    unassembled_fronts.push_back(front);
+    const std::size_t pivot_count = kUnknownsPerBus * tree.fronts[front].pivot_count;
     for (std::size_t column = 0; column < pivot_count; ++column) {
       if (eliminate_column(matrix, column, column)) continue;
-      free_unknowns_.push_back(get_unknown(tree.front_buses[front], column));
+      free_unknowns_.push_back(get_member_unknown(tree.get_members(tree.fronts[front]), column));
       ++matrix.row_count;
       swap_rows(matrix, column, matrix.row_count - 1);
     }
@@ -67,13 +105,13 @@ std::vector<Residue> RankAnalysis::extend_null_vector(std::span<const Residue> b
   }
   for (Index front = tree_->get_border_front(); front-- > 0;) {
     const auto rows = conditionals_[front];
-    const auto buses = tree_->front_buses[front];
+    const auto members = tree_->get_members(tree_->fronts[front]);
     for (std::size_t row = rows.row_count; row-- > 0;) {
       Residue sum;
       for (std::size_t column = row + 1; column < rows.column_count; ++column) {
-        sum = sum - rows[row][column] * values[get_unknown(buses, column)];
+        sum = sum - rows[row][column] * values[get_member_unknown(members, column)];
       }
-      if (!sum.is_zero()) values[get_unknown(buses, row)] = sum * rows[row][row].compute_inverse();
+      if (!sum.is_zero()) values[get_member_unknown(members, row)] = sum * rows[row][row].compute_inverse();
     }
   }
   return values;

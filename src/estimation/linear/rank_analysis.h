@@ -11,8 +11,7 @@ namespace gridse::estimation {
 
 class RankAnalysis {
  public:
-  void eliminate_interior(const EliminationTree& tree, const MatrixList<Residue>& blocks,
-                          const std::vector<bool>& is_block_active);
+  void eliminate_interior(const EliminationTree& tree, const MatrixList<Residue>& blocks);
 
   [[nodiscard]] MatrixView<const Residue> get_border_rows() const { return conditionals_[tree_->get_border_front()]; }
   [[nodiscard]] const std::vector<std::size_t>& get_free_unknowns() const { return free_unknowns_; }

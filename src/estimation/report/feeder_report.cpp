@@ -11,7 +11,9 @@ namespace {
 ZoneSolution solve_zone(const FeederModel& model, const FeederPass& pass, const LevelSolution& feeder,
                         std::size_t child) {
   const ZonePass& zone = *pass.zones[child];
-  ZoneSolution solution{&model.plan->zones[zone.zone_index], zone.readings, &zone.level.get_problem().measurements};
+  const grid::ZonePlan& plan = model.plan->zones[zone.zone_index];
+  prefetch_arrays(zone.readings, zone.factor.rows, plan.buses, plan.sensors);
+  ZoneSolution solution{&plan, zone.readings, &zone.level.get_problem().measurements};
   if (pass.joined_zones.empty()) {
     LevelSolution own = solve_level(zone.level, feeder.corrections[child]);
     solution.buses = std::move(own.buses);
@@ -29,19 +31,56 @@ void merge_suspicion(std::optional<Suspicion>& target, const std::optional<Suspi
   if (suspicion && (!target || (suspicion->element_id && !target->element_id))) target = suspicion;
 }
 
+struct FailedTests {
+  bool has_suspect_zone = false;
+  bool does_feeder_disagree = false;
+  bool has_suspect_neighbor = false;
+};
+
+// Returns what makes all zones of the feeder suspect.
+std::optional<Suspicion> diagnose_feeder(const FeederModel& model, const FeederPass& pass,
+                                         std::span<const ZoneSolution> solutions, FailedTests tests) {
+  const auto [has_suspect_zone, does_feeder_disagree, has_suspect_neighbor] = tests;
+  FeederEvidence evidence(model.layout);
+  for (std::size_t child = 0; child < solutions.size(); ++child) {
+    evidence.add_zone(solutions[child], model.layout.zones[pass.zones[child]->zone_index].vertices);
+  }
+  const bool is_unexplained =
+      has_rejection_cluster(evidence) ||
+      std::ranges::count(evidence.rejections, FaultCause::kUnclear, &FeederEvidence::Rejection::cause) > 0;
+  // A wrong flow moves the voltages of the whole feeder, wherever the evidence for it is.
+  std::optional<Suspicion> suspicion = find_wrong_energization(evidence);
+  merge_suspicion(suspicion,
+                  find_wrong_tap(evidence, has_suspect_zone || does_feeder_disagree || has_suspect_neighbor));
+  merge_suspicion(suspicion, find_closed_switch(evidence));
+  if (does_feeder_disagree) merge_suspicion(suspicion, find_open_tie(evidence, pass.factor));
+  if (does_feeder_disagree || has_suspect_neighbor)
+    merge_suspicion(suspicion, Suspicion{SuspectReason::kBorderDisagreement});
+
+  if (is_unexplained) {
+    if (!suspicion || !suspicion->element_id)
+      merge_suspicion(suspicion, find_model_error_by_trial(model, pass, evidence));
+    merge_suspicion(suspicion, Suspicion{SuspectReason::kResiduals});
+  }
+  return suspicion;
+}
+
 }  // namespace
 
 FeederResult build_feeder_result(const FeederModel& model, const FeederPass& pass, const Correction& correction) {
   FeederResult result{.id = model.plan->id};
+  result.zones.reserve(model.plan->zones.size());
   for (const grid::ZonePlan& zone : model.plan->zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
 
-  const LevelSolution feeder = solve_level(pass.level, correction);
+  const LevelSolution feeder = solve_level(*pass.level, correction);
   const ChiSquare feeder_disagreement = compute_disagreement(pass.factor.get_rows(), correction.exact);
   const bool does_feeder_disagree = feeder_disagreement.exceeds(kSuspectSigmaCount);
-  FeederEvidence evidence(model.layout);
+  std::vector<ZoneSolution> solutions;
+  solutions.reserve(pass.zones.size());
+  bool has_contradiction = false;
   bool has_suspect_zone = false;
   for (std::size_t child = 0; child < pass.zones.size(); ++child) {
-    const ZoneSolution solution = solve_zone(model, pass, feeder, child);
+    const ZoneSolution& solution = solutions.emplace_back(solve_zone(model, pass, feeder, child));
     ZoneResult& zone = result.zones[pass.zones[child]->zone_index] = build_zone_result(solution, model.options);
     double chi_square = 0;
     if (pass.joined_zones.empty()) {
@@ -54,27 +93,15 @@ FeederResult build_feeder_result(const FeederModel& model, const FeederPass& pas
     }
     zone.border_disagreement_sigma = std::sqrt(limit_statistic(chi_square));
 
-    evidence.add_zone(solution, model.layout.zones[pass.zones[child]->zone_index].vertices);
+    has_contradiction = has_contradiction || contradicts_switch_state(*solution.plan, solution.readings) ||
+                        std::ranges::count(solution.verdicts, MeasurementState::kRejected, &Verdict::state) > 0;
     has_suspect_zone = has_suspect_zone || zone.suspicion;
   }
 
-  const bool is_unexplained =
-      has_rejection_cluster(evidence) ||
-      std::ranges::count(evidence.rejections, FaultCause::kUnclear, &FeederEvidence::Rejection::cause) > 0;
-  // A wrong flow moves the voltages of the whole feeder, wherever the evidence for it is.
-  std::optional<Suspicion> suspicion = find_wrong_energization(evidence);
-  merge_suspicion(
-      suspicion, find_wrong_tap(evidence, has_suspect_zone || does_feeder_disagree || correction.has_suspect_neighbor));
-  merge_suspicion(suspicion, find_closed_switch(evidence));
-  if (does_feeder_disagree) merge_suspicion(suspicion, find_open_tie(evidence, pass.factor));
-  if (does_feeder_disagree || correction.has_suspect_neighbor)
-    merge_suspicion(suspicion, Suspicion{SuspectReason::kBorderDisagreement});
-
-  if (is_unexplained) {
-    if (!suspicion || !suspicion->element_id)
-      merge_suspicion(suspicion, find_model_error_by_trial(model, pass, evidence));
-    merge_suspicion(suspicion, Suspicion{SuspectReason::kResiduals});
-  }
+  if (!has_suspect_zone && !does_feeder_disagree && !correction.has_suspect_neighbor && !has_contradiction)
+    return result;
+  const std::optional<Suspicion> suspicion = diagnose_feeder(
+      model, pass, solutions, {has_suspect_zone, does_feeder_disagree, correction.has_suspect_neighbor});
   for (ZoneResult& zone : result.zones) {
     if (zone.status != ZoneStatus::kStale) merge_suspicion(zone.suspicion, suspicion);
   }

@@ -49,6 +49,21 @@ Suspicion name_switch_of_live_section(const FeederEvidence& evidence, Index live
 
 }  // namespace
 
+bool contradicts_switch_state(const grid::ZonePlan& plan, std::span<const grid::Reading> readings) {
+  const bool is_energized = std::ranges::all_of(plan.buses, &grid::PlanBus::is_energized);
+  for (std::size_t index = 0; index < readings.size(); ++index) {
+    const grid::PlanSensor& sensor = plan.sensors[index];
+    if (sensor.kind == grid::SensorKind::kVoltage && readings[index].is_usable(0)) {
+      const bool is_live = readings[index].value[0] >= kDeadVoltage;
+      if (is_live != (is_energized || plan.buses[plan.nodes[sensor.object].bus].is_energized)) return true;
+    } else if (sensor.kind >= grid::SensorKind::kBranchPower) {
+      const grid::PlanBranch& branch = plan.branches[sensor.object];
+      if (!branch.is_closed() && exceeds_charging_flow(readings[index], branch)) return true;
+    }
+  }
+  return false;
+}
+
 std::optional<Suspicion> find_closed_switch(const FeederEvidence& evidence) {
   for (const auto& [branch, sensor, reading] : evidence.branch_readings) {
     if (!branch->is_closed() && exceeds_charging_flow(reading, *branch))

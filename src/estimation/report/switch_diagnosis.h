@@ -6,6 +6,10 @@
 
 namespace gridse::estimation {
 
+// Whether a reading contradicts a reported switch state by itself. Without such a reading or a rejection, neither
+// find_closed_switch nor find_wrong_energization finds anything.
+bool contradicts_switch_state(const grid::ZonePlan& plan, std::span<const grid::Reading> readings);
+
 // Reported open, but power leaves a bus at its end or its own sensor reads a flow.
 std::optional<Suspicion> find_closed_switch(const FeederEvidence& evidence);
 

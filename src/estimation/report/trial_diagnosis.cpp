@@ -46,16 +46,16 @@ double compute_trial_cost(const FeederModel& model, const FeederPass& pass,
   for (const auto& zone : pass.zones) {
     grid::ZonePlan plan = model.plan->zones[zone->zone_index];
     std::ranges::for_each(plan.branches, edit_branch);
-    sets.push_back(ZoneModel(plan, model.layout, zone->zone_index).build_measurements(zone->readings, model.options));
+    sets.push_back(build_measurements(list_measurement_sources(plan, model.layout, zone->zone_index), zone->readings,
+                                      model.options));
     zones.push_back({zone->zone_index, &sets.back()});
   }
-  EliminationTreeCache cache;
+  StructureCache cache;
   Level level(join_measurements(model, zones).problem, cache);
-  estimate_level(level, RejectionPolicy::kNone);
-  const Posterior posterior = Posterior::solve_locally(level);
+  const Posterior posterior = estimate_level(level, RejectionPolicy::kNone).posterior;
   double cost = 0;
   for (std::size_t index = 0; index < level.get_problem().measurements.items.size(); ++index) {
-    if (level.is_block_active(index)) cost += posterior.compute_residual_statistics(index).residuals.squaredNorm();
+    if (level.is_block_active(index)) cost += posterior.get_residual_statistics(index).residuals.squaredNorm();
   }
   return cost;
 }

@@ -20,7 +20,7 @@ BusEstimate classify_bus(const BusSolution& bus, const EstimatorOptions& options
   const double magnitude = compute_magnitude(bus.voltage);
   if (!std::isfinite(magnitude + bus.magnitude_sigma)) return {BusStatus::kUnobservable, StatusReason::kDiverged};
 
-  BusEstimate estimate{BusStatus::kMagnitudeOnly, StatusReason::kNone, magnitude, std::arg(bus.voltage),
+  BusEstimate estimate{BusStatus::kMagnitudeOnly, StatusReason::kNone, magnitude, compute_angle(bus.voltage),
                        bus.magnitude_sigma};
   if (!bus.null_angle.is_zero()) {
     estimate.reason = StatusReason::kNoAngleReference;
@@ -143,7 +143,8 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const EstimatorOption
       result.status = has_magnitude(bus) ? ZoneStatus::kFresh : ZoneStatus::kUnobservable;
     }
   }
-  for (Index index = 0; index < plan.branches.size(); ++index) {
+  const bool has_all_angles = std::ranges::count(result.buses, BusStatus::kMagnitudeOnly, &BusEstimate::status) == 0;
+  for (Index index = 0; index < plan.branches.size() && !has_all_angles; ++index) {
     const std::optional<Index> from = plan.branches[index].ends[0].bus;
     const std::optional<Index> to = plan.branches[index].ends[1].bus;
     if (!from || !to || !plan.branches[index].is_closed() || !has_magnitude(*from) || !has_magnitude(*to)) continue;

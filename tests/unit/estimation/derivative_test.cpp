@@ -45,6 +45,15 @@ TEST(Measurement, JacobianOfEveryKindMatchesFiniteDifferences) {
   }
 }
 
+TEST(Measurement, AngleMatchesTheStandardLibrary) {
+  for (int step = -31415; step <= 31415; ++step) {
+    const Complex value = std::polar(1.05, 1e-4 * step);
+    ASSERT_NEAR(compute_angle(value), std::arg(value), 5e-16);
+  }
+  EXPECT_EQ(compute_angle({0, 0}), 0);
+  EXPECT_EQ(compute_angle({-1, 0}), std::arg(Complex(-1, 0)));
+}
+
 BorderFactor make_factor() {
   return {.bus_ids = {7, 8},
           .voltages = {std::polar(1.0, -0.4), std::polar(1.01, -0.45)},
@@ -79,7 +88,7 @@ TEST(FrameAlignment, PolarFactorsKeepTheAngleOfOneBusOutOfAllMagnitudes) {
   const BorderFactor factor = make_factor();
   const Voltages turned{factor.voltages[0] * std::polar(1.05, 0.1), factor.voltages[1]};
   std::array direction{0.0, 100.0, 0.0, 0.0};
-  FrameAlignment(factor, kBuses, turned, Linearization::kPolarFactors).transform_direction(direction);
+  FrameAlignment(factor, kBuses, turned, Linearization::kPolarFactors).transform_directions({direction.data(), 4, 1});
   EXPECT_EQ(direction, (std::array{0.0, 100.0, 0.0, 0.0}));
 }
 

@@ -6,14 +6,17 @@
 #include <numeric>
 #include <random>
 
+#include "estimation/linear/covariance.h"
+#include "estimation/linear/panel.h"
 #include "estimation/linear/rank_analysis.h"
 
 namespace gridse::estimation {
 namespace {
 
 // Blocks of one row with small integer entries, as floating-point blocks, as residues and as one dense matrix.
+// The buses of one block are less than `bandwidth` apart.
 struct RandomSystem {
-  RandomSystem(unsigned seed, Index bus_count, Index block_count, Index border_count)
+  RandomSystem(unsigned seed, Index bus_count, Index block_count, Index border_count, Index bandwidth)
       : pattern{.bus_count = bus_count},
         is_active(block_count, true),
         matrix(Eigen::MatrixXd::Zero(block_count, 2L * bus_count)),
@@ -22,8 +25,11 @@ struct RandomSystem {
     std::vector<Index> buses(bus_count);
     std::iota(buses.begin(), buses.end(), 0);
     for (Index block = 0; block < block_count; ++block) {
-      std::ranges::shuffle(buses, random);
-      const auto members = std::span(buses).first(1 + (random() % 3));
+      std::vector<Index> nearby(bandwidth);
+      std::iota(nearby.begin(), nearby.end(), random() % bus_count);
+      std::ranges::shuffle(nearby, random);
+      const auto members = std::span(nearby).first(1 + (random() % 3));
+      for (Index& bus : members) bus %= bus_count;
       pattern.block_buses.append_list(members);
       double* values = blocks.append_matrix(1, (2 * members.size()) + 1).data;
       Residue* residues = generic_blocks.append_matrix(1, 2 * members.size()).data;
@@ -34,42 +40,71 @@ struct RandomSystem {
       }
       right_side[block] = values[2 * members.size()] = static_cast<double>(random() % 10);
     }
+    std::ranges::shuffle(buses, random);
     pattern.border.assign(buses.begin(), buses.begin() + border_count);
   }
 
   SparsityPattern pattern;
   MatrixList<double> blocks;
   MatrixList<Residue> generic_blocks;
-  std::vector<bool> is_active;
+  std::vector<std::uint8_t> is_active;
   Eigen::MatrixXd matrix;
   Eigen::VectorXd right_side;
 };
 
+struct Solution {
+  std::vector<double> values;
+  std::vector<double> variances;
+  std::vector<double> row_variances;
+
+  bool operator==(const Solution&) const = default;
+};
+
+Solution solve_system(const RandomSystem& system) {
+  const EliminationTree tree(system.pattern);
+  Elimination elimination;
+  elimination.eliminate_interior(tree, system.blocks, system.is_active, 0);
+  elimination.eliminate_border(1e-2);
+  const Covariance covariance(elimination, {}, system.blocks, system.is_active.size());
+  Solution solution{elimination.substitute_back({}),
+                    {covariance.get_variances().begin(), covariance.get_variances().end()}};
+  for (std::size_t block = 0; block < system.is_active.size(); ++block) {
+    solution.row_variances.push_back(covariance.get_row_covariance(block).first_variance);
+  }
+  return solution;
+}
+
+double compute_largest_difference(const std::vector<double>& values, const Eigen::VectorXd& expected) {
+  return (Eigen::VectorXd::Map(values.data(), std::ssize(values)) - expected)
+      .cwiseAbs()
+      .maxCoeff<Eigen::PropagateNaN>();
+}
+
+// The bandwidths give fronts from a few buses to several panels.
+RandomSystem create_solvable_system(unsigned seed) { return {seed, 60, 480, seed % 5, 3 + (seed * seed / 8)}; }
+
 TEST(Elimination, MatchesDenseLeastSquaresAndCovariance) {
   for (unsigned seed = 0; seed < 20; ++seed) {
-    const RandomSystem system(seed, 20, 160, seed % 5);
-    const EliminationTree tree(system.pattern);
-    Elimination elimination;
-    elimination.eliminate_interior(tree, system.blocks, system.is_active, 0);
-    const DampedBorder border(elimination.get_border_rows(), 1e-2);
-    const std::vector<double> values = elimination.substitute_back(border.compute_values());
-    const std::size_t size = 2 * system.pattern.border.size();
-    const MatrixList<double> roots =
-        elimination.propagate_covariance({border.compute_covariance_root().data(), size, size});
-
-    const Eigen::VectorXd expected = system.matrix.householderQr().solve(system.right_side);
+    const RandomSystem system = create_solvable_system(seed);
+    const Solution solution = solve_system(system);
     const Eigen::MatrixXd covariance = (system.matrix.transpose() * system.matrix).inverse();
-    for (Index front = 0; front <= tree.get_border_front(); ++front) {
-      const auto root = roots[tree.get_border_front() - front];
-      for (std::size_t column = 0; column < root.column_count; ++column) {
-        const auto unknown = static_cast<Eigen::Index>(get_unknown(tree.front_buses[front], column));
-        const auto first = static_cast<Eigen::Index>(get_unknown(tree.front_buses[front], 0));
-        double product = 0;
-        for (std::size_t row = 0; row < root.row_count; ++row) product += root[row][0] * root[row][column];
-        // The tolerance covers the regularization, which these unit-sized rows are weak enough to receive.
-        EXPECT_NEAR(values[unknown], expected[unknown], 1e-3);
-        EXPECT_NEAR(product, covariance(first, unknown), 1e-4);
-      }
+    // The tolerances cover the regularization, which these unit-sized rows are weak enough to receive.
+    EXPECT_LT(compute_largest_difference(solution.values, system.matrix.householderQr().solve(system.right_side)),
+              1e-3);
+    EXPECT_LT(compute_largest_difference(solution.variances, covariance.diagonal()), 1e-4);
+    EXPECT_LT(compute_largest_difference(solution.row_variances,
+                                         (system.matrix * covariance * system.matrix.transpose()).diagonal()),
+              1e-4);
+  }
+}
+
+TEST(Elimination, GivesTheSameBitsAtEverySimdWidth) {
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    const RandomSystem system = create_solvable_system(seed);
+    const Solution expected = solve_system(system);
+    for (const std::size_t lane_count : {2, 4, 8}) {
+      lane_count_limit = lane_count;
+      EXPECT_TRUE(solve_system(system) == expected) << "seed " << seed << ", lane count " << lane_count;
     }
   }
 }
@@ -82,7 +117,7 @@ TEST(Elimination, HoldsAConstraintBesideLightRows) {
                     blocks.append_matrix(3, 3).data);
   const EliminationTree tree(pattern);
   Elimination elimination;
-  elimination.eliminate_interior(tree, blocks, {true}, 0);
+  elimination.eliminate_interior(tree, blocks, std::array<std::uint8_t, 1>{1}, 0);
   for (const double value : elimination.substitute_back({})) EXPECT_NEAR(value, 2, 1e-14);
 }
 
@@ -91,10 +126,10 @@ TEST(RankAnalysis, NullVectorIsZeroExactlyAtDeterminedUnknowns) {
   std::iota(ids.begin(), ids.end(), 1);
   int determined_count = 0;
   for (unsigned seed = 0; seed < 50; ++seed) {
-    const RandomSystem system(seed, 20, 39, 0);
+    const RandomSystem system(seed, 20, 39, 0, 20);
     const EliminationTree tree(system.pattern);
     RankAnalysis analysis;
-    analysis.eliminate_interior(tree, system.generic_blocks, system.is_active);
+    analysis.eliminate_interior(tree, system.generic_blocks);
     const std::vector<Residue> null_vector = analysis.extend_null_vector({}, ids);
 
     const Eigen::MatrixXd kernel = system.matrix.fullPivLu().kernel();

@@ -1,0 +1,97 @@
+#include "estimation/level/blocks.h"
+
+#include <numeric>
+
+#include "estimation/level/frame_alignment.h"
+
+namespace gridse::estimation {
+namespace {
+
+// The model is almost linear in magnitudes, so their steps may be this many times longer.
+constexpr double kMagnitudeStepRatio = 10;
+constexpr double kWeakenedConstraintSigma = 0.01;
+
+// Returns `item` with each absent or inactive row reading zero, weighted by the voltage that it drops.
+Measurement replace_unmeasured_rows(Measurement item, double voltage_weight) {
+  const std::array is_measured{item.is_active() && item.weights[0] > 0, item.is_active() && item.weights[1] > 0};
+  item.value = {is_measured[0] ? item.value.real() : 0, is_measured[1] ? item.value.imag() : 0};
+  for (std::size_t row = 0; row < 2; ++row) {
+    if (!is_measured[row]) item.weights[row] = voltage_weight * item.path_impedance;
+  }
+  return item;
+}
+
+// Ties the step of each bus to that of the first, which leaves common scaling and rotation free.
+void write_difference_rows(const Problem& problem, std::span<const Index> buses, double weight,
+                           MatrixView<double> rows) {
+  std::ranges::fill(rows.get_entries(), 0.0);
+  for (std::size_t row = 0; row < rows.row_count; ++row) {
+    if (problem.bus_fragments[buses[0]] != problem.bus_fragments[buses[1 + (row / kUnknownsPerBus)]]) continue;
+    const double row_weight = row % kUnknownsPerBus == 0 ? weight / kMagnitudeStepRatio : weight;
+    rows[row][row % kUnknownsPerBus] = row_weight;
+    rows[row][kUnknownsPerBus + row] = -row_weight;
+  }
+}
+
+// Constraints are so heavy that they survive the weight. If the child has nothing else, they are what is wrong.
+void weaken_rows(const ChildFactor& child, MatrixView<double> rows) {
+  for (std::size_t index = 0; index < rows.row_count; ++index) {
+    const std::span row(rows[index], rows.column_count);
+    const double norm = std::sqrt(std::inner_product(row.begin(), row.end() - 1, row.begin(), 0.0));
+    const double weight =
+        child.factor->is_mostly_constraints() ? 1 / (1 + (kWeakenedConstraintSigma * norm)) : child.weight;
+    for (double& entry : row) entry *= weight;
+  }
+}
+
+// Appends a block with its difference rows, and returns its first `row_count` rows.
+MatrixView<double> append_block(const Problem& problem, std::span<const Index> buses, std::size_t row_count,
+                                Damping damping, MatrixList<double>& blocks) {
+  const std::size_t extra_count =
+      damping.difference_weight > 0 && !buses.empty() ? kUnknownsPerBus * (buses.size() - 1) : 0;
+  const auto rows = blocks.append_matrix(row_count + extra_count, (kUnknownsPerBus * buses.size()) + 1);
+  write_difference_rows(problem, buses, damping.difference_weight, {rows[row_count], extra_count, rows.column_count});
+  return {rows.data, row_count, rows.column_count};
+}
+
+void append_damped_measurements(const Problem& problem, Linearization linearization, Damping damping, Blocks& blocks) {
+  std::vector<Index> buses;
+  for (const Measurement& item : problem.measurements.items) {
+    const auto terms = problem.measurements.get_terms(item);
+    buses.resize(terms.size());
+    std::ranges::transform(terms, buses.begin(), &Term::bus);
+    const double injection_weight = item.is_unmeasured_injection() ? damping.injection_weight : 0;
+    linearize_measurement(replace_unmeasured_rows(item, injection_weight), terms, problem.voltages, linearization,
+                          append_block(problem, buses, item.get_row_count(), damping, blocks.rows));
+  }
+}
+
+}  // namespace
+
+void linearize_problem(const Problem& problem, Linearization linearization, Damping damping, Blocks& blocks) {
+  const std::vector<Measurement>& items = problem.measurements.items;
+  const bool is_damped = damping.difference_weight > 0 || damping.injection_weight > 0;
+  blocks.is_active.assign(items.size() + problem.children.size(), 1);
+  std::size_t entry_count = 0;
+  for (auto is_active = blocks.is_active.begin(); const Measurement& item : items) {
+    *is_active++ = is_damped || item.is_active() ? 1 : 0;
+    entry_count += item.get_row_count() * ((kUnknownsPerBus * item.term_count) + 1);
+  }
+  for (const ChildFactor& child : problem.children) entry_count += child.factor->rows.size();
+  blocks.rows.clear();
+  blocks.rows.reserve(blocks.is_active.size(), entry_count);
+
+  if (is_damped) {
+    append_damped_measurements(problem, linearization, damping, blocks);
+  } else {
+    linearize_measurements(problem.measurements, problem.voltages, linearization, blocks.rows);
+  }
+  for (const ChildFactor& child : problem.children) {
+    const auto rows = child.factor->get_rows(is_damped);
+    const auto block = append_block(problem, child.buses, rows.row_count, damping, blocks.rows);
+    FrameAlignment(*child.factor, child.buses, problem.voltages, linearization).linearize_factor(rows, block);
+    if (child.weight < 1) weaken_rows(child, block);
+  }
+}
+
+}  // namespace gridse::estimation

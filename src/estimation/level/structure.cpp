@@ -1,0 +1,107 @@
+#include "estimation/level/structure.h"
+
+namespace gridse::estimation {
+namespace {
+
+SparsityPattern build_pattern(const Problem& problem) {
+  SparsityPattern pattern{.bus_count = static_cast<Index>(problem.bus_ids.size())};
+  for (const Measurement& item : problem.measurements.items) {
+    for (const Term& term : problem.measurements.get_terms(item)) pattern.block_buses.append_index(term.bus);
+    pattern.block_buses.finish_list();
+  }
+  for (const ChildFactor& child : problem.children) pattern.block_buses.append_list(child.buses);
+  for (Index bus = 0; bus < pattern.bus_count; ++bus) {
+    if (problem.is_border[bus]) pattern.border.push_back(bus);
+  }
+  return pattern;
+}
+
+// Returns all that defer_measurements, build_pattern and analyze_rank read, except the terms.
+std::vector<std::uint64_t> compute_signature(const Problem& problem) {
+  const std::vector<Measurement>& items = problem.measurements.items;
+  std::vector<std::uint64_t> words;
+  words.reserve(1 + problem.bus_ids.size() + items.size() + (128 * problem.children.size()));
+  const auto append_pair = [&](std::uint64_t first, std::uint64_t second) { words.push_back((first << 32U) | second); };
+  append_pair(problem.bus_ids.size(), items.size());
+  for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus)
+    append_pair(problem.bus_fragments[bus], problem.is_border[bus] ? 1 : 0);
+  for (const Measurement& item : items) {
+    const unsigned flags =
+        (item.needs_substation ? 4U : 0U) | (item.weights[0] > 0 ? 2U : 0U) | (item.weights[1] > 0 ? 1U : 0U);
+    append_pair(item.first_term, (item.term_count << 9U) | (static_cast<unsigned>(item.kind) << 6U) |
+                                     (static_cast<unsigned>(item.state) << 3U) | flags);
+  }
+  for (const ChildFactor& child : problem.children) {
+    const BorderFactor& factor = *child.factor;
+    append_pair(child.buses.size(), factor.generic_rows.size());
+    for (std::size_t bus = 0; bus < child.buses.size(); ++bus) {
+      const Part& part = factor.parts[factor.bus_parts[bus]];
+      const Part& fragment = factor.fragments[factor.bus_fragments[bus]];
+      words.push_back(child.buses[bus]);
+      append_pair(factor.bus_parts[bus], factor.bus_fragments[bus]);
+      append_pair(part.magnitude_count, fragment.magnitude_count);
+      append_pair(part.angle_count, fragment.angle_count);
+      append_pair(part.reading_count, fragment.reading_count);
+    }
+    for (const Residue entry : factor.generic_rows) words.push_back(entry.value);
+  }
+  return words;
+}
+
+void copy_layout(const Problem& source, Problem& target) {
+  target.is_border = source.is_border;
+  target.bus_parts = source.bus_parts;
+  target.parts = source.parts;
+  target.fragments = source.fragments;
+}
+
+}  // namespace
+
+std::shared_ptr<const RankAnalysis> analyze_rank(const Problem& problem, const EliminationTree& tree) {
+  thread_local MatrixList<Residue> blocks;
+  blocks.clear();
+  for (const Measurement& item : problem.measurements.items) {
+    const auto rows =
+        blocks.append_matrix(item.is_active() ? item.get_row_count() : 0, kUnknownsPerBus * item.term_count);
+    if (item.is_active()) write_generic_rows(item, problem.measurements.get_terms(item), rows);
+  }
+  for (const ChildFactor& child : problem.children) {
+    const std::vector<Residue>& rows = child.factor->generic_rows;
+    const std::size_t column_count = child.factor->get_unknown_count();
+    std::ranges::copy(rows, blocks.append_matrix(rows.empty() ? 0 : rows.size() / column_count, column_count).data);
+  }
+  const auto analysis = std::make_shared<RankAnalysis>();
+  analysis->eliminate_interior(tree, blocks);
+  return analysis;
+}
+
+void StructureCache::update_entry(Problem& problem) {
+  defer_measurements(problem);
+  copy_layout(problem, layout_);
+  inactive_measurements_.clear();
+  for (Index index = 0; const Measurement& item : problem.measurements.items) {
+    if (!item.is_active()) inactive_measurements_.emplace_back(index, item.state);
+    ++index;
+  }
+  SparsityPattern pattern = build_pattern(problem);
+  if (!structure_.tree || structure_.tree->pattern != pattern)
+    structure_.tree = std::make_shared<EliminationTree>(std::move(pattern));
+  structure_.rank_analysis = analyze_rank(problem, *structure_.tree);
+}
+
+Structure StructureCache::analyze_problem(Problem& problem) {
+  std::vector<std::uint64_t> signature = compute_signature(problem);
+  const auto& terms = problem.measurements.terms;
+  const std::scoped_lock lock(mutex_);
+  if (signature == signature_ && (terms == terms_ || (terms && terms_ && *terms == *terms_))) {
+    copy_layout(layout_, problem);
+    for (const auto& [index, state] : inactive_measurements_) problem.measurements.items[index].state = state;
+  } else {
+    update_entry(problem);
+    signature_ = std::move(signature);
+    terms_ = terms;
+  }
+  return structure_;
+}
+
+}  // namespace gridse::estimation
