@@ -1,7 +1,7 @@
 #include "alarms/alarm_store.h"
 
 #include "protocol/log_keys.h"
-#include "protocol/reader/read_error.h"
+#include "protocol/reader/transaction.h"
 #include "protocol/record_codec.h"
 
 namespace gridse::alarms {
@@ -9,72 +9,82 @@ namespace {
 
 using protocol::TransactionResult;
 
-constexpr const char* kAlarmKey = "gridse/alarms";
 constexpr int kUpdateAttemptLimit = 16;
 
-StoredState decode_state(const TransactionResult& result) try {
-  StoredState stored;
-  for (const protocol::KeyValue& entry : result.ranges.at(0)) {
-    stored.state = protocol::decode_record<AlarmState>(entry.value);
-    stored.revision = entry.mod_revision;
-  }
-  for (const protocol::KeyValue& entry : result.ranges.at(1)) {
-    stored.decided_snapshot_id = protocol::decode_record<protocol::CommitRecord>(entry.value).snapshot_id();
-  }
-  return stored;
+AlarmState decode_value(const protocol::KeyValue& entry) try {
+  return protocol::decode_record<AlarmState>(entry.value);
 } catch (const InputError& error) {
   // Not the client's input, so not an InputError.
   throw std::runtime_error(error.what());
 }
 
+StoredState decode_state(const TransactionResult& result) {
+  StoredState stored;
+  for (const protocol::KeyValue& entry : result.ranges.at(0)) {
+    stored.state = decode_value(entry);
+    stored.revision = entry.mod_revision;
+  }
+  for (const protocol::KeyValue& entry : result.ranges.at(1)) {
+    *stored.state.mutable_settings() = decode_value(entry).settings();
+  }
+  for (const protocol::KeyValue& entry : result.ranges.at(2)) {
+    stored.decided_snapshot_id = protocol::decode_record<protocol::CommitRecord>(entry.value).snapshot_id();
+  }
+  return stored;
+}
+
 }  // namespace
 
-Future<StoredState> AlarmStore::read_state(Consistency consistency) {
-  protocol::Transaction transaction{.on_success = {protocol::RangeOperation{kAlarmKey},
+std::string get_area_key(std::int64_t area) { return fmt::format("gridse/alarms/area/{:010}", area); }
+
+Future<StoredState> AlarmStore::read_state(const std::string& key, Consistency consistency) {
+  protocol::Transaction transaction{.on_success = {protocol::RangeOperation{key},
+                                                   protocol::RangeOperation{kSettingsKey},
                                                    protocol::RangeOperation{protocol::kCommitLog.get_head_key()}}};
   if (consistency == Consistency::kLinearizable) {
     transaction.on_success.emplace_back(protocol::PutOperation{protocol::kBarrierKey});
   }
-  return run_transaction(std::move(transaction)).then(decode_state);
+  return run_transaction(environment_, std::move(transaction)).then(decode_state);
 }
 
-Future<bool> AlarmStore::replace_state(std::int64_t revision, AlarmState state) {
-  return run_transaction({.comparisons = {{kAlarmKey, revision}},
-                          .on_success = {protocol::PutOperation{kAlarmKey, protocol::encode_record(std::move(state))}}})
+Future<std::vector<AlarmState>> AlarmStore::read_areas(std::int64_t area_count) {
+  return run_transaction(environment_,
+                         {.on_success = {protocol::RangeOperation{get_area_key(0), get_area_key(area_count)},
+                                         protocol::PutOperation{protocol::kBarrierKey}}})
+      .then([](const TransactionResult& result) {
+        std::vector<AlarmState> states;
+        std::ranges::transform(result.ranges.at(0), std::back_inserter(states), decode_value);
+        return states;
+      });
+}
+
+Future<bool> AlarmStore::replace_state(const std::string& key, std::int64_t revision, AlarmState state) {
+  return run_transaction(environment_,
+                         {.comparisons = {{key, revision}},
+                          .on_success = {protocol::PutOperation{key, protocol::encode_record(std::move(state))}}})
       .then([](const TransactionResult& result) { return result.succeeded; });
 }
 
-Future<AlarmState> AlarmStore::update_state(Update update) {
+Future<AlarmState> AlarmStore::update_state(const std::string& key, Update update) {
   Future<AlarmState> updated;
   const Future<std::monostate> previous_update = std::exchange(last_update_, {});
   updated.on_ready([completion = last_update_](const auto&) { completion.set_result(std::monostate()); });
-  previous_update.on_ready([this, updated, update = std::move(update)](const auto&) {
-    updated.set_result(apply_update(update, kUpdateAttemptLimit));
+  previous_update.on_ready([this, key, updated, update = std::move(update)](const auto&) {
+    updated.set_result(apply_update(key, update, kUpdateAttemptLimit));
   });
   return updated;
 }
 
-Future<AlarmState> AlarmStore::apply_update(const Update& update, int remaining_attempt_count) {
+Future<AlarmState> AlarmStore::apply_update(const std::string& key, const Update& update, int remaining_attempt_count) {
   if (remaining_attempt_count == 0) {
     throw protocol::UnavailableError(
         fmt::format("{} attempts to update the alarms conflicted with other updates", kUpdateAttemptLimit));
   }
-  return read_state(Consistency::kLinearizable).then([=, this](StoredState stored) {
+  return read_state(key, Consistency::kLinearizable).then([=, this](StoredState stored) {
     update(stored.state);
-    return replace_state(stored.revision, stored.state).then([=, this](bool is_replaced) {
-      return is_replaced ? Future(stored.state) : apply_update(update, remaining_attempt_count - 1);
+    return replace_state(key, stored.revision, stored.state).then([=, this](bool is_replaced) {
+      return is_replaced ? Future(stored.state) : apply_update(key, update, remaining_attempt_count - 1);
     });
-  });
-}
-
-Future<TransactionResult> AlarmStore::run_transaction(protocol::Transaction transaction) {
-  const Future<std::optional<TransactionResult>> answer;
-  environment_.run_transaction(std::move(transaction), [answer](auto result) { answer.set_result(std::move(result)); });
-  return answer.then([](const std::optional<TransactionResult>& result) {
-    if (!result) {
-      throw protocol::UnavailableError("the gateway cannot reach a quorum of etcd");
-    }
-    return *result;
   });
 }
 

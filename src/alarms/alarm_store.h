@@ -1,6 +1,6 @@
 #pragma once
 
-// The AlarmState in etcd. Every write is a compare-and-swap, so an evaluation cannot overwrite an acknowledgement or a
+// The AlarmStates in etcd. Every write is a compare-and-swap, so an evaluation cannot overwrite an acknowledgement or a
 // newer evaluation. Each operation fails with UnavailableError if etcd does not answer.
 
 #include "alarms/alarms.pb.h"
@@ -11,7 +11,14 @@ namespace gridse::alarms {
 
 using protocol::Future;
 
+inline constexpr const char* kSettingsKey = "gridse/alarms/settings";
+// The IDs of the alarms of area N follow N times this number.
+inline constexpr std::int64_t kAlarmIdsPerArea = 10'000'000'000;
+
+std::string get_area_key(std::int64_t area);
+
 struct StoredState {
+  // Has the current settings.
   AlarmState state;
   std::int64_t revision = 0;
   // The end of the commit log at the time of the read; 0 if the log is empty.
@@ -29,16 +36,17 @@ class AlarmStore {
 
   explicit AlarmStore(protocol::Environment& environment) : environment_(environment) {}
 
-  Future<StoredState> read_state(Consistency consistency);
+  Future<StoredState> read_state(const std::string& key, Consistency consistency);
+  // A linearizable read of the states of the first `area_count` areas. It omits those that were never evaluated.
+  Future<std::vector<AlarmState>> read_areas(std::int64_t area_count);
   // Returns false if the stored state's revision is not `revision`.
-  Future<bool> replace_state(std::int64_t revision, AlarmState state);
+  Future<bool> replace_state(const std::string& key, std::int64_t revision, AlarmState state);
   // Returns the updated state once it is durable. `update` runs again after a conflict, so it must be idempotent. If it
   // throws, nothing is written. The updates of one store run in sequence, so that they do not conflict with each other.
-  Future<AlarmState> update_state(Update update);
+  Future<AlarmState> update_state(const std::string& key, Update update);
 
  private:
-  Future<AlarmState> apply_update(const Update& update, int remaining_attempt_count);
-  Future<protocol::TransactionResult> run_transaction(protocol::Transaction transaction);
+  Future<AlarmState> apply_update(const std::string& key, const Update& update, int remaining_attempt_count);
 
   protocol::Environment& environment_;
   Future<std::monostate> last_update_{std::monostate()};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "alarms/settings.h"
 #include "results/flows.h"
@@ -76,7 +77,8 @@ class Evaluation {
     state.clear_untracked_element_count();
   }
 
-  void observe_zone(Id feeder_id, const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+  // Without a `feeder_id`, no further element is tracked.
+  void observe_zone(std::optional<Id> feeder_id, const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
     const bool is_suspect = result.suspicion.has_value();
     for (const grid::PlanNode& node : plan.nodes) {
       const estimation::BusEstimate& bus = result.buses.at(node.bus);
@@ -126,12 +128,12 @@ class Evaluation {
   }
 
  private:
-  void observe_element(Id feeder_id, const Observation& observation) {
+  void observe_element(std::optional<Id> feeder_id, const Observation& observation) {
     const auto& tracked = trackers_by_element_[observation.kind];
     Tracker* tracker = nullptr;
     if (const auto entry = tracked.find(observation.element_id); entry == tracked.end()) {
-      if (observation.is_energized && observation.get_excess() > 0) {
-        tracker = track_element(feeder_id, observation);
+      if (feeder_id && observation.is_energized && observation.get_excess() > 0) {
+        tracker = track_element(*feeder_id, observation);
       }
     } else if (has_recovered(entry->second->alarm, observation)) {
       entry->second->element_ids.erase(observation.element_id);
@@ -204,18 +206,33 @@ class Evaluation {
 
 }  // namespace
 
-void evaluate_estimate(const protocol::Estimate& estimate, AlarmState& state) {
+void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state) {
   Evaluation evaluation(estimate.manifest->snapshot_id(), state);
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
     for (std::size_t index = 0; index < feeder.plan->zones.size(); ++index) {
       const estimation::ZoneResult& result = feeder.shard->result.zones.at(index);
       if (result.status != estimation::ZoneStatus::kStale) {
-        evaluation.observe_zone(feeder.plan->id, feeder.plan->zones[index], result);
+        const grid::ZonePlan& zone = feeder.plan->zones[index];
+        evaluation.observe_zone(feeder.area == area ? std::optional(zone.feeder_id) : std::nullopt, zone, result);
       }
     }
   }
   evaluation.remove_absent_elements(estimate);
   evaluation.store_alarms();
+}
+
+bool has_all_elements(const protocol::Estimate& estimate, const AlarmState& state) {
+  std::unordered_set<Id> absent_ids;
+  for (const Alarm& alarm : state.open_alarms()) {
+    absent_ids.insert(alarm.element_ids().begin(), alarm.element_ids().end());
+  }
+  for (const protocol::FeederEstimate& feeder : estimate.feeders) {
+    for (const grid::ZonePlan& zone : feeder.plan->zones) {
+      std::ranges::for_each(zone.get_owned_nodes(), [&](const grid::PlanNode& node) { absent_ids.erase(node.id); });
+      std::ranges::for_each(zone.branches, [&](const grid::PlanBranch& branch) { absent_ids.erase(branch.id); });
+    }
+  }
+  return absent_ids.empty();
 }
 
 }  // namespace gridse::alarms

@@ -16,7 +16,11 @@ inline constexpr std::size_t kOpenAlarmLimit = 2500;
 inline constexpr std::size_t kTrackedElementLimit = 120'000;
 inline constexpr int kClearedAlarmLimit = 200;
 
-// `estimate` must have all feeders, and be newer than every estimate that `state` reflects.
-void evaluate_estimate(const protocol::Estimate& estimate, AlarmState& state);
+// `estimate` must have all feeders of `area`, and be newer than every estimate that `state` reflects. The feeders of
+// other areas raise no alarm; they only update the elements that switching has moved there.
+void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state);
+
+// Whether the plans of `estimate` have every element of the open alarms.
+bool has_all_elements(const protocol::Estimate& estimate, const AlarmState& state);
 
 }  // namespace gridse::alarms

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "alarms/evaluation.h"
+#include "protocol/areas.h"
 #include "protocol/record_codec.h"
 
 namespace gridse::alarms {
@@ -36,57 +37,91 @@ void Monitor::schedule_poll() {
   const Duration interval = period_ * ((kMinPollInterval + period_ - Duration(1)) / period_);
   const Duration phase = (Duration(reader_.environment.get_wall_time_ms()) + period_ / 2) % interval;
   reader_.environment.set_timer(interval - phase, [this] {
-    store_.read_state(Consistency::kSerializable)
-        .then([this](const StoredState& stored) {
-          return should_evaluate(stored) ? evaluate_backlog(stored) : Future(false);
-        })
-        .on_ready([this](const Future<bool>& poll) {
-          log_failure(poll);
-          schedule_poll();
-        });
+    for (const Id area : reader_.plans.get_own_areas()) {
+      poll_area(area);
+    }
+    schedule_poll();
   });
 }
 
-bool Monitor::should_evaluate(const StoredState& stored) {
-  const protocol::SnapshotId evaluated_id = stored.state.evaluated_snapshot_id();
-  const bool is_behind = evaluated_id < stored.decided_snapshot_id;
-  const bool has_advanced = std::exchange(last_polled_id_, evaluated_id) != evaluated_id;
-  stalled_poll_count_ = is_behind && !has_advanced ? stalled_poll_count_ + 1 : 0;
-  return is_behind && (evaluated_id == 0 || stored.state.evaluator_id() == evaluator_id_ ||
-                       stalled_poll_count_ >= kTakeoverPollCount);
+void Monitor::poll_area(Id area) {
+  AreaProgress& progress = areas_[area];
+  if (std::exchange(progress.is_polling, true)) {
+    return;
+  }
+  store_.read_state(get_area_key(area), Consistency::kSerializable)
+      .then([this, area, &progress](const StoredState& stored) {
+        return should_evaluate(stored, progress) ? evaluate_backlog(area, stored) : Future(false);
+      })
+      .on_ready([&progress](const Future<bool>& poll) {
+        log_failure(poll);
+        progress.is_polling = false;
+      });
 }
 
-Future<bool> Monitor::evaluate_backlog(const StoredState& stored) {
+bool Monitor::should_evaluate(const StoredState& stored, AreaProgress& progress) const {
+  const protocol::SnapshotId evaluated_id = stored.state.evaluated_snapshot_id();
+  const bool is_behind = evaluated_id < stored.decided_snapshot_id;
+  const bool has_advanced = std::exchange(progress.last_polled_id, evaluated_id) != evaluated_id;
+  progress.stalled_poll_count = is_behind && !has_advanced ? progress.stalled_poll_count + 1 : 0;
+  return is_behind && (evaluated_id == 0 || stored.state.evaluator_id() == evaluator_id_ ||
+                       progress.stalled_poll_count >= kTakeoverPollCount);
+}
+
+Future<bool> Monitor::evaluate_backlog(Id area, const StoredState& stored) {
   const protocol::SnapshotId after_id = std::max(
       stored.state.evaluated_snapshot_id(), stored.decided_snapshot_id - (kBacklogSnapshotLimit * period_.count()));
-  const auto apply_records = [this, initial = stored.state](const std::vector<protocol::CommitRecord>& records) {
+  const auto apply_records = [this, area, initial = stored.state](const std::vector<protocol::CommitRecord>& records) {
     Future state(initial);
     for (const protocol::CommitRecord& record : records) {
-      state = state.then(std::bind_front(&Monitor::apply_record, this, record));
+      state = state.then(std::bind_front(&Monitor::apply_record, this, area, record));
     }
     return state;
   };
-  const auto store_state = [this, revision = stored.revision](AlarmState state) {
+  const auto store_state = [this, area, revision = stored.revision](AlarmState state) {
     state.set_evaluator_id(evaluator_id_);
-    return store_.replace_state(revision, std::move(state));
+    return store_.replace_state(get_area_key(area), revision, std::move(state));
   };
   return reader_.log.read_commits(after_id + 1, kRecordsPerPoll).then(apply_records).then(store_state);
 }
 
-Future<AlarmState> Monitor::apply_record(const protocol::CommitRecord& record, AlarmState state) {
+Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& record, AlarmState state) {
   state.set_evaluated_snapshot_id(record.snapshot_id());
+  state.set_last_alarm_id(std::max(state.last_alarm_id(), area * kAlarmIdsPerArea));
   if (!protocol::is_published(record) || record.snapshot_id() < reader_.log.get_first_retained_id()) {
     for (Alarm& alarm : *state.mutable_open_alarms()) {
       alarm.set_data_missing(true);
     }
     return Future(std::move(state));
   }
-  return reader_.estimates.load_estimate(record.last_publication(), {})
-      .then([this, state = std::move(state)](const protocol::Estimate& estimate) {
-        return reader_.bulk_tasks.run_task([estimate, next_state = state]() mutable {
-          evaluate_estimate(estimate, next_state);
+  return load_estimate(area, record.last_publication(), state)
+      .then([this, area, state](const protocol::Estimate& estimate) {
+        return reader_.bulk_tasks.run_task([estimate, area, next_state = state]() mutable {
+          evaluate_estimate(estimate, area, next_state);
           return next_state;
         });
+      });
+}
+
+Future<protocol::Estimate> Monitor::load_estimate(Id area, const protocol::Publication& publication,
+                                                  const AlarmState& state) {
+  // A sensor keeps its stream when it moves, so the areas that share a stream's area are the candidates.
+  const auto load_related_areas = [this, area, publication](const std::shared_ptr<const protocol::LayoutIndex>& index) {
+    std::vector<Index> sources(index->areas(area).source_areas().begin(), index->areas(area).source_areas().end());
+    sources.push_back(area);
+    protocol::EstimateFilter filter;
+    for (const Index source : sources) {
+      std::ranges::copy(protocol::list_receiving_areas(*index, source),
+                        std::inserter(filter.area_ids, filter.area_ids.end()));
+    }
+    return reader_.estimates.load_estimate(publication, filter);
+  };
+  return reader_.estimates.load_estimate(publication, {.allows_absent_ids = true, .area_ids = {area}})
+      .then([=, this](const protocol::Estimate& estimate) {
+        const bool may_have_moved =
+            !state.open_alarms().empty() && !estimate.feeders.empty() && !has_all_elements(estimate, state);
+        return may_have_moved ? reader_.plans.load_index(publication.layout()).then(load_related_areas)
+                              : Future(estimate);
       });
 }
 

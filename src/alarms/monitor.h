@@ -1,7 +1,7 @@
 #pragma once
 
-// Applies each published estimate to the stored alarms, in order. Every gateway runs a Monitor. The one that evaluated
-// last continues, and another takes over when the stored state stops following the commit log.
+// Applies each published estimate to the stored alarms of this gateway's areas, in order. Of an area's gateways, the
+// one that evaluated last continues, and the other takes over when the stored state stops following the commit log.
 
 #include "alarms/alarm_store.h"
 #include "protocol/reader/reader.h"
@@ -16,18 +16,26 @@ class Monitor {
   void schedule_poll();
 
  private:
-  bool should_evaluate(const StoredState& stored);
+  struct AreaProgress {
+    protocol::SnapshotId last_polled_id = 0;
+    // Consecutive polls that found the stored state behind the commit log, at last_polled_id.
+    int stalled_poll_count = 0;
+    bool is_polling = false;
+  };
+
+  void poll_area(Id area);
+  bool should_evaluate(const StoredState& stored, AreaProgress& progress) const;
   // Returns whether the result was stored.
-  Future<bool> evaluate_backlog(const StoredState& stored);
-  Future<AlarmState> apply_record(const protocol::CommitRecord& record, AlarmState state);
+  Future<bool> evaluate_backlog(Id area, const StoredState& stored);
+  Future<AlarmState> apply_record(Id area, const protocol::CommitRecord& record, AlarmState state);
+  // Includes the areas to which switching may have moved an element of an open alarm.
+  Future<protocol::Estimate> load_estimate(Id area, const protocol::Publication& publication, const AlarmState& state);
 
   protocol::Reader& reader_;
   AlarmStore& store_;
   protocol::Duration period_;
   std::uint64_t evaluator_id_;
-  protocol::SnapshotId last_polled_id_ = 0;
-  // Consecutive polls that found the stored state behind the commit log, at last_polled_id_.
-  int stalled_poll_count_ = 0;
+  std::map<Id, AreaProgress> areas_;
 };
 
 }  // namespace gridse::alarms

@@ -23,12 +23,13 @@ Report make_report(const protocol::Publication& publication, const protocol::Est
 }  // namespace
 
 protocol::EstimateFilter parse_filter(const Request& request) {
-  return {request.get_ids("feeder"), request.get_ids("zone"), request.get_ids("bus"), request.get_flag("allow_absent")};
+  return {request.get_ids("feeder"), request.get_ids("zone"), request.get_ids("bus"), request.get_flag("allow_absent"),
+          request.get_ids("area")};
 }
 
 std::string format_filter(const protocol::EstimateFilter& filter) {
-  return fmt::format("{};{};{};{}", fmt::join(filter.feeder_ids, ","), fmt::join(filter.zone_ids, ","),
-                     fmt::join(filter.bus_ids, ","), filter.allows_absent_ids);
+  return fmt::format("{};{};{};{};{}", fmt::join(filter.area_ids, ","), fmt::join(filter.feeder_ids, ","),
+                     fmt::join(filter.zone_ids, ","), fmt::join(filter.bus_ids, ","), filter.allows_absent_ids);
 }
 
 Json describe_publication(const protocol::Publication& publication) {

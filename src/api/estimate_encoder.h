@@ -27,7 +27,7 @@ struct EstimateQuery {
   ReportFormat format = kJsonFormat;
 };
 
-// Reads the parameters `feeder`, `zone`, `bus` and `allow_absent`.
+// Reads the parameters `area`, `feeder`, `zone`, `bus` and `allow_absent`.
 protocol::EstimateFilter parse_filter(const Request& request);
 // Returns different text for different filters, for use in a cache key.
 std::string format_filter(const protocol::EstimateFilter& filter);

@@ -8,8 +8,8 @@
 namespace gridse::cli {
 
 inline std::vector<CLI::Option*> add_selection_options(CLI::App& command, client::Selection& selection) {
-  return {command.add_option("--feeder", selection.feeder_ids, "Only these feeder IDs, separated by commas")
-              ->delimiter(','),
+  return {command.add_option("--area", selection.area_ids, "Only these area IDs, separated by commas")->delimiter(','),
+          command.add_option("--feeder", selection.feeder_ids, "Only these feeder IDs")->delimiter(','),
           command.add_option("--zone", selection.zone_ids, "Only these zone IDs")->delimiter(','),
           command.add_option("--bus", selection.bus_ids, "Only these bus IDs")->delimiter(',')};
 }

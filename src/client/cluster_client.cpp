@@ -1,6 +1,8 @@
 #include "client/cluster_client.h"
 
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "api/report/binary_report.h"
 #include "protocol/reader/read_error.h"
@@ -24,9 +26,27 @@ std::string describe_problem(const net::HttpResponse& response) {
 
 ClusterClient::ClusterClient(const std::filesystem::path& cluster_file, net::Duration timeout)
     : access_(synthetic::load_cluster_access(cluster_file)), timeout_(timeout) {
-  access_.gateway_urls.resize(std::min(access_.gateway_urls.size(), kGatewayLimit));
+  create_gateway_clients();
+}
+
+void ClusterClient::prefer_area_gateways(const std::vector<Id>& area_ids) {
+  if (area_ids.empty()) {
+    return;
+  }
+  const api::Json areas = fetch_json("/v1/areas").at("areas");
+  if (area_ids.front() < 0 || area_ids.front() >= std::ssize(areas)) {
+    throw InputError("--area: expected 0 to {}, got {}", areas.size() - 1, area_ids.front());
+  }
+  const std::set<std::string> urls = areas[area_ids.front()].at("gateways");
+  std::ranges::stable_partition(access_.gateway_urls, [&urls](const std::string& url) { return urls.contains(url); });
+  create_gateway_clients();
+}
+
+void ClusterClient::create_gateway_clients() {
+  gateways_.clear();
+  preferred_gateway_ = 0;
   const net::HttpClientOptions options{.tls = {.authority = access_.certificate_authority}};
-  for (const std::string& url : access_.gateway_urls) {
+  for (const std::string& url : access_.gateway_urls | std::views::take(kGatewayLimit)) {
     gateways_.push_back(std::make_unique<net::HttpClient>(loop_, url, options));
   }
 }

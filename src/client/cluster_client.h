@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "api/http/response.h"
+#include "grid/types.h"
 #include "net/http_client.h"
 #include "synthetic/replay/cluster_file.h"
 
@@ -22,6 +23,9 @@ class ClusterClient {
   // `timeout` applies to each request to one gateway. Throws InputError for an invalid file.
   explicit ClusterClient(const std::filesystem::path& cluster_file, net::Duration timeout = std::chrono::seconds(30));
 
+  // Sends later requests to the gateways of the first of `area_ids`, if there is one.
+  void prefer_area_gateways(const std::vector<Id>& area_ids);
+
   // Returns the body of GET `target`. Asks the gateway that answered last, and the next one whenever a request fails
   // or is slow. Throws ExpiredError, api::HttpError for another 4xx status except 429, or protocol::UnavailableError
   // when each gateway has failed once.
@@ -32,6 +36,8 @@ class ClusterClient {
   api::Report fetch_report(const std::string& target);
 
  private:
+  void create_gateway_clients();
+
   synthetic::ClusterAccess access_;
   net::Duration timeout_;
   net::EventLoop loop_;

@@ -54,6 +54,7 @@ const std::map<std::string, std::string>& get_table_paths() {
 }
 
 void export_csv(ClusterClient& client, const CsvExportOptions& options, const ByteSink& sink) {
+  client.prefer_area_gateways(options.selection.area_ids);
   const api::Json range = client.fetch_json("/v1/snapshots");
   const std::int64_t period_ms = range.at("period_ms");
   const std::int64_t oldest_id = range.at("first_retained_snapshot_id");

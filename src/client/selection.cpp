@@ -14,7 +14,7 @@ std::string Selection::format_parameters() const {
     return ids.empty() ? "" : fmt::format("&{}={}", name, fmt::join(ids, ","));
   };
   return "allow_absent=true" + format_ids("feeder", feeder_ids) + format_ids("zone", zone_ids) +
-         format_ids("bus", bus_ids);
+         format_ids("bus", bus_ids) + format_ids("area", area_ids);
 }
 
 std::int64_t parse_time_ms(const std::string& text) {

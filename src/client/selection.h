@@ -13,6 +13,7 @@ struct Selection {
   std::vector<Id> feeder_ids;
   std::vector<Id> zone_ids;
   std::vector<Id> bus_ids;
+  std::vector<Id> area_ids;
 
   // Returns query parameters. Switching may remove a feeder or zone for some snapshots; it then selects nothing.
   [[nodiscard]] std::string format_parameters() const;

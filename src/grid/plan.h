@@ -6,8 +6,10 @@
 // the star point of a three-winding transformer. Every bus is owned by one zone. A zone also holds, as overlap, each
 // bus that a closed branch joins to a bus that it owns. A bus held by several zones is a border bus.
 
+#include <algorithm>
 #include <array>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "grid/types.h"
@@ -122,6 +124,10 @@ struct ZonePlan {
   std::vector<PlanAppliance> appliances;
   std::vector<PlanSensor> sensors;
   Id feeder_id = 0;
+
+  [[nodiscard]] std::span<const PlanNode> get_owned_nodes() const {
+    return {nodes.begin(), std::ranges::lower_bound(nodes, owned_bus_count, {}, &PlanNode::bus)};
+  }
 
   bool operator==(const ZonePlan&) const = default;
 };

@@ -57,6 +57,15 @@ SensorCatalog::SensorCatalog(const Network& network) {
   }
 }
 
+SensorCatalog::SensorCatalog(std::vector<Entry> entries, std::vector<std::string> stream_names)
+    : entries_(std::move(entries)), stream_names_(std::move(stream_names)), stream_sensors_(stream_names_.size()) {
+  sensor_indices_.reserve(entries_.size());
+  for (Index sensor = 0; sensor < entries_.size(); ++sensor) {
+    sensor_indices_.emplace(entries_[sensor].sensor.id, sensor);
+    stream_sensors_[entries_[sensor].stream].push_back(sensor);
+  }
+}
+
 std::optional<Index> SensorCatalog::find_sensor(Id id) const {
   const auto entry = sensor_indices_.find(id);
   return entry == sensor_indices_.end() ? std::nullopt : std::optional(entry->second);

@@ -15,6 +15,8 @@ class SensorCatalog {
   };
 
   explicit SensorCatalog(const Network& network);
+  // `stream_names` are ascending.
+  SensorCatalog(std::vector<Entry> entries, std::vector<std::string> stream_names);
 
   // By sensor index.
   [[nodiscard]] const std::vector<Entry>& get_entries() const { return entries_; }

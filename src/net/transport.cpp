@@ -162,6 +162,8 @@ Transport::~Transport() {
   }
 }
 
+const std::string& Transport::get_node_name() const { return state_->options.node_name; }
+
 void Transport::send_message(const std::string& peer_name, SharedBytes payload) {
   const TransportOptions& options = state_->options;
   if (payload->size() > options.max_message_bytes) {
@@ -201,7 +203,7 @@ void Transport::release_peer(const std::string& peer_name) {
 }
 
 void Transport::connect_peer(const std::string& peer_name) {
-  if (peer_name != state_->options.node_name) {
+  if (peer_name != state_->options.node_name && state_->options.addresses.contains(peer_name)) {
     Peer& peer = state_->get_peer(peer_name);
     peer.is_persistent = true;
     state_->connect_if_needed(peer);

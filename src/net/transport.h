@@ -51,6 +51,8 @@ class Transport {
   Transport(const Transport&) = delete;
   Transport& operator=(const Transport&) = delete;
 
+  [[nodiscard]] const std::string& get_node_name() const;
+
   // Never blocks. `peer_name` may be this node's name. A message to a name that is not in `addresses` is lost.
   void send_message(const std::string& peer_name, SharedBytes payload);
   // Adds an entry to `addresses`. Does nothing if the name has one.

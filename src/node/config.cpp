@@ -7,6 +7,13 @@
 #include "common/input_error.h"
 
 namespace gridse::node {
+namespace {
+
+std::string format_url(bool uses_tls, const net::Address& address) {
+  return (uses_tls ? "https://" : "http://") + net::format_address(address);
+}
+
+}  // namespace
 
 std::vector<net::Address> NodeConfig::get_addresses() const {
   std::vector<net::Address> addresses;
@@ -41,7 +48,7 @@ std::vector<std::string> ClusterConfig::get_urls(NodeRole role, std::uint16_t No
   std::vector<std::string> urls;
   for (const NodeConfig& node : nodes) {
     if (node.role == role) {
-      urls.push_back((tls ? "https://" : "http://") + net::format_address({node.host, node.*port}));
+      urls.push_back(format_url(tls.has_value(), {node.host, node.*port}));
     }
   }
   return urls;
@@ -73,6 +80,9 @@ protocol::ClusterDescription ClusterConfig::describe_cluster() const {
                                        .retention = parse_retention(retention)};
   for (const NodeConfig& node : nodes) {
     cluster.nodes.push_back({.name = node.name, .role = node.role, .machine = node.machine});
+    if (node.role == NodeRole::kGateway) {
+      cluster.nodes.back().url = format_url(tls.has_value(), {node.host, node.http_port});
+    }
   }
   return cluster;
 }

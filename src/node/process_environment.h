@@ -34,12 +34,14 @@ class ProcessEnvironment : public protocol::Environment {
   // Discards the tasks that have not started and waits for the running ones.
   void stop_tasks();
 
+  [[nodiscard]] const std::string& get_node_name() const override { return transport_.get_node_name(); }
   [[nodiscard]] std::int64_t get_wall_time_ms() const override;
   [[nodiscard]] protocol::Duration get_monotonic_time() const override;
   void set_timer(protocol::Duration delay, protocol::Callback callback) override;
   std::uint64_t generate_random_number() override;
   protocol::Membership& get_membership() override { return membership_; }
   void send_message(const std::string& node_name, const protocol::Envelope& message) override;
+  void open_connection(const std::string& node_name) override { transport_.connect_peer(node_name); }
   void run_compute_task(protocol::Callback task, protocol::Callback completion) override;
   void run_disk_task(protocol::Callback task, protocol::Callback completion) override;
   void run_transaction(protocol::Transaction transaction, protocol::TransactionCallback callback) override;

@@ -4,10 +4,6 @@
 
 namespace gridse::offline {
 
-std::span<const grid::PlanNode> ZoneEstimate::get_owned_nodes() const {
-  return {plan.nodes.begin(), std::ranges::lower_bound(plan.nodes, plan.owned_bus_count, {}, &grid::PlanNode::bus)};
-}
-
 std::vector<ZoneEstimate> SnapshotEstimate::list_zones() const {
   std::vector<ZoneEstimate> zones;
   for (std::size_t feeder_index = 0; feeder_index < plan.feeders.size(); ++feeder_index) {

@@ -23,7 +23,6 @@ struct ZoneEstimate {
   std::span<const grid::Reading> readings;
 
   // Returns the nodes of the owned buses.
-  [[nodiscard]] std::span<const grid::PlanNode> get_owned_nodes() const;
 };
 
 struct SnapshotEstimate {

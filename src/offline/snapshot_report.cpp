@@ -24,7 +24,7 @@ void write_zone(const ZoneEstimate& zone, JsonWriter& writer) {
   writer.write_member("degrees_of_freedom", result.degrees_of_freedom);
   writer.write_key("node_ids");
   writer.begin_array();
-  for (const grid::PlanNode& node : zone.get_owned_nodes()) {
+  for (const grid::PlanNode& node : zone.plan.get_owned_nodes()) {
     writer.write_value(node.id);
   }
   writer.end_array();

@@ -20,7 +20,7 @@ void print_zones(std::span<const ZoneEstimate> zones) {
   for (const ZoneEstimate& zone : zones) {
     const auto border_count = std::ranges::count_if(
         zone.plan.buses, [](const grid::PlanBus& bus) { return bus.scope != grid::BusScope::kZone; });
-    fmt::print(kRow, zone.feeder.id, zone.plan.id, zone.get_owned_nodes().size(), border_count,
+    fmt::print(kRow, zone.feeder.id, zone.plan.id, zone.plan.get_owned_nodes().size(), border_count,
                zone.plan.sensors.size(), zone.result.unchecked_sensors.size(),
                results::get_status_name(zone.result.status));
   }
@@ -29,7 +29,7 @@ void print_zones(std::span<const ZoneEstimate> zones) {
 // Prints the zone's nodes that are not estimated, grouped by status and reason, and adds all to `node_counts`.
 void print_node_statuses(const ZoneEstimate& zone, std::map<BusStatus, std::size_t>& node_counts) {
   std::map<std::pair<BusStatus, StatusReason>, std::vector<Id>> groups;
-  for (const grid::PlanNode& node : zone.get_owned_nodes()) {
+  for (const grid::PlanNode& node : zone.plan.get_owned_nodes()) {
     const estimation::BusEstimate& bus = zone.result.buses[node.bus];
     ++node_counts[bus.status];
     if (bus.status != BusStatus::kEstimated) {

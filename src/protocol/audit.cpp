@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "estimation/feeder_estimator.h"
+#include "estimation/group_estimator.h"
 #include "estimation/substation_solver.h"
 #include "grid/planning/plan_codec.h"
 #include "protocol/record_codec.h"
@@ -24,8 +24,8 @@ struct StoredEstimate {
   std::vector<std::string> inputs;
 };
 
-std::shared_ptr<const estimation::FeederPass> repeat_pass(const estimation::FeederEstimator& estimator,
-                                                          const FeederManifest& feeder, const FeederInputs& inputs) {
+std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::GroupEstimator& estimator,
+                                                         const FeederManifest& feeder, const FeederInputs& inputs) {
   const std::vector<grid::Reading> readings = assemble_readings(inputs, estimator.get_sensor_count());
   const std::vector<grid::ZonePlan>& zones = estimator.get_plan().zones;
   std::vector<std::shared_ptr<const estimation::ZonePass>> zone_passes(zones.size());
@@ -34,13 +34,13 @@ std::shared_ptr<const estimation::FeederPass> repeat_pass(const estimation::Feed
       zone_passes[zone] = estimator.estimate_zone(zone, readings);
     }
   }
-  return estimator.combine_zones(std::move(zone_passes));
+  return estimator.combine_zones(zone_passes);
 }
 
 AuditReport recompute_estimate(const StoredEstimate& stored) {
   AuditReport report{.feeder_count = stored.feeders.size()};
-  std::deque<estimation::FeederEstimator> estimators;
-  std::vector<std::shared_ptr<const estimation::FeederPass>> passes;
+  std::deque<estimation::GroupEstimator> estimators;
+  std::vector<std::shared_ptr<const estimation::GroupPass>> passes;
   std::vector<const estimation::BorderFactor*> factors;
   for (std::size_t index = 0; index < report.feeder_count; ++index) {
     estimators.emplace_back(std::make_shared<const grid::FeederPlan>(grid::decode_feeder_plan(stored.plans[index])));
@@ -68,19 +68,35 @@ class Audit : public std::enable_shared_from_this<Audit> {
       : environment_(environment), blobs_(blobs), callback_(std::move(callback)) {}
 
   void read_manifest(const Publication& publication) {
-    read_blobs({publication.manifest(), publication.layout()}, &Audit::read_plans);
+    read_blobs({publication.manifest(), publication.layout()}, &Audit::read_areas);
   }
 
  private:
-  void read_plans(std::vector<std::string> manifest_and_layout) {
-    const auto manifest = decode_record<Manifest>(manifest_and_layout.front());
-    const auto layout = decode_record<Layout>(manifest_and_layout.back());
+  void read_areas(std::vector<std::string> manifest_and_index) {
+    const auto manifest = decode_record<Manifest>(manifest_and_index.front());
+    const auto index = decode_record<LayoutIndex>(manifest_and_index.back());
     std::vector<BlobReference> references;
-    for (int index = 0; index < manifest.feeders_size(); ++index) {
-      if (manifest.feeders(index).has_shard()) {
-        stored_.feeders.push_back(manifest.feeders(index));
-        references.push_back(layout.feeders(index).plan());
+    for (int area = 0; area < index.areas_size(); ++area) {
+      references.insert(references.end(), {manifest.areas(area).manifest(), index.areas(area).layout()});
+    }
+    read_blobs(std::move(references), &Audit::read_plans);
+  }
+
+  void read_plans(std::vector<std::string> manifests_and_layouts) {
+    std::map<Id, std::pair<FeederManifest, BlobReference>> feeders;
+    for (std::size_t offset = 0; offset < manifests_and_layouts.size(); offset += 2) {
+      const auto manifest = decode_record<AreaManifest>(manifests_and_layouts[offset]);
+      const auto layout = decode_record<Layout>(manifests_and_layouts[offset + 1]);
+      for (int index = 0; index < manifest.feeders_size(); ++index) {
+        if (manifest.feeders(index).has_shard()) {
+          feeders[layout.feeders(index).feeder_id()] = {manifest.feeders(index), layout.feeders(index).plan()};
+        }
       }
+    }
+    std::vector<BlobReference> references;
+    for (const auto& [feeder_id, feeder] : feeders) {
+      stored_.feeders.push_back(feeder.first);
+      references.push_back(feeder.second);
     }
     read_blobs(std::move(references), &Audit::read_shards);
   }

@@ -37,10 +37,11 @@ class BlobCache {
     return entry->second.value;
   }
 
+  // Keeps every value that is still referenced.
   void evict_idle_entries() {
     const Duration oldest_use_time = environment_.get_monotonic_time() - kIdleTimeout;
     std::erase_if(entries_, [oldest_use_time](const auto& entry) {
-      return entry.second.value && entry.second.last_use_time < oldest_use_time;
+      return entry.second.value.use_count() == 1 && entry.second.last_use_time < oldest_use_time;
     });
   }
 

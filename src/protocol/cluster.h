@@ -1,6 +1,6 @@
 #pragma once
 
-// The description of a cluster, without addresses and credentials. Only its workers and stores change while it runs
+// The description of a cluster, without credentials. Only its workers and stores change while it runs
 // (membership/membership.h).
 
 #include <cstdint>
@@ -30,6 +30,8 @@ struct NodeDescription {
   // The failure domain. Twins and copies share a machine only if their role has too few machines.
   std::string machine;
   NodeState state = NodeState::kActive;
+ // Of a gateway, for clients.
+ std::string url;
 
   [[nodiscard]] bool is_active() const { return state == NodeState::kActive; }
   [[nodiscard]] bool is_draining() const { return state == NodeState::kDraining; }
@@ -83,6 +85,8 @@ struct ClusterDescription {
   [[nodiscard]] std::size_t get_snapshot_window() const;
   // Grows with the cluster, so that a coordinator receives at most 1,000 heartbeats per second.
   [[nodiscard]] Duration get_heartbeat_interval() const;
+  // How long a notice that no result waits for is held, so that a coordinator of a large cluster gets fewer messages.
+  [[nodiscard]] Duration get_notice_linger() const { return Duration(std::ssize(nodes) / 20); }
   // The number of heartbeat intervals without a message after which a peer counts as failed. Intervals are counted
   // instead of timed, so that a node that was paused does not suspect its peers.
   [[nodiscard]] int get_missed_heartbeat_limit() const;

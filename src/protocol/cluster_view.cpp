@@ -18,7 +18,7 @@ ClusterView::ClusterView(Environment& environment, const ClusterDescription& clu
       cluster_(cluster),
       on_change_(std::move(on_change)),
       log_reader_(environment, blobs),
-      layouts_(environment, blobs, decode_shared_record<Layout>, on_change_),
+      layouts_(environment, blobs, on_change_),
       activations_(environment, blobs, decode_shared_record<ModelActivation>, on_change_) {}
 
 void ClusterView::refresh_view() {
@@ -84,8 +84,9 @@ const TopologyRecord* ClusterView::find_topology_record(SnapshotId undecided_sna
 
 std::optional<Topology> ClusterView::find_topology(SnapshotId undecided_snapshot_id) {
   const TopologyRecord* record = find_topology_record(undecided_snapshot_id);
-  const auto layout = record != nullptr ? layouts_.find_or_load(record->layout()) : nullptr;
-  return layout ? std::optional(Topology{record->version(), record->layout(), layout, record->model_version()})
+  const auto layout = record != nullptr ? layouts_.find_network_layout(record->layout()) : nullptr;
+  return layout ? std::optional(Topology{
+                      record->version(), record->layout(), {layout, &layout->merged}, record->model_version(), layout})
                 : std::nullopt;
 }
 
@@ -106,8 +107,8 @@ void ClusterView::apply_commit(const CommitEntry& entry) {
     return;
   }
   heads_.commit = entry;
-  if (const auto oldest = find_topology(entry.record.snapshot_id() + cluster_.period.count())) {
-    versions_.erase(versions_.begin(), versions_.find(oldest->version));
+  if (const TopologyRecord* oldest = find_topology_record(entry.record.snapshot_id() + cluster_.period.count())) {
+    versions_.erase(versions_.begin(), versions_.find(oldest->version()));
   }
   layouts_.evict_idle_entries();
   activations_.evict_idle_entries();

@@ -8,7 +8,7 @@
 #include <map>
 #include <memory>
 
-#include "protocol/blob_cache.h"
+#include "protocol/layout_cache.h"
 #include "protocol/log_reader.h"
 #include "protocol/placement.h"
 
@@ -17,8 +17,10 @@ namespace gridse::protocol {
 struct Topology {
   TopologyVersion version = 0;
   BlobReference layout_reference;
+  // Points to network->merged.
   std::shared_ptr<const Layout> layout;
   TopologyVersion model_version = 0;
+  std::shared_ptr<const NetworkLayout> network;
 };
 
 class ClusterView {
@@ -49,7 +51,7 @@ class ClusterView {
 
   // Returns nullptr, and starts loading, if a record is not known yet.
   const TopologyRecord* find_topology_record(SnapshotId undecided_snapshot_id);
-  // Both return std::nullopt, and start loading, if a record or the layout is not known yet.
+  // Both return std::nullopt, and start loading, if a record or the layout of any area is not known yet.
   std::optional<Topology> find_topology(SnapshotId undecided_snapshot_id);
   std::optional<Topology> find_newest_topology() { return find_topology(std::numeric_limits<SnapshotId>::max()); }
   // Returns nullptr while it is loading. That of the initial model is empty.
@@ -61,6 +63,7 @@ class ClusterView {
   // A feeder that a switch has just created runs on the workers of another until the placement lists it.
   [[nodiscard]] std::vector<std::string> get_workers(Id feeder_id) const;
 
+  LayoutCache& get_layouts() { return layouts_; }
   LogReader& get_log_reader() { return log_reader_; }
 
  private:
@@ -73,7 +76,7 @@ class ClusterView {
   const ClusterDescription& cluster_;
   Callback on_change_;
   LogReader log_reader_;
-  BlobCache<Layout> layouts_;
+  LayoutCache layouts_;
   BlobCache<ModelActivation> activations_;
 
   LogHeads heads_;

@@ -30,6 +30,8 @@ class Environment {
  public:
   virtual ~Environment() = default;
 
+  [[nodiscard]] virtual const std::string& get_node_name() const = 0;
+
   // Unix time. It may be wrong and may jump.
   [[nodiscard]] virtual std::int64_t get_wall_time_ms() const = 0;
   // Time since an arbitrary origin. It never decreases.
@@ -43,6 +45,8 @@ class Environment {
   virtual Membership& get_membership() = 0;
   // Never blocks. The message may be lost, delayed, duplicated or reordered.
   virtual void send_message(const std::string& node_name, const Envelope& message) = 0;
+  // Keeps a connection to the node open from now on, so that a later message does not wait for a handshake.
+  virtual void open_connection(const std::string& /*node_name*/) {}
 
   // Starts tasks in submission order on a pool of at least four threads, so that one stalled task delays no other.
   // `task` must not throw or touch the role's state. `completion` runs after `task` has returned.

@@ -37,6 +37,12 @@ inline void broadcast_message(Environment& environment, const std::vector<std::s
   }
 }
 
+void open_connections(Environment& environment, const auto& node_names) {
+  for (const std::string& node_name : node_names) {
+    environment.open_connection(node_name);
+  }
+}
+
 // A member of an object that is destroyed before its node stops. Destroying the scope discards the object's pending
 // callbacks, and its compute tasks that have not started, so expired work never forms a backlog.
 class CancellationScope {

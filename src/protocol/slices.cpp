@@ -17,11 +17,11 @@ void append_bytes(const Value& value, std::string& bytes) {
 
 }  // namespace
 
-Digest compute_frame_digest(std::span<const grid::SensorReading> frame) {
+Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const grid::SensorReading> frame) {
   std::string bytes;
   bytes.reserve(frame.size_bytes());
   for (const auto& [sensor, reading] : frame) {
-    append_bytes(sensor, bytes);
+    append_bytes(catalog.get_entries()[sensor].sensor.id, bytes);
     append_bytes(reading.value, bytes);
     append_bytes(reading.variance, bytes);
     append_bytes(reading.origin, bytes);
@@ -33,11 +33,10 @@ FeederRoutes::FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatal
   Index position = 0;
   for (const grid::ZonePlan& zone : plan.zones) {
     for (const grid::PlanSensor& plan_sensor : zone.sensors) {
-      const std::optional<Index> sensor = catalog.find_sensor(plan_sensor.id);
-      if (!sensor) {
-        throw InputError("feeder {}: sensor {} is not in the network", plan.id, plan_sensor.id);
+      if (const std::optional<Index> sensor = catalog.find_sensor(plan_sensor.id)) {
+        routes_by_stream_[catalog.get_entries()[*sensor].stream].push_back({*sensor, position});
       }
-      routes_by_stream_[catalog.get_entries()[*sensor].stream].push_back({*sensor, position++});
+      ++position;
     }
   }
   for (auto& [stream, routes] : routes_by_stream_) {
@@ -65,12 +64,6 @@ Slice FeederRoutes::extract_slice(Index stream, std::span<const grid::SensorRead
     slice.clear_origins();
   }
   return slice;
-}
-
-std::vector<Index> FeederRoutes::get_streams() const {
-  std::vector<Index> streams;
-  std::ranges::transform(routes_by_stream_, std::back_inserter(streams), [](const auto& entry) { return entry.first; });
-  return streams;
 }
 
 std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, std::size_t sensor_count) {

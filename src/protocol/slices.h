@@ -14,17 +14,15 @@
 namespace gridse::protocol {
 
 // Equal for equal readings, whichever encoding they arrived in.
-Digest compute_frame_digest(std::span<const grid::SensorReading> frame);
+Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const grid::SensorReading> frame);
 
-// The positions of one feeder's sensors in its reading vector.
+// The positions in one feeder's reading vector of the sensors of a catalog. Streams are numbered as in that catalog.
 class FeederRoutes {
  public:
   FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatalog& catalog);
 
   // Returns the feeder's part of `frame`, without a frame digest. The feeder must have a sensor in `stream`.
   [[nodiscard]] Slice extract_slice(Index stream, std::span<const grid::SensorReading> frame) const;
-  // Ascending.
-  [[nodiscard]] std::vector<Index> get_streams() const;
 
  private:
   struct Route {

@@ -108,6 +108,7 @@ Scenario draw_scenario(Random random) {
   scenario.clock_skew = random.draw_duration(cluster.cutoffs.get_stage_timeout() / 5);
   scenario.late_frame_probability = random.draw_choice({0.0, 0.0, 0.1, 0.3});
   draw_timeline(random, scenario);
+  scenario.area_size = random.draw_choice({1, 1000});
   return scenario;
 }
 

@@ -32,6 +32,7 @@ struct Scenario {
   std::string faulty_machine;
   std::size_t archive_record_count = 0;
   Index zone_size = 0;
+  Index area_size = 0;
   // Upper bounds without a fault: on the duration of one message or task, and on the error of a clock.
   Duration latency{};
   Duration clock_skew{};

@@ -88,6 +88,7 @@ class SimulatedNode final : public Environment {
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }
   [[nodiscard]] bool is_alive() const { return is_alive_; }
 
+  [[nodiscard]] const std::string& get_node_name() const override { return name_; }
   [[nodiscard]] std::int64_t get_wall_time_ms() const override;
   [[nodiscard]] Duration get_monotonic_time() const override;
   void set_timer(Duration delay, Callback callback) override;

@@ -5,14 +5,6 @@
 namespace gridse::api {
 namespace {
 
-bool matches_filter(const SelectedZone& zone, const protocol::EstimateFilter& filter) {
-  const auto is_selected = [&](const grid::PlanNode& node) {
-    return zone.owns_node(node) && filter.bus_ids.contains(node.id);
-  };
-  return (filter.zone_ids.empty() || filter.zone_ids.contains(zone.plan->id)) &&
-         (filter.bus_ids.empty() || std::ranges::any_of(zone.plan->nodes, is_selected));
-}
-
 void attach_readings(const protocol::FeederInputs& inputs, std::span<SelectedZone> feeder_zones) {
   std::size_t sensor_count = 0;
   for (const SelectedZone& zone : feeder_zones) {
@@ -42,7 +34,8 @@ std::vector<SelectedZone> select_zones(const protocol::Estimate& estimate, const
       attach_readings(*feeder.inputs, std::span(zones).last(plans.size()));
     }
   }
-  std::erase_if(zones, [&filter](const SelectedZone& zone) { return !matches_filter(zone, filter); });
+  std::erase_if(zones, [&filter](const SelectedZone& zone) { return !filter.matches_zone(*zone.plan); });
+  std::ranges::stable_sort(zones, {}, [](const SelectedZone& zone) { return zone.plan->feeder_id; });
   return zones;
 }
 

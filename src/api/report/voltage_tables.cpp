@@ -51,7 +51,7 @@ std::optional<std::int64_t> find_last_fresh_snapshot_id(const SelectedZone& zone
 Table make_zone_table(const std::vector<SelectedZone>& zones) {
   TableBuilder table("zones", zones, JsonLayout::kRows);
   table.add_column("id", [](const SelectedZone& zone) { return zone.plan->id; });
-  table.add_column("feeder_id", [](const SelectedZone& zone) { return zone.feeder->plan->id; });
+  table.add_column("feeder_id", [](const SelectedZone& zone) { return zone.plan->feeder_id; });
   table.add_column("status", [](const SelectedZone& zone) { return results::get_status_name(zone.result->status); });
   table.add_column("suspect", [](const SelectedZone& zone) { return zone.result->suspicion.has_value(); });
   table.add_column("suspect_reason", [](const SelectedZone& zone) {

@@ -58,21 +58,36 @@ Alarm& get_alarm(AlarmState& state, std::int64_t alarm_id) {
   return *index.at(alarm_id);
 }
 
-net::HttpResponse make_list_response(AlarmState state) {
+net::HttpResponse make_list_response(std::vector<AlarmState> states, int area_count) {
+  states.resize(area_count);
+  std::map<std::pair<protocol::SnapshotId, std::int64_t>, const Alarm*, std::greater<>> newest_first;
+  std::uint64_t untracked_count = 0;
+  for (AlarmState& state : states) {
+    untracked_count += state.untracked_element_count();
+    for (const auto& [id, alarm] : index_alarms(state)) {
+      newest_first[{alarm->raised_snapshot_id(), id}] = alarm;
+    }
+  }
   Json::array_t list;
-  for (const auto& [id, alarm] : index_alarms(state)) {
+  for (const auto& [key, alarm] : newest_first) {
     list.push_back(describe_alarm(*alarm));
   }
-  const protocol::SnapshotId evaluated_id = state.evaluated_snapshot_id();
+  const protocol::SnapshotId evaluated_id =
+      std::ranges::min_element(states, {}, &AlarmState::evaluated_snapshot_id)->evaluated_snapshot_id();
   return make_json_response({{"evaluated_snapshot_id", make_nullable(evaluated_id != 0, evaluated_id)},
-                             {"untracked_element_count", state.untracked_element_count()},
+                             {"untracked_element_count", untracked_count},
                              {"alarms", std::move(list)}});
 }
 
 Future<net::HttpResponse> get_alarms(Services& services, const Request& /*request*/) {
-  return services.alarm_store.read_state(alarms::Consistency::kLinearizable).then([&](const StoredState& stored) {
-    return services.reader.bulk_tasks.run_task([stored] { return make_list_response(stored.state); });
-  });
+  protocol::Reader& reader = services.reader;
+  return reader.log.read_topology(std::nullopt)
+      .then([&reader](const protocol::TopologyRecord& record) { return reader.plans.load_index(record.layout()); })
+      .then([&services, &reader](const std::shared_ptr<const protocol::LayoutIndex>& index) {
+        return services.alarm_store.read_areas(index->areas_size()).then([&reader, index](const auto& states) {
+          return reader.bulk_tasks.run_task([=] { return make_list_response(states, index->areas_size()); });
+        });
+      });
 }
 
 Future<net::HttpResponse> post_acknowledgement(Services& services, const Request& request) {
@@ -84,7 +99,8 @@ Future<net::HttpResponse> post_acknowledgement(Services& services, const Request
       alarm.set_acknowledged_time_ms(time_ms);
     }
   };
-  return services.alarm_store.update_state(acknowledge_alarm).then([alarm_id](AlarmState state) {
+  const std::string key = alarms::get_area_key(alarm_id / alarms::kAlarmIdsPerArea);
+  return services.alarm_store.update_state(key, acknowledge_alarm).then([alarm_id](AlarmState state) {
     return make_json_response(describe_alarm(get_alarm(state, alarm_id)));
   });
 }
@@ -94,9 +110,8 @@ net::HttpResponse make_settings_response(const AlarmState& state) {
 }
 
 Future<net::HttpResponse> get_settings(Services& services, const Request& /*request*/) {
-  return services.alarm_store.read_state(alarms::Consistency::kLinearizable).then([](const StoredState& stored) {
-    return make_settings_response(stored.state);
-  });
+  return services.alarm_store.read_state(alarms::kSettingsKey, alarms::Consistency::kLinearizable)
+      .then([](const StoredState& stored) { return make_settings_response(stored.state); });
 }
 
 Future<net::HttpResponse> put_settings(Services& services, const Request& request) {
@@ -107,7 +122,7 @@ Future<net::HttpResponse> put_settings(Services& services, const Request& reques
                                        settings.version()));
     }
   };
-  return services.alarm_store.update_state(apply_settings)
+  return services.alarm_store.update_state(alarms::kSettingsKey, apply_settings)
       .then([author = request.client_name](const AlarmState& state) {
         spdlog::info("{} set the alarm settings to {}", author, alarms::format_settings(state.settings()));
         return make_settings_response(state);

@@ -116,7 +116,7 @@ void add_estimate_routes(Router& router, Services& services) {
     router.add_route({"GET",
                       view_path,
                       AccessRole::kViewer,
-                      {"feeder", "zone", "bus", "allow_absent", "table", "wait_ms"},
+                      {"area", "feeder", "zone", "bus", "allow_absent", "table", "wait_ms"},
                       [&services, view](const Request& request) {
                         return get_view(services, request, view, parse_filter(request));
                       }});

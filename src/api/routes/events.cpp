@@ -160,7 +160,7 @@ void add_event_routes(Router& router, Services& services) {
   router.add_route({"GET",
                     "/v1/events",
                     AccessRole::kViewer,
-                    {"after", "values", "feeder", "zone", "bus"},
+                    {"after", "values", "area", "feeder", "zone", "bus"},
                     [&services, subscriptions](const Request& request, const Responder& responder) {
                       subscribe_to_events(services, *subscriptions, request, responder);
                     }});

@@ -15,7 +15,9 @@ struct Services {
   static constexpr std::size_t kBodyCacheBytes = std::size_t{64} << 20;
 
   Services(protocol::Environment& environment, protocol::ClusterDescription description)
-      : cluster(std::move(description)), ingest(protocol::make_ingest(environment, cluster)), reader(environment) {
+      : cluster(std::move(description)),
+        ingest(protocol::make_ingest(environment, cluster)),
+        reader(environment, cluster) {
     reader.log.set_commit_observer(std::bind_front(&OutcomeRecorder::record_commit, &outcomes));
   }
 

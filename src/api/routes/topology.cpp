@@ -1,5 +1,8 @@
+#include <ranges>
+
 #include "api/routes/routes.h"
 #include "grid/network_json.h"
+#include "protocol/areas.h"
 
 namespace gridse::api {
 namespace {
@@ -8,20 +11,21 @@ using protocol::TopologyRecord;
 
 constexpr std::int64_t kChangesPerPage = 1000;
 
-void write_feeder(const protocol::Layout& layout, const protocol::FeederLayout& feeder, JsonWriter& writer) {
+void write_feeder(const protocol::Directory& directory, const protocol::FeederContents::Member& feeder,
+                  std::span<const grid::ZonePlan> zones, JsonWriter& writer) {
   writer.begin_object();
   writer.write_member("id", feeder.feeder_id());
-  writer.write_member("zone_ids", feeder.zone_ids());
+  writer.write_member("zone_ids", zones | std::views::transform(&grid::ZonePlan::id));
   writer.write_key("streams");
   writer.begin_array();
   for (const std::uint32_t stream : feeder.streams()) {
-    writer.write_value(layout.stream_names().at(stream));
+    writer.write_value(directory.stream_names().at(stream));
   }
   writer.end_array();
   writer.end_object();
 }
 
-void write_zone(Id feeder_id, const grid::ZonePlan& zone, JsonWriter& writer) {
+void write_zone(const grid::ZonePlan& zone, JsonWriter& writer) {
   std::set<Id> owned_ids;
   std::set<Id> border_ids;
   for (const grid::PlanNode& node : zone.nodes) {
@@ -34,34 +38,49 @@ void write_zone(Id feeder_id, const grid::ZonePlan& zone, JsonWriter& writer) {
   }
   writer.begin_object();
   writer.write_member("id", zone.id);
-  writer.write_member("feeder_id", feeder_id);
+  writer.write_member("feeder_id", zone.feeder_id);
   writer.write_member("bus_ids", owned_ids);
   writer.write_member("border_bus_ids", border_ids);
   writer.end_object();
 }
 
-std::string encode_topology(const TopologyRecord& record, const protocol::Layout& layout,
-                            const protocol::PlanList& plans) {
+struct SelectedFeeder {
+  const protocol::FeederContents::Member* contents = nullptr;
+  std::span<const grid::ZonePlan> zones;
+};
+
+std::map<Id, SelectedFeeder> select_feeders(const protocol::PlanList& plans, const protocol::EstimateFilter& filter) {
+  std::map<Id, SelectedFeeder> feeders;
+  for (const protocol::SelectedPlan& selected : plans) {
+    for (const protocol::FeederContents::Member& member : selected.get_contents().members()) {
+      const auto zones =
+          std::ranges::equal_range(selected.plan->zones, member.feeder_id(), {}, &grid::ZonePlan::feeder_id);
+      if (std::ranges::any_of(zones, std::bind_front(&protocol::EstimateFilter::matches_zone, &filter))) {
+        feeders[member.feeder_id()] = {&member, zones};
+      }
+    }
+  }
+  return feeders;
+}
+
+std::string encode_topology(const TopologyRecord& record, const protocol::Directory& directory,
+                            const std::map<Id, SelectedFeeder>& feeders) {
   JsonWriter writer;
   writer.begin_object();
   write_members(describe_topology_record(record), writer);
   writer.write_member("period_ms", record.period_ms());
-  writer.write_member("streams", layout.stream_names());
+  writer.write_member("streams", directory.stream_names());
   writer.write_key("feeders");
   writer.begin_array();
-  auto next_plan = plans.begin();
-  for (const protocol::FeederLayout& feeder : layout.feeders()) {
-    if (next_plan != plans.end() && (*next_plan)->plan.id == feeder.feeder_id()) {
-      write_feeder(layout, feeder, writer);
-      ++next_plan;
-    }
+  for (const auto& [feeder_id, feeder] : feeders) {
+    write_feeder(directory, *feeder.contents, feeder.zones, writer);
   }
   writer.end_array();
   writer.write_key("zones");
   writer.begin_array();
-  for (const auto& indexed : plans) {
-    for (const grid::ZonePlan& zone : indexed->plan.zones) {
-      write_zone(indexed->plan.id, zone, writer);
+  for (const auto& [feeder_id, feeder] : feeders) {
+    for (const grid::ZonePlan& zone : feeder.zones) {
+      write_zone(zone, writer);
     }
   }
   writer.end_array();
@@ -73,11 +92,13 @@ Future<net::SharedBytes> load_topology(Services& services, const protocol::Estim
                                        const TopologyRecord& record) {
   return services.bodies.find_or_load(fmt::format("topology/{}/{}", record.version(), format_filter(filter)), [&] {
     protocol::Reader& reader = services.reader;
-    return reader.plans.load_plans(record.layout(), filter).then([&reader, record](const protocol::PlanList& plans) {
-      return reader.plans.load_layout(record.layout()).then([&reader, record, plans](const auto& layout) {
-        return reader.tasks.run_task([=] { return make_cached_body(encode_topology(record, *layout, plans)); });
-      });
-    });
+    return reader.plans.load_plans(record.layout(), filter)
+        .then([&reader, record, filter](const protocol::PlanList& plans) {
+          return reader.plans.load_directory(record.layout()).then([=, &reader](const auto& directory) {
+            return reader.tasks.run_task(
+                [=] { return make_cached_body(encode_topology(record, *directory, select_feeders(plans, filter))); });
+          });
+        });
   });
 }
 
@@ -99,6 +120,35 @@ Future<net::HttpResponse> get_topology(Services& services, const Request& reques
 Future<net::HttpResponse> get_network(Services& services, const Request& request) {
   return respond_with_body(services.reader.log.read_topology(request.get_integer_or_latest("version"))
                                .then(bind_services(load_network, services)));
+}
+
+net::HttpResponse make_area_response(const protocol::Directory& directory,
+                                     const std::vector<protocol::NodeDescription>& gateways) {
+  Json::array_t areas;
+  for (const protocol::Area& area : directory.areas()) {
+    Json::array_t urls;
+    for (const std::size_t gateway : protocol::select_area_gateways(gateways.size(), areas.size())) {
+      urls.emplace_back(gateways[gateway].url);
+    }
+    areas.push_back({{"id", areas.size()},
+                     {"bus_count", area.bus_count()},
+                     {"substation_ids", area.substation_ids()},
+                     {"gateways", urls},
+                     {"streams", Json::array()}});
+  }
+  for (int stream = 0; stream < directory.stream_names_size(); ++stream) {
+    areas[directory.stream_areas(stream)]["streams"].push_back(directory.stream_names(stream));
+  }
+  return make_json_response({{"areas", std::move(areas)}});
+}
+
+Future<net::HttpResponse> get_areas(Services& services, const Request& /*request*/) {
+  protocol::Reader& reader = services.reader;
+  return reader.log.read_topology(std::nullopt)
+      .then([&reader](const TopologyRecord& record) { return reader.plans.load_directory(record.layout()); })
+      .then([&reader, gateways = reader.cluster.get_nodes(protocol::NodeRole::kGateway)](const auto& directory) {
+        return reader.bulk_tasks.run_task([=] { return make_area_response(*directory, gateways); });
+      });
 }
 
 Future<net::HttpResponse> get_changes(Services& services, const Request& request) {
@@ -143,9 +193,13 @@ Json describe_topology_record(const TopologyRecord& record) {
 
 void add_topology_routes(Router& router, Services& services) {
   constexpr AccessRole kRole = AccessRole::kViewer;
+  router.add_route({"GET", "/v1/areas", kRole, {}, bind_services(get_areas, services)});
   router.add_route({"GET", "/v1/topology/changes", kRole, {"after"}, bind_services(get_changes, services)});
-  router.add_route(
-      {"GET", "/v1/topology/{version}", kRole, {"feeder", "zone", "bus"}, bind_services(get_topology, services)});
+  router.add_route({"GET",
+                    "/v1/topology/{version}",
+                    kRole,
+                    {"area", "feeder", "zone", "bus"},
+                    bind_services(get_topology, services)});
   router.add_route({"GET", "/v1/topology/{version}/network", kRole, {}, bind_services(get_network, services)});
 }
 

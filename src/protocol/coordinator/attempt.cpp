@@ -2,6 +2,7 @@
 
 #include "estimation/factor_codec.h"
 #include "estimation/substation_solver.h"
+#include "protocol/areas.h"
 
 namespace gridse::protocol {
 namespace {
@@ -111,9 +112,9 @@ FactorSelection Attempt::take_overdue_factors(std::int64_t cutoff_ms) {
 
 std::optional<Publication> Attempt::prepare_publication(const FactorSlots& slots) {
   if (shards_.size() == factors_.size() && !border_check_.get_mismatched_bus_id() && !is_manifest_started_) {
-    if (Manifest manifest = build_manifest(slots); context_.freshness.add_last_fresh_snapshots(manifest)) {
+    if (std::vector areas = build_area_manifests(); context_.freshness.add_last_fresh_snapshots(areas)) {
       is_manifest_started_ = true;
-      store_manifest(std::move(manifest));
+      store_manifest(build_manifest(slots), std::move(areas));
     }
   }
   return publication_;
@@ -127,7 +128,24 @@ Manifest Attempt::build_manifest(const FactorSlots& slots) const {
   manifest.set_solve_digest(solution_.digest);
   std::set<Index> missing_streams;
   for (const FeederLayout& feeder : topology_.layout->feeders()) {
-    FeederManifest& entry = *manifest.add_feeders();
+    if (const auto factor = factors_.find(feeder.feeder_id()); factor != factors_.end()) {
+      collect_missing_streams(feeder, factor->second->report, missing_streams);
+    }
+  }
+  const Directory& directory = *topology_.network->directory;
+  for (const Index stream : missing_streams) {
+    manifest.add_missing_streams(directory.stream_names(static_cast<int>(stream)));
+  }
+  for (const Index stream : slots.get_conflicting_streams()) {
+    manifest.add_conflicting_streams(directory.stream_names(static_cast<int>(stream)));
+  }
+  return manifest;
+}
+
+std::vector<AreaManifest> Attempt::build_area_manifests() const {
+  std::vector<AreaManifest> areas(topology_.network->areas.size());
+  for (const FeederLayout& feeder : topology_.layout->feeders()) {
+    FeederManifest& entry = *areas[feeder.area()].add_feeders();
     entry.set_feeder_id(feeder.feeder_id());
     const auto factor = factors_.find(feeder.feeder_id());
     if (factor != factors_.end()) {
@@ -136,34 +154,36 @@ Manifest Attempt::build_manifest(const FactorSlots& slots) const {
       for (const Id zone_id : report.unestimated_zone_ids()) {
         entry.add_unestimated_zones()->set_zone_id(zone_id);
       }
-      collect_missing_streams(feeder, factor->second->report, missing_streams);
     }
     for (const Id zone_id : entry.has_shard() ? factor->second->report.stale_zone_ids() : feeder.zone_ids()) {
       entry.add_stale_zones()->set_zone_id(zone_id);
     }
   }
-  for (const Index stream : missing_streams) {
-    manifest.add_missing_streams(topology_.layout->stream_names(static_cast<int>(stream)));
-  }
-  for (const Index stream : slots.get_conflicting_streams()) {
-    manifest.add_conflicting_streams(topology_.layout->stream_names(static_cast<int>(stream)));
-  }
-  return manifest;
+  return areas;
 }
 
-void Attempt::store_manifest(Manifest manifest) {
+void Attempt::store_manifest(Manifest manifest, std::vector<AreaManifest> areas) {
   statistics_.set_missing_stream_count(manifest.missing_streams_size());
-  for (const FeederManifest& feeder : manifest.feeders()) {
-    statistics_.set_stale_zone_count(statistics_.stale_zone_count() + feeder.stale_zones_size());
+  std::vector<Blob> blobs;
+  const auto add_blob = [this, &blobs](std::string content, std::int64_t key) {
+    return blobs
+        .emplace_back(make_blob(std::move(content), snapshot_id_, select_nodes(context_.stores, key, kCopyCount)))
+        .reference();
+  };
+  for (Index area = 0; area < areas.size(); ++area) {
+    Manifest::Entry& entry = *manifest.add_areas();
+    for (const FeederManifest& feeder : areas[area].feeders()) {
+      statistics_.set_stale_zone_count(statistics_.stale_zone_count() + feeder.stale_zones_size());
+      entry.set_lists_zones(entry.lists_zones() || feeder.stale_zones_size() + feeder.unestimated_zones_size() > 0);
+    }
+    *entry.mutable_manifest() = add_blob(encode_record(std::move(areas[area])), get_area_key(area));
   }
-  const Blob blob = make_blob(encode_record(std::move(manifest)), snapshot_id_,
-                              select_nodes(context_.stores, snapshot_id_, kCopyCount));
   Publication publication;
   publication.set_snapshot_id(snapshot_id_);
   publication.set_topology_version(topology_.version);
-  *publication.mutable_manifest() = blob.reference();
+  *publication.mutable_manifest() = add_blob(encode_record(std::move(manifest)), kManifestKey);
   *publication.mutable_layout() = topology_.layout_reference;
-  context_.blobs.put_blobs({blob}, context_.cluster.get_frame_lead_limit(),
+  context_.blobs.put_blobs(std::move(blobs), context_.cluster.get_frame_lead_limit(),
                            scope_.guard_callback([this, publication](bool is_durable) {
                              if (is_durable) {
                                statistics_.set_manifest_ms(get_elapsed_ms());

@@ -48,7 +48,8 @@ class Attempt {
   static Solution solve_borders(SnapshotId snapshot_id, TopologyVersion version,
                                 const std::map<Id, std::shared_ptr<const Factor>>& factors);
   [[nodiscard]] Manifest build_manifest(const FactorSlots& slots) const;
-  void store_manifest(Manifest manifest);
+  [[nodiscard]] std::vector<AreaManifest> build_area_manifests() const;
+  void store_manifest(Manifest manifest, std::vector<AreaManifest> areas);
   [[nodiscard]] std::int64_t get_elapsed_ms() const { return context_.get_time_ms() - snapshot_id_; }
 
   CoordinatorContext& context_;

@@ -19,7 +19,7 @@ CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescript
       blobs(environment),
       clock(environment, 1),
       view(environment, cluster, blobs, [this] { trigger.schedule_run(); }),
-      freshness(environment, blobs, [this] { trigger.schedule_run(); }) {
+      freshness(environment, blobs, view.get_layouts(), [this] { trigger.schedule_run(); }) {
   const auto update_stores = [this] {
     stores = cluster.get_nodes(NodeRole::kStore);
     clock_stores = select_nodes(stores, 0, kClockStoreCount);

@@ -12,29 +12,33 @@ constexpr Duration kLoadTimeout{5000};
 
 using ZonesById = std::unordered_map<Id, StaleZone*>;
 
-ZonesById index_zones(Manifest& manifest) {
-  ZonesById zones;
-  for (FeederManifest& feeder : *manifest.mutable_feeders()) {
+void index_zones(AreaManifest& area, ZonesById& zones) {
+  for (FeederManifest& feeder : *area.mutable_feeders()) {
     for (auto* list : {feeder.mutable_stale_zones(), feeder.mutable_unestimated_zones()}) {
       for (StaleZone& zone : *list) {
         zones[zone.zone_id()] = &zone;
       }
     }
   }
-  return zones;
 }
 
-void copy_last_fresh_snapshots(SnapshotId previous_id, const FeederManifest& previous, const FeederLayout& layout,
-                               const ZonesById& zones) {
-  for (const Id zone_id : layout.zone_ids()) {
-    if (zones.contains(zone_id)) {
-      zones.at(zone_id)->set_last_fresh_snapshot_id(previous_id);
+void set_last_fresh_snapshots(SnapshotId previous_id, const Layout& previous, const ZonesById& zones) {
+  for (const FeederLayout& feeder : previous.feeders()) {
+    for (const Id zone_id : feeder.zone_ids()) {
+      if (const auto zone = zones.find(zone_id); zone != zones.end()) {
+        zone->second->set_last_fresh_snapshot_id(previous_id);
+      }
     }
   }
-  for (const auto* list : {&previous.stale_zones(), &previous.unestimated_zones()}) {
-    for (const StaleZone& zone : *list) {
-      if (zones.contains(zone.zone_id())) {
-        *zones.at(zone.zone_id()) = zone;
+}
+
+void copy_listed_zones(const AreaManifest& previous, const ZonesById& zones) {
+  for (const FeederManifest& feeder : previous.feeders()) {
+    for (const auto* list : {&feeder.stale_zones(), &feeder.unestimated_zones()}) {
+      for (const StaleZone& zone : *list) {
+        if (zones.contains(zone.zone_id())) {
+          *zones.at(zone.zone_id()) = zone;
+        }
       }
     }
   }
@@ -42,31 +46,49 @@ void copy_last_fresh_snapshots(SnapshotId previous_id, const FeederManifest& pre
 
 }  // namespace
 
-FreshnessTracker::FreshnessTracker(Environment& environment, BlobClient& blobs, const Callback& on_load)
+FreshnessTracker::FreshnessTracker(Environment& environment, BlobClient& blobs, LayoutCache& layouts,
+                                   const Callback& on_load)
     : environment_(environment),
       manifests_(environment, blobs, decode_shared_record<Manifest>, on_load),
-      layouts_(environment, blobs, decode_shared_record<Layout>, on_load) {}
+      area_manifests_(environment, blobs, decode_shared_record<AreaManifest>, on_load),
+      layouts_(layouts) {}
 
 void FreshnessTracker::track_publication(const Publication& publication) {
   if (std::exchange(snapshot_id_, publication.snapshot_id()) != publication.snapshot_id()) {
     load_deadline_ = environment_.get_monotonic_time() + kLoadTimeout;
+  } else if (is_loaded()) {
+    return;
   }
   previous_manifest_ = manifests_.find_or_load(publication.manifest());
-  previous_layout_ = layouts_.find_or_load(publication.layout());
+  previous_layout_ = layouts_.find_network_layout(publication.layout());
+  previous_areas_.clear();
+  for (const Manifest::Entry& area :
+       (previous_manifest_ ? *previous_manifest_ : Manifest::default_instance()).areas()) {
+    if (area.lists_zones()) {
+      previous_areas_.push_back(area_manifests_.find_or_load(area.manifest()));
+    }
+  }
   manifests_.evict_idle_entries();
-  layouts_.evict_idle_entries();
+  area_manifests_.evict_idle_entries();
 }
 
-bool FreshnessTracker::add_last_fresh_snapshots(Manifest& manifest) const {
-  const ZonesById zones = index_zones(manifest);
-  if (!previous_manifest_ || !previous_layout_) {
+bool FreshnessTracker::add_last_fresh_snapshots(std::span<AreaManifest> areas) const {
+  ZonesById zones;
+  for (AreaManifest& area : areas) {
+    index_zones(area, zones);
+  }
+  if (zones.empty() || !is_loaded()) {
     return zones.empty() || environment_.get_monotonic_time() >= load_deadline_;
   }
-  for (int index = 0; index < previous_manifest_->feeders_size(); ++index) {
-    copy_last_fresh_snapshots(snapshot_id_, previous_manifest_->feeders(index), previous_layout_->feeders(index),
-                              zones);
+  set_last_fresh_snapshots(snapshot_id_, previous_layout_->merged, zones);
+  for (const std::shared_ptr<const AreaManifest>& area : previous_areas_) {
+    copy_listed_zones(*area, zones);
   }
   return true;
+}
+
+bool FreshnessTracker::is_loaded() const {
+  return previous_manifest_ && previous_layout_ && std::ranges::count(previous_areas_, nullptr) == 0;
 }
 
 }  // namespace gridse::protocol

@@ -2,29 +2,36 @@
 
 // Derives last_fresh_snapshot_id from the previous published manifest, so that it survives any restart.
 
-#include "protocol/blob_cache.h"
+#include <span>
+
 #include "protocol/cluster.h"
+#include "protocol/layout_cache.h"
 
 namespace gridse::protocol {
 
 class FreshnessTracker {
  public:
-  FreshnessTracker(Environment& environment, BlobClient& blobs, const Callback& on_load);
+  FreshnessTracker(Environment& environment, BlobClient& blobs, LayoutCache& layouts, const Callback& on_load);
 
   // Loads the newest publication in advance. Idempotent.
   void track_publication(const Publication& publication);
-  // Sets the field in every zone that `manifest` lists. Returns false if that must wait for the load. If the previous
+  // Sets the field in every zone that `areas` list. Returns false if that must wait for the load. If the previous
   // estimate cannot be read at all, for example because it has expired, the field stays absent.
-  bool add_last_fresh_snapshots(Manifest& manifest) const;
+  bool add_last_fresh_snapshots(std::span<AreaManifest> areas) const;
 
  private:
+  [[nodiscard]] bool is_loaded() const;
+
   Environment& environment_;
   BlobCache<Manifest> manifests_;
-  BlobCache<Layout> layouts_;
+  BlobCache<AreaManifest> area_manifests_;
+  LayoutCache& layouts_;
   SnapshotId snapshot_id_ = 0;
   Duration load_deadline_ = Duration::min();
   std::shared_ptr<const Manifest> previous_manifest_;
-  std::shared_ptr<const Layout> previous_layout_;
+  // Only those that list a zone. An entry is null while it is loading.
+  std::vector<std::shared_ptr<const AreaManifest>> previous_areas_;
+  std::shared_ptr<const NetworkLayout> previous_layout_;
 };
 
 }  // namespace gridse::protocol

@@ -7,7 +7,8 @@
 namespace gridse::protocol {
 
 void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& notice) {
-  if (admit_model(notice.model_version()) && slots_.add_frame(gateway, notice.frame())) {
+  const auto add_frame = std::bind_front(&FactorSlots::add_frame, &slots_, std::cref(gateway));
+  if (admit_model(notice.model_version()) && std::ranges::count_if(notice.frames(), add_frame) > 0) {
     record_progress();
     if (attempts_.empty()) {
       frame_time_ = busy_time_;
@@ -112,8 +113,9 @@ void SnapshotRound::start_feeders_without_sensors() {
 }
 
 bool SnapshotRound::is_shed(int feeder_index) const {
-  return is_feeder_shed(context_.view.get_load_shedding(), snapshot_id_, feeder_index,
-                        topology_.layout->feeders_size());
+  const FeederLayout& feeder = topology_.layout->feeders(feeder_index);
+  return is_feeder_shed(context_.view.get_load_shedding(), snapshot_id_, feeder.index_in_area(),
+                        topology_.network->areas[feeder.area()]->feeders_size());
 }
 
 // If the only worker with a complete pass delivers no shard, the second attempt needs whatever its twin can compute.

@@ -7,7 +7,7 @@
 
 #include "grid/planning/planner.h"
 #include "grid/sensor_catalog.h"
-#include "protocol/cluster.h"
+#include "protocol/coordinator/layout_writer.h"
 #include "protocol/store/blob_client.h"
 
 namespace gridse::protocol {
@@ -23,29 +23,26 @@ class TopologyPlanner {
   // Advances to the next version in the log.
   void apply_recorded_change(std::string_view update_json);
 
-  // Returns the plans that `stored_layout` lacks, followed by the layout.
-  std::vector<Blob> plan_network(const Layout& stored_layout);
-  // The same for the network with one more change, which is then undone. Throws InputError for an invalid change.
-  std::vector<Blob> plan_change(std::string_view update_json, const Layout& stored_layout);
+  // Returns the blobs that `stored_layout` lacks. The last is the LayoutIndex.
+  std::vector<Blob> plan_network(const NetworkLayout& stored_layout);
+  // The same for the network with one more change, which is then undone. `stored_layout` must be that of the current
+  // version. Throws InputError for an invalid change.
+  std::vector<Blob> plan_change(std::string_view update_json, const NetworkLayout& stored_layout);
   // The same for this model with the states that it retains from `previous`, preceded by the ModelActivation.
   std::vector<Blob> plan_activation(const TopologyPlanner& previous, const ModelActivation& previous_activation,
-                                    const Layout& stored_layout);
+                                    const NetworkLayout& stored_layout);
 
  private:
-  struct EncodedFeeder {
-    FeederLayout layout;
-    Blob plan;
-  };
-
-  [[nodiscard]] EncodedFeeder encode_feeder(const grid::FeederPlan& plan) const;
+  void replace_substations(const grid::NetworkPlan& previous, const grid::NetworkPlan& next,
+                           LayoutWriter& writer) const;
 
   grid::Network network_;
   grid::ElementIndex element_index_;
   grid::SensorCatalog catalog_;
   grid::Planner planner_;
   std::vector<NodeDescription> stores_;
-  // The feeders of the last plan, so that only changed ones are encoded and hashed.
-  std::map<std::shared_ptr<const grid::FeederPlan>, FeederLayout> feeder_layouts_;
+  NetworkDivision division_;
+  std::vector<Index> sensor_streams_;
 };
 
 }  // namespace gridse::protocol

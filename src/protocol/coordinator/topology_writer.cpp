@@ -91,7 +91,7 @@ void TopologyWriter::create_initial_version(const Blob& model) {
   } else if (const auto planner = loader_.find_planner(model.reference())) {
     is_step_in_flight_ = true;
     run_task(
-        context_.environment, [planner] { return planner->plan_network(Layout()); },
+        context_.environment, [planner] { return planner->plan_network(NetworkLayout()); },
         [this, model](std::vector<Blob> blobs) {
           TopologyRecord record;
           *record.mutable_model() = model.reference();
@@ -179,13 +179,13 @@ void TopologyWriter::serve_requests(const TopologyRecord& head) {
   } else if (proposal_ && is_record_of_request(*proposal_, *request)) {
     append_proposal(*proposal_);
   } else if (const std::optional<Topology> topology = context_.view.find_newest_topology()) {
-    request->has_model() ? plan_activation(*request, head, topology->layout)
-                         : plan_change(*request, head, topology->layout);
+    request->has_model() ? plan_activation(*request, head, topology->network)
+                         : plan_change(*request, head, topology->network);
   }
 }
 
 void TopologyWriter::plan_change(const TopologyRequest& request, const TopologyRecord& head,
-                                 std::shared_ptr<const Layout> layout) {
+                                 std::shared_ptr<const NetworkLayout> layout) {
   TopologyRecord record = make_record(request);
   *record.mutable_model() = head.model();
   record.set_model_version(head.model_version());
@@ -213,7 +213,7 @@ void TopologyWriter::plan_change(const TopologyRequest& request, const TopologyR
 }
 
 void TopologyWriter::plan_activation(const TopologyRequest& request, const TopologyRecord& head,
-                                     std::shared_ptr<const Layout> layout) {
+                                     std::shared_ptr<const NetworkLayout> layout) {
   const std::shared_ptr<const ModelActivation> previous_activation = context_.view.find_activation(head);
   if (!previous_activation) {
     return;

@@ -31,9 +31,10 @@ class TopologyWriter {
   void apply_versions(const std::vector<TopologyEntry>& entries);
   void apply_updates(std::vector<std::string> updates, TopologyVersion version);
   void serve_requests(const TopologyRecord& head);
-  void plan_change(const TopologyRequest& request, const TopologyRecord& head, std::shared_ptr<const Layout> layout);
+  void plan_change(const TopologyRequest& request, const TopologyRecord& head,
+                   std::shared_ptr<const NetworkLayout> layout);
   void plan_activation(const TopologyRequest& request, const TopologyRecord& head,
-                       std::shared_ptr<const Layout> layout);
+                       std::shared_ptr<const NetworkLayout> layout);
   void store_proposal(TopologyRecord record, std::vector<Blob> blobs);
   void append_proposal(TopologyRecord record);
   // Runs `callback` if no version has the request's request_id. Otherwise answers the request from that version.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "grid/planning/plan_codec.h"
+#include "protocol/areas.h"
 #include "protocol/load_shedding.h"
 #include "protocol/messages.pb.h"
 
@@ -30,7 +31,8 @@ std::map<std::string, Envelope> build_slice_batches(const Frame& frame, Topology
   for (const Delivery& delivery : deliveries) {
     SliceBatch::Entry entry;
     *entry.mutable_feeder() = delivery.feeder;
-    *entry.mutable_slice() = delivery.routes->extract_slice(frame.stream, frame.readings);
+    *entry.mutable_slice() = delivery.routes->extract_slice(frame.catalog_stream, frame.readings);
+    entry.mutable_slice()->set_stream(frame.stream);
     entry.mutable_slice()->set_frame_digest(frame.digest);
     for (const std::string& worker : delivery.workers) {
       SliceBatch& batch = *messages[worker].mutable_slice_batch();
@@ -46,10 +48,13 @@ std::map<std::string, Envelope> build_slice_batches(const Frame& frame, Topology
 }  // namespace
 
 FrameRouter::FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version,
+                         Index area, std::shared_ptr<const Directory> directory,
                          std::shared_ptr<const grid::SensorCatalog> catalog)
     : environment_(environment),
       view_(view),
       model_version_(model_version),
+      area_(area),
+      directory_(std::move(directory)),
       trigger_(environment, [this] { route_frames(); }),
       routes_(
           environment, blobs,
@@ -100,49 +105,83 @@ std::vector<std::shared_ptr<const Frame>> FrameRouter::take_outdated_frames() {
 bool FrameRouter::is_stream_shed(SnapshotId snapshot_id, Index stream) {
   const LoadShedding& shedding = view_.get_load_shedding();
   const bool is_shedding = shedding.shed_fraction() > 0 && snapshot_id > view_.get_decided_snapshot_id();
-  const std::optional<Topology> topology = is_shedding ? view_.find_topology(snapshot_id) : std::nullopt;
-  bool has_feeder = false;
-  for (int index = 0; topology && index < topology->layout->feeders_size(); ++index) {
-    if (has_stream(topology->layout->feeders(index), stream)) {
-      if (!is_feeder_shed(shedding, snapshot_id, index, topology->layout->feeders_size())) {
-        return false;
+  const Receivers* receivers = is_shedding ? find_receivers(snapshot_id) : nullptr;
+  return receivers != nullptr && receivers->list_feeders(snapshot_id, stream, shedding).empty() &&
+         !receivers->list_feeders(snapshot_id, stream, {}).empty();
+}
+
+const FrameRouter::Receivers* FrameRouter::find_receivers(SnapshotId undecided_snapshot_id) {
+  const TopologyRecord* record = view_.find_topology_record(undecided_snapshot_id);
+  if (record == nullptr || record->model_version() != model_version_) {
+    return nullptr;
+  }
+  if (record->version() == last_receivers_.version) {
+    return &last_receivers_;
+  }
+  const std::shared_ptr<const LayoutIndex> index = view_.get_layouts().find_index(record->layout());
+  if (!index) {
+    return nullptr;
+  }
+  Receivers receivers{record->version()};
+  for (const Index area : list_receiving_areas(*index, area_)) {
+    receivers.areas.push_back(view_.get_layouts().find_area(*index, area));
+  }
+  return std::ranges::count(receivers.areas, nullptr) > 0 ? nullptr : &(last_receivers_ = std::move(receivers));
+}
+
+void FrameRouter::load_routes(const Receivers& receivers) {
+  const auto is_own_stream = [this](Index stream) {
+    return directory_->stream_areas(static_cast<int>(stream)) == area_;
+  };
+  bool are_all_loaded = true;
+  for (const std::shared_ptr<const Layout>& area : receivers.areas) {
+    for (const FeederLayout& feeder : area->feeders()) {
+      if (std::ranges::any_of(feeder.streams(), is_own_stream)) {
+        are_all_loaded &= routes_.find_or_load(feeder.plan()) != nullptr;
+        open_connections(environment_, view_.get_workers(feeder.feeder_id()));
       }
-      has_feeder = true;
     }
   }
-  return has_feeder;
+  is_ready_ |= are_all_loaded;
+  routes_.evict_idle_entries();
+}
+
+std::vector<const FeederLayout*> FrameRouter::Receivers::list_feeders(SnapshotId snapshot_id, Index stream,
+                                                                      const LoadShedding& shedding) const {
+  std::vector<const FeederLayout*> feeders;
+  for (const std::shared_ptr<const Layout>& area : areas) {
+    for (const FeederLayout& feeder : area->feeders()) {
+      if (has_stream(feeder, stream) &&
+          !is_feeder_shed(shedding, snapshot_id, feeder.index_in_area(), area->feeders_size())) {
+        feeders.push_back(&feeder);
+      }
+    }
+  }
+  return feeders;
 }
 
 void FrameRouter::route_frames() {
   for (auto& [key, state] : frames_) {
     route_frame(state);
   }
-  if (const std::optional<Topology> topology = view_.find_newest_topology();
-      topology && topology->model_version == model_version_) {
-    const auto is_loading = [this](const FeederLayout& feeder) { return !routes_.find_or_load(feeder.plan()); };
-    is_ready_ |= std::ranges::count_if(topology->layout->feeders(), is_loading) == 0;
-    routes_.evict_idle_entries();
+  if (const Receivers* receivers = find_receivers(std::numeric_limits<SnapshotId>::max())) {
+    load_routes(*receivers);
   }
 }
 
 void FrameRouter::route_frame(FrameState& state) {
-  const std::optional<Topology> topology = view_.find_topology(state.frame->snapshot_id);
-  if (!topology || topology->model_version != model_version_) {
+  const Receivers* receivers = find_receivers(state.frame->snapshot_id);
+  if (receivers == nullptr) {
     return;
   }
-  const LoadShedding& shedding = view_.get_load_shedding();
-  const std::tuple basis(topology->version, view_.get_placement_revision(), shedding.shed_fraction());
+  const std::tuple basis(receivers->version, view_.get_placement_revision(), view_.get_load_shedding().shed_fraction());
   if (std::exchange(state.routed_basis, basis) == basis) {
     return;
   }
   std::vector<Delivery> deliveries;
-  const int feeder_count = topology->layout->feeders_size();
-  for (int index = 0; index < feeder_count; ++index) {
-    const FeederLayout& feeder = topology->layout->feeders(index);
-    if (!has_stream(feeder, state.frame->stream) ||
-        is_feeder_shed(shedding, state.frame->snapshot_id, index, feeder_count)) {
-      continue;
-    }
+  for (const FeederLayout* admitted :
+       receivers->list_feeders(state.frame->snapshot_id, state.frame->stream, view_.get_load_shedding())) {
+    const FeederLayout& feeder = *admitted;
     const std::shared_ptr<const FeederRoutes> routes = routes_.find_or_load(feeder.plan());
     if (!routes) {
       state.routed_basis = {};

@@ -2,7 +2,7 @@
 
 // Keeps decoded frames until their snapshot expires, and sends each feeder's slice to the feeder's workers. After a
 // change of topology or placement it sends exactly the slices that a worker has not been sent yet. A router serves
-// one network model.
+// the streams of one area of one network model.
 
 #include <map>
 #include <set>
@@ -14,7 +14,9 @@ namespace gridse::protocol {
 
 struct Frame {
   SnapshotId snapshot_id = 0;
+  // Indices into Directory.stream_names, and into the streams of the area's catalog.
   Index stream = 0;
+  Index catalog_stream = 0;
   std::vector<grid::SensorReading> readings;
   Digest digest;
   // To decode the frame again if another model is activated for its snapshot.
@@ -23,8 +25,8 @@ struct Frame {
 
 class FrameRouter {
  public:
-  FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version,
-              std::shared_ptr<const grid::SensorCatalog> catalog);
+  FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version, Index area,
+              std::shared_ptr<const Directory> directory, std::shared_ptr<const grid::SensorCatalog> catalog);
 
   // Returns the frame that stands: `frame`, or an earlier one of the same snapshot and stream.
   std::shared_ptr<const Frame> add_frame(std::shared_ptr<const Frame> frame);
@@ -50,12 +52,28 @@ class FrameRouter {
     std::map<std::string, std::set<Digest>> sent_plan_digests;
   };
 
+  // The areas that have a sensor of this router's streams, under one topology version.
+  struct Receivers {
+    TopologyVersion version = 0;
+    std::vector<std::shared_ptr<const Layout>> areas;
+
+    // Returns those with a sensor of `stream` that `shedding` admits.
+    [[nodiscard]] std::vector<const FeederLayout*> list_feeders(SnapshotId snapshot_id, Index stream,
+                                                                const LoadShedding& shedding) const;
+  };
+
+  // Returns nullptr while they are loading, and if the snapshot has another model.
+  const Receivers* find_receivers(SnapshotId undecided_snapshot_id);
+  void load_routes(const Receivers& receivers);
   void route_frames();
   void route_frame(FrameState& state);
 
   Environment& environment_;
   ClusterView& view_;
   TopologyVersion model_version_;
+  Index area_;
+  std::shared_ptr<const Directory> directory_;
+  Receivers last_receivers_;
   Trigger trigger_;
   BlobCache<FeederRoutes> routes_;
   std::map<std::pair<SnapshotId, Index>, FrameState> frames_;

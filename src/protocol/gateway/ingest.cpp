@@ -5,9 +5,9 @@
 #include <atomic>
 #include <variant>
 
-#include "grid/network_json.h"
+#include "protocol/areas.h"
 #include "protocol/cluster_clock.h"
-#include "protocol/gateway/frame_router.h"
+#include "protocol/gateway/router_pool.h"
 #include "protocol/gateway/topology_client.h"
 
 namespace gridse::protocol {
@@ -28,18 +28,7 @@ struct Submission {
   Ingest::FrameCallback callback;
 };
 
-struct Model {
-  TopologyVersion version = 0;
-  std::shared_ptr<const grid::SensorCatalog> catalog;
-  std::shared_ptr<const ModelActivation> activation;
-  std::unique_ptr<FrameRouter> router;
-};
-
 using FrameOrRefusal = std::variant<std::shared_ptr<const Frame>, FrameResult>;
-
-std::shared_ptr<const grid::SensorCatalog> decode_catalog(const std::string& network_json) {
-  return std::make_shared<const grid::SensorCatalog>(grid::parse_network(network_json));
-}
 
 FrameResult make_late_result(SnapshotId snapshot_id) {
   return {IngestStatus::kLate, fmt::format("snapshot {} is already decided or past its cutoff", snapshot_id)};
@@ -54,15 +43,16 @@ std::optional<std::span<const Id>> find_removed_sensor_ids(const ModelActivation
   return std::span(changed->removed_sensor_ids().data(), changed->removed_sensor_ids().size());
 }
 
-FrameOrRefusal decode_body(const grid::SensorCatalog& catalog, const ModelActivation& activation,
-                           const Submission& submission) {
+FrameOrRefusal decode_body(const Directory& directory, const grid::SensorCatalog& catalog,
+                           const ModelActivation& activation, const Submission& submission) {
   const auto& [snapshot_id, stream, body, callback] = submission;
   try {
     Frame frame{.snapshot_id = snapshot_id,
-                .stream = catalog.find_stream(stream).value_or(0),
+                .stream = find_stream(directory, stream).value_or(0),
+                .catalog_stream = catalog.find_stream(stream).value_or(0),
                 .readings = grid::decode_frame(catalog, stream, *body, find_removed_sensor_ids(activation, stream)),
                 .body = body};
-    frame.digest = compute_frame_digest(frame.readings);
+    frame.digest = compute_frame_digest(catalog, frame.readings);
     return std::make_shared<const Frame>(std::move(frame));
   } catch (const InputError& error) {
     return FrameResult{IngestStatus::kInvalid, error.what()};
@@ -78,7 +68,7 @@ class GatewayIngest final : public Ingest {
         blobs_(environment),
         clock_(environment, 1),
         view_(environment, cluster_, blobs_, [this] { update_models(); }),
-        catalogs_(environment, blobs_, decode_catalog, [this] { update_models(); }),
+        routers_(environment, cluster_, blobs_, view_, [this] { update_models(); }),
         topology_client_(environment, cluster) {}
 
   void start() override {
@@ -97,9 +87,9 @@ class GatewayIngest final : public Ingest {
     } else if (message.has_topology_reply()) {
       topology_client_.handle_reply(message.topology_reply());
     } else if (message.has_slice_request()) {
-      for (auto& [version, model] : models_) {
-        model.router->resend_slices(message.slice_request().snapshot_id(), message.slice_request().stream(), sender);
-      }
+      routers_.visit_routers([&](FrameRouter& router) {
+        router.resend_slices(message.slice_request().snapshot_id(), message.slice_request().stream(), sender);
+      });
     }
   }
 
@@ -131,8 +121,7 @@ class GatewayIngest final : public Ingest {
     if (!reason.empty()) {
       return reason;
     }
-    if (std::ranges::none_of(models_, [](const auto& entry) { return entry.second.router->is_ready(); }) ||
-        view_.get_placement_revision() == 0) {
+    if (!routers_.is_ready() || view_.get_placement_revision() == 0) {
       return kNoModelReason;
     }
     return std::nullopt;
@@ -160,44 +149,14 @@ class GatewayIngest final : public Ingest {
 
   void expire_snapshots_up_to(SnapshotId snapshot_id) {
     expired_snapshot_id_ = std::max(expired_snapshot_id_.load(), snapshot_id);
-    for (auto& [version, model] : models_) {
-      model.router->remove_frames_up_to(snapshot_id);
-    }
-  }
-
-  // Returns nullptr while the model is loading. A decided snapshot gets the model of the first undecided one.
-  const Model* find_or_load_model(SnapshotId snapshot_id) {
-    const TopologyRecord* record = view_.find_topology_record(std::max(snapshot_id, get_next_snapshot_id()));
-    if (record == nullptr) {
-      return nullptr;
-    }
-    const TopologyVersion version = record->model_version();
-    if (!models_.contains(version)) {
-      const auto catalog = catalogs_.find_or_load(record->model());
-      const auto activation = view_.find_activation(*record);
-      if (!catalog || !activation) {
-        return nullptr;
-      }
-      models_[version] = {version, catalog, activation,
-                          std::make_unique<FrameRouter>(environment_, blobs_, view_, version, catalog)};
-    }
-    return &models_.at(version);
+    routers_.visit_routers([snapshot_id](FrameRouter& router) { router.remove_frames_up_to(snapshot_id); });
   }
 
   void update_models() {
     expire_snapshots_up_to(view_.get_decided_snapshot_id());
-    find_or_load_model(std::numeric_limits<SnapshotId>::max());
-    for (auto& [version, model] : models_) {
-      for (const std::shared_ptr<const Frame>& frame : model.router->take_outdated_frames()) {
-        start_submission({frame->snapshot_id, model.catalog->get_stream_names()[frame->stream], frame->body,
-                          [](const FrameResult&) {}});
-      }
-      model.router->schedule_routing();
-    }
-    if (const Model* oldest = find_or_load_model(0); oldest != nullptr && oldest->router->is_ready()) {
-      models_.erase(models_.begin(), models_.find(oldest->version));
-    }
-    catalogs_.evict_idle_entries();
+    routers_.update_routers([this](const std::string& stream, const Frame& frame) {
+      start_submission({frame.snapshot_id, stream, frame.body, [](const FrameResult&) {}});
+    });
     if (const std::optional<TopologyEntry>& head = view_.get_heads().topology) {
       topology_client_.set_model_version(head->record.model_version());
     }
@@ -214,7 +173,7 @@ class GatewayIngest final : public Ingest {
                                      cluster_.period.count())};
     }
     const std::optional<std::int64_t> time_ms = clock_.get_time_ms();
-    if (!time_ms || models_.empty()) {
+    if (!time_ms || view_.get_topology_version() == 0) {
       return FrameResult{IngestStatus::kUnavailable, time_ms ? kNoModelReason : kNoCoordinatorReason};
     }
     if (snapshot_id > *time_ms + cluster_.get_frame_lead_limit().count()) {
@@ -223,9 +182,7 @@ class GatewayIngest final : public Ingest {
                                      cluster_.get_frame_lead_limit().count(), *time_ms)};
     }
     std::size_t byte_count = decoding_byte_count_ + body_size;
-    for (const auto& [version, model] : models_) {
-      byte_count += model.router->get_byte_count();
-    }
+    routers_.visit_routers([&byte_count](const FrameRouter& router) { byte_count += router.get_byte_count(); });
     if (byte_count > kFrameByteLimit) {
       return FrameResult{IngestStatus::kOverloaded,
                          fmt::format("the frames of undecided snapshots exceed {} bytes", kFrameByteLimit)};
@@ -234,8 +191,8 @@ class GatewayIngest final : public Ingest {
   }
 
   // An early frame is kept, because the overload may end before its snapshot begins.
-  [[nodiscard]] bool is_frame_shed(const Model& model, const Submission& submission) const {
-    const std::optional<Index> stream = model.catalog->find_stream(submission.stream);
+  [[nodiscard]] bool is_frame_shed(const AreaModel& model, const Submission& submission) const {
+    const std::optional<Index> stream = find_stream(*model.directory, submission.stream);
     return stream && submission.snapshot_id <= std::max(get_next_snapshot_id(), clock_.get_time_ms().value_or(0)) &&
            model.router->is_stream_shed(submission.snapshot_id, *stream);
   }
@@ -254,7 +211,7 @@ class GatewayIngest final : public Ingest {
 
   void decode_submission(const Submission& submission) {
     const SnapshotId snapshot_id = submission.snapshot_id;
-    const Model* model = find_or_load_model(snapshot_id);
+    const AreaModel* model = routers_.find_or_load_model(snapshot_id, submission.stream);
     if (model == nullptr) {
       wait_for_model(submission);
       return;
@@ -266,15 +223,16 @@ class GatewayIngest final : public Ingest {
     }
     run_task(
         environment_,
-        [catalog = model->catalog, activation = model->activation, &expired_id = expired_snapshot_id_, snapshot_id,
-         stream = submission.stream, body = submission.body, has_backlog = decoding_count_ > kDecodeBacklogThreshold] {
+        [directory = model->directory, catalog = model->catalog, activation = model->activation,
+         &expired_id = expired_snapshot_id_, snapshot_id, stream = submission.stream, body = submission.body,
+         has_backlog = decoding_count_ > kDecodeBacklogThreshold] {
           return has_backlog && snapshot_id <= expired_id
                      ? make_late_result(snapshot_id)
-                     : decode_body(*catalog, *activation, {snapshot_id, stream, body});
+                     : decode_body(*directory, *catalog, *activation, {snapshot_id, stream, body});
         },
         [this, submission, version = model->version](const FrameOrRefusal& result) {
           const FrameResult* refusal = std::get_if<FrameResult>(&result);
-          if (const Model* current = find_or_load_model(submission.snapshot_id);
+          if (const AreaModel* current = routers_.find_or_load_model(submission.snapshot_id, submission.stream);
               current == nullptr || current->version != version) {
             decode_submission(submission);
           } else {
@@ -294,24 +252,31 @@ class GatewayIngest final : public Ingest {
     }
   }
 
-  FrameResult accept_frame(const Model& model, const std::shared_ptr<const Frame>& frame) {
+  FrameResult accept_frame(const AreaModel& model, const std::shared_ptr<const Frame>& frame) {
     if (frame->snapshot_id <= expired_snapshot_id_) {
       return make_late_result(frame->snapshot_id);
     }
-    Envelope message;
-    FrameNotice& notice = *message.mutable_frame_notice();
+    FrameNotice& notice = *unsent_notices_[{frame->snapshot_id, model.version}].mutable_frame_notice();
     notice.set_snapshot_id(frame->snapshot_id);
     notice.set_model_version(model.version);
-    notice.mutable_frame()->set_stream(frame->stream);
-    notice.mutable_frame()->set_digest(frame->digest);
-    broadcast_message(environment_, coordinators_, message);
+    FrameIdentity& identity = *notice.add_frames();
+    identity.set_stream(frame->stream);
+    identity.set_digest(frame->digest);
+    notice_trigger_.schedule_run(cluster_.get_notice_linger());
     if (model.router->add_frame(frame)->digest == frame->digest) {
       return {};
     }
-    const std::string conflict = fmt::format("stream \"{}\" already delivered different readings for snapshot {}",
-                                             model.catalog->get_stream_names()[frame->stream], frame->snapshot_id);
+    const std::string conflict =
+        fmt::format("stream \"{}\" already delivered different readings for snapshot {}",
+                    model.catalog->get_stream_names()[frame->catalog_stream], frame->snapshot_id);
     spdlog::warn("{}", conflict);
     return {IngestStatus::kConflict, conflict};
+  }
+
+  void send_frame_notices() {
+    for (const auto& [key, message] : std::exchange(unsent_notices_, {})) {
+      broadcast_message(environment_, coordinators_, message);
+    }
   }
 
   Environment& environment_;
@@ -320,11 +285,12 @@ class GatewayIngest final : public Ingest {
   BlobClient blobs_;
   ClusterClock clock_;
   ClusterView view_;
-  BlobCache<grid::SensorCatalog> catalogs_;
+  RouterPool routers_;
   TopologyClient topology_client_;
 
-  // The loaded models that an undecided snapshot may have, by model version.
-  std::map<TopologyVersion, Model> models_;
+  // By snapshot ID and model version.
+  std::map<std::pair<SnapshotId, TopologyVersion>, Envelope> unsent_notices_;
+  Trigger notice_trigger_{environment_, [this] { send_frame_notices(); }};
   std::map<std::string, CoordinatorStatus> coordinator_statuses_;
   // Also read by decoding tasks.
   std::atomic<SnapshotId> expired_snapshot_id_ = 0;

@@ -36,6 +36,22 @@ class BlobLoader {
     });
   }
 
+  // Returns `items` with `member` of each set to the blob that find_reference(item) points to, unless that is null.
+  template <typename Item, typename Function>
+  Future<std::vector<Item>> attach_blobs(std::vector<Item> items, Pointer Item::* member, Function find_reference) {
+    std::vector<Future<Pointer>> blobs;
+    for (const Item& item : items) {
+      const BlobReference* reference = find_reference(item);
+      blobs.push_back(reference != nullptr ? load_blob(*reference) : Future(item.*member));
+    }
+    return join_futures(blobs).then([items = std::move(items), member](const std::vector<Pointer>& values) mutable {
+      for (std::size_t index = 0; index < values.size(); ++index) {
+        items[index].*member = values[index];
+      }
+      return std::move(items);
+    });
+  }
+
  private:
   static constexpr Duration kReadTimeout{3000};
 

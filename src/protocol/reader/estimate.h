@@ -16,9 +16,26 @@ struct EstimateFilter {
   std::set<Id> feeder_ids;
   std::set<Id> zone_ids;
   std::set<Id> bus_ids;
-  // Whether a feeder or zone that the topology version lacks selects nothing, instead of being an error.
+  // Whether an ID that the topology version lacks selects nothing, instead of being an error.
   bool allows_absent_ids = false;
+  std::set<Id> area_ids;
+
+  // Ignores `area_ids`, which select whole plans.
+  [[nodiscard]] bool matches_zone(const grid::ZonePlan& zone) const {
+    const auto is_selected = [this](const grid::PlanNode& node) { return bus_ids.contains(node.id); };
+    return (feeder_ids.empty() || feeder_ids.contains(zone.feeder_id)) &&
+           (zone_ids.empty() || zone_ids.contains(zone.id)) &&
+           (bus_ids.empty() || std::ranges::any_of(zone.get_owned_nodes(), is_selected));
+  }
 };
+
+struct IdFilter {
+  std::string_view name;
+  std::set<Id> EstimateFilter::* ids;
+};
+
+inline constexpr std::array<IdFilter, 3> kIdFilters = {
+    {{"feeder", &EstimateFilter::feeder_ids}, {"zone", &EstimateFilter::zone_ids}, {"bus", &EstimateFilter::bus_ids}}};
 
 struct DecodedShard {
   estimation::FeederResult result;
@@ -26,18 +43,18 @@ struct DecodedShard {
 };
 
 struct FeederEstimate {
-  // Points into Estimate::manifest.
-  const FeederManifest* manifest = nullptr;
+  std::shared_ptr<const FeederManifest> manifest;
   std::shared_ptr<const grid::FeederPlan> plan;
   // If the manifest has no shard, every zone in it is stale.
   std::shared_ptr<const DecodedShard> shard;
   // Null if the manifest has no shard, and until EstimateLoader::add_inputs.
   std::shared_ptr<const FeederInputs> inputs;
+  Index area = 0;
 };
 
 struct Estimate {
   std::shared_ptr<const Manifest> manifest;
-  // The feeders that the filter can match, ascending by ID.
+  // The plans that the filter can match, ascending by ID.
   std::vector<FeederEstimate> feeders;
   // The border buses that a stale zone of any feeder owns. Empty until EstimateLoader::add_stale_borders.
   std::set<Id> stale_border_bus_ids;

@@ -23,42 +23,42 @@ std::shared_ptr<const DecodedShard> make_stale_shard(const grid::FeederPlan& pla
   return std::make_shared<const DecodedShard>(std::move(shard));
 }
 
-const FeederManifest& get_feeder_manifest(const Manifest& manifest, Id feeder_id) {
-  const auto feeder =
-      std::partition_point(manifest.feeders().begin(), manifest.feeders().end(),
-                           [feeder_id](const FeederManifest& entry) { return entry.feeder_id() < feeder_id; });
-  if (feeder == manifest.feeders().end() || feeder->feeder_id() != feeder_id) {
-    throw std::logic_error(
-        fmt::format("the manifest of snapshot {} lacks feeder {}", manifest.snapshot_id(), feeder_id));
-  }
-  return *feeder;
-}
-
 void insert_owned_border_buses(const grid::ZonePlan& zone, std::set<Id>& bus_ids) {
-  for (const grid::PlanNode& node : zone.nodes) {
-    if (node.bus < zone.owned_bus_count && zone.buses[node.bus].scope != grid::BusScope::kZone) {
+  for (const grid::PlanNode& node : zone.get_owned_nodes()) {
+    if (zone.buses[node.bus].scope != grid::BusScope::kZone) {
       bus_ids.insert(node.id);
     }
   }
 }
 
-// Sets `member` of each feeder to the blob that find_reference(feeder) points to, unless that is null.
-template <typename Value>
-Future<Estimate> attach_blobs(Estimate estimate, BlobLoader<Value>& loader,
-                              std::shared_ptr<const Value> FeederEstimate::* member,
-                              const BlobReference* (*find_reference)(const FeederEstimate&)) {
-  using Pointer = std::shared_ptr<const Value>;
-  std::vector<Future<Pointer>> blobs;
-  for (const FeederEstimate& feeder : estimate.feeders) {
-    const BlobReference* reference = find_reference(feeder);
-    blobs.push_back(reference != nullptr ? loader.load_blob(*reference) : Future(feeder.*member));
-  }
-  return join_futures(blobs).then([estimate = std::move(estimate), member](const std::vector<Pointer>& values) mutable {
-    for (std::size_t index = 0; index < values.size(); ++index) {
-      estimate.feeders[index].*member = values[index];
+Estimate replace_feeders(Estimate estimate, const std::vector<FeederEstimate>& feeders) {
+  estimate.feeders = feeders;
+  return estimate;
+}
+
+Estimate insert_stale_borders(Estimate estimate, const Estimate& owners) {
+  for (const FeederEstimate& feeder : owners.feeders) {
+    for (const grid::ZonePlan& zone : feeder.plan->zones) {
+      if (std::ranges::count(feeder.manifest->stale_zones(), zone.id, &StaleZone::zone_id) > 0) {
+        insert_owned_border_buses(zone, estimate.stale_border_bus_ids);
+      }
     }
-    return std::move(estimate);
-  });
+  }
+  return estimate;
+}
+
+EstimateFilter select_border_buses(const Estimate& estimate) {
+  EstimateFilter filter;
+  for (const FeederEstimate& feeder : estimate.feeders) {
+    for (const grid::ZonePlan& zone : feeder.plan->zones) {
+      for (const grid::PlanNode& node : zone.nodes) {
+        if (zone.buses[node.bus].scope != grid::BusScope::kZone) {
+          filter.bus_ids.insert(node.id);
+        }
+      }
+    }
+  }
+  return filter;
 }
 
 }  // namespace
@@ -66,53 +66,65 @@ Future<Estimate> attach_blobs(Estimate estimate, BlobLoader<Value>& loader,
 EstimateLoader::EstimateLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, PlanLoader& plans)
     : plans_(plans),
       manifests_(environment, blobs, tasks, decode_record<Manifest>, kManifestCacheBytes),
+      area_manifests_(environment, blobs, tasks, decode_record<AreaManifest>, kManifestCacheBytes),
       shards_(environment, blobs, tasks, decode_shard, kShardCacheBytes),
       inputs_(environment, blobs, tasks, decode_record<FeederInputs>, kInputCacheBytes) {}
 
 Future<Estimate> EstimateLoader::load_estimate(const Publication& publication, const EstimateFilter& filter) {
   const auto manifest = manifests_.load_blob(publication.manifest());
-  return plans_.load_plans(publication.layout(), filter).then([this, manifest](const PlanList& plans) {
-    return manifest.then([this, plans](const std::shared_ptr<const Manifest>& loaded) {
-      Estimate estimate{loaded};
-      for (const auto& indexed : plans) {
-        const FeederManifest& feeder = get_feeder_manifest(*loaded, indexed->plan.id);
-        estimate.feeders.push_back(
-            {&feeder, {indexed, &indexed->plan}, feeder.has_shard() ? nullptr : make_stale_shard(indexed->plan)});
-      }
-      return attach_blobs(std::move(estimate), shards_, &FeederEstimate::shard, [](const FeederEstimate& feeder) {
-        return feeder.manifest->has_shard() ? &feeder.manifest->shard() : nullptr;
+  const auto attach_shards = [this](const Estimate& estimate) {
+    const auto find_shard = [](const FeederEstimate& feeder) {
+      return feeder.manifest->has_shard() ? &feeder.manifest->shard() : nullptr;
+    };
+    return shards_.attach_blobs(estimate.feeders, &FeederEstimate::shard, find_shard)
+        .then(std::bind_front(replace_feeders, Estimate{estimate.manifest}));
+  };
+  return plans_.load_plans(publication.layout(), filter)
+      .then([this, manifest](const PlanList& plans) {
+        return manifest.then(std::bind_front(&EstimateLoader::load_feeder_manifests, this, plans));
+      })
+      .then(attach_shards);
+}
+
+Future<Estimate> EstimateLoader::load_feeder_manifests(const PlanList& plans,
+                                                       const std::shared_ptr<const Manifest>& manifest) {
+  std::vector<Future<FeederEstimate>> feeders;
+  for (const SelectedPlan& selected : plans) {
+    feeders.push_back(load_feeder_manifest(*manifest, selected));
+  }
+  return join_futures(feeders).then(std::bind_front(replace_feeders, Estimate{manifest}));
+}
+
+Future<FeederEstimate> EstimateLoader::load_feeder_manifest(const Manifest& manifest, const SelectedPlan& selected) {
+  const Index area = selected.get_layout().area();
+  return area_manifests_.load_blob(manifest.areas().at(static_cast<int>(area)).manifest())
+      .then([selected, area](const std::shared_ptr<const AreaManifest>& loaded) {
+        const FeederManifest& feeder = loaded->feeders().at(selected.index);
+        return FeederEstimate{.manifest = {loaded, &feeder},
+                              .plan = selected.plan,
+                              .shard = feeder.has_shard() ? nullptr : make_stale_shard(*selected.plan),
+                              .area = area};
       });
-    });
-  });
 }
 
 Future<Estimate> EstimateLoader::add_inputs(const Estimate& estimate) {
-  return attach_blobs(estimate, inputs_, &FeederEstimate::inputs, [](const FeederEstimate& feeder) {
+  const auto find_inputs = [](const FeederEstimate& feeder) {
     return feeder.manifest->has_shard() ? &feeder.shard->inputs : nullptr;
-  });
+  };
+  return inputs_.attach_blobs(estimate.feeders, &FeederEstimate::inputs, find_inputs)
+      .then(std::bind_front(replace_feeders, estimate));
 }
 
 Future<Estimate> EstimateLoader::add_stale_borders(const Estimate& estimate) {
-  EstimateFilter stale;
-  for (const FeederManifest& feeder : estimate.manifest->feeders()) {
-    for (const StaleZone& zone : feeder.stale_zones()) {
-      stale.zone_ids.insert(zone.zone_id());
-    }
-  }
-  if (stale.zone_ids.empty()) {
+  if (std::ranges::none_of(estimate.manifest->areas(), &Manifest::Entry::lists_zones)) {
     return Future(estimate);
   }
-  return plans_.load_plans(estimate.manifest->layout(), stale).then([estimate, stale](const PlanList& plans) {
-    Estimate extended = estimate;
-    for (const auto& indexed : plans) {
-      for (const grid::ZonePlan& zone : indexed->plan.zones) {
-        if (stale.zone_ids.contains(zone.id)) {
-          insert_owned_border_buses(zone, extended.stale_border_bus_ids);
-        }
-      }
-    }
-    return extended;
-  });
+  const EstimateFilter borders = select_border_buses(estimate);
+  return (borders.bus_ids.empty() ? Future(PlanList()) : plans_.load_plans(estimate.manifest->layout(), borders))
+      .then([this, manifest = estimate.manifest](const PlanList& plans) {
+        return load_feeder_manifests(plans, manifest);
+      })
+      .then(std::bind_front(insert_stale_borders, estimate));
 }
 
 }  // namespace gridse::protocol

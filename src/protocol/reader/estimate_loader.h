@@ -15,12 +15,17 @@ class EstimateLoader {
   Future<Estimate> load_estimate(const Publication& publication, const EstimateFilter& filter);
   // Returns `estimate` with the inputs of each feeder that has a shard.
   Future<Estimate> add_inputs(const Estimate& estimate);
-  // Returns `estimate` with its stale_border_bus_ids. Reads only the plans of feeders that have a stale zone.
+  // Returns `estimate` with its stale_border_bus_ids. Reads only the plans that own its border buses.
   Future<Estimate> add_stale_borders(const Estimate& estimate);
 
  private:
+  // Returns an estimate that lacks the stored shards.
+  Future<Estimate> load_feeder_manifests(const PlanList& plans, const std::shared_ptr<const Manifest>& manifest);
+  Future<FeederEstimate> load_feeder_manifest(const Manifest& manifest, const SelectedPlan& selected);
+
   PlanLoader& plans_;
   BlobLoader<Manifest> manifests_;
+  BlobLoader<AreaManifest> area_manifests_;
   BlobLoader<DecodedShard> shards_;
   BlobLoader<FeederInputs> inputs_;
 };

@@ -1,116 +1,148 @@
 #include "protocol/reader/plan_loader.h"
 
+#include <numeric>
+
 #include "grid/planning/plan_codec.h"
 #include "protocol/record_codec.h"
 
 namespace gridse::protocol {
 namespace {
 
-constexpr std::size_t kLayoutCacheBytes = std::size_t{8} << 20;
+constexpr std::size_t kIndexCacheBytes = std::size_t{4} << 20;
+constexpr std::size_t kLayoutCacheBytes = std::size_t{32} << 20;
 constexpr std::size_t kPlanCacheBytes = std::size_t{256} << 20;
 
-IndexedPlan decode_indexed_plan(std::string_view bytes) {
-  IndexedPlan indexed{grid::decode_feeder_plan(bytes)};
-  for (const grid::ZonePlan& zone : indexed.plan.zones) {
-    for (const grid::PlanNode& node : zone.nodes) {
-      if (node.bus < zone.owned_bus_count) {
-        indexed.owned_node_ids.push_back(node.id);
-      }
-    }
+IndexedLayout decode_indexed_layout(std::string_view bytes) {
+  IndexedLayout indexed{decode_record<Layout>(bytes)};
+  for (int index = 0; index < indexed.layout.feeders_size(); ++index) {
+    auto& [feeder_ids, zone_ids, bus_ids] = indexed.ids.emplace_back();
+    const FeederContents& contents = indexed.layout.contents().at(index);
+    std::ranges::transform(contents.members(), std::back_inserter(feeder_ids), &FeederContents::Member::feeder_id);
+    std::ranges::copy(indexed.layout.feeders(index).zone_ids(), std::back_inserter(zone_ids));
+    std::ranges::sort(zone_ids);
+    std::partial_sum(contents.node_id_deltas().begin(), contents.node_id_deltas().end(), std::back_inserter(bus_ids));
   }
-  std::ranges::sort(indexed.owned_node_ids);
   return indexed;
 }
 
-void check_ids_exist(const Layout& layout, std::set<Id> feeder_ids, std::set<Id> zone_ids) {
-  for (const FeederLayout& feeder : layout.feeders()) {
-    feeder_ids.erase(feeder.feeder_id());
-    for (const Id zone_id : feeder.zone_ids()) {
-      zone_ids.erase(zone_id);
-    }
-  }
-  if (!feeder_ids.empty()) {
-    throw NotFoundError(fmt::format("feeder {} does not exist in this topology version", *feeder_ids.begin()));
-  }
-  if (!zone_ids.empty()) {
-    throw NotFoundError(fmt::format("zone {} does not exist in this topology version", *zone_ids.begin()));
-  }
+std::vector<Id> intersect_ids(const std::set<Id>& filter_ids, const std::vector<Id>& ids) {
+  std::vector<Id> common_ids;
+  std::ranges::copy_if(filter_ids, std::back_inserter(common_ids),
+                       [&ids](Id id) { return std::ranges::binary_search(ids, id); });
+  return common_ids;
 }
 
-bool matches_filter(const FeederLayout& feeder, const EstimateFilter& filter, const std::set<Id>& bus_owners) {
-  return (filter.feeder_ids.empty() || filter.feeder_ids.contains(feeder.feeder_id())) &&
-         (filter.bus_ids.empty() || bus_owners.contains(feeder.feeder_id())) &&
-         (filter.zone_ids.empty() ||
-          std::ranges::any_of(feeder.zone_ids(), [&filter](Id zone_id) { return filter.zone_ids.contains(zone_id); }));
+bool matches_filter(const SelectedPlan& entry, const EstimateFilter& filter) {
+  for (std::size_t kind = 0; kind < kIdFilters.size(); ++kind) {
+    const std::set<Id>& filter_ids = filter.*kIdFilters.at(kind).ids;
+    if (!filter_ids.empty() && intersect_ids(filter_ids, entry.area->ids[entry.index].at(kind)).empty()) {
+      return false;
+    }
+  }
+  return filter.area_ids.empty() || filter.area_ids.contains(static_cast<Id>(entry.get_layout().area()));
+}
+
+PlanList list_matching_plans(const EstimateFilter& filter,
+                             const std::vector<std::shared_ptr<const IndexedLayout>>& areas) {
+  PlanList plans;
+  for (const std::shared_ptr<const IndexedLayout>& area : areas) {
+    for (SelectedPlan entry{area}; entry.index < area->layout.feeders_size(); ++entry.index) {
+      if (matches_filter(entry, filter)) {
+        plans.push_back(entry);
+      }
+    }
+  }
+  std::ranges::sort(plans, {}, [](const SelectedPlan& entry) { return entry.get_layout().feeder_id(); });
+  return plans;
+}
+
+void check_areas_exist(const LayoutIndex& index, const EstimateFilter& filter) {
+  for (const Id area : filter.area_ids) {
+    if ((area < 0 || area >= index.areas_size()) && !filter.allows_absent_ids) {
+      throw NotFoundError(fmt::format("area {} does not exist; the areas are 0 to {}", area, index.areas_size() - 1));
+    }
+  }
 }
 
 }  // namespace
 
 PlanLoader::PlanLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks)
-    : layouts_(environment, blobs, tasks, decode_record<Layout>, kLayoutCacheBytes),
-      plans_(environment, blobs, tasks, decode_indexed_plan, kPlanCacheBytes) {}
+    : indices_(environment, blobs, tasks, decode_record<LayoutIndex>, kIndexCacheBytes),
+      directories_(environment, blobs, tasks, decode_record<Directory>, kIndexCacheBytes),
+      layouts_(environment, blobs, tasks, decode_indexed_layout, kLayoutCacheBytes),
+      plans_(environment, blobs, tasks, grid::decode_feeder_plan, kPlanCacheBytes) {}
+
+Future<std::shared_ptr<const Directory>> PlanLoader::load_directory(const BlobReference& layout) {
+  return load_index(layout).then([this](const auto& index) { return directories_.load_blob(index->directory()); });
+}
+
+Future<PlanList> PlanLoader::select_plans(const BlobReference& layout, const EstimateFilter& filter) {
+  const auto search_all_areas = [this, filter](const Areas& areas) {
+    if (const std::optional<std::string> absence = update_hints(areas, filter); absence && !filter.allows_absent_ids) {
+      throw NotFoundError(*absence);
+    }
+    return list_matching_plans(filter, areas);
+  };
+  return load_index(layout).then([=, this](const std::shared_ptr<const LayoutIndex>& index) {
+    check_areas_exist(*index, filter);
+    const std::set<Id> hinted = get_hinted_areas(filter);
+    return load_areas(*index, [&hinted](Id area) { return hinted.empty() || hinted.contains(area); })
+        .then([=, this](const Areas& areas) {
+          return update_hints(areas, filter) ? load_areas(*index, [](Id) { return true; }).then(search_all_areas)
+                                             : Future(list_matching_plans(filter, areas));
+        });
+  });
+}
 
 Future<PlanList> PlanLoader::load_plans(const BlobReference& layout, const EstimateFilter& filter) {
-  return load_layout(layout).then([this, filter](const std::shared_ptr<const Layout>& loaded) {
-    if (!filter.allows_absent_ids) {
-      check_ids_exist(*loaded, filter.feeder_ids, filter.zone_ids);
-    }
-    return find_owners(loaded, filter.bus_ids).then([this, loaded, filter](const std::set<Id>& owners) {
-      return load_matching_plans(*loaded,
-                                 [&](const FeederLayout& feeder) { return matches_filter(feeder, filter, owners); });
-    });
+  return select_plans(layout, filter).then([this](const PlanList& selected) {
+    return plans_.attach_blobs(selected, &SelectedPlan::plan,
+                               [](const SelectedPlan& entry) { return &entry.get_layout().plan(); });
   });
 }
 
-Future<PlanList> PlanLoader::load_matching_plans(const Layout& layout,
-                                                 const std::function<bool(const FeederLayout&)>& matches) {
-  std::vector<Future<PlanList::value_type>> plans;
-  for (const FeederLayout& feeder : layout.feeders()) {
-    if (matches(feeder)) {
-      plans.push_back(plans_.load_blob(feeder.plan()));
+Future<PlanLoader::Areas> PlanLoader::load_areas(const LayoutIndex& index, const std::function<bool(Id)>& is_needed) {
+  std::vector<Future<Areas::value_type>> areas;
+  for (Id area = 0; area < index.areas_size(); ++area) {
+    if (is_needed(area)) {
+      areas.push_back(layouts_.load_blob(index.areas(area).layout()));
     }
   }
-  return join_futures(plans);
+  return join_futures(areas);
 }
 
-Future<std::set<Id>> PlanLoader::find_owners(const std::shared_ptr<const Layout>& layout, const std::set<Id>& bus_ids) {
-  const auto search_all_plans = [this, bus_ids](const PlanList& plans) {
-    if (const std::optional<Id> unknown_id = update_hints(plans, bus_ids)) {
-      throw NotFoundError(fmt::format("bus {} does not exist", *unknown_id));
-    }
-    return get_hinted_owners(bus_ids);
-  };
-  const auto is_hinted = [owners = get_hinted_owners(bus_ids)](const FeederLayout& feeder) {
-    return owners.contains(feeder.feeder_id());
-  };
-  return load_matching_plans(*layout, is_hinted).then([=, this](const PlanList& plans) {
-    if (update_hints(plans, bus_ids).has_value()) {
-      return load_matching_plans(*layout, [](const FeederLayout&) { return true; }).then(search_all_plans);
-    }
-    return Future(get_hinted_owners(bus_ids));
-  });
-}
-
-std::optional<Id> PlanLoader::update_hints(const PlanList& plans, const std::set<Id>& bus_ids) {
-  for (const Id bus_id : bus_ids) {
-    const auto owner = std::ranges::find_if(
-        plans, [bus_id](const auto& indexed) { return std::ranges::binary_search(indexed->owned_node_ids, bus_id); });
-    if (owner == plans.end()) {
-      return bus_id;
-    }
-    owner_hints_[bus_id] = (*owner)->plan.id;
-  }
-  return std::nullopt;
-}
-
-std::set<Id> PlanLoader::get_hinted_owners(const std::set<Id>& bus_ids) const {
-  std::set<Id> owners;
-  for (const Id bus_id : bus_ids) {
-    if (const auto hint = owner_hints_.find(bus_id); hint != owner_hints_.end()) {
-      owners.insert(hint->second);
+std::set<Id> PlanLoader::get_hinted_areas(const EstimateFilter& filter) const {
+  std::set<Id> areas = filter.area_ids;
+  for (std::size_t kind = 0; kind < kIdFilters.size(); ++kind) {
+    for (const Id id : filter.*kIdFilters.at(kind).ids) {
+      if (const auto hint = area_hints_.at(kind).find(id); hint != area_hints_.at(kind).end()) {
+        areas.insert(hint->second);
+      } else {
+        areas.insert(own_areas_.begin(), own_areas_.end());
+      }
     }
   }
-  return owners;
+  return areas;
+}
+
+std::optional<std::string> PlanLoader::update_hints(const Areas& areas, const EstimateFilter& filter) {
+  std::optional<std::string> absence;
+  for (std::size_t kind = 0; kind < kIdFilters.size(); ++kind) {
+    std::set<Id> absent_ids = filter.*kIdFilters.at(kind).ids;
+    for (const std::shared_ptr<const IndexedLayout>& area : areas) {
+      for (int index = 0; index < area->layout.feeders_size() && !absent_ids.empty(); ++index) {
+        for (const Id id : intersect_ids(absent_ids, area->ids[index].at(kind))) {
+          area_hints_.at(kind)[id] = static_cast<Id>(area->layout.feeders(index).area());
+          absent_ids.erase(id);
+        }
+      }
+    }
+    if (!absent_ids.empty() && !absence) {
+      absence =
+          fmt::format("{} {} does not exist in this topology version", kIdFilters.at(kind).name, *absent_ids.begin());
+    }
+  }
+  return absence;
 }
 
 }  // namespace gridse::protocol

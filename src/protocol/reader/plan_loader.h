@@ -1,41 +1,65 @@
 #pragma once
 
-// Loads layouts and feeder plans, and finds the feeders that a filter needs.
-
-#include <unordered_map>
+// Loads layouts and feeder plans, and finds the plans that a filter needs. It reads the layouts of all areas only for
+// an unfiltered read, or for an ID that is not where it was last found.
 
 #include "protocol/reader/blob_loader.h"
 #include "protocol/reader/estimate.h"
 
 namespace gridse::protocol {
 
-struct IndexedPlan {
-  grid::FeederPlan plan;
-  std::vector<Id> owned_node_ids;  // ascending
+struct IndexedLayout {
+  Layout layout;
+  // For each of layout.feeders, and each kind of kIdFilters: its IDs in ascending order.
+  std::vector<std::array<std::vector<Id>, kIdFilters.size()>> ids;
 };
-using PlanList = std::vector<std::shared_ptr<const IndexedPlan>>;
+
+// One entry of an area's Layout.
+struct SelectedPlan {
+  std::shared_ptr<const IndexedLayout> area;
+  int index = 0;
+  std::shared_ptr<const grid::FeederPlan> plan;
+
+  [[nodiscard]] const FeederLayout& get_layout() const { return area->layout.feeders(index); }
+  [[nodiscard]] const FeederContents& get_contents() const { return area->layout.contents(index); }
+};
+
+using PlanList = std::vector<SelectedPlan>;
 
 class PlanLoader {
  public:
   PlanLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks);
 
-  Future<std::shared_ptr<const Layout>> load_layout(const BlobReference& layout) { return layouts_.load_blob(layout); }
-  // Returns the plans of the feeders that `filter` can match, ascending by ID. Fails with NotFoundError if the filter
-  // names an ID that the layout lacks.
+  Future<std::shared_ptr<const LayoutIndex>> load_index(const BlobReference& layout) {
+    return indices_.load_blob(layout);
+  }
+  Future<std::shared_ptr<const Directory>> load_directory(const BlobReference& layout);
+
+  // The areas of this gateway, which are searched first.
+  void set_own_areas(std::set<Id> areas) { own_areas_ = std::move(areas); }
+  [[nodiscard]] const std::set<Id>& get_own_areas() const { return own_areas_; }
+
+  // Returns the entries that `filter` can match, ascending by ID, without their plans. Fails with NotFoundError if the
+  // filter names an ID that the layout lacks.
+  Future<PlanList> select_plans(const BlobReference& layout, const EstimateFilter& filter);
+  // The same with the plans.
   Future<PlanList> load_plans(const BlobReference& layout, const EstimateFilter& filter);
 
  private:
-  Future<PlanList> load_matching_plans(const Layout& layout, const std::function<bool(const FeederLayout&)>& matches);
-  // Returns the IDs of the feeders that own `bus_ids`. Reads every plan only if a hint is missing or out of date.
-  Future<std::set<Id>> find_owners(const std::shared_ptr<const Layout>& layout, const std::set<Id>& bus_ids);
-  // Updates the hints of `bus_ids` from `plans`, and returns a bus that none of the plans owns.
-  std::optional<Id> update_hints(const PlanList& plans, const std::set<Id>& bus_ids);
-  [[nodiscard]] std::set<Id> get_hinted_owners(const std::set<Id>& bus_ids) const;
+  using Areas = std::vector<std::shared_ptr<const IndexedLayout>>;
 
-  BlobLoader<Layout> layouts_;
-  BlobLoader<IndexedPlan> plans_;
-  // By bus ID: the feeder in which the bus was last found, under any topology version.
-  std::unordered_map<Id, Id> owner_hints_;
+  Future<Areas> load_areas(const LayoutIndex& index, const std::function<bool(Id area)>& is_needed);
+  [[nodiscard]] std::set<Id> get_hinted_areas(const EstimateFilter& filter) const;
+  // Updates the hints of the filter's IDs from `areas`, and describes an ID that none of them has.
+  std::optional<std::string> update_hints(const Areas& areas, const EstimateFilter& filter);
+
+  BlobLoader<LayoutIndex> indices_;
+  BlobLoader<Directory> directories_;
+  BlobLoader<IndexedLayout> layouts_;
+  BlobLoader<grid::FeederPlan> plans_;
+  std::set<Id> own_areas_;
+  // By kind of kIdFilters and ID: the area in which it was last found, under any topology version.
+  std::array<std::unordered_map<Id, Id>, kIdFilters.size()> area_hints_;
 };
 
 }  // namespace gridse::protocol

@@ -1,38 +1,59 @@
 #include "protocol/reader/reader.h"
 
+#include "protocol/areas.h"
 #include "protocol/messages.pb.h"
+#include "protocol/placement.h"
+#include "protocol/record_codec.h"
 
 namespace gridse::protocol {
-namespace {
-
-constexpr Duration kPreloadRetryDelay{100};
-
-}  // namespace
 
 void Reader::start() {
   log.start_polling();
-  preload_plans();
+  open_connections(environment, select_nodes(cluster.get_nodes(NodeRole::kStore), kManifestKey, kCopyCount));
+  preload_initial_plans();
 }
 
 void Reader::handle_message(const std::string& sender, const Envelope& message) {
   blobs.handle_message(sender, message);
   log.handle_message(message);
   status.handle_message(sender, message);
-  if (message.has_topology_notice() &&
-      is_activation(decode_record<TopologyRecord>(message.topology_notice().record()))) {
-    preload_plans();
+  if (message.has_topology_notice()) {
+    preload_plans(decode_record<TopologyRecord>(message.topology_notice().record()).layout());
+  } else if (message.has_commit_notice()) {
+    if (const auto record = decode_record<CommitRecord>(message.commit_notice().record()); is_published(record)) {
+      preload_plans(record.last_publication().layout());
+    }
   }
 }
 
-void Reader::preload_plans() {
+void Reader::preload_initial_plans() {
   log.read_topology(std::nullopt)
-      .then([this](const TopologyRecord& record) { return plans.load_plans(record.layout(), {}); })
-      .on_ready([this](const Future<PlanList>& loaded) {
-        has_preloaded_plans |= !loaded.get_error();
+      .then([this](const TopologyRecord& record) { return preload_plans(record.layout()); })
+      .on_ready([this](const Future<std::monostate>& loaded) {
+        has_preloaded_plans = !loaded.get_error();
         if (!has_preloaded_plans) {
-          environment.set_timer(kPreloadRetryDelay, [this] { preload_plans(); });
+          environment.set_timer(cluster.get_heartbeat_interval(), [this] { preload_initial_plans(); });
         }
       });
+}
+
+Future<std::monostate> Reader::preload_plans(const BlobReference& layout) {
+  open_connections(environment, layout.stores());
+  const auto load_own_plans = [this, layout](const std::shared_ptr<const LayoutIndex>& index) {
+    const std::vector<Index> areas = list_gateway_areas(cluster, environment.get_node_name(), index->areas_size());
+    plans.set_own_areas({areas.begin(), areas.end()});
+    return areas.empty() ? Future(PlanList()) : plans.load_plans(layout, {.area_ids = plans.get_own_areas()});
+  };
+  // An area's manifests have the stores of its layout, and a feeder's shards those of its plan.
+  return plans.load_index(layout).then(load_own_plans).then([this](const PlanList& loaded) {
+    for (const Id area : plans.get_own_areas()) {
+      open_connections(environment, select_nodes(cluster.get_nodes(NodeRole::kStore), get_area_key(area), kCopyCount));
+    }
+    for (const SelectedPlan& entry : loaded) {
+      open_connections(environment, entry.get_layout().plan().stores());
+    }
+    return std::monostate();
+  });
 }
 
 }  // namespace gridse::protocol

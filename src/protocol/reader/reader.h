@@ -11,14 +11,18 @@
 namespace gridse::protocol {
 
 struct Reader final : Role {
-  explicit Reader(Environment& node_environment) : environment(node_environment) {}
+  Reader(Environment& node_environment, const ClusterDescription& description)
+      : environment(node_environment), cluster(description) {}
 
   void start() override;
   void handle_message(const std::string& sender, const Envelope& message) override;
-  // Caches the plans of the newest topology, for which the first read would otherwise wait. Retries until it succeeds.
-  void preload_plans();
+  // Caches the plans of this gateway's areas and connects to their stores, for which a read would otherwise wait.
+  Future<std::monostate> preload_plans(const BlobReference& layout);
+  // The same for the newest topology version. Retries until it succeeds.
+  void preload_initial_plans();
 
   Environment& environment;
+  const ClusterDescription& cluster;
   BlobClient blobs{environment};
   LogFollower log{environment, blobs};
   StatusProbe status{environment, blobs, log};

@@ -10,7 +10,7 @@
 
 namespace gridse::protocol {
 
-using EstimatorCache = BlobCache<estimation::FeederEstimator>;
+using EstimatorCache = BlobCache<estimation::GroupEstimator>;
 
 class FeederTask;
 

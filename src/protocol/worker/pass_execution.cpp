@@ -50,7 +50,7 @@ std::pair<Blob, ShardReport> encode_shard(const grid::FeederPlan& plan, const es
 
 }  // namespace
 
-PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estimation::FeederEstimator> estimator,
+PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estimation::GroupEstimator> estimator,
                              FeederInputs inputs, Callback on_factor)
     : context_(context),
       estimator_(std::move(estimator)),
@@ -146,7 +146,7 @@ void PassExecution::combine_zones_if_due() {
   scope_.run_task(
       [estimator = estimator_, timer = cpu_timer_, zones = std::exchange(zone_passes_, {}), report = factor_report_,
        inputs_digest = inputs_reference_.digest()]() mutable {
-        const auto feeder_pass = timer.measure_task([&] { return estimator->combine_zones(std::move(zones)); });
+        const auto feeder_pass = timer.measure_task([&] { return estimator->combine_zones(zones); });
         report.set_factor(estimation::encode_factor(estimation::get_border_factor(*feeder_pass)));
         report.set_pass_digest(compute_digest(inputs_digest + report.SerializeAsString()));
         return std::pair(feeder_pass, std::move(report));

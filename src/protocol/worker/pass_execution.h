@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "common/digest.h"
-#include "estimation/feeder_estimator.h"
+#include "estimation/group_estimator.h"
 #include "protocol/worker/worker_context.h"
 
 namespace gridse::protocol {
@@ -15,7 +15,7 @@ namespace gridse::protocol {
 class PassExecution {
  public:
   // Starts the upward pass. `on_factor` runs when it has ended.
-  PassExecution(WorkerContext& context, std::shared_ptr<const estimation::FeederEstimator> estimator,
+  PassExecution(WorkerContext& context, std::shared_ptr<const estimation::GroupEstimator> estimator,
                 FeederInputs inputs, Callback on_factor);
 
   // Zones that are unfinished one stage timeout from now are stale.
@@ -43,7 +43,7 @@ class PassExecution {
   void report_shard(const Digest& solve_digest);
 
   WorkerContext& context_;
-  std::shared_ptr<const estimation::FeederEstimator> estimator_;
+  std::shared_ptr<const estimation::GroupEstimator> estimator_;
   Callback on_factor_;
   CancellationScope scope_;
   CancellationScope zone_scope_;
@@ -55,7 +55,7 @@ class PassExecution {
   std::vector<std::shared_ptr<const estimation::ZonePass>> zone_passes_;
   std::size_t running_zone_count_ = 0;
   bool has_timed_out_ = false;
-  std::shared_ptr<const estimation::FeederPass> feeder_pass_;
+  std::shared_ptr<const estimation::GroupPass> feeder_pass_;
   FactorReport factor_report_;
   // By solve digest; empty until the shard is durable.
   std::map<Digest, std::optional<ShardReport>> shard_reports_;

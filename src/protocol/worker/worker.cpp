@@ -7,7 +7,7 @@ namespace gridse::protocol {
 namespace {
 
 EstimatorCache::Pointer compile_plan(const std::string& bytes) {
-  return std::make_shared<const estimation::FeederEstimator>(
+  return std::make_shared<const estimation::GroupEstimator>(
       std::make_shared<const grid::FeederPlan>(grid::decode_feeder_plan(bytes)));
 }
 
@@ -160,6 +160,7 @@ class Worker final : public Role {
     bool is_loaded = !assignment_.digest().empty();
     for (const BlobReference& plan : assignment_.plans()) {
       is_loaded &= estimators_.find_or_load(plan) != nullptr;
+      open_connections(context_.environment, plan.stores());
     }
     has_loaded_plans_ |= is_loaded;
   }

@@ -2,9 +2,11 @@
 
 #include "estimation/substation_solver.h"
 #include "grid/topology_change.h"
+#include "protocol/coordinator/layout_writer.h"
 #include "protocol/record_codec.h"
 #include "protocol/slices.h"
 #include "results/shard_codec.h"
+#include "support/stored_areas.h"
 
 namespace gridse::simulation {
 namespace {
@@ -33,11 +35,24 @@ std::optional<std::vector<grid::SensorReading>> find_sent_frame(const SentSnapsh
     std::vector<grid::SensorUpdate> updates = entry->second;
     std::erase_if(updates, [&](const grid::SensorUpdate& update) { return !catalog.find_sensor(update.id); });
     std::vector<grid::SensorReading> readings = grid::decode_frame(catalog, stream, grid::encode_binary_frame(updates));
-    if (protocol::compute_frame_digest(readings) == slice.frame_digest()) {
+    if (protocol::compute_frame_digest(catalog, readings) == slice.frame_digest()) {
       return readings;
     }
   }
   return std::nullopt;
+}
+
+grid::NetworkPlan group_substations(const grid::NetworkPlan& plan, const protocol::Directory& directory) {
+  std::map<Id, std::vector<grid::PlannedFeeder>> substations;
+  for (const grid::PlannedFeeder& feeder : plan.feeders) {
+    substations[feeder.substation_id].push_back(feeder);
+  }
+  grid::NetworkPlan grouped;
+  for (const auto& [substation_id, feeders] : substations) {
+    std::ranges::move(protocol::group_feeders(feeders, directory), std::back_inserter(grouped.feeders));
+  }
+  std::ranges::sort(grouped.feeders, {}, &grid::PlannedFeeder::id);
+  return grouped;
 }
 
 void check_borders(SnapshotId snapshot_id, const ExpectedEstimate& estimate) {
@@ -56,8 +71,12 @@ void check_borders(SnapshotId snapshot_id, const ExpectedEstimate& estimate) {
 
 void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
   blobs_.add_blob(record.model());
-  const auto layout = decode_record<protocol::Layout>(blobs_.add_blob(record.layout()));
-  for (const protocol::FeederLayout& feeder : layout.feeders()) {
+  const auto index = decode_record<protocol::LayoutIndex>(blobs_.add_blob(record.layout()));
+  const auto directory = decode_record<protocol::Directory>(blobs_.add_blob(index.directory()));
+  for (const protocol::Area& area : directory.areas()) {
+    blobs_.add_blob(area.catalog());
+  }
+  for (const protocol::FeederLayout& feeder : protocol::read_feeder_layouts(record.layout(), get_blob_reader())) {
     blobs_.add_blob(feeder.plan());
   }
   const grid::NetworkPlan previous = planner_.get_plan();
@@ -70,7 +89,9 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
       grid::apply_topology_change(grid::parse_topology_change(sent.update_json, network_, index), index, network_);
     }
   }
-  const grid::NetworkPlan& plan = plans_[record.version()] = planner_.replan_network(network_);
+  const grid::NetworkPlan plan = planner_.replan_network(network_);
+  plans_[record.version()] = group_substations(plan, directory);
+  context_.log.increment_counter("topology: several areas", directory.areas_size() > 1);
   context_.log.increment_counter("topology: buses moved between feeders",
                                  map_bus_owners(plan) != map_bus_owners(previous));
   context_.log.increment_counter("topology: feeder added or removed", plan.feeders.size() != previous.feeders.size());
@@ -93,14 +114,15 @@ ExpectedEstimate EstimateChecker::check_publication(const protocol::Publication&
   Recomputation recomputation{decode_record<protocol::Manifest>(blobs_.add_blob(publication.manifest())),
                               {version, plans_.at(version)}};
   const protocol::Manifest& manifest = recomputation.manifest;
+  recomputation.feeders = protocol::read_feeder_manifests(manifest, get_blob_reader());
   check_property(manifest.snapshot_id() == publication.snapshot_id() && manifest.topology_version() == version &&
-                     manifest.feeders_size() == std::ssize(plans_.at(version).feeders),
+                     std::ssize(recomputation.feeders) == std::ssize(plans_.at(version).feeders),
                  kProvenance, "snapshot {}, version {}: the manifest has snapshot {}, version {} and {} feeders",
                  publication.snapshot_id(), version, manifest.snapshot_id(), manifest.topology_version(),
-                 manifest.feeders_size());
-  std::vector<FeederPass> passes(manifest.feeders_size());
+                 std::ssize(recomputation.feeders));
+  std::vector<FeederPass> passes(std::ssize(recomputation.feeders));
   recomputation.estimate.feeders.resize(passes.size());
-  for (int index = 0; index < manifest.feeders_size(); ++index) {
+  for (int index = 0; index < std::ssize(recomputation.feeders); ++index) {
     passes[index] = repeat_upward_pass(index, recomputation);
   }
   check_borders(manifest.snapshot_id(), recomputation.estimate);
@@ -111,7 +133,7 @@ ExpectedEstimate EstimateChecker::check_publication(const protocol::Publication&
 }
 
 EstimateChecker::FeederPass EstimateChecker::repeat_upward_pass(int feeder_index, Recomputation& recomputation) {
-  const protocol::FeederManifest& label = recomputation.manifest.feeders(feeder_index);
+  const protocol::FeederManifest& label = recomputation.feeders[feeder_index];
   const grid::PlannedFeeder& feeder = recomputation.estimate.plan.feeders[feeder_index];
   const std::vector<grid::ZonePlan>& zones = feeder.plan->zones;
   estimation::FeederResult& published = recomputation.estimate.feeders[feeder_index];
@@ -144,7 +166,7 @@ EstimateChecker::FeederPass EstimateChecker::repeat_upward_pass(int feeder_index
   recomputation.estimate.stale_zone_count += label.stale_zones_size();
   context_.log.increment_counter(label.has_shard() ? "published: feeder partly stale" : "published: feeder stale",
                                  label.stale_zones_size() > 0);
-  return label.has_shard() ? get_estimator(feeder).combine_zones(std::move(zone_passes)) : nullptr;
+  return label.has_shard() ? get_estimator(feeder).combine_zones(zone_passes) : nullptr;
 }
 
 std::vector<grid::Reading> EstimateChecker::collect_sent_readings(const grid::PlannedFeeder& feeder,
@@ -203,7 +225,7 @@ void EstimateChecker::check_gap_labels(const Recomputation& recomputation) {
   check_property(std::ranges::equal(manifest.missing_streams(), estimate.missing_streams), kExplicitGaps,
                  "snapshot {}: missing_streams is [{}], expected [{}]", manifest.snapshot_id(),
                  fmt::join(manifest.missing_streams(), ", "), fmt::join(estimate.missing_streams, ", "));
-  for (const protocol::FeederManifest& feeder : manifest.feeders()) {
+  for (const protocol::FeederManifest& feeder : recomputation.feeders) {
     for (const protocol::StaleZone& zone : feeder.stale_zones()) {
       const SnapshotId expected_id = last_fresh_ids_[zone.zone_id()];
       check_property(!zone.has_last_fresh_snapshot_id() || zone.last_fresh_snapshot_id() == expected_id, kExplicitGaps,
@@ -218,7 +240,7 @@ void EstimateChecker::check_gap_labels(const Recomputation& recomputation) {
   });
 }
 
-const estimation::FeederEstimator& EstimateChecker::get_estimator(const grid::PlannedFeeder& feeder) {
+const estimation::GroupEstimator& EstimateChecker::get_estimator(const grid::PlannedFeeder& feeder) {
   return estimators_.try_emplace(feeder.plan, feeder.plan).first->second;
 }
 

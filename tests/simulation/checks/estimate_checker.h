@@ -4,7 +4,7 @@
 // operator sent. Only labels are taken from the publication: the topology version, the stale zones, and the digests of
 // the frames that each feeder used.
 
-#include "estimation/feeder_estimator.h"
+#include "estimation/group_estimator.h"
 #include "grid/planning/planner.h"
 #include "simulation/checks/blob_inspection.h"
 #include "simulation/history.h"
@@ -21,11 +21,12 @@ class EstimateChecker {
   ExpectedEstimate check_publication(const protocol::Publication& publication);
 
  private:
-  using FeederPass = std::shared_ptr<const estimation::FeederPass>;
+  using FeederPass = std::shared_ptr<const estimation::GroupPass>;
 
   struct Recomputation {
     protocol::Manifest manifest;
     ExpectedEstimate estimate;
+    std::vector<protocol::FeederManifest> feeders;
     // By stream.
     std::map<Index, Digest> frame_digests;
   };
@@ -37,7 +38,8 @@ class EstimateChecker {
                                                    const protocol::FeederInputs& inputs, Recomputation& recomputation);
   void check_downward_pass(const std::vector<FeederPass>& passes, const Recomputation& recomputation);
   void check_gap_labels(const Recomputation& recomputation);
-  const estimation::FeederEstimator& get_estimator(const grid::PlannedFeeder& feeder);
+  auto get_blob_reader() { return std::bind_front(&AcknowledgedBlobs::add_blob, &blobs_); }
+  const estimation::GroupEstimator& get_estimator(const grid::PlannedFeeder& feeder);
 
   Context& context_;
   const History& history_;
@@ -46,7 +48,7 @@ class EstimateChecker {
   grid::PlannerOptions planner_options_{.target_zone_size = context_.scenario.zone_size};
   grid::Planner planner_{network_, planner_options_};
   std::map<TopologyVersion, grid::NetworkPlan> plans_;
-  std::map<std::shared_ptr<const grid::FeederPlan>, estimation::FeederEstimator> estimators_;
+  std::map<std::shared_ptr<const grid::FeederPlan>, estimation::GroupEstimator> estimators_;
   // By zone ID.
   std::map<Id, SnapshotId> last_fresh_ids_;
 };

@@ -24,7 +24,8 @@ struct Bus {
   bool is_suspect = false;
 };
 
-protocol::FeederEstimate make_feeder(Id feeder_id, const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+protocol::FeederEstimate make_feeder(Id feeder_id, grid::ZonePlan plan, const estimation::ZoneResult& result) {
+  plan.feeder_id = feeder_id;
   return {.plan = std::make_shared<grid::FeederPlan>(grid::FeederPlan{feeder_id, {plan}}),
           .shard = std::make_shared<protocol::DecodedShard>(protocol::DecodedShard{{feeder_id, {result}}})};
 }
@@ -53,7 +54,7 @@ class EvaluationTest : public testing::Test {
   void evaluate_feeders(std::vector<protocol::FeederEstimate> feeders) {
     const auto manifest = std::make_shared<protocol::Manifest>();
     manifest->set_snapshot_id(snapshot_id += kPeriodMs);
-    evaluate_estimate({manifest, std::move(feeders)}, state);
+    evaluate_estimate({manifest, std::move(feeders)}, 0, state);
   }
 
   // Returns the number of active alarms.

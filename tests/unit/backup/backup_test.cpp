@@ -33,14 +33,16 @@ class FakeSource final : public BackupSource {
   void publish_snapshots(int count) {
     for (int index = 0; index < count; ++index) {
       const SnapshotId snapshot_id = head_.snapshot_id() + kHourMs;
-      protocol::Manifest manifest;
+      protocol::AreaManifest area;
       for (int feeder_index = 0; feeder_index < kFeederCount; ++feeder_index) {
         protocol::FeederInputs inputs;
         inputs.set_plan_digest(std::to_string(feeder_index));
         protocol::Shard shard;
         *shard.mutable_inputs() = store_blob(encode_record(inputs), snapshot_id);
-        *manifest.add_feeders()->mutable_shard() = store_blob(encode_record(shard), snapshot_id);
+        *area.add_feeders()->mutable_shard() = store_blob(encode_record(shard), snapshot_id);
       }
+      protocol::Manifest manifest;
+      *manifest.add_areas()->mutable_manifest() = store_blob(encode_record(area), snapshot_id);
       head_.set_snapshot_id(snapshot_id);
       *head_.mutable_last_publication()->mutable_manifest() = store_blob(encode_record(manifest), snapshot_id);
       add_entry(archives_, kCommitLog.get_archive_key(snapshot_id),

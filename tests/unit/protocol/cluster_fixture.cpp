@@ -17,7 +17,7 @@ constexpr Duration kTimeout{20'000};
 
 std::vector<StaleZone> SnapshotOutcome::get_stale_zones() const {
   std::vector<StaleZone> zones;
-  for (const FeederManifest& feeder : manifest.feeders()) {
+  for (const FeederManifest& feeder : feeders) {
     zones.insert(zones.end(), feeder.stale_zones().begin(), feeder.stale_zones().end());
   }
   return zones;
@@ -85,6 +85,7 @@ SnapshotOutcome ClusterTest::wait_for_outcome(SnapshotId snapshot_id) {
                        .record;
   if (is_published(outcome.record)) {
     outcome.manifest = decode_record<Manifest>(read_blob(outcome.record.last_publication().manifest()));
+    outcome.feeders = read_feeder_manifests(outcome.manifest, get_blob_reader());
   }
   return outcome;
 }
@@ -128,7 +129,7 @@ void ClusterTest::expect_complete_estimate(const SnapshotOutcome& outcome, Durat
   const grid::NetworkPlan plan =
       grid::Planner(network.get_network()).replan_network(read_network(outcome.manifest.topology_version()));
   std::vector<estimation::FeederResult> published_results;
-  for (const FeederManifest& feeder : outcome.manifest.feeders()) {
+  for (const FeederManifest& feeder : outcome.feeders) {
     published_results.push_back(
         results::decode_feeder_result(decode_record<Shard>(read_blob(feeder.shard())).result()));
   }

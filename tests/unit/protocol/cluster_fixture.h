@@ -8,6 +8,7 @@
 #include "protocol/audit.h"
 #include "protocol/log_reader.h"
 #include "support/simulated_cluster.h"
+#include "support/stored_areas.h"
 #include "support/three_feeder_network.h"
 
 namespace gridse::protocol {
@@ -16,6 +17,7 @@ struct SnapshotOutcome {
   CommitRecord record;
   // Empty for a skipped snapshot.
   Manifest manifest;
+  std::vector<FeederManifest> feeders;
   // From the snapshot's time to the commit.
   Duration wait{};
 
@@ -49,6 +51,7 @@ class ClusterTest : public testing::Test, public SimulatedCluster {
   // Also checks the hash chain, and that the records leave no gap.
   std::vector<CommitEntry> read_commit_log();
   std::string read_blob(const BlobReference& reference);
+  auto get_blob_reader() { return std::bind_front(&ClusterTest::read_blob, this); }
   Placement read_placement();
   std::ptrdiff_t count_keys(std::string_view prefix) {
     return std::ranges::count_if(simulation.get_key_value_store().get_entries(),

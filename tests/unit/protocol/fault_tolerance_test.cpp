@@ -137,7 +137,7 @@ TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
   };
   start_cluster();
   const SnapshotOutcome fresh = run_snapshot();
-  const FeederLayout feeder = *decode_record<Layout>(read_blob(fresh.manifest.layout())).feeders().rbegin();
+  const FeederLayout feeder = read_feeder_layouts(fresh.manifest.layout(), get_blob_reader()).back();
   ASSERT_GT(feeder.zone_ids_size(), 1);
 
   stalled_zone_id = feeder.zone_ids(0);
@@ -162,7 +162,7 @@ TEST_F(FaultToleranceTest, FeederIsStaleWhenBothTwinsFailAfterItsFactor) {
   });
   const SnapshotOutcome outcome = run_snapshot();
   ASSERT_TRUE(is_published(outcome.record));
-  EXPECT_FALSE(outcome.manifest.feeders().rbegin()->has_shard());
+  EXPECT_FALSE(outcome.feeders.back().has_shard());
   EXPECT_FALSE(outcome.get_stale_zones().at(0).has_last_fresh_snapshot_id());
   EXPECT_LE(outcome.wait, cluster.cutoffs.shards + kPromptWait);
   EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, IsEmpty());
@@ -171,7 +171,7 @@ TEST_F(FaultToleranceTest, FeederIsStaleWhenBothTwinsFailAfterItsFactor) {
 TEST_F(FaultToleranceTest, LastFreshSnapshotIgnoresUnobservableOnesAndSurvivesARestart) {
   start_cluster();
   const SnapshotOutcome fresh = run_snapshot();
-  const FeederManifest feeder = *run_snapshot(2).manifest.feeders().rbegin();
+  const FeederManifest feeder = run_snapshot(2).feeders.back();
   ASSERT_GT(feeder.unestimated_zones_size(), 0);
   start_cluster();
   const SnapshotId snapshot_id = begin_snapshot();

@@ -129,10 +129,16 @@ TEST_F(PublicationTest, AuditDetectsAShardOfAnotherSnapshot) {
   EXPECT_EQ(report.reading_count, network.get_network().sensors.size());
   EXPECT_THAT(report.mismatched_feeder_ids, IsEmpty());
 
-  *outcome.manifest.mutable_feeders()->rbegin() = *earlier.manifest.feeders().rbegin();
-  const Blob torn_manifest = make_blob(encode_record(outcome.manifest), outcome.record.snapshot_id(), {"store-0"});
-  disks.at("store-0")->write_blobs({&torn_manifest});
-  *outcome.record.mutable_last_publication()->mutable_manifest() = torn_manifest.reference();
+  const auto store_record = [&](const auto& record) {
+    const Blob blob = make_blob(encode_record(record), outcome.record.snapshot_id(), {"store-0"});
+    disks.at("store-0")->write_blobs({&blob});
+    return blob.reference();
+  };
+  outcome.feeders.back() = earlier.feeders.back();
+  AreaManifest torn_area;
+  torn_area.mutable_feeders()->Assign(outcome.feeders.begin(), outcome.feeders.end());
+  *outcome.manifest.mutable_areas(0)->mutable_manifest() = store_record(torn_area);
+  *outcome.record.mutable_last_publication()->mutable_manifest() = store_record(outcome.manifest);
   EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, testing::Not(IsEmpty()));
 }
 

@@ -34,6 +34,7 @@ class EtcdCluster::Node final : public protocol::Environment {
     return last_message_.phase() == protocol::ConsensusMessage::VOTING && last_message_.has_leader();
   }
 
+  [[nodiscard]] const std::string& get_node_name() const override { return name_; }
   std::uint64_t generate_random_number() override { return random_generator_(); }
 
   protocol::Membership& get_membership() override { throw std::logic_error("consensus nodes use no membership"); }

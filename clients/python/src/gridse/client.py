@@ -13,6 +13,7 @@ from urllib.parse import quote, urlencode
 import numpy as np
 import pandas as pd
 
+from .areas import AreaDirectory
 from .errors import GridseError, RequestError
 from .frames import Frame, encode_frame
 from .results import (
@@ -32,6 +33,7 @@ from .transport import Transport
 
 DEFAULT_PERIOD_MS = 2000
 DEFAULT_TIMEOUT_S = 10
+GATEWAYS_PER_AREA = 2
 LONG_POLL_S = 5
 MODEL_WAIT_S = 120
 MODEL_HEDGE_DELAY_S = 15
@@ -44,6 +46,7 @@ Model: TypeAlias = Mapping[str, Any] | str | os.PathLike[str] | int
 class Filters(TypedDict, total=False):
     """A bus must match every filter that is given. `table` selects one of the view's tables."""
 
+    area: int | Collection[int]
     feeder: int | Collection[int]
     zone: int | Collection[int]
     bus: int | Collection[int]
@@ -68,6 +71,8 @@ class Client:
     ) -> None:
         self.period_ms = period_ms
         self._transport = Transport(gateways, token, certificate_authority, timeout_s)
+        # Two gateways both serve every area.
+        self._areas = AreaDirectory(self.get_areas if len(gateways) > GATEWAYS_PER_AREA else list)
 
     @classmethod
     def from_cluster_file(
@@ -105,13 +110,14 @@ class Client:
         return snapshot_id
 
     def send_frame(self, snapshot_id: int, frame: Frame, stream: str = "default") -> Literal["received", "late"]:
-        """Send all that `stream` has for the snapshot to two gateways, and return the first answer."""
+        """Send all that `stream` has for the snapshot to its area's two gateways, and return the first answer."""
         body = self._transport.send_request(
             "POST",
             f"/v1/snapshots/{snapshot_id}/streams/{quote(stream, safe='')}",
             encode_frame(frame),
             media_type="application/octet-stream",
             copy_count=2,
+            preferred_urls=self._areas.find_gateways(stream),
         )
         return json.loads(body)["status"]
 
@@ -164,6 +170,10 @@ class Client:
             "update": update,
         }
         return TopologyChange.from_json(self._exchange_json("POST", "/v1/topology/changes", request))
+
+    def get_areas(self) -> list[dict[str, Any]]:
+        """Return each area's ID, bus count, substations, gateways and streams."""
+        return self._exchange_json("GET", "/v1/areas")["areas"]
 
     def get_topology(self, version: int | Literal["latest"] = "latest") -> dict[str, Any]:
         """Return the version's change, streams, feeders and zones."""
@@ -241,12 +251,14 @@ class Client:
         query = {name: _format_parameter(value) for name, value in parameters.items() if value is not None}
         if wait_s:
             query["wait_ms"] = str(round(1000 * wait_s))
+        area = query.get("area", "").partition(",")[0]
         return self._transport.send_request(
             "GET",
             f"{path}?{urlencode(query, safe=',')}",
             media_type=media_type,
             copy_count=2 if wait_s else 1,
             wait_s=wait_s,
+            preferred_urls=self._areas.find_gateways(int(area)) if area.isdecimal() else (),
         )
 
     def _exchange_json(self, method: str, path: str, document: object = None) -> dict[str, Any]:

@@ -50,11 +50,13 @@ class Transport:
         copy_count: int = 1,
         wait_s: float = 0,
         hedge_delay_s: float = HEDGE_DELAY_S,
+        preferred_urls: Sequence[str] = (),
     ) -> bytes:
         """Return the body of the first successful response.
 
-        `copy_count` gateways get the request at once, starting with the one that answered last. One more gets it after
-        each failure and each `hedge_delay_s`. `media_type` is that of `body`, or without one that of the response.
+        `copy_count` gateways get the request at once, starting with those in `preferred_urls`, and then the one that
+        answered last. One more gets it after each failure and each `hedge_delay_s`. `media_type` is that of `body`, or
+        without one that of the response.
         `wait_s` is the time for which a gateway may hold the request.
         """
         headers = self._headers | {"Accept" if body is None else "Content-Type": media_type}
@@ -72,7 +74,7 @@ class Transport:
                 if is_finished.wait(RETRY_DELAY_S):
                     return
 
-        urls = sorted(self._urls, key=self._preferred_url.__ne__)
+        urls = sorted(self._urls, key=lambda url: (url not in preferred_urls, url != self._preferred_url))
         errors: dict[str, object] = {}
         try:
             while time.monotonic() < deadline:

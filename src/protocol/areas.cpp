@@ -1,0 +1,53 @@
+#include "protocol/areas.h"
+
+#include <algorithm>
+
+namespace gridse::protocol {
+
+std::vector<std::size_t> select_area_gateways(std::size_t gateway_count, Index area) {
+  const std::size_t first = 2 * std::size_t{area};
+  // The order alternates with each cycle through the gateways, since clients try the first one first.
+  const std::size_t offset = first / gateway_count % 2;
+  std::vector selected{(first + offset) % gateway_count, (first + 1 - offset) % gateway_count};
+  selected.resize(std::min(selected.size(), gateway_count));
+  return selected;
+}
+
+std::vector<Index> list_gateway_areas(const ClusterDescription& cluster, const std::string& gateway_name,
+                                      std::size_t area_count) {
+  const std::vector<std::string> gateways = cluster.get_node_names(NodeRole::kGateway);
+  const std::size_t gateway = std::ranges::find(gateways, gateway_name) - gateways.begin();
+  std::vector<Index> areas;
+  for (Index area = 0; area < area_count; ++area) {
+    if (std::ranges::count(select_area_gateways(gateways.size(), area), gateway) > 0) {
+      areas.push_back(area);
+    }
+  }
+  return areas;
+}
+
+std::optional<Index> find_stream(const Directory& directory, std::string_view name) {
+  const auto& names = directory.stream_names();
+  const auto match = std::lower_bound(names.begin(), names.end(), name);
+  return match != names.end() && *match == name ? std::optional<Index>(match - names.begin()) : std::nullopt;
+}
+
+Index get_substation_area(const Directory& directory, Id substation_id) {
+  const auto area = std::ranges::find_if(directory.areas(), [substation_id](const Area& candidate) {
+    return std::binary_search(candidate.substation_ids().begin(), candidate.substation_ids().end(), substation_id);
+  });
+  return area == directory.areas().end() ? 0 : area - directory.areas().begin();
+}
+
+std::vector<Index> list_receiving_areas(const LayoutIndex& index, Index area) {
+  std::vector<Index> areas;
+  for (Index other = 0; const LayoutIndex::Entry& entry : index.areas()) {
+    if (other == area || std::binary_search(entry.source_areas().begin(), entry.source_areas().end(), area)) {
+      areas.push_back(other);
+    }
+    ++other;
+  }
+  return areas;
+}
+
+}  // namespace gridse::protocol
