@@ -49,6 +49,8 @@ void configure_init(CLI::App& command) {
   command.add_option("--base-port", options->layout.base_port, "The first port on each host")
       ->check(CLI::Range(1, 65535))
       ->capture_default_str();
+  command.add_option("--area-size", options->area_size, "Buses per area of a new cluster. Default: 40000")
+      ->check(CLI::PositiveNumber);
   command.add_option("--period-ms", options->period_ms, "The time between snapshots")
       ->check(CLI::Range(node::kMinPeriodMs, node::kMaxPeriodMs))
       ->capture_default_str();

@@ -29,6 +29,8 @@ void configure_up(CLI::App& command) {
   command.add_option("--base-port", options->base_port, "The first port, which is the first gateway's")
       ->check(CLI::Range(1, 65535))
       ->default_str(std::to_string(node::kDefaultBasePort));
+  command.add_option("--area-size", options->area_size, "Buses per area of a new cluster. Default: 40000")
+      ->check(CLI::PositiveNumber);
   command.add_option("--period-ms", options->period_ms, "The time between snapshots")
       ->check(CLI::Range(node::kMinPeriodMs, node::kMaxPeriodMs))
       ->default_str(std::to_string(protocol::kDefaultPeriod.count()));

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "api/http/access.h"
-#include "grid/types.h"
+#include "grid/planning/planner.h"
 #include "net/address.h"
 #include "net/tls.h"
 #include "protocol/cluster.h"
@@ -83,6 +83,7 @@ struct ClusterConfig {
   protocol::Duration period = protocol::kDefaultPeriod;
   std::optional<protocol::Cutoffs> cutoffs;  // Default: scaled to `period`.
   std::string retention = kUnlimitedRetention;
+  Index area_size = grid::PlannerOptions().target_area_size;
   // The logs come from a backup, so the coordinators do not create them from `network_path`.
   bool should_await_restore = false;
   std::filesystem::path network_path = kNetworkFileName;

@@ -110,6 +110,9 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
   config.period = Duration(take_integer(root, "period_ms", kMinPeriodMs, kMaxPeriodMs));
   config.network_path = take_path(root, "network");
   config.data_directory = take_path(root, "data_directory");
+  if (root.contains("area_size")) {
+    config.area_size = take_integer<Index>(root, "area_size", 1);
+  }
   if (root.contains("retention")) {
     config.retention = take_string(root, "retention");
     parse_retention(config.retention);
@@ -170,6 +173,7 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
                    {"token", config.token},
                    {"period_ms", config.period.count()},
                    {"retention", config.retention},
+                   {"area_size", config.area_size},
                    {"network", config.network_path.string()},
                    {"data_directory", config.data_directory.string()},
                    {"node", std::move(nodes)}};

@@ -26,6 +26,7 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
   ClusterConfig config = create_cluster_config(protocol::Duration(options.period_ms));
   parse_retention(options.retention);
   config.retention = options.retention;
+  config.area_size = options.area_size.value_or(config.area_size);
   config.should_await_restore = options.should_await_restore;
   config.nodes = lay_out_nodes(options.layout);
   if (options.use_tls.value_or(!net::is_loopback_host(options.layout.hosts.front()))) {

@@ -17,6 +17,7 @@ struct DeploymentOptions {
   std::filesystem::path output_directory;  // Must be absent or empty.
   std::int64_t period_ms = protocol::kDefaultPeriod.count();
   std::string retention = kUnlimitedRetention;
+  std::optional<Index> area_size;
   bool should_await_restore = false;
   std::optional<bool> use_tls;  // Default: unless the hosts are loopback addresses.
 };

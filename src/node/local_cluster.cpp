@@ -137,6 +137,7 @@ void create_cluster(const LocalClusterOptions& options, const std::string& netwo
   ClusterConfig config =
       create_cluster_config(protocol::Duration(options.period_ms.value_or(protocol::kDefaultPeriod.count())));
   config.retention = options.retention.value_or(options.demo ? kDemoRetention : kUnlimitedRetention);
+  config.area_size = options.area_size.value_or(config.area_size);
   config.should_await_restore = options.should_await_restore;
   config.nodes = lay_out_local_nodes(options.worker_count.value_or(kDefaultLocalWorkerCount),
                                      options.base_port.value_or(kDefaultBasePort));

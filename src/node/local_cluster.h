@@ -29,6 +29,7 @@ struct LocalClusterOptions {
   std::optional<int> base_port;
   std::optional<std::int64_t> period_ms;
   std::optional<std::string> retention;
+  std::optional<std::uint32_t> area_size;
   bool should_await_restore = false;  // Applies only to a new cluster.
 };
 

@@ -74,7 +74,8 @@ protocol::WorkerOptions make_worker_options(const ClusterConfig& config, const N
 
 protocol::CoordinatorOptions make_coordinator_options(const ClusterConfig& config, const NodeConfig& node) {
   return {.node_name = node.name,
-          .network_json = config.should_await_restore ? std::nullopt : std::optional(read_file(config.network_path))};
+          .network_json = config.should_await_restore ? std::nullopt : std::optional(read_file(config.network_path)),
+          .planner_options = {.target_area_size = config.area_size}};
 }
 
 storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, const std::string& name) {

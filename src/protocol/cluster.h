@@ -30,8 +30,8 @@ struct NodeDescription {
   // The failure domain. Twins and copies share a machine only if their role has too few machines.
   std::string machine;
   NodeState state = NodeState::kActive;
- // Of a gateway, for clients.
- std::string url;
+  // Of a gateway, for clients.
+  std::string url;
 
   [[nodiscard]] bool is_active() const { return state == NodeState::kActive; }
   [[nodiscard]] bool is_draining() const { return state == NodeState::kDraining; }

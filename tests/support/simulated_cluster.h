@@ -14,17 +14,19 @@
 
 namespace gridse::protocol {
 
-// Three stores, two coordinators, two gateways and the workers. Node ROLE-I runs on machine-I.
-inline ClusterDescription describe_test_cluster(Duration period = kDefaultPeriod, int worker_count = 3) {
+// Has two coordinators. Node ROLE-I runs on machine-I, and its URL is its name.
+inline ClusterDescription describe_test_cluster(Duration period = kDefaultPeriod, int worker_count = 3,
+                                                int gateway_count = 2, int store_count = 3) {
   ClusterDescription cluster{.period = period, .cutoffs = scale_cutoffs(period)};
   const auto add_nodes = [&cluster](std::string_view prefix, NodeRole role, int count) {
     for (int index = 0; index < count; ++index) {
-      cluster.nodes.push_back({fmt::format("{}-{}", prefix, index), role, fmt::format("machine-{}", index)});
+      const std::string name = fmt::format("{}-{}", prefix, index);
+      cluster.nodes.push_back({.name = name, .role = role, .machine = fmt::format("machine-{}", index), .url = name});
     }
   };
-  add_nodes("store", NodeRole::kStore, 3);
+  add_nodes("store", NodeRole::kStore, store_count);
   add_nodes("coordinator", NodeRole::kCoordinator, 2);
-  add_nodes("gateway", NodeRole::kGateway, 2);
+  add_nodes("gateway", NodeRole::kGateway, gateway_count);
   add_nodes("worker", NodeRole::kWorker, worker_count);
   return cluster;
 }

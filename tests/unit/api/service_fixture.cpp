@@ -53,27 +53,29 @@ std::vector<Json> Exchange::parse_events() const {
   return events;
 }
 
-ServiceTest::ServiceTest() {
+void ServiceCluster::start_services(const grid::Network& model) {
   spdlog::set_level(spdlog::level::off);
-  coordinator_options.network_json = grid::format_network(network.get_network());
+  coordinator_options.network_json = grid::format_network(model);
   start_all_nodes();
-  for (const int gateway : {0, 1}) {
+  for (int gateway = 0; gateway < std::ssize(gateways); ++gateway) {
     start_gateway(gateway);
+  }
+  for (int gateway = 0; gateway < std::ssize(gateways); ++gateway) {
     EXPECT_TRUE(
         simulation.run_until([&] { return send_request({.target = "/readyz"}, gateway).status == 200; }, kTimeout));
   }
 }
 
-void ServiceTest::start_gateway(int gateway) {
+void ServiceCluster::start_gateway(int gateway) {
   using enum AccessRole;
   protocol::SimulatedNode& node = simulation.start_node(fmt::format("gateway-{}", gateway));
   node.add_role(protocol::make_membership_follower(node, cluster, protocol::NodeRole::kGateway));
-  services_.at(gateway) = &node.add_role(make_service(
+  services_[gateway] = &node.add_role(make_service(
       node, cluster,
       {{"viewer", kViewer}, {"ingest", kIngest}, {"operator", kOperator, "desk-1"}, {"admin", kAdmin, "admin"}}));
 }
 
-Exchange& ServiceTest::send_request(net::HttpRequest request, int gateway) {
+Exchange& ServiceCluster::start_request(net::HttpRequest request, int gateway) {
   request.headers.emplace_back("Authorization", "Bearer admin");
   if (!request.body) {
     request.body = net::share_bytes("");
@@ -87,23 +89,33 @@ Exchange& ServiceTest::send_request(net::HttpRequest request, int gateway) {
     return *exchange;
   }
   services_.at(gateway)->handle_request(std::move(request), std::make_shared<RecordingResponder>(node, exchange));
-  EXPECT_TRUE(simulation.run_until([&] { return exchange->status != 0; }, kTimeout));
   return *exchange;
 }
 
-Exchange& ServiceTest::post_body(const std::string& target, std::string body) {
+Exchange& ServiceCluster::send_request(net::HttpRequest request, int gateway) {
+  Exchange& exchange = start_request(std::move(request), gateway);
+  EXPECT_TRUE(simulation.run_until([&] { return exchange.status != 0; }, kTimeout));
+  return exchange;
+}
+
+Exchange& ServiceCluster::post_body(const std::string& target, std::string body) {
   return send_request({.method = "POST", .target = target, .body = net::share_bytes(std::move(body))});
 }
 
-Json ServiceTest::get_json(const std::string& target) {
+Json ServiceCluster::get_json(const std::string& target) {
   const Exchange& exchange = send_request({.target = target});
   EXPECT_EQ(exchange.status, 200) << target << ": " << exchange.body;
   return exchange.parse_body();
 }
 
-SnapshotId ServiceTest::publish_snapshot() {
+SnapshotId ServiceCluster::begin_snapshot() {
   const SnapshotId snapshot_id = cluster.round_up_to_snapshot(simulation.get_time_ms() + 1);
   simulation.run_for(Duration(snapshot_id - simulation.get_time_ms()));
+  return snapshot_id;
+}
+
+SnapshotId ServiceCluster::publish_snapshot() {
+  const SnapshotId snapshot_id = begin_snapshot();
   for (const auto& [stream, sensor_ids] : network.get_network().streams) {
     std::vector<grid::SensorUpdate> frame = network.make_frame(stream, snapshot_id);
     edit_frame(frame);
@@ -114,19 +126,19 @@ SnapshotId ServiceTest::publish_snapshot() {
   return snapshot_id;
 }
 
-void ServiceTest::open_line(Id line_id) {
+void ServiceCluster::open_line(Id line_id) {
   const std::string body =
       fmt::format(R"({{"request_id": "open-{0}", "update": {{"line": [{{"id": {0}, "from_status": 0}}]}}}})", line_id);
   EXPECT_EQ(post_body("/v1/topology/changes", body).status, 200);
 }
 
-void ServiceTest::lose_messages(const std::function<bool(const std::string&, const protocol::Envelope&)>& is_lost) {
+void ServiceCluster::lose_messages(const std::function<bool(const std::string&, const protocol::Envelope&)>& is_lost) {
   simulation.get_fault_model().get_message_delays = [is_lost](const auto&, const auto& receiver, const auto& message) {
     return std::vector<Duration>(is_lost(receiver, message) ? 0 : 1, Duration(1));
   };
 }
 
-void ServiceTest::disconnect_etcd(const std::string& node_name) {
+void ServiceCluster::disconnect_etcd(const std::string& node_name) {
   simulation.get_fault_model().get_transaction_delays = [node_name](const std::string& sender, const auto&) {
     return protocol::FaultModel::TransactionDelays{sender == node_name ? std::nullopt : std::optional(Duration(1))};
   };

@@ -1,6 +1,6 @@
 #pragma once
 
-// Runs the HTTP API on both gateways of a simulated cluster.
+// Runs the HTTP API on the gateways of a simulated cluster.
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -30,17 +30,22 @@ struct Exchange {
   [[nodiscard]] std::vector<Json> parse_events() const;
 };
 
-class ServiceTest : public testing::Test, public protocol::SimulatedCluster {
+class ServiceCluster : public protocol::SimulatedCluster {
  public:
-  ServiceTest();
+  // Starts every node, and waits until the gateways are ready.
+  void start_services(const grid::Network& model);
 
   // Starts or restarts the gateway.
   void start_gateway(int gateway);
-  // Returns once the status has arrived. The secret of each token is the name of its role; the default is "admin".
+  // The secret of each token is the name of its role; the default is "admin".
+  Exchange& start_request(net::HttpRequest request, int gateway);
+  // Returns once the status has arrived.
   Exchange& send_request(net::HttpRequest request, int gateway = 0);
   Exchange& post_body(const std::string& target, std::string body);
   // Expects the status 200.
   Json get_json(const std::string& target);
+  // Runs until the next snapshot's time, and returns its ID.
+  SnapshotId begin_snapshot();
   // Runs until the next snapshot is decided, and returns its ID.
   SnapshotId publish_snapshot();
   void open_line(Id line_id);
@@ -52,8 +57,13 @@ class ServiceTest : public testing::Test, public protocol::SimulatedCluster {
   std::function<void(std::vector<grid::SensorUpdate>&)> edit_frame = [](auto&) {};
 
  private:
-  std::array<Service*, 2> services_{};
+  std::map<int, Service*> services_;
   std::list<std::shared_ptr<Exchange>> exchanges_;
+};
+
+class ServiceTest : public testing::Test, public ServiceCluster {
+ public:
+  ServiceTest() { start_services(network.get_network()); }
 };
 
 }  // namespace gridse::api

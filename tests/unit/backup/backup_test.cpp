@@ -19,7 +19,7 @@ using protocol::SnapshotId;
 
 constexpr SnapshotId kHourMs = 3'600'000;
 constexpr int kFeederCount = 100;
-constexpr int kBlobsPerSnapshot = 2 * kFeederCount + 1;
+constexpr int kBlobsPerSnapshot = 2 * kFeederCount + 2;
 
 void add_entry(Checkpoint& checkpoint, const std::string& key, const std::string& value) {
   Checkpoint::Entry& entry = *checkpoint.add_entries();

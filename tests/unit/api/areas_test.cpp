@@ -1,0 +1,192 @@
+// Generated networks with several areas, on a simulated cluster that grows with the network.
+
+#include <fmt/ranges.h>
+
+#include "grid/network_json.h"
+#include "synthetic/generator/snapshot_generator.h"
+#include "synthetic/replay/frame_encoder.h"
+#include "unit/api/service_fixture.h"
+
+namespace gridse::api {
+namespace {
+
+using protocol::NodeRole;
+
+constexpr int kPresetBusCount = 40'000;
+
+// Sent and received by one node.
+struct Traffic {
+  double message_count = 0;
+  double byte_count = 0;
+  std::set<std::string> peers;
+};
+
+class GeneratedCluster : public ServiceCluster {
+ public:
+  // Has two gateways, two stores and six workers for each `area_size` buses.
+  GeneratedCluster(int area_count, int area_size)
+      : generator_({.scale = static_cast<double>(area_count) * area_size / kPresetBusCount}) {
+    cluster = protocol::describe_test_cluster(protocol::kDefaultPeriod, 6 * area_count, 2 * area_count,
+                                              std::max(3, 2 * area_count));
+    coordinator_options.planner_options.target_area_size = area_size;
+    start_services(generator_.get_network());
+    areas = get_json("/v1/areas").at("areas");
+    for (synthetic::EncodedFrame& frame :
+         synthetic::encode_frames(grid::SensorCatalog(generator_.get_network()),
+                                  generator_.generate_snapshot(0).scenario.sensors, synthetic::WireFormat::kBinary)) {
+      frames_[frame.stream] = std::move(frame.body);
+    }
+  }
+
+  static int get_gateway(const Json& url) { return std::stoi(url.get<std::string>().substr(std::strlen("gateway-"))); }
+
+  // Sends each frame to the gateways of its area, or else to `only_gateway`.
+  SnapshotId publish_generated_snapshot(std::optional<int> only_gateway = std::nullopt) {
+    const SnapshotId snapshot_id = begin_snapshot();
+    for (const Json& area : areas) {
+      for (const std::string stream : area.at("streams")) {
+        for (const Json& url : area.at("gateways")) {
+          start_request({"POST", fmt::format("/v1/snapshots/{}/streams/{}", snapshot_id, stream), {}, frames_[stream]},
+                        only_gateway.value_or(get_gateway(url)));
+        }
+      }
+    }
+    for (const Json& area : areas) {
+      const Json estimate = read_estimate(snapshot_id, fmt::format("table=zones&area={}", area.at("id").dump()),
+                                          get_gateway(area.at("gateways").front()));
+      EXPECT_EQ(estimate.at("missing_streams"), Json::array());
+      EXPECT_THAT(estimate.dump(), testing::Not(testing::HasSubstr("stale")));
+    }
+    return snapshot_id;
+  }
+
+  Json read_estimate(SnapshotId snapshot_id, const std::string& parameters, int gateway = 0) {
+    return send_request({.target = fmt::format("/v1/estimates/{}?wait_ms=2000&{}", snapshot_id, parameters)}, gateway)
+        .parse_body();
+  }
+
+  // Returns the traffic of one period with a switch, by node name.
+  std::map<std::string, Traffic> measure_traffic() {
+    publish_generated_snapshot();
+    publish_generated_snapshot();
+    const auto traffic = std::make_shared<std::map<std::string, Traffic>>();
+    simulation.get_fault_model().get_message_delays = [traffic](const auto& sender, const auto& receiver,
+                                                                const protocol::Envelope& message) {
+      for (const auto& [node, peer] : {std::tie(sender, receiver), std::tie(receiver, sender)}) {
+        Traffic& entry = (*traffic)[node];
+        ++entry.message_count;
+        entry.byte_count += static_cast<double>(message.ByteSizeLong());
+        entry.peers.insert(peer);
+      }
+      return std::vector{Duration(1)};
+    };
+    open_line(generator_.get_network().lines.back().id);
+    publish_generated_snapshot();
+    return *traffic;
+  }
+
+  Json areas;
+
+ private:
+  synthetic::SnapshotGenerator generator_;
+  std::map<std::string, net::SharedBytes> frames_;
+};
+
+// Returns the largest number of messages, bytes and peers of any node with `role`.
+std::array<double, 3> find_peak_traffic(const std::map<std::string, Traffic>& traffic, std::string_view role) {
+  std::array<double, 3> peak{};
+  for (const auto& [name, node] : traffic) {
+    if (name.starts_with(role)) {
+      peak = {std::max(peak[0], node.message_count), std::max(peak[1], node.byte_count),
+              std::max(peak[2], static_cast<double>(node.peers.size()))};
+    }
+  }
+  fmt::print("{} nodes, {}: {:.0f} messages, {:.0f} bytes, {:.0f} peers\n", traffic.size(), role, peak[0], peak[1],
+             peak[2]);
+  return peak;
+}
+
+TEST(AreasTest, DISABLED_TrafficPerNodeDoesNotGrowWithTheNetwork) {
+  constexpr int kAreaSize = 8000;
+  constexpr int kGrowth = 5;
+  const auto small = GeneratedCluster(5, kAreaSize).measure_traffic();
+  const auto large = GeneratedCluster(5 * kGrowth, kAreaSize).measure_traffic();
+  for (const std::string_view role : {"gateway", "worker", "store", "coordinator"}) {
+    const std::array small_peak = find_peak_traffic(small, role);
+    const std::array large_peak = find_peak_traffic(large, role);
+    // Substations differ in size, so the maximum over more nodes is somewhat higher.
+    const double limit = role == "coordinator" ? 2 * kGrowth : 2;
+    for (std::size_t quantity = 0; quantity < small_peak.size(); ++quantity) {
+      EXPECT_LE(large_peak.at(quantity), limit * small_peak.at(quantity)) << role << ", quantity " << quantity;
+    }
+  }
+}
+
+// Prints the figures of journal/scaling.md for 4 million buses on 1,002 nodes. It takes minutes and tens of GB.
+TEST(AreasTest, DISABLED_PrintsTrafficAtFullScale) {
+  const auto traffic = GeneratedCluster(100, kPresetBusCount).measure_traffic();
+  for (const std::string_view role : {"gateway", "worker", "store", "coordinator"}) {
+    find_peak_traffic(traffic, role);
+  }
+}
+
+TEST(AreasTest, AreasPartitionTheEstimateOfAnUndividedCluster) {
+  GeneratedCluster undivided(1, 16'000);
+  const Json expected = undivided.read_estimate(undivided.publish_generated_snapshot(), "");
+  GeneratedCluster divided(4, 4000);
+  ASSERT_GE(divided.areas.size(), 3);
+  const SnapshotId snapshot_id = divided.publish_generated_snapshot();
+  const Json buses = divided.read_estimate(snapshot_id, "").at("buses");
+  ASSERT_EQ(buses.at("id"), expected["buses"].at("id"));
+  EXPECT_EQ(buses.at("status"), expected["buses"].at("status"));
+  for (const auto& [column, tolerance] : {std::pair("u_pu", 1e-5), {"u_angle", 1e-5}, {"u_sigma_pu", 1e-6}}) {
+    EXPECT_THAT(
+        buses.at(column).get<std::vector<double>>(),
+        testing::Pointwise(testing::DoubleNear(tolerance), expected["buses"].at(column).get<std::vector<double>>()));
+  }
+  std::multiset<Id> bus_ids;
+  for (const Json& area : divided.areas) {
+    const std::vector<Id> ids = divided.read_estimate(snapshot_id, "area=" + area.at("id").dump())["buses"]["id"];
+    EXPECT_EQ(ids.size(), area.at("bus_count"));
+    bus_ids.insert(ids.begin(), ids.end());
+  }
+  EXPECT_EQ(Json(bus_ids), buses.at("id"));
+  EXPECT_EQ(divided.get_json("/v1/topology/1"), undivided.get_json("/v1/topology/1"));
+  EXPECT_EQ(divided.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
+}
+
+TEST(AreasTest, AnyGatewayServesEveryArea) {
+  GeneratedCluster cluster(4, 4000);
+  const Json expected = cluster.read_estimate(cluster.publish_generated_snapshot(), "");
+  const SnapshotId snapshot_id = cluster.publish_generated_snapshot(0);
+  EXPECT_EQ(cluster.read_estimate(snapshot_id, "", 2).at("buses"), expected.at("buses"));
+  for (const Json topology = cluster.get_json("/v1/topology/1"); const Json& feeder : topology.at("feeders")) {
+    const std::string filter = "feeder=" + feeder.at("id").dump();
+    EXPECT_EQ(cluster.read_estimate(snapshot_id, filter, 1).at("zones").size(), feeder.at("zone_ids").size());
+    EXPECT_EQ(cluster.get_json("/v1/topology/1?" + filter).at("feeders"), Json::array({feeder}));
+  }
+  EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=99").at("status"), 404);
+  EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=99&allow_absent=true").at("zones"), Json::array());
+}
+
+TEST(AreasTest, EachAreaRaisesItsOwnAlarms) {
+  GeneratedCluster cluster(4, 4000);
+  const std::string settings =
+      R"({"voltage_levels": [{"low_pu": 0.5, "high_pu": 0.6}], "loading_limit": 9, "delay_ms": 0})";
+  ASSERT_EQ(cluster.send_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes(settings)}).status, 200);
+  cluster.publish_generated_snapshot();
+  cluster.simulation.run_for(cluster.cluster.period);
+  std::multiset<Json> feeder_ids;
+  const Json alarms = cluster.get_json("/v1/alarms").at("alarms");
+  for (const Json& alarm : alarms) {
+    feeder_ids.insert(alarm.at("feeder_id"));
+  }
+  for (const Json topology = cluster.get_json("/v1/topology/1"); const Json& feeder : topology.at("feeders")) {
+    EXPECT_EQ(feeder_ids.count(feeder.at("id")), 1);
+  }
+  const std::string target = fmt::format("/v1/alarms/{}/acknowledgement", alarms.at(0).at("id").dump());
+  EXPECT_EQ(cluster.post_body(target, "").parse_body().at("feeder_id"), alarms.at(0).at("feeder_id"));
+}
+
+}  // namespace
+}  // namespace gridse::api
