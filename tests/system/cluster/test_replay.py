@@ -1,8 +1,10 @@
 """Runs the replayer and the main job benchmark against a real cluster."""
 
+import contextlib
 import json
 import os
 import subprocess
+import time
 
 import pytest
 
@@ -14,6 +16,26 @@ def test_replay_on_a_changed_topology_gives_the_same_errors_in_either_format(clu
         rms_errors.append(json.loads((cluster.directory / "summary.json").read_text())["rms_phasor_error_pu"])
     assert 0 < rms_errors[0] < 1e-3
     assert rms_errors[1] == pytest.approx(rms_errors[0])
+
+
+def test_parts_give_the_report_of_a_single_process(start_cluster, run_gridse, tmp_path):
+    cluster = start_cluster("--area-size=100")
+    assert len(cluster.send_request("GET", "/v1/areas").json()["areas"]) == 2
+    cluster.publish_snapshots(4, "--switch-every=1")
+    expected = json.loads((cluster.directory / "summary.json").read_text())
+
+    options = "--snapshots=4", "--switch-every=1", f"--start-time-ms={1000 * time.time() + 4000:.0f}"
+    records = [tmp_path / f"part{index}.jsonl" for index in range(2)]
+    with contextlib.ExitStack() as stack:
+        processes = [
+            stack.enter_context(cluster.start_replay(*options, f"--part={index}/2", f"--record={record}"))
+            for index, record in enumerate(records)
+        ]
+        assert [process.wait() for process in processes] == [0, 0]
+    run_gridse("replay-report", *records, "--summary", tmp_path / "summary.json")
+    summary = json.loads((tmp_path / "summary.json").read_text())
+    for key in ("snapshot_count", "hit_count", "rms_error_pu", "max_error_pu", "rms_phasor_error_pu", "rms_sigma_pu"):
+        assert summary[key] == pytest.approx(expected[key], rel=0.01)
 
 
 def test_benchmark_prints_its_figures_last_and_removes_its_files(gridse_binary, base_port, tmp_path, pytestconfig):

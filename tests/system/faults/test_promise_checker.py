@@ -5,23 +5,27 @@ import math
 import shutil
 import subprocess
 import sys
+import time
 
 import numpy as np
 import pytest
 
+from cluster.harness import SMALL_PRESET
 from gridse_check.promises.checks.findings import Check
 from gridse_check.promises.checks.inputs import read_sent_frames
 from gridse_check.promises.checks.runner import check_record
 from gridse_check.promises.checks.topology import TopologyLog
 from gridse_check.promises.checks.values import build_dataset
-from gridse_check.promises.grid import Grid
+from gridse_check.promises.grid import read_grid
 from gridse_check.promises.record import FINAL_READER, Kind, open_record
 from gridse_check.reference.dataset import SENSORS, iterate_elements
 
 from .deployment import CHECKER_PROCESS_COUNT, PERIOD_MS, start_deployment
 
 VALUE_COLUMNS = ("u_pu", "u_angle", "u_sigma_pu")
-ESTIMATE_KINDS = (Kind.ESTIMATE, Kind.LATEST, Kind.EVENT, Kind.ZONE, Kind.INPUTS, Kind.SENSORS)
+ESTIMATE_KINDS = (Kind.ESTIMATE, Kind.LATEST, Kind.EVENT, Kind.ZONE, Kind.NEIGHBORS, Kind.INPUTS, Kind.SENSORS)
+
+in_both_modes = pytest.mark.parametrize("editor", ["correct_record_path", "observed_record_path"], indirect=True)
 
 
 def run_checker(*arguments):
@@ -37,6 +41,21 @@ def correct_record_path(gridse_binary, workload_directory, tmp_path_factory):
         process = run_checker("run", *inputs, *options)
         assert process.returncode == 0, process.stdout + process.stderr
         assert "File exists" in run_checker("run", *inputs, *options).stderr
+    return deployment.record_path
+
+
+@pytest.fixture(scope="module")
+def observed_record_path(gridse_binary, run_gridse, workload_directory, tmp_path_factory):
+    """The record of one of the two substations, beside a replay."""
+    part_directory, snapshots = tmp_path_factory.mktemp("part"), ("--snapshots=12", "--switch-every=1")
+    run_gridse("generate", *SMALL_PRESET, *snapshots, "--part=1/2", "--output", part_directory)
+    with start_deployment(gridse_binary, workload_directory, tmp_path_factory.mktemp("deployment")) as deployment:
+        inputs = [f"--{name}={part_directory / name}.json" for name in ("updates", "scope")]
+        options = f"--cluster={deployment.cluster_file}", f"--record={deployment.record_path}"
+        start_time = f"--start-time-ms={1000 * time.time() + 3000:.0f}"
+        with deployment.start_replay(*snapshots, start_time):
+            process = run_checker("observe", part_directory / "input.json", *inputs, *options, start_time)
+        assert process.returncode == 0, process.stdout + process.stderr
     return deployment.record_path
 
 
@@ -100,10 +119,9 @@ class RecordEditor:
         return self.record.read_responses(kind, snapshot_id or self.snapshot_id)[0]
 
     def build_dataset(self, topology_version):
-        grid = Grid(self.record.read_document(self.record.read_run().network_digest))
         views = self.estimate, self.read_view(Kind.INPUTS), self.read_view(Kind.SENSORS)
         frames = read_sent_frames(self.record, self.snapshot_id)
-        return build_dataset(grid, self.log.states[topology_version], frames, *views)
+        return build_dataset(read_grid(self.record), self.log.states[topology_version], frames, *views)
 
     def find_violated_checks(self):
         self.record.commit_changes()
@@ -111,9 +129,9 @@ class RecordEditor:
 
 
 @pytest.fixture
-def editor(correct_record_path, tmp_path):
+def editor(request, tmp_path):
     path = tmp_path / "edited.sqlite"
-    shutil.copy(correct_record_path, path)
+    shutil.copy(request.getfixturevalue(getattr(request, "param", "correct_record_path")), path)
     with open_record(path) as record:
         yield RecordEditor(path, record)
 
@@ -129,9 +147,27 @@ def test_recomputed_values_are_accepted(editor, case):
     assert editor.find_violated_checks() == set()
 
 
+@in_both_modes
 def test_zone_from_another_snapshot(editor):
     editor.set_bus_values(get_bus_rows(editor.earlier_estimate, editor.zone_bus_ids))
     assert Check.VOLTAGES in editor.find_violated_checks()
+
+
+@in_both_modes
+@pytest.mark.parametrize("name", ["u_pu", "u_angle"])
+def test_zone_with_a_small_offset(editor, name):
+    rows = get_bus_rows(editor.estimate, editor.zone_bus_ids)
+    editor.set_bus_values({bus_id: {name: row[name] + 5e-4} for bus_id, row in rows.items()})
+    assert Check.VOLTAGES in editor.find_violated_checks()
+
+
+@pytest.mark.parametrize("editor", ["observed_record_path"], indirect=True)
+def test_border_value_that_differs_outside_the_scope(editor):
+    neighbors = editor.read_view(Kind.NEIGHBORS)
+    rows = get_bus_rows(neighbors, neighbors["buses"]["id"])
+    changes = {bus_id: {"u_pu": math.nextafter(row["u_pu"], 2)} for bus_id, row in rows.items()}
+    editor.set_bus_values(changes, [Kind.NEIGHBORS])
+    assert editor.find_violated_checks() == {Check.BORDERS}
 
 
 def test_values_from_another_topology_version(editor, case):
@@ -140,11 +176,13 @@ def test_values_from_another_topology_version(editor, case):
     assert Check.VOLTAGES in editor.find_violated_checks()
 
 
+@in_both_modes
 def test_label_of_another_topology_version(editor):
     editor.edit_responses(lambda body: body.update(topology_version=body["topology_version"] - 1))
     assert Check.TOPOLOGY_VERSION in editor.find_violated_checks()
 
 
+@in_both_modes
 def test_inputs_from_another_snapshot(editor):
     readings = editor.read_view(Kind.INPUTS, editor.earlier_estimate["snapshot_id"])["readings"]
     editor.edit_responses(lambda body: body.update(readings=readings), [Kind.INPUTS])
@@ -175,12 +213,14 @@ def test_border_value_that_differs_in_the_last_bit(editor):
 
 
 @pytest.mark.parametrize("status", [404, 503, None])
+@in_both_modes
 def test_estimate_that_is_unreadable_after_recovery(editor, status):
     assert editor.get_final_read().client == FINAL_READER
     editor.edit_operation(editor.get_final_read(), status=status)
     assert editor.find_violated_checks() == {Check.DURABILITY}
 
 
+@in_both_modes
 def test_estimate_that_reads_back_with_other_bytes(editor):
     editor.edit_response(editor.get_final_read(), lambda body: None)
     assert Check.SAME_BYTES in editor.find_violated_checks()
@@ -191,17 +231,20 @@ def test_estimate_that_becomes_a_skip(editor):
     assert editor.find_violated_checks() == {Check.LABELS, Check.SAME_BYTES}
 
 
+@in_both_modes
 def test_latest_that_goes_back(editor):
     first, *_, last = (read for read in editor.record.read_operations(Kind.LATEST) if read.is_ok)
     editor.edit_operation(last, snapshot_id=first.snapshot_id, response_digest=first.response_digest)
     assert editor.find_violated_checks() == {Check.LATEST_ORDER}
 
 
+@in_both_modes
 def test_repeated_event(editor):
     editor.record.add_operation(editor.record.read_operations(Kind.EVENT)[0])
     assert editor.find_violated_checks() == {Check.EVENT_ORDER}
 
 
+@in_both_modes
 def test_stale_zone_with_values(editor):
     editor.set_zone_stale(last_fresh_snapshot_id=None)
     assert editor.find_violated_checks() == {Check.FLAGS}
@@ -212,6 +255,7 @@ def test_wrong_last_fresh_snapshot_id(editor):
     assert Check.LAST_FRESH in editor.find_violated_checks()
 
 
+@in_both_modes
 def test_zone_without_inputs_that_is_filled_in(editor):
     def remove_zone_readings(body):
         is_kept = np.not_equal(body["readings"]["zone_id"], editor.zone_id)
@@ -221,6 +265,7 @@ def test_zone_without_inputs_that_is_filled_in(editor):
     assert editor.find_violated_checks() >= {Check.MISSING_STREAMS, Check.OBSERVABILITY}
 
 
+@in_both_modes
 def test_snapshot_without_outcome(editor):
     editor.record.execute_sql("UPDATE operations SET status = 404 WHERE snapshot_id = ?", editor.snapshot_id)
     assert Check.OUTCOMES in editor.find_violated_checks()
