@@ -3,6 +3,10 @@
 namespace gridse::api {
 namespace {
 
+// The read of an estimate that is this much older than the newest outcome is a bulk read.
+constexpr std::int64_t kBulkReadAgeMs = 6000;
+constexpr int kRunningBulkReadLimit = 4;
+
 std::string make_cache_key(const protocol::Publication& publication, const EstimateQuery& query) {
   return fmt::format("estimate/{}/{}/{}/{}/{}{}", publication.snapshot_id(), query.view.name, query.format.media_type,
                      format_filter(query.filter), query.table_name.has_value(), query.table_name.value_or(""));
@@ -18,6 +22,18 @@ Report make_report(const protocol::Publication& publication, const protocol::Est
     report.tables = {report.get_table(*query.table_name)};
   }
   return report;
+}
+
+auto load_body(protocol::EstimateLoader& loader, protocol::TaskQueue& tasks, const protocol::Publication& publication,
+               const EstimateQuery& query) {
+  Future<protocol::Estimate> loaded = loader.load_estimate(publication, query.filter);
+  if (query.view.extend_estimate != nullptr) {
+    loaded = loaded.then(std::bind_front(query.view.extend_estimate, &loader));
+  }
+  return loaded.then([&tasks, publication, query](const protocol::Estimate& estimate) {
+    return tasks.run_task(
+        [=] { return make_cached_body(query.format.encode_report(make_report(publication, estimate, query))); });
+  });
 }
 
 }  // namespace
@@ -50,15 +66,33 @@ protocol::SizedValue<net::SharedBytes> make_cached_body(std::string body) {
 Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Publication& publication,
                                                           const EstimateQuery& query) {
   return bodies_.find_or_load(make_cache_key(publication, query), [&] {
-    Future<protocol::Estimate> loaded = reader_.estimates.load_estimate(publication, query.filter);
-    if (query.view.extend_estimate != nullptr) {
-      loaded = loaded.then(std::bind_front(query.view.extend_estimate, &reader_.estimates));
-    }
-    return loaded.then([this, publication, query](const protocol::Estimate& estimate) {
-      return reader_.tasks.run_task(
-          [=] { return make_cached_body(query.format.encode_report(make_report(publication, estimate, query))); });
-    });
+    return reader_.log.get_followed_id() - publication.snapshot_id() < kBulkReadAgeMs
+               ? load_body(reader_.estimates, reader_.tasks, publication, query)
+               : queue_bulk_read(publication, query);
   });
+}
+
+Future<EstimateEncoder::CachedBody> EstimateEncoder::queue_bulk_read(const protocol::Publication& publication,
+                                                                     const EstimateQuery& query) {
+  Future<CachedBody> body = queued_bulk_reads_.emplace_back().then([this, publication, query](std::monostate) {
+    return load_body(reader_.bulk_estimates, reader_.bulk_tasks, publication, query);
+  });
+  body.on_ready([this](const Future<CachedBody>&) {
+    --running_bulk_read_count_;
+    // Through a timer, so that reads that fail at once do not recurse.
+    reader_.environment.set_timer(protocol::Duration(0), [this] { start_bulk_reads(); });
+  });
+  start_bulk_reads();
+  return body;
+}
+
+void EstimateEncoder::start_bulk_reads() {
+  while (!queued_bulk_reads_.empty() && running_bulk_read_count_ < kRunningBulkReadLimit) {
+    const Future<std::monostate> start = queued_bulk_reads_.front();
+    queued_bulk_reads_.pop_front();
+    ++running_bulk_read_count_;
+    start.set_result(std::monostate());
+  }
 }
 
 }  // namespace gridse::api

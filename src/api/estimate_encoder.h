@@ -3,6 +3,8 @@
 // Encodes published estimates off the main thread. Readers with equal queries share one encoding and one buffer. The
 // bytes are a pure function of the publication and the query.
 
+#include <deque>
+
 #include "api/http/report_format.h"
 #include "api/http/router.h"
 #include "api/report/voltage_tables.h"
@@ -45,8 +47,17 @@ class EstimateEncoder {
   Future<net::SharedBytes> encode_estimate(const protocol::Publication& publication, const EstimateQuery& query);
 
  private:
+  using CachedBody = protocol::SizedValue<net::SharedBytes>;
+
+  // Reads of different snapshots share no blob, so only a few run at a time. That bounds their memory, and the load
+  // that they put on the stores.
+  Future<CachedBody> queue_bulk_read(const protocol::Publication& publication, const EstimateQuery& query);
+  void start_bulk_reads();
+
   protocol::Reader& reader_;
   BodyCache& bodies_;
+  std::deque<Future<std::monostate>> queued_bulk_reads_;
+  int running_bulk_read_count_ = 0;
 };
 
 }  // namespace gridse::api

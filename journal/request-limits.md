@@ -1,0 +1,37 @@
+# Limits on HTTP requests
+
+## The problem
+
+The gateway limited each request, but not their sum. Reading the code showed five ways in which a client with a viewer
+token could stop frames from being processed. None had been observed in a run.
+
+| Request pattern | Effect before |
+|---|---|
+| 8,192 event streams or long polls | No connection could be evicted, so a source could not connect. Its idle connections were evicted first |
+| Bodies on any route, `GET` included | 64 MiB for each of 8,192 connections. The 1 MiB of a topology change was checked after buffering |
+| Different large responses that nobody reads | Each stayed in memory for 30 s, outside the limit of the body cache |
+| Reads of many different old snapshots | All shards of all of them were loaded at once |
+| A long poll followed by a disconnection, repeatedly | The waiting request stayed for 60 s and no longer counted as a connection |
+
+## What a quota applies to
+
+| Option | Verdict |
+|---|---|
+| The client's address | Not built. A control room behind one proxy has one address |
+| The token | Not built. 1,000 readers may share a token, and the demo's source and readers share the admin token. Many tokens would also multiply the total |
+| **The role that the route requires** | Chosen. The total is bounded, and no read counts against frames or switching |
+
+The cost is that readers are not protected from each other. A reader that polls without a pause causes 429 for other
+polls and for new subscriptions, although not for open ones.
+
+## Details
+
+- A 429 costs about as much as a cached read, so it does not relieve the main thread of a client that retries at once.
+  Closing the connection would add a TLS handshake to each retry. The connection stays open instead, and its next request
+  waits for one second.
+- Request buffers count the bytes received. Reserving `Content-Length` would let four stalled requests block all frames,
+  and a chunked request declares no length. At the limit the largest body is refused, so ordinary frames still pass.
+- Response buffers count a shared body once. Otherwise 1,000 readers of one estimate would look like gigabytes.
+- A request keeps its share of the quota until its handler ends, even if the client has disconnected.
+
+The limits are constants. The way to serve more readers is another gateway.
