@@ -9,10 +9,31 @@
 
 namespace gridse::protocol {
 
-// Returns the state after one outcome. `busy_time` is from the snapshot's time to the last progress of its work.
-LoadShedding update_load_shedding(LoadShedding state, bool is_published, Duration busy_time, const Cutoffs& cutoffs);
+// From a snapshot's time. Zero if there was none.
+struct ProgressTimes {
+  Duration last_frame{0};
+  Duration last_work{0};
+};
 
-// The admitted feeders are a cyclic range of at least one, which starts at a different feeder in each snapshot.
-bool is_feeder_shed(const LoadShedding& state, SnapshotId snapshot_id, int feeder_index, int feeder_count);
+// Returns the state after one outcome.
+LoadShedding update_load_shedding(LoadShedding state, bool is_published, ProgressTimes progress,
+                                  const Cutoffs& cutoffs);
+
+// A cyclic range of the feeder indices of one area.
+struct AdmittedFeeders {
+  int first_index = 0;
+  int admitted_count = 0;
+  int feeder_count = 0;
+
+  // The position in the order of admission. It is also defined for a shed feeder.
+  [[nodiscard]] int get_rank(int feeder_index) const {
+    return (feeder_index - first_index + feeder_count) % feeder_count;
+  }
+  [[nodiscard]] bool is_shed(int feeder_index) const { return get_rank(feeder_index) >= admitted_count; }
+};
+
+// Returns at least one feeder, and otherwise at most the admitted fraction of the area's cost. The range starts at a
+// different feeder in each snapshot.
+AdmittedFeeders select_admitted_feeders(const LoadShedding& state, SnapshotId snapshot_id, const Layout& area);
 
 }  // namespace gridse::protocol

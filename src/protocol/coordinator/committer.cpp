@@ -77,7 +77,7 @@ void Committer::advance_committer() {
          context_.check_time_reached(rounds_.begin()->first + context_.cluster.cutoffs.commit.count())) {
     const auto round = rounds_.extract(rounds_.begin());
     add_pending_skip(round.key(), round.mapped().describe_failure());
-    expired_round_busy_time_ = round.mapped().get_busy_time();
+    expired_round_progress_ = round.mapped().get_progress_times();
   }
   for (auto& [snapshot_id, round] : rounds_) {
     round.advance_round();
@@ -104,11 +104,11 @@ void Committer::add_pending_skip(SnapshotId snapshot_id, const SkipReason& reaso
 }
 
 LoadShedding Committer::compute_load_shedding(const CommitRecord& record) const {
-  Duration busy_time = pending_skips_.contains(record.snapshot_id()) ? expired_round_busy_time_ : Duration(0);
+  ProgressTimes progress = pending_skips_.contains(record.snapshot_id()) ? expired_round_progress_ : ProgressTimes();
   if (const auto round = rounds_.find(record.snapshot_id()); round != rounds_.end()) {
-    busy_time = round->second.get_busy_time();
+    progress = round->second.get_progress_times();
   }
-  return update_load_shedding(context_.view.get_load_shedding(), is_published(record), busy_time,
+  return update_load_shedding(context_.view.get_load_shedding(), is_published(record), progress,
                               context_.cluster.cutoffs);
 }
 

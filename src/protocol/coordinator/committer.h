@@ -41,7 +41,7 @@ class Committer {
   // The rounds that passed their commit cutoff, as disjoint ranges with a reason, by their last snapshot ID.
   std::map<SnapshotId, CommitRecord> pending_skips_;
   // Of the last round that passed its commit cutoff.
-  Duration expired_round_busy_time_{0};
+  ProgressTimes expired_round_progress_;
   // The highest skippable_snapshot_id that this coordinator, and each twin, has sent.
   SnapshotId skippable_id_ = 0;
   std::map<std::string, SnapshotId> twin_skippable_ids_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/load_shedding.h"
-
 namespace gridse::protocol {
 
 void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& notice) {
@@ -73,6 +71,10 @@ void SnapshotRound::advance_round() {
   if (!topology_.layout) {
     return;
   }
+  admitted_feeders_.clear();
+  for (const std::shared_ptr<const Layout>& area : topology_.network->areas) {
+    admitted_feeders_.push_back(select_admitted_feeders(context_.view.get_load_shedding(), snapshot_id_, *area));
+  }
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
   while (context_.check_time_reached(std::max(next_request_time_ms_, get_cutoff_time(cutoffs.frames)))) {
     request_factors();
@@ -114,8 +116,7 @@ void SnapshotRound::start_feeders_without_sensors() {
 
 bool SnapshotRound::is_shed(int feeder_index) const {
   const FeederLayout& feeder = topology_.layout->feeders(feeder_index);
-  return is_feeder_shed(context_.view.get_load_shedding(), snapshot_id_, feeder.index_in_area(),
-                        topology_.network->areas[feeder.area()]->feeders_size());
+  return admitted_feeders_.at(feeder.area()).is_shed(feeder.index_in_area());
 }
 
 // If the only worker with a complete pass delivers no shard, the second attempt needs whatever its twin can compute.

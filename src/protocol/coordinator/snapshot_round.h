@@ -12,6 +12,7 @@
 #include <list>
 
 #include "protocol/coordinator/attempt.h"
+#include "protocol/load_shedding.h"
 
 namespace gridse::protocol {
 
@@ -33,7 +34,7 @@ class SnapshotRound {
 
   // Whether this coordinator or its twin has started an attempt.
   [[nodiscard]] bool has_attempts() const { return has_attempts_; }
-  [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
+  [[nodiscard]] ProgressTimes get_progress_times() const { return {frame_time_, busy_time_}; }
   [[nodiscard]] SkipReason describe_failure() const;
 
  private:
@@ -63,6 +64,7 @@ class SnapshotRound {
 
   // Has no layout while the snapshot's version is unknown. Every attempt belongs to this version.
   Topology topology_;
+  std::vector<AdmittedFeeders> admitted_feeders_;  // by area
   std::list<Attempt> attempts_;
   // Added to the cutoffs up to `shards`. It grows while inputs keep arriving: a complete estimate that is late but
   // within the deadline is better than an incomplete one (journal/cutoffs.md).

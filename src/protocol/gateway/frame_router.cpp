@@ -73,8 +73,10 @@ std::shared_ptr<const Frame> FrameRouter::add_frame(std::shared_ptr<const Frame>
   return state.frame;
 }
 
+// Workers repeat their requests, which would multiply the load of a gateway whose slices are only late.
 void FrameRouter::resend_slices(SnapshotId snapshot_id, Index stream, const std::string& worker) {
-  if (const auto entry = frames_.find({snapshot_id, stream}); entry != frames_.end()) {
+  if (const auto entry = frames_.find({snapshot_id, stream});
+      entry != frames_.end() && entry->second.task_token.expired()) {
     entry->second.sent_plan_digests.erase(worker);
     entry->second.routed_basis = {};
     route_frame(entry->second);
@@ -102,12 +104,23 @@ std::vector<std::shared_ptr<const Frame>> FrameRouter::take_outdated_frames() {
   return outdated_frames;
 }
 
-bool FrameRouter::is_stream_shed(SnapshotId snapshot_id, Index stream) {
-  const LoadShedding& shedding = view_.get_load_shedding();
-  const bool is_shedding = shedding.shed_fraction() > 0 && snapshot_id > view_.get_decided_snapshot_id();
-  const Receivers* receivers = is_shedding ? find_receivers(snapshot_id) : nullptr;
-  return receivers != nullptr && receivers->list_feeders(snapshot_id, stream, shedding).empty() &&
-         !receivers->list_feeders(snapshot_id, stream, {}).empty();
+StreamAdmission FrameRouter::get_admission(SnapshotId snapshot_id, Index stream) {
+  const Receivers* receivers = snapshot_id > view_.get_decided_snapshot_id() ? find_receivers(snapshot_id) : nullptr;
+  if (receivers == nullptr) {
+    return {};
+  }
+  std::optional<int> rank;
+  bool has_admitted_feeder = false;
+  for (const std::shared_ptr<const Layout>& area : receivers->areas) {
+    const AdmittedFeeders admitted = select_admitted_feeders(view_.get_load_shedding(), snapshot_id, *area);
+    for (int index = 0; index < area->feeders_size(); ++index) {
+      if (has_stream(area->feeders(index), stream)) {
+        rank = std::min(admitted.get_rank(index), rank.value_or(admitted.feeder_count));
+        has_admitted_feeder |= !admitted.is_shed(index);
+      }
+    }
+  }
+  return {.rank = rank.value_or(0), .is_shed = rank && !has_admitted_feeder};
 }
 
 const FrameRouter::Receivers* FrameRouter::find_receivers(SnapshotId undecided_snapshot_id) {
@@ -150,10 +163,10 @@ std::vector<const FeederLayout*> FrameRouter::Receivers::list_feeders(SnapshotId
                                                                       const LoadShedding& shedding) const {
   std::vector<const FeederLayout*> feeders;
   for (const std::shared_ptr<const Layout>& area : areas) {
-    for (const FeederLayout& feeder : area->feeders()) {
-      if (has_stream(feeder, stream) &&
-          !is_feeder_shed(shedding, snapshot_id, feeder.index_in_area(), area->feeders_size())) {
-        feeders.push_back(&feeder);
+    const AdmittedFeeders admitted = select_admitted_feeders(shedding, snapshot_id, *area);
+    for (int index = 0; index < area->feeders_size(); ++index) {
+      if (has_stream(area->feeders(index), stream) && !admitted.is_shed(index)) {
+        feeders.push_back(&area->feeders(index));
       }
     }
   }
@@ -195,12 +208,17 @@ void FrameRouter::route_frame(FrameState& state) {
       deliveries.push_back({feeder, routes, view_.get_workers(feeder.feeder_id()).front(), std::move(workers)});
     }
   }
+  if (deliveries.empty()) {
+    return;
+  }
+  const auto task_token = std::make_shared<bool>();
+  state.task_token = task_token;
   run_task(
       environment_,
       [frame = state.frame, model_version = model_version_, deliveries = std::move(deliveries)] {
         return build_slice_batches(*frame, model_version, deliveries);
       },
-      [&environment = environment_](const std::map<std::string, Envelope>& messages) {
+      [&environment = environment_, task_token](const std::map<std::string, Envelope>& messages) {
         for (const auto& [worker, message] : messages) {
           environment.send_message(worker, message);
         }

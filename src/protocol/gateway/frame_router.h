@@ -23,6 +23,11 @@ struct Frame {
   std::shared_ptr<const std::string> body;
 };
 
+struct StreamAdmission {
+  int rank = 0;          // the lowest among the stream's feeders
+  bool is_shed = false;  // the stream has feeders, and all of them are shed
+};
+
 class FrameRouter {
  public:
   FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version, Index area,
@@ -37,8 +42,7 @@ class FrameRouter {
   // Called when the view has changed, and periodically.
   void schedule_routing() { trigger_.schedule_run(); }
 
-  // Whether `stream` has feeders, and all of them are shed in this snapshot.
-  bool is_stream_shed(SnapshotId snapshot_id, Index stream);
+  StreamAdmission get_admission(SnapshotId snapshot_id, Index stream);
   // Whether the routes of all feeders have been loaded once.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
@@ -50,6 +54,8 @@ class FrameRouter {
     std::tuple<TopologyVersion, std::int64_t, double> routed_basis;
     // By worker.
     std::map<std::string, std::set<Digest>> sent_plan_digests;
+    // Expires when the newest task that cuts slices has sent them.
+    std::weak_ptr<bool> task_token;
   };
 
   // The areas that have a sensor of this router's streams, under one topology version.

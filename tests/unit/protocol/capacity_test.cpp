@@ -32,15 +32,15 @@ class CapacityTest : public ClusterTest {
     simulation.get_fault_model().get_message_delays = [this](const auto&, const auto& receiver,
                                                              const Envelope& message) {
       const auto byte_count = static_cast<double>(message.store().put_request().ByteSizeLong());
-      return std::vector{byte_count > 0 ? reserve_node(receiver, store_ms_per_megabyte * byte_count / 1e6)
-                                        : Duration(1)};
+      return std::vector{message.store().has_put_request()
+                             ? reserve_node(receiver, store_ms_per_megabyte * byte_count / 1e6)
+                             : Duration(1)};
     };
   }
 
   SnapshotOutcome run_generated_snapshot() {
     const SnapshotId snapshot_id = begin_snapshot();
     for (const auto& [name, gateway] : gateways) {
-      busy_end_times_ms_.erase(name);  // A gateway discards the queued frames of an expired snapshot without decoding.
       for (const synthetic::EncodedFrame& frame : frames_) {
         gateway->submit_frame(snapshot_id, frame.stream, *frame.body, [](const auto&) {});
       }
@@ -59,7 +59,7 @@ class CapacityTest : public ClusterTest {
       EXPECT_FALSE(is_complete(outcome));
       published_count += index >= 30 && is_published(outcome.record) ? 1 : 0;
     }
-    EXPECT_GE(published_count, 3);
+    EXPECT_GE(published_count, 7);
     cost = normal_cost;
     busy_end_times_ms_.clear();
     run_generated_snapshot();
@@ -99,12 +99,12 @@ TEST_F(CapacityTest, SurvivorsRunTheFeedersOfAFailedWorkerBeforeOtherBackups) {
   EXPECT_LT(outcome.wait.count(), normal_wait.count() * 7 / 5);
 }
 
-// In both tests a complete snapshot would take about 7 s, which is five times the commit cutoff.
+// In these tests a complete snapshot would take about 7 s, which is five times the commit cutoff.
 TEST_F(CapacityTest, OverloadedStoresShedFeeders) {
   expect_partial_estimates_and_recovery(store_ms_per_megabyte, 4400);
 }
 
-TEST_F(CapacityTest, OverloadedGatewaysShedFeeders) { expect_partial_estimates_and_recovery(gateway_task_ms, 64); }
+TEST_F(CapacityTest, OverloadedGatewaysKeepPublishing) { expect_partial_estimates_and_recovery(gateway_task_ms, 64); }
 
 }  // namespace
 }  // namespace gridse::protocol
