@@ -72,11 +72,8 @@ LoadShedding update_load_shedding(LoadShedding state, bool is_published, Progres
 
 AdmittedFeeders select_admitted_feeders(const LoadShedding& state, SnapshotId snapshot_id, const Layout& area) {
   const int feeder_count = area.feeders_size();
-  const auto get_first_index = [&](int candidate) {
-    return static_cast<int>(hash_key(snapshot_id + candidate) % std::max(1, feeder_count));
-  };
-  if (state.shed_fraction() == 0) {
-    return {get_first_index(0), feeder_count, feeder_count};
+  if (state.shed_fraction() == 0 || feeder_count == 0) {
+    return {.admitted_count = feeder_count, .feeder_count = feeder_count};
   }
   double admitted_cost = 0;
   for (const FeederLayout& feeder : area.feeders()) {
@@ -84,7 +81,8 @@ AdmittedFeeders select_admitted_feeders(const LoadShedding& state, SnapshotId sn
   }
   std::array<CandidateRange, kCandidateRangeCount> candidates;
   for (int candidate = 0; candidate < kCandidateRangeCount; ++candidate) {
-    candidates.at(candidate) = fill_range(area, get_first_index(candidate), admitted_cost);
+    const auto first_index = static_cast<int>(hash_key(snapshot_id + candidate) % feeder_count);
+    candidates.at(candidate) = fill_range(area, first_index, admitted_cost);
   }
   return std::ranges::min(candidates, {}, [](const CandidateRange& range) { return std::abs(range.unused_cost); })
       .feeders;

@@ -25,11 +25,9 @@ struct AdmittedFeeders {
   int admitted_count = 0;
   int feeder_count = 0;
 
-  // The position in the order of admission. It is also defined for a shed feeder.
-  [[nodiscard]] int get_rank(int feeder_index) const {
-    return (feeder_index - first_index + feeder_count) % feeder_count;
+  [[nodiscard]] bool is_shed(int feeder_index) const {
+    return (feeder_index - first_index + feeder_count) % feeder_count >= admitted_count;
   }
-  [[nodiscard]] bool is_shed(int feeder_index) const { return get_rank(feeder_index) >= admitted_count; }
 };
 
 // Returns at least one feeder, and otherwise at most the admitted fraction of the area's cost. The range starts at a

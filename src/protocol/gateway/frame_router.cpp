@@ -104,23 +104,12 @@ std::vector<std::shared_ptr<const Frame>> FrameRouter::take_outdated_frames() {
   return outdated_frames;
 }
 
-StreamAdmission FrameRouter::get_admission(SnapshotId snapshot_id, Index stream) {
-  const Receivers* receivers = snapshot_id > view_.get_decided_snapshot_id() ? find_receivers(snapshot_id) : nullptr;
-  if (receivers == nullptr) {
-    return {};
-  }
-  std::optional<int> rank;
-  bool has_admitted_feeder = false;
-  for (const std::shared_ptr<const Layout>& area : receivers->areas) {
-    const AdmittedFeeders admitted = select_admitted_feeders(view_.get_load_shedding(), snapshot_id, *area);
-    for (int index = 0; index < area->feeders_size(); ++index) {
-      if (has_stream(area->feeders(index), stream)) {
-        rank = std::min(admitted.get_rank(index), rank.value_or(admitted.feeder_count));
-        has_admitted_feeder |= !admitted.is_shed(index);
-      }
-    }
-  }
-  return {.rank = rank.value_or(0), .is_shed = rank && !has_admitted_feeder};
+bool FrameRouter::is_stream_shed(SnapshotId snapshot_id, Index stream) {
+  const LoadShedding& shedding = view_.get_load_shedding();
+  const bool is_shedding = shedding.shed_fraction() > 0 && snapshot_id > view_.get_decided_snapshot_id();
+  const Receivers* receivers = is_shedding ? find_receivers(snapshot_id) : nullptr;
+  return receivers != nullptr && receivers->list_feeders(snapshot_id, stream, shedding).empty() &&
+         !receivers->list_feeders(snapshot_id, stream, {}).empty();
 }
 
 const FrameRouter::Receivers* FrameRouter::find_receivers(SnapshotId undecided_snapshot_id) {

@@ -23,11 +23,6 @@ struct Frame {
   std::shared_ptr<const std::string> body;
 };
 
-struct StreamAdmission {
-  int rank = 0;          // the lowest among the stream's feeders
-  bool is_shed = false;  // the stream has feeders, and all of them are shed
-};
-
 class FrameRouter {
  public:
   FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version, Index area,
@@ -42,7 +37,8 @@ class FrameRouter {
   // Called when the view has changed, and periodically.
   void schedule_routing() { trigger_.schedule_run(); }
 
-  StreamAdmission get_admission(SnapshotId snapshot_id, Index stream);
+  // Whether `stream` has feeders, and all of them are shed in this snapshot.
+  bool is_stream_shed(SnapshotId snapshot_id, Index stream);
   // Whether the routes of all feeders have been loaded once.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }

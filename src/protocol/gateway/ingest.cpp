@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <variant>
 
 #include "protocol/areas.h"
 #include "protocol/cluster_clock.h"
-#include "protocol/gateway/decode_queue.h"
 #include "protocol/gateway/router_pool.h"
 #include "protocol/gateway/topology_client.h"
 
@@ -148,7 +148,7 @@ class GatewayIngest final : public Ingest {
   }
 
   void expire_snapshots_up_to(SnapshotId snapshot_id) {
-    expired_snapshot_id_ = std::max(expired_snapshot_id_, snapshot_id);
+    expired_snapshot_id_ = std::max(expired_snapshot_id_.load(), snapshot_id);
     routers_.visit_routers([snapshot_id](FrameRouter& router) { router.remove_frames_up_to(snapshot_id); });
   }
 
@@ -190,6 +190,13 @@ class GatewayIngest final : public Ingest {
     return std::nullopt;
   }
 
+  // An early frame is kept, because the overload may end before its snapshot begins.
+  [[nodiscard]] bool is_frame_shed(const AreaModel& model, const Submission& submission) const {
+    const std::optional<Index> stream = find_stream(*model.directory, submission.stream);
+    return stream && submission.snapshot_id <= std::max(get_next_snapshot_id(), clock_.get_time_ms().value_or(0)) &&
+           model.router->is_stream_shed(submission.snapshot_id, *stream);
+  }
+
   void start_submission(const Submission& submission) {
     decoding_byte_count_ += submission.body->size();
     ++decoding_count_;
@@ -209,36 +216,31 @@ class GatewayIngest final : public Ingest {
       wait_for_model(submission);
       return;
     }
-    const std::optional<Index> stream = find_stream(*model->directory, submission.stream);
-    const StreamAdmission admission = stream ? model->router->get_admission(snapshot_id, *stream) : StreamAdmission();
-    // An early frame is kept, because the overload may end before its snapshot begins.
-    if (admission.is_shed && snapshot_id <= std::max(get_next_snapshot_id(), clock_.get_time_ms().value_or(0))) {
+    if (is_frame_shed(*model, submission)) {
       finish_submission(submission, {IngestStatus::kLate,
                                      fmt::format("overload excludes this stream from snapshot {}", snapshot_id)});
       return;
     }
-    const auto decode = [directory = model->directory, catalog = model->catalog, activation = model->activation,
-                         input = Submission{snapshot_id, submission.stream, submission.body}] {
-      return decode_body(*directory, *catalog, *activation, input);
-    };
-    decode_queue_.add_frame({snapshot_id, admission.rank}, [this, submission, decode, version = model->version] {
-      if (decoding_count_ > kDecodeBacklogThreshold && submission.snapshot_id <= expired_snapshot_id_) {
-        finish_submission(submission, make_late_result(submission.snapshot_id));
-      } else {
-        decode_queue_.run_task(decode, std::bind_front(&GatewayIngest::handle_decoded_body, this, submission, version));
-      }
-    });
-  }
-
-  void handle_decoded_body(const Submission& submission, TopologyVersion model_version, const FrameOrRefusal& result) {
-    if (const AreaModel* model = routers_.find_or_load_model(submission.snapshot_id, submission.stream);
-        model == nullptr || model->version != model_version) {
-      decode_submission(submission);
-    } else if (const auto* refusal = std::get_if<FrameResult>(&result)) {
-      finish_submission(submission, *refusal);
-    } else {
-      finish_submission(submission, accept_frame(*model, std::get<std::shared_ptr<const Frame>>(result)));
-    }
+    run_task(
+        environment_,
+        [directory = model->directory, catalog = model->catalog, activation = model->activation,
+         &expired_id = expired_snapshot_id_, snapshot_id, stream = submission.stream, body = submission.body,
+         has_backlog = decoding_count_ > kDecodeBacklogThreshold] {
+          return has_backlog && snapshot_id <= expired_id
+                     ? make_late_result(snapshot_id)
+                     : decode_body(*directory, *catalog, *activation, {snapshot_id, stream, body});
+        },
+        [this, submission, version = model->version](const FrameOrRefusal& result) {
+          const FrameResult* refusal = std::get_if<FrameResult>(&result);
+          if (const AreaModel* current = routers_.find_or_load_model(submission.snapshot_id, submission.stream);
+              current == nullptr || current->version != version) {
+            decode_submission(submission);
+          } else {
+            finish_submission(submission, refusal != nullptr
+                                              ? *refusal
+                                              : accept_frame(*current, std::get<std::shared_ptr<const Frame>>(result)));
+          }
+        });
   }
 
   void wait_for_model(const Submission& submission) {
@@ -285,13 +287,13 @@ class GatewayIngest final : public Ingest {
   ClusterView view_;
   RouterPool routers_;
   TopologyClient topology_client_;
-  DecodeQueue decode_queue_{environment_};
 
   // By snapshot ID and model version.
   std::map<std::pair<SnapshotId, TopologyVersion>, Envelope> unsent_notices_;
   Trigger notice_trigger_{environment_, [this] { send_frame_notices(); }};
   std::map<std::string, CoordinatorStatus> coordinator_statuses_;
-  SnapshotId expired_snapshot_id_ = 0;
+  // Also read by decoding tasks.
+  std::atomic<SnapshotId> expired_snapshot_id_ = 0;
   std::size_t decoding_count_ = 0;
   std::size_t decoding_byte_count_ = 0;
 };

@@ -41,6 +41,7 @@ class CapacityTest : public ClusterTest {
   SnapshotOutcome run_generated_snapshot() {
     const SnapshotId snapshot_id = begin_snapshot();
     for (const auto& [name, gateway] : gateways) {
+      busy_end_times_ms_.erase(name);  // A gateway discards the queued frames of an expired snapshot without decoding.
       for (const synthetic::EncodedFrame& frame : frames_) {
         gateway->submit_frame(snapshot_id, frame.stream, *frame.body, [](const auto&) {});
       }
@@ -99,12 +100,12 @@ TEST_F(CapacityTest, SurvivorsRunTheFeedersOfAFailedWorkerBeforeOtherBackups) {
   EXPECT_LT(outcome.wait.count(), normal_wait.count() * 7 / 5);
 }
 
-// In these tests a complete snapshot would take about 7 s, which is five times the commit cutoff.
+// In both tests a complete snapshot would take about 7 s, which is five times the commit cutoff.
 TEST_F(CapacityTest, OverloadedStoresShedFeeders) {
   expect_partial_estimates_and_recovery(store_ms_per_megabyte, 4400);
 }
 
-TEST_F(CapacityTest, OverloadedGatewaysKeepPublishing) { expect_partial_estimates_and_recovery(gateway_task_ms, 64); }
+TEST_F(CapacityTest, OverloadedGatewaysShedFeeders) { expect_partial_estimates_and_recovery(gateway_task_ms, 64); }
 
 }  // namespace
 }  // namespace gridse::protocol
