@@ -9,9 +9,11 @@ import contextlib
 import json
 import os
 import re
+import signal
 import statistics
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -23,6 +25,7 @@ DEADLINE_MS = 1500
 NORMAL_SNAPSHOT_COUNT = 5
 CAPACITY_SNAPSHOT_COUNT = 10
 SCALE_STEP = 1.25
+THROTTLING_PERIOD_S = 0.02
 ROLES = ("gateway", "worker", "coordinator", "store", "consensus")
 
 
@@ -82,6 +85,26 @@ def start_process(*command: object) -> Iterator[subprocess.Popen[str]]:
             process.terminate()
 
 
+@contextlib.contextmanager
+def throttle_processes(processes: list[Path], duty_cycle: float) -> Iterator[None]:
+    stop_event = threading.Event()
+
+    def send_signals() -> None:
+        while duty_cycle < 1 and not stop_event.is_set():
+            for signal_number, fraction in ((signal.SIGSTOP, 1 - duty_cycle), (signal.SIGCONT, duty_cycle)):
+                for process in processes:
+                    os.kill(int(process.name), signal_number)
+                time.sleep(fraction * THROTTLING_PERIOD_S)
+
+    thread = threading.Thread(target=send_signals)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
 def run_cluster(arguments: argparse.Namespace, scale: float, confined_count: int) -> list[Snapshot]:
     """Replay `confined_count` confined snapshots, with NORMAL_SNAPSHOT_COUNT normal ones before and after them."""
     gridse, preset = arguments.gridse, ("--preset", "cuvara", "--scale", str(scale))
@@ -111,19 +134,17 @@ def run_cluster(arguments: argparse.Namespace, scale: float, confined_count: int
         processes = list_processes(cluster_file, ROLES)
         confined_cores = all_cores[: arguments.cores]
         set_affinity([Path(f"/proc/{replay.pid}")], all_cores[arguments.cores :])
-        busy_command = ("taskset", "--cpu-list", ",".join(map(str, confined_cores)), "sh", "-c", "while :; do :; done")
-        busy_processes = stack.enter_context(contextlib.ExitStack())
+        throttling = stack.enter_context(contextlib.ExitStack())
         confined_processes = list_processes(cluster_file, arguments.roles)
         resident_mb = []
         for next_index in range(1, snapshot_count + 1):
             resident_mb.append(measure_peak_memory_mb(processes, start_time + next_index * PERIOD_S - 0.1))
             if next_index == NORMAL_SNAPSHOT_COUNT:
                 set_affinity(confined_processes, confined_cores)
-                for _ in range(arguments.busy_processes):
-                    busy_processes.enter_context(start_process(*busy_command))
+                throttling.enter_context(throttle_processes(confined_processes, arguments.duty_cycle))
             elif next_index == NORMAL_SNAPSHOT_COUNT + confined_count:
                 set_affinity(confined_processes, all_cores)
-                busy_processes.close()
+                throttling.close()
         return list(map(Snapshot, [first_line, *lines], resident_mb))
 
 
@@ -156,7 +177,7 @@ def main() -> None:
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--cores", type=int, default=1)
     parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES, help="the roles to confine (default: all)")
-    parser.add_argument("--busy-processes", type=int, default=0, help="busy loops that share the confined cores")
+    parser.add_argument("--duty-cycle", type=float, default=1, help="the fraction of time that confined nodes run")
     parser.add_argument("--frames", choices=("binary", "json"), default="binary")
     parser.add_argument("--capacity", type=float, help="the scale that an earlier run measured")
     parser.add_argument("--factor", type=float, default=5)
