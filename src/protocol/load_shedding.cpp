@@ -51,7 +51,7 @@ LoadShedding update_load_shedding(LoadShedding state, bool is_published, Progres
     // The sources' delay does not grow with the admitted fraction.
     const Duration fixed_time = std::max(cutoffs.get_stage_timeout(), std::min(progress.last_frame, cutoffs.frames));
     const auto expected_complete_time = fixed_time + ((busy_time - fixed_time) / admitted_fraction);
-    const std::chrono::duration<double> target_time = cutoffs.shards + fixed_time;
+    const std::chrono::duration<double> target_time = cutoffs.shards;
     admitted_fraction =
         expected_complete_time <= cutoffs.commit
             ? 1
