@@ -19,7 +19,7 @@ constexpr std::size_t kMinStoreCount = 3;
 constexpr std::size_t kMinGatewayCount = 2;
 // With three, every feeder still has two workers after one has failed.
 constexpr std::size_t kMinDedicatedWorkerCount = 3;
-constexpr std::size_t kHostsPerGatewayOrStore = 20;
+constexpr std::size_t kHostsPerGatewayOrStore = 5;
 constexpr std::size_t kMinHostsForDedicatedConsensus = 16;
 
 std::string generate_hex_string(std::size_t byte_count) { return encode_hex(net::generate_random_bytes(byte_count)); }

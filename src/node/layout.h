@@ -23,8 +23,8 @@ std::vector<NodeConfig> lay_out_local_nodes(std::size_t worker_count, int base_p
 struct LayoutOptions {
   std::vector<std::string> hosts;
   int base_port = kDefaultBasePort;
-  std::optional<std::size_t> gateway_count;  // Default: one per 20 hosts, at least 2.
-  std::optional<std::size_t> store_count;    // Default: one per 20 hosts, at least 3.
+  std::optional<std::size_t> gateway_count;  // Default: one per 5 hosts, at least 2.
+  std::optional<std::size_t> store_count;    // Default: one per 5 hosts, at least 3.
 };
 
 // No host gets two nodes of one role, so twins and copies never share a machine. Throws InputError.

@@ -63,6 +63,12 @@ Attempt::Solution Attempt::solve_borders(SnapshotId snapshot_id, TopologyVersion
 }
 
 void Attempt::send_corrections() {
+  // A resend right after the solve would double the largest transfer of a round.
+  const std::int64_t time_ms = context_.get_time_ms();
+  if (solution_.digest.empty() || time_ms < next_send_time_ms_) {
+    return;
+  }
+  next_send_time_ms_ = time_ms + context_.cluster.cutoffs.get_stage_timeout().count();
   std::map<std::string, Envelope> messages;
   for (const auto& [feeder_id, correction] : solution_.corrections) {
     if (shards_.contains(feeder_id)) {
@@ -182,6 +188,7 @@ void Attempt::store_manifest(Manifest manifest, std::vector<AreaManifest> areas)
   publication.set_snapshot_id(snapshot_id_);
   publication.set_topology_version(topology_.version);
   *publication.mutable_manifest() = add_blob(encode_record(std::move(manifest)), kManifestKey);
+  context_.blobs.cache_blob(blobs.back().content());
   *publication.mutable_layout() = topology_.layout_reference;
   context_.blobs.put_blobs(std::move(blobs), context_.cluster.get_frame_lead_limit(),
                            scope_.guard_callback([this, publication](bool is_durable) {

@@ -20,7 +20,7 @@ class Attempt {
   Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
           std::size_t missing_count);
 
-  // Sends the corrections of the feeders whose shard has not arrived.
+  // Sends the corrections of the feeders whose shard has not arrived, at most once per stage timeout.
   void send_corrections();
   // Returns whether the attempt lacked this shard.
   bool add_shard(const ShardReport& report);
@@ -64,6 +64,7 @@ class Attempt {
   Solution solution_;
   // When the solve ended or the newest shard arrived.
   std::int64_t last_progress_time_ms_ = 0;
+  std::int64_t next_send_time_ms_ = 0;
   bool has_timed_out_ = false;
   BorderCheck border_check_;
   bool is_manifest_started_ = false;

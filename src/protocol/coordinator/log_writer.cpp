@@ -19,6 +19,9 @@ Comparison compare_head(const LogKeys& keys, const std::optional<LogEntry<Record
   return {keys.get_head_key(), head ? head->revision : 0};
 }
 
+const BlobReference& get_root_reference(const CommitRecord& record) { return record.last_publication().manifest(); }
+const BlobReference& get_root_reference(const TopologyRecord& record) { return record.layout(); }
+
 Transaction make_guarded_transaction(const LogHeads& heads) {
   return {.comparisons = {compare_head(kCommitLog, heads.commit), compare_head(kTopologyLog, heads.topology)},
           .on_failure = make_head_reads()};
@@ -34,28 +37,31 @@ void append_record(CoordinatorContext& context, const Log<Record>& log, Record r
   const std::string bytes = encode_record(record);
   transaction.on_success.emplace_back(PutOperation{log.keys.get_head_key(), bytes});
   transaction.on_success.emplace_back(PutOperation{log.keys.get_record_key(get_position(record)), bytes});
-  context.environment.run_transaction(std::move(transaction),
-                                      [&context, log, compared_heads, bytes,
-                                       callback = std::move(callback)](const std::optional<TransactionResult>& result) {
-                                        if (result) {
-                                          LogHeads heads = result->succeeded ? compared_heads : decode_heads(*result);
-                                          std::optional<LogEntry<Record>>& head = heads.*log.head;
-                                          if (result->succeeded) {
-                                            head = decode_entry<Record>(bytes, result->revision);
-                                          }
-                                          check_no_record_lost(compared_heads, heads);
-                                          // The loser of a race notifies too, because the winner may have failed before
-                                          // it could.
-                                          if (head) {
-                                            Envelope message;
-                                            (message.*log.get_notice)()->set_record(encode_record(head->record));
-                                            (message.*log.get_notice)()->set_revision(head->revision);
-                                            broadcast_message(context.environment, context.notice_recipients, message);
-                                          }
-                                          context.view.apply_heads(heads);
-                                        }
-                                        callback(result);
-                                      });
+  context.environment.run_transaction(
+      std::move(transaction), [&context, log, compared_heads, bytes,
+                               callback = std::move(callback)](const std::optional<TransactionResult>& result) {
+        if (result) {
+          LogHeads heads = result->succeeded ? compared_heads : decode_heads(*result);
+          std::optional<LogEntry<Record>>& head = heads.*log.head;
+          if (result->succeeded) {
+            head = decode_entry<Record>(bytes, result->revision);
+          }
+          check_no_record_lost(compared_heads, heads);
+          // The loser of a race notifies too, because the winner may have failed before
+          // it could.
+          if (head) {
+            Envelope message;
+            (message.*log.get_notice)()->set_record(encode_record(head->record));
+            (message.*log.get_notice)()->set_revision(head->revision);
+            if (const std::string* root = context.blobs.find_cached_blob(get_root_reference(head->record))) {
+              (message.*log.get_notice)()->set_root_blob(*root);
+            }
+            broadcast_message(context.environment, context.notice_recipients, message);
+          }
+          context.view.apply_heads(heads);
+        }
+        callback(result);
+      });
 }
 
 // No clock is involved, so the newest estimate never expires.

@@ -25,7 +25,7 @@ ProgressNotice* ProgressRelay::find_or_add_notice(const std::string& sender, Sna
   if (workers.size() < kTwinCount || workers.front() != sender) {
     return nullptr;
   }
-  trigger_.schedule_run(kNoticeLinger);
+  trigger_.schedule_run(kNoticeLinger + context_.cluster.get_notice_linger());
   ProgressNotice* notice = unsent_notices_[{workers.back(), snapshot_id}].mutable_progress_notice();
   notice->set_snapshot_id(snapshot_id);
   return notice;

@@ -244,6 +244,7 @@ void TopologyWriter::store_proposal(TopologyRecord record, std::vector<Blob> blo
   record.set_version(planner_version_ + 1);
   record.set_period_ms(context_.cluster.period.count());
   *record.mutable_layout() = blobs.back().reference();
+  context_.blobs.cache_blob(blobs.back().content());
   context_.blobs.put_blobs(std::move(blobs), kBlobTimeout, [this, record = std::move(record)](bool is_durable) {
     if (is_durable) {
       proposal_ = record;

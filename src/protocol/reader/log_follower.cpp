@@ -10,9 +10,10 @@ namespace {
 
 constexpr std::size_t kRecentRecordLimit = 4096;
 constexpr std::size_t kRecordsPerRead = 512;
-// Both apply only while a reader waits. A poll writes nothing, but may reach an etcd member that lags.
-constexpr Duration kPollInterval{100};
-constexpr Duration kBarrierInterval{1000};
+// Polls and barriers run only while a reader waits. A poll writes nothing, but may reach an etcd member that lags.
+constexpr Duration kMinPollInterval{100};
+constexpr Duration kPollIntervalPerGateway{10};
+constexpr int kPollsPerBarrier = 10;
 
 template <typename Record>
 void check_hash_chain(const LogEntry<Record>& previous, const LogEntry<Record>& next) {
@@ -58,13 +59,14 @@ Future<std::monostate> append_topologies(LogReader& log_reader, TopologyVersion 
 
 }  // namespace
 
-void LogFollower::start_polling() {
-  run_periodically(environment_, kBarrierInterval, [this] {
+void LogFollower::start_polling(std::size_t gateway_count) {
+  const auto poll_interval = std::max<Duration>(kMinPollInterval, kPollIntervalPerGateway * gateway_count);
+  run_periodically(environment_, kPollsPerBarrier * poll_interval, [this] {
     if (recent_.empty() || !waiters_.empty()) {
       read_heads();
     }
   });
-  run_periodically(environment_, kPollInterval, [this] {
+  run_periodically(environment_, poll_interval, [this] {
     if (!waiters_.empty() || observed_id_ > get_followed_id()) {
       fetch_next_commits();
     }

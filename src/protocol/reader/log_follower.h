@@ -18,7 +18,8 @@ class LogFollower {
   LogFollower(Environment& environment, BlobClient& blobs)
       : environment_(environment), log_reader_(environment, blobs) {}
 
-  void start_polling();
+  // The interval grows with `gateway_count`, so that etcd answers at most 100 polls per second.
+  void start_polling(std::size_t gateway_count = 1);
   void handle_message(const Envelope& message);
   // `observer` receives each record after the one that was the head at the start, in order and before any reader.
   void set_commit_observer(std::function<void(const CommitRecord&)> observer) {

@@ -8,8 +8,8 @@
 namespace gridse::protocol {
 
 void Reader::start() {
-  log.start_polling();
-  open_connections(environment, select_nodes(cluster.get_nodes(NodeRole::kStore), kManifestKey, kCopyCount));
+  log.start_polling(cluster.get_nodes(NodeRole::kGateway).size());
+
   preload_initial_plans();
 }
 
@@ -38,7 +38,6 @@ void Reader::preload_initial_plans() {
 }
 
 Future<std::monostate> Reader::preload_plans(const BlobReference& layout) {
-  open_connections(environment, layout.stores());
   const auto load_own_plans = [this, layout](const std::shared_ptr<const LayoutIndex>& index) {
     const std::vector<Index> areas = list_gateway_areas(cluster, environment.get_node_name(), index->areas_size());
     plans.set_own_areas({areas.begin(), areas.end()});

@@ -13,6 +13,7 @@
 namespace gridse::protocol {
 namespace {
 
+constexpr std::size_t kCachedBlobLimit = 8;
 constexpr Duration kClockTolerance{25};
 constexpr Duration kResendDelay{100};
 constexpr Duration kHedgeDelay{25};
@@ -351,8 +352,31 @@ void BlobClient::put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallbac
 
 void BlobClient::get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback,
                            ReadPurpose purpose) {
+  std::vector<std::optional<std::string>> contents;
+  for (const BlobReference& reference : references) {
+    if (const std::string* content = find_cached_blob(reference)) {
+      contents.emplace_back(*content);
+    }
+  }
+  if (contents.size() == references.size()) {
+    channel_.get_environment().set_timer(Duration(0), std::bind_front(std::move(callback), std::move(contents)));
+    return;
+  }
   std::make_shared<GetBlobsOperation>(channel_, std::move(references), timeout, purpose, std::move(callback))
       ->start(timeout);
+}
+
+void BlobClient::cache_blob(std::string content) {
+  cached_blobs_.push_back(make_blob(std::move(content), kPermanentSnapshotId, {}));
+  if (cached_blobs_.size() > kCachedBlobLimit) {
+    cached_blobs_.pop_front();
+  }
+}
+
+const std::string* BlobClient::find_cached_blob(const BlobReference& reference) const {
+  const auto blob = std::ranges::find(cached_blobs_, reference.digest(),
+                                      [](const Blob& cached) -> auto& { return cached.reference().digest(); });
+  return blob == cached_blobs_.end() ? nullptr : &blob->content();
 }
 
 void BlobClient::get_majority_time(const std::vector<std::string>& stores, Duration timeout,
@@ -384,6 +408,11 @@ void BlobClient::get_store_statuses(const std::vector<std::string>& stores, Dura
 }
 
 void BlobClient::handle_message(const std::string& sender, const Envelope& message) {
+  for (const RecordNotice* notice : {&message.commit_notice(), &message.topology_notice()}) {
+    if (notice->has_root_blob()) {
+      cache_blob(notice->root_blob());
+    }
+  }
   channel_.handle_message(sender, message);
 }
 

@@ -4,6 +4,7 @@
 // receives. Each callback runs exactly once, never inside the call that registered it.
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -58,11 +59,17 @@ class BlobClient {
   void get_store_statuses(const std::vector<std::string>& stores, Duration timeout,
                           std::function<void(std::map<std::string, StoreStatus>)> callback);
 
-  // Ignores every message that is not a reply to this client.
+  // Keeps `content` for a few more calls of this function, during which a read of only such blobs asks no store.
+  void cache_blob(std::string content);
+  // Returns nullptr unless the blob is cached.
+  [[nodiscard]] const std::string* find_cached_blob(const BlobReference& reference) const;
+
+  // Caches the root blob of a RecordNotice, and ignores every other message that is not a reply to this client.
   void handle_message(const std::string& sender, const Envelope& message);
 
  private:
   StoreChannel channel_;
+  std::deque<Blob> cached_blobs_;
 };
 
 }  // namespace gridse::protocol

@@ -67,7 +67,7 @@ TEST_F(EstimatesTest, UnreadableBlobsGive503UntilStoresAnswer) {
   EXPECT_EQ(send_request({.target = target}, 1).status, 200);
 }
 
-TEST_F(EstimatesTest, FilterReadsOnlyManifestsAndOneShard) {
+TEST_F(EstimatesTest, FilterReadsOnlyOneAreaManifestAndOneShard) {
   const SnapshotId snapshot_id = publish_snapshot();
   int blob_count = 0;
   lose_messages([&](const auto& receiver, const protocol::Envelope& message) {
@@ -83,7 +83,7 @@ TEST_F(EstimatesTest, FilterReadsOnlyManifestsAndOneShard) {
     EXPECT_EQ(estimate["buses"]["id"], Json::array({bus_id}));
     EXPECT_EQ(estimate["zones"].size(), 1);
   }
-  EXPECT_EQ(blob_count, 3);
+  EXPECT_EQ(blob_count, 2);
 }
 
 TEST_F(EstimatesTest, StaleFeederHasNoValues) {

@@ -29,7 +29,7 @@ std::vector<int> count_roles(const std::vector<NodeConfig>& nodes) {
 TEST(LayoutTest, ScalesRolesWithHostCount) {
   EXPECT_EQ(count_roles(lay_out_hosts(3)), (std::vector{2, 3, 2, 3, 3}));
   EXPECT_EQ(count_roles(lay_out_hosts(12)), (std::vector{2, 5, 2, 3, 3}));
-  EXPECT_EQ(count_roles(lay_out_hosts(1000)), (std::vector{50, 895, 2, 50, 3}));
+  EXPECT_EQ(count_roles(lay_out_hosts(1000)), (std::vector{200, 595, 2, 200, 3}));
 }
 
 TEST(LayoutTest, UsesEveryHostAndNeverRepeatsRoleOrPortOnOne) {
