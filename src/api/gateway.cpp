@@ -23,6 +23,7 @@ class Gateway final : public protocol::Role {
   void handle_message(const std::string& sender, const protocol::Envelope& message) override {
     service_->handle_message(sender, message);
   }
+  void fill_report(protocol::NodeReport& report) const override { service_->fill_report(report); }
 
  private:
   [[nodiscard]] net::HttpServerOptions complete_options(net::HttpServerOptions options) const {

@@ -44,6 +44,10 @@ class RoutedService final : public Service {
     return router_.check_headers(request);
   }
 
+  void fill_report(protocol::NodeReport& report) const override {
+    report.set_unready_reason(find_unready_reason(services_).value_or(""));
+  }
+
   void set_tokens(const std::vector<AccessToken>& tokens) override { services_.access.set_tokens(tokens); }
 
   void handle_request(net::HttpRequest request, const Responder& responder) override {

@@ -19,6 +19,9 @@ std::string format_snapshot_id(const Json& status, const std::string& key) {
 
 std::string format_node_state(const Json& node) {
   std::string state = node.at("reachable") ? "up" : "UNREACHABLE";
+  if (node.contains("release")) {
+    state += fmt::format(", release {}", node["release"].get<std::string>());
+  }
   if (node.contains("feeder_ids")) {
     state += fmt::format(", {} feeders", node["feeder_ids"].size());
   }

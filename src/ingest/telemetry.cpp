@@ -78,6 +78,8 @@ class Telemetry::Implementation {
 
   ~Implementation() { loop_.stop(); }
 
+  [[nodiscard]] bool is_starting() const { return is_starting_; }
+
   void read_status(std::function<void(std::string)> callback) {
     loop_.post([this, callback = std::move(callback)]() mutable {
       main_loop_.post(std::bind_front(std::move(callback), format_status()));
@@ -104,6 +106,7 @@ class Telemetry::Implementation {
         step();
       } catch (const InputError& error) {
         status_.record_error("invalid_configurations", error.what());
+        is_starting_ = false;
       }
     });
   }
@@ -113,6 +116,8 @@ class Telemetry::Implementation {
     if (const auto gateway = std::ranges::find(gateways, options_.gateway_name); gateway != gateways.end()) {
       gateway_index_ = gateway - gateways.begin();
       main_loop_.post([this] { load_active_model(); });
+    } else {
+      is_starting_ = false;
     }
   }
 
@@ -138,6 +143,7 @@ class Telemetry::Implementation {
     };
     receiver_.emplace(loop_, *model_, select_timing(model_->config, cluster_), gateway_index_, get_time_ms,
                       Collector::Handlers{std::bind_front(&Implementation::post_frame, this), post_reports});
+    is_starting_ = false;
   }
 
   void post_frame(const StreamFrame& frame) {
@@ -183,6 +189,7 @@ class Telemetry::Implementation {
   const TelemetryOptions options_;
   const protocol::ClusterDescription cluster_;
   std::atomic<std::int64_t> clock_offset_ms_ = 0;
+  std::atomic<bool> is_starting_ = true;
   std::optional<TelemetryModel> model_;  // set once, before any task that reads it is posted
 
   // Used on the main thread.
@@ -206,6 +213,8 @@ Telemetry::Telemetry(net::EventLoop& loop, const TelemetryOptions& options, cons
     : implementation_(std::make_unique<Implementation>(loop, options, cluster, ingest, reader)) {}
 
 Telemetry::~Telemetry() = default;
+
+bool Telemetry::is_starting() const { return implementation_->is_starting(); }
 
 void Telemetry::read_status(std::function<void(std::string)> callback) {
   implementation_->read_status(std::move(callback));

@@ -22,7 +22,6 @@ namespace gridse::ingest {
 
 struct TelemetryOptions {
   std::filesystem::path config_path;
-  std::filesystem::path network_path;
   std::string gateway_name;
 };
 
@@ -38,6 +37,8 @@ class Telemetry {
             protocol::Ingest& ingest, protocol::Reader& reader);
   ~Telemetry();
 
+  // Whether it is still loading its configuration or the model.
+  [[nodiscard]] bool is_starting() const;
   // Passes the state and the counters of each source, as JSON, to `callback` on the main thread.
   void read_status(std::function<void(std::string json)> callback);
 

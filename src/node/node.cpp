@@ -39,7 +39,7 @@ api::GatewayOptions make_gateway_options(const ClusterConfig& config, const Node
   api::GatewayOptions options{
       .server = std::move(server), .tokens = config.list_tokens(), .reload_tokens = make_token_reloader(config.path)};
   if (config.telemetry_path) {
-    options.telemetry = {*config.telemetry_path, config.network_path, node.name};
+    options.telemetry = {*config.telemetry_path, node.name};
   }
   return options;
 }
@@ -117,6 +117,7 @@ class Node {
  private:
   protocol::NodeReport make_report() {
     protocol::NodeReport report;
+    report.set_release(GRIDSE_VERSION);
     if (tls_) {
       const net::LoadedTlsFiles& files = tls_->load_files();
       report.mutable_tls()->set_authority_digest(files.authority_digest);
@@ -130,7 +131,8 @@ class Node {
   void handle_message(const std::string& sender, const protocol::Envelope& message) {
     if (message.has_ping()) {
       protocol::Envelope reply;
-      reply.set_pong(message.ping());
+      reply.mutable_pong()->set_nonce(message.ping());
+      *reply.mutable_pong()->mutable_report() = make_report();
       environment_.send_message(sender, reply);
     } else if (message.has_membership()) {
       membership_follower_->handle_message(sender, message);

@@ -71,6 +71,7 @@ class ConsensusRole final : public protocol::Role {
     const std::uintmax_t available_bytes = std::filesystem::space(options_.data_directory, error).available;
     report.mutable_consensus()->set_available_bytes(error ? 0 : available_bytes);
     report.mutable_consensus()->set_is_voting(is_serving());
+    report.set_unready_reason(is_serving() ? "" : "its etcd member is not voting");
     if (report.has_tls()) {
       report.mutable_tls()->set_authority_digest(is_serving() ? run_authority_digest_ : Digest());
     }

@@ -49,11 +49,8 @@ Future<net::HttpResponse> post_topology_change(Services& services, const Request
 }
 
 Future<net::HttpResponse> get_readiness(Services& services, const Request& /*request*/) {
-  if (const std::optional<std::string> reason = services.ingest->find_unready_reason()) {
+  if (const std::optional<std::string> reason = find_unready_reason(services)) {
     throw HttpError(503, *reason);
-  }
-  if (!services.reader.has_preloaded_plans) {
-    throw HttpError(503, "the gateway is loading the zone plans");
   }
   return Future(make_json_response({{"status", "ready"}}));
 }
@@ -68,6 +65,19 @@ Future<protocol::TopologyRecord> submit_topology_change(Services& services,
     throw_if_refused(result);
     return result.record;
   });
+}
+
+std::optional<std::string> find_unready_reason(const Services& services) {
+  if (std::optional<std::string> reason = services.ingest->find_unready_reason()) {
+    return reason;
+  }
+  if (!services.reader.has_preloaded_plans) {
+    return "the gateway is loading the zone plans";
+  }
+  if (services.telemetry && services.telemetry->is_starting()) {
+    return "the gateway is loading the point map";
+  }
+  return std::nullopt;
 }
 
 void add_ingest_routes(Router& router, Services& services) {

@@ -59,6 +59,8 @@ std::function<Result(Arguments...)> bind_services(Result (*handler)(Services&, A
 std::string_view get_state_name(protocol::NodeState state);
 // Returns the members of a topology version that come from its log record.
 Json describe_topology_record(const protocol::TopologyRecord& record);
+// Returns why GET /readyz fails, if it does.
+std::optional<std::string> find_unready_reason(const Services& services);
 // Fails with the HttpError of a refusal.
 Future<protocol::TopologyRecord> submit_topology_change(Services& services,
                                                         const protocol::TopologyChangeRequest& change);

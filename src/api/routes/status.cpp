@@ -56,9 +56,11 @@ Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterSt
     } else if (const auto store = status.stores.find(node.name); store != status.stores.end()) {
       nodes.back()["store"] = describe_store(store->second);
     }
-    if (const auto report = status.reports.find(node.name);
-        report != status.reports.end() && report->second.has_tls()) {
-      nodes.back()["tls"] = describe_tls(report->second.tls());
+    if (const auto report = status.reports.find(node.name); report != status.reports.end()) {
+      nodes.back()["release"] = report->second.release();
+      if (report->second.has_tls()) {
+        nodes.back()["tls"] = describe_tls(report->second.tls());
+      }
     }
   }
   return nodes;
@@ -66,15 +68,17 @@ Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterSt
 
 std::vector<std::string> list_problems(const Services& services, const ClusterStatus& status) {
   std::vector<std::string> problems;
-  if (const std::optional<std::string> reason = services.ingest->find_unready_reason()) {
-    problems.push_back("not ready: " + *reason);
-  }
   if (!status.heads) {
     problems.emplace_back("no quorum of etcd is reachable");
   }
   for (const protocol::NodeDescription& node : services.cluster.nodes) {
     if (!status.reachable_nodes.contains(node.name)) {
       problems.push_back(node.name + " is unreachable");
+    }
+  }
+  for (const auto& [name, report] : status.reports) {
+    if (!report.unready_reason().empty()) {
+      problems.push_back(fmt::format("{} is not ready: {}", name, report.unready_reason()));
     }
   }
   for (const auto& [name, store] : status.stores) {

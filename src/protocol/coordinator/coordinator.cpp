@@ -60,6 +60,11 @@ class Coordinator final : public Role {
     }
   }
 
+  void fill_report(NodeReport& report) const override {
+    report.set_unready_reason(topology_writer_.has_model() ? describe_unreadiness()
+                                                           : "the coordinator is loading the network model");
+  }
+
  private:
   void start_interval() {
     Envelope clock_request;

@@ -23,6 +23,7 @@ class TopologyWriter {
   void advance_writer();
   // Whether a change that took effect at or before the snapshot's time is waiting to be appended.
   [[nodiscard]] bool has_pending_change(SnapshotId snapshot_id) const;
+  [[nodiscard]] bool has_model() const { return planner_ != nullptr; }
 
  private:
   void create_initial_version(const Blob& model);

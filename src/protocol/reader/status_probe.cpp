@@ -50,7 +50,8 @@ void StatusProbe::finish_probe(ProbeScope scope) {
 // Setting a result may finish the probe and erase it, so the loop ends there.
 void StatusProbe::handle_message(const std::string& sender, const Envelope& message) {
   for (auto& [scope, probe] : probes_) {
-    if (message.has_pong() && message.pong() == probe.nonce) {
+    if (message.has_pong() && message.pong().nonce() == probe.nonce) {
+      probe.status.reports[sender] = message.pong().report();
       probe.status.reachable_nodes.insert(sender);
       if (probe.status.reachable_nodes.size() == probe.node_count) {
         probe.pings_done.set_result(std::monostate());

@@ -50,6 +50,10 @@ class Worker final : public Role {
     }
   }
 
+  void fill_report(NodeReport& report) const override {
+    report.set_unready_reason(has_loaded_plans_ ? "" : "the worker is loading its plans");
+  }
+
  private:
   struct SnapshotState {
     PassQueue queue;

@@ -1,10 +1,7 @@
 """`gridse rotate` on three machines with TLS."""
 
-import contextlib
-import json
 import re
 import shutil
-import signal
 import socket
 import ssl
 import time
@@ -21,27 +18,6 @@ def copy_site(site, machines):
     """Overwrite the files in place, so that the nodes also see partial files and mismatched pairs."""
     for machine in machines:
         shutil.copytree(site / "machines" / machine.directory.name, machine.directory, dirs_exist_ok=True)
-
-
-def wait_for_next_estimate(client):
-    time_ms = time.time() * 1000
-    client.wait_for_first_estimate()
-    wait_until(lambda: client.read_estimate("latest").json()["snapshot_id"] > time_ms, "a new estimate is published")
-
-
-@contextlib.contextmanager
-def expect_only_hits(client):
-    """Replay snapshots from before the body starts until after it ends, then assert that each was a hit."""
-    summary_file = client.directory / "summary.json"
-    with client.start_replay("--switch-every", 2, "--summary", summary_file) as process:
-        wait_for_next_estimate(client)
-        yield
-        wait_for_next_estimate(client)
-        process.send_signal(signal.SIGTERM)
-        output, _ = process.communicate()
-    summary = json.loads(summary_file.read_text())
-    print(output)
-    assert summary["hit_count"] == summary["snapshot_count"] > 0
 
 
 def list_addresses(site, *port_keys):
@@ -64,19 +40,23 @@ def assert_servers_use_site_certificates(site):
         assert fetch_server_certificate(address, site, directory) == expected, address
 
 
+def read_expiry_times(client):
+    metrics = client.send_request("GET", "/metrics").text
+    return {float(value) for value in re.findall(r"^gridse_certificate_expiry\S+ (\S+)$", metrics, re.MULTILINE)}
+
+
 def test_certificates_and_authority_rotate_without_a_miss(deployment, run_gridse, tmp_path):
     client, machines = deployment
     site = client.directory
     old_credentials = shutil.copytree(site / "machines" / machines[0].directory.name, tmp_path / "old")
     expected_pids = [machine.get_pids() for machine in machines]
-    with expect_only_hits(client):
+    with client.expect_only_hits("--switch-every", 2):
         run_gridse("rotate", "certificates", site, "--validity-days", 10)
         copy_site(site, machines)
         run_gridse("rotate", "verify", site)
         assert_servers_use_site_certificates(site)
-        metrics = client.send_request("GET", "/metrics").text
-        (expiry_time,) = set(re.findall(r"^gridse_certificate_expiry\S+ (\S+)$", metrics, re.MULTILINE))
-        assert float(expiry_time) == pytest.approx(time.time() + 10 * SECONDS_PER_DAY, abs=600)
+        expected_times = [pytest.approx(time.time() + 10 * SECONDS_PER_DAY, abs=600)]
+        wait_until(lambda: list(read_expiry_times(client)) == expected_times, "the metrics have the new expiry time")
 
         run_gridse("rotate", "authority", site)
         copy_site(site, machines[:-1])
@@ -106,12 +86,12 @@ def test_token_rotates_without_a_miss(deployment, run_gridse):
 
     old_secret = client.read_cluster_file()["token"]
     old_config = (site / "cluster.toml").read_text()
-    with expect_only_hits(client):
+    with client.expect_only_hits("--switch-every", 2):
         new_secret = run_gridse("rotate", "token", site).stdout.strip()
         copy_site(site, machines)
         wait_until(lambda: is_answered_with(200, new_secret), "the new secret is accepted")
     assert is_answered_with(200, old_secret)
-    with expect_only_hits(client):
+    with client.expect_only_hits("--switch-every", 2):
         run_gridse("rotate", "token", site, "--revoke-old")
         copy_site(site, machines)
         wait_until(lambda: is_answered_with(401, old_secret), "the old secret is refused")

@@ -1,0 +1,50 @@
+"""Rolling restarts, and peers of another protocol version."""
+
+import os
+import signal
+import socket
+import struct
+import tomllib
+
+from .harness import TIMEOUT_S, find_live_processes, wait_until
+
+
+def test_rolling_restart_costs_no_snapshot(deployment, run_gridse):
+    client, machines = deployment
+
+    def wait_for_redundancy():
+        return run_gridse("status", "--cluster", client.cluster_file, "--wait-s", TIMEOUT_S).stdout
+
+    with client.expect_only_hits("--switch-every", 1):
+        for machine in 2 * machines:
+            wait_for_redundancy()
+            assert machine.stop_process() == 0
+            machine.start_process()
+        assert f"release {run_gridse('--version').stdout.strip()}" in wait_for_redundancy()
+
+
+def test_wait_fails_while_a_reachable_node_has_no_voting_etcd_member(cluster, run_gridse):
+    def run_status(wait_s):
+        return run_gridse("status", "--cluster", cluster.cluster_file, "--wait-s", wait_s, check=False)
+
+    assert run_status(TIMEOUT_S).returncode == 0
+    node_pid = cluster.get_pids()["consensus-0"]
+    (etcd_pid,) = set(find_live_processes([node_pid])) - {node_pid}
+    os.kill(etcd_pid, signal.SIGSTOP)
+    wait_until(lambda: "consensus-0 is not ready" in run_status(1).stdout, "the wait fails and names the member")
+    cluster.kill_node("consensus-0")
+    assert run_status(TIMEOUT_S).returncode == 0
+
+
+def test_node_refuses_a_peer_with_another_protocol_version(cluster):
+    nodes = tomllib.loads((cluster.directory / "cluster.toml").read_text())["node"]
+    (node,) = (node for node in nodes if node["name"] == "worker-0")
+    hello = b"\x08\x63\x1a\x09gateway-0"  # protocol_version 99 and node_name, in Protobuf
+    with socket.create_connection(("127.0.0.1", node["port"]), TIMEOUT_S) as connection:
+        connection.sendall(struct.pack(">I", len(hello)) + hello)
+        with connection.makefile("rb") as file:
+            reply = file.read()
+    assert len(reply) == 4 + int.from_bytes(reply[:4]), "expected only the node's own Hello"
+    expected_line = r"the peer \"gateway-0\" has the incompatible protocol_version 99"
+    wait_until(lambda: expected_line in (cluster.directory / "logs/worker-0.log").read_text(), "the refusal is logged")
+    cluster.publish_snapshots(1)
