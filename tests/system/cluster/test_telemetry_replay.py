@@ -13,6 +13,7 @@ from wireshark import assert_frames_match, decode_bytes, write_capture
 
 from .broker import connect_to_port
 from .harness import SMALL_PRESET
+from .model_revision import write_revision
 
 SEND_CONFIGURATION_2, START = 5, 2
 
@@ -131,3 +132,20 @@ def test_simulated_grid_follows_an_operators_switching(start_cluster, config_fil
     (network,) = parse_scenarios(cluster.send_request("GET", f"/v1/topology/{version}/network").json())
     assert find_element(network, tap_id)["tap_pos"] == transformer["tap_max"] != transformer["tap_pos"]
     assert max(float(error), float(next_error)) < 1e-3
+
+
+def test_point_map_of_the_previous_model_costs_no_snapshot(start_cluster, config_file, network_file, run_gridse):
+    cluster = start_cluster("--telemetry", config_file)
+    revision_file = config_file.with_name("revision.json")
+    write_revision(network_file, revision_file)
+    with cluster.expect_only_hits("--telemetry", config_file, "--switch-every", 1):
+        run_gridse("model", "activate", revision_file, "--cluster", cluster.cluster_file)
+        cluster.wait_for_next_estimate()
+        cluster.kill_node("gateway-0")
+        cluster.wait_until_ready()
+    restarted, unchanged = (cluster.send_request("GET", "/v1/telemetry", index).json()["counters"] for index in (0, 1))
+    assert restarted["skipped_rows"] == 1
+    assert restarted["accepted_frames"] > 0
+    assert "refused_frames" not in unchanged
+    topology = cluster.send_request("GET", "/v1/topology/latest").json()
+    assert topology["topology_version"] > topology["model_version"] > 1
