@@ -89,7 +89,7 @@ Future<net::HttpResponse> post_model(Services& services, const Request& request)
 }
 
 Future<net::HttpResponse> post_reactivation(Services& services, const Request& request) {
-  return services.reader.log.read_topology(request.find_integer("version").value())
+  return services.reader.log.read_topology(request.find_integer("version"))
       .then([&services](const TopologyRecord& record) { return services.reader.networks.load_model(record); })
       .then(std::bind_front(handle_activation, std::ref(services), parse_activation_request(request)));
 }

@@ -74,11 +74,8 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
   for (const protocol::NodeDescription& node : services.cluster.nodes) {
     if (!status.reachable_nodes.contains(node.name)) {
       problems.push_back(node.name + " is unreachable");
-    }
-  }
-  for (const auto& [name, report] : status.reports) {
-    if (!report.unready_reason().empty()) {
-      problems.push_back(fmt::format("{} is not ready: {}", name, report.unready_reason()));
+    } else if (const std::string& reason = status.reports.at(node.name).unready_reason(); !reason.empty()) {
+      problems.push_back(fmt::format("{} is not ready: {}", node.name, reason));
     }
   }
   for (const auto& [name, store] : status.stores) {
