@@ -30,16 +30,19 @@ void check_hit(std::string_view property, SnapshotId snapshot_id, const History&
 void check_availability(Context& context, const History& history) {
   const Scenario& scenario = context.scenario;
   for (const auto& [snapshot_id, sent] : history.sent_snapshots) {
+    const grid::SensorCatalog& catalog = context.models[history.get_model_index(snapshot_id)].catalog;
+    const bool lacks_added_stream = std::ranges::any_of(sent.premature_streams, [&catalog](const std::string& stream) {
+      return catalog.find_stream(stream).has_value();
+    });
     if (snapshot_id >= scenario.recovery_time_ms) {
       check_hit(kRecovery, snapshot_id, history, kMaximumWait);
       context.log.increment_counter("hit: required after recovery");
     } else if (scenario.fault_mode == FaultMode::kOverlapping || sent.punctual_streams.empty()) {
       continue;
-    } else if (scenario.late_frame_probability == 0) {
+    } else if (scenario.late_frame_probability == 0 && !lacks_added_stream) {
       check_hit(kAvailability, snapshot_id, history, kMaximumWait);
       context.log.increment_counter("hit: required with punctual frames");
-    } else if (sent.punctual_streams.size() ==
-                   context.models[history.get_model_index(snapshot_id)].catalog.get_stream_names().size() ||
+    } else if (sent.punctual_streams.size() == catalog.get_stream_names().size() ||
                !history.outcomes.at(snapshot_id).has_switch_in_flight) {
       // A switch may abort a snapshot that has spent its time waiting for a frame.
       check_hit(kAvailability, snapshot_id, history, scenario.cluster.cutoffs.commit + kDeliveryTime);

@@ -65,6 +65,9 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stre
   const auto first_body = std::make_shared<std::string>();
   for (const auto& [gateway, send_time_ms] : deliveries) {
     context_.schedule_at(send_time_ms, [this, snapshot_id, stream, gateway, target, first_body] {
+      if (!context_.models[history_.get_model_index(snapshot_id)].catalog.find_stream(stream)) {
+        history_.sent_snapshots[snapshot_id].premature_streams.insert(stream);
+      }
       if (first_body->empty()) {
         *first_body = draw_body(snapshot_id, stream);
       }
