@@ -114,10 +114,10 @@ def read_status(connection):
 
 @pytest.mark.parametrize("endpoint", PROTECTED_ENDPOINTS, ids=str)
 def test_endpoint_requires_its_role(cluster, endpoint):
-    def get_status(credentials, query=""):
-        target = endpoint.get_target() + query
+    def get_status(credentials, **parameters):
+        target = endpoint.get_target()
         with cluster.send_request(
-            endpoint.method, target, headers={"Authorization": credentials}, stream=True
+            endpoint.method, target, headers={"Authorization": credentials}, params=parameters, stream=True
         ) as response:
             return response.status_code
 
@@ -127,7 +127,7 @@ def test_endpoint_requires_its_role(cluster, endpoint):
     for role, granted_roles in GRANTED_ROLES.items():
         if endpoint.role in granted_roles:
             # The query is checked after the role, and keeps the request from having an effect.
-            assert get_status(f"bearer {get_secret(role)}", "?unknown") == 400, role
+            assert get_status(f"bearer {get_secret(role)}", unknown=1) == 400, role
         else:
             assert get_status(f"bearer {get_secret(role)}") == 403, role
 
