@@ -45,13 +45,14 @@ the page cache, where SQLite's incremental blob API would take 11 µs. That is n
 
 ## Result
 
-Two clusters at the same time, 26 snapshots each, one run, at a load average of up to 95:
+Three alternating runs of 26 snapshots, all hits, at a load average of 35 to 56:
 
-| | Disk per snapshot | Per day | Model and plans | A store's CPU per snapshot | Median wait | Hits |
-|---|---|---|---|---|---|---|
-| Before | 4.68 MB | 202 GB | 21.5 MB | 107 ms | 858 ms | 26 |
-| After | 2.46 MB | 106 GB | 7.9 MB | 203 ms | 899 ms | 25 |
+| | Disk per snapshot | Per day | Model and plans | A store's CPU ms per snapshot | Median wait, ms |
+|---|---|---|---|---|---|
+| Before | 4.68 MB | 202 GB | 21.5 MB | 115, 106, 106 | 433, 392, 540 |
+| After | 2.46 MB | 106 GB | 7.9 MB | 193, 192, 197 | 347, 346, 472 |
 
-The sizes are exact. The machine was too overloaded for the waits to show whether compression affects them; that needs an
-idle one. Compression about doubles a store's CPU, and zstd is only 20% of the total in a profile: SQLite and the kernel
+An earlier simultaneous pair of runs, at a load average of 95, gave the sizes, medians of 858 and 899 ms, and one miss with
+compression. The other load dominates these waits, so an effect of a few milliseconds would need an idle machine to show.
+Compression about doubles a store's CPU, and zstd is only 20% of the total in a profile: SQLite and the kernel
 write everything a second time.
