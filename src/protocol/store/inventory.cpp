@@ -16,8 +16,11 @@ constexpr std::size_t kMaxRecentWrites = 16384;
 
 void Inventory::add_if_replica(const std::string& requester, const BlobReference& reference,
                                InventoryReply& page) const {
-  if (std::ranges::count(environment_.get_membership().locate_copies(reference), requester) > 0) {
-    *page.add_references() = reference;
+  for (const std::string& store : environment_.get_membership().locate_copies(reference)) {
+    on_replica_(store);
+    if (store == requester) {
+      *page.add_references() = reference;
+    }
   }
 }
 

@@ -21,8 +21,12 @@ class Inventory {
   // Receives std::nullopt if the disk failed.
   using PageCallback = std::function<void(std::optional<InventoryReply>)>;
 
-  Inventory(Environment& environment, BlobDisk& disk)
-      : environment_(environment), disk_(disk), run_id_(environment.generate_random_number()) {}
+  // `on_replica` receives every store that must hold a blob that a page has passed.
+  Inventory(Environment& environment, BlobDisk& disk, std::function<void(const std::string&)> on_replica)
+      : environment_(environment),
+        disk_(disk),
+        on_replica_(std::move(on_replica)),
+        run_id_(environment.generate_random_number()) {}
 
   // Call after the blob is durable.
   void record_write(const BlobReference& reference);
@@ -36,6 +40,7 @@ class Inventory {
 
   Environment& environment_;
   BlobDisk& disk_;
+  std::function<void(const std::string&)> on_replica_;
   std::uint64_t run_id_;
   std::uint64_t write_count_ = 0;
   std::deque<BlobReference> recent_writes_;  // The last of the `write_count_` writes.

@@ -1,6 +1,7 @@
 #include "protocol/store/repairer.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "protocol/membership/membership.h"
@@ -20,22 +21,12 @@ constexpr Duration kMaxIdleTime{1000};
 
 }  // namespace
 
-Repairer::Repairer(Environment& environment, BlobDisk& disk, BlobWriter& writer,
-                   const std::vector<std::string>& peer_names)
-    : environment_(environment),
-      disk_(disk),
-      writer_(writer),
-      client_(environment),
-      poll_interval_(std::max<Duration>(kMinPollInterval, kPollIntervalPerPeer * std::ssize(peer_names))) {
-  for (const std::string& name : peer_names) {
-    peers_[name] = {};
-  }
-}
+Repairer::Repairer(Environment& environment, BlobDisk& disk, BlobWriter& writer)
+    : environment_(environment), disk_(disk), writer_(writer), client_(environment) {}
 
-void Repairer::start() {
-  for (const auto& [name, peer] : peers_) {
-    request_page(name);
-  }
+Duration Repairer::get_poll_interval() const {
+  const auto peer_count = std::ranges::count(peers_ | std::views::values, false, &Peer::is_removed);
+  return std::max<Duration>(kMinPollInterval, kPollIntervalPerPeer * peer_count);
 }
 
 void Repairer::handle_message(const std::string& sender, const Envelope& message) {
@@ -49,12 +40,16 @@ void Repairer::handle_message(const std::string& sender, const Envelope& message
 void Repairer::set_peers(const std::vector<std::string>& peer_names) {
   rescan_peers();
   for (auto& [name, peer] : peers_) {
-    peer.is_removed = std::ranges::count(peer_names, name) == 0;
+    peer.is_removed = true;
   }
-  for (const std::string& name : peer_names) {
-    if (peers_.try_emplace(name).second) {
-      request_page(name);
-    }
+  std::ranges::for_each(peer_names, std::bind_front(&Repairer::add_peer, this));
+}
+
+void Repairer::add_peer(const std::string& name) {
+  const auto [entry, is_new] = peers_.try_emplace(name);
+  entry->second.is_removed = false;
+  if (is_new) {
+    request_page(name);
   }
 }
 
@@ -74,7 +69,7 @@ void Repairer::rescan_peers() {
 }
 
 std::vector<std::string> Repairer::get_unsynchronized_peers() const {
-  const Duration oldest_valid_time = environment_.get_monotonic_time() - kMaxMissedPolls * poll_interval_;
+  const Duration oldest_valid_time = environment_.get_monotonic_time() - kMaxMissedPolls * get_poll_interval();
   std::vector<std::string> names;
   for (const auto& [name, peer] : peers_) {
     if (!peer.is_removed && (!peer.synchronized_time || *peer.synchronized_time < oldest_valid_time)) {
@@ -103,7 +98,7 @@ void Repairer::send_request(const std::string& peer_name, std::uint64_t request_
   if (!peer.is_removed) {  // A joining store becomes a peer again.
     environment_.send_message(peer_name, request);
   }
-  environment_.set_timer(poll_interval_, [this, peer_name, request_id] { send_request(peer_name, request_id); });
+  environment_.set_timer(get_poll_interval(), [this, peer_name, request_id] { send_request(peer_name, request_id); });
 }
 
 void Repairer::handle_page(const std::string& peer_name, const InventoryReply& page) {
@@ -127,7 +122,7 @@ void Repairer::finish_page(const std::string& peer_name, bool succeeded) {
   } else {
     peer.synchronized_time = environment_.get_monotonic_time();
   }
-  environment_.set_timer(poll_interval_, [this, peer_name] { request_page(peer_name); });
+  environment_.set_timer(get_poll_interval(), [this, peer_name] { request_page(peer_name); });
 }
 
 void Repairer::add_job(Job job) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Restores this store's copies: follows the inventory of every other store, and fetches each listed blob that is
+// Restores this store's copies: follows the inventory of each of its peers, and fetches each listed blob that is
 // missing here. One small batch is in progress at a time, with a delay after each, and the other stores send it between
 // snapshots.
 
@@ -20,11 +20,12 @@ namespace gridse::protocol {
 
 class Repairer {
  public:
-  Repairer(Environment& environment, BlobDisk& disk, BlobWriter& writer, const std::vector<std::string>& peer_names);
+  Repairer(Environment& environment, BlobDisk& disk, BlobWriter& writer);
 
-  void start();
   void handle_message(const std::string& sender, const Envelope& message);
 
+  // Does nothing for a store that is already a peer.
+  void add_peer(const std::string& name);
   // Replaces the peers, and reads all inventories from the beginning.
   void set_peers(const std::vector<std::string>& peer_names);
   // Fetches blobs that this store has lost.
@@ -55,6 +56,7 @@ class Repairer {
     bool has_failed = false;
   };
 
+  [[nodiscard]] Duration get_poll_interval() const;
   void request_page(const std::string& peer_name);
   void send_request(const std::string& peer_name, std::uint64_t request_id);
   void handle_page(const std::string& peer_name, const InventoryReply& page);
@@ -72,7 +74,7 @@ class Repairer {
   BlobDisk& disk_;
   BlobWriter& writer_;
   BlobClient client_;
-  Duration poll_interval_;
+
   std::map<std::string, Peer> peers_;
   std::deque<Job> jobs_;
   std::int64_t first_retained_id_ = 0;

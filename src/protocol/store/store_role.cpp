@@ -19,6 +19,9 @@ namespace {
 // Further requests are dropped; their senders retry or turn to another store.
 constexpr std::size_t kMaxActiveRequests = 4096;
 
+// select_nodes puts the copies of a blob on consecutive stores, unless those share a machine.
+constexpr std::ptrdiff_t kNeighborDistance = 4;
+
 // Maintenance runs once writes have paused for kMaintenanceIdleTime, and within these intervals.
 constexpr Duration kMaintenanceIdleTime{100};
 constexpr Duration kMinMaintenanceInterval{500};
@@ -26,19 +29,20 @@ constexpr Duration kMaxMaintenanceInterval{3000};
 
 class StoreRole final : public Role {
  public:
-  StoreRole(Environment& environment, std::string name, const std::vector<std::string>& peer_names,
+  StoreRole(Environment& environment, std::string name, std::vector<std::string> store_names,
             std::shared_ptr<BlobDisk> disk)
       : environment_(environment),
         name_(std::move(name)),
+        store_names_(std::move(store_names)),
         disk_(std::move(disk)),
-        inventory_(environment, *disk_),
+        inventory_(environment, *disk_, std::bind_front(&StoreRole::add_peer, this)),
         writer_(environment, *disk_, [this](const BlobReference& reference) { inventory_.record_write(reference); }),
-        repairer_(environment, *disk_, writer_, peer_names),
+        repairer_(environment, *disk_, writer_),
         reader_(environment, *disk_, [this](auto references) { repairer_.restore_blobs(std::move(references)); }) {}
 
   void start() override {
     environment_.get_membership().add_observer([this] { apply_membership(); });
-    repairer_.start();
+    repairer_.set_peers(list_neighbors(kNeighborDistance));
     reader_.start_scrubbing();
     run_maintenance();
   }
@@ -79,16 +83,40 @@ class StoreRole final : public Role {
     if (std::exchange(store_version_, membership.get_store_version()) == membership.get_store_version()) {
       return;
     }
-    std::vector<std::string> peer_names;
+    store_names_.clear();
     accepts_writes_ = false;
     for (const NodeDescription& store : membership.get_stores()) {
       if (store.name == name_) {
         accepts_writes_ = !store.is_draining();
-      } else if (store.state != NodeState::kJoining) {
-        peer_names.push_back(store.name);
+      }
+      if (store.state != NodeState::kJoining || store.name == name_) {
+        store_names_.push_back(store.name);
       }
     }
-    repairer_.set_peers(peer_names);
+    // Any store may be the substitute for a draining one, which is removed once all are synchronized.
+    const bool is_draining = std::ranges::any_of(membership.get_stores(), &NodeDescription::is_draining);
+    repairer_.set_peers(list_neighbors(is_draining ? std::ssize(store_names_) : kNeighborDistance));
+  }
+
+  // Returns the other stores within `distance_limit` of this one in the cyclic order of all stores.
+  [[nodiscard]] std::vector<std::string> list_neighbors(std::ptrdiff_t distance_limit) const {
+    const auto self = std::ranges::find(store_names_, name_);
+    std::vector<std::string> neighbors;
+    for (auto store = store_names_.begin(); store != store_names_.end(); ++store) {
+      const std::ptrdiff_t distance = std::abs(store - self);
+      if (store != self && std::min(distance, std::ssize(store_names_) - distance) <= distance_limit) {
+        neighbors.push_back(*store);
+      }
+    }
+    return neighbors;
+  }
+
+  // After a drain or a restore, blobs are also shared with stores that are not neighbors. The store that holds such a
+  // blob polls the others, which makes them poll it, even if they have lost their disks.
+  void add_peer(const std::string& name) {
+    if (name != name_ && std::ranges::find(store_names_, name) != store_names_.end()) {
+      repairer_.add_peer(name);
+    }
   }
 
   // Refuses a duplicate of a request that is still in progress.
@@ -125,6 +153,7 @@ class StoreRole final : public Role {
   }
 
   void handle_inventory(const Request& request, const InventoryRequest& inventory) {
+    add_peer(request.sender);
     inventory_.read_page(request.sender, inventory.cursor(), [this, request](std::optional<InventoryReply> page) {
       StoreMessage reply;
       if (page) {
@@ -201,6 +230,8 @@ class StoreRole final : public Role {
 
   Environment& environment_;
   std::string name_;
+  // This store, and the others that have joined.
+  std::vector<std::string> store_names_;
   std::int64_t store_version_ = 0;
   bool accepts_writes_ = true;
   std::shared_ptr<BlobDisk> disk_;
@@ -219,8 +250,7 @@ class StoreRole final : public Role {
 
 std::unique_ptr<Role> make_store_role(Environment& environment, const std::string& name,
                                       std::vector<std::string> store_names, std::shared_ptr<BlobDisk> disk) {
-  std::erase(store_names, name);
-  return std::make_unique<StoreRole>(environment, name, store_names, std::move(disk));
+  return std::make_unique<StoreRole>(environment, name, std::move(store_names), std::move(disk));
 }
 
 }  // namespace gridse::protocol

@@ -75,10 +75,7 @@ class GeneratedCluster : public ServiceCluster {
         Traffic& entry = (*traffic)[node];
         ++entry.message_count;
         entry.byte_count += static_cast<double>(message.ByteSizeLong());
-        // Repair visits every other store in turn, at a fixed rate.
-        if (!node.starts_with("store") || !peer.starts_with("store")) {
-          entry.peers.insert(peer);
-        }
+        entry.peers.insert(peer);
       }
       return std::vector{Duration(1)};
     };

@@ -100,6 +100,22 @@ TEST_F(StoreTest, EmptyBatchesSucceedAtOnce) {
   EXPECT_EQ(call_duration_, 0ms);
 }
 
+TEST_F(StoreTest, RepairsBlobsThatAreSharedWithDistantStores) {
+  for (char name = 'e'; name <= 'z'; ++name) {
+    stores_.emplace_back(1, name);
+  }
+  for (const std::string& name : stores_) {
+    start_store(name, {});
+  }
+  replicas_ = {"a", "i", "q"};
+  const auto blobs = make_blobs(30);
+  ASSERT_TRUE(put_blobs(blobs));
+  for (const std::string& name : stores_) {
+    start_store(name, name == "q" ? MemoryBlobDisk() : *disks_[name]);
+  }
+  EXPECT_TRUE(simulation_.run_until([&] { return has_intact_copies("q", blobs); }, 1s));
+}
+
 TEST_F(StoreTest, OnePausedStoreDelaysNoPutAndOnlyTheFirstGet) {
   simulation_.get_node("a").pause();
   const auto blobs = make_blobs(30);
