@@ -9,6 +9,9 @@ constexpr std::size_t kExpectedCopyCount = 3;
 
 std::optional<std::string> find_written_blob(Context& context, const std::string& store,
                                              const protocol::BlobReference& reference) {
+  if (!context.cluster.disks.contains(store)) {  // An added store that has not started yet.
+    return std::nullopt;
+  }
   std::optional<std::string> content = read_intact_blob(*context.cluster.disks.at(store), reference);
   if (!content && context.destroyed_disks.contains(store)) {
     for (protocol::MemoryBlobDisk& disk : context.destroyed_disks.at(store)) {
