@@ -33,7 +33,9 @@ const loadStatus = () => getJson<ClusterStatus>("status");
 async function loadModel(): Promise<Model> {
   modelVersion.value = (await getJson<{ models: TopologyChange[] }>("models")).models[0].model_version;
   const network = buildNetwork(
-    await getJson<NetworkDataset>(`topology/${modelVersion.value}/network`, { signal: AbortSignal.timeout(NETWORK_TIMEOUT_MS) }),
+    await getJson<NetworkDataset>(`topology/${modelVersion.value}/network`, {
+      signal: AbortSignal.timeout(NETWORK_TIMEOUT_MS),
+    }),
   );
   const forest = buildSupplyForest(network, new Topology([]));
   return { ...network, positions: computePositions(network, forest), supplyOrder: [...forest.keys()] };
