@@ -188,7 +188,6 @@ class GetBlobsOperation final : public StoreOperation {
         hedge_reads();
       }
     });
-    retry_delay_ = increase_retry_delay(retry_delay_, timeout_);
   }
 
   void hedge_reads() {
@@ -203,6 +202,7 @@ class GetBlobsOperation final : public StoreOperation {
       }
       read.timer_attempt_index = ++read.attempt_index;
     }
+    retry_delay_ = increase_retry_delay(retry_delay_, timeout_);
     send_requests();
   }
 
@@ -231,7 +231,10 @@ class GetBlobsOperation final : public StoreOperation {
   }
 
   void handle_reply(const Indices& indices, const StoreMessage& reply) {
-    accept_blobs(indices, reply.get_reply());
+    // While blobs arrive, the other replies are probably queued behind them at this node (journal/machine-failure.md).
+    if (accept_blobs(indices, reply.get_reply())) {
+      restart_hedge_timer();
+    }
     if (reply.get_reply().needs_background_request() && !std::exchange(is_background_, true)) {
       retry_delay_ = std::max(retry_delay_, kBackgroundHedgeDelay);
       restart_hedge_timer();
@@ -256,7 +259,9 @@ class GetBlobsOperation final : public StoreOperation {
     request_missing_blobs(retry_indices);
   }
 
-  void accept_blobs(const Indices& indices, const GetReply& reply) {
+  // Returns whether the reply contains a blob that was missing.
+  bool accept_blobs(const Indices& indices, const GetReply& reply) {
+    bool has_new_blob = false;
     std::map<std::string_view, std::string_view> received_contents;
     for (const Blob& blob : reply.blobs()) {
       received_contents[blob.reference().digest()] = blob.content();
@@ -266,8 +271,10 @@ class GetBlobsOperation final : public StoreOperation {
       if (!contents_[index] && entry != received_contents.end() && compute_digest(entry->second) == entry->first) {
         contents_[index] = entry->second;
         reads_[index].is_finished = true;
+        has_new_blob = true;
       }
     }
+    return has_new_blob;
   }
 
   [[nodiscard]] bool is_complete() const override { return std::ranges::all_of(reads_, &Read::is_finished); }

@@ -128,6 +128,17 @@ TEST_F(StoreTest, OnePausedStoreDelaysNoPutAndOnlyTheFirstGet) {
   EXPECT_EQ(call_duration_, 3ms);
 }
 
+TEST_F(StoreTest, DoesNotHedgeAGetWhileRepliesKeepArriving) {
+  const auto blobs = make_blobs(30);
+  ASSERT_TRUE(put_blobs(blobs));
+  int reply_count = 0;
+  simulation_.get_fault_model().get_message_delays = [&](const auto&, const auto&, const Envelope& message) {
+    return std::vector{message.store().has_get_reply() ? ++reply_count * 20ms : 1ms};
+  };
+  EXPECT_EQ(count_readable_blobs(blobs), 30);
+  EXPECT_EQ(reply_count, 3);
+}
+
 TEST_F(StoreTest, DuplicateAcknowledgementsOfOneStoreAreNoMajority) {
   simulation_.get_fault_model().get_message_delays = [](auto&&...) { return std::vector{1ms, 5ms, 9ms}; };
   simulation_.get_node("a").kill();
