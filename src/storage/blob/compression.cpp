@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <zstd.h>
 
+#include <memory>
 #include <stdexcept>
 
 namespace gridse::storage {
@@ -13,8 +14,10 @@ constexpr int kCompressionLevel = 1;
 }  // namespace
 
 std::string compress_content(std::string_view content) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
   std::string frame(ZSTD_compressBound(content.size()), '\0');
-  const std::size_t size = ZSTD_compress(frame.data(), frame.size(), content.data(), content.size(), kCompressionLevel);
+  const std::size_t size =
+      ZSTD_compressCCtx(context.get(), frame.data(), frame.size(), content.data(), content.size(), kCompressionLevel);
   frame.resize(ZSTD_isError(size) != 0 ? 0 : size);
   // All stores compress the same bytes, so a codec bug would destroy every copy.
   if (decompress_frame(frame, content.size()) != content) {
@@ -27,8 +30,9 @@ std::optional<std::string> decompress_frame(std::string_view frame, std::size_t 
   if (content_size >= ZSTD_CONTENTSIZE_ERROR || ZSTD_getFrameContentSize(frame.data(), frame.size()) != content_size) {
     return std::nullopt;
   }
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   std::string content(content_size, '\0');
-  if (ZSTD_decompress(content.data(), content.size(), frame.data(), frame.size()) != content_size) {
+  if (ZSTD_decompressDCtx(context.get(), content.data(), content.size(), frame.data(), frame.size()) != content_size) {
     return std::nullopt;
   }
   return content;

@@ -65,36 +65,41 @@ Segment::Segment(const std::filesystem::path& path)
   database_.exec(kInitialization);
 }
 
+Segment::ActiveStatement Segment::prepare_statement(const char* text) {
+  return {&statements_.try_emplace(text, database_, text).first->second,
+          [](SQLite::Statement* statement) { statement->tryReset(); }};
+}
+
 void Segment::write_blobs(const std::vector<const protocol::Blob*>& blobs) {
   SQLite::Transaction transaction(database_);
   // A repeated write changes nothing and needs no fsync, unless the stored content is corrupt.
-  SQLite::Statement insert(database_, R"(
+  const ActiveStatement insert = prepare_statement(R"(
     INSERT INTO blobs VALUES (:snapshot_id, :digest, :stores, :content)
     ON CONFLICT DO UPDATE SET content = excluded.content WHERE content IS NOT excluded.content)");
   for (const protocol::Blob* blob : blobs) {
-    bind_reference(insert, blob->reference());
-    insert.bindNoCopy(":content", static_cast<const void*>(blob->content().data()),
-                      static_cast<int>(blob->content().size()));
-    insert.exec();
-    insert.reset();
+    bind_reference(*insert, blob->reference());
+    insert->bindNoCopy(":content", static_cast<const void*>(blob->content().data()),
+                       static_cast<int>(blob->content().size()));
+    insert->exec();
+    insert->reset();
   }
   transaction.commit();
 }
 
 std::optional<std::string> Segment::read_blob(const BlobReference& reference) {
-  SQLite::Statement query(database_, R"(
+  const ActiveStatement query = prepare_statement(R"(
     SELECT content, NULL FROM blobs WHERE snapshot_id = :snapshot_id AND digest = :digest UNION ALL
     SELECT substr(frames, frame_offset + 1, frame_size), content_size FROM packed_blobs LEFT JOIN packs USING (pack_id)
     WHERE snapshot_id = :snapshot_id AND digest = :digest)");
-  bind_address(query, reference);
-  if (!query.executeStep()) {
+  bind_address(*query, reference);
+  if (!query->executeStep()) {
     return std::nullopt;
   }
-  if (query.isColumnNull(1)) {
-    return query.getColumn(0).getString();
+  if (query->isColumnNull(1)) {
+    return query->getColumn(0).getString();
   }
   // A malformed frame is corrupt content, which the caller's digest check detects.
-  return decompress_frame(query.getColumn(0).getString(), query.getColumn(1).getInt64()).value_or("");
+  return decompress_frame(query->getColumn(0).getString(), query->getColumn(1).getInt64()).value_or("");
 }
 
 void Segment::delete_blob(const BlobReference& reference) {
@@ -107,11 +112,11 @@ void Segment::delete_blob(const BlobReference& reference) {
 }
 
 bool Segment::contains_blob(const BlobReference& reference) {
-  SQLite::Statement query(database_, R"(
+  const ActiveStatement query = prepare_statement(R"(
     SELECT 1 FROM blobs WHERE (snapshot_id, digest, stores) = (:snapshot_id, :digest, :stores) UNION ALL
     SELECT 1 FROM packed_blobs WHERE (snapshot_id, digest, stores) = (:snapshot_id, :digest, :stores))");
-  bind_reference(query, reference);
-  return query.executeStep();
+  bind_reference(*query, reference);
+  return query->executeStep();
 }
 
 void Segment::list_blobs(const std::optional<BlobReference>& position, std::size_t limit,

@@ -10,6 +10,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -58,7 +60,14 @@ class Segment {
   bool has_moved();
 
  private:
+  // Resets the statement when it is destroyed, which ends its read transaction.
+  using ActiveStatement = std::unique_ptr<SQLite::Statement, void (*)(SQLite::Statement*)>;
+
+  // `text` is a string literal, and is compiled once.
+  ActiveStatement prepare_statement(const char* text);
+
   SQLite::Database database_;
+  std::map<const char*, SQLite::Statement> statements_;
 };
 
 }  // namespace gridse::storage
