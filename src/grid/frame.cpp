@@ -30,7 +30,7 @@ class ReadingCollector {
   ViolationList& get_violations() { return violations_; }
 
   void add_update(const SensorUpdate& update) {
-    const std::optional<Index> index = catalog_->find_sensor(update.id);
+    const std::optional<Index> index = find_sensor(update.id);
     if (std::ranges::binary_search(removed_sensor_ids_, update.id) && !(index && matches_entry(update, *index))) {
       return;
     }
@@ -72,6 +72,20 @@ class ReadingCollector {
   }
 
  private:
+  // A source usually lists its sensors in the network's order, which saves two cache misses in the catalog's hash
+  // table.
+  std::optional<Index> find_sensor(Id id) {
+    if (!expected_sensors_.empty() && catalog_->get_entries()[expected_sensors_.front()].sensor.id == id) {
+      return std::exchange(expected_sensors_, expected_sensors_.subspan(1)).front();
+    }
+    const std::optional<Index> index = catalog_->find_sensor(id);
+    if (index && stream_) {
+      const std::vector<Index>& sensors = catalog_->get_stream_sensors(*stream_);
+      expected_sensors_ = {std::ranges::upper_bound(sensors, *index), sensors.end()};
+    }
+    return index;
+  }
+
   [[nodiscard]] bool matches_entry(const SensorUpdate& update, Index index) const {
     const SensorCatalog::Entry& entry = catalog_->get_entries()[index];
     return entry.sensor.component == update.component && entry.stream == stream_;
@@ -93,6 +107,7 @@ class ReadingCollector {
   std::optional<Index> stream_;
   UnlistedValues unlisted_values_;
   std::span<const Id> removed_sensor_ids_;
+  std::span<const Index> expected_sensors_;  // those of the stream after the previous update's
   ViolationList violations_;
   std::vector<SensorReading> readings_;
   Sensor sensor_;  // the current sensor with its update applied
