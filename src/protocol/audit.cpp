@@ -46,7 +46,7 @@ AuditReport recompute_estimate(const StoredEstimate& stored) {
     estimators.emplace_back(std::make_shared<const grid::FeederPlan>(grid::decode_feeder_plan(stored.plans[index])));
     const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
     for (const Slice& slice : inputs.slices()) {
-      report.reading_count += slice.positions_size();
+      report.reading_count += slice.reading_count();
     }
     passes.push_back(repeat_pass(estimators.back(), stored.feeders[index], inputs));
     factors.push_back(&estimation::get_border_factor(*passes.back()));
