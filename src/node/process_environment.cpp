@@ -20,6 +20,8 @@ using protocol::Duration;
 // Increment it for any change of protocol/messages.proto that an older node would misread.
 constexpr std::uint32_t kProtocolVersion = 1;
 constexpr std::ptrdiff_t kMinComputeThreadCount = 4;
+// A stalled zone occupies two threads.
+constexpr std::ptrdiff_t kMinWorkerThreadCount = 8;
 constexpr std::size_t kDiskThreadCount = 4;
 // etcd goes before the other roles, and those before a worker's compute threads. A worker that computed while slices
 // waited in its sockets would run its passes in the order of arrival instead of by priority.
@@ -72,7 +74,8 @@ std::unique_ptr<boost::asio::thread_pool> make_compute_pool(const ClusterConfig&
   const auto make_pool = [&] {
     increase_niceness(node, node.role == NodeRole::kWorker ? kEstimationNicenessIncrement : 0);
     return std::make_unique<boost::asio::thread_pool>(
-        std::max(kMinComputeThreadCount, count_available_cores(config, node)));
+        std::max(node.role == NodeRole::kWorker ? kMinWorkerThreadCount : kMinComputeThreadCount,
+                 count_available_cores(config, node)));
   };
   increase_niceness(node, kRoleNicenessIncrement);
   return std::async(std::launch::async, make_pool).get();

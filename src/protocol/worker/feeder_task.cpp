@@ -102,6 +102,8 @@ void FeederTask::start_pass() {
   });
   if (is_factor_requested_) {
     pass.start_zone_timeout();
+  } else {
+    pass.start_upward_pass();
   }
 }
 

@@ -24,6 +24,32 @@ FactorReport describe_inputs(Id feeder_id, const FeederInputs& inputs) {
   return report;
 }
 
+using ZonePasses = std::vector<std::shared_ptr<const estimation::ZonePass>>;
+
+std::shared_ptr<const estimation::ZonePass> estimate_zone(const estimation::GroupEstimator& estimator, Index zone,
+                                                          std::span<const grid::Reading> readings,
+                                                          const WorkerOptions& options, SnapshotId snapshot_id) {
+  if (options.before_zone_estimate) {
+    options.before_zone_estimate(snapshot_id, estimator.get_plan().zones[zone].id);
+  }
+  return estimator.estimate_zone(zone, readings);
+}
+
+// Completes `report`.
+std::shared_ptr<const estimation::GroupPass> combine_zones(const estimation::GroupEstimator& estimator,
+                                                           const ZonePasses& zones, const Digest& inputs_digest,
+                                                           FactorReport& report) {
+  for (Index zone = 0; zone < zones.size(); ++zone) {
+    if (!zones[zone]) {
+      report.add_stale_zone_ids(estimator.get_plan().zones[zone].id);
+    }
+  }
+  auto feeder_pass = estimator.combine_zones(zones);
+  report.set_factor(estimation::encode_factor(estimation::get_border_factor(*feeder_pass)));
+  report.set_pass_digest(compute_digest(inputs_digest + report.SerializeAsString()));
+  return feeder_pass;
+}
+
 std::pair<Blob, ShardReport> encode_shard(const grid::FeederPlan& plan, const estimation::FeederResult& result,
                                           const Digest& solve_digest, const BlobReference& inputs) {
   Shard shard;
@@ -58,18 +84,50 @@ PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estim
       scope_(context.environment),
       zone_scope_(context.environment),
       factor_report_(describe_inputs(estimator_->get_plan().id, inputs)) {
-  scope_.run_task(
-      [inputs = std::move(inputs), sensor_count = estimator_->get_sensor_count(),
-       snapshot_id = factor_report_.snapshot_id(),
-       stores = select_nodes(context.stores, estimator_->get_plan().id, kCopyCount)]() mutable {
-        const auto readings =
-            std::make_shared<const std::vector<grid::Reading>>(assemble_readings(inputs, sensor_count));
-        return std::pair(readings, make_blob(encode_record(std::move(inputs)), snapshot_id, stores));
+  inputs.set_format_version(kRecordFormatVersion);
+  prepare_inputs_ = [inputs = std::make_shared<const FeederInputs>(std::move(inputs)),
+                     sensor_count = estimator_->get_sensor_count(),
+                     stores = select_nodes(context.stores, estimator_->get_plan().id, kCopyCount)] {
+    return std::pair(std::make_shared<const std::vector<grid::Reading>>(assemble_readings(*inputs, sensor_count)),
+                     make_blob(inputs->SerializeAsString(), inputs->snapshot_id(), stores));
+  };
+}
+
+void PassExecution::start_upward_pass() {
+  if (std::ranges::any_of(estimator_->get_plan().zones,
+                          [this](const auto& zone) { return is_zone_stalled(zone.id); })) {
+    isolate_zones();
+    return;
+  }
+  zone_scope_.run_task(
+      [prepare_inputs = prepare_inputs_, estimator = estimator_, timer = cpu_timer_, &options = context_.options,
+       report = factor_report_]() mutable {
+        return timer.measure_task([&] {
+          auto [readings, blob] = prepare_inputs();
+          ZonePasses zones(estimator->get_plan().zones.size());
+          for (Index zone = 0; zone < zones.size(); ++zone) {
+            zones[zone] = estimate_zone(*estimator, zone, *readings, options, report.snapshot_id());
+          }
+          auto feeder_pass = combine_zones(*estimator, zones, blob.reference().digest(), report);
+          return std::tuple(std::move(blob), std::move(feeder_pass), std::move(report));
+        });
       },
-      [this](std::pair<Readings, Blob> prepared) {
-        store_inputs(std::move(prepared.second));
-        start_zones(prepared.first);
+      [this](auto result) {
+        auto& [blob, feeder_pass, report] = result;
+        store_inputs(std::move(blob));
+        finish_upward_pass(std::move(feeder_pass), std::move(report));
       });
+}
+
+void PassExecution::isolate_zones() {
+  if (has_factor() || std::exchange(are_zones_isolated_, true)) {
+    return;
+  }
+  zone_scope_.cancel_pending_work();
+  scope_.run_task(prepare_inputs_, [this](std::pair<Readings, Blob> prepared) {
+    store_inputs(std::move(prepared.second));
+    start_zones(prepared.first);
+  });
 }
 
 void PassExecution::store_inputs(Blob blob) {
@@ -104,13 +162,9 @@ bool PassExecution::is_zone_stalled(Id zone_id) const {
 void PassExecution::start_zone(Index zone, const Readings& readings) {
   const Id zone_id = estimator_->get_plan().zones[zone].id;
   const auto zone_pass = std::make_shared<std::shared_ptr<const estimation::ZonePass>>();
-  const auto estimate_zone = [zone, zone_id, zone_pass, readings, estimator = estimator_, timer = cpu_timer_,
-                              snapshot_id = factor_report_.snapshot_id(),
-                              &hook = context_.options.before_zone_estimate] {
-    if (hook) {
-      hook(snapshot_id, zone_id);
-    }
-    *zone_pass = timer.measure_task([&] { return estimator->estimate_zone(zone, *readings); });
+  const auto run_zone = [zone, zone_pass, readings, estimator = estimator_, timer = cpu_timer_,
+                         snapshot_id = factor_report_.snapshot_id(), &options = context_.options] {
+    *zone_pass = timer.measure_task([&] { return estimate_zone(*estimator, zone, *readings, options, snapshot_id); });
   };
   const Callback collect_zone = zone_scope_.guard_callback([this, zone, zone_pass] {
     zone_passes_[zone] = *zone_pass;
@@ -119,7 +173,7 @@ void PassExecution::start_zone(Index zone, const Readings& readings) {
   });
   ++running_zone_count_;
   const auto task = context_.zone_tasks.emplace(zone_id, context_.environment.get_monotonic_time());
-  context_.environment.run_compute_task(zone_scope_.guard_callback(estimate_zone),
+  context_.environment.run_compute_task(zone_scope_.guard_callback(run_zone),
                                         [&tasks = context_.zone_tasks, task, collect_zone] {
                                           tasks.erase(task);
                                           collect_zone();
@@ -127,6 +181,7 @@ void PassExecution::start_zone(Index zone, const Readings& readings) {
 }
 
 void PassExecution::start_zone_timeout() {
+  isolate_zones();
   scope_.set_timer(context_.cluster.cutoffs.get_stage_timeout(), [this] {
     has_timed_out_ = true;
     combine_zones_if_due();
@@ -138,24 +193,21 @@ void PassExecution::combine_zones_if_due() {
     return;
   }
   zone_scope_.cancel_pending_work();
-  for (Index zone = 0; zone < zone_passes_.size(); ++zone) {
-    if (!zone_passes_[zone]) {
-      factor_report_.add_stale_zone_ids(estimator_->get_plan().zones[zone].id);
-    }
-  }
   scope_.run_task(
       [estimator = estimator_, timer = cpu_timer_, zones = std::exchange(zone_passes_, {}), report = factor_report_,
        inputs_digest = inputs_reference_.digest()]() mutable {
-        const auto feeder_pass = timer.measure_task([&] { return estimator->combine_zones(zones); });
-        report.set_factor(estimation::encode_factor(estimation::get_border_factor(*feeder_pass)));
-        report.set_pass_digest(compute_digest(inputs_digest + report.SerializeAsString()));
+        const auto feeder_pass =
+            timer.measure_task([&] { return combine_zones(*estimator, zones, inputs_digest, report); });
         return std::pair(feeder_pass, std::move(report));
       },
-      [this](auto result) {
-        std::tie(feeder_pass_, factor_report_) = std::move(result);
-        report_factor();
-        on_factor_();
-      });
+      [this](auto result) { finish_upward_pass(std::move(result.first), std::move(result.second)); });
+}
+
+void PassExecution::finish_upward_pass(std::shared_ptr<const estimation::GroupPass> feeder_pass, FactorReport report) {
+  feeder_pass_ = std::move(feeder_pass);
+  factor_report_ = std::move(report);
+  report_factor();
+  on_factor_();
 }
 
 void PassExecution::report_factor() {

@@ -1,7 +1,8 @@
 #pragma once
 
-// One pass over one feeder with fixed inputs. Upward, each zone is a compute task of its own, so a stalled zone delays
-// no other, and the inputs are stored meanwhile. Downward, each solve that used the pass gets one shard.
+// One pass over one feeder with fixed inputs. Upward, it is normally one compute task, because a zone takes less time
+// than the scheduling of a task. A late pass starts again with one task per zone, so that a stalled zone delays no
+// other. Downward, each solve that used the pass gets one shard.
 
 #include <map>
 #include <memory>
@@ -14,11 +15,12 @@ namespace gridse::protocol {
 
 class PassExecution {
  public:
-  // Starts the upward pass. `on_factor` runs when it has ended.
+  // `on_factor` runs when the upward pass has ended.
   PassExecution(WorkerContext& context, std::shared_ptr<const estimation::GroupEstimator> estimator,
                 FeederInputs inputs, Callback on_factor);
 
-  // Zones that are unfinished one stage timeout from now are stale.
+  void start_upward_pass();
+  // Starts or restarts the upward pass. Zones that are unfinished one stage timeout from now are stale.
   void start_zone_timeout();
   // Does nothing before the upward pass has ended, or if every zone is stale.
   void report_factor();
@@ -35,20 +37,26 @@ class PassExecution {
  private:
   using Readings = std::shared_ptr<const std::vector<grid::Reading>>;
 
+  void isolate_zones();
   void store_inputs(Blob blob);
   void start_zones(const Readings& readings);
   void start_zone(Index zone, const Readings& readings);
   [[nodiscard]] bool is_zone_stalled(Id zone_id) const;
   void combine_zones_if_due();
+  void finish_upward_pass(std::shared_ptr<const estimation::GroupPass> feeder_pass, FactorReport report);
   void report_shard(const Digest& solve_digest);
 
   WorkerContext& context_;
   std::shared_ptr<const estimation::GroupEstimator> estimator_;
   Callback on_factor_;
   CancellationScope scope_;
+  // Of the tasks that estimate zones.
   CancellationScope zone_scope_;
   CpuTimer cpu_timer_{context_.options};
 
+  // Thread-safe. Returns the reading vector and the blob of the inputs.
+  std::function<std::pair<Readings, Blob>()> prepare_inputs_;
+  bool are_zones_isolated_ = false;
   BlobReference inputs_reference_;
   bool are_inputs_durable_ = false;
   // One entry per zone while the zones run; empty before and after.

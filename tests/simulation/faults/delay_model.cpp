@@ -33,7 +33,7 @@ DelayModel::DelayModel(Context& context) : context_(context) {
       .get_compute_duration = std::bind_front(&DelayModel::draw_task_duration, this, kCpu),
       .get_disk_duration = std::bind_front(&DelayModel::draw_task_duration, this, kDisk)};
   context.cluster.worker_options.before_zone_estimate = [this](SnapshotId, Id zone_id) {
-    is_task_stalled_ = context_.get_time_ms() < stall_end_ms_ && zone_id % stalled_zone_id_divisor_ == 0;
+    is_task_stalled_ |= context_.get_time_ms() < stall_end_ms_ && zone_id % stalled_zone_id_divisor_ == 0;
   };
 }
 
