@@ -7,6 +7,10 @@
 namespace gridse::protocol {
 namespace {
 
+// The other twins receive their corrections if no shard arrives for this long (journal/twins-or-hedging.md).
+constexpr Duration kFirstShardTimeout{30};
+constexpr Duration kNextShardTimeout{10};
+
 void collect_missing_streams(const FeederLayout& feeder, const FactorReport& report, std::set<Index>& missing_streams) {
   for (const Index stream : feeder.streams()) {
     if (std::ranges::find(report.frames(), stream, &FrameIdentity::stream) == report.frames().end()) {
@@ -37,6 +41,7 @@ Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology t
                     statistics_.set_solve_ms(get_elapsed_ms());
                     last_progress_time_ms_ = context_.get_time_ms();
                     send_corrections();
+                    schedule_hedge(kFirstShardTimeout);
                     context_.trigger.schedule_run();
                   });
 }
@@ -62,6 +67,31 @@ Attempt::Solution Attempt::solve_borders(SnapshotId snapshot_id, TopologyVersion
   return solution;
 }
 
+std::vector<std::string> Attempt::select_workers(Id feeder_id) const {
+  const std::set<std::string>& holders = factors_.at(feeder_id)->workers;
+  std::vector<std::string> workers = context_.view.get_workers(feeder_id);
+  if (!are_corrections_sent_) {
+    return {!workers.empty() && holders.contains(workers.front()) ? workers.front() : *holders.begin()};
+  }
+  std::erase_if(workers, [&holders](const std::string& worker) { return holders.contains(worker); });
+  workers.insert(workers.end(), holders.begin(), holders.end());
+  return workers;
+}
+
+void Attempt::schedule_hedge(Duration delay) {
+  hedge_time_ = context_.environment.get_monotonic_time() + delay;
+  hedge_trigger_.schedule_run(delay);
+}
+
+void Attempt::hedge_if_due() {
+  if (const Duration delay = hedge_time_ - context_.environment.get_monotonic_time(); delay > Duration(0)) {
+    hedge_trigger_.schedule_run(delay);
+  } else if (!std::exchange(is_hedged_, true)) {
+    next_send_time_ms_ = 0;
+    send_corrections();
+  }
+}
+
 void Attempt::send_corrections() {
   // A resend right after the solve would double the largest transfer of a round.
   const std::int64_t time_ms = context_.get_time_ms();
@@ -75,9 +105,7 @@ void Attempt::send_corrections() {
       continue;
     }
     const Factor& factor = *factors_.at(feeder_id);
-    std::set<std::string> workers = factor.workers;
-    std::ranges::copy(context_.view.get_workers(feeder_id), std::inserter(workers, workers.end()));
-    for (const std::string& worker : workers) {
+    for (const std::string& worker : select_workers(feeder_id)) {
       CorrectionBatch::Entry& entry = *messages[worker].mutable_correction_batch()->add_entries();
       entry.set_plan_digest(factor.report.plan_digest());
       entry.set_pass_digest(factor.report.pass_digest());
@@ -88,6 +116,7 @@ void Attempt::send_corrections() {
     message.mutable_correction_batch()->set_snapshot_id(snapshot_id_);
     message.mutable_correction_batch()->set_solve_digest(solution_.digest);
     context_.environment.send_message(worker, message);
+    are_corrections_sent_ = true;
   }
 }
 
@@ -97,6 +126,7 @@ bool Attempt::add_shard(const ShardReport& report) {
     border_check_.add_report(report.border());
     statistics_.set_shards_ms(get_elapsed_ms());
     last_progress_time_ms_ = context_.get_time_ms();
+    schedule_hedge(kNextShardTimeout);
     return true;
   }
   return false;

@@ -20,7 +20,8 @@ class Attempt {
   Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
           std::size_t missing_count);
 
-  // Sends the corrections of the feeders whose shard has not arrived, at most once per stage timeout.
+  // Sends the corrections of the feeders whose shard has not arrived, at most once per stage timeout: the first time to
+  // one twin, and then to both.
   void send_corrections();
   // Returns whether the attempt lacked this shard.
   bool add_shard(const ShardReport& report);
@@ -47,6 +48,9 @@ class Attempt {
 
   static Solution solve_borders(SnapshotId snapshot_id, TopologyVersion version,
                                 const std::map<Id, std::shared_ptr<const Factor>>& factors);
+  [[nodiscard]] std::vector<std::string> select_workers(Id feeder_id) const;
+  void schedule_hedge(Duration delay);
+  void hedge_if_due();
   [[nodiscard]] Manifest build_manifest(const FactorSlots& slots) const;
   [[nodiscard]] std::vector<AreaManifest> build_area_manifests() const;
   void store_manifest(Manifest manifest, std::vector<AreaManifest> areas);
@@ -66,6 +70,10 @@ class Attempt {
   std::int64_t last_progress_time_ms_ = 0;
   std::int64_t next_send_time_ms_ = 0;
   bool has_timed_out_ = false;
+  bool are_corrections_sent_ = false;
+  bool is_hedged_ = false;
+  Duration hedge_time_{};
+  Trigger hedge_trigger_{context_.environment, [this] { hedge_if_due(); }};
   BorderCheck border_check_;
   bool is_manifest_started_ = false;
   PublicationStatistics statistics_;

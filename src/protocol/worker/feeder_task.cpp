@@ -95,6 +95,9 @@ void FeederTask::start_pass() {
   }
   PassExecution& pass = passes_.emplace_back(context_, estimator_, std::move(inputs), [this] {
     context_.costs.add_pass(feeder_, passes_.back().get_cpu_timer());
+    if (!is_backup_) {
+      passes_.back().store_inputs();
+    }
     is_pass_pending_ = false;
     --queue_.running_count;
     queue_.trigger.schedule_run();

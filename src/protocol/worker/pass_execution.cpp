@@ -114,7 +114,7 @@ void PassExecution::start_upward_pass() {
       },
       [this](auto result) {
         auto& [blob, feeder_pass, report] = result;
-        store_inputs(std::move(blob));
+        inputs_blob_ = std::move(blob);
         finish_upward_pass(std::move(feeder_pass), std::move(report));
       });
 }
@@ -125,13 +125,17 @@ void PassExecution::isolate_zones() {
   }
   zone_scope_.cancel_pending_work();
   scope_.run_task(prepare_inputs_, [this](std::pair<Readings, Blob> prepared) {
-    store_inputs(std::move(prepared.second));
+    inputs_blob_ = std::move(prepared.second);
     start_zones(prepared.first);
   });
 }
 
-void PassExecution::store_inputs(Blob blob) {
-  inputs_reference_ = blob.reference();
+void PassExecution::store_inputs() {
+  if (inputs_blob_.content().empty()) {
+    return;
+  }
+  Blob blob = std::exchange(inputs_blob_, {});
+  *inputs_blob_.mutable_reference() = blob.reference();
   const Callback on_durable = scope_.guard_callback([this] {
     are_inputs_durable_ = true;
     for (const auto& [solve_digest, report] : shard_reports_) {
@@ -195,7 +199,7 @@ void PassExecution::combine_zones_if_due() {
   zone_scope_.cancel_pending_work();
   scope_.run_task(
       [estimator = estimator_, timer = cpu_timer_, zones = std::exchange(zone_passes_, {}), report = factor_report_,
-       inputs_digest = inputs_reference_.digest()]() mutable {
+       inputs_digest = inputs_blob_.reference().digest()]() mutable {
         const auto feeder_pass =
             timer.measure_task([&] { return combine_zones(*estimator, zones, inputs_digest, report); });
         return std::pair(feeder_pass, std::move(report));
@@ -221,8 +225,10 @@ bool PassExecution::apply_correction(const Digest& solve_digest, const std::stri
     report_shard(solve_digest);
     return false;
   }
+  store_inputs();
   scope_.run_task(
-      [estimator = estimator_, feeder_pass = feeder_pass_, inputs = inputs_reference_, solve_digest, correction] {
+      [estimator = estimator_, feeder_pass = feeder_pass_, inputs = inputs_blob_.reference(), solve_digest,
+       correction] {
         const auto result = estimator->apply_correction(*feeder_pass, estimation::decode_correction(correction));
         return encode_shard(estimator->get_plan(), result, solve_digest, inputs);
       },

@@ -22,6 +22,8 @@ class PassExecution {
   void start_upward_pass();
   // Starts or restarts the upward pass. Zones that are unfinished one stage timeout from now are stale.
   void start_zone_timeout();
+  // Requires has_factor(). Idempotent, and implied by a correction.
+  void store_inputs();
   // Does nothing before the upward pass has ended, or if every zone is stale.
   void report_factor();
   // Writes and reports the shard, and then calls `on_shard`. For a repeated correction it only repeats the report, and
@@ -38,7 +40,7 @@ class PassExecution {
   using Readings = std::shared_ptr<const std::vector<grid::Reading>>;
 
   void isolate_zones();
-  void store_inputs(Blob blob);
+
   void start_zones(const Readings& readings);
   void start_zone(Index zone, const Readings& readings);
   [[nodiscard]] bool is_zone_stalled(Id zone_id) const;
@@ -57,7 +59,8 @@ class PassExecution {
   // Thread-safe. Returns the reading vector and the blob of the inputs.
   std::function<std::pair<Readings, Blob>()> prepare_inputs_;
   bool are_zones_isolated_ = false;
-  BlobReference inputs_reference_;
+  // Its content is empty once the write has started.
+  Blob inputs_blob_;
   bool are_inputs_durable_ = false;
   // One entry per zone while the zones run; empty before and after.
   std::vector<std::shared_ptr<const estimation::ZonePass>> zone_passes_;

@@ -45,7 +45,7 @@ WorkerContext::WorkerContext(Environment& environment, const ClusterDescription&
       factor_reports(
           environment, kBatchLinger,
           [this](auto reports) { send_reports(*this, std::move(reports), &Envelope::mutable_factor_batch); }),
-      shard_reports(environment, kBatchLinger,
+      shard_reports(environment, Duration(0),
                     [this](auto reports) { send_reports(*this, std::move(reports), &Envelope::mutable_shard_batch); }),
       blob_writes(environment, kBatchLinger, [this](auto writes) { write_blobs(*this, std::move(writes)); }) {
   Membership& membership = environment.get_membership();
