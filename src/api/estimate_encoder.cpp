@@ -7,9 +7,9 @@ namespace {
 constexpr std::int64_t kBulkReadAgeMs = 6000;
 constexpr int kRunningBulkReadLimit = 4;
 
-std::string make_cache_key(const protocol::Publication& publication, const EstimateQuery& query) {
-  return fmt::format("estimate/{}/{}/{}/{}/{}{}", publication.snapshot_id(), query.view.name, query.format.media_type,
-                     format_filter(query.filter), query.table_name.has_value(), query.table_name.value_or(""));
+std::string format_query(const EstimateQuery& query) {
+  return fmt::format("{}/{}/{}/{}{}", query.view.name, query.format.media_type, format_filter(query.filter),
+                     query.table_name.has_value(), query.table_name.value_or(""));
 }
 
 Report make_report(const protocol::Publication& publication, const protocol::Estimate& estimate,
@@ -65,7 +65,25 @@ protocol::SizedValue<net::SharedBytes> make_cached_body(std::string body) {
 
 Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Publication& publication,
                                                           const EstimateQuery& query) {
-  return bodies_.find_or_load(make_cache_key(publication, query), [&] {
+  if (publication.snapshot_id() >= newest_snapshot_id_ && live_queries_.size() < kPrefetchedQueryLimit) {
+    newest_snapshot_id_ = publication.snapshot_id();
+    live_queries_.try_emplace(format_query(query), query);
+  }
+  return find_or_encode(publication, query);
+}
+
+void EstimateEncoder::prefetch_estimate(const protocol::Publication& publication) {
+  if (publication.snapshot_id() > newest_snapshot_id_) {
+    newest_snapshot_id_ = publication.snapshot_id();
+    for (const auto& [key, query] : std::exchange(live_queries_, {})) {
+      find_or_encode(publication, query);
+    }
+  }
+}
+
+Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publication& publication,
+                                                         const EstimateQuery& query) {
+  return bodies_.find_or_load(publication.manifest().digest() + format_query(query), [&] {
     return reader_.log.get_followed_id() - publication.snapshot_id() < kBulkReadAgeMs
                ? load_body(reader_.estimates, reader_.tasks, publication, query)
                : queue_bulk_read(publication, query);

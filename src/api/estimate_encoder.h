@@ -45,10 +45,16 @@ class EstimateEncoder {
   EstimateEncoder(protocol::Reader& reader, BodyCache& bodies) : reader_(reader), bodies_(bodies) {}
 
   Future<net::SharedBytes> encode_estimate(const protocol::Publication& publication, const EstimateQuery& query);
+  // Starts the encodings that readers requested of the previous estimate. `publication` need not be committed: they are
+  // cached by manifest digest, so a reader reaches them only through a commit record.
+  void prefetch_estimate(const protocol::Publication& publication);
 
  private:
   using CachedBody = protocol::SizedValue<net::SharedBytes>;
 
+  static constexpr std::size_t kPrefetchedQueryLimit = 256;
+
+  Future<net::SharedBytes> find_or_encode(const protocol::Publication& publication, const EstimateQuery& query);
   // Reads of different snapshots share no blob, so only a few run at a time. That bounds their memory, and the load
   // that they put on the stores.
   Future<CachedBody> queue_bulk_read(const protocol::Publication& publication, const EstimateQuery& query);
@@ -58,6 +64,9 @@ class EstimateEncoder {
   BodyCache& bodies_;
   std::deque<Future<std::monostate>> queued_bulk_reads_;
   int running_bulk_read_count_ = 0;
+  // The newest requested or proposed snapshot, and the queries that readers have made of it.
+  protocol::SnapshotId newest_snapshot_id_ = 0;
+  std::map<std::string, EstimateQuery> live_queries_;
 };
 
 }  // namespace gridse::api

@@ -2,6 +2,7 @@
 
 #include "api/routes/routes.h"
 #include "protocol/membership/membership.h"
+#include "protocol/messages.pb.h"
 
 namespace gridse::api {
 namespace {
@@ -38,6 +39,9 @@ class RoutedService final : public Service {
     services_.reader.handle_message(sender, message);
     services_.backup_blobs.handle_message(sender, message);
     services_.ingest->handle_message(sender, message);
+    if (message.has_proposed_publication()) {
+      services_.encoder.prefetch_estimate(message.proposed_publication());
+    }
   }
 
   net::HttpAdmissionOrRefusal check_headers(const net::HttpRequest& request) override {
