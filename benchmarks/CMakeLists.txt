@@ -1,3 +1,5 @@
 find_package(CLI11 REQUIRED)
 add_executable(planning_benchmark EXCLUDE_FROM_ALL planning/planning_benchmark.cpp)
 target_link_libraries(planning_benchmark PRIVATE gridse_synthetic CLI11::CLI11)
+add_executable(coordinator_benchmark EXCLUDE_FROM_ALL planning/coordinator_benchmark.cpp)
+target_link_libraries(coordinator_benchmark PRIVATE gridse_protocol CLI11::CLI11 jemalloc)

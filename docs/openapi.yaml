@@ -482,6 +482,51 @@ paths:
               schema: {$ref: "#/components/schemas/Status"}
         default: *problem
 
+  /v1/nodes/{name}:
+    put:
+      operationId: addNode
+      summary: Add a worker or a store; see placement.md
+      security: *model_security
+      parameters: &node_parameters [{name: name, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [role, machine, host, port]
+              properties:
+                role: {enum: [worker, store]}
+                machine: {type: string, description: The failure domain}
+                host: {type: string}
+                port: {type: integer, minimum: 1, maximum: 65535}
+      responses: &node_responses
+        "200":
+          description: The node's current state. Repeating the request changes nothing
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, state]
+                properties:
+                  name: {type: string}
+                  state: &node_state {enum: [joining, active, draining, removed]}
+        default: *problem
+    delete:
+      operationId: removeNode
+      summary: Remove a worker or a store that is lost for good, without waiting for its copies
+      security: *model_security
+      parameters: *node_parameters
+      responses: *node_responses
+
+  /v1/nodes/{name}/drain:
+    post:
+      operationId: drainNode
+      summary: Move all work and data off a worker or a store, and then remove it
+      security: *model_security
+      parameters: *node_parameters
+      responses: *node_responses
+
   /v1/timings:
     get:
       operationId: getTimings
@@ -768,6 +813,7 @@ components:
               name: {type: string}
               role: {enum: [gateway, worker, coordinator, store, consensus]}
               machine: {type: string}
+              state: *node_state
               reachable: {type: boolean}
               tls:
                 type: object

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/file_io.h"
+#include "protocol/compiled_model.h"
 #include "storage/blob_disk.h"
 
 namespace gridse::backup {
@@ -117,14 +118,21 @@ void BackupDirectory::copy_blobs(const Checkpoint& checkpoint, BackupSource& sou
 }
 
 void BackupDirectory::save_checkpoint(const Checkpoint& checkpoint) {
-  std::vector references{get_topology_head(checkpoint).record.model()};
-  const std::vector<Blob> models = take_intact_blobs(references);
-  if (models.empty()) {
-    throw MissingBlobError(references.front());
-  }
+  const auto read_content = [this](const protocol::BlobReference& reference) {
+    std::vector references{reference};
+    const std::vector<Blob> blobs = take_intact_blobs(references);
+    if (blobs.empty()) {
+      throw MissingBlobError(reference);
+    }
+    return blobs.front().content();
+  };
+  const auto model =
+      protocol::decode_record<protocol::Model>(read_content(get_topology_head(checkpoint).record.model()));
+  std::vector<std::string> chunks;
+  std::ranges::transform(model.network_chunks(), std::back_inserter(chunks), read_content);
   const WriteOptions options{.is_private = true, .is_durable = true};
   const std::string record = protocol::encode_record(checkpoint);
-  write_file_atomically(directory_ / kNetworkFileName, models.front().content(), options);
+  write_file_atomically(directory_ / kNetworkFileName, protocol::join_network_chunks(chunks), options);
   write_file_atomically(directory_ / kCheckpointFileName, compute_digest(record) + record, options);
   disk_->delete_snapshots_before(get_commit_head(checkpoint).record.first_retained_snapshot_id());
 }

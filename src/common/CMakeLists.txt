@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED GLOBAL)
-gridse_add_module(common OpenSSL::Crypto)
+gridse_add_module(common OpenSSL::Crypto zstd)

@@ -32,11 +32,10 @@ std::optional<int> find_retained_tap(const Element& current, const Element& next
   return std::nullopt;
 }
 
-std::vector<std::pair<Id, Component>> list_sensors(const SensorCatalog& catalog, Index stream) {
-  std::vector<std::pair<Id, Component>> sensors;
-  for (const Index index : catalog.get_stream_sensors(stream)) {
-    const Sensor& sensor = catalog.get_entries()[index].sensor;
-    sensors.emplace_back(sensor.id, sensor.component);
+StreamSensors list_stream_sensors(const SensorCatalog& catalog) {
+  StreamSensors sensors;
+  for (const SensorCatalog::Entry& entry : catalog.get_entries()) {
+    sensors[catalog.get_stream_names()[entry.stream]].emplace_back(entry.sensor.id, entry.sensor.component);
   }
   return sensors;
 }
@@ -65,12 +64,13 @@ TopologyChange compute_retained_states(const Network& current, const Network& ne
 }
 
 std::map<std::string, std::vector<Id>> find_changed_streams(const SensorCatalog& current, const SensorCatalog& next) {
+  return find_changed_streams(list_stream_sensors(current), list_stream_sensors(next));
+}
+
+std::map<std::string, std::vector<Id>> find_changed_streams(StreamSensors current, StreamSensors next) {
   std::map<std::string, std::vector<Id>> changed_streams;
-  for (Index stream = 0; stream < current.get_stream_names().size(); ++stream) {
-    const std::string& name = current.get_stream_names()[stream];
-    const std::optional<Index> next_stream = next.find_stream(name);
-    auto current_sensors = list_sensors(current, stream);
-    auto next_sensors = next_stream ? list_sensors(next, *next_stream) : decltype(current_sensors)();
+  for (auto& [name, current_sensors] : current) {
+    auto& next_sensors = next[name];
     if (current_sensors == next_sensors) {
       continue;
     }

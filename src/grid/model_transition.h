@@ -49,4 +49,8 @@ TopologyChange compute_retained_states(const Network& current, const Network& ne
 // ascending IDs of the sensors that it has lost.
 std::map<std::string, std::vector<Id>> find_changed_streams(const SensorCatalog& current, const SensorCatalog& next);
 
+// By stream name, in the order of the sensor indices.
+using StreamSensors = std::map<std::string, std::vector<std::pair<Id, Component>>>;
+std::map<std::string, std::vector<Id>> find_changed_streams(StreamSensors current, StreamSensors next);
+
 }  // namespace gridse::grid

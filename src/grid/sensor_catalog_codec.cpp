@@ -1,6 +1,7 @@
 #include "grid/sensor_catalog_codec.h"
 
 #include "common/column_table.h"
+#include "common/compression.h"
 #include "common/versioned_message.h"
 #include "grid/attributes.h"
 #include "grid/sensor_catalog.pb.h"
@@ -55,11 +56,11 @@ std::string encode_sensor_catalog(const SensorCatalog& catalog, std::span<const 
       message.add_values(*value);
     }
   });
-  return message.SerializeAsString();
+  return compress_content(message.SerializeAsString());
 }
 
 SensorCatalog decode_sensor_catalog(std::string_view bytes) {
-  auto message = parse_versioned_message<stored::SensorCatalog>(bytes, kFormatVersion);
+  auto message = parse_versioned_message<stored::SensorCatalog>(decompress_content(bytes), kFormatVersion);
   std::vector<SensorCatalog::Entry> entries;
   map_sensors(entries, message);
   for (SensorCatalog::Entry& entry : entries) {

@@ -4,16 +4,17 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
+#include "common/error_context.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "ingest/config.h"
 #include "ingest/telemetry.h"
 #include "node/config_watcher.h"
 #include "node/logging.h"
-#include "node/network_file.h"
 #include "node/resources.h"
 #include "node/site.h"
 #include "node/supervisor.h"
+#include "protocol/compiled_model.h"
 
 namespace gridse::node {
 namespace {
@@ -33,7 +34,11 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
     config.tls = {
         .authority = kAuthorityFileName, .certificate = kCertificateFileName, .private_key = kPrivateKeyFileName};
   }
-  const std::string network_json = read_valid_network(options.network_path);
+  const std::string network_json = read_file(options.network_path);
+  const std::string model = call_with_error_context(options.network_path.string(), [&] {
+    return protocol::encode_model_file(protocol::compile_model(network_json, {.target_area_size = config.area_size}));
+  });
+  config.network_path = kModelFileName;
   if (options.telemetry_path) {
     ingest::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());
     config.telemetry_path = fs::path(kTelemetryDirectoryName) / ingest::kTelemetryFileName;
@@ -49,13 +54,12 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
     write_file_atomically(get_machine_directory(site, host) / kMachineFileName, host + '\n');
   }
   for (const NodeConfig& node : config.nodes) {
-    const bool needs_telemetry = node.role == NodeRole::kGateway && options.telemetry_path;
-    if (needs_telemetry) {
+    if (node.role == NodeRole::kGateway && options.telemetry_path) {
       ingest::copy_telemetry_files(*options.telemetry_path,
                                    get_machine_directory(site, node.host) / kTelemetryDirectoryName);
     }
-    if (node.role == NodeRole::kCoordinator || needs_telemetry) {
-      write_file_atomically(get_machine_directory(site, node.host) / config.network_path, network_json);
+    if (node.role == NodeRole::kCoordinator) {
+      write_file_atomically(get_machine_directory(site, node.host) / config.network_path, model);
     }
   }
   if (config.tls) {

@@ -73,9 +73,15 @@ protocol::WorkerOptions make_worker_options(const ClusterConfig& config, const N
 }
 
 protocol::CoordinatorOptions make_coordinator_options(const ClusterConfig& config, const NodeConfig& node) {
-  return {.node_name = node.name,
-          .network_json = config.should_await_restore ? std::nullopt : std::optional(read_file(config.network_path)),
-          .planner_options = {.target_area_size = config.area_size}};
+  protocol::CoordinatorOptions options{.node_name = node.name};
+  if (!config.should_await_restore) {
+    options.load_initial_model = [path = config.network_path, area_size = config.area_size] {
+      return path.filename() == kModelFileName
+                 ? protocol::read_model_file(path)
+                 : protocol::compile_model(read_file(path), {.target_area_size = area_size});
+    };
+  }
+  return options;
 }
 
 storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, const std::string& name) {

@@ -24,10 +24,9 @@ Context::Context(std::uint64_t seed, bool traces_messages)
       models(draw_models(random.split_stream())),
       cluster{.simulation = protocol::Simulation(seed), .cluster = scenario.cluster},
       log(simulation, traces_messages) {
-  cluster.coordinator_options.network_json = models.front().json;
+  cluster.set_network(models.front().json, {scenario.zone_size, scenario.area_size});
   cluster.coordinator_options.archive_record_count = scenario.archive_record_count;
-  cluster.coordinator_options.planner_options.target_zone_size = scenario.zone_size;
-  cluster.coordinator_options.planner_options.target_area_size = scenario.area_size;
+
   // Erratic CPU times make the coordinators move feeders.
   cluster.worker_options.read_thread_cpu_time = [stream = random.split_stream(), time = Duration(0)]() mutable {
     return time += stream.draw_log_duration(Duration(1000));

@@ -32,6 +32,10 @@ inline ClusterDescription describe_test_cluster(Duration period = kDefaultPeriod
 }
 
 struct SimulatedCluster {
+  void set_network(const std::string& network_json, const grid::PlannerOptions& options = {}) {
+    coordinator_options.load_initial_model = [model = compile_model(network_json, options)] { return model; };
+  }
+
   // Starts the node, or kills and restarts it. A store keeps its disk.
   void start_node(const NodeDescription& description) {
     SimulatedNode& node = simulation.start_node(description.name);

@@ -1,7 +1,7 @@
 #include "api/model_difference.h"
 #include "api/routes/routes.h"
 #include "grid/network_json.h"
-#include "protocol/coordinator/topology_planner.h"
+#include "protocol/compiled_model.h"
 
 namespace gridse::api {
 namespace {
@@ -36,34 +36,40 @@ Future<Json> load_difference(Services& services, const net::SharedBytes& model_j
       });
 }
 
-Future<protocol::BlobReference> store_valid_model(Services& services, const net::SharedBytes& model_json) {
-  const auto make_valid_blob = [model_json, stores = services.cluster.get_nodes(protocol::NodeRole::kStore)] {
-    grid::parse_network(*model_json);
-    return protocol::make_permanent_blob(*model_json, stores);
-  };
-  return services.reader.bulk_tasks.run_task(make_valid_blob).then([&services](const protocol::Blob& blob) {
-    const Future<bool> written;
-    services.reader.blobs.put_blobs({blob}, kStoreTimeout,
-                                    [written](bool is_durable) { written.set_result(is_durable); });
-    return written.then([reference = blob.reference()](bool is_durable) {
-      if (!is_durable) {
-        throw HttpError(503,
-                        fmt::format("no majority of the stores saved the model within {} ms", kStoreTimeout.count()));
-      }
-      return reference;
+// Returns `change` with the model set.
+Future<protocol::TopologyChangeRequest> store_valid_model(Services& services, protocol::TopologyChangeRequest change,
+                                                          const net::SharedBytes& model_json) {
+  const auto compile_model = [&services, model_json](const std::shared_ptr<const protocol::Model>& active_model) {
+    const grid::PlannerOptions options{active_model->target_zone_size(), active_model->target_area_size()};
+    return services.reader.bulk_tasks.run_task([=, stores = services.cluster.get_nodes(protocol::NodeRole::kStore)] {
+      return protocol::make_model_blobs(protocol::compile_model(*model_json, options), stores);
     });
-  });
+  };
+  const auto active_model =
+      services.reader.log.read_topology(std::nullopt)
+          .then(std::bind_front(&protocol::NetworkLoader::load_model_record, &services.reader.networks));
+  return active_model.then(compile_model)
+      .then([&services, change = std::move(change)](const std::vector<protocol::Blob>& blobs) mutable {
+        change.model = blobs.back().reference();
+        change.network_digest = protocol::decode_record<protocol::Model>(blobs.back().content()).network_digest();
+        const Future<bool> written;
+        services.reader.blobs.put_blobs(blobs, kStoreTimeout,
+                                        [written](bool is_durable) { written.set_result(is_durable); });
+        return written.then([change](bool is_durable) {
+          if (!is_durable) {
+            throw HttpError(
+                503, fmt::format("no majority of the stores saved the model within {} ms", kStoreTimeout.count()));
+          }
+          return change;
+        });
+      });
 }
 
 // The comparison follows the activation, so that it is exact, and equal for a repeated request.
 Future<Json> activate_model(Services& services, protocol::TopologyChangeRequest change,
                             const net::SharedBytes& model_json) {
-  const auto submit_model = [&services, change = std::move(change)](const protocol::BlobReference& model) mutable {
-    change.model = model;
-    return submit_topology_change(services, change);
-  };
-  return store_valid_model(services, model_json)
-      .then(submit_model)
+  return store_valid_model(services, std::move(change), model_json)
+      .then(bind_services(submit_topology_change, services))
       .then([&services, model_json](const TopologyRecord& record) {
         return services.reader.log.read_topology(record.version() - 1)
             .then(std::bind_front(load_difference, std::ref(services), model_json))

@@ -173,7 +173,7 @@ Json describe_topology_record(const TopologyRecord& record) {
   Json json = {{"topology_version", record.version()}, {"effective_snapshot_id", record.effective_snapshot_id()}};
   json["model_version"] = record.model_version();
   if (record.model_version() == record.version()) {
-    json["model_sha256"] = encode_hex(record.model().digest());
+    json["model_sha256"] = encode_hex(record.network_digest());
   }
   if (record.version() > protocol::kInitialTopologyVersion) {
     json["request_id"] = record.request_id();

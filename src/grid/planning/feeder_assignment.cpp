@@ -33,6 +33,12 @@ std::vector<Id> FeederAssignment::list_feeder_ids() const {
   return feeder_ids;
 }
 
+std::optional<Id> FeederAssignment::find_substation_id(Id feeder_id) const {
+  const auto entry = feeder_sections_.lower_bound({feeder_id, 0});
+  const bool exists = entry != feeder_sections_.end() && entry->first == feeder_id;
+  return exists ? std::optional(supplies_[entry->second].feeder.substation_id) : std::nullopt;
+}
+
 std::vector<Index> FeederAssignment::list_vertices(Id feeder_id) const {
   std::vector<Index> vertices;
   for (auto entry = feeder_sections_.lower_bound({feeder_id, 0});

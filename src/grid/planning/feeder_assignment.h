@@ -40,6 +40,7 @@ class FeederAssignment {
   }
   // Ascending.
   [[nodiscard]] std::vector<Id> list_feeder_ids() const;
+  [[nodiscard]] std::optional<Id> find_substation_id(Id feeder_id) const;
   // In unspecified order.
   [[nodiscard]] std::vector<Index> list_vertices(Id feeder_id) const;
 

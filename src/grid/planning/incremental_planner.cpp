@@ -43,6 +43,26 @@ TopologyChange IncrementalPlanner::get_cumulative_change() const {
   return change;
 }
 
+TopologyChange IncrementalPlanner::compute_retained_states(const IncrementalPlanner& previous) const {
+  TopologyChange retained;
+  for (const auto& [id, component, index] : elements_) {
+    const std::optional<ElementLocation> previous_location = previous.find_element(id);
+    if (component == Component::kNode || !previous_location || previous_location->component != component) {
+      continue;
+    }
+    const ElementChange own_state = topology_.graph.get_state({component, index});
+    ElementChange state = previous.topology_.graph.get_state(*previous_location);
+    if (const std::optional<TapRange> range = find_tap_range(topology_.graph.nameplates, {component, index});
+        range && (state.tap_pos < range->first || state.tap_pos > range->second)) {
+      state.tap_pos = own_state.tap_pos;
+    }
+    if (state != own_state) {
+      retained.push_back(state);
+    }
+  }
+  return retained;
+}
+
 std::optional<PlannedFeeder> IncrementalPlanner::plan_feeder(Id feeder_id) const {
   return build_feeder(topology_, feeder_id);
 }

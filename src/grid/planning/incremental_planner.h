@@ -17,8 +17,12 @@ class IncrementalPlanner {
   };
 
   explicit IncrementalPlanner(PlanningModel model)
-      : elements_(std::move(model.elements)), topology_(std::move(model.graph), std::move(model.layout)) {}
+      : elements_(std::move(model.elements)),
+        sensor_streams_(std::move(model.sensor_streams)),
+        topology_(std::move(model.graph), std::move(model.layout)) {}
 
+  [[nodiscard]] std::span<const PlanningModel::Element> get_elements() const { return elements_; }
+  [[nodiscard]] std::span<const Index> get_sensor_streams() const { return sensor_streams_; }
   [[nodiscard]] std::optional<ElementLocation> find_element(Id id) const;
   // Throws InputError like parse_topology_change.
   [[nodiscard]] TopologyChange parse_change(std::string_view json) const;
@@ -26,14 +30,20 @@ class IncrementalPlanner {
   ChangeEffect apply_change(const TopologyChange& change);
   // Returns one change that leads from the model to the current states; it is empty if they are equal.
   [[nodiscard]] TopologyChange get_cumulative_change() const;
+  // Has the effect of grid::compute_retained_states on the networks of `previous` and of this planner.
+  [[nodiscard]] TopologyChange compute_retained_states(const IncrementalPlanner& previous) const;
 
   // Ascending. Includes every feeder that has a plan.
   [[nodiscard]] std::vector<Id> list_feeder_ids() const { return topology_.feeders.list_feeder_ids(); }
+  [[nodiscard]] std::optional<Id> find_substation_id(Id feeder_id) const {
+    return topology_.feeders.find_substation_id(feeder_id);
+  }
   // Returns std::nullopt if the feeder owns no bus.
   [[nodiscard]] std::optional<PlannedFeeder> plan_feeder(Id feeder_id) const;
 
  private:
   std::vector<PlanningModel::Element> elements_;
+  std::vector<Index> sensor_streams_;
   Topology topology_;
   // By ID: the state in the model of each element whose current state differs.
   std::map<Id, ElementChange> initial_states_;

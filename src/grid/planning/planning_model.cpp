@@ -32,6 +32,7 @@ void visit_tables(MaybeConstModel& model, Visitor visit) {
         select_label(&FeederLabel::substation_id), &BaseAssignment::zone_id, &BaseAssignment::is_feeder_head,
         &BaseAssignment::is_pinned);
   visit("elements", model.elements, &Element::id, &Element::component, &Element::index);
+  visit("sensor_streams", model.sensor_streams, std::identity());
 }
 
 template <typename Row, typename Rows, typename Member>

@@ -19,6 +19,8 @@ struct PlanningModel {
   NetworkGraph graph;
   BaseLayout layout;
   std::vector<Element> elements;  // ascending by ID
+  // By sensor index: SensorCatalog::Entry::stream. The caller of make_planning_model fills it.
+  std::vector<Index> sensor_streams;
 };
 
 // `network` must be validated. Throws InputError if `target_zone_size` is 0.

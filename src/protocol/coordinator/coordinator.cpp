@@ -22,7 +22,7 @@ class Coordinator final : public Role {
   Coordinator(Environment& environment, const ClusterDescription& cluster, CoordinatorOptions options)
       : context_(environment, cluster, options.node_name, [this] { advance_parts(); }),
         archive_record_count_(options.archive_record_count),
-        topology_writer_(context_, std::move(options.network_json), options.planner_options),
+        topology_writer_(context_, std::move(options.load_initial_model), options.archive_record_count),
         committer_(context_, topology_writer_),
         progress_relay_(context_),
         worker_pool_(context_) {}

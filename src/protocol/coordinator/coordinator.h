@@ -5,23 +5,20 @@
 // result. It keeps nothing on disk.
 
 #include <memory>
-#include <optional>
 #include <string>
 
-#include "grid/planning/planner.h"
-#include "protocol/cluster.h"
+#include "protocol/compiled_model.h"
 
 namespace gridse::protocol {
 
 struct CoordinatorOptions {
   std::string node_name;
-  // The contents of the network file. It becomes the initial topology version if the cluster has none, and is
-  // ignored otherwise. If the cluster was created with another period, a callback throws InputError.
-  std::optional<std::string> network_json;
-  // The number of log records per archive. etcd holds between one and two times as many per log.
+  // Called in a compute task if the cluster has no topology version; its result becomes the initial one. If it is
+  // empty, the coordinator waits for one. If the cluster was created with another period, a callback throws InputError.
+  std::function<CompiledModel()> load_initial_model;
+  // The number of log records per archive. etcd holds between one and two times as many per log. It is
+  // also the number of topology versions per checkpoint.
   std::size_t archive_record_count = 256;
-  // Must be equal on all coordinators.
-  grid::PlannerOptions planner_options;
 };
 
 std::unique_ptr<Role> make_coordinator(Environment& environment, const ClusterDescription& cluster,

@@ -76,39 +76,46 @@ std::vector<grid::PlannedFeeder> group_feeders(std::vector<grid::PlannedFeeder> 
   return {{plan->id, grid::FeederKind::kSubstation, feeders.front().substation_id, plan, sensor_indices}};
 }
 
-LayoutWriter::LayoutWriter(const NetworkLayout& stored, std::span<const NodeDescription> stores)
-    : stored_(stored), stores_(stores), directory_(stored.directory), index_(*stored.index) {
+LayoutWriter::LayoutWriter(const NetworkLayout& stored, std::vector<NodeDescription> stores)
+    : stored_(stored), stores_(std::move(stores)), directory_(stored.directory), index_(*stored.index) {
   for (const FeederLayout& feeder : stored.merged.feeders()) {
     stored_references_[feeder.plan().digest()] = &feeder.plan();
   }
-  for (int area = 0; area < stored.index->areas_size(); ++area) {
-    for (const BlobReference* blob : {&stored.index->areas(area).layout(), &directory_->areas(area).catalog()}) {
-      stored_references_[blob->digest()] = blob;
-    }
+  for (const LayoutIndex::Entry& area : stored.index->areas()) {
+    stored_references_[area.layout().digest()] = &area.layout();
   }
 }
 
-void LayoutWriter::replace_model(NetworkDivision division) {
+void LayoutWriter::replace_model(const Model& model, std::shared_ptr<const Directory> directory) {
+  directory_ = std::move(directory);
   index_.Clear();
-  changed_areas_.clear();
-  for (int area = 0; area < division.directory.areas_size(); ++area) {
-    *division.directory.mutable_areas(area)->mutable_catalog() =
-        add_blob(std::move(division.catalogs[area]), get_area_key(area));
+  *index_.mutable_directory() = model.directory();
+  for (int area = 0; area < directory_->areas_size(); ++area) {
     index_.add_areas();
     changed_areas_[area] = {};
   }
-  *index_.mutable_directory() = add_blob(encode_record(division.directory), kLayoutIndexKey);
-  directory_ = std::make_shared<const Directory>(std::move(division.directory));
 }
 
-void LayoutWriter::replace_substation(Id substation_id, std::vector<grid::PlannedFeeder> feeders,
-                                      std::span<const Index> sensor_streams) {
+void LayoutWriter::update_feeders(Id substation_id, std::set<Id> feeder_ids, const grid::IncrementalPlanner& planner) {
   AreaFeeders& area = get_changed_area(get_substation_area(*directory_, substation_id));
-  std::erase_if(area,
-                [substation_id](const auto& entry) { return entry.second.second.substation_id() == substation_id; });
+  for (const auto& [feeder_id, entry] : area) {
+    if (directory_->areas_size() > 1 && entry.second.substation_id() == substation_id) {
+      std::ranges::transform(entry.second.members(), std::inserter(feeder_ids, feeder_ids.end()),
+                             &FeederContents::Member::feeder_id);
+    }
+  }
+  std::erase_if(area, [&](const auto& entry) {
+    return entry.second.second.substation_id() == substation_id && feeder_ids.contains(entry.first);
+  });
+  std::vector<grid::PlannedFeeder> feeders;
+  for (const Id feeder_id : feeder_ids) {
+    if (auto feeder = planner.plan_feeder(feeder_id); feeder && feeder->substation_id == substation_id) {
+      feeders.push_back(*std::move(feeder));
+    }
+  }
   for (const grid::PlannedFeeder& planned : group_feeders(std::move(feeders), *directory_)) {
     auto& [feeder, contents] = area[planned.id];
-    contents = describe_contents(planned, sensor_streams);
+    contents = describe_contents(planned, planner.get_sensor_streams());
     feeder = describe_feeder(*planned.plan, contents);
     *feeder.mutable_plan() = add_blob(grid::encode_feeder_plan(*planned.plan), planned.id);
   }

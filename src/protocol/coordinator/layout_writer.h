@@ -3,8 +3,8 @@
 // Derives the blobs of one topology version from those of a stored version, one substation at a time. Its work is
 // proportional to the areas that change.
 
+#include "grid/planning/incremental_planner.h"
 #include "protocol/cluster.h"
-#include "protocol/coordinator/network_division.h"
 #include "protocol/layout_cache.h"
 
 namespace gridse::protocol {
@@ -15,14 +15,13 @@ std::vector<grid::PlannedFeeder> group_feeders(std::vector<grid::PlannedFeeder> 
 
 class LayoutWriter {
  public:
-  // Starts with the feeders of `stored`. Both arguments must outlive the writer.
-  LayoutWriter(const NetworkLayout& stored, std::span<const NodeDescription> stores);
+  // Starts with the feeders of `stored`. It must outlive the writer.
+  LayoutWriter(const NetworkLayout& stored, std::vector<NodeDescription> stores);
 
   // Starts a model without feeders. Blobs that `stored` has are still reused.
-  void replace_model(NetworkDivision division);
-  // `feeders` are all that the substation now has, ascending by ID. `sensor_streams` is by sensor index.
-  void replace_substation(Id substation_id, std::vector<grid::PlannedFeeder> feeders,
-                          std::span<const Index> sensor_streams);
+  void replace_model(const Model& model, std::shared_ptr<const Directory> directory);
+  // Plans these feeders of the substation again, with the rest of their group. A feeder without buses is removed.
+  void update_feeders(Id substation_id, std::set<Id> feeder_ids, const grid::IncrementalPlanner& planner);
 
   // Returns the blobs so far that `stored` lacks, so that a large model need not be held in memory.
   std::vector<Blob> take_blobs() { return std::exchange(blobs_, {}); }
@@ -37,7 +36,7 @@ class LayoutWriter {
   BlobReference add_blob(std::string content, std::int64_t placement_key);
 
   const NetworkLayout& stored_;
-  std::span<const NodeDescription> stores_;
+  std::vector<NodeDescription> stores_;
   std::unordered_map<std::string_view, const BlobReference*> stored_references_;  // by digest
   std::shared_ptr<const Directory> directory_;
   LayoutIndex index_;

@@ -1,29 +1,26 @@
 #include "protocol/coordinator/model_loader.h"
 
+#include "protocol/record_codec.h"
+
 namespace gridse::protocol {
 namespace {
 
 constexpr Duration kBlobTimeout{30'000};
+// Bounds the bytes that a hedged read requests twice.
+constexpr std::ptrdiff_t kBlobsPerRead = 16;
 
 }  // namespace
 
 void ModelLoader::start_loading(const BlobReference& model) {
   discard_model();
   digest_ = model.digest();
-  context_.blobs.get_blobs({model}, kBlobTimeout,
-                           scope_.guard_callback([this](std::vector<std::optional<std::string>> contents) {
-                             if (std::optional<std::string>& content = contents.front()) {
-                               create_planner(std::move(*content));
-                             } else {
-                               discard_model();
-                             }
-                           }));
+  read_blobs({model}, [this](const std::vector<std::string>& contents) { read_model(contents.front()); });
 }
 
-void ModelLoader::start_loading(Blob model) {
+void ModelLoader::set_planner(const BlobReference& model, std::shared_ptr<TopologyPlanner> planner) {
   discard_model();
-  digest_ = model.reference().digest();
-  create_planner(std::move(*model.mutable_content()));
+  digest_ = model.digest();
+  result_ = std::move(planner);
 }
 
 void ModelLoader::discard_model() {
@@ -42,20 +39,48 @@ std::shared_ptr<TopologyPlanner> ModelLoader::find_planner(const BlobReference& 
   return std::get<std::shared_ptr<TopologyPlanner>>(*result_);
 }
 
-void ModelLoader::create_planner(std::string network_json) {
-  scope_.run_task(
-      [network_json = std::move(network_json), stores = context_.stores, options = options_]() -> PlannerOrError {
-        try {
-          return std::make_shared<TopologyPlanner>(network_json, stores, options);
-        } catch (const InputError& error) {
-          return error.what();
-        }
-      },
-      [this](PlannerOrError result) {
-        result_ = std::move(result);
-        decided_id_at_load_ = context_.view.get_decided_snapshot_id();
-        context_.trigger.schedule_run();
-      });
+void ModelLoader::read_blobs(std::vector<BlobReference> references,
+                             std::function<void(std::vector<std::string>)> callback,
+                             std::vector<std::string> contents) {
+  if (contents.size() == references.size()) {
+    callback(std::move(contents));
+    return;
+  }
+  const auto first = references.begin() + std::ssize(contents);
+  std::vector<BlobReference> batch(first, first + std::min(kBlobsPerRead, references.end() - first));
+  auto continue_reading = [this, references = std::move(references), callback = std::move(callback),
+                           contents = std::move(contents)](std::vector<std::optional<std::string>> results) mutable {
+    for (std::optional<std::string>& content : results) {
+      if (!content) {
+        discard_model();
+        return;
+      }
+      contents.push_back(*std::move(content));
+    }
+    read_blobs(std::move(references), std::move(callback), std::move(contents));
+  };
+  context_.blobs.get_blobs(std::move(batch), kBlobTimeout, scope_.guard_callback(std::move(continue_reading)));
+}
+
+void ModelLoader::read_model(std::string_view model_record) {
+  const auto model = decode_record<Model>(model_record);
+  read_blobs(list_planner_blobs(model), [this, model](std::vector<std::string> contents) {
+    auto create_planner = [model, contents = std::move(contents)]() -> PlannerOrError {
+      try {
+        return std::make_shared<TopologyPlanner>(model,
+                                                 std::vector<std::string_view>(contents.begin(), contents.end()));
+      } catch (const InputError& error) {
+        return error.what();
+      }
+    };
+    scope_.run_task(std::move(create_planner), std::bind_front(&ModelLoader::set_result, this));
+  });
+}
+
+void ModelLoader::set_result(PlannerOrError result) {
+  result_ = std::move(result);
+  decided_id_at_load_ = context_.view.get_decided_snapshot_id();
+  context_.trigger.schedule_run();
 }
 
 }  // namespace gridse::protocol

@@ -12,13 +12,12 @@ namespace gridse::protocol {
 
 class ModelLoader {
  public:
-  ModelLoader(CoordinatorContext& context, const grid::PlannerOptions& options)
-      : context_(context), options_(options), scope_(context.environment) {}
+  explicit ModelLoader(CoordinatorContext& context) : context_(context), scope_(context.environment) {}
 
   // Discards any other model. Schedules the coordinator's trigger when the load ends.
   void start_loading(const BlobReference& model);
-  // The same for a model that need not be stored.
-  void start_loading(Blob model);
+  // Takes the place of a load. `planner` must have the states of the model's file.
+  void set_planner(const BlobReference& model, std::shared_ptr<TopologyPlanner> planner);
   void discard_model();
 
   // Whether `model` is loading or loaded.
@@ -34,10 +33,13 @@ class ModelLoader {
  private:
   using PlannerOrError = std::variant<std::shared_ptr<TopologyPlanner>, std::string>;
 
-  void create_planner(std::string network_json);
+  // `contents` are those read so far. Discards the model if a blob is unavailable.
+  void read_blobs(std::vector<BlobReference> references, std::function<void(std::vector<std::string>)> callback,
+                  std::vector<std::string> contents = {});
+  void read_model(std::string_view model_record);
+  void set_result(PlannerOrError result);
 
   CoordinatorContext& context_;
-  grid::PlannerOptions options_;
   CancellationScope scope_;
   Digest digest_;
   std::optional<PlannerOrError> result_;

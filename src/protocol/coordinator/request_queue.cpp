@@ -14,7 +14,7 @@ constexpr Duration kRequestTimeout{10'000};
 
 bool is_record_of_request(const TopologyRecord& record, const TopologyRequest& request) {
   return record.request_id() == request.request_id() && record.update_json() == request.update_json() &&
-         (is_activation(record) ? record.model().digest() : "") == request.model().digest();
+         (is_activation(record) ? record.network_digest() : "") == request.network_digest();
 }
 
 void RequestQueue::add_request(const std::string& gateway, const TopologyRequest& request) {

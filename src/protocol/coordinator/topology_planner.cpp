@@ -2,8 +2,7 @@
 
 #include <set>
 
-#include "grid/model_transition.h"
-#include "grid/network_json.h"
+#include "common/compression.h"
 #include "protocol/placement.h"
 #include "protocol/record_codec.h"
 
@@ -25,77 +24,123 @@ ModelActivation merge_changed_streams(const ModelActivation& previous,
   return activation;
 }
 
-}  // namespace
-
 Blob make_permanent_blob(std::string content, const std::vector<NodeDescription>& stores) {
   return make_blob(std::move(content), kPermanentSnapshotId, select_nodes(stores, 0, kCopyCount));
 }
 
-TopologyPlanner::TopologyPlanner(std::string_view network_json, std::vector<NodeDescription> stores,
-                                 const grid::PlannerOptions& options)
-    : network_(grid::parse_network(network_json)),
-      element_index_(network_),
-      catalog_(network_),
-      planner_(network_, options),
-      stores_(std::move(stores)),
-      division_(divide_network(planner_.get_plan(), catalog_, options.target_area_size)) {
-  std::ranges::transform(catalog_.get_entries(), std::back_inserter(sensor_streams_),
-                         &grid::SensorCatalog::Entry::stream);
+std::vector<std::string_view> select_planner_contents(std::span<const Blob> model_blobs) {
+  std::vector<std::string_view> contents;
+  for (const BlobReference& reference : list_planner_blobs(decode_record<Model>(model_blobs.back().content()))) {
+    const auto is_match = [&reference](const Blob& blob) { return blob.reference().digest() == reference.digest(); };
+    contents.emplace_back(std::ranges::find_if(model_blobs, is_match)->content());
+  }
+  return contents;
 }
+
+std::string format_update(const grid::TopologyChange& change) {
+  return change.empty() ? "" : grid::format_topology_change(change);
+}
+
+}  // namespace
+
+std::vector<BlobReference> list_planner_blobs(const Model& model) {
+  std::vector references{model.directory()};
+  references.insert(references.end(), model.planner_chunks().begin(), model.planner_chunks().end());
+  return references;
+}
+
+TopologyPlanner::TopologyPlanner(Model model, std::span<const std::string_view> contents)
+    : model_(std::move(model)),
+      directory_(decode_shared_record<Directory>(contents.front())),
+      planner_(grid::decode_planning_model([contents, index = 0U]() mutable {
+        return decompress_content(contents[check_stored_index("planner chunk", ++index, contents.size())]);
+      })) {}
+
+TopologyPlanner::TopologyPlanner(std::span<const Blob> model_blobs)
+    : TopologyPlanner(decode_record<Model>(model_blobs.back().content()), select_planner_contents(model_blobs)) {}
 
 void TopologyPlanner::apply_recorded_change(std::string_view update_json) {
-  grid::apply_topology_change(grid::parse_topology_change(update_json, network_, element_index_), element_index_,
-                              network_);
+  planner_.apply_change(planner_.parse_change(update_json));
 }
 
-std::vector<Blob> TopologyPlanner::plan_network(const NetworkLayout& stored_layout) {
-  LayoutWriter writer(stored_layout, stores_);
-  writer.replace_model(division_);
-  replace_substations({}, planner_.replan_network(network_), writer);
-  return writer.finish_layout();
+BlobSource TopologyPlanner::plan_network(const NetworkLayout& stored_layout, const Stores& stores) const {
+  auto writer = std::make_shared<LayoutWriter>(stored_layout, stores);
+  writer->replace_model(model_, directory_);
+  FeederGroups groups;
+  add_to_groups(planner_.list_feeder_ids(), groups);
+  return [this, writer, groups = std::move(groups)]() mutable {
+    while (!groups.empty()) {
+      const auto group = groups.extract(groups.begin());
+      writer->update_feeders(group.key(), group.mapped(), planner_);
+      if (std::vector<Blob> blobs = writer->take_blobs(); !blobs.empty()) {
+        return blobs;
+      }
+    }
+    return writer ? std::exchange(writer, nullptr)->finish_layout() : std::vector<Blob>();
+  };
 }
 
-std::vector<Blob> TopologyPlanner::plan_change(std::string_view update_json, const NetworkLayout& stored_layout) {
-  const grid::TopologyChange change = grid::parse_topology_change(update_json, network_, element_index_);
-  const grid::NetworkPlan previous = planner_.replan_network(network_);
-  const grid::TopologyChange inverse = grid::apply_topology_change(change, element_index_, network_);
-  LayoutWriter writer(stored_layout, stores_);
-  replace_substations(previous, planner_.replan_network(network_), writer);
-  grid::apply_topology_change(inverse, element_index_, network_);
+std::vector<Blob> TopologyPlanner::plan_change(std::string_view update_json, const NetworkLayout& stored_layout,
+                                               const Stores& stores) {
+  const grid::TopologyChange change = planner_.parse_change(update_json);
+  const auto [feeder_ids, inverse] = planner_.apply_change(change);
+  // A feeder may exist only before or only after the change.
+  FeederGroups groups;
+  for (const grid::TopologyChange* step : {&inverse, &change}) {
+    planner_.apply_change(*step);
+    add_to_groups(feeder_ids, groups);
+  }
+  LayoutWriter writer(stored_layout, stores);
+  for (const auto& [substation_id, group] : groups) {
+    writer.update_feeders(substation_id, group, planner_);
+  }
+  planner_.apply_change(inverse);
   return writer.finish_layout();
 }
 
 std::vector<Blob> TopologyPlanner::plan_activation(const TopologyPlanner& previous,
                                                    const ModelActivation& previous_activation,
-                                                   const NetworkLayout& stored_layout) {
-  ModelActivation activation =
-      merge_changed_streams(previous_activation, grid::find_changed_streams(previous.catalog_, catalog_));
-  const grid::TopologyChange retained = grid::compute_retained_states(previous.network_, network_);
-  if (!retained.empty()) {
-    activation.set_update_json(grid::format_topology_change(retained));
+                                                   const NetworkLayout& stored_layout, const Stores& stores) {
+  ModelActivation activation = merge_changed_streams(
+      previous_activation, grid::find_changed_streams(previous.list_stream_sensors(), list_stream_sensors()));
+  const grid::TopologyChange retained = planner_.compute_retained_states(previous.planner_);
+  activation.set_update_json(format_update(retained));
+  std::vector blobs{make_permanent_blob(encode_record(std::move(activation)), stores)};
+  const grid::TopologyChange inverse = planner_.apply_change(retained).inverse;
+  const BlobSource source = plan_network(stored_layout, stores);
+  for (std::vector<Blob> batch = source(); !batch.empty(); batch = source()) {
+    std::ranges::move(batch, std::back_inserter(blobs));
   }
-  const grid::TopologyChange inverse = grid::apply_topology_change(retained, element_index_, network_);
-  std::vector<Blob> blobs = plan_network(stored_layout);
-  grid::apply_topology_change(inverse, element_index_, network_);
-  blobs.insert(blobs.begin(), make_permanent_blob(encode_record(std::move(activation)), stores_));
+  planner_.apply_change(inverse);
   return blobs;
 }
 
-void TopologyPlanner::replace_substations(const grid::NetworkPlan& previous, const grid::NetworkPlan& next,
-                                          LayoutWriter& writer) const {
-  std::map<Id, std::pair<std::vector<grid::PlannedFeeder>, std::vector<grid::PlannedFeeder>>> substations;
-  for (const grid::PlannedFeeder& feeder : previous.feeders) {
-    substations[feeder.substation_id].first.push_back(feeder);
-  }
-  for (const grid::PlannedFeeder& feeder : next.feeders) {
-    substations[feeder.substation_id].second.push_back(feeder);
-  }
-  for (auto& [substation_id, feeders] : substations) {
-    if (!std::ranges::equal(feeders.first, feeders.second, {}, &grid::PlannedFeeder::plan,
-                            &grid::PlannedFeeder::plan)) {
-      writer.replace_substation(substation_id, std::move(feeders.second), sensor_streams_);
+Blob TopologyPlanner::make_checkpoint(const Stores& stores) const {
+  StateCheckpoint checkpoint;
+  checkpoint.set_update_json(format_update(planner_.get_cumulative_change()));
+  return make_permanent_blob(encode_record(std::move(checkpoint)), stores);
+}
+
+void TopologyPlanner::add_to_groups(std::span<const Id> feeder_ids, FeederGroups& groups) const {
+  for (const Id feeder_id : feeder_ids) {
+    if (const std::optional<Id> substation_id = planner_.find_substation_id(feeder_id)) {
+      groups[*substation_id].insert(feeder_id);
     }
   }
+}
+
+grid::StreamSensors TopologyPlanner::list_stream_sensors() const {
+  std::vector<std::pair<Id, grid::Component>> sensors(planner_.get_sensor_streams().size());
+  for (const auto& [id, component, index] : planner_.get_elements()) {
+    if (grid::is_sensor(component)) {
+      sensors[index] = {id, component};
+    }
+  }
+  grid::StreamSensors sensors_by_stream;
+  for (Index index = 0; const Index stream : planner_.get_sensor_streams()) {
+    sensors_by_stream[directory_->stream_names(static_cast<int>(stream))].push_back(sensors[index++]);
+  }
+  return sensors_by_stream;
 }
 
 }  // namespace gridse::protocol

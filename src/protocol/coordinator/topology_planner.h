@@ -1,48 +1,53 @@
 #pragma once
 
-// Holds the network at one topology version and turns it into plan and layout blobs. Its methods are slow, so they run
-// in compute tasks, one at a time.
+// Holds the network at one topology version and turns it into plan and layout blobs. Its methods run in compute tasks,
+// one at a time.
 
-#include <map>
-
-#include "grid/planning/planner.h"
-#include "grid/sensor_catalog.h"
+#include "grid/model_transition.h"
+#include "grid/planning/incremental_planner.h"
+#include "protocol/coordinator/blob_upload.h"
 #include "protocol/coordinator/layout_writer.h"
-#include "protocol/store/blob_client.h"
 
 namespace gridse::protocol {
 
-// For a blob that belongs to no feeder and never expires.
-Blob make_permanent_blob(std::string content, const std::vector<NodeDescription>& stores);
+// Returns the blobs that a planner is built from.
+std::vector<BlobReference> list_planner_blobs(const Model& model);
 
 class TopologyPlanner {
  public:
-  TopologyPlanner(std::string_view network_json, std::vector<NodeDescription> stores,
-                  const grid::PlannerOptions& options);
+  using Stores = std::vector<NodeDescription>;
 
+  // `contents` are those of list_planner_blobs.
+  TopologyPlanner(Model model, std::span<const std::string_view> contents);
+  // `model_blobs` are those of make_model_blobs.
+  explicit TopologyPlanner(std::span<const Blob> model_blobs);
+
+  [[nodiscard]] const Model& get_model() const { return model_; }
   // Advances to the next version in the log.
   void apply_recorded_change(std::string_view update_json);
 
-  // Returns the blobs that `stored_layout` lacks. The last is the LayoutIndex.
-  std::vector<Blob> plan_network(const NetworkLayout& stored_layout);
+  // Returns the blobs that `stored_layout` lacks. The last is the LayoutIndex. The planner and `stored_layout` must
+  // outlive the result.
+  [[nodiscard]] BlobSource plan_network(const NetworkLayout& stored_layout, const Stores& stores) const;
   // The same for the network with one more change, which is then undone. `stored_layout` must be that of the current
   // version. Throws InputError for an invalid change.
-  std::vector<Blob> plan_change(std::string_view update_json, const NetworkLayout& stored_layout);
+  std::vector<Blob> plan_change(std::string_view update_json, const NetworkLayout& stored_layout, const Stores& stores);
   // The same for this model with the states that it retains from `previous`, preceded by the ModelActivation.
   std::vector<Blob> plan_activation(const TopologyPlanner& previous, const ModelActivation& previous_activation,
-                                    const NetworkLayout& stored_layout);
+                                    const NetworkLayout& stored_layout, const Stores& stores);
+  // Returns the blob for TopologyRecord.checkpoint of the current version.
+  [[nodiscard]] Blob make_checkpoint(const Stores& stores) const;
 
  private:
-  void replace_substations(const grid::NetworkPlan& previous, const grid::NetworkPlan& next,
-                           LayoutWriter& writer) const;
+  // By substation ID.
+  using FeederGroups = std::map<Id, std::set<Id>>;
 
-  grid::Network network_;
-  grid::ElementIndex element_index_;
-  grid::SensorCatalog catalog_;
-  grid::Planner planner_;
-  std::vector<NodeDescription> stores_;
-  NetworkDivision division_;
-  std::vector<Index> sensor_streams_;
+  void add_to_groups(std::span<const Id> feeder_ids, FeederGroups& groups) const;
+  [[nodiscard]] grid::StreamSensors list_stream_sensors() const;
+
+  Model model_;
+  std::shared_ptr<const Directory> directory_;
+  grid::IncrementalPlanner planner_;
 };
 
 }  // namespace gridse::protocol

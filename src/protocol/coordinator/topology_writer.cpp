@@ -45,14 +45,6 @@ TopologyRecord make_record(const TopologyRequest& request) {
 
 }  // namespace
 
-TopologyWriter::TopologyWriter(CoordinatorContext& context, std::optional<std::string> network_json,
-                               const grid::PlannerOptions& planner_options)
-    : context_(context), requests_(context.environment), loader_(context, planner_options) {
-  if (network_json) {
-    initial_model_ = make_permanent_blob(std::move(*network_json), context.stores);
-  }
-}
-
 bool TopologyWriter::has_pending_change(SnapshotId snapshot_id) const {
   return requests_.find_request([snapshot_id](const TopologyRequest& request) {
     return request.has_effective_time_ms() && request.effective_time_ms() <= snapshot_id;
@@ -62,12 +54,11 @@ bool TopologyWriter::has_pending_change(SnapshotId snapshot_id) const {
 void TopologyWriter::advance_writer() {
   const LogHeads& heads = context_.view.get_heads();
   if (!heads.topology) {
-    if (initial_model_ && !is_step_in_flight_) {
-      create_initial_version(*initial_model_);
+    if (load_initial_model_ && !is_step_in_flight_) {
+      create_initial_version();
     }
     return;
   }
-  initial_model_.reset();
   const TopologyRecord& head = heads.topology->record;
   requests_.answer_requests(head);
   requests_.remove_expired_requests(head.model_version());
@@ -83,38 +74,64 @@ void TopologyWriter::advance_writer() {
   }
 }
 
-void TopologyWriter::create_initial_version(const Blob& model) {
+void TopologyWriter::create_initial_version() {
   if (proposal_) {
     append_proposal(*proposal_);
-  } else if (!loader_.has_model(model.reference())) {
-    loader_.start_loading(model);
-  } else if (const auto planner = loader_.find_planner(model.reference())) {
-    is_step_in_flight_ = true;
-    run_task(
-        context_.environment, [planner] { return planner->plan_network(NetworkLayout()); },
-        [this, model](std::vector<Blob> blobs) {
-          TopologyRecord record;
-          *record.mutable_model() = model.reference();
-          record.set_model_version(kInitialTopologyVersion);
-          blobs.insert(blobs.begin(), model);
-          store_proposal(std::move(record), std::move(blobs));
-        });
+    return;
   }
+  is_step_in_flight_ = true;
+  const auto load_model = [load = load_initial_model_, stores = context_.stores] {
+    std::vector<Blob> blobs = make_model_blobs(load(), stores);
+    auto planner = std::make_shared<TopologyPlanner>(blobs);
+    return InitialModel{std::move(blobs), std::move(planner)};
+  };
+  run_task(context_.environment, load_model, std::bind_front(&TopologyWriter::store_initial_version, this));
 }
 
-// The versions before the activation are not needed, because it records the states that they led to.
+void TopologyWriter::store_initial_version(InitialModel model) {
+  spdlog::info("storing the initial network model and its plans");
+  TopologyRecord record;
+  record.set_version(kInitialTopologyVersion);
+  record.set_period_ms(context_.cluster.period.count());
+  *record.mutable_model() = model.blobs.back().reference();
+  record.set_network_digest(model.planner->get_model().network_digest());
+  record.set_model_version(kInitialTopologyVersion);
+  loader_.set_planner(record.model(), model.planner);
+
+  static const NetworkLayout kEmptyLayout;
+  BlobSource plans = model.planner->plan_network(kEmptyLayout, context_.stores);
+  auto source = [model = std::move(model), plans = std::move(plans), index = std::size_t{0}]() mutable {
+    return index < model.blobs.size() ? std::vector{std::move(model.blobs[index++])} : plans();
+  };
+  upload_blobs(context_.environment, context_.blobs, std::move(source),
+               [this, record](const std::optional<BlobReference>& layout) {
+                 if (layout) {
+                   *proposal_.emplace(record).mutable_layout() = *layout;
+                 }
+                 finish_step();
+               });
+}
+
+// The versions before the checkpoint or the activation are not needed, because both record the states that they led to.
 void TopologyWriter::adopt_model(const TopologyRecord& head) {
   if (!loader_.has_model(head.model())) {
     loader_.start_loading(head.model());
   }
   const std::shared_ptr<TopologyPlanner> planner = loader_.find_planner(head.model());
-  const std::shared_ptr<const ModelActivation> activation = context_.view.find_activation(head);
-  if (planner && activation) {
+  std::optional<std::string> update_json;
+  if (head.has_checkpoint()) {
+    if (const auto checkpoint = checkpoints_.find_or_load(head.checkpoint())) {
+      update_json = checkpoint->update_json();
+    }
+  } else if (const auto activation = context_.view.find_activation(head)) {
+    update_json = activation->update_json();
+  }
+  if (planner && update_json) {
     spdlog::info("using the network model of topology version {}", head.model_version());
     loader_.discard_model();
     planner_ = planner;
     model_version_ = head.model_version();
-    apply_updates({activation->update_json()}, model_version_);
+    apply_updates({*update_json}, std::max(model_version_, head.checkpoint_version()));
   }
 }
 
@@ -188,7 +205,13 @@ void TopologyWriter::plan_change(const TopologyRequest& request, const TopologyR
                                  std::shared_ptr<const NetworkLayout> layout) {
   TopologyRecord record = make_record(request);
   *record.mutable_model() = head.model();
+  record.set_network_digest(head.network_digest());
   record.set_model_version(head.model_version());
+  if (head.has_checkpoint()) {
+    *record.mutable_checkpoint() = head.checkpoint();
+  }
+  const bool needs_checkpoint = head.version() % checkpoint_interval_ == 0;
+  record.set_checkpoint_version(needs_checkpoint ? head.version() : head.checkpoint_version());
   if (head.has_activation()) {
     *record.mutable_activation() = head.activation();
   }
@@ -196,19 +219,28 @@ void TopologyWriter::plan_change(const TopologyRequest& request, const TopologyR
   is_step_in_flight_ = true;
   run_task(
       context_.environment,
-      [planner = planner_, update_json = request.update_json(), layout = std::move(layout)]() -> BlobsOrError {
+      [planner = planner_, update_json = request.update_json(), layout = std::move(layout), stores = context_.stores,
+       needs_checkpoint]() -> BlobsOrError {
         try {
-          return planner->plan_change(update_json, *layout);
+          std::vector<Blob> blobs = planner->plan_change(update_json, *layout, stores);
+          if (needs_checkpoint) {
+            blobs.insert(blobs.begin(), planner->make_checkpoint(stores));
+          }
+          return blobs;
         } catch (const InputError& error) {
           return error.what();
         }
       },
-      [this, record, request](BlobsOrError result) {
+      [this, record, request, needs_checkpoint](BlobsOrError result) mutable {
         if (const std::string* error = std::get_if<std::string>(&result)) {
           refuse_request(request, *error);
-        } else {
-          store_proposal(record, std::get<std::vector<Blob>>(std::move(result)));
+          return;
         }
+        auto& blobs = std::get<std::vector<Blob>>(result);
+        if (needs_checkpoint) {
+          *record.mutable_checkpoint() = blobs.front().reference();
+        }
+        store_proposal(std::move(record), std::move(blobs));
       });
 }
 
@@ -227,12 +259,13 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   }
   TopologyRecord record = make_record(request);
   *record.mutable_model() = request.model();
+  record.set_network_digest(planner->get_model().network_digest());
   record.set_model_version(planner_version_ + 1);
   is_step_in_flight_ = true;
   run_task(
       context_.environment,
-      [planner, previous = planner_, previous_activation, layout = std::move(layout)] {
-        return planner->plan_activation(*previous, *previous_activation, *layout);
+      [planner, previous = planner_, previous_activation, layout = std::move(layout), stores = context_.stores] {
+        return planner->plan_activation(*previous, *previous_activation, *layout, stores);
       },
       [this, record](std::vector<Blob> blobs) mutable {
         *record.mutable_activation() = blobs.front().reference();

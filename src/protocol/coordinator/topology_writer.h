@@ -6,6 +6,7 @@
 //
 // Changes are appended in order of arrival. They overtake the activation of a model that is still loading.
 
+#include "protocol/compiled_model.h"
 #include "protocol/coordinator/model_loader.h"
 #include "protocol/coordinator/request_queue.h"
 
@@ -13,8 +14,13 @@ namespace gridse::protocol {
 
 class TopologyWriter {
  public:
-  TopologyWriter(CoordinatorContext& context, std::optional<std::string> network_json,
-                 const grid::PlannerOptions& planner_options);
+  TopologyWriter(CoordinatorContext& context, std::function<CompiledModel()> load_initial_model,
+                 std::size_t checkpoint_interval)
+      : context_(context),
+        requests_(context.environment),
+        loader_(context),
+        load_initial_model_(std::move(load_initial_model)),
+        checkpoint_interval_(static_cast<TopologyVersion>(checkpoint_interval)) {}
 
   void add_request(const std::string& gateway, const TopologyRequest& request) {
     requests_.add_request(gateway, request);
@@ -26,7 +32,14 @@ class TopologyWriter {
   [[nodiscard]] bool has_model() const { return planner_ != nullptr; }
 
  private:
-  void create_initial_version(const Blob& model);
+  struct InitialModel {
+    // The last is the Model.
+    std::vector<Blob> blobs;
+    std::shared_ptr<TopologyPlanner> planner;
+  };
+
+  void create_initial_version();
+  void store_initial_version(InitialModel model);
   void adopt_model(const TopologyRecord& head);
   void read_new_versions(const TopologyEntry& head);
   void apply_versions(const std::vector<TopologyEntry>& entries);
@@ -47,8 +60,10 @@ class TopologyWriter {
   CoordinatorContext& context_;
   RequestQueue requests_;
   ModelLoader loader_;
-  // The network file that this node was started with; released once the log has an initial version.
-  std::optional<Blob> initial_model_;
+  std::function<CompiledModel()> load_initial_model_;
+  TopologyVersion checkpoint_interval_;
+  BlobCache<StateCheckpoint> checkpoints_{context_.environment, context_.blobs, decode_shared_record<StateCheckpoint>,
+                                          [this] { context_.trigger.schedule_run(); }};
   // Holds the network of `planner_version_`, whose model is that of `model_version_`.
   std::shared_ptr<TopologyPlanner> planner_;
   TopologyVersion planner_version_ = 0;

@@ -34,8 +34,9 @@ struct TopologyChangeRequest {
   // The request's `update` object, not yet validated.
   std::string update_json;
   std::string author;
-  // A durable, valid network file to activate, instead of an update.
+  // A durable Model to activate instead of an update, and its network_digest.
   std::optional<BlobReference> model;
+  std::string network_digest;
 };
 
 struct TopologyChangeResult {

@@ -38,6 +38,7 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
   message.set_model_version(model_version_);
   if (request.model) {
     *message.mutable_model() = *request.model;
+    message.set_network_digest(request.network_digest);
   }
   if (request.effective_time_ms) {
     message.set_effective_time_ms(*request.effective_time_ms);

@@ -2,6 +2,7 @@
 
 #include "grid/network_json.h"
 #include "grid/topology_change.h"
+#include "protocol/compiled_model.h"
 
 namespace gridse::protocol {
 namespace {
@@ -47,9 +48,25 @@ grid::Network NetworkSources::build_network() const {
 // With a capacity of 0, a loader keeps only its last blob.
 NetworkLoader::NetworkLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, LogFollower& log)
     : log_(log),
-      models_(
-          environment, blobs, tasks, [](std::string_view json) { return std::string(json); }, 0),
+      tasks_(tasks),
+      models_(environment, blobs, tasks, decode_record<Model>, 0),
+      chunks_(
+          environment, blobs, tasks, [](std::string_view chunk) { return std::string(chunk); }, 0),
       activations_(environment, blobs, tasks, decode_record<ModelActivation>, 0) {}
+
+Future<std::shared_ptr<const std::string>> NetworkLoader::load_model(const TopologyRecord& record) {
+  using Bytes = std::shared_ptr<const std::string>;
+  const auto load_chunks = [this](const std::shared_ptr<const Model>& model) {
+    std::vector<Future<std::string>> chunks;
+    for (const BlobReference& chunk : model->network_chunks()) {
+      chunks.push_back(chunks_.load_blob(chunk).then([](const Bytes& bytes) { return *bytes; }));
+    }
+    return join_futures(chunks);
+  };
+  return load_model_record(record).then(load_chunks).then([this](const std::vector<std::string>& chunks) {
+    return tasks_.run_task([chunks] { return std::make_shared<const std::string>(join_network_chunks(chunks)); });
+  });
+}
 
 Future<NetworkSources> NetworkLoader::load_sources(const TopologyRecord& record) {
   const Future<UpdateVersions> changes;

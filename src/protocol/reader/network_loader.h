@@ -22,10 +22,11 @@ class NetworkLoader {
  public:
   NetworkLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, LogFollower& log);
 
-  // Returns the network file as it was activated.
-  Future<std::shared_ptr<const std::string>> load_model(const TopologyRecord& record) {
+  Future<std::shared_ptr<const Model>> load_model_record(const TopologyRecord& record) {
     return models_.load_blob(record.model());
   }
+  // Returns the network file as it was activated.
+  Future<std::shared_ptr<const std::string>> load_model(const TopologyRecord& record);
   Future<NetworkSources> load_sources(const TopologyRecord& record);
   // Returns the versions that activated a model, the initial one included, newest first. The list ends after `limit`
   // entries, or with the model of `first_snapshot_id`.
@@ -37,7 +38,9 @@ class NetworkLoader {
                                                          SnapshotId first_snapshot_id);
 
   LogFollower& log_;
-  BlobLoader<std::string> models_;
+  TaskQueue& tasks_;
+  BlobLoader<Model> models_;
+  BlobLoader<std::string> chunks_;
   BlobLoader<ModelActivation> activations_;
 };
 

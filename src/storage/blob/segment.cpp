@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <limits>
 
-#include "storage/blob/compression.h"
+#include "common/compression.h"
 
 namespace gridse::storage {
 namespace {

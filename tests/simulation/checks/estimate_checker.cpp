@@ -70,7 +70,13 @@ void check_borders(SnapshotId snapshot_id, const ExpectedEstimate& estimate) {
 }  // namespace
 
 void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
-  blobs_.add_blob(record.model());
+  const auto model = decode_record<protocol::Model>(blobs_.add_blob(record.model()));
+  for (const auto* chunks : {&model.network_chunks(), &model.planner_chunks()}) {
+    std::ranges::for_each(*chunks, std::bind_front(&AcknowledgedBlobs::add_blob, &blobs_));
+  }
+  if (record.has_checkpoint()) {
+    blobs_.add_blob(record.checkpoint());
+  }
   const auto index = decode_record<protocol::LayoutIndex>(blobs_.add_blob(record.layout()));
   const auto directory = decode_record<protocol::Directory>(blobs_.add_blob(index.directory()));
   for (const protocol::Area& area : directory.areas()) {

@@ -95,9 +95,13 @@ def test_adding_and_draining_nodes_costs_no_snapshot_and_no_estimate(deployment,
     def drain_nodes(*arguments, check=True):
         return run_gridse("drain", "--cluster", client.cluster_file, *arguments, check=check)
 
-    def is_settled():
-        status = client.send_request("GET", "/v1/status").json()
-        return status["healthy"] and all(node["state"] == "active" for node in status["nodes"])
+    def wait_until_active(name):
+        def is_settled():
+            statuses = [client.send_request("GET", "/v1/status", index).json() for index in range(2)]
+            states = [{node["name"]: node["state"] for node in status["nodes"]} for status in statuses]
+            return statuses[0]["healthy"] and all(name in state and {*state.values()} == {"active"} for state in states)
+
+        wait_until(is_settled, f"{name} and all other nodes are active")
 
     assert "needs at least 3" in drain_nodes("store-0", check=False).stderr
     assert "is reachable" in drain_nodes("--lost", "worker-0", check=False).stderr
@@ -108,7 +112,7 @@ def test_adding_and_draining_nodes_costs_no_snapshot_and_no_estimate(deployment,
         expected = client.read_estimate("latest")
         add_hosts(*new_hosts)
         new_machines = [start_machine(host) for host in new_hosts]
-        wait_until(is_settled, "the new nodes are active")
+        wait_until_active("worker-5")
         drain_nodes(*(f"{role}-{index}" for role in ("store", "worker") for index in range(3)))
 
     # The first machines restart without their stores' disks, and with the configuration of `gridse init`.
@@ -122,11 +126,11 @@ def test_adding_and_draining_nodes_costs_no_snapshot_and_no_estimate(deployment,
 
     add_hosts("127.0.0.8")
     start_machine("127.0.0.8")
-    wait_until(is_settled, "the fourth new machine is active")
+    wait_until_active("worker-6")
     new_machines[0].kill_all_processes()
     drain_nodes("--lost", "store-3")
     drain_nodes("worker-3")
     assert "store-7" in add_hosts(new_hosts[0]).stdout
     new_machines[0].start_process()
-    wait_until(is_settled, "the host has returned under new names")
+    wait_until_active("worker-7")
     client.publish_snapshots(2)

@@ -27,8 +27,7 @@ class GeneratedCluster : public ServiceCluster {
       : generator_({.scale = static_cast<double>(area_count) * area_size / kPresetBusCount}) {
     cluster = protocol::describe_test_cluster(protocol::kDefaultPeriod, 6 * area_count, 2 * area_count,
                                               std::max(3, 2 * area_count));
-    coordinator_options.planner_options.target_area_size = area_size;
-    start_services(generator_.get_network());
+    start_services(generator_.get_network(), {.target_area_size = static_cast<Index>(area_size)});
     areas = get_json("/v1/areas").at("areas");
     for (synthetic::EncodedFrame& frame :
          synthetic::encode_frames(grid::SensorCatalog(generator_.get_network()),

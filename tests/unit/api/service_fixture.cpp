@@ -53,9 +53,9 @@ std::vector<Json> Exchange::parse_events() const {
   return events;
 }
 
-void ServiceCluster::start_services(const grid::Network& model) {
+void ServiceCluster::start_services(const grid::Network& model, const grid::PlannerOptions& options) {
   spdlog::set_level(spdlog::level::off);
-  coordinator_options.network_json = grid::format_network(model);
+  set_network(grid::format_network(model), options);
   start_all_nodes();
   for (int gateway = 0; gateway < std::ssize(gateways); ++gateway) {
     start_gateway(gateway);

@@ -33,7 +33,7 @@ struct Exchange {
 class ServiceCluster : public protocol::SimulatedCluster {
  public:
   // Starts every node, and waits until the gateways are ready.
-  void start_services(const grid::Network& model);
+  void start_services(const grid::Network& model, const grid::PlannerOptions& options = {});
 
   // Starts or restarts the gateway.
   void start_gateway(int gateway);

@@ -58,7 +58,7 @@ class FakeSource final : public BackupSource {
   Checkpoint read_checkpoint(const std::optional<protocol::CommitEntry>& /*base*/) override {
     Checkpoint checkpoint = archives_;
     protocol::TopologyRecord topology;
-    *topology.mutable_model() = store_blob("model", 0);
+    *topology.mutable_model() = store_blob(encode_record(protocol::Model()), 0);
     add_entry(checkpoint, kCommitLog.get_head_key(), encode_record(head_));
     add_entry(checkpoint, kTopologyLog.get_head_key(), encode_record(topology));
     return checkpoint;

@@ -22,7 +22,7 @@ class CapacityTest : public ClusterTest {
     frames_ =
         synthetic::encode_frames(grid::SensorCatalog(source->get_network()),
                                  source->produce_snapshot(0, {}).scenario.sensors, synthetic::WireFormat::kBinary);
-    coordinator_options.network_json = grid::format_network(source->get_network());
+    set_network(grid::format_network(source->get_network()));
     cluster = describe_test_cluster(kDefaultPeriod, kWorkerCount);
     simulation.get_fault_model().get_compute_duration = [this](const std::string& name) {
       return reserve_node(name, name.starts_with("worker")    ? worker_task_ms

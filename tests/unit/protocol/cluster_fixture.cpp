@@ -25,7 +25,7 @@ std::vector<StaleZone> SnapshotOutcome::get_stale_zones() const {
 
 ClusterTest::ClusterTest() {
   spdlog::set_level(spdlog::level::off);
-  coordinator_options.network_json = grid::format_network(network.get_network());
+  set_network(grid::format_network(network.get_network()));
   client_.add_message_handler(
       [this](const auto& sender, const auto& message) { blobs_.handle_message(sender, message); });
 }

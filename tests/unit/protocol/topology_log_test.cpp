@@ -58,7 +58,7 @@ TEST_F(TopologyLogTest, RepeatedRequestReturnsItsVersionEvenAfterArchivingAndRes
               count + 2);
   }
   simulation.run_for(2 * cluster.period);
-  coordinator_options.network_json.reset();
+  coordinator_options.load_initial_model = nullptr;
   start_cluster();
   EXPECT_EQ(change_topology({"0", std::nullopt, make_transfer(true)}).record.version(), 2);
   EXPECT_EQ(change_topology({"0", std::nullopt, make_transfer(false)}).status, IngestStatus::kConflict);
@@ -141,8 +141,8 @@ TEST_F(TopologyLogTest, CoordinatorThatMissedAVersionCannotPublishUnderTheOldOne
 
 TEST_F(TopologyLogTest, ResumesWithTheStoredModelInsteadOfItsFile) {
   start_cluster();
-  coordinator_options.network_json =
-      R"({"version":"1.0","type":"input","is_batch":false,"attributes":{},"data":{"node":[{"id":1,"u_rated":400}]}})";
+  set_network(
+      R"({"version":"1.0","type":"input","is_batch":false,"attributes":{},"data":{"node":[{"id":1,"u_rated":400}]}})");
   start_cluster();
   EXPECT_EQ(change_topology({"a", std::nullopt, make_transfer(true)}).record.version(), 2);
   expect_complete_estimate(run_snapshot());

@@ -1,4 +1,4 @@
-#include "storage/blob/compression.h"
+#include "common/compression.h"
 
 #include <fmt/format.h>
 #include <zstd.h>
@@ -6,7 +6,9 @@
 #include <memory>
 #include <stdexcept>
 
-namespace gridse::storage {
+#include "common/input_error.h"
+
+namespace gridse {
 namespace {
 
 constexpr int kCompressionLevel = 1;
@@ -23,6 +25,7 @@ std::string compress_content(std::string_view content) {
   if (decompress_frame(frame, content.size()) != content) {
     throw std::runtime_error(fmt::format("zstd failed to compress a blob of {} bytes", content.size()));
   }
+  frame.shrink_to_fit();
   return frame;
 }
 
@@ -38,4 +41,12 @@ std::optional<std::string> decompress_frame(std::string_view frame, std::size_t 
   return content;
 }
 
-}  // namespace gridse::storage
+std::string decompress_content(std::string_view frame) {
+  std::optional<std::string> content = decompress_frame(frame, ZSTD_getFrameContentSize(frame.data(), frame.size()));
+  if (!content) {
+    throw InputError("a zstd frame of {} bytes is malformed", frame.size());
+  }
+  return *std::move(content);
+}
+
+}  // namespace gridse
