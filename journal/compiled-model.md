@@ -1,0 +1,57 @@
+# A coordinator for 4 million buses on one core
+
+## The problem
+
+Each coordinator parsed the network file and kept the parsed network, two hash indices, the sensor catalog and every plan.
+A switch compared every element with its previous state and wrote the layout of all feeders. The targets are 3 GB, a first
+estimate within 60 s, and a switch in every snapshot.
+
+CPU times of one run each, on a shared 32-core machine with a load average of 15 to 60. A switch is validated, planned,
+encoded and hashed; medians of the generator's first 100 operations.
+
+| Buses | Version | Load and plan | Peak memory | Switch | Stored per switch |
+|---|---|---|---|---|---|
+| 40,000 | before | 0.39 s | 105 MiB | 3.2 ms | 68 kB |
+| | after | 0.12 s | 36 MiB | 1.2 ms | 210 kB |
+| 400,000 | before | 4.1 s | 966 MiB | 16 ms | 255 kB |
+| | after | 1.3 s | 220 MiB | 4.7 ms | 733 kB |
+| 4,000,000 | before | 51 s | 9,647 MiB | 295 ms | 2,093 kB |
+| | after | 13 s | 2,074 MiB | 7.6 ms | 729 kB |
+
+The stored bytes rose at the smaller sizes because areas arrived at the same time: an area's layout lists its node IDs, and
+with several areas one plan covers a whole substation.
+
+## Decision 1: compile once
+
+The file has 1.27 GB at that size. A streaming parser would have reduced the memory but not the time of validation and zone
+drawing. Loading parts of the model on demand would have put a store read into each switch. Neither was built.
+
+`gridse init` now does all that needs the parsed network, at 83 s of CPU time and 9.7 GB (7.0 s at a tenth of the size).
+Coordinators load a graph with dense indices and the finished base layout. They still build the first plans, in 6.7 s,
+because those would add 816 MB to the file; they stream them to the stores and keep none.
+
+With three stores and two coordinators as processes, each pinned to one shared core, with TLS and disks in memory, the first
+topology version existed after 47 s. A coordinator used 25 s of CPU time and 2.3 GB, and a store 29 s. A killed coordinator
+had its planner back after 7 s; it does not need the planner to publish. Workers and gateways were not part of that run.
+
+A restart used to replay every version of the model, which is 43,200 per day. Every 256th version now stores the states that
+differ from the file. That is the one blob whose size can grow with the network.
+
+## Decision 2: a local search for islands
+
+Energization was a union-find over all 20,000 sections in each switch. The search now starts at the changed sections and
+stops once its whole frontier is in one group and has one old island label; the rest of that island cannot have changed its
+connectivity. A spanning tree was rejected on paper, because a switch at a substation invalidates its whole subtree.
+
+My first version forgot that the unvisited rest does change when the island gains its first source or loses its last. The
+property test, which compares with planning from scratch on 400 random networks, failed at once. After the fix, the plans
+after 24,000 steps of random switching had the same hash as those of the previous algorithm.
+
+A tap change also rebuilt every feeder of its busbar. Neighbors are now rebuilt only if a shared bus changed. On the preset a
+switch rebuilds one to three feeders, in a median of 0.15 ms (before: 0.5 ms) and at most 0.75 ms (4 ms).
+
+## Left
+
+- The compiled file is one Protobuf message, 937 MB at 4 million buses, so it ends near 9 million.
+- A gateway compiles an activated model, so activation needs the memory of `gridse init` there, and a file under 1 GiB.
+- Both coordinators upload the same blobs, and plans travel uncompressed.
