@@ -15,7 +15,6 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr std::size_t kNetworkChunkBytes = std::size_t{4} << 20;
 // Below the limit of a Protobuf message.
 constexpr std::size_t kMaxFileBytes = 2'100'000'000;
 

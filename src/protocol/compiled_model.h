@@ -12,6 +12,9 @@
 
 namespace gridse::protocol {
 
+// The uncompressed size of each of Model.network_chunks except the last.
+inline constexpr std::size_t kNetworkChunkBytes = std::size_t{4} << 20;
+
 // A pure function of its arguments. Throws InputError for an invalid network.
 CompiledModel compile_model(std::string_view network_json, const grid::PlannerOptions& options = {});
 

@@ -3,6 +3,7 @@
 #include "api/routes/routes.h"
 #include "grid/network_json.h"
 #include "protocol/areas.h"
+#include "protocol/compiled_model.h"
 
 namespace gridse::api {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 using protocol::TopologyRecord;
 
 constexpr std::int64_t kChangesPerPage = 1000;
+// Parsing a network file takes several times its size in memory, which a viewer must not be able to exhaust.
+constexpr std::size_t kNetworkDownloadLimitMib = 256;
 
 void write_feeder(const protocol::Directory& directory, const protocol::FeederContents::Member& feeder,
                   std::span<const grid::ZonePlan> zones, JsonWriter& writer) {
@@ -103,12 +106,19 @@ Future<net::SharedBytes> load_topology(Services& services, const protocol::Estim
 }
 
 Future<net::SharedBytes> load_network(Services& services, const TopologyRecord& record) {
+  protocol::Reader& reader = services.reader;
+  const auto load_sources = [&reader, record](const std::shared_ptr<const protocol::Model>& model) {
+    if (model->network_chunks_size() * protocol::kNetworkChunkBytes > kNetworkDownloadLimitMib << 20) {
+      throw InputError("the network file of topology version {} exceeds the download limit of {} MiB", record.version(),
+                       kNetworkDownloadLimitMib);
+    }
+    return reader.networks.load_sources(record);
+  };
+  const auto encode_network = [&reader](const protocol::NetworkSources& sources) {
+    return reader.bulk_tasks.run_task([=] { return make_cached_body(grid::format_network(sources.build_network())); });
+  };
   return services.bodies.find_or_load(fmt::format("network/{}", record.version()), [&] {
-    protocol::Reader& reader = services.reader;
-    return reader.networks.load_sources(record).then([&reader](const protocol::NetworkSources& sources) {
-      return reader.bulk_tasks.run_task(
-          [=] { return make_cached_body(grid::format_network(sources.build_network())); });
-    });
+    return reader.networks.load_model_record(record).then(load_sources).then(encode_network);
   });
 }
 

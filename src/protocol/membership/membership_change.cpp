@@ -3,24 +3,13 @@
 #include <algorithm>
 
 #include "protocol/placement.h"
-#include "protocol/reader/read_error.h"
+#include "protocol/reader/transaction.h"
 #include "protocol/record_codec.h"
 
 namespace gridse::protocol {
 namespace {
 
 using Member = MembershipRecord::Member;
-
-Future<TransactionResult> run_transaction(Environment& environment, Transaction transaction) {
-  const Future<std::optional<TransactionResult>> reply;
-  environment.run_transaction(std::move(transaction), [reply](auto result) { reply.set_result(std::move(result)); });
-  return reply.then([](const std::optional<TransactionResult>& result) {
-    if (!result) {
-      throw UnavailableError("no quorum of etcd is reachable");
-    }
-    return *result;
-  });
-}
 
 Member* find_member(MembershipRecord& record, const std::string& name) {
   const auto member = std::ranges::find(*record.mutable_members(), name, &Member::name);

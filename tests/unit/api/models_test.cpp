@@ -167,6 +167,16 @@ TEST_F(ModelsTest, ChangeOfARemovedLineIsRefusedUnlessItWasRecorded) {
   EXPECT_EQ(post_body("/v1/topology/changes", request.dump()).status, 400);
 }
 
+TEST_F(ModelsTest, RefusesToDownloadANetworkAboveTheSizeLimit) {
+  std::string network_json = grid::format_network(revision);
+  network_json.resize((std::size_t{256} << 20) + 1, ' ');
+  ASSERT_EQ(post_body("/v1/models?request_id=large", std::move(network_json)).status, 200);
+  const Exchange& download = send_request({"GET", "/v1/topology/latest/network"});
+  EXPECT_EQ(download.status, 400);
+  EXPECT_THAT(download.body, HasSubstr("limit of 256 MiB"));
+  EXPECT_EQ(send_request({"GET", "/v1/topology/1/network"}).status, 200);
+}
+
 TEST_F(ModelsTest, AlarmOfARemovedBusClears) {
   const auto list_states = [this](double high_pu) {
     const Json settings = {{"voltage_levels", {{{"low_pu", 0.5}, {"high_pu", high_pu}}}}, {"delay_ms", 0}};
