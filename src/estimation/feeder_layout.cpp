@@ -23,6 +23,8 @@ struct Vertex {
   double path_impedance = 0;
 };
 
+bool is_shared(const grid::PlanBus& bus) { return bus.is_energized && bus.scope != grid::BusScope::kZone; }
+
 void add_edges(const grid::ZonePlan& zone, std::span<const Index> indices, std::vector<Vertex>& vertices) {
   for (const grid::PlanBranch& branch : zone.branches) {
     const std::optional<Index> from = branch.ends[0].bus;
@@ -99,10 +101,13 @@ FeederLayout::FeederLayout(const grid::FeederPlan& plan) {
   for (const std::vector<Index>& indices : zone_vertices) {
     Zone& zone = zones.emplace_back();
     zone.vertices = indices;
+    zone.is_final = std::ranges::none_of(indices, [&](Index index) { return is_shared(vertices[index].bus); });
     for (const Index index : indices) {
       zone.bus_ids.push_back(vertices[index].bus.id);
       zone.nominal_voltages.push_back(vertices[index].voltage);
       zone.path_impedances.push_back(vertices[index].path_impedance);
+      const grid::PlanBus& bus = vertices[index].bus;
+      zone.is_border.push_back(is_shared(bus) || (bus.is_angle_reference && !zone.is_final));
       zone.bus_fragments.push_back(vertices[index].fragment);
     }
   }

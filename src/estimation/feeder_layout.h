@@ -18,6 +18,10 @@ struct FeederLayout {
     // The flat start: the voltages without load, with the transformers' ratios and shifts.
     std::vector<Complex> nominal_voltages;
     std::vector<Index> bus_fragments;
+    // Shared with another zone, or the angle reference of an island that is.
+    std::vector<bool> is_border;
+    // It holds whole islands, so it has all the information that there is, and finishes by itself.
+    bool is_final = false;
     std::vector<double> path_impedances;  // to the fragment's root, in pu
   };
   std::vector<Zone> zones;

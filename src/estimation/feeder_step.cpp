@@ -26,11 +26,6 @@ Level stack_factors(const FeederModel& model, std::span<const std::shared_ptr<co
   return {std::move(problem), model.border_structure};
 }
 
-bool needs_joining(const ZonePass& zone) {
-  const bool is_final = zone.factor.bus_ids.empty();
-  return !is_final && (zone.consistency != Consistency::kConsistent || zone.level.has_unmeasured_injections());
-}
-
 void adopt_zone_level(FeederPass& pass) {
   const ZonePass& zone = *pass.zones[0];
   pass.level = {pass.zones[0], &zone.level};
@@ -48,7 +43,7 @@ void estimate_feeder_level(const FeederModel& model, FeederPass& pass) {
   for (const auto& zone : pass.zones) {
     pass.disagreements.push_back(posterior.compute_child_disagreement(pass.disagreements.size()));
     const bool does_disagree = model.options.reject_bad_data && pass.disagreements.back().exceeds(kJoinSigmaCount);
-    if (does_disagree || needs_joining(*zone)) is_consistent = false;
+    if (does_disagree || zone->needs_joining) is_consistent = false;
   }
   if (is_consistent) return;
   std::vector<ZoneMeasurements> measurements;
@@ -86,13 +81,12 @@ JoinedProblem join_measurements(const FeederModel& model, std::span<const ZoneMe
 
 FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr<const ZonePass>> zones) {
   FeederPass pass{std::move(zones)};
-  if (model.zones.size() == 1 && pass.zones.size() == 1 && !needs_joining(*pass.zones[0])) {
+  if (model.zones.size() == 1 && pass.zones.size() == 1 && !pass.zones[0]->needs_joining) {
     adopt_zone_level(pass);
   } else {
     estimate_feeder_level(model, pass);
   }
   pass.factor = pass.level->build_factor();
-  pass.factor.damped_rows = pass.level->compute_damped_rows();
   pass.factor.islands = model.layout.fragments;
   for (const auto& zone : pass.zones) {
     model.mark_phasors(zone->zone_index, zone->level.get_problem().measurements, pass.factor.islands);
@@ -116,7 +110,6 @@ FeederPass repeat_feeder_step(const FeederPass& pass, const Correction& correcti
   next.level = level;
   level->relinearize(extract_voltages(solution.buses), factors, damping_scale);
   next.factor = level->build_factor();
-  next.factor.damped_rows = level->compute_damped_rows();
   next.factor.islands = pass.factor.islands;
   return next;
 }

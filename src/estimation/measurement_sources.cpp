@@ -55,6 +55,10 @@ class SourceBuilder {
       if (plan_->buses[bus].is_energized) add_bus_sources(buses_[bus], path_impedances[bus]);
     }
     for (const Index sensor : flow_sensors_) add_flow_source(sensor);
+    // Loops over equal shapes have predictable branches.
+    std::ranges::stable_sort(sources_.currents, {}, [](const MeasurementSource& source) {
+      return std::tuple(source.kind, source.term_count, source.group_count);
+    });
     return std::move(sources_);
   }
 

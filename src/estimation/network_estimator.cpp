@@ -86,7 +86,9 @@ NetworkEstimator::Pass NetworkEstimator::run_pass(
     factors[feeder] = &get_border_factor(*pass.feeders[feeder]);
   });
   pass.corrections = solve_substation(factors, options_, damping_scale);
-  visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t feeder) {
+  visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t index) {
+    // The last feeders are still in the cache.
+    const std::size_t feeder = feeders_.size() - 1 - index;
     pass.results[feeder] = feeders_[feeder].apply_correction(*pass.feeders[feeder], pass.corrections[feeder]);
   });
   return pass;

@@ -15,7 +15,9 @@ namespace {
 // Stricter than kSuspectSigmaCount, because one busbar makes a whole substation suspect.
 constexpr double kSpreadSigmaCount = 5.5;
 constexpr double kSmallestRatioError = 0.002;
-constexpr RefinementOptions kBorderRefinement{.tolerance = 1e-4, .iteration_limit = 12};
+// Its square is far below the error that the zones' linearization leaves.
+constexpr double kFinalStepLimit = 1e-3;
+constexpr RefinementOptions kBorderRefinement{.tolerance = 1e-5, .iteration_limit = 12};
 
 // Returns the reference buses of the islands without a phasor. Fragments that end at a missing feeder may be joined
 // through it, so they count as one island: its angles are never published in two frames.
@@ -91,9 +93,7 @@ std::vector<bool> find_suspect_buses(const Problem& problem, std::span<const Cor
   return is_suspect;
 }
 
-std::vector<Correction> compute_corrections(const Level& level, const Correction& correction) {
-  const Problem& problem = level.get_problem();
-  std::vector<Correction> corrections = solve_level(level, correction).corrections;
+std::vector<Correction> mark_suspects(const Problem& problem, std::vector<Correction> corrections) {
   std::vector<bool> is_suspect = find_suspect_buses(problem, corrections);
   for (std::size_t index = 0; index < corrections.size(); ++index) {
     for (auto bus = problem.children[index].buses.begin(); BusSolution & solution : corrections[index].buses) {
@@ -117,9 +117,8 @@ std::vector<Correction> compute_corrections(const Level& level, const Correction
   return corrections;
 }
 
-Level estimate_borders(std::span<const BorderFactor* const> factors, const std::unordered_set<Id>& border_ids,
-                       const std::unordered_set<Id>& reference_ids, const EstimatorOptions& options,
-                       StructureCache& cache) {
+Level stack_factors(std::span<const BorderFactor* const> factors, const std::unordered_set<Id>& border_ids,
+                    const std::unordered_set<Id>& reference_ids, StructureCache& cache) {
   ProblemBuilder builder;
   for (const BorderFactor* factor : factors) builder.add_factor(*factor);
   Problem problem = builder.take_problem();
@@ -135,8 +134,17 @@ Level estimate_borders(std::span<const BorderFactor* const> factors, const std::
   for (std::size_t index = 0; index < items.size(); ++index) {
     if (items[index].is_outsized) level.set_measurement_state(index, MeasurementState::kRejected);
   }
-  estimate_level(level, options.reject_bad_data ? RejectionPolicy::kMostLikely : RejectionPolicy::kNone);
   return level;
+}
+
+Posterior estimate_borders(Level& level, const EstimatorOptions& options) {
+  return estimate_level(level, options.reject_bad_data ? RejectionPolicy::kMostLikely : RejectionPolicy::kNone)
+      .posterior;
+}
+
+bool is_one_step_from_optimum(const Level& level, const Posterior& posterior) {
+  return !has_weak_buses(level, posterior) &&
+         std::ranges::all_of(posterior.get_steps(), [](double step) { return std::abs(step) < kFinalStepLimit; });
 }
 
 }  // namespace
@@ -144,19 +152,21 @@ Level estimate_borders(std::span<const BorderFactor* const> factors, const std::
 std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors, const EstimatorOptions& options,
                                          std::optional<double> damping_scale) {
   thread_local StructureCache cache;
-  Level level = estimate_borders(factors, {}, find_reference_buses(factors), options, cache);
+  Level level = stack_factors(factors, {}, find_reference_buses(factors), cache);
+  const Posterior posterior = estimate_borders(level, options);
+  if (!damping_scale && is_one_step_from_optimum(level, posterior))
+    return mark_suspects(level.get_problem(), solve_level(level, {}, posterior).corrections);
   if (damping_scale) level.relinearize(collect_child_voltages(level.get_problem()), {}, *damping_scale);
   level.refine_voltages({}, kBorderRefinement);
-  level.eliminate_undamped();
-  return compute_corrections(level, {});
+  level.eliminate_undamped(Linearization::kPolarFactors);
+  return mark_suspects(level.get_problem(), describe_solved_level(level).corrections);
 }
 
 ReducedFactors reduce_factors(std::span<const BorderFactor* const> factors, const std::unordered_set<Id>& border_ids,
                               const EstimatorOptions& options, StructureCache& cache) {
-  const auto level = std::make_shared<const Level>(estimate_borders(factors, border_ids, {}, options, cache));
+  const auto level = std::make_shared<Level>(stack_factors(factors, border_ids, {}, cache));
+  const Posterior posterior = estimate_borders(*level, options);
   BorderFactor factor = level->build_factor();
-  factor.damped_rows = level->compute_damped_rows();
-  const Posterior posterior = Posterior::solve_locally(*level);
   std::vector<Correction> local_corrections;
   for (const BorderFactor* child : factors) {
     local_corrections.push_back({.exact = posterior.select_child_solution(local_corrections.size())});
@@ -169,7 +179,7 @@ ReducedFactors reduce_factors(std::span<const BorderFactor* const> factors, cons
 }
 
 std::vector<Correction> expand_correction(const ReducedFactors& reduced, const Correction& correction) {
-  return compute_corrections(*reduced.level, correction);
+  return mark_suspects(reduced.level->get_problem(), solve_level(*reduced.level, correction).corrections);
 }
 
 }  // namespace gridse::estimation

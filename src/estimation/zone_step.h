@@ -10,7 +10,11 @@ struct ZonePass {
   Index zone_index = 0;
   std::vector<grid::Reading> readings;
   Level level;
-  Consistency consistency = Consistency::kConsistent;
+  // It is inconsistent or has an unmeasured injection, so the feeder coordinator must use its measurements.
+  bool needs_joining = false;
+  // For the report, found while the readings are in the cache.
+  bool has_substitutes = false;
+  bool contradicts_switch_state = false;
   BorderFactor factor;
 };
 

@@ -259,7 +259,6 @@ LocalEstimate estimate_level(Level& level, RejectionPolicy policy) {
     BadDataSearch search(level, policy);
     LocalEstimate estimate = search.run_rounds();
     consistency = estimate.consistency;
-    level.update_rank_analysis();
     if (!search.restore_problem() && consistency != Consistency::kDiverged) return estimate;
     if (consistency == Consistency::kDiverged) consistency = Consistency::kInconsistent;
   }
@@ -267,7 +266,6 @@ LocalEstimate estimate_level(Level& level, RejectionPolicy policy) {
     consistency = Consistency::kDiverged;
     level.eliminate_undamped();
   }
-  level.update_rank_analysis();
   return {consistency, Posterior::solve_locally(level)};
 }
 

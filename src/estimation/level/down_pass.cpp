@@ -1,7 +1,5 @@
 #include "estimation/level/down_pass.h"
 
-#include "estimation/level/posterior.h"
-
 namespace gridse::estimation {
 namespace {
 
@@ -58,12 +56,6 @@ std::vector<Complex> iterate_voltages(Level level, std::span<const Complex> bord
   level.scale_fragments(compute_border_ratios(level, problem.bus_fragments, problem.fragments.size(), border_voltages));
   level.refine_voltages(border_voltages, {.tolerance = 1e-5, .iteration_limit = 4, .relaxes_damping = false});
   return problem.voltages;
-}
-
-bool has_weak_buses(const Level& level, const Posterior& posterior) {
-  return !level.get_rank_analysis().get_free_unknowns().empty() || level.has_unmeasured_injections() ||
-         std::ranges::any_of(posterior.get_variances(),
-                             [](double variance) { return variance > kWeakSigma * kWeakSigma; });
 }
 
 std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction,
@@ -151,17 +143,36 @@ LevelSolution build_solution(const Level& level, const Correction& correction, c
 
 }  // namespace
 
+bool has_weak_buses(const Level& level, const Posterior& posterior) {
+  return !level.get_rank_analysis().get_free_unknowns().empty() || level.has_unmeasured_injections() ||
+         std::ranges::any_of(posterior.get_variances(),
+                             [](double variance) { return variance > kWeakSigma * kWeakSigma; });
+}
+
+LevelSolution describe_solved_level(const Level& level) {
+  const Posterior posterior = Posterior::solve_locally(level);
+  return build_solution(level, {}, posterior, level.get_problem().voltages, posterior);
+}
+
 LevelSolution solve_level(const Level& level, const Correction& correction) {
   level.prefetch_data();
-  const Posterior posterior(level, correction.exact);
+  return solve_level(level, correction, Posterior(level, correction.exact));
+}
+
+LevelSolution solve_level(const Level& level, const Correction& correction, const Posterior& posterior) {
   const std::vector<Complex> border_voltages = extract_voltages(correction.buses);
   if (!has_weak_buses(level, posterior)) {
     return build_solution(level, correction, posterior, substitute_voltages(level, border_voltages), posterior);
   }
+  const std::vector<Complex> voltages = iterate_voltages(level, border_voltages);
+  if (level.get_problem().children.empty()) {
+    return correction.polar == correction.exact
+               ? build_solution(level, correction, posterior, voltages, posterior)
+               : build_solution(level, correction, posterior, voltages, Posterior(level, correction.polar));
+  }
   Level polar = level;
-  if (!level.get_problem().children.empty()) polar.eliminate_undamped(Linearization::kPolarFactors);
-  return build_solution(level, correction, posterior, iterate_voltages(level, border_voltages),
-                        Posterior(polar, correction.polar));
+  polar.eliminate_undamped(Linearization::kPolarFactors);
+  return build_solution(level, correction, posterior, voltages, Posterior(polar, correction.polar));
 }
 
 }  // namespace gridse::estimation

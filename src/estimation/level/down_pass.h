@@ -1,6 +1,6 @@
 #pragma once
 
-#include "estimation/level/level.h"
+#include "estimation/level/posterior.h"
 
 namespace gridse::estimation {
 
@@ -12,5 +12,12 @@ struct LevelSolution {
 
 // Back-substitutes the answer to the level's factor. The border buses' solutions are copied bit for bit.
 LevelSolution solve_level(const Level& level, const Correction& correction);
+// The same, given the posterior for correction.exact.
+LevelSolution solve_level(const Level& level, const Correction& correction, const Posterior& posterior);
+// For a level without a border whose voltages are final. Requires an elimination at them.
+LevelSolution describe_solved_level(const Level& level);
+
+// Whether an undamped step could follow noise far enough for its square to matter.
+bool has_weak_buses(const Level& level, const Posterior& posterior);
 
 }  // namespace gridse::estimation

@@ -6,44 +6,9 @@
 namespace gridse::estimation {
 namespace {
 
-// Damping selects the linearization point only; it is never part of a factor or of a published value.
-// A common step of all buses of a zone has this standard deviation, in pu.
-constexpr double kDampingSigma = 0.003;
-// The same if only the border is damped, which suffices where it determines the other buses.
-constexpr double kBorderDampingSigma = 0.004;
-// In a local solution, which knows only that the border voltages are physically possible.
-constexpr double kLocalBorderSigma = 0.2;
-constexpr double kMaximumDampingSigmaPerBus = 0.1;
-// The voltage drop that one unmeasured injection causes at the linearization point.
-constexpr double kStartInjectionSigma = 0.02;
-// One step of the angle across a branch. A factor's is shorter, because no later step corrects its square.
-constexpr double kDifferenceStepSigma = 0.15;
-constexpr double kFactorDifferenceStepSigma = 0.05;
 constexpr double kPlausibilitySigma = 0.3;
-// A step below this size leaves an error of about its square times the voltage drop.
-constexpr double kLinearizationTolerance = 5e-3;
-constexpr int kDampedIterationLimit = 12;
-
 // Bounds the size of null vectors, whose rounding errors would otherwise reach determined unknowns.
 constexpr double kUndeterminedSigma = 300;
-constexpr double kRefinementSigma = 1;
-// A refinement step up to this size may be larger than the previous one.
-constexpr double kSafeStep = 0.1;
-constexpr double kRefinementDistanceLimit = 0.1;
-constexpr double kRelaxation = 3;
-constexpr double kLargestDampingScale = 100;
-// Voltages are implausible beyond this distance from the start point, relative to it.
-constexpr double kPlausibleMagnitudeChange = 0.4;
-
-double compute_damping_weight(double common_sigma, std::size_t bus_count) {
-  return 1 / std::min(common_sigma * std::sqrt(static_cast<double>(bus_count)), kMaximumDampingSigmaPerBus);
-}
-
-bool is_plausible(Complex voltage, Complex start) {
-  const double square = compute_squared_magnitude(voltage);
-  return square > compute_squared_magnitude((1 - kPlausibleMagnitudeChange) * start) &&
-         square < compute_squared_magnitude((1 + kPlausibleMagnitudeChange) * start);
-}
 
 // Appends the index that `group` has among the border's groups, and its counts if it is new there.
 void append_border_group(Index group, std::span<const Part> counts, std::vector<Index>& known_groups,
@@ -88,7 +53,7 @@ void Level::set_measurement_state(std::size_t index, MeasurementState state, Fau
   Measurement& item = problem_.measurements.items[index];
   item.state = state;
   item.cause = cause;
-  structure_.rank_analysis = nullptr;
+  structure_.rank_analysis = std::make_shared<LazyRankAnalysis>();
   find_missing_rows();
 }
 
@@ -112,82 +77,10 @@ FrameAlignment Level::align_child(std::size_t child) const {
   return {*problem_.children[child].factor, problem_.children[child].buses, problem_.voltages, linearization_};
 }
 
-void Level::update_rank_analysis() {
-  if (!structure_.rank_analysis) structure_.rank_analysis = analyze_rank(problem_, get_tree());
-}
-
 void Level::eliminate_blocks(Linearization linearization, double prior_weight, Damping damping) {
   linearization_ = linearization;
   linearize_problem(problem_, linearization, damping, blocks_);
   elimination_.eliminate_interior(get_tree(), blocks_.rows, blocks_.is_active, prior_weight);
-}
-
-std::optional<Level::Step> Level::compute_step(std::span<const double> border_steps) const {
-  const std::vector<double> steps = elimination_.substitute_back(border_steps);
-  std::vector<Complex> voltages = problem_.voltages;
-  double squared_distance = 0;
-  for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
-    const Complex change = voltages[bus] * get_bus_step(steps, bus);
-    voltages[bus] += change;
-    squared_distance = std::max(squared_distance, compute_squared_magnitude(change));
-    if (!is_plausible(voltages[bus], start_voltages_[bus])) return std::nullopt;
-  }
-  return Step{std::move(voltages), std::sqrt(squared_distance)};
-}
-
-bool Level::find_linearization_point() {
-  const std::size_t border_count = get_tree().pattern.border.size();
-  // Then the elimination itself is undamped, so that the last one serves as the final one.
-  const bool damps_border_only = !has_missing_flows_ && border_count > 0;
-  const double weight = damps_border_only ? compute_damping_weight(kBorderDampingSigma, border_count)
-                                          : compute_damping_weight(kDampingSigma, problem_.bus_ids.size());
-  const Damping damping{.injection_weight = has_unmeasured_injections_ ? 1 / kStartInjectionSigma : 0};
-  problem_.voltages = start_voltages_;
-  for (int iteration = 0; iteration < kDampedIterationLimit; ++iteration) {
-    eliminate_blocks(iteration == 0 ? Linearization::kWithoutCurrents : Linearization::kExact,
-                     damps_border_only ? 0 : weight, damping);
-    elimination_.eliminate_border(weight);
-    std::optional<Step> step = compute_step({});
-    if (!step) break;
-    if (damps_border_only && iteration > 0 && step->distance < kLinearizationTolerance / 2) {
-      elimination_.eliminate_border(1 / kLocalBorderSigma);
-      return true;
-    }
-    problem_.voltages = std::move(step->voltages);
-    const bool is_last = iteration + 1 == kDampedIterationLimit;
-    if (step->distance < (is_last ? 4 * kLinearizationTolerance : kLinearizationTolerance)) {
-      eliminate_undamped();
-      return true;
-    }
-  }
-  problem_.voltages = start_voltages_;
-  return false;
-}
-
-void Level::refine_voltages(std::span<const Complex> border_voltages, const RefinementOptions& options) {
-  double scale = damping_scale_;
-  double previous_step = std::numeric_limits<double>::infinity();
-  double distance = 0;
-  bool is_contracting = true;
-  for (int iteration = 0; iteration < options.iteration_limit; ++iteration) {
-    std::vector<double> border_steps;
-    for (std::size_t position = 0; position < border_voltages.size(); ++position) {
-      const Complex step = border_voltages[position] / problem_.voltages[get_tree().pattern.border[position]] - 1.0;
-      border_steps.insert(border_steps.end(), {step.real(), step.imag()});
-    }
-    eliminate_blocks(Linearization::kExact, scale / kRefinementSigma, {scale / kDifferenceStepSigma});
-    std::optional<Step> step = compute_step(border_steps);
-    if (step && step->distance > std::max(previous_step, kSafeStep)) step.reset();
-    if (step) {
-      problem_.voltages = std::move(step->voltages);
-      if (step->distance < options.tolerance) return;
-      previous_step = step->distance;
-      distance += step->distance;
-    }
-    // As the damping falls, steps shrink along determined directions and grow along barely determined ones.
-    is_contracting = is_contracting && step && distance < kRefinementDistanceLimit && options.relaxes_damping;
-    scale = is_contracting ? scale / kRelaxation : std::clamp(scale * kRelaxation, 1.0, kLargestDampingScale);
-  }
 }
 
 void Level::scale_fragments(std::span<const Complex> multipliers) {
@@ -216,7 +109,7 @@ void Level::relinearize(std::vector<Complex> voltages, std::span<const BorderFac
   eliminate_undamped();
 }
 
-BorderFactor Level::build_factor() const {
+BorderFactor Level::build_numerical_factor() const {
   BorderFactor factor{.has_model_error = has_model_error(problem_), .has_missing_flows = has_missing_flows_};
   std::vector<Index> border_positions(problem_.bus_ids.size());
   std::vector<Index> border_parts;
@@ -234,8 +127,6 @@ BorderFactor Level::build_factor() const {
     append_border_group(problem_.bus_parts[bus], problem_.parts, border_parts, factor.bus_parts, factor.parts);
   }
   factor.rows = elimination_.get_border_rows();
-  const auto generic_rows = get_rank_analysis().get_border_rows().get_entries();
-  factor.generic_rows.assign(generic_rows.begin(), generic_rows.end());
   for (const Measurement& item : problem_.measurements.items) {
     if (item.state == MeasurementState::kDeferred) {
       factor.deferred.append_copy(problem_.measurements, item, border_positions);
@@ -244,13 +135,12 @@ BorderFactor Level::build_factor() const {
   return factor;
 }
 
-std::vector<double> Level::compute_damped_rows() const {
-  if (!has_unmeasured_injections()) return {};
-  Blocks blocks;
-  linearize_problem(problem_, Linearization::kExact, {damping_scale_ / kFactorDifferenceStepSigma}, blocks);
-  Elimination damped;
-  damped.eliminate_interior(get_tree(), blocks.rows, blocks.is_active, 0);
-  return damped.get_border_rows();
+BorderFactor Level::build_factor() const {
+  BorderFactor factor = build_numerical_factor();
+  const auto generic_rows = get_rank_analysis().get_border_rows().get_entries();
+  factor.generic_rows.assign(generic_rows.begin(), generic_rows.end());
+  if (has_unmeasured_injections_) factor.damped_rows = compute_damped_rows();
+  return factor;
 }
 
 }  // namespace gridse::estimation

@@ -23,8 +23,9 @@ class Level {
   [[nodiscard]] const Problem& get_problem() const { return problem_; }
   [[nodiscard]] const EliminationTree& get_tree() const { return *structure_.tree; }
   [[nodiscard]] const Elimination& get_elimination() const { return elimination_; }
-  // Requires update_rank_analysis after set_measurement_state.
-  [[nodiscard]] const RankAnalysis& get_rank_analysis() const { return *structure_.rank_analysis; }
+  [[nodiscard]] const RankAnalysis& get_rank_analysis() const {
+    return structure_.rank_analysis->get_analysis(problem_, get_tree());
+  }
   [[nodiscard]] const MatrixList<double>& get_blocks() const { return blocks_.rows; }
   [[nodiscard]] bool is_block_active(std::size_t block) const { return blocks_.is_active[block] != 0; }
   [[nodiscard]] std::size_t get_child_block(std::size_t child) const {
@@ -39,7 +40,6 @@ class Level {
   void prefetch_data() const;
 
   void set_measurement_state(std::size_t index, MeasurementState state, FaultCause cause = FaultCause::kSensor);
-  void update_rank_analysis();
   void set_measurement_weight(std::size_t index, double weight);
   void set_child_weight(std::size_t child, double weight);
   // Defers more measurements, which adds border buses, and returns to the start point.
@@ -67,17 +67,26 @@ class Level {
   // Later steps have `damping_scale` times the usual damping.
   void relinearize(std::vector<Complex> voltages, std::span<const BorderFactor* const> factors, double damping_scale);
 
-  // Requires eliminate_undamped. Leaves damped_rows empty.
+  // Both require eliminate_undamped. The first has no damped or generic rows, so it serves only for a comparison.
+  [[nodiscard]] BorderFactor build_numerical_factor() const;
   [[nodiscard]] BorderFactor build_factor() const;
-  [[nodiscard]] std::vector<double> compute_damped_rows() const;
 
  private:
+  // In a local solution, which knows only that the border voltages are physically possible.
+  static constexpr double kLocalBorderSigma = 0.2;
+
   struct Step {
     std::vector<Complex> voltages;
     double distance = 0;  // the largest change
+    double angle = 0;     // the largest change of an angle
   };
 
   void find_missing_rows();
+  [[nodiscard]] std::vector<double> compute_damped_rows() const;
+  // Moves to a better point than the flat start, if there is a plausible one. Returns the linearization that suits it.
+  Linearization set_first_iterate();
+  // Whether the linearization point carries about the flows that the branches' sensors read.
+  [[nodiscard]] bool are_flows_matched() const;
   void eliminate_blocks(Linearization linearization, double prior_weight, Damping damping);
   // Returns nothing if the new voltages would be implausible.
   [[nodiscard]] std::optional<Step> compute_step(std::span<const double> border_steps) const;

@@ -13,8 +13,9 @@ double compute_variance_deficit(const RowCovariance& matrix) {
   return std::max(0.0, compute_magnitude({first - second, 2 * covariance}) - first - second);
 }
 
-ResidualStatistics compute_residual_statistics(MatrixView<const double> rows, std::span<const Term> terms,
-                                               std::span<const double> steps, RowCovariance matrix, bool is_active) {
+void write_residual_statistics(MatrixView<const double> rows, std::span<const Term> terms,
+                               std::span<const double> steps, RowCovariance matrix, bool is_active,
+                               ResidualStatistics& statistics) {
   const double* const last_row = rows[rows.row_count - 1];
   double first_residual = rows[0][rows.column_count - 1];
   double last_residual = last_row[rows.column_count - 1];
@@ -27,9 +28,9 @@ ResidualStatistics compute_residual_statistics(MatrixView<const double> rows, st
   const double sign = is_active ? -1 : 1;
   matrix = {1 + (sign * matrix.first_variance), 1 + (sign * matrix.second_variance), sign * matrix.covariance};
   const double floor = kMeasurementVarianceFloor + compute_variance_deficit(matrix);
-  return {{first_residual, rows.row_count == 2 ? last_residual : 0},
-          Eigen::Matrix2d{{matrix.first_variance + floor, matrix.covariance},
-                          {matrix.covariance, matrix.second_variance + floor}}};
+  statistics.residuals << first_residual, rows.row_count == 2 ? last_residual : 0;
+  statistics.covariance << matrix.first_variance + floor, matrix.covariance, matrix.covariance,
+      matrix.second_variance + floor;
 }
 
 }  // namespace
@@ -41,27 +42,25 @@ Posterior::Posterior(const Level& level, const LinearSolution& border)
                   level.get_problem().measurements.items.size()) {
   const MeasurementSet& measurements = level.get_problem().measurements;
   const std::size_t count = measurements.items.size();
-  statistics_.reserve(count);
+  statistics_.resize(count);
   for (std::size_t index = 0; index < count; ++index) {
-    statistics_.push_back(
-        compute_residual_statistics(level.get_blocks()[index], measurements.get_terms(measurements.items[index]),
-                                    steps_, covariance_.get_row_covariance(index), level.is_block_active(index)));
+    write_residual_statistics(level.get_blocks()[index], measurements.get_terms(measurements.items[index]), steps_,
+                              covariance_.get_row_covariance(index), level.is_block_active(index), statistics_[index]);
+  }
+  child_solutions_.reserve(level.get_problem().children.size());
+  for (const ChildFactor& child : level.get_problem().children) {
+    std::vector<double> steps(kUnknownsPerBus * child.buses.size());
+    for (std::size_t column = 0; column < steps.size(); ++column)
+      steps[column] = steps_[get_unknown(child.buses, column)];
+    child_solutions_.push_back({std::move(steps), covariance_.take_block_root(count + child_solutions_.size())});
   }
 }
 
 Posterior Posterior::solve_locally(const Level& level) { return {level, {}}; }
 
-LinearSolution Posterior::select_block_solution(std::size_t block) const {
-  const auto buses = level_->get_tree().pattern.block_buses[block];
-  LinearSolution solution{std::vector<double>(kUnknownsPerBus * buses.size()), covariance_.select_block_root(block)};
-  for (std::size_t column = 0; column < solution.steps.size(); ++column)
-    solution.steps[column] = steps_[get_unknown(buses, column)];
-  return solution;
-}
-
 LinearSolution Posterior::select_child_solution(std::size_t child) const {
   const FrameAlignment alignment = level_->align_child(child);
-  LinearSolution solution = select_block_solution(level_->get_child_block(child));
+  LinearSolution solution = child_solutions_[child];
   alignment.transform_step(solution.steps);
   alignment.transform_directions({solution.covariance_root.data(), solution.steps.size(), solution.steps.size()});
   return solution;
@@ -69,7 +68,7 @@ LinearSolution Posterior::select_child_solution(std::size_t child) const {
 
 ChiSquare Posterior::compute_child_disagreement(std::size_t child) const {
   const std::size_t block = level_->get_child_block(child);
-  return compute_disagreement(level_->get_blocks()[block], select_block_solution(block));
+  return compute_disagreement(level_->get_blocks()[block], child_solutions_[child]);
 }
 
 }  // namespace gridse::estimation

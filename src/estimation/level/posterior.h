@@ -42,12 +42,11 @@ class Posterior {
   [[nodiscard]] LinearSolution select_child_solution(std::size_t child) const;
 
  private:
-  [[nodiscard]] LinearSolution select_block_solution(std::size_t block) const;
-
   const Level* level_;
   std::vector<double> steps_;
   Covariance covariance_;
-  std::vector<ResidualStatistics> statistics_;
+  UninitializedVector<ResidualStatistics> statistics_;
+  std::vector<LinearSolution> child_solutions_;  // in this level's unknowns
 };
 
 }  // namespace gridse::estimation

@@ -90,6 +90,19 @@ void join_child_voltages(Problem& problem) {
   }
 }
 
+std::vector<Complex> collect_measured_voltages(const Problem& problem) {
+  std::vector<Complex> voltages(problem.bus_ids.size());
+  for (const ChildFactor& child : problem.children) {
+    for (std::size_t position = 0; position < child.buses.size(); ++position) {
+      const Part& part = child.factor->parts[child.factor->bus_parts[position]];
+      if (part.magnitude_count > 0 && part.angle_count > 0)
+        voltages[child.buses[position]] = child.factor->voltages[position];
+    }
+  }
+  if (std::ranges::count(voltages, Complex()) > 0) voltages.clear();
+  return voltages;
+}
+
 void fit_voltages_to_readings(Problem& problem) {
   std::vector<Evidence> evidence(problem.fragments.size());
   for (const Measurement& item : problem.measurements.items) {

@@ -11,6 +11,9 @@ namespace gridse::estimation {
 // neighbor.
 void join_child_voltages(Problem& problem);
 
+// Returns the children's own voltages if each bus is in a part with magnitude and angle readings, else nothing.
+std::vector<Complex> collect_measured_voltages(const Problem& problem);
+
 // Scales and rotates each fragment as a whole to its voltage readings.
 void fit_voltages_to_readings(Problem& problem);
 

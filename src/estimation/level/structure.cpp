@@ -55,9 +55,7 @@ void copy_layout(const Problem& source, Problem& target) {
   target.fragments = source.fragments;
 }
 
-}  // namespace
-
-std::shared_ptr<const RankAnalysis> analyze_rank(const Problem& problem, const EliminationTree& tree) {
+RankAnalysis analyze_rank(const Problem& problem, const EliminationTree& tree) {
   thread_local MatrixList<Residue> blocks;
   blocks.clear();
   for (const Measurement& item : problem.measurements.items) {
@@ -70,12 +68,19 @@ std::shared_ptr<const RankAnalysis> analyze_rank(const Problem& problem, const E
     const std::size_t column_count = child.factor->get_unknown_count();
     std::ranges::copy(rows, blocks.append_matrix(rows.empty() ? 0 : rows.size() / column_count, column_count).data);
   }
-  const auto analysis = std::make_shared<RankAnalysis>();
-  analysis->eliminate_interior(tree, blocks);
+  RankAnalysis analysis;
+  analysis.eliminate_interior(tree, blocks);
   return analysis;
 }
 
-void StructureCache::update_entry(Problem& problem) {
+}  // namespace
+
+const RankAnalysis& LazyRankAnalysis::get_analysis(const Problem& problem, const EliminationTree& tree) {
+  std::call_once(once_, [&] { analysis_ = analyze_rank(problem, tree); });
+  return analysis_;
+}
+
+void StructureCache::update_entry(Problem& problem, bool has_same_terms) {
   defer_measurements(problem);
   copy_layout(problem, layout_);
   inactive_measurements_.clear();
@@ -84,20 +89,23 @@ void StructureCache::update_entry(Problem& problem) {
     ++index;
   }
   SparsityPattern pattern = build_pattern(problem);
-  if (!structure_.tree || structure_.tree->pattern != pattern)
-    structure_.tree = std::make_shared<EliminationTree>(std::move(pattern));
-  structure_.rank_analysis = analyze_rank(problem, *structure_.tree);
+  const bool has_same_pattern = structure_.tree && structure_.tree->pattern == pattern;
+  if (!has_same_pattern || !has_same_terms)
+    structure_.sweep = std::make_shared<std::optional<RadialSweep>>(RadialSweep::create_sweep(problem));
+  if (!has_same_pattern) structure_.tree = std::make_shared<EliminationTree>(std::move(pattern));
+  structure_.rank_analysis = std::make_shared<LazyRankAnalysis>();
 }
 
 Structure StructureCache::analyze_problem(Problem& problem) {
   std::vector<std::uint64_t> signature = compute_signature(problem);
   const auto& terms = problem.measurements.terms;
   const std::scoped_lock lock(mutex_);
-  if (signature == signature_ && (terms == terms_ || (terms && terms_ && *terms == *terms_))) {
+  const bool has_same_terms = terms == terms_ || (terms && terms_ && *terms == *terms_);
+  if (signature == signature_ && has_same_terms) {
     copy_layout(layout_, problem);
     for (const auto& [index, state] : inactive_measurements_) problem.measurements.items[index].state = state;
   } else {
-    update_entry(problem);
+    update_entry(problem, has_same_terms);
     signature_ = std::move(signature);
     terms_ = terms;
   }

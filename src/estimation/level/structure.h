@@ -4,18 +4,27 @@
 
 #include <mutex>
 
-#include "estimation/level/problem.h"
+#include "estimation/level/radial_sweep.h"
 #include "estimation/linear/rank_analysis.h"
 
 namespace gridse::estimation {
 
-struct Structure {
-  std::shared_ptr<const EliminationTree> tree;
-  std::shared_ptr<const RankAnalysis> rank_analysis;
+// Computed at its first use, since a level with bad data changes its rows before that.
+class LazyRankAnalysis {
+ public:
+  // All calls must have the same active rows. Thread-safe.
+  const RankAnalysis& get_analysis(const Problem& problem, const EliminationTree& tree);
+
+ private:
+  std::once_flag once_;
+  RankAnalysis analysis_;
 };
 
-// Block i of `tree` is measurement i; the children's factors follow the measurements.
-std::shared_ptr<const RankAnalysis> analyze_rank(const Problem& problem, const EliminationTree& tree);
+struct Structure {
+  std::shared_ptr<const EliminationTree> tree;  // over the blocks of level/blocks.h
+  std::shared_ptr<LazyRankAnalysis> rank_analysis;
+  std::shared_ptr<const std::optional<RadialSweep>> sweep;
+};
 
 // Keeps the most recent structure. Thread-safe.
 class StructureCache {
@@ -24,7 +33,7 @@ class StructureCache {
   Structure analyze_problem(Problem& problem);
 
  private:
-  void update_entry(Problem& problem);
+  void update_entry(Problem& problem, bool has_same_terms);
 
   std::mutex mutex_;
   // The key.

@@ -1,8 +1,8 @@
 #include "estimation/linear/covariance.h"
 
 #include <cmath>
+#include <functional>
 #include <numeric>
-#include <ranges>
 
 #include "estimation/linear/panel.h"
 
@@ -16,10 +16,14 @@ constexpr auto kUnitWindow = [] {
   return entries;
 }();
 
-[[gnu::noinline]] double* reserve_scratch(std::size_t entry_count) {
-  thread_local Buffer<double> scratch;
-  if (scratch.size() < entry_count) scratch.resize(2 * entry_count);
-  return scratch.data();
+struct Workspace {
+  Buffer<double> roots;
+  Buffer<double> selected_rows;
+};
+
+[[gnu::noinline]] Workspace& get_workspace() {
+  thread_local Workspace workspace;
+  return workspace;
 }
 
 // Modified Gram-Schmidt. Writes a lower triangular root with the covariance of `root` to the zeroed `target`.
@@ -44,18 +48,16 @@ void reduce_root(MatrixView<double> root, MatrixView<double> target) {
   }
 }
 
-}  // namespace
-
 // The root of one front. If kIsNarrow, its rows are one panel long, which removes the loops over panels.
 template <std::size_t kLaneCount, bool kIsNarrow>
-class Covariance::FrontRoot {
+class FrontRoot {
  public:
-  FrontRoot(Covariance& covariance, const Front& front)
+  FrontRoot(const EliminationTree& tree, const Front& front, std::span<double> roots, std::span<double> variances)
       : front_(&front),
-        members_(covariance.tree_->get_members(front)),
+        members_(tree.get_members(front)),
         length_(kIsNarrow ? kRootPanelSize : front.root_length),
-        roots_(covariance.roots_.data()),
-        variances_(covariance.variances_.data()) {}
+        roots_(roots.data()),
+        variances_(variances.data()) {}
 
   void copy_border(std::span<const double> border_root) const {
     const std::size_t size = kUnknownsPerBus * members_.size();
@@ -74,30 +76,28 @@ class Covariance::FrontRoot {
     const auto members = members_.subspan(front_->pivot_count);
     if (members.empty()) return;
     const std::size_t size = kUnknownsPerBus * members.size();
-    const MatrixView<double> selected{reserve_scratch(size * parent.root_length), size, parent.root_length};
-    for (double* row = selected.data; const FrontMember& member : members) {
-      row = std::copy_n(roots_ + tree.get_members(parent)[member.position_in_parent].root_offset,
-                        kUnknownsPerBus * parent.root_length, row);
-    }
+    const auto selected = select_rows(tree, parent, members, &FrontMember::position_in_parent);
     const MatrixView<double> target{roots_ + members[0].root_offset, size, length_};
     std::ranges::fill(target.get_entries(), 0.0);
     reduce_root<kLaneCount>(selected, target);
   }
 
-  void substitute_pivot(std::size_t pivot, const BusConditional& rows) const {
+  void substitute_pivot(std::size_t pivot, BusConditional<const double> conditional) const {
     const FrontMember& member = members_[pivot];
     const std::size_t error =
         front_->pivot_count == 0 ? member.column : front_->first_pivot_error + (kUnknownsPerBus * pivot);
     Row magnitude_squares;
     Row angle_squares;
     for (std::size_t first = 0; first < length_; first += kRootPanelSize) {
-      RowPair sums{load_unit_row(error, first) * -rows.get_error_sigma(rows.magnitude_row),
-                   load_unit_row(error + 1, first) * -rows.get_error_sigma(rows.angle_row)};
-      for (const FrontMember& known : std::views::reverse(members_.subspan(pivot + 1))) {
-        add_bus_terms(known, first, rows.magnitude_row + known.column, rows.angle_row + known.column, sums);
+      RowPair sums{load_unit_row(error, first) * -conditional.get_error_sigmas()[0],
+                   load_unit_row(error + 1, first) * -conditional.get_error_sigmas()[1]};
+      for (std::size_t index = members_.size() - pivot - 1; index-- > 0;) {
+        const double* const entries = conditional.get_coefficients(index);
+        add_bus_terms(members_[pivot + 1 + index], first, std::array{entries[0], entries[2]}.data(),
+                      std::array{entries[1], entries[3]}.data(), sums);
       }
       const Row angle = Row() - sums.second;
-      const Row magnitude = sums.second * rows.magnitude_row[member.column + 1] - sums.first;
+      const Row magnitude = sums.second * conditional.get_angle_coefficient() - sums.first;
       magnitude.store(roots_ + member.root_offset + first);
       angle.store(roots_ + member.root_offset + length_ + first);
       magnitude_squares = magnitude_squares + magnitude * magnitude;
@@ -127,12 +127,37 @@ class Covariance::FrontRoot {
     return rows.row_count == 1 ? RowCovariance{result.first_variance, 0, 0} : result;
   }
 
+  [[nodiscard]] std::vector<double> compute_block_root(const EliminationTree& tree,
+                                                       std::span<const Index> positions) const {
+    const auto selected = select_rows(tree, *front_, positions, std::identity());
+    std::vector<double> root(selected.row_count * selected.row_count);
+    reduce_root<kLaneCount>(selected, {root.data(), selected.row_count, selected.row_count});
+    return root;
+  }
+
  private:
   using Row = Panel<kLaneCount, kRootPanelSize>;
   struct RowPair {
     Row first;
     Row second;
   };
+
+  // Returns a temporary copy of the rows of some members of `front`.
+  template <typename Item, typename Projection>
+  [[nodiscard]] MatrixView<double> select_rows(const EliminationTree& tree, const Front& front,
+                                               std::span<const Item> items, Projection get_position) const {
+    const std::size_t row_count = kUnknownsPerBus * items.size();
+    const MatrixView<double> selected{reserve_entries(get_workspace().selected_rows, row_count * front.root_length),
+                                      row_count, front.root_length};
+    for (double* target = selected.data; const Item& item : items) {
+      const double* const source = roots_ + tree.get_members(front)[std::invoke(get_position, item)].root_offset;
+      for (std::size_t first = 0; first < kUnknownsPerBus * front.root_length;
+           first += kRootPanelSize, target += kRootPanelSize) {
+        Row::load(source + first).store(target);
+      }
+    }
+    return selected;
+  }
 
   // Returns the panel from column `first` of the row that has a 1 at `column`.
   static Row load_unit_row(std::size_t column, std::size_t first) {
@@ -154,52 +179,46 @@ class Covariance::FrontRoot {
   double* variances_;
 };
 
+}  // namespace
+
 Covariance::Covariance(const Elimination& elimination, std::span<const double> border_root,
                        const MatrixList<double>& blocks, std::size_t block_count)
-    : tree_(&elimination.get_tree()),
-      roots_(tree_->root_size),
-      variances_(kUnknownsPerBus * tree_->pattern.bus_count),
-      row_covariances_(block_count) {
+    : variances_(kUnknownsPerBus * elimination.get_tree().pattern.bus_count),
+      row_covariances_(block_count),
+      block_roots_(elimination.get_tree().block_fronts.size() - block_count) {
+  const EliminationTree& tree = elimination.get_tree();
+  const std::span roots(reserve_entries(get_workspace().roots, tree.root_size), tree.root_size);
   const auto propagate_to_front = [&](Index index, auto root) {
-    const Front& front = tree_->fronts[index];
+    const Front& front = tree.fronts[index];
     std::size_t pivot_count = front.pivot_count;
-    if (index != tree_->get_border_front()) {
-      if (!front.shares_parent_root) root.reduce_parent_root(*tree_);
+    if (index != tree.get_border_front()) {
+      if (!front.shares_parent_root) root.reduce_parent_root(tree);
     } else if (border_root.empty()) {
       pivot_count = front.member_count;
     } else {
       root.copy_border(border_root);
     }
     for (std::size_t pivot = pivot_count; pivot-- > 0;)
-      root.substitute_pivot(pivot, elimination.get_conditional(front, pivot));
-    for (const Index block : tree_->front_blocks[index]) {
-      if (block < block_count)
-        row_covariances_[block] = root.compute_row_covariance(blocks[block], tree_->positions_in_front[block]);
+      root.substitute_pivot(pivot, elimination.get_conditional(tree.get_members(front)[pivot]));
+    for (const Index block : tree.front_blocks[index]) {
+      const auto positions = tree.positions_in_front[block];
+      if (block < block_count) {
+        row_covariances_[block] = root.compute_row_covariance(blocks[block], positions);
+      } else {
+        block_roots_[block - block_count] = root.compute_block_root(tree, positions);
+      }
     }
   };
   run_vectorized([&]<std::size_t kLaneCount>() {
-    for (Index index = tree_->fronts.size(); index-- > 0;) {
-      const Front& front = tree_->fronts[index];
+    for (Index index = tree.fronts.size(); index-- > 0;) {
+      const Front& front = tree.fronts[index];
       if (front.root_length == kRootPanelSize) {
-        propagate_to_front(index, FrontRoot<kLaneCount, true>(*this, front));
+        propagate_to_front(index, FrontRoot<kLaneCount, true>(tree, front, roots, variances_));
       } else {
-        propagate_to_front(index, FrontRoot<kLaneCount, false>(*this, front));
+        propagate_to_front(index, FrontRoot<kLaneCount, false>(tree, front, roots, variances_));
       }
     }
   });
-}
-
-std::vector<double> Covariance::select_block_root(std::size_t block) const {
-  const Front& front = tree_->fronts[tree_->block_fronts[block]];
-  const std::size_t size = kUnknownsPerBus * tree_->positions_in_front[block].size();
-  const MatrixView<double> selected{reserve_scratch(size * front.root_length), size, front.root_length};
-  for (double* row = selected.data; const Index position : tree_->positions_in_front[block]) {
-    row =
-        std::copy_n(&roots_[tree_->get_members(front)[position].root_offset], kUnknownsPerBus * front.root_length, row);
-  }
-  std::vector<double> root(size * size);
-  run_vectorized([&]<std::size_t kLaneCount>() { reduce_root<kLaneCount>(selected, {root.data(), size, size}); });
-  return root;
 }
 
 }  // namespace gridse::estimation

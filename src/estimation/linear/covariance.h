@@ -20,23 +20,21 @@ class Covariance {
  public:
   // `border_root` is square and row-major. Without it, this is the covariance of the local solution.
   // Computes a RowCovariance for each block below `block_count`; those have one or two rows.
+  // Computes a square root for the buses of each other block.
   Covariance(const Elimination& elimination, std::span<const double> border_root, const MatrixList<double>& blocks,
              std::size_t block_count);
 
   // By unknown.
   [[nodiscard]] std::span<const double> get_variances() const { return variances_; }
   [[nodiscard]] const RowCovariance& get_row_covariance(std::size_t block) const { return row_covariances_[block]; }
-  // Returns a square root for the buses of `block`.
-  [[nodiscard]] std::vector<double> select_block_root(std::size_t block) const;
+  std::vector<double> take_block_root(std::size_t block) {
+    return std::move(block_roots_[block - row_covariances_.size()]);
+  }
 
  private:
-  template <std::size_t kLaneCount, bool kIsNarrow>
-  class FrontRoot;
-
-  const EliminationTree* tree_;
-  Buffer<double> roots_;
-  std::vector<double> variances_;
-  std::vector<RowCovariance> row_covariances_;
+  UninitializedVector<double> variances_;
+  UninitializedVector<RowCovariance> row_covariances_;
+  std::vector<std::vector<double>> block_roots_;
 };
 
 }  // namespace gridse::estimation

@@ -31,18 +31,6 @@ Workspace& get_workspace() {
   return workspace;
 }
 
-template <typename Value>
-[[gnu::noinline]] void grow_buffer(Buffer<Value>& buffer, std::size_t count) {
-  buffer.resize(2 * count);
-}
-
-template <typename Value>
-Value* reserve_entries(Buffer<Value>& buffer, std::size_t count) {
-  if (buffer.size() < count) [[unlikely]]
-    grow_buffer(buffer, count);
-  return buffer.data();
-}
-
 struct FrontStorage {
   Workspace* workspace;
   // The children's rows on the stack.
@@ -74,23 +62,26 @@ class FrontMatrix {
     if (row < block.row_count) append_rows<1>(block[row], positions);
   }
 
-  // Moves one row per unknown of the first `bus_count` members to `conditional`.
-  void eliminate_buses(std::size_t bus_count, double prior_weight, double* conditional) {
-    if (bus_count == 0) return;
+  // Moves two rows for each of the first `bus_count` members to its conditional.
+  void eliminate_buses(std::size_t bus_count, double prior_weight, std::span<double> conditionals) {
+    const MatrixView<double> rows{reserve_entries(workspace_->triangle, kUnknownsPerBus * matrix_.column_count),
+                                  kUnknownsPerBus, matrix_.column_count};
     Reflection reflection(workspace_->column.data());
     reflection.select_column(matrix_, get_column(0));
-    for (std::size_t unknown = 0; unknown < kUnknownsPerBus * bus_count; ++unknown) {
-      if (prior_weight > 0 || reflection.get_squared_norm() < kWeakPivot * kWeakPivot) {
-        double* const row = append_zero_row();
-        row[get_column(unknown)] =
-            std::max(prior_weight, reflection.get_squared_norm() < kWeakPivot * kWeakPivot ? kRegularizationWeight : 0);
-        reflection.add_row(matrix_, matrix_.row_count - 1);
+    for (std::size_t pivot = 0; pivot < bus_count; ++pivot) {
+      const BusConditional<double> conditional{&conditionals[members_[pivot].conditional_offset]};
+      for (std::size_t part = 0; part < kUnknownsPerBus; ++part) {
+        const bool is_weak = reflection.get_squared_norm() < kWeakPivot * kWeakPivot;
+        if (prior_weight > 0 || is_weak) {
+          append_zero_row()[members_[pivot].column + part] =
+              std::max(prior_weight, is_weak ? kRegularizationWeight : 0);
+          reflection.add_row(matrix_, matrix_.row_count - 1);
+        }
+        const double variance = 1 / reflection.get_squared_norm();
+        conditional.get_error_sigmas()[part] = std::sqrt(reflection.get_squared_norm()) * variance;
+        reflection.extract_row(matrix_, variance, rows[part], get_column((kUnknownsPerBus * pivot) + part + 1));
       }
-      const double variance = 1 / reflection.get_squared_norm();
-      const double sigma = std::sqrt(reflection.get_squared_norm()) * variance;
-      reflection.extract_row(matrix_, variance, conditional, get_column(unknown + 1));
-      conditional += matrix_.column_count;
-      conditional[-2] = sigma;
+      write_conditional(rows, pivot, conditional);
     }
   }
 
@@ -160,6 +151,19 @@ class FrontMatrix {
     return members_[unknown / kUnknownsPerBus].column + (unknown % kUnknownsPerBus);
   }
 
+  void write_conditional(MatrixView<double> rows, std::size_t pivot, BusConditional<double> conditional) const {
+    conditional.get_right_sides()[0] = rows[0][rows.column_count - 1];
+    conditional.get_right_sides()[1] = rows[1][rows.column_count - 1];
+    conditional.get_angle_coefficient() = rows[0][members_[pivot].column + 1];
+    for (std::size_t index = 0; const FrontMember& member : members_.subspan(pivot + 1)) {
+      const auto first = Pair::load(rows[0] + member.column).lanes;
+      const auto second = Pair::load(rows[1] + member.column).lanes;
+      double* const coefficients = conditional.get_coefficients(index++);
+      Pair{{first[0], second[0]}}.store(coefficients);
+      Pair{{first[1], second[1]}}.store(coefficients + kUnknownsPerBus);
+    }
+  }
+
   template <std::size_t kRowCount>
   void append_rows(const double* source, std::span<const Index> positions) {
     const std::size_t length = (kUnknownsPerBus * positions.size()) + 1;
@@ -211,12 +215,11 @@ void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixLi
   // Returns the end of the stack.
   const auto eliminate_front = [&](Index index, auto& matrix) -> std::size_t {
     const Front& front = tree.fronts[index];
-    double* const conditional = conditionals_.data() + front.conditional_offset;
     for (const Index block : tree.front_blocks[index]) {
       if (is_block_active[block] != 0) matrix.append_block(blocks[block], tree.positions_in_front[block]);
     }
     if (index != tree.get_border_front()) {
-      matrix.eliminate_buses(front.pivot_count, prior_weight, conditional);
+      matrix.eliminate_buses(front.pivot_count, prior_weight, conditionals_);
       return matrix.pass_to_parent();
     }
     matrix.triangularize();
@@ -247,7 +250,7 @@ void Elimination::eliminate_border(double prior_weight) {
   run_vectorized([&]<std::size_t kLaneCount>() {
     visit_front_matrix<kLaneCount>(*tree_, front, storage, [&](auto matrix) {
       matrix.append_block(rows, positions);
-      matrix.eliminate_buses(front.member_count, prior_weight, conditionals_.data() + front.conditional_offset);
+      matrix.eliminate_buses(front.member_count, prior_weight, conditionals_);
     });
   });
 }
@@ -261,19 +264,16 @@ std::vector<double> Elimination::substitute_back(std::span<const double> border_
     const auto members = tree_->get_members(front);
     const bool is_local_border = front.pivot_count == 0 && border_values.empty();
     for (std::size_t pivot = is_local_border ? members.size() : front.pivot_count; pivot-- > 0;) {
-      const BusConditional rows = get_conditional(front, pivot);
-      Pair magnitude_sum;
-      Pair angle_sum;
-      for (const FrontMember& member : std::views::reverse(members.subspan(pivot + 1))) {
-        const Pair known = Pair::load(&values[kUnknownsPerBus * member.bus]);
-        magnitude_sum = magnitude_sum + Pair::load(rows.magnitude_row + member.column) * known;
-        angle_sum = angle_sum + Pair::load(rows.angle_row + member.column) * known;
+      const auto conditional = get_conditional(members[pivot]);
+      Pair sums = Pair::load(conditional.get_right_sides());
+      for (std::size_t index = members.size() - pivot - 1; index-- > 0;) {
+        const double* const known = &values[kUnknownsPerBus * members[pivot + 1 + index].bus];
+        const double* const coefficients = conditional.get_coefficients(index);
+        sums = sums - (Pair::load(coefficients) * known[0] + Pair::load(coefficients + kUnknownsPerBus) * known[1]);
       }
-      const double angle = rows.get_right_side(rows.angle_row) - angle_sum.sum_entries();
       double* const unknowns = &values[kUnknownsPerBus * members[pivot].bus];
-      unknowns[0] = rows.get_right_side(rows.magnitude_row) - magnitude_sum.sum_entries() -
-                    (rows.magnitude_row[members[pivot].column + 1] * angle);
-      unknowns[1] = angle;
+      unknowns[0] = sums.lanes[0] - (conditional.get_angle_coefficient() * sums.lanes[1]);
+      unknowns[1] = sums.lanes[1];
     }
   }
   return values;

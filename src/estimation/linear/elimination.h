@@ -11,15 +11,20 @@
 
 namespace gridse::estimation {
 
-// The two rows that give one bus's unknowns from those of the later members of its front, by their columns:
-//   x[part] = right side - sum of row[column] * x[column] + an independent error
+// Gives one bus's magnitude and angle from the unknowns of the later members of its front. All entries are pairs, for
+// the magnitude and the angle:
+//   x = right sides - sum of coefficients * later unknown - own angle's coefficient * angle + independent errors
+template <typename Scalar>
 struct BusConditional {
-  const double* magnitude_row;  // also has the column of the bus's own angle
-  const double* angle_row;
-  std::size_t row_length;
+  Scalar* data;
 
-  [[nodiscard]] double get_right_side(const double* row) const { return row[row_length - 1]; }
-  [[nodiscard]] double get_error_sigma(const double* row) const { return row[row_length - 2]; }
+  [[nodiscard]] Scalar* get_right_sides() const { return data; }
+  [[nodiscard]] Scalar* get_error_sigmas() const { return data + 2; }
+  [[nodiscard]] Scalar& get_angle_coefficient() const { return data[4]; }
+  // Those of a later member's magnitude, then those of its angle.
+  [[nodiscard]] Scalar* get_coefficients(std::size_t later_index) const {
+    return data + get_conditional_size(later_index);
+  }
 };
 
 class Elimination {
@@ -34,9 +39,8 @@ class Elimination {
   [[nodiscard]] const EliminationTree& get_tree() const { return *tree_; }
   // [R_bb | d_b], row-major.
   [[nodiscard]] const std::vector<double>& get_border_rows() const { return border_rows_; }
-  [[nodiscard]] BusConditional get_conditional(const Front& front, std::size_t pivot) const {
-    const double* row = &conditionals_[front.conditional_offset + (kUnknownsPerBus * pivot * front.row_length)];
-    return {row, row + front.row_length, front.row_length};
+  [[nodiscard]] BusConditional<const double> get_conditional(const FrontMember& pivot) const {
+    return {&conditionals_[pivot.conditional_offset]};
   }
 
   // Returns the values of all unknowns, given those of the border. Without those, returns the local solution.
@@ -44,7 +48,7 @@ class Elimination {
 
  private:
   const EliminationTree* tree_ = nullptr;
-  Buffer<double> conditionals_;
+  UninitializedVector<double> conditionals_;
   std::vector<double> border_rows_;
 };
 

@@ -125,7 +125,8 @@ void assign_root_rows(EliminationTree& tree, Front& front) {
   const Front& parent = tree.fronts[front.parent];
   const auto members = get_mutable_members(tree, front);
   const Index inherited_count = parent.first_pivot_error + (kUnknownsPerBus * parent.pivot_count);
-  front.root_length = round_up(kUnknownsPerBus * members.size(), kRootPanelSize);
+  // Spare columns let the descendants go without a reduction.
+  front.root_length = round_up((kUnknownsPerBus + 1) * members.size(), kRootPanelSize);
   front.first_pivot_error = kUnknownsPerBus * (members.size() - front.pivot_count);
   front.shares_parent_root = &parent != &front && parent.root_length <= 2 * front.root_length &&
                              inherited_count + (kUnknownsPerBus * front.pivot_count) <= parent.root_length;
@@ -137,9 +138,12 @@ void assign_root_rows(EliminationTree& tree, Front& front) {
   for (FrontMember& member : members.subspan(new_count)) {
     member.root_offset = tree.get_members(parent)[member.position_in_parent].root_offset;
   }
+  // The way down finishes one subtree before the next, so siblings use the same storage.
+  front.root_end = parent.root_end;
   for (FrontMember& member : members.first(new_count)) {
-    member.root_offset = std::exchange(tree.root_size, tree.root_size + (kUnknownsPerBus * front.root_length));
+    member.root_offset = std::exchange(front.root_end, front.root_end + (kUnknownsPerBus * front.root_length));
   }
+  tree.root_size = std::max<std::size_t>(tree.root_size, front.root_end);
 }
 
 void assign_storage(EliminationTree& tree) {
@@ -148,8 +152,10 @@ void assign_storage(EliminationTree& tree) {
     assign_root_rows(tree, front);
     // The way down reads these in ascending order. The border has a conditional for its local solution.
     const std::size_t bus_count = &front == &tree.fronts.back() ? front.member_count : front.pivot_count;
-    front.conditional_offset = tree.conditional_size;
-    tree.conditional_size += kUnknownsPerBus * bus_count * front.row_length;
+    for (std::size_t pivot = bus_count; pivot-- > 0;) {
+      tree.members[front.first_member + pivot].conditional_offset = tree.conditional_size;
+      tree.conditional_size += get_conditional_size(front.member_count - pivot - 1);
+    }
   }
 }
 

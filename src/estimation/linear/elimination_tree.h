@@ -52,12 +52,16 @@ struct SparsityPattern {
 inline constexpr std::size_t kRowPanelSize = 16;
 inline constexpr std::size_t kRootPanelSize = 32;
 
+// Returns the number of doubles in the conditional of a bus that depends on `bus_count` others.
+constexpr std::size_t get_conditional_size(std::size_t bus_count) { return 5 + (4 * bus_count); }
+
 // One bus of one front.
 struct FrontMember {
   Index bus = 0;
   Index position_in_parent = 0;  // unless it is a pivot
   Index column = 0;              // of its first unknown in the front's rows
   Index root_offset = 0;         // of its first unknown's row among all rows of covariance roots
+  Index conditional_offset = 0;  // if it is a pivot, or in the border's front
 };
 
 struct Front {
@@ -67,8 +71,8 @@ struct Front {
   Index parent = 0;
   Index child_count = 0;
   Index row_length = 0;
-  Index conditional_offset = 0;
   Index root_length = 0;
+  Index root_end = 0;           // of its own and its ancestors' rows
   Index first_pivot_error = 0;  // the column of the root at which the pivots' own errors begin
   // Its buses keep their columns in the parent, so the rows that it leaves need no copy.
   bool shares_parent_columns = false;

@@ -10,9 +10,23 @@
 
 namespace gridse::estimation {
 
-// Aligned to cache lines. resize leaves new entries uninitialized.
+template <typename Value>
+using UninitializedVector = std::vector<Value, boost::noinit_adaptor<std::allocator<Value>>>;
+// The same, aligned to cache lines.
 template <typename Scalar>
 using Buffer = std::vector<Scalar, boost::noinit_adaptor<boost::alignment::aligned_allocator<Scalar, 64>>>;
+
+template <typename Value>
+[[gnu::noinline]] void grow_buffer(Buffer<Value>& buffer, std::size_t count) {
+  buffer.resize(2 * count);
+}
+
+template <typename Value>
+Value* reserve_entries(Buffer<Value>& buffer, std::size_t count) {
+  if (buffer.size() < count) [[unlikely]]
+    grow_buffer(buffer, count);
+  return buffer.data();
+}
 
 // A dense row-major matrix that does not own its entries.
 template <typename Scalar>
@@ -78,7 +92,7 @@ class MatrixList {
     Index column_count;
   };
   std::vector<Shape> shapes_;
-  std::vector<Scalar, boost::noinit_adaptor<std::allocator<Scalar>>> entries_;
+  UninitializedVector<Scalar> entries_;
   std::size_t entry_count_ = 0;
   std::size_t largest_row_count_ = 0;
 };

@@ -12,8 +12,8 @@ ZoneSolution solve_zone(const FeederModel& model, const FeederPass& pass, const 
                         std::size_t child) {
   const ZonePass& zone = *pass.zones[child];
   const grid::ZonePlan& plan = model.plan->zones[zone.zone_index];
-  prefetch_arrays(zone.readings, zone.factor.rows, plan.buses, plan.sensors);
-  ZoneSolution solution{&plan, zone.readings, &zone.level.get_problem().measurements};
+  prefetch_arrays(zone.factor.rows, plan.buses);
+  ZoneSolution solution{&plan, zone.readings, &zone.level.get_problem().measurements, zone.has_substitutes};
   if (pass.joined_zones.empty()) {
     LevelSolution own = solve_level(zone.level, feeder.corrections[child]);
     solution.buses = std::move(own.buses);
@@ -72,6 +72,7 @@ FeederResult build_feeder_result(const FeederModel& model, const FeederPass& pas
   result.zones.reserve(model.plan->zones.size());
   for (const grid::ZonePlan& zone : model.plan->zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
 
+  for (const auto& zone : pass.zones) prefetch_arrays(std::span(zone.get(), 1));
   const LevelSolution feeder = solve_level(*pass.level, correction);
   const ChiSquare feeder_disagreement = compute_disagreement(pass.factor.get_rows(), correction.exact);
   const bool does_feeder_disagree = feeder_disagreement.exceeds(kSuspectSigmaCount);
@@ -93,7 +94,7 @@ FeederResult build_feeder_result(const FeederModel& model, const FeederPass& pas
     }
     zone.border_disagreement_sigma = std::sqrt(limit_statistic(chi_square));
 
-    has_contradiction = has_contradiction || contradicts_switch_state(*solution.plan, solution.readings) ||
+    has_contradiction = has_contradiction || pass.zones[child]->contradicts_switch_state ||
                         std::ranges::count(solution.verdicts, MeasurementState::kRejected, &Verdict::state) > 0;
     has_suspect_zone = has_suspect_zone || zone.suspicion;
   }

@@ -5,7 +5,6 @@
 namespace gridse::estimation {
 
 double compute_origin_share(const ZoneSolution& solution, grid::Origin origin) {
-  if (std::ranges::find(solution.readings, origin, &grid::Reading::origin) == solution.readings.end()) return 0;
   double origin_leverage = 0;
   double total_leverage = 0;
   for (std::size_t index = 0; index < solution.verdicts.size(); ++index) {

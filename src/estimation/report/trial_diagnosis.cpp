@@ -50,8 +50,7 @@ double compute_trial_cost(const FeederModel& model, const FeederPass& pass,
                                       model.options));
     zones.push_back({zone->zone_index, &sets.back()});
   }
-  StructureCache cache;
-  Level level(join_measurements(model, zones).problem, cache);
+  Level level(join_measurements(model, zones).problem, model.joined_structure);
   const Posterior posterior = estimate_level(level, RejectionPolicy::kNone).posterior;
   double cost = 0;
   for (std::size_t index = 0; index < level.get_problem().measurements.items.size(); ++index) {
@@ -67,7 +66,8 @@ struct Trial {
 
 Trial try_open_branch(const FeederModel& model, const FeederPass& pass, Id id) {
   const auto open_branch = [&](grid::PlanBranch& branch) {
-    if (branch.id == id) branch.ends[0].is_closed = branch.ends[1].is_closed = false;
+    // Unlike open ends, this keeps the sparsity pattern.
+    if (branch.id == id) branch.admittance = {};
   };
   return {compute_trial_cost(model, pass, open_branch), Suspicion{SuspectReason::kSwitchState, id}};
 }

@@ -155,6 +155,7 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const EstimatorOption
     }
   }
   report_measurements(solution, result);
+  if (!solution.has_substitutes) return result;
   result.held_share = compute_origin_share(solution, grid::Origin::kHeld);
   result.pseudo_share = compute_origin_share(solution, grid::Origin::kPseudo);
   return result;

@@ -13,6 +13,7 @@ struct ZoneSolution {
   const grid::ZonePlan* plan = nullptr;
   std::span<const grid::Reading> readings;
   const MeasurementSet* measurements = nullptr;
+  bool has_substitutes = false;    // a held or pseudo reading
   std::vector<BusSolution> buses;  // one per bus of the plan
   std::vector<Verdict> verdicts;   // one per measurement
 };

@@ -1,0 +1,147 @@
+// The members of Level that take damped steps.
+
+#include "estimation/level/level.h"
+#include "estimation/level/start_point.h"
+
+namespace gridse::estimation {
+namespace {
+
+// Damping selects the linearization point only; it is never part of a factor or of a published value.
+// A common step of all buses of a zone has this standard deviation, in pu.
+constexpr double kDampingSigma = 0.003;
+// The same if only the border is damped, which suffices where it determines the other buses.
+constexpr double kBorderDampingSigma = 0.004;
+constexpr double kMaximumDampingSigmaPerBus = 0.1;
+// The voltage drop that one unmeasured injection causes at the linearization point.
+constexpr double kStartInjectionSigma = 0.02;
+// One step of the angle across a branch.
+constexpr double kDifferenceStepSigma = 0.05;
+// A step below this size leaves an error of about its square times the voltage drop.
+constexpr double kLinearizationTolerance = 5e-3;
+// A point is kept if the step from it is below these. The model is almost linear in magnitudes.
+constexpr double kAcceptedStep = 0.03;
+constexpr double kAcceptedAngleStep = 4e-3;
+constexpr double kMatchedFlowSigmaCount = 20;
+constexpr int kDampedIterationLimit = 12;
+
+constexpr double kRefinementSigma = 1;
+// A refinement step up to this size may be larger than the previous one.
+constexpr double kSafeStep = 0.1;
+constexpr double kRefinementDistanceLimit = 0.1;
+constexpr double kRelaxation = 3;
+constexpr double kLargestDampingScale = 100;
+// Voltages are implausible beyond this distance from the start point, relative to it.
+constexpr double kPlausibleMagnitudeChange = 0.4;
+
+double compute_damping_weight(double common_sigma, std::size_t bus_count) {
+  return 1 / std::min(common_sigma * std::sqrt(static_cast<double>(bus_count)), kMaximumDampingSigmaPerBus);
+}
+
+bool is_plausible(Complex voltage, Complex start) {
+  const double square = compute_squared_magnitude(voltage);
+  return square > compute_squared_magnitude((1 - kPlausibleMagnitudeChange) * start) &&
+         square < compute_squared_magnitude((1 + kPlausibleMagnitudeChange) * start);
+}
+
+}  // namespace
+
+std::optional<Level::Step> Level::compute_step(std::span<const double> border_steps) const {
+  const std::vector<double> steps = elimination_.substitute_back(border_steps);
+  std::vector<Complex> voltages = problem_.voltages;
+  double squared_distance = 0;
+  double angle = 0;
+  for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
+    const Complex change = voltages[bus] * get_bus_step(steps, bus);
+    voltages[bus] += change;
+    angle = std::max(angle, std::abs(get_bus_step(steps, bus).imag()));
+    squared_distance = std::max(squared_distance, compute_squared_magnitude(change));
+    if (!is_plausible(voltages[bus], start_voltages_[bus])) return std::nullopt;
+  }
+  return Step{std::move(voltages), std::sqrt(squared_distance), angle};
+}
+
+Linearization Level::set_first_iterate() {
+  problem_.voltages = start_voltages_;
+  const std::optional<RadialSweep>& sweep = *structure_.sweep;
+  std::vector<Complex> voltages = sweep ? sweep->compute_voltages(problem_) : collect_measured_voltages(problem_);
+  if (!std::ranges::equal(voltages, start_voltages_, is_plausible)) return Linearization::kWithoutCurrents;
+  problem_.voltages = std::move(voltages);
+  return sweep ? Linearization::kExact : Linearization::kWithoutCurrents;
+}
+
+bool Level::are_flows_matched() const {
+  for (std::size_t index = 0; const Measurement& item : problem_.measurements.items) {
+    const std::size_t block = index++;
+    if (item.path_impedance > 0 || item.get_row_count() == 1 || item.is_constraint() || !item.is_active()) continue;
+    const auto rows = blocks_.rows[block];
+    const Complex residual(rows[0][rows.column_count - 1], rows[1][rows.column_count - 1]);
+    if (compute_magnitude(residual) > kMatchedFlowSigmaCount) return false;
+  }
+  return true;
+}
+
+bool Level::find_linearization_point() {
+  const std::size_t border_count = get_tree().pattern.border.size();
+  // Then the elimination itself is undamped, so that the last one serves as the final one.
+  const bool damps_border_only = !has_missing_flows_ && border_count > 0;
+  const double weight = damps_border_only ? compute_damping_weight(kBorderDampingSigma, border_count)
+                                          : compute_damping_weight(kDampingSigma, problem_.bus_ids.size());
+  const Damping damping{.injection_weight = has_unmeasured_injections_ ? 1 / kStartInjectionSigma : 0};
+  const Linearization first_linearization = set_first_iterate();
+  for (int iteration = 0; iteration < kDampedIterationLimit; ++iteration) {
+    eliminate_blocks(iteration == 0 ? first_linearization : Linearization::kExact, damps_border_only ? 0 : weight,
+                     damping);
+    elimination_.eliminate_border(weight);
+    std::optional<Step> step = compute_step({});
+    if (!step) break;
+    if (damps_border_only && linearization_ == Linearization::kExact && step->angle < kAcceptedAngleStep &&
+        step->distance < kAcceptedStep && (iteration > 0 || are_flows_matched())) {
+      elimination_.eliminate_border(1 / kLocalBorderSigma);
+      return true;
+    }
+    problem_.voltages = std::move(step->voltages);
+    const bool is_last = iteration + 1 == kDampedIterationLimit;
+    if (step->distance < (is_last ? 4 * kLinearizationTolerance : kLinearizationTolerance)) {
+      eliminate_undamped();
+      return true;
+    }
+  }
+  problem_.voltages = start_voltages_;
+  return false;
+}
+
+void Level::refine_voltages(std::span<const Complex> border_voltages, const RefinementOptions& options) {
+  double scale = damping_scale_;
+  double previous_step = std::numeric_limits<double>::infinity();
+  double distance = 0;
+  bool is_contracting = true;
+  for (int iteration = 0; iteration < options.iteration_limit; ++iteration) {
+    std::vector<double> border_steps;
+    for (std::size_t position = 0; position < border_voltages.size(); ++position) {
+      const Complex step = border_voltages[position] / problem_.voltages[get_tree().pattern.border[position]] - 1.0;
+      border_steps.insert(border_steps.end(), {step.real(), step.imag()});
+    }
+    eliminate_blocks(Linearization::kExact, scale / kRefinementSigma, {scale / kDifferenceStepSigma});
+    std::optional<Step> step = compute_step(border_steps);
+    if (step && step->distance > std::max(previous_step, kSafeStep)) step.reset();
+    if (step) {
+      problem_.voltages = std::move(step->voltages);
+      if (step->distance < options.tolerance) return;
+      previous_step = step->distance;
+      distance += step->distance;
+    }
+    // As the damping falls, steps shrink along determined directions and grow along barely determined ones.
+    is_contracting = is_contracting && step && distance < kRefinementDistanceLimit && options.relaxes_damping;
+    scale = is_contracting ? scale / kRelaxation : std::clamp(scale * kRelaxation, 1.0, kLargestDampingScale);
+  }
+}
+
+std::vector<double> Level::compute_damped_rows() const {
+  Blocks blocks;
+  linearize_problem(problem_, Linearization::kExact, {damping_scale_ / kDifferenceStepSigma}, blocks);
+  Elimination damped;
+  damped.eliminate_interior(get_tree(), blocks.rows, blocks.is_active, 0);
+  return damped.get_border_rows();
+}
+
+}  // namespace gridse::estimation

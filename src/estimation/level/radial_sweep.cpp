@@ -1,0 +1,94 @@
+#include "estimation/level/radial_sweep.h"
+
+#include <ranges>
+
+namespace gridse::estimation {
+
+std::optional<RadialSweep> RadialSweep::create_sweep(const Problem& problem) {
+  if (!problem.children.empty()) return std::nullopt;
+  const MeasurementSet& measurements = problem.measurements;
+  std::vector<std::optional<Index>> injections(problem.bus_ids.size());
+  std::vector<Index> upstream_first;
+  for (Index index = 0; index < measurements.items.size(); ++index) {
+    const Measurement& item = measurements.items[index];
+    if (item.path_impedance == 0 && item.kind != MeasurementKind::kZeroInjection) continue;
+    injections[measurements.get_bus(item)] = index;
+    upstream_first.push_back(index);
+  }
+  std::ranges::stable_sort(upstream_first, {}, [&](Index index) { return measurements.items[index].path_impedance; });
+
+  // A tree's root is a bus without an injection, and keeps its flat voltage.
+  RadialSweep sweep;
+  std::vector<bool> is_visited(injections.size());
+  for (const Index index : upstream_first) {
+    const auto terms = measurements.get_terms(measurements.items[index]);
+    const auto root = std::ranges::find_if(terms, [&](const Term& term) { return !injections[term.bus]; });
+    if (is_visited[terms[0].bus] || root == terms.end()) continue;
+    if (!sweep.add_subtree(problem, injections, {terms[0].bus, root->bus, index}, is_visited)) return std::nullopt;
+  }
+  const auto is_reached = [&](Index index) {
+    return static_cast<bool>(is_visited[measurements.get_bus(measurements.items[index])]);
+  };
+  if (!std::ranges::all_of(upstream_first, is_reached)) return std::nullopt;
+  sweep.factorize_admittances(problem);
+  return sweep;
+}
+
+// Leaves the admittances Y(bus, bus) in `impedance`, Y(bus, parent) in `voltage_ratio` and Y(parent, bus) in
+// `current_ratio`.
+bool RadialSweep::add_subtree(const Problem& problem, std::span<const std::optional<Index>> injections, Node root,
+                              std::vector<bool>& is_visited) {
+  is_visited[root.bus] = is_visited[root.parent] = true;
+  nodes_.push_back(root);
+  for (std::size_t next = nodes_.size() - 1; next < nodes_.size(); ++next) {
+    const std::optional<Index> injection = nodes_[next].injection;
+    if (!injection) continue;
+    const auto terms = problem.measurements.get_terms(problem.measurements.items[*injection]);
+    nodes_[next].impedance = terms[0].admittance;
+    for (const Term& term : terms.subspan(1)) {
+      if (term.bus == nodes_[next].parent) {
+        nodes_[next].voltage_ratio = term.admittance;
+        continue;
+      }
+      if (is_visited[term.bus]) return false;
+      is_visited[term.bus] = true;
+      nodes_.push_back({.bus = term.bus,
+                        .parent = terms[0].bus,
+                        .injection = injections[term.bus],
+                        .current_ratio = term.admittance});
+    }
+  }
+  return true;
+}
+
+void RadialSweep::factorize_admittances(const Problem& problem) {
+  std::vector<Complex> subtree_admittances(problem.bus_ids.size());
+  for (Node& node : std::views::reverse(nodes_)) {
+    if (node.injection) {
+      node.impedance = 1.0 / (node.impedance + subtree_admittances[node.bus]);
+      node.voltage_ratio *= -node.impedance;
+    } else {
+      node.voltage_ratio = problem.voltages[node.bus] / problem.voltages[node.parent];
+    }
+    subtree_admittances[node.parent] += node.current_ratio * node.voltage_ratio;
+    node.current_ratio *= -node.impedance;
+  }
+}
+
+std::vector<Complex> RadialSweep::compute_voltages(const Problem& problem) const {
+  prefetch_arrays(nodes_);
+  std::vector<Complex> voltages = problem.voltages;
+  std::vector<Complex> currents(voltages.size());
+  for (const Node& node : std::views::reverse(nodes_)) {
+    if (node.injection && problem.measurements.items[*node.injection].is_active()) {
+      currents[node.bus] += std::conj(problem.measurements.items[*node.injection].value / voltages[node.bus]);
+    }
+    currents[node.parent] += node.current_ratio * currents[node.bus];
+  }
+  for (const Node& node : nodes_) {
+    voltages[node.bus] = (node.voltage_ratio * voltages[node.parent]) + (node.impedance * currents[node.bus]);
+  }
+  return voltages;
+}
+
+}  // namespace gridse::estimation
