@@ -6,6 +6,7 @@ namespace gridse::api {
 namespace {
 
 constexpr protocol::Duration kTokenReloadInterval{1000};
+constexpr int kMaxIoThreadCount = 6;
 
 class Gateway final : public protocol::Role {
  public:
@@ -28,6 +29,7 @@ class Gateway final : public protocol::Role {
  private:
   [[nodiscard]] net::HttpServerOptions complete_options(net::HttpServerOptions options) const {
     options.check_headers = std::bind_front(&Service::check_headers, service_.get());
+    options.io_thread_count = std::min(environment_.get_core_count() / 2, kMaxIoThreadCount);
     return options;
   }
 

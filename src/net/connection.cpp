@@ -6,6 +6,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
+#include <boost/asio/write.hpp>
 #include <deque>
 #include <ranges>
 #include <vector>
@@ -22,6 +23,8 @@ using boost::system::error_code;
 
 using ReadBuffer = std::array<char, std::size_t{64} << 10>;
 constexpr std::size_t kMaxBuffersPerWrite = 64;
+// The granularity of write progress, and of the turns that the connections of one thread take.
+constexpr std::size_t kMaxBytesPerWrite = std::size_t{256} << 10;
 constexpr int kIdleSecondsBeforeProbe = 10;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kAuthorityPollInterval = std::chrono::seconds(1);
@@ -34,8 +37,12 @@ TlsContext make_client_tls_context(const TlsFiles& files) {
   return std::make_shared<TlsLoader>(files, TlsSide::kClient);
 }
 
+// Once the connection is accepted, only the thread of `io_context` uses `tcp_socket`, `tls_stream` and the buffers of a
+// pending operation. All other state belongs to the loop's thread.
 struct Connection::Socket {
   Connection& connection;
+  asio::io_context& loop_context;
+  asio::io_context* io_context = &loop_context;
   tcp::socket tcp_socket;
   tcp::resolver resolver;
   Timer attempt_timer;
@@ -53,7 +60,11 @@ struct Connection::Socket {
   bool is_writing = false;
 
   Socket(Connection& owner, EventLoop& loop)
-      : connection(owner), tcp_socket(loop.get_context()), resolver(loop.get_context()), attempt_timer(loop) {}
+      : connection(owner),
+        loop_context(loop.get_context()),
+        tcp_socket(loop_context),
+        resolver(loop_context),
+        attempt_timer(loop) {}
 
   // Returns a completion handler that keeps the connection alive, aborts it on an error, and else calls `on_success`.
   template <typename... Results>
@@ -69,6 +80,31 @@ struct Connection::Socket {
       }
     };
   }
+
+  // Calls start(handler) on the thread of `io_context`; the handler calls `completion` on the loop's thread.
+  // `completion` is only ever moved, so that an I/O thread cannot hold the last reference to the connection.
+  void start_operation(auto start, auto completion) {
+    if (io_context == &loop_context) {
+      start(std::move(completion));
+      return;
+    }
+    decltype(completion) handler = [&loop = loop_context, completion = std::move(completion)](auto... results) mutable {
+      asio::post(loop, std::bind_front(std::exchange(completion, nullptr), results...));
+    };
+    asio::post(*io_context,
+               [start = std::move(start), handler = std::move(handler)]() mutable { start(std::move(handler)); });
+  }
+
+  void run_synchronous_operation(void (*operation)(tcp::socket&)) {
+    start_operation(
+        [this, operation](const auto& handler) {
+          operation(tcp_socket);
+          handler({});
+        },
+        make_completion([] {}));
+  }
+
+  void visit_stream(const auto& visitor) { tls_stream ? visitor(*tls_stream) : visitor(tcp_socket); }
 
   void set_option(int level, int name, int value) {
     setsockopt(tcp_socket.native_handle(), level, name, &value, sizeof(value));
@@ -117,7 +153,8 @@ struct Connection::Socket {
       start_read();
     });
     if (tls_stream) {
-      tls_stream->async_handshake(side, std::move(complete));
+      start_operation([this, side](auto handler) { tls_stream->async_handshake(side, std::move(handler)); },
+                      std::move(complete));
     } else {
       complete({});
     }
@@ -133,11 +170,10 @@ struct Connection::Socket {
       is_reading = false;
       start_read();
     });
-    if (tls_stream) {
-      tls_stream->async_read_some(asio::buffer(*read_buffer), std::move(complete));
-    } else {
-      tcp_socket.async_read_some(asio::buffer(*read_buffer), std::move(complete));
-    }
+    const auto read = [this](auto handler) {
+      visit_stream([&](auto& stream) { stream.async_read_some(asio::buffer(*read_buffer), std::move(handler)); });
+    };
+    start_operation(read, std::move(complete));
   }
 
   void start_write() {
@@ -150,12 +186,14 @@ struct Connection::Socket {
       buffers.emplace_back(part->data(), part->size());
     }
     buffers.front() += front_offset;
-    auto complete = make_completion<std::size_t>([this](std::size_t byte_count) { finish_write(byte_count); });
-    if (tls_stream) {
-      tls_stream->async_write_some(buffers, std::move(complete));
-    } else {
-      tcp_socket.async_write_some(buffers, std::move(complete));
-    }
+    auto write = [this, buffers = std::move(buffers)](auto handler) {
+      const auto get_next_size = [](error_code error, std::size_t sent_bytes) {
+        return error ? 0 : kMaxBytesPerWrite - sent_bytes;
+      };
+      visit_stream([&](auto& stream) { asio::async_write(stream, buffers, get_next_size, std::move(handler)); });
+    };
+    start_operation(std::move(write),
+                    make_completion<std::size_t>([this](std::size_t byte_count) { finish_write(byte_count); }));
   }
 
   void finish_write(std::size_t byte_count) {
@@ -208,10 +246,12 @@ void Connection::write(std::initializer_list<SharedBytes> parts) {
 }
 
 void Connection::close() {
+  if (std::exchange(socket_->is_closed, true)) {
+    return;
+  }
   socket_->is_open = false;
-  socket_->is_closed = true;
   socket_->attempt_timer.cancel();
-  socket_->tcp_socket = tcp::socket(socket_->tcp_socket.get_executor());
+  socket_->run_synchronous_operation([](tcp::socket& socket) { socket = tcp::socket(socket.get_executor()); });
   cancel_timeout();
 }
 
@@ -240,13 +280,17 @@ void Connection::set_reading_paused(bool is_paused) {
   socket_->start_read();
 }
 
-void Connection::shut_down_sending() { shutdown(socket_->tcp_socket.native_handle(), SHUT_WR); }
+void Connection::shut_down_sending() {
+  socket_->run_synchronous_operation([](tcp::socket& socket) { shutdown(socket.native_handle(), SHUT_WR); });
+}
 
 struct Listener::State : std::enable_shared_from_this<State> {
   tcp::acceptor acceptor;
   Timer retry_timer;
   TlsContext tls_context;
   ConnectionFactory make_connection;
+  // Accepted sockets are assigned to them in turn.
+  std::vector<asio::io_context*> io_contexts;
   Timer authority_timer;
   // The connections with a client certificate, oldest first, and the digest of the authority that applied to each.
   std::deque<std::pair<std::weak_ptr<Connection>, Digest>> authenticated_connections;
@@ -267,7 +311,8 @@ struct Listener::State : std::enable_shared_from_this<State> {
   }
 
   void accept_next() {
-    acceptor.async_accept([weak_state = weak_from_this()](error_code error, tcp::socket socket) {
+    std::ranges::rotate(io_contexts, io_contexts.begin() + 1);
+    acceptor.async_accept(*io_contexts.front(), [weak_state = weak_from_this()](error_code error, tcp::socket socket) {
       if (const auto state = weak_state.lock()) {
         state->handle_accept(error, std::move(socket));
       }
@@ -279,8 +324,10 @@ struct Listener::State : std::enable_shared_from_this<State> {
       retry_timer.start(kAcceptRetryDelay, [this] { accept_next(); });
       return;
     }
+    asio::io_context* const io_context = io_contexts.front();
     accept_next();
     if (const auto connection = make_connection()) {
+      connection->socket_->io_context = io_context;
       connection->socket_->tcp_socket = std::move(socket);
       if (tls_context) {
         if (tls_context->has_authority()) {
@@ -294,9 +341,15 @@ struct Listener::State : std::enable_shared_from_this<State> {
 };
 
 Listener::Listener(EventLoop& loop, const Address& address, const std::optional<TlsFiles>& tls,
-                   ConnectionFactory factory)
+                   ConnectionFactory factory, std::size_t io_thread_count)
     : state_(std::make_shared<State>(loop)) {
   state_->make_connection = std::move(factory);
+  for (std::size_t index = 0; index < io_thread_count; ++index) {
+    state_->io_contexts.push_back(&loop.get_io_thread_context(index));
+  }
+  if (io_thread_count == 0) {
+    state_->io_contexts = {&loop.get_context()};
+  }
   if (tls) {
     state_->tls_context = std::make_shared<TlsLoader>(*tls, TlsSide::kServer);
     state_->close_next_outdated_connection();

@@ -77,8 +77,10 @@ class Listener {
   // Returns the object that serves an accepted socket, or null to refuse it.
   using ConnectionFactory = std::function<std::shared_ptr<Connection>()>;
 
+  // The accepted sockets are read, written and encrypted on `io_thread_count` threads, or on the loop's if that is 0.
   // Throws InputError if the address is unavailable or a TLS file is invalid.
-  Listener(EventLoop& loop, const Address& address, const std::optional<TlsFiles>& tls, ConnectionFactory factory);
+  Listener(EventLoop& loop, const Address& address, const std::optional<TlsFiles>& tls, ConnectionFactory factory,
+           std::size_t io_thread_count = 0);
   ~Listener();
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;

@@ -6,7 +6,10 @@
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
+#include <map>
+#include <thread>
 #include <utility>
+#include <vector>
 
 namespace gridse::net {
 
@@ -14,9 +17,14 @@ namespace asio = boost::asio;
 using boost::system::error_code;
 
 struct EventLoop::State {
+  // They outlive `context`, whose pending completions own their sockets.
+  std::map<std::size_t, asio::io_context> io_thread_contexts;
   asio::io_context context;
   asio::executor_work_guard<asio::io_context::executor_type> work_guard = asio::make_work_guard(context);
   asio::signal_set signals{context};
+  // Each ends when its guard is destroyed and the operations on its closed sockets have completed.
+  std::vector<std::jthread> io_threads;
+  std::vector<decltype(work_guard)> io_thread_guards;
 
   void wait_for_signal(std::function<void()> callback) {
     signals.async_wait([this, callback = std::move(callback)](error_code error, int /*signal_number*/) {
@@ -59,6 +67,16 @@ void EventLoop::handle_termination_signals(std::function<void()> callback) {
 }
 
 asio::io_context& EventLoop::get_context() { return state_->context; }
+
+asio::io_context& EventLoop::get_io_thread_context(std::size_t thread_index) {
+  const auto [entry, is_new] = state_->io_thread_contexts.try_emplace(thread_index, /*concurrency_hint=*/1);
+  asio::io_context& context = entry->second;
+  if (is_new) {
+    state_->io_thread_guards.push_back(asio::make_work_guard(context));
+    state_->io_threads.emplace_back([&context] { context.run(); });
+  }
+  return context;
+}
 
 struct Timer::State {
   asio::steady_timer timer;

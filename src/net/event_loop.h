@@ -35,6 +35,8 @@ class EventLoop {
   void handle_termination_signals(std::function<void()> callback);
 
   boost::asio::io_context& get_context();
+  // Returns the context of an I/O thread, which starts at the first call. It runs socket operations, and no callback.
+  boost::asio::io_context& get_io_thread_context(std::size_t thread_index);
 
  private:
   struct State;

@@ -450,8 +450,9 @@ struct HttpServer::State {
 
   explicit State(ServerContext server)
       : context(std::make_shared<ServerContext>(std::move(server))),
-        listener(context->loop, context->options.address, context->options.tls,
-                 [this] { return admit_connection(context); }) {}
+        listener(
+            context->loop, context->options.address, context->options.tls, [this] { return admit_connection(context); },
+            context->options.io_thread_count) {}
 };
 
 HttpServer::HttpServer(EventLoop& loop, HttpServerOptions options, HttpHandler handler)

@@ -49,6 +49,7 @@ using HttpAdmissionOrRefusal = std::variant<HttpAdmission, HttpResponse>;
 struct HttpServerOptions {
   Address address;  // Port 0 selects a free port.
   std::optional<TlsFiles> tls;
+  std::size_t io_thread_count = 0;  // For socket operations and TLS. Handlers always run on the loop's thread.
   std::size_t max_header_bytes = std::size_t{16} << 10;  // 431 above it.
   // Above it, the longest idle connection or else the new one is closed.
   std::size_t max_connections = 8192;

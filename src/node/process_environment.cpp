@@ -99,6 +99,7 @@ std::ptrdiff_t count_available_cores(const ClusterConfig& config, const NodeConf
 ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node,
                                        MessageHandler on_message)
     : loop_(loop),
+      core_count_(static_cast<int>(count_available_cores(config, node))),
       transport_(loop, make_transport_options(config, node), make_message_decoder(std::move(on_message))),
       etcd_client_(loop, {.urls = config.get_urls(NodeRole::kConsensus, &NodeConfig::etcd_client_port),
                           .tls = config.tls.value_or(net::TlsFiles{})}),

@@ -39,6 +39,7 @@ class ProcessEnvironment : public protocol::Environment {
   [[nodiscard]] protocol::Duration get_monotonic_time() const override;
   void set_timer(protocol::Duration delay, protocol::Callback callback) override;
   std::uint64_t generate_random_number() override;
+  [[nodiscard]] int get_core_count() const override { return core_count_; }
   protocol::Membership& get_membership() override { return membership_; }
   void send_message(const std::string& node_name, const protocol::Envelope& message) override;
   void open_connection(const std::string& node_name) override { transport_.connect_peer(node_name); }
@@ -50,6 +51,7 @@ class ProcessEnvironment : public protocol::Environment {
   void run_task(boost::asio::thread_pool& pool, protocol::Callback task, protocol::Callback completion);
 
   net::EventLoop& loop_;
+  int core_count_;
   protocol::Membership membership_;
   net::Transport transport_;
   storage::EtcdClient etcd_client_;

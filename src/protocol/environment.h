@@ -40,6 +40,8 @@ class Environment {
   virtual void set_timer(Duration delay, Callback callback) = 0;
   // Uniformly distributed, and independent between runs of a node.
   virtual std::uint64_t generate_random_number() = 0;
+  // This node's share of the machine's cores.
+  [[nodiscard]] virtual int get_core_count() const { return 1; }
 
   // The nodes that messages can be sent to. All roles of a node share it.
   virtual Membership& get_membership() = 0;

@@ -11,11 +11,13 @@ using testing::ContainsRegex;
 using testing::HasSubstr;
 using testing::StartsWith;
 
-class HttpTest : public LoopTest {
+// The parameter is HttpServerOptions::io_thread_count.
+class HttpTest : public LoopTest, public testing::WithParamInterface<std::size_t> {
  protected:
   // The server echoes the body, except that it leaves requests for /hold to the test.
   void start_server(HttpServerOptions options = {}) {
     options.address = {kHost, port_};
+    options.io_thread_count = GetParam();
     options.check_headers = [this](const HttpRequest&) { return admission_; };
     server_.emplace(loop_, options,
                     [this](const HttpRequest& request, const std::shared_ptr<HttpResponder>& responder) {
@@ -76,7 +78,9 @@ class HttpTest : public LoopTest {
   std::shared_ptr<HttpResponder> held_responder_;
 };
 
-TEST_F(HttpTest, EchoesBodiesOfAnySize) {
+INSTANTIATE_TEST_SUITE_P(IoThreads, HttpTest, testing::Values(0, 2));
+
+TEST_P(HttpTest, EchoesBodiesOfAnySize) {
   start_server();
   for (const std::size_t size : {0, 1, 65536, 10'000'000, 3}) {
     const std::string body = generate_random_bytes(size);
@@ -84,14 +88,14 @@ TEST_F(HttpTest, EchoesBodiesOfAnySize) {
   }
 }
 
-TEST_F(HttpTest, RetriesOnPooledConnectionThatServerClosed) {
+TEST_P(HttpTest, RetriesOnPooledConnectionThatServerClosed) {
   start_server();
   ASSERT_TRUE(post_body("a").response);
   start_server();
   EXPECT_EQ(*post_body("b").response.value().body, "b");
 }
 
-TEST_F(HttpTest, ReportsTimeoutAndRefusedConnection) {
+TEST_P(HttpTest, ReportsTimeoutAndRefusedConnection) {
   start_server();
   start_request({.target = "/hold"}, milliseconds(20));
   EXPECT_THAT(wait_for_result().error, HasSubstr("timeout of 20 ms"));
@@ -99,14 +103,14 @@ TEST_F(HttpTest, ReportsTimeoutAndRefusedConnection) {
   EXPECT_THAT(post_body("").error, HasSubstr("refused"));
 }
 
-TEST_F(HttpTest, AnswersDroppedRequestWith500) {
+TEST_P(HttpTest, AnswersDroppedRequestWith500) {
   start_server();
   start_request({.target = "/hold"});
   wait_for_responder();
   EXPECT_EQ(wait_for_result().response.value().status, 500);
 }
 
-TEST_F(HttpTest, HeaderValueCannotInjectHeader) {
+TEST_P(HttpTest, HeaderValueCannotInjectHeader) {
   start_server();
   start_request({.target = "/hold"});
   wait_for_responder()->send_response({.headers = {{"Name", "a\r\nInjected: b"}}});
@@ -114,7 +118,7 @@ TEST_F(HttpTest, HeaderValueCannotInjectHeader) {
   EXPECT_EQ(find_header(headers, "name"), "a  Injected: b");
 }
 
-TEST_F(HttpTest, RejectsInvalidRequests) {
+TEST_P(HttpTest, RejectsInvalidRequests) {
   admission_ = HttpAdmission{.max_body_bytes = 10};
   start_server({.max_header_bytes = 200});
   EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 11\r\n\r\n"), StartsWith("HTTP/1.1 413"));
@@ -126,19 +130,19 @@ TEST_F(HttpTest, RejectsInvalidRequests) {
   EXPECT_THAT(read_until_closed("\x01\x02\r\n\r\n"), StartsWith("HTTP/1.1 400"));
 }
 
-TEST_F(HttpTest, ChecksHeadersBeforeBodyArrives) {
+TEST_P(HttpTest, ChecksHeadersBeforeBodyArrives) {
   admission_ = HttpResponse{.status = 401};
   start_server();
   EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\n"), StartsWith("HTTP/1.1 401"));
 }
 
-TEST_F(HttpTest, ClosesConnectionOfSlowRequest) {
+TEST_P(HttpTest, ClosesConnectionOfSlowRequest) {
   start_server({.request_timeout = milliseconds(20)});
   EXPECT_THAT(read_until_closed("GET / HTTP/1.1\r\n"), StartsWith("HTTP/1.1 408"));
   EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\na"), StartsWith("HTTP/1.1 408"));
 }
 
-TEST_F(HttpTest, RefusesLargestIncompleteBodyAtBufferLimit) {
+TEST_P(HttpTest, RefusesLargestIncompleteBodyAtBufferLimit) {
   admission_ = HttpAdmission{.max_body_bytes = 100};
   start_server({.max_request_buffer_bytes = 100});
   const std::string head = "POST / HTTP/1.1\r\nContent-Length: 100\r\n\r\n";
@@ -148,7 +152,7 @@ TEST_F(HttpTest, RefusesLargestIncompleteBodyAtBufferLimit) {
   run_until([&] { return small_client->received.starts_with("HTTP/1.1 200"); });
 }
 
-TEST_F(HttpTest, AbandonedRequestCountsAgainstQuotaUntilItsHandlerEnds) {
+TEST_P(HttpTest, AbandonedRequestCountsAgainstQuotaUntilItsHandlerEnds) {
   RequestQuota quota(1000, 1);
   admission_ = HttpAdmission{.quota = &quota};
   start_server();
@@ -161,7 +165,7 @@ TEST_F(HttpTest, AbandonedRequestCountsAgainstQuotaUntilItsHandlerEnds) {
   EXPECT_EQ(post_body("").response.value().status, 200);
 }
 
-TEST_F(HttpTest, DelaysNextRequestOfConnectionOverRateLimit) {
+TEST_P(HttpTest, DelaysNextRequestOfConnectionOverRateLimit) {
   RequestQuota quota(1, 1);
   admission_ = HttpAdmission{.quota = &quota};
   start_server();
@@ -169,14 +173,14 @@ TEST_F(HttpTest, DelaysNextRequestOfConnectionOverRateLimit) {
               ContainsRegex("^HTTP/1.1 200.*HTTP/1.1 429.*Retry-After: 1.*HTTP/1.1 200"));
 }
 
-TEST_F(HttpTest, AnswersPipelinedRequestsInOrder) {
+TEST_P(HttpTest, AnswersPipelinedRequestsInOrder) {
   start_server();
   EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nfirst"
                                 "POST / HTTP/1.1\r\nContent-Length: 6\r\nConnection: close\r\n\r\nsecond"),
               ContainsRegex("firstHTTP/1.1 200.*second$"));
 }
 
-TEST_F(HttpTest, EvictsIdleConnectionWithoutPriorityAtLimit) {
+TEST_P(HttpTest, EvictsIdleConnectionWithoutPriorityAtLimit) {
   start_server({.max_connections = 2});
   admission_ = HttpAdmission{.has_priority = true};
   const auto priority_client = open_idle_connection();
@@ -187,7 +191,7 @@ TEST_F(HttpTest, EvictsIdleConnectionWithoutPriorityAtLimit) {
   EXPECT_FALSE(priority_client->is_closed());
 }
 
-TEST_F(HttpTest, StreamsDataBeforeResponseEnds) {
+TEST_P(HttpTest, StreamsDataBeforeResponseEnds) {
   start_server();
   std::string received;
   client_->open_stream(
@@ -205,7 +209,7 @@ TEST_F(HttpTest, StreamsDataBeforeResponseEnds) {
   EXPECT_TRUE(post_body("c").response);
 }
 
-TEST_F(HttpTest, DisconnectsStalledStreamReader) {
+TEST_P(HttpTest, DisconnectsStalledStreamReader) {
   start_server({.max_response_buffer_bytes = 1'000'000});
   const auto reader = send_raw_bytes(port_, "GET /hold HTTP/1.1\r\n\r\n");
   reader->set_reading_paused(true);
@@ -216,7 +220,7 @@ TEST_F(HttpTest, DisconnectsStalledStreamReader) {
   EXPECT_LT(responder->get_queued_bytes(), 1'200'000);
 }
 
-TEST_F(HttpTest, SharedResponseBodyCountsOnceAgainstBufferLimit) {
+TEST_P(HttpTest, SharedResponseBodyCountsOnceAgainstBufferLimit) {
   start_server({.max_response_buffer_bytes = 30'000'000});
   const SharedBytes body = share_bytes(std::string(20'000'000, 'x'));
   const std::string request = "GET /hold HTTP/1.0\r\n\r\n";
@@ -230,7 +234,7 @@ TEST_F(HttpTest, SharedResponseBodyCountsOnceAgainstBufferLimit) {
   EXPECT_TRUE(readers.front()->received.ends_with(*body));
 }
 
-TEST_F(HttpTest, ClientMayBeDestroyedInItsCallback) {
+TEST_P(HttpTest, ClientMayBeDestroyedInItsCallback) {
   start_server();
   int callback_count = 0;
   for (int index = 0; index < 3; ++index) {
@@ -244,7 +248,7 @@ TEST_F(HttpTest, ClientMayBeDestroyedInItsCallback) {
   EXPECT_EQ(callback_count, 1);
 }
 
-TEST_F(HttpTest, MutualTlsVerifiesBothEnds) {
+TEST_P(HttpTest, MutualTlsVerifiesBothEnds) {
   const TlsFiles tls = create_tls_files("trusted");
   const TlsFiles other = create_tls_files("other");
   start_server({.tls = tls});
@@ -258,14 +262,14 @@ TEST_F(HttpTest, MutualTlsVerifiesBothEnds) {
   }
 }
 
-TEST_F(HttpTest, ClientVerifiesHostName) {
+TEST_P(HttpTest, ClientVerifiesHostName) {
   const TlsFiles tls = create_tls_files("trusted", "127.0.0.2");
   start_server({.tls = tls});
   use_https_client(tls);
   EXPECT_THAT(post_body("a").error, HasSubstr("certificate verify failed"));
 }
 
-TEST_F(HttpTest, ReportsBusyPort) {
+TEST_P(HttpTest, ReportsBusyPort) {
   start_server();
   EXPECT_THROW(check_address_available({kHost, port_}), InputError);
 }
