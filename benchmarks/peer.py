@@ -1,8 +1,9 @@
 """Times `gridse estimate` and power-grid-model (PGM) on the same snapshots, each with one thread and a warm model.
 
-PGM's time covers `calculate_state_estimation` with node output only. gridse's `solve_ms` also covers standard
-deviations and bad-data detection. Neither side's first snapshot is reported. If a PGM method fails, the comparison is
-repeated without the voltage sensors of nodes that have no source.
+PGM's time covers `calculate_state_estimation` with node output only; its `update`, which converts the readings, is
+reported separately and is not part of the ratio. gridse's `solve_ms` also covers that conversion, standard deviations
+and bad-data detection. The estimators take turns, and no run's first snapshot is reported. If a PGM method fails, the
+comparison is repeated without the voltage sensors of nodes that have no source.
 """
 
 import argparse
@@ -10,7 +11,7 @@ import json
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from importlib.metadata import version
 from pathlib import Path
 from typing import NamedTuple
@@ -37,11 +38,13 @@ from gridse_check.reference.dataset import (
 REPEATED_SNAPSHOT_COUNT = 6
 # With PGM's default of 20, iterative_linear does not converge on the Cuvara preset.
 PGM_MAX_ITERATIONS = 200
+PGM_METHODS = (CalculationMethod.iterative_linear, CalculationMethod.newton_raphson)
 
 
 class Solution(NamedTuple):
     duration_ms: float
     magnitudes_pu: FloatArray
+    update_ms: float = 0
 
 
 def solve_with_gridse(executable: Path, directory: Path) -> Iterator[Solution]:
@@ -56,7 +59,9 @@ def solve_with_pgm(method: CalculationMethod, directory: Path, snapshot_count: i
     model = PowerGridModel(json_deserialize_from_file(directory / "input.json"))
     updates = json_deserialize_from_file(directory / "updates.json")
     for index in range(snapshot_count):
-        model.update(update_data=get_dataset_scenario(updates, index))
+        update = get_dataset_scenario(updates, index)
+        update_start_s = time.perf_counter()
+        model.update(update_data=update)
         start_s = time.perf_counter()
         output = model.calculate_state_estimation(
             calculation_method=method,
@@ -64,33 +69,53 @@ def solve_with_pgm(method: CalculationMethod, directory: Path, snapshot_count: i
             threading=-1,
             output_component_types=[ComponentType.node],
         )
-        yield Solution(1000 * (time.perf_counter() - start_s), output[ComponentType.node]["u_pu"])
+        duration_ms = 1000 * (time.perf_counter() - start_s)
+        yield Solution(duration_ms, output[ComponentType.node]["u_pu"], 1000 * (start_s - update_start_s))
 
 
-def format_solutions(solutions: Iterable[Solution], true_magnitudes: list[FloatArray]) -> str:
-    durations_ms, magnitudes = zip(*list(solutions)[1:], strict=True)
-    rms_error = np.sqrt(np.mean((np.array(magnitudes) - true_magnitudes[1:]) ** 2))
-    duration_range = f"{min(durations_ms):.1f} to {max(durations_ms):.1f}"
-    return f"median {np.median(durations_ms):.1f} ms ({duration_range}), RMS error {rms_error:.2e} pu"
+def compute_median_ms(solutions: list[Solution]) -> float:
+    return float(np.median([solution.duration_ms for solution in solutions]))
+
+
+def format_runs(runs: list[list[Solution]], true_magnitudes: list[FloatArray]) -> str:
+    medians = ", ".join(f"{compute_median_ms(run):.1f}" for run in runs)
+    maximum_ms = max(solution.duration_ms for run in runs for solution in run)
+    errors = np.array([solution.magnitudes_pu for solution in runs[0]]) - true_magnitudes[1:]
+    return f"median by run {medians} ms, maximum {maximum_ms:.1f} ms, RMS error {np.sqrt(np.mean(errors**2)):.2e} pu"
+
+
+def print_ratio(gridse_runs: list[list[Solution]], pgm_runs: dict[CalculationMethod, list[list[Solution]]]) -> None:
+    pgm_medians_ms = {method: list(map(compute_median_ms, runs)) for method, runs in pgm_runs.items()}
+    method = min(pgm_medians_ms, key=lambda method: float(np.median(pgm_medians_ms[method])))
+    ratios = np.divide(pgm_medians_ms[method], list(map(compute_median_ms, gridse_runs)))
+    print(f"  Ratio of PGM {method.name} to gridse: {np.median(ratios):.2f} ({min(ratios):.2f} to {max(ratios):.2f})")
 
 
 def compare_estimators(
-    executable: Path, network: Dataset, snapshots: list[Dataset], true_magnitudes: list[FloatArray]
+    options: argparse.Namespace, network: Dataset, snapshots: list[Dataset], true_magnitudes: list[FloatArray]
 ) -> bool:
-    """Prints one line per estimator, and returns whether both PGM methods solved every snapshot."""
-    is_solved = True
+    """Prints one line per estimator and the ratio, and returns whether both PGM methods solved every snapshot."""
+    gridse_runs = []
+    pgm_runs: dict[CalculationMethod, list[list[Solution]]] = {method: [] for method in PGM_METHODS}
     with tempfile.TemporaryDirectory(prefix="gridse-peer-") as directory_name:
         directory = Path(directory_name)
         write_dataset(directory / "input.json", network)
         write_dataset(directory / "updates.json", snapshots, "update")
-        print(f"  gridse: {format_solutions(solve_with_gridse(executable, directory), true_magnitudes)}")
-        for method in (CalculationMethod.iterative_linear, CalculationMethod.newton_raphson):
-            try:
-                summary = format_solutions(solve_with_pgm(method, directory, len(snapshots)), true_magnitudes)
-            except PowerGridError as error:
-                summary, is_solved = type(error).__name__, False
-            print(f"  PGM {method.name}: {summary}")
-    return is_solved
+        for _ in range(options.runs):
+            gridse_runs.append(list(solve_with_gridse(options.gridse, directory))[1:])
+            for method in list(pgm_runs):
+                try:
+                    pgm_runs[method].append(list(solve_with_pgm(method, directory, len(snapshots)))[1:])
+                except PowerGridError as error:
+                    print(f"  PGM {method.name}: {type(error).__name__}")
+                    del pgm_runs[method]
+    for method, runs in pgm_runs.items():
+        update_ms = np.median([solution.update_ms for run in runs for solution in run])
+        print(f"  PGM {method.name}: {format_runs(runs, true_magnitudes)}, update {update_ms:.1f} ms")
+    print(f"  gridse: {format_runs(gridse_runs, true_magnitudes)}")
+    if pgm_runs:
+        print_ratio(gridse_runs, pgm_runs)
+    return len(pgm_runs) == len(PGM_METHODS)
 
 
 def extract_reading(sensor: Element) -> Element:
@@ -112,6 +137,7 @@ def parse_options() -> argparse.Namespace:
     )
     executable = Path(__file__).resolve().parents[1] / "build/release/gridse"
     parser.add_argument("--gridse", type=Path, default=executable, help="the executable under test")
+    parser.add_argument("--runs", type=int, default=3, help="the number of runs of each estimator")
     return parser.parse_args()
 
 
@@ -127,11 +153,11 @@ def main() -> None:
         true_magnitudes *= REPEATED_SNAPSHOT_COUNT
 
     print(f"{len(network['node'])} buses, {len(snapshots) - 1} warm snapshots, PGM {version('power-grid-model')}")
-    if not compare_estimators(options.gridse, network, snapshots, true_magnitudes):
+    if not compare_estimators(options, network, snapshots, true_magnitudes):
         print("With voltage sensors only at sources")
         sensor_ids = find_non_source_voltage_sensors(network)
         network, *snapshots = (remove_elements(dataset, sensor_ids) for dataset in [network, *snapshots])
-        compare_estimators(options.gridse, network, snapshots, true_magnitudes)
+        compare_estimators(options, network, snapshots, true_magnitudes)
 
 
 if __name__ == "__main__":
