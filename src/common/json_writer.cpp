@@ -2,14 +2,21 @@
 
 #include <fmt/compile.h>
 
-#include <array>
+#include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace gridse {
+namespace {
+
+constexpr std::size_t kMaxNumberLength = 32;
+constexpr std::size_t kMaxSpareByteCount = 4096;
+
+}  // namespace
 
 void JsonWriter::write_escaped_key(std::string_view key) {
   write_value(key);
-  text_ += ':';
+  append_text(":");
 }
 
 void JsonWriter::write_value(double value) {
@@ -18,8 +25,9 @@ void JsonWriter::write_value(double value) {
   } else if (value == 0 && std::signbit(value)) {
     write_raw("-0.0");  // parsers read "-0" as the integer 0
   } else {
-    std::array<char, 32> buffer{};
-    write_raw({buffer.data(), fmt::format_to(buffer.data(), FMT_COMPILE("{}"), value)});
+    write_raw("");
+    char* const begin = get_space(kMaxNumberLength);
+    size_ += static_cast<std::size_t>(fmt::format_to(begin, FMT_COMPILE("{}"), value) - begin);
   }
 }
 
@@ -27,14 +35,25 @@ void JsonWriter::write_value(std::string_view text) {
   write_raw("\"");
   for (const char character : text) {
     if (character == '"' || character == '\\') {
-      text_ += {'\\', character};
+      append_text("\\");
+      append_text({&character, 1});
     } else if (static_cast<unsigned char>(character) < ' ') {
-      text_ += fmt::format("\\u{:04x}", static_cast<unsigned char>(character));
+      append_text(fmt::format("\\u{:04x}", static_cast<unsigned char>(character)));
     } else {
-      text_ += character;
+      append_text({&character, 1});
     }
   }
-  text_ += '"';
+  append_text("\"");
+}
+
+std::string JsonWriter::take_text() {
+  buffer_.resize(std::exchange(size_, 0));
+  return std::exchange(buffer_, {});
+}
+
+// resize() doubles the capacity as needed, and fills only bytes that are about to be written.
+void JsonWriter::extend_buffer(std::size_t byte_count) {
+  buffer_.resize(size_ + byte_count + std::min(size_, kMaxSpareByteCount));
 }
 
 void JsonWriter::write_integer(std::int64_t value) {

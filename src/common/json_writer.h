@@ -14,17 +14,17 @@ namespace gridse {
 class JsonWriter {
  public:
   void begin_object() { write_raw("{"); }
-  void end_object() { text_ += '}'; }
+  void end_object() { append_text("}"); }
   void begin_array() { write_raw("["); }
-  void end_array() { text_ += ']'; }
+  void end_array() { append_text("]"); }
   // Puts the next key or value, which must follow, on a new line.
   void begin_line() { write_raw("\n"); }
 
   // `key` must need no escaping. Use write_escaped_key for text from a user.
   void write_key(std::string_view key) {
     write_raw("\"");
-    text_ += key;
-    text_ += "\":";
+    append_text(key);
+    append_text("\":");
   }
   void write_escaped_key(std::string_view key);
 
@@ -65,21 +65,38 @@ class JsonWriter {
 
   // Appends text that is already JSON, after a comma if one is due.
   void write_raw(std::string_view json) {
-    const char last = text_.empty() ? '\n' : text_.back();
+    const char last = size_ == 0 ? '\n' : buffer_[size_ - 1];
     if (last != ':' && last != '{' && last != '[' && last != '\n') {
-      text_ += ',';
+      append_text(",");
     }
-    text_ += json;
+    append_text(json);
   }
 
-  void reserve(std::size_t byte_count) { text_.reserve(byte_count); }
-  [[nodiscard]] const std::string& get_text() const { return text_; }
-  [[nodiscard]] std::string take_text() { return std::move(text_); }
+  void reserve(std::size_t byte_count) { buffer_.reserve(byte_count); }
+  [[nodiscard]] std::string_view get_text() const { return {buffer_.data(), size_}; }
+  [[nodiscard]] std::string take_text();
 
  private:
+  // Unlike std::string::append this is inlined, so that a literal costs one store.
+  void append_text(std::string_view text) {
+    text.copy(get_space(text.size()), text.size());
+    size_ += text.size();
+  }
+
+  // Returns the end of the text, after which `byte_count` bytes may be written.
+  char* get_space(std::size_t byte_count) {
+    if (size_ + byte_count > buffer_.size()) [[unlikely]] {
+      extend_buffer(byte_count);
+    }
+    return &buffer_[size_];
+  }
+
+  void extend_buffer(std::size_t byte_count);
   void write_integer(std::int64_t value);
 
-  std::string text_;
+  // The text is its first `size_` bytes.
+  std::string buffer_;
+  std::size_t size_ = 0;
 };
 
 }  // namespace gridse

@@ -9,8 +9,14 @@ namespace {
 
 constexpr std::size_t kRowsPerChunk = 2048;
 constexpr std::size_t kReservedBytesPerRow = 320;
+// The rows point into the zones' outputs in random order.
+constexpr std::size_t kPrefetchDistance = 8;
 // This many threads format text faster than one thread can write it.
 constexpr unsigned kMaxPendingChunkCount = 8;
+
+std::span<const std::byte> get_bytes(ElementOutput output) {
+  return std::visit([](const auto* element) { return std::as_bytes(std::span(element, 1)); }, output);
+}
 
 }  // namespace
 
@@ -68,6 +74,9 @@ std::string ScenarioWriter::format_chunk(std::span<const ElementOutput> rows, st
   JsonWriter writer;
   writer.reserve((end_row - first_row) * kReservedBytesPerRow);
   for (std::size_t row = first_row; row < end_row; ++row) {
+    const std::span later_element = get_bytes(rows[std::min(row + kPrefetchDistance, end_row - 1)]);
+    __builtin_prefetch(&later_element.front());
+    __builtin_prefetch(&later_element.back());
     const grid::Component component = row_components_[row];
     const bool is_last_row = row + 1 == rows.size();
     if (row == 0 || row_components_[row - 1] != component) {
