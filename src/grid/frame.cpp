@@ -13,18 +13,14 @@ namespace gridse::grid {
 namespace {
 
 constexpr std::array kLabelledOrigins = {Origin::kHeld, Origin::kPseudo};
+constexpr std::string_view kUnknownSensorMessage = "unknown; the network has no sensor with this ID";
 
-// Overlays updates on the network's sensors, validates the result and converts it.
+// Validates and converts the updates of one stream's frame.
 class ReadingCollector {
  public:
-  // Accepts only the sensors of `stream`, if there is one.
-  ReadingCollector(const SensorCatalog& catalog, std::optional<Index> stream, UnlistedValues unlisted_values,
-                   std::span<const Id> removed_sensor_ids = {})
-      : catalog_(&catalog),
-        stream_(stream),
-        unlisted_values_(unlisted_values),
-        removed_sensor_ids_(removed_sensor_ids) {
-    readings_.reserve(stream ? catalog.get_stream_sensors(*stream).size() : catalog.get_entries().size());
+  ReadingCollector(const SensorCatalog& catalog, Index stream, std::span<const Id> removed_sensor_ids)
+      : catalog_(&catalog), stream_(stream), removed_sensor_ids_(removed_sensor_ids) {
+    readings_.reserve(catalog.get_stream_sensors(stream).size());
   }
 
   ViolationList& get_violations() { return violations_; }
@@ -35,25 +31,21 @@ class ReadingCollector {
       return;
     }
     if (!index) {
-      violations_.add(update.component, update.id, "id", "unknown; the network has no sensor with this ID");
+      violations_.add(update.component, update.id, "id", std::string(kUnknownSensorMessage));
       return;
     }
     const SensorCatalog::Entry& entry = catalog_->get_entries()[*index];
     if (!validate_update_target(update.component, update.id, entry.sensor.component, violations_)) {
       return;
     }
-    if (stream_ && entry.stream != *stream_) {
+    if (entry.stream != stream_) {
       const std::vector<std::string>& names = catalog_->get_stream_names();
       violations_.add(
           update.component, update.id, "id",
-          fmt::format("belongs to stream {}, not {}", quote_text(names[entry.stream]), quote_text(names[*stream_])));
+          fmt::format("belongs to stream {}, not {}", quote_text(names[entry.stream]), quote_text(names[stream_])));
       return;
     }
-    sensor_ = entry.sensor;
-    overlay_values(update);
-    validate_sensor_values(sensor_, violations_);
-    readings_.push_back({*index, compute_reading(sensor_, entry.u_rated)});
-    readings_.back().reading.origin = update.origin;
+    readings_.push_back({*index, convert_update(entry, update, UnlistedValues::kDrop, violations_)});
   }
 
   // Returns the readings in ascending sensor index, or throws the violations.
@@ -79,8 +71,8 @@ class ReadingCollector {
       return std::exchange(expected_sensors_, expected_sensors_.subspan(1)).front();
     }
     const std::optional<Index> index = catalog_->find_sensor(id);
-    if (index && stream_) {
-      const std::vector<Index>& sensors = catalog_->get_stream_sensors(*stream_);
+    if (index) {
+      const std::vector<Index>& sensors = catalog_->get_stream_sensors(stream_);
       expected_sensors_ = {std::ranges::upper_bound(sensors, *index), sensors.end()};
     }
     return index;
@@ -91,26 +83,12 @@ class ReadingCollector {
     return entry.sensor.component == update.component && entry.stream == stream_;
   }
 
-  void overlay_values(const SensorUpdate& update) {
-    for (std::size_t phase = 0; phase < sensor_.phases.size(); ++phase) {
-      const SensorValues& values = update.phases.at(phase);
-      for (std::size_t column = 0; column < kSensorColumnCount; ++column) {
-        const std::optional<double>& value = get_column(values, column);
-        if (value || (column < kSigmaColumn && unlisted_values_ == UnlistedValues::kDrop)) {
-          get_column(sensor_.phases[phase], column) = value;
-        }
-      }
-    }
-  }
-
   const SensorCatalog* catalog_;
-  std::optional<Index> stream_;
-  UnlistedValues unlisted_values_;
+  Index stream_;
   std::span<const Id> removed_sensor_ids_;
   std::span<const Index> expected_sensors_;  // those of the stream after the previous update's
   ViolationList violations_;
   std::vector<SensorReading> readings_;
-  Sensor sensor_;  // the current sensor with its update applied
 };
 
 std::vector<Id> list_sensor_ids(const SensorCatalog& catalog, Index stream, Component component) {
@@ -219,8 +197,7 @@ std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::strin
   if (!stream_index) {
     throw InputError("unknown stream {}", quote_text(stream));
   }
-  ReadingCollector collector(catalog, stream_index, UnlistedValues::kDrop,
-                             removed_sensor_ids.value_or(std::span<const Id>()));
+  ReadingCollector collector(catalog, *stream_index, removed_sensor_ids.value_or(std::span<const Id>()));
   if (body.starts_with(kBinaryFrameMagic)) {
     read_binary_frame(body, collector.get_violations(),
                       [&](const SensorUpdate& update) { collector.add_update(update); });
@@ -232,19 +209,27 @@ std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::strin
 
 std::vector<Reading> compute_snapshot_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
                                                UnlistedValues unlisted_values) {
-  std::vector<Reading> readings(catalog.get_entries().size());
+  const std::span entries = catalog.get_entries();
+  std::vector<Reading> readings(entries.size());
   if (unlisted_values == UnlistedValues::kKeep) {
-    std::ranges::transform(catalog.get_entries(), readings.begin(), [](const SensorCatalog::Entry& entry) {
+    std::ranges::transform(entries, readings.begin(), [](const SensorCatalog::Entry& entry) {
       return compute_reading(entry.sensor, entry.u_rated);
     });
   }
-  ReadingCollector collector(catalog, std::nullopt, unlisted_values);
+  ViolationList violations;
+  UpdateTargetValidator targets(violations);
+  Index expected_index = 0;
   for (const SensorUpdate& update : updates) {
-    collector.add_update(update);
+    const bool is_expected = expected_index < entries.size() && entries[expected_index].sensor.id == update.id;
+    const std::optional<Index> index = is_expected ? expected_index : catalog.find_sensor(update.id);
+    if (!index) {
+      violations.add(update.component, update.id, "id", std::string(kUnknownSensorMessage));
+    } else if (targets.validate_target(update.component, update.id, {{entries[*index].sensor.component, *index}})) {
+      readings[*index] = convert_update(entries[*index], update, unlisted_values, violations);
+      expected_index = *index + 1;
+    }
   }
-  for (const auto& [sensor, reading] : collector.take_readings()) {
-    readings[sensor] = reading;
-  }
+  violations.throw_if_any();
   return readings;
 }
 

@@ -41,6 +41,7 @@ std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::strin
 enum class UnlistedValues : std::uint8_t { kDrop, kKeep };
 
 // Returns one reading per sensor index from the updates of all streams. Throws InputError as decode_frame does.
+// Updates in ascending sensor index need no lookup of their IDs.
 std::vector<Reading> compute_snapshot_readings(const SensorCatalog& catalog, std::span<const SensorUpdate> updates,
                                                UnlistedValues unlisted_values);
 

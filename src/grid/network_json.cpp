@@ -35,10 +35,7 @@ void emit_equipment(const Network& network, const ElementSink& sink) {
   });
 }
 
-}  // namespace
-
-Network parse_network(std::string_view json, std::size_t violation_limit) {
-  const JsonDocument document(json);
+Network read_network(const JsonDocument& document, std::size_t violation_limit) {
   const Dataset dataset = read_dataset(document.get_root(), "input");
   if (dataset.is_batch) {
     throw InputError("is_batch: expected false for a network, got true");
@@ -55,9 +52,16 @@ Network parse_network(std::string_view json, std::size_t violation_limit) {
   return network;
 }
 
+}  // namespace
+
+Network parse_network(std::string_view json, std::size_t violation_limit) {
+  return read_network(JsonDocument(json), violation_limit);
+}
+
 Network load_network(const std::filesystem::path& path, std::size_t violation_limit) {
-  const std::string json = read_file(path);
-  return call_with_error_context(path.string(), [&] { return parse_network(json, violation_limit); });
+  std::string json = read_file(path);
+  return call_with_error_context(path.string(),
+                                 [&] { return read_network(JsonDocument(std::move(json)), violation_limit); });
 }
 
 std::string format_network(const Network& network) {

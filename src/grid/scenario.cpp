@@ -1,7 +1,10 @@
 #include "grid/scenario.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "common/error_context.h"
 #include "common/file_io.h"
+#include "common/parallel_for.h"
 #include "grid/json/dataset_reader.h"
 #include "grid/json/dataset_writer.h"
 #include "grid/validation.h"
@@ -24,14 +27,30 @@ std::vector<Id> list_element_ids(const Network& network, Component component) {
   return ids;
 }
 
+// Appends the component's updates, those of sensors in ascending sensor index.
 template <typename Update>
 void append_updates(ElementReader& reader, const ElementIndex& index, UpdateTargetValidator& targets,
                     std::vector<Update>& updates) {
-  updates.reserve(updates.size() + reader.count_elements());
-  reader.read_elements<Update>([&](const Update& update) {
-    targets.validate_target(update.component, update.id, index.find_element(update.id));
-    updates.push_back(update);
-  });
+  std::vector<Update> rows;
+  rows.reserve(reader.count_elements());
+  reader.read_elements<Update>([&](const Update& update) { rows.push_back(update); });
+  // In a loop of their own, the cache misses of the lookups overlap.
+  std::vector<std::pair<Index, Index>> targets_and_rows;
+  targets_and_rows.reserve(rows.size());
+  for (Index row = 0; row < rows.size(); ++row) {
+    const std::optional<ElementLocation> location = index.find_element(rows[row].id);
+    if (targets.validate_target(rows[row].component, rows[row].id, location)) {
+      targets_and_rows.emplace_back(location->index, row);
+    }
+  }
+  if (is_sensor(reader.get_component())) {
+    boost::sort::pdqsort_branchless(targets_and_rows.begin(), targets_and_rows.end(),
+                                    [](auto left, auto right) { return left.first < right.first; });
+  }
+  updates.reserve(updates.size() + rows.size());
+  for (const Index row : std::views::values(targets_and_rows)) {
+    updates.push_back(std::move(rows[row]));
+  }
 }
 
 Scenario read_scenario(JsonValue json, const CompactColumns& columns, const Network& network,
@@ -55,25 +74,35 @@ Scenario read_scenario(JsonValue json, const CompactColumns& columns, const Netw
   return scenario;
 }
 
-}  // namespace
-
-std::vector<Scenario> parse_scenarios(std::string_view json, const Network& network) {
-  const JsonDocument document(json);
+std::vector<Scenario> read_scenarios(const JsonDocument& document, const Network& network, unsigned thread_count) {
   const Dataset dataset = read_dataset(document.get_root(), "update");
   const ElementIndex index(network);
-  std::vector<Scenario> scenarios;
-  scenarios.reserve(dataset.scenarios.size());
-  for (const JsonValue scenario : dataset.scenarios) {
-    scenarios.push_back(call_with_error_context(fmt::format("scenario {}", scenarios.size()), [&] {
-      return read_scenario(scenario, dataset.columns, network, index);
-    }));
-  }
+  // The futures keep the errors, so that the first invalid scenario is reported whatever the thread count.
+  std::vector<std::future<Scenario>> tasks(dataset.scenarios.size());
+  visit_in_parallel(tasks.size(), thread_count, [&](std::size_t scenario) {
+    std::packaged_task task([&] {
+      return call_with_error_context(fmt::format("scenario {}", scenario), [&] {
+        return read_scenario(dataset.scenarios[scenario], dataset.columns, network, index);
+      });
+    });
+    tasks[scenario] = task.get_future();
+    task();
+  });
+  std::vector<Scenario> scenarios(tasks.size());
+  std::ranges::transform(tasks, scenarios.begin(), [](std::future<Scenario>& task) { return task.get(); });
   return scenarios;
 }
 
-std::vector<Scenario> load_scenarios(const std::filesystem::path& path, const Network& network) {
-  const std::string json = read_file(path);
-  return call_with_error_context(path.string(), [&] { return parse_scenarios(json, network); });
+}  // namespace
+
+std::vector<Scenario> parse_scenarios(std::string_view json, const Network& network) {
+  return read_scenarios(JsonDocument(json), network, 1);
+}
+
+std::vector<Scenario> load_scenarios(const std::filesystem::path& path, const Network& network, unsigned thread_count) {
+  std::string json = read_file(path);
+  return call_with_error_context(path.string(),
+                                 [&] { return read_scenarios(JsonDocument(std::move(json)), network, thread_count); });
 }
 
 std::string format_scenarios(std::span<const Scenario> scenarios) {

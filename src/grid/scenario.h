@@ -11,7 +11,7 @@ namespace gridse::grid {
 
 // Relative to the network file, not to the previous scenario.
 struct Scenario {
-  std::vector<SensorUpdate> sensors;
+  std::vector<SensorUpdate> sensors;  // parsing orders them by sensor index
   TopologyChange topology_change;
 
   bool operator==(const Scenario&) const = default;
@@ -20,7 +20,8 @@ struct Scenario {
 // Both return one scenario for a dataset that is not a batch, and throw an InputError that lists the violations.
 // Updatable attributes that play no part in estimation, such as p_specified, are ignored.
 std::vector<Scenario> parse_scenarios(std::string_view json, const Network& network);
-std::vector<Scenario> load_scenarios(const std::filesystem::path& path, const Network& network);
+std::vector<Scenario> load_scenarios(const std::filesystem::path& path, const Network& network,
+                                     unsigned thread_count = 1);
 
 // Returns a batch update dataset.
 std::string format_scenarios(std::span<const Scenario> scenarios);

@@ -1,7 +1,11 @@
 #include "grid/sensor_reading.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <numbers>
 
+#include "grid/attributes.h"
 #include "grid/planning/branch_model.h"
 
 namespace gridse::grid {
@@ -13,6 +17,10 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // Adding `phase * kPhaseShift` to the angles of a positive-sequence system aligns them with phase a.
 constexpr double kPhaseShift = 2 * std::numbers::pi / 3;
 
+// The phase count is a template parameter so that the loops vanish for a symmetric sensor.
+template <std::size_t Count>
+using Phases = std::array<SensorValues, Count>;
+
 double square(double value) { return value * value; }
 
 // Unlike std::polar, this accepts the negative magnitude that a faulty sensor may report.
@@ -20,16 +28,17 @@ Complex make_phasor(double magnitude, double angle) {
   return {magnitude * std::cos(angle), magnitude * std::sin(angle)};
 }
 
-Reading convert_voltage(const Sensor& sensor, double u_rated) {
-  const SensorValues& first = sensor.phases.front();
-  const bool is_symmetric = sensor.phases.size() == 1;
+template <std::size_t Count>
+Reading convert_voltage(const Phases<Count>& phases, double u_rated) {
+  const SensorValues& first = phases.front();
+  const bool is_symmetric = Count == 1;
   const double base = is_symmetric ? u_rated : u_rated / std::numbers::sqrt3;
   double magnitude = first.measured[0].value_or(kAbsent);
   double angle = first.measured[0] ? first.measured[1].value_or(kAbsent) : kAbsent;
   if (!is_symmetric) {
     double mean_magnitude = 0;
     Complex positive_sequence;
-    for (double shift = 0; const SensorValues& phase : sensor.phases) {
+    for (double shift = 0; const SensorValues& phase : phases) {
       const double share = phase.measured[0].value_or(kAbsent) / kPhaseCount;
       mean_magnitude += share;
       positive_sequence += make_phasor(share, phase.measured[1].value_or(kAbsent) + shift);
@@ -43,12 +52,13 @@ Reading convert_voltage(const Sensor& sensor, double u_rated) {
 }
 
 // Per-unit values and variances are both averaged over the phases.
-Reading convert_power(const Sensor& sensor) {
-  const auto phase_count = static_cast<double>(sensor.phases.size());
+template <std::size_t Count>
+Reading convert_power(const Phases<Count>& phases) {
+  const auto phase_count = static_cast<double>(Count);
   const double base = kBasePower / phase_count;
-  const double default_variance = square(sensor.phases.front().sigma.value_or(kAbsent) / base) / 2;
+  const double default_variance = square(phases.front().sigma.value_or(kAbsent) / base) / 2;
   Reading reading{{0, 0}, {0, 0}};
-  for (const SensorValues& phase : sensor.phases) {
+  for (const SensorValues& phase : phases) {
     for (std::size_t part = 0; part < 2; ++part) {
       const std::optional<double>& sigma = phase.component_sigma[part];
       reading.value[part] += phase.measured[part].value_or(kAbsent) / kBasePower;
@@ -63,14 +73,15 @@ Reading convert_power(const Sensor& sensor) {
 
 // The variances of a phasor's rectangular parts are expanded to second order in the sigmas. Local angles are relative
 // to their own phase's voltage, so they are averaged without a shift.
-Reading convert_current(const Sensor& sensor, double u_rated) {
+template <std::size_t Count>
+Reading convert_current(const Phases<Count>& phases, AngleType angle_type, double u_rated) {
   // Scaling the base by the phase count turns the sums below into means.
-  const double base = static_cast<double>(sensor.phases.size()) * compute_base_current(u_rated);
-  const auto& [magnitude_sigma, angle_sigma] = sensor.phases.front().component_sigma;
+  const double base = static_cast<double>(Count) * compute_base_current(u_rated);
+  const auto& [magnitude_sigma, angle_sigma] = phases.front().component_sigma;
   const double magnitude_variance = square(magnitude_sigma.value_or(kAbsent) / base);
   const double angle_variance = square(angle_sigma.value_or(kAbsent));
   Reading reading{{0, 0}, {0, 0}};
-  for (double shift = 0; const SensorValues& phase : sensor.phases) {
+  for (double shift = 0; const SensorValues& phase : phases) {
     const double magnitude = phase.measured[0].value_or(kAbsent) / base;
     const Complex direction = make_phasor(1, phase.measured[1].value_or(kAbsent) + shift);
     const double radial_variance = magnitude_variance + square(magnitude * angle_variance) / 2;
@@ -79,26 +90,26 @@ Reading convert_current(const Sensor& sensor, double u_rated) {
     reading.value[1] += magnitude * direction.imag();
     reading.variance[0] += radial_variance * square(direction.real()) + tangential_variance * square(direction.imag());
     reading.variance[1] += radial_variance * square(direction.imag()) + tangential_variance * square(direction.real());
-    shift += sensor.angle_measurement_type == AngleType::kGlobal ? kPhaseShift : 0;
+    shift += angle_type == AngleType::kGlobal ? kPhaseShift : 0;
   }
   return reading;
 }
 
-Reading convert_values(const Sensor& sensor, double u_rated) {
+template <std::size_t Count>
+Reading convert_quantity(const Sensor& sensor, const Phases<Count>& phases, double u_rated) {
   switch (get_quantity(sensor.component)) {
     case Quantity::kVoltage:
-      return convert_voltage(sensor, u_rated);
+      return convert_voltage(phases, u_rated);
     case Quantity::kPower:
-      return convert_power(sensor);
+      return convert_power(phases);
     default:
-      return convert_current(sensor, u_rated);
+      return convert_current(phases, sensor.angle_measurement_type, u_rated);
   }
 }
 
-}  // namespace
-
-Reading compute_reading(const Sensor& sensor, double u_rated) {
-  const Reading converted = convert_values(sensor, u_rated);
+template <std::size_t Count>
+Reading convert_values(const Sensor& sensor, const Phases<Count>& phases, double u_rated) {
+  const Reading converted = convert_quantity(sensor, phases, u_rated);
   // Copying only finite numbers leaves every NaN with the same bits, on which digests of readings rely.
   Reading reading;
   for (std::size_t part = 0; part < 2; ++part) {
@@ -107,6 +118,89 @@ Reading compute_reading(const Sensor& sensor, double u_rated) {
       reading.variance[part] = converted.variance[part] > 0 ? converted.variance[part] : kInfinity;
     }
   }
+  return reading;
+}
+
+[[gnu::noinline]] void report_missing_column(const Sensor& sensor, std::size_t column, std::string_view reason,
+                                             ViolationList& violations) {
+  violations.add(sensor.component, sensor.id, get_column_name(sensor.component, column),
+                 fmt::format("missing; {}", reason));
+}
+
+template <std::size_t Count>
+void validate_values(const Sensor& sensor, const Phases<Count>& phases, ViolationList& violations) {
+  const auto count_values = [&](std::size_t column) {
+    return static_cast<std::size_t>(std::ranges::count_if(
+        phases, [&](const SensorValues& values) { return get_column(values, column).has_value(); }));
+  };
+  const auto require_column = [&](std::size_t column, std::string_view reason) {
+    if (count_values(column) < get_column_width(sensor.component, column)) {
+      report_missing_column(sensor, column, reason, violations);
+    }
+  };
+  const auto require_component_sigmas = [&](std::string_view reason) {
+    require_column(kSigmaColumn + 1, reason);
+    require_column(kSigmaColumn + 2, reason);
+  };
+
+  const Quantity quantity = get_quantity(sensor.component);
+  if (count_values(0) == 0 && (quantity != Quantity::kPower || count_values(1) == 0)) {
+    return;
+  }
+  if (quantity == Quantity::kVoltage) {
+    require_column(kSigmaColumn, "u_measured needs it");
+  } else if (quantity == Quantity::kCurrent) {
+    require_component_sigmas("i_measured needs it");
+    if (count_values(0) == phases.size()) {
+      require_column(1, "a current sensor has no magnitude-only form");
+    }
+  } else if (count_values(kSigmaColumn + 1) + count_values(kSigmaColumn + 2) > 0) {
+    require_component_sigmas("p_sigma and q_sigma must be given together");
+  } else {
+    require_column(kSigmaColumn, "a measured power needs power_sigma, or both p_sigma and q_sigma");
+  }
+}
+
+SensorValues overlay_values(const SensorValues& stored, const SensorValues& given, UnlistedValues unlisted_values) {
+  const auto select_column = [&](std::size_t column) {
+    const bool is_dropped = column < kSigmaColumn && unlisted_values == UnlistedValues::kDrop;
+    return get_column(is_dropped || get_column(given, column) ? given : stored, column);
+  };
+  return {{select_column(0), select_column(1)}, select_column(2), {select_column(3), select_column(4)}};
+}
+
+// Calls visit(const Phases&) with get_values(phase) for each phase of the sensor.
+template <typename Getter, typename Visitor>
+auto visit_phases(const Sensor& sensor, Getter get_values, Visitor visit) {
+  return is_asymmetric_sensor(sensor.component)
+             ? visit(Phases<kPhaseCount>{get_values(0), get_values(1), get_values(2)})
+             : visit(Phases<1>{get_values(0)});
+}
+
+}  // namespace
+
+void validate_sensor_values(const Sensor& sensor, ViolationList& violations) {
+  visit_phases(
+      sensor, [&](std::size_t phase) { return sensor.phases.at(phase); },
+      [&](const auto& phases) { validate_values(sensor, phases, violations); });
+}
+
+Reading compute_reading(const Sensor& sensor, double u_rated) {
+  return visit_phases(
+      sensor, [&](std::size_t phase) { return sensor.phases.at(phase); },
+      [&](const auto& phases) { return convert_values(sensor, phases, u_rated); });
+}
+
+[[gnu::flatten]] Reading convert_update(const SensorCatalog::Entry& entry, const SensorUpdate& update,
+                                        UnlistedValues unlisted_values, ViolationList& violations) {
+  const auto get_values = [&](std::size_t phase) {
+    return overlay_values(entry.sensor.phases.at(phase), update.phases.at(phase), unlisted_values);
+  };
+  Reading reading = visit_phases(entry.sensor, get_values, [&](const auto& phases) {
+    validate_values(entry.sensor, phases, violations);
+    return convert_values(entry.sensor, phases, entry.u_rated);
+  });
+  reading.origin = update.origin;
   return reading;
 }
 

@@ -1,12 +1,21 @@
 #pragma once
 
-#include "grid/components.h"
-#include "grid/reading.h"
+// Validates sensor values and converts them from SI units to readings.
+
+#include "grid/frame.h"
+#include "grid/violation.h"
 
 namespace gridse::grid {
+
+// Checks that the sensor's measured values come with the sigmas that they need.
+void validate_sensor_values(const Sensor& sensor, ViolationList& violations);
 
 // Converts the SI values of a validated sensor by PGM's rules for a balanced calculation. `u_rated` is the rated
 // voltage of the node at the measured terminal. A sensor without measured values yields Reading{}.
 Reading compute_reading(const Sensor& sensor, double u_rated);
+
+// Does both for the sensor of `entry` with the values of `update`, which has the same component, in place of its own.
+Reading convert_update(const SensorCatalog::Entry& entry, const SensorUpdate& update, UnlistedValues unlisted_values,
+                       ViolationList& violations);
 
 }  // namespace gridse::grid

@@ -6,6 +6,7 @@
 
 #include "grid/attributes.h"
 #include "grid/extension_validation.h"
+#include "grid/sensor_reading.h"
 
 namespace gridse::grid {
 namespace {
@@ -181,40 +182,6 @@ void validate_network(const Network& network, ViolationList& violations) {
   validate_extension(network, element_index, violations);
 }
 
-void validate_sensor_values(const Sensor& sensor, ViolationList& violations) {
-  const auto count_values = [&](std::size_t column) {
-    return static_cast<std::size_t>(std::ranges::count_if(
-        sensor.phases, [&](const SensorValues& values) { return get_column(values, column).has_value(); }));
-  };
-  const auto require_column = [&](std::size_t column, std::string_view reason) {
-    if (count_values(column) < get_column_width(sensor.component, column)) {
-      violations.add(sensor.component, sensor.id, get_column_name(sensor.component, column),
-                     fmt::format("missing; {}", reason));
-    }
-  };
-  const auto require_component_sigmas = [&](std::string_view reason) {
-    require_column(kSigmaColumn + 1, reason);
-    require_column(kSigmaColumn + 2, reason);
-  };
-
-  const Quantity quantity = get_quantity(sensor.component);
-  if (count_values(0) == 0 && (quantity != Quantity::kPower || count_values(1) == 0)) {
-    return;
-  }
-  if (quantity == Quantity::kVoltage) {
-    require_column(kSigmaColumn, "u_measured needs it");
-  } else if (quantity == Quantity::kCurrent) {
-    require_component_sigmas("i_measured needs it");
-    if (count_values(0) == sensor.phases.size()) {
-      require_column(1, "a current sensor has no magnitude-only form");
-    }
-  } else if (count_values(kSigmaColumn + 1) + count_values(kSigmaColumn + 2) > 0) {
-    require_component_sigmas("p_sigma and q_sigma must be given together");
-  } else {
-    require_column(kSigmaColumn, "a measured power needs power_sigma, or both p_sigma and q_sigma");
-  }
-}
-
 bool validate_update_target(Component component, Id id, std::optional<Component> actual, ViolationList& violations) {
   if (actual != component) {
     violations.add(component, id, "id",
@@ -224,16 +191,22 @@ bool validate_update_target(Component component, Id id, std::optional<Component>
   return actual == component;
 }
 
-bool UpdateTargetValidator::validate_target(Component component, Id id, std::optional<ElementLocation> location) {
+bool UpdateTargetValidator::validate_target(Component component, Id id,
+                                            const std::optional<ElementLocation>& location) {
   if (!validate_update_target(component, id, location ? std::optional(location->component) : std::nullopt,
                               *violations_)) {
     return false;
   }
-  const bool is_first = updated_ids_.insert(id).second;
-  if (!is_first) {
-    violations_->add(component, id, "id", std::string(kDuplicateUpdateMessage));
+  std::vector<bool>& is_updated = is_updated_[static_cast<std::size_t>(component)];
+  if (location->index >= is_updated.size()) {
+    is_updated.resize(2 * (location->index + std::size_t{1}));
   }
-  return is_first;
+  if (is_updated[location->index]) {
+    violations_->add(component, id, "id", std::string(kDuplicateUpdateMessage));
+    return false;
+  }
+  is_updated[location->index] = true;
+  return true;
 }
 
 }  // namespace gridse::grid

@@ -2,17 +2,12 @@
 
 // The rules that involve several attributes or elements. The range of a single attribute is in grid/attributes.h.
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "grid/network.h"
 #include "grid/violation.h"
 
 namespace gridse::grid {
 
 void validate_network(const Network& network, ViolationList& violations);
-
-// Checks that the sensor's measured values come with the sigmas that they need.
-void validate_sensor_values(const Sensor& sensor, ViolationList& violations);
 
 // Checks that an update of `component` refers to such an element. `actual` is the component that has this ID, if any.
 bool validate_update_target(Component component, Id id, std::optional<Component> actual, ViolationList& violations);
@@ -23,11 +18,12 @@ class UpdateTargetValidator {
   explicit UpdateTargetValidator(ViolationList& violations) : violations_(&violations) {}
 
   // `location` is that of the element with this ID, if any.
-  bool validate_target(Component component, Id id, std::optional<ElementLocation> location);
+  bool validate_target(Component component, Id id, const std::optional<ElementLocation>& location);
 
  private:
   ViolationList* violations_;
-  boost::unordered_flat_set<Id> updated_ids_;
+  // By component and ElementLocation::index.
+  std::array<std::vector<bool>, static_cast<std::size_t>(Component::kAsymCurrentSensor) + 1> is_updated_;
 };
 
 inline constexpr std::string_view kDuplicateUpdateMessage = "duplicate; the element is listed more than once";

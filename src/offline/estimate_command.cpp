@@ -50,11 +50,12 @@ std::string format_header(bool is_batch) {
 void write_estimates(const grid::Network& network, const std::vector<grid::Scenario>& scenarios,
                      const EstimateOptions& options, const ByteSink& sink) {
   const Clock::time_point setup_start = Clock::now();
-  auto pending_catalog =
-      std::async(get_launch_policy(options.solver.thread_count), [&] { return grid::SensorCatalog(network); });
-  const grid::ElementIndex index(network);
-  SnapshotEstimator estimator(network, index, options.solver);
+  const std::launch policy = get_launch_policy(options.solver.thread_count);
+  auto pending_catalog = std::async(policy, [&] { return grid::SensorCatalog(network); });
+  auto pending_index = std::async(policy, [&] { return grid::ElementIndex(network); });
+  SnapshotEstimator estimator(network, options.solver);
   const grid::SensorCatalog catalog = pending_catalog.get();
+  const grid::ElementIndex index = pending_index.get();
   const double setup_ms = compute_elapsed_ms(setup_start);
 
   const bool is_batch = options.updates_path.has_value();
@@ -65,7 +66,7 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
   for (std::size_t scenario_index = 0; scenario_index < scenarios.size(); ++scenario_index) {
     const grid::Scenario& scenario = scenarios[scenario_index];
     const Clock::time_point solve_start = Clock::now();
-    estimator.set_topology(scenario.topology_change);
+    estimator.set_topology(scenario.topology_change, index);
     const SnapshotEstimate estimate =
         estimator.estimate_snapshot(compute_readings(catalog, scenario, scenario_index, options));
     solve_ms.push_back(compute_elapsed_ms(solve_start));
@@ -87,7 +88,8 @@ void run_estimate(const EstimateOptions& options) {
   check_output_path(options);
   const grid::Network network = grid::load_network(options.network_path);
   const std::vector<grid::Scenario> scenarios =
-      options.updates_path ? grid::load_scenarios(*options.updates_path, network) : std::vector<grid::Scenario>(1);
+      options.updates_path ? grid::load_scenarios(*options.updates_path, network, options.solver.thread_count)
+                           : std::vector<grid::Scenario>(1);
   write_file_atomically(options.output_path,
                         [&](const ByteSink& sink) { write_estimates(network, scenarios, options, sink); });
 }

@@ -19,23 +19,22 @@ std::vector<ZoneEstimate> SnapshotEstimate::list_zones() const {
   return zones;
 }
 
-SnapshotEstimator::SnapshotEstimator(const grid::Network& network, const grid::ElementIndex& index,
-                                     const SolverOptions& options)
+SnapshotEstimator::SnapshotEstimator(const grid::Network& network, const SolverOptions& options)
     : loaded_network_(&network),
-      index_(&index),
+
       options_(options),
-      planner_(network, options.planner),
+      planner_(network, options.planner, options.thread_count),
       estimator_(get_plan().get_feeder_plans(), options.estimator, options.thread_count) {}
 
-void SnapshotEstimator::set_topology(const grid::TopologyChange& change) {
+void SnapshotEstimator::set_topology(const grid::TopologyChange& change, const grid::ElementIndex& index) {
   if (change == change_) {
     return;
   }
   if (!changed_network_) {
     changed_network_ = *loaded_network_;
   }
-  grid::apply_topology_change(inverse_change_, *index_, *changed_network_);
-  inverse_change_ = grid::apply_topology_change(change, *index_, *changed_network_);
+  grid::apply_topology_change(inverse_change_, index, *changed_network_);
+  inverse_change_ = grid::apply_topology_change(change, index, *changed_network_);
   change_ = change;
   const grid::NetworkPlan plan = planner_.replan_network(*changed_network_);
   estimator_.update_plans(plan.get_feeder_plans());

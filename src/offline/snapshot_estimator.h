@@ -21,8 +21,6 @@ struct ZoneEstimate {
   const grid::ZonePlan& plan;
   const estimation::ZoneResult& result;
   std::span<const grid::Reading> readings;
-
-  // Returns the nodes of the owned buses.
 };
 
 struct SnapshotEstimate {
@@ -37,11 +35,11 @@ struct SnapshotEstimate {
 
 class SnapshotEstimator {
  public:
-  // `network` is validated. Both references must outlive the estimator.
-  SnapshotEstimator(const grid::Network& network, const grid::ElementIndex& index, const SolverOptions& options);
+  // `network` is validated, and must outlive the estimator.
+  SnapshotEstimator(const grid::Network& network, const SolverOptions& options);
 
   // `change` is relative to the network as loaded, and replaces the previous change.
-  void set_topology(const grid::TopologyChange& change);
+  void set_topology(const grid::TopologyChange& change, const grid::ElementIndex& index);
 
   // `readings` is by sensor index.
   [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings) const;
@@ -50,7 +48,6 @@ class SnapshotEstimator {
 
  private:
   const grid::Network* loaded_network_;
-  const grid::ElementIndex* index_;
   SolverOptions options_;
   grid::Planner planner_;
   estimation::NetworkEstimator estimator_;

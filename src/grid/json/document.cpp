@@ -57,13 +57,21 @@ std::string describe_value(JsonValue value) {
 
 }  // namespace
 
-JsonDocument::JsonDocument(std::string_view json) {
+JsonDocument::JsonDocument(std::string_view json) { parse_text(json, /*is_padded=*/false); }
+
+JsonDocument::JsonDocument(std::string&& json) {
+  std::string text = std::move(json);
+  text.reserve(text.size() + simdjson::SIMDJSON_PADDING);
+  parse_text(text, /*is_padded=*/true);
+}
+
+void JsonDocument::parse_text(std::string_view json, bool is_padded) {
   if (json.starts_with(kByteOrderMark)) {
     json.remove_prefix(kByteOrderMark.size());
   }
   simdjson::error_code error = json.empty() ? simdjson::EMPTY : parser_.allocate(json.size(), kMaxDepth + 1);
   if (error == simdjson::SUCCESS) {
-    error = parser_.parse(json.data(), json.size()).get(root_);
+    error = parser_.parse(json.data(), json.size(), /*realloc_if_needed=*/!is_padded).get(root_);
   }
   switch (error) {
     case simdjson::SUCCESS:

@@ -18,6 +18,8 @@ class JsonDocument {
  public:
   // Throws an InputError with the line and column of a syntax error.
   explicit JsonDocument(std::string_view json);
+  // Saves the parser's padded copy of the text.
+  explicit JsonDocument(std::string&& json);
   JsonDocument(const JsonDocument&) = delete;
   JsonDocument& operator=(const JsonDocument&) = delete;
   ~JsonDocument() = default;
@@ -25,6 +27,8 @@ class JsonDocument {
   [[nodiscard]] JsonValue get_root() const { return root_; }
 
  private:
+  void parse_text(std::string_view json, bool is_padded);
+
   simdjson::dom::parser parser_;
   JsonValue root_;
 };

@@ -1,6 +1,7 @@
 #include "grid/planning/network_plan.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace gridse::grid {
 
@@ -22,8 +23,9 @@ std::vector<std::vector<Reading>> NetworkPlan::split_readings(std::span<const Re
   std::vector<std::vector<Reading>> feeder_readings;
   feeder_readings.reserve(feeders.size());
   for (const PlannedFeeder& feeder : feeders) {
-    auto& output = feeder_readings.emplace_back(feeder.sensor_indices->size());
-    std::ranges::transform(*feeder.sensor_indices, output.begin(), [&](Index sensor) { return readings[sensor]; });
+    const auto selection =
+        std::views::transform(*feeder.sensor_indices, [&](Index sensor) -> const Reading& { return readings[sensor]; });
+    feeder_readings.emplace_back(selection.begin(), selection.end());
   }
   return feeder_readings;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/parallel_for.h"
 #include "grid/planning/feeder_builder.h"
 
 namespace gridse::grid {
@@ -16,11 +17,11 @@ void share_if_equal(std::shared_ptr<const Value>& current, const std::shared_ptr
 
 }  // namespace
 
-Planner::Planner(const Network& loaded, const PlannerOptions& options) {
+Planner::Planner(const Network& loaded, const PlannerOptions& options, unsigned thread_count) {
   NetworkGraph graph(loaded);
   BaseLayout layout = draw_base_layout(loaded, graph, options.target_zone_size);
   topology_ = std::make_unique<Topology>(std::move(graph), std::move(layout));
-  rebuild_feeders(topology_->feeders.list_feeder_ids());
+  rebuild_feeders(topology_->feeders.list_feeder_ids(), thread_count);
 }
 
 Planner::Planner(Planner&&) noexcept = default;
@@ -32,18 +33,21 @@ const NetworkPlan& Planner::get_plan() const { return plan_; }
 NetworkPlan Planner::replan_network(const Network& current) {
   std::vector<Index> touched;
   topology_->graph.copy_states(current, touched);
-  rebuild_feeders(topology_->update_feeders(touched));
+  rebuild_feeders(topology_->update_feeders(touched), 1);
   return plan_;
 }
 
 // `feeder_ids` is ascending. A rebuilt feeder shares whatever is equal with the previous plan.
-void Planner::rebuild_feeders(std::span<const Id> feeder_ids) {
+void Planner::rebuild_feeders(std::span<const Id> feeder_ids, unsigned thread_count) {
   std::vector<PlannedFeeder> feeders = plan_.feeders;
   std::erase_if(feeders,
                 [&](const PlannedFeeder& feeder) { return std::ranges::binary_search(feeder_ids, feeder.id); });
-  for (const Id feeder_id : feeder_ids) {
-    if (std::optional<PlannedFeeder> feeder = build_feeder(*topology_, feeder_id)) {
-      if (const std::optional<Index> index = plan_.find_feeder(feeder_id)) {
+  std::vector<std::optional<PlannedFeeder>> rebuilt_feeders(feeder_ids.size());
+  visit_in_parallel(feeder_ids.size(), thread_count,
+                    [&](std::size_t index) { rebuilt_feeders[index] = build_feeder(*topology_, feeder_ids[index]); });
+  for (std::optional<PlannedFeeder>& feeder : rebuilt_feeders) {
+    if (feeder) {
+      if (const std::optional<Index> index = plan_.find_feeder(feeder->id)) {
         share_if_equal(feeder->plan, plan_.feeders[*index].plan);
         share_if_equal(feeder->sensor_indices, plan_.feeders[*index].sensor_indices);
       }

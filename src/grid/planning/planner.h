@@ -28,7 +28,7 @@ class Planner {
  public:
   // `loaded` is the validated network with the statuses of its file, before any topology change.
   // Throws InputError for invalid options.
-  explicit Planner(const Network& loaded, const PlannerOptions& options = {});
+  explicit Planner(const Network& loaded, const PlannerOptions& options = {}, unsigned thread_count = 1);
   Planner(Planner&&) noexcept;
   Planner& operator=(Planner&&) noexcept;
   ~Planner();
@@ -41,7 +41,7 @@ class Planner {
   NetworkPlan replan_network(const Network& current);
 
  private:
-  void rebuild_feeders(std::span<const Id> feeder_ids);
+  void rebuild_feeders(std::span<const Id> feeder_ids, unsigned thread_count);
 
   std::unique_ptr<Topology> topology_;
   NetworkPlan plan_;

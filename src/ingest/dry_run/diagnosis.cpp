@@ -90,8 +90,7 @@ Diagnosis diagnose_rejection(const std::vector<results::RejectedMeasurement>& va
 
 SnapshotDiagnoser::SnapshotDiagnoser(const IndexedNetwork& network)
     : network_(network),
-      estimator_(
-          std::make_unique<offline::SnapshotEstimator>(network.network, network.index, offline::SolverOptions())) {}
+      estimator_(std::make_unique<offline::SnapshotEstimator>(network.network, offline::SolverOptions())) {}
 
 SnapshotDiagnoser::~SnapshotDiagnoser() = default;
 
@@ -100,7 +99,7 @@ std::map<Id, Diagnosis> SnapshotDiagnoser::diagnose_snapshot(const grid::Topolog
   std::vector<grid::Reading> readings =
       grid::compute_snapshot_readings(network_.catalog, updates, grid::UnlistedValues::kDrop);
   std::map<Id, Diagnosis> diagnoses = diagnose_voltages(network_.catalog, readings);
-  estimator_->set_topology(topology);
+  estimator_->set_topology(topology, network_.index);
   const offline::SnapshotEstimate estimate = estimator_->estimate_snapshot(readings);
   std::map<Id, std::vector<results::RejectedMeasurement>> rejections;
   for (const offline::ZoneEstimate& zone : estimate.list_zones()) {

@@ -32,6 +32,11 @@ TEST(Scenario, ReadsUpdatesWithoutIdsAndIgnoresPowerFlowSettings) {
       testing::ElementsAre(expected));
 }
 
+TEST(Scenario, OrdersSensorsByIndex) {
+  EXPECT_EQ(parse_data(R"({"sym_voltage_sensor": [{"id": 31, "u_sigma": 2}, {"id": 30}]})"),
+            parse_data(R"({"sym_voltage_sensor": [{}, {"u_sigma": 2}]})"));
+}
+
 TEST(Scenario, NamesTheScenarioOfAViolation) {
   EXPECT_THAT([] { parse_data(R"([{}, {"sym_power_sensor": [{"id": 99}]}])"); },
               throws_input_error("scenario 1: sym_power_sensor 99: id: unknown"));
