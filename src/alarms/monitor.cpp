@@ -12,6 +12,8 @@ namespace {
 using protocol::Duration;
 
 constexpr Duration kMinPollInterval{250};
+// Each poll interval, about this many areas are synchronized with etcd.
+constexpr int kAreasPerPoll = 10;
 constexpr int kTakeoverPollCount = 2;
 constexpr std::size_t kRecordsPerPoll = 32;
 // Older snapshots count as missing data, so an unreadable estimate cannot block the alarms indefinitely.
@@ -27,6 +29,16 @@ void log_failure(const Future<bool>& poll) {
   }
 }
 
+std::set<std::int64_t> list_active_ids(const AlarmState& state) {
+  std::set<std::int64_t> ids;
+  for (const Alarm& alarm : state.open_alarms()) {
+    if (alarm.has_id()) {
+      ids.insert(alarm.id());
+    }
+  }
+  return ids;
+}
+
 }  // namespace
 
 Monitor::Monitor(protocol::Reader& reader, AlarmStore& store, Duration period)
@@ -40,6 +52,7 @@ void Monitor::schedule_poll() {
     for (const Id area : reader_.plans.get_own_areas()) {
       poll_area(area);
     }
+    ++poll_count_;
     schedule_poll();
   });
 }
@@ -49,13 +62,45 @@ void Monitor::poll_area(Id area) {
   if (std::exchange(progress.is_polling, true)) {
     return;
   }
-  store_.read_state(get_area_key(area), Consistency::kSerializable)
+  const bool is_due =
+      (poll_count_ + area) % ((reader_.plans.get_area_count() + kAreasPerPoll - 1) / kAreasPerPoll) == 0;
+  (is_due ? synchronize_area(area) : evaluate_without_etcd(area)).on_ready([&progress](const Future<bool>& poll) {
+    log_failure(poll);
+    progress.is_polling = false;
+  });
+}
+
+Future<bool> Monitor::evaluate_without_etcd(Id area) {
+  AreaProgress& progress = areas_[area];
+  if (!progress.stored_state) {
+    return Future(false);
+  }
+  return evaluate_backlog(area, progress.current_state, reader_.log.get_followed_id())
+      .then([this, area, &progress](const AlarmState& state) {
+        const bool has_changed =
+            list_active_ids(std::exchange(progress.current_state, state)) != list_active_ids(state);
+        return has_changed ? synchronize_area(area) : Future(false);
+      });
+}
+
+Future<bool> Monitor::synchronize_area(Id area) {
+  AreaProgress& progress = areas_[area];
+  return store_.read_state(get_area_key(area), Consistency::kSerializable)
       .then([this, area, &progress](const StoredState& stored) {
-        return should_evaluate(stored, progress) ? evaluate_backlog(area, stored) : Future(false);
-      })
-      .on_ready([&progress](const Future<bool>& poll) {
-        log_failure(poll);
-        progress.is_polling = false;
+        // After an acknowledgement or new settings, the snapshots since the stored state are evaluated again.
+        const std::optional<AlarmState> own_state = std::exchange(progress.stored_state, std::nullopt);
+        const bool is_unchanged = own_state && own_state->SerializeAsString() == stored.state.SerializeAsString();
+        const auto store_state = [this, area, &progress, revision = stored.revision](AlarmState state) {
+          state.set_format_version(protocol::kRecordFormatVersion);
+          state.set_evaluator_id(evaluator_id_);
+          progress.stored_state = progress.current_state = state;
+          return store_.replace_state(get_area_key(area), revision, std::move(state));
+        };
+        if (!should_evaluate(stored, progress)) {
+          return Future(false);
+        }
+        return evaluate_backlog(area, is_unchanged ? progress.current_state : stored.state, stored.decided_snapshot_id)
+            .then(store_state);
       });
 }
 
@@ -68,21 +113,20 @@ bool Monitor::should_evaluate(const StoredState& stored, AreaProgress& progress)
                        progress.stalled_poll_count >= kTakeoverPollCount);
 }
 
-Future<bool> Monitor::evaluate_backlog(Id area, const StoredState& stored) {
-  const protocol::SnapshotId after_id = std::max(
-      stored.state.evaluated_snapshot_id(), stored.decided_snapshot_id - (kBacklogSnapshotLimit * period_.count()));
-  const auto apply_records = [this, area, initial = stored.state](const std::vector<protocol::CommitRecord>& records) {
+Future<AlarmState> Monitor::evaluate_backlog(Id area, const AlarmState& initial, protocol::SnapshotId decided_id) {
+  if (initial.evaluated_snapshot_id() >= decided_id) {
+    return Future(initial);
+  }
+  const protocol::SnapshotId after_id =
+      std::max(initial.evaluated_snapshot_id(), decided_id - (kBacklogSnapshotLimit * period_.count()));
+  const auto apply_records = [this, area, initial](const std::vector<protocol::CommitRecord>& records) {
     Future state(initial);
     for (const protocol::CommitRecord& record : records) {
       state = state.then(std::bind_front(&Monitor::apply_record, this, area, record));
     }
     return state;
   };
-  const auto store_state = [this, area, revision = stored.revision](AlarmState state) {
-    state.set_evaluator_id(evaluator_id_);
-    return store_.replace_state(get_area_key(area), revision, std::move(state));
-  };
-  return reader_.log.read_commits(after_id + 1, kRecordsPerPoll).then(apply_records).then(store_state);
+  return reader_.log.read_commits(after_id + 1, kRecordsPerPoll).then(apply_records);
 }
 
 Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& record, AlarmState state) {

@@ -40,7 +40,7 @@ class RoutedService final : public Service {
     services_.backup_blobs.handle_message(sender, message);
     services_.ingest->handle_message(sender, message);
     if (message.has_proposed_publication()) {
-      services_.encoder.prefetch_estimate(message.proposed_publication());
+      services_.encoder.prefetch_estimate(message.proposed_publication().publication());
     }
   }
 

@@ -64,7 +64,13 @@ std::size_t ClusterDescription::get_snapshot_window() const {
 }
 
 Duration ClusterDescription::get_heartbeat_interval() const {
-  return std::max(kMinimumHeartbeatInterval, Duration(std::ssize(nodes)));
+  const Duration longest = std::max(kFailureTimeout / kMinimumMissedHeartbeatLimit, Duration(2) * std::ssize(nodes));
+  return std::clamp(Duration(5) * std::ssize(nodes), kMinimumHeartbeatInterval, longest);
+}
+
+Duration ClusterDescription::get_etcd_poll_interval() const {
+  return Duration(50) *
+         std::max<std::ptrdiff_t>(std::ranges::count(nodes, NodeRole::kGateway, &NodeDescription::role), 2);
 }
 
 int ClusterDescription::get_missed_heartbeat_limit() const {

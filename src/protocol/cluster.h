@@ -83,9 +83,11 @@ struct ClusterDescription {
   [[nodiscard]] Duration get_frame_lead_limit() const;
   // The most snapshots that can be between that limit and their commit cutoff at once.
   [[nodiscard]] std::size_t get_snapshot_window() const;
-  // Grows with the cluster, so that a coordinator receives at most 1,000 heartbeats per second.
+  // Grows with the cluster, so that a coordinator receives at most 500 heartbeats per second.
   [[nodiscard]] Duration get_heartbeat_interval() const;
-  // How long a notice that no result waits for is held, so that a coordinator of a large cluster gets fewer messages.
+  // Of one gateway. It grows with their number, so that etcd answers at most 20 polls per second.
+  [[nodiscard]] Duration get_etcd_poll_interval() const;
+  // How long a notice or report may wait for others, so that a coordinator of a large cluster gets fewer messages.
   [[nodiscard]] Duration get_notice_linger() const { return Duration(std::ssize(nodes) / 20); }
   // The number of heartbeat intervals without a message after which a peer counts as failed. Intervals are counted
   // instead of timed, so that a node that was paused does not suspect its peers.

@@ -114,12 +114,22 @@ template <typename Item>
 class Batcher {
  public:
   Batcher(Environment& environment, Duration linger, std::function<void(std::vector<Item>)> flush)
-      : linger_(linger),
-        trigger_(environment, [this, flush = std::move(flush)] { flush(std::exchange(items_, {})); }) {}
+      : linger_(linger), trigger_(environment, [this, flush = std::move(flush)] {
+          if (!items_.empty()) {
+            flush(std::exchange(items_, {}));
+          }
+        }) {}
 
   void add_item(Item item) {
     items_.push_back(std::move(item));
     trigger_.schedule_run(linger_);
+  }
+
+  // Ends the linger of the collected items.
+  void flush_items() {
+    if (!items_.empty()) {
+      trigger_.schedule_run();
+    }
   }
 
  private:

@@ -50,7 +50,10 @@ class Coordinator final : public Role {
       if (message.heartbeat().has_write_progress()) {
         committer_.record_write_progress();
       }
-      context_.environment.send_message(sender, make_heartbeat_reply(message.heartbeat()));
+      // Only a gateway probes the clock. Workers get a reply whenever a snapshot expires.
+      if (message.heartbeat().probe_id() != 0) {
+        context_.environment.send_message(sender, make_heartbeat_reply(message.heartbeat()));
+      }
     } else if (message.has_topology_request()) {
       topology_writer_.add_request(sender, message.topology_request());
       context_.trigger.schedule_run();

@@ -4,10 +4,16 @@ namespace gridse::protocol {
 namespace {
 
 constexpr Duration kNoticeLinger{5};
+// A worker with this few feeders starts all of them nearly at once, so their order does not matter.
+constexpr std::size_t kMinFeedersPerWorker = 8;
 
 }  // namespace
 
 void ProgressRelay::relay_reports(const std::string& sender, const Envelope& message) {
+  if (const Placement& placement = context_.view.get_placement();
+      kTwinCount * placement.feeders_size() <= kMinFeedersPerWorker * placement.workers_size()) {
+    return;
+  }
   for (const FactorReport& report : message.factor_batch().reports()) {
     if (ProgressNotice* notice = find_or_add_notice(sender, report.snapshot_id(), report.feeder_id())) {
       notice->add_feeder_ids_with_factor(report.feeder_id());

@@ -76,7 +76,10 @@ void SnapshotRound::advance_round() {
     admitted_feeders_.push_back(select_admitted_feeders(context_.view.get_load_shedding(), snapshot_id_, *area));
   }
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  while (context_.check_time_reached(std::max(next_request_time_ms_, get_cutoff_time(cutoffs.frames)))) {
+  // While reports keep arriving, the missing ones may be in this coordinator's own sockets.
+  const std::int64_t idle_time_ms = snapshot_id_ + (busy_time_ + context_.cluster.get_notice_linger()).count();
+  while (
+      context_.check_time_reached(std::max({next_request_time_ms_, get_cutoff_time(cutoffs.frames), idle_time_ms}))) {
     request_factors();
     std::ranges::for_each(attempts_, &Attempt::send_corrections);
     next_request_time_ms_ = context_.get_time_ms() + cutoffs.get_stage_timeout().count();

@@ -11,8 +11,6 @@ namespace {
 constexpr std::size_t kRecentRecordLimit = 4096;
 constexpr std::size_t kRecordsPerRead = 512;
 // Polls and barriers run only while a reader waits. A poll writes nothing, but may reach an etcd member that lags.
-constexpr Duration kMinPollInterval{100};
-constexpr Duration kPollIntervalPerGateway{10};
 constexpr int kPollsPerBarrier = 10;
 
 template <typename Record>
@@ -59,8 +57,7 @@ Future<std::monostate> append_topologies(LogReader& log_reader, TopologyVersion 
 
 }  // namespace
 
-void LogFollower::start_polling(std::size_t gateway_count) {
-  const auto poll_interval = std::max<Duration>(kMinPollInterval, kPollIntervalPerGateway * gateway_count);
+void LogFollower::start_polling(Duration poll_interval) {
   run_periodically(environment_, kPollsPerBarrier * poll_interval, [this] {
     if (recent_.empty() || !waiters_.empty()) {
       read_heads();

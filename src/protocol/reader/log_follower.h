@@ -18,8 +18,7 @@ class LogFollower {
   LogFollower(Environment& environment, BlobClient& blobs)
       : environment_(environment), log_reader_(environment, blobs) {}
 
-  // The interval grows with `gateway_count`, so that etcd answers at most 100 polls per second.
-  void start_polling(std::size_t gateway_count = 1);
+  void start_polling(Duration poll_interval = Duration(100));
   void handle_message(const Envelope& message);
   // `observer` receives each record after the one that was the head at the start, in order and before any reader.
   void set_commit_observer(std::function<void(const CommitRecord&)> observer) {
@@ -37,7 +36,10 @@ class LogFollower {
   [[nodiscard]] SnapshotId get_first_retained_id() const { return first_retained_id_; }
 
   // Returns the last snapshot of the followed records, or 0 before the first.
+
+  // The end of the verified hash chain; 0 before the first record.
   [[nodiscard]] SnapshotId get_followed_id() const { return recent_.empty() ? 0 : recent_.rbegin()->first; }
+
   // Ready when the followed records reach `snapshot_id`, or after `timeout`.
   Future<std::monostate> wait_for_commit(SnapshotId snapshot_id, Duration timeout);
   // Returns the cluster's first snapshot. The commit log must not be empty.

@@ -36,7 +36,11 @@ class PlanLoader {
   Future<std::shared_ptr<const Directory>> load_directory(const BlobReference& layout);
 
   // The areas of this gateway, which are searched first.
-  void set_own_areas(std::set<Id> areas) { own_areas_ = std::move(areas); }
+  void set_own_areas(std::set<Id> areas, int area_count) {
+    own_areas_ = std::move(areas);
+    area_count_ = area_count;
+  }
+  [[nodiscard]] int get_area_count() const { return area_count_; }
   [[nodiscard]] const std::set<Id>& get_own_areas() const { return own_areas_; }
 
   // Returns the entries that `filter` can match, ascending by ID, without their plans. Fails with NotFoundError if the
@@ -58,6 +62,7 @@ class PlanLoader {
   BlobLoader<IndexedLayout> layouts_;
   BlobLoader<grid::FeederPlan> plans_;
   std::set<Id> own_areas_;
+  int area_count_ = 1;
   // By kind of kIdFilters and ID: the area in which it was last found, under any topology version.
   std::array<std::unordered_map<Id, Id>, kIdFilters.size()> area_hints_;
 };

@@ -8,7 +8,7 @@
 namespace gridse::protocol {
 
 void Reader::start() {
-  log.start_polling(cluster.get_nodes(NodeRole::kGateway).size());
+  log.start_polling(cluster.get_etcd_poll_interval());
 
   preload_initial_plans();
 }
@@ -17,7 +17,9 @@ void Reader::handle_message(const std::string& sender, const Envelope& message) 
   blobs.handle_message(sender, message);
   log.handle_message(message);
   status.handle_message(sender, message);
-  if (message.has_topology_notice()) {
+  if (message.has_proposed_publication()) {
+    blobs.cache_blob(message.proposed_publication().root_blob());
+  } else if (message.has_topology_notice()) {
     preload_plans(decode_record<TopologyRecord>(message.topology_notice().record()).layout());
   } else if (message.has_commit_notice()) {
     if (const auto record = decode_record<CommitRecord>(message.commit_notice().record()); is_published(record)) {
@@ -29,10 +31,9 @@ void Reader::handle_message(const std::string& sender, const Envelope& message) 
 void Reader::preload_initial_plans() {
   log.read_topology(std::nullopt)
       .then([this](const TopologyRecord& record) { return preload_plans(record.layout()); })
-      .on_ready([this](const Future<std::monostate>& loaded) {
-        has_preloaded_plans = !loaded.get_error();
+      .on_ready([this](const Future<std::monostate>&) {
         if (!has_preloaded_plans) {
-          environment.set_timer(cluster.get_heartbeat_interval(), [this] { preload_initial_plans(); });
+          environment.set_timer(cluster.get_etcd_poll_interval(), [this] { preload_initial_plans(); });
         }
       });
 }
@@ -40,7 +41,7 @@ void Reader::preload_initial_plans() {
 Future<std::monostate> Reader::preload_plans(const BlobReference& layout) {
   const auto load_own_plans = [this, layout](const std::shared_ptr<const LayoutIndex>& index) {
     const std::vector<Index> areas = list_gateway_areas(cluster, environment.get_node_name(), index->areas_size());
-    plans.set_own_areas({areas.begin(), areas.end()});
+    plans.set_own_areas({areas.begin(), areas.end()}, index->areas_size());
     return areas.empty() ? Future(PlanList()) : plans.load_plans(layout, {.area_ids = plans.get_own_areas()});
   };
   // An area's manifests have the stores of its layout, and a feeder's shards those of its plan.
@@ -51,6 +52,7 @@ Future<std::monostate> Reader::preload_plans(const BlobReference& layout) {
     for (const SelectedPlan& entry : loaded) {
       open_connections(environment, entry.get_layout().plan().stores());
     }
+    has_preloaded_plans = true;
     return std::monostate();
   });
 }

@@ -85,6 +85,7 @@ void FeederTask::enqueue_pass_if_due() {
 
 void FeederTask::start_pass() {
   ++queue_.running_count;
+  queue_.started_task_count += passes_.empty() ? 1 : 0;
   have_inputs_changed_ = false;
   FeederInputs inputs;
   inputs.set_snapshot_id(snapshot_id_);

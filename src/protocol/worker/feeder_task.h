@@ -26,6 +26,8 @@ struct PassQueue {
   // By feeder ID, from the coordinators' progress notices.
   std::map<Id, TaskPriority> lowered_priorities;
   std::size_t running_count = 0;
+  // The tasks that have started a pass.
+  std::size_t started_task_count = 0;
   // Shards that are being computed or written. The commit waits for them, so no pass starts meanwhile.
   std::size_t pending_shard_count = 0;
 

@@ -15,7 +15,11 @@ class Worker final : public Role {
  public:
   Worker(Environment& environment, const ClusterDescription& cluster, const WorkerOptions& options)
       : context_(environment, cluster, options),
-        pass_trigger_(environment, [this] { start_waiting_passes(); }),
+        pass_trigger_(environment,
+                      [this] {
+                        start_waiting_passes();
+                        flush_final_reports();
+                      }),
         plan_trigger_(environment, [this] { advance_tasks(); }),
         estimators_(environment, context_.blobs, compile_plan, [this] { plan_trigger_.schedule_run(); }) {}
 
@@ -194,6 +198,22 @@ class Worker final : public Role {
           snapshot.queue.take_most_urgent_task().start_pass();
         }
       }
+    }
+  }
+
+  // A batch waits only while another report is expected.
+  void flush_final_reports() {
+    bool has_pending_pass = false;
+    bool has_pending_shard = false;
+    for (const auto& [snapshot_id, snapshot] : snapshots_) {
+      has_pending_pass |= snapshot.queue.running_count > 0 || snapshot.queue.started_task_count < snapshot.tasks.size();
+      has_pending_shard |= snapshot.queue.pending_shard_count > 0;
+    }
+    if (!has_pending_pass) {
+      context_.factor_reports.flush_items();
+    }
+    if (!has_pending_shard) {
+      context_.shard_reports.flush_items();
     }
   }
 

@@ -43,9 +43,9 @@ WorkerContext::WorkerContext(Environment& environment, const ClusterDescription&
       coordinators(cluster.get_node_names(NodeRole::kCoordinator)),
       blobs(environment),
       factor_reports(
-          environment, kBatchLinger,
+          environment, kBatchLinger + cluster.get_notice_linger(),
           [this](auto reports) { send_reports(*this, std::move(reports), &Envelope::mutable_factor_batch); }),
-      shard_reports(environment, Duration(0),
+      shard_reports(environment, cluster.get_notice_linger(),
                     [this](auto reports) { send_reports(*this, std::move(reports), &Envelope::mutable_shard_batch); }),
       blob_writes(environment, kBatchLinger, [this](auto writes) { write_blobs(*this, std::move(writes)); }) {
   Membership& membership = environment.get_membership();

@@ -173,12 +173,14 @@ TEST(AreasTest, AnyGatewayServesEveryArea) {
 }
 
 TEST(AreasTest, EachAreaRaisesItsOwnAlarms) {
-  GeneratedCluster cluster(4, 4000);
+  // Each of 11 to 20 areas is synchronized with etcd in every second period.
+  GeneratedCluster cluster(20, 2000);
+  ASSERT_GT(cluster.areas.size(), 10);
   const std::string settings =
       R"({"voltage_levels": [{"low_pu": 0.5, "high_pu": 0.6}], "loading_limit": 9, "delay_ms": 0})";
   ASSERT_EQ(cluster.send_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes(settings)}).status, 200);
   cluster.publish_generated_snapshot();
-  cluster.simulation.run_for(cluster.cluster.period);
+  cluster.simulation.run_for(2 * cluster.cluster.period);
   std::multiset<Json> feeder_ids;
   const Json alarms = cluster.get_json("/v1/alarms").at("alarms");
   for (const Json& alarm : alarms) {
@@ -189,6 +191,11 @@ TEST(AreasTest, EachAreaRaisesItsOwnAlarms) {
   }
   const std::string target = fmt::format("/v1/alarms/{}/acknowledgement", alarms.at(0).at("id").dump());
   EXPECT_EQ(cluster.post_body(target, "").parse_body().at("feeder_id"), alarms.at(0).at("feeder_id"));
+  const SnapshotId snapshot_id = cluster.publish_generated_snapshot();
+  cluster.simulation.run_for(4 * cluster.cluster.period);
+  const Json acknowledged = cluster.get_json("/v1/alarms").at("alarms").at(0);
+  EXPECT_EQ(acknowledged.at("acknowledged"), true);
+  EXPECT_EQ(acknowledged.at("observed_snapshot_id"), snapshot_id);
 }
 
 }  // namespace
