@@ -42,7 +42,10 @@ class EtcdClientTest : public testing::Test {
   std::function<std::string()> get_status_;  // Empty while the member is unresponsive.
   std::vector<std::shared_ptr<net::HttpResponder>> unanswered_requests_;
   int put_count_ = 0;
-  net::HttpServer server_{loop_, {.address = {"127.0.0.1", 0}}, std::bind_front(&EtcdClientTest::handle_request, this)};
+  net::HttpServer server_{loop_,
+                          {.address = {"127.0.0.1", 0},
+                           .check_headers = [](const auto&) { return net::HttpAdmission{.max_body_bytes = 4096}; }},
+                          std::bind_front(&EtcdClientTest::handle_request, this)};
   EtcdClient client_{loop_, {.urls = {fmt::format("http://127.0.0.1:{}", server_.get_port())}}};
 };
 
