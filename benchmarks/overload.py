@@ -16,6 +16,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -90,19 +91,23 @@ def throttle_processes(processes: list[Path], duty_cycle: float) -> Iterator[Non
     stop_event = threading.Event()
 
     def send_signals() -> None:
-        while duty_cycle < 1 and not stop_event.is_set():
+        if duty_cycle == 1:
+            return
+        # At normal priority, a busy host delays each SIGSTOP by more than a short duty cycle lasts.
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        while not stop_event.is_set():
             for signal_number, fraction in ((signal.SIGSTOP, 1 - duty_cycle), (signal.SIGCONT, duty_cycle)):
                 for process in processes:
                     os.kill(int(process.name), signal_number)
                 time.sleep(fraction * THROTTLING_PERIOD_S)
 
-    thread = threading.Thread(target=send_signals)
-    thread.start()
-    try:
-        yield
-    finally:
-        stop_event.set()
-        thread.join()
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(send_signals)
+        try:
+            yield
+        finally:
+            stop_event.set()
+            future.result()
 
 
 def run_cluster(arguments: argparse.Namespace, scale: float, confined_count: int) -> list[Snapshot]:
@@ -177,7 +182,9 @@ def main() -> None:
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--cores", type=int, default=1)
     parser.add_argument("--roles", nargs="+", choices=ROLES, default=ROLES, help="the roles to confine (default: all)")
-    parser.add_argument("--duty-cycle", type=float, default=1, help="the fraction of time that confined nodes run")
+    parser.add_argument(
+        "--duty-cycle", type=float, default=1, help="the fraction of time that confined nodes run; needs CAP_SYS_NICE"
+    )
     parser.add_argument("--frames", choices=("binary", "json"), default="binary")
     parser.add_argument("--capacity", type=float, help="the scale that an earlier run measured")
     parser.add_argument("--factor", type=float, default=5)
