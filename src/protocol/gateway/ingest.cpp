@@ -99,7 +99,8 @@ class GatewayIngest final : public Ingest {
       callback(*refusal);
       return;
     }
-    start_submission({snapshot_id, stream, std::make_shared<const std::string>(std::move(body)), std::move(callback)});
+    start_submission({snapshot_id, stream, std::make_shared<const std::string>(std::move(body)),
+                      add_backpressure(snapshot_id, std::move(callback))});
   }
 
   void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) override {
@@ -188,6 +189,21 @@ class GatewayIngest final : public Ingest {
                          fmt::format("the frames of undecided snapshots exceed {} bytes", kFrameByteLimit)};
     }
     return std::nullopt;
+  }
+
+  // A saturated gateway would spend the rest of the period on frames that are too late, and starve its readers.
+  // Withholding its responses until the next snapshot keeps the sources from sending them (journal/overload.md).
+  FrameCallback add_backpressure(SnapshotId snapshot_id, FrameCallback callback) {
+    return [this, snapshot_id, callback = std::move(callback),
+            start_time = environment_.get_monotonic_time()](const FrameResult& result) {
+      const Duration snapshot_age(clock_.get_time_ms().value_or(0) - snapshot_id);
+      const bool is_saturated = environment_.get_monotonic_time() - start_time > cluster_.cutoffs.get_stage_timeout();
+      if (is_saturated && snapshot_age > cluster_.cutoffs.shards && snapshot_age < cluster_.period) {
+        environment_.set_timer(cluster_.period - snapshot_age, std::bind_front(callback, result));
+      } else {
+        callback(result);
+      }
+    };
   }
 
   // An early frame is kept, because the overload may end before its snapshot begins.

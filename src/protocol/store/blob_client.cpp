@@ -17,6 +17,7 @@ constexpr std::size_t kCachedBlobLimit = 8;
 constexpr Duration kClockTolerance{25};
 constexpr Duration kResendDelay{100};
 constexpr Duration kHedgeDelay{25};
+constexpr Duration kTimerLatenessLimit{10};
 constexpr Duration kBackgroundHedgeDelay = kBackgroundReadDelayLimit + Duration(300);
 constexpr Duration kRetryDelayLimit{200};
 
@@ -182,9 +183,20 @@ class GetBlobsOperation final : public StoreOperation {
     restart_hedge_timer();
   }
 
-  void restart_hedge_timer() {
-    set_timer(retry_delay_, [this, timer_id = ++hedge_timer_id_] {
-      if (timer_id == hedge_timer_id_) {
+  void restart_hedge_timer() { set_hedge_timer(channel_.get_environment().get_monotonic_time() + (timeout_ / 2)); }
+
+  // A late timer means that this node is overloaded, so the replies may be waiting in its sockets. More copies would
+  // only lengthen that queue, so the hedge is postponed, at most until `postponement_deadline` (journal/overload.md).
+  void set_hedge_timer(Duration postponement_deadline) {
+    const Duration due_time = channel_.get_environment().get_monotonic_time() + retry_delay_;
+    set_timer(retry_delay_, [this, due_time, postponement_deadline, timer_id = ++hedge_timer_id_] {
+      if (timer_id != hedge_timer_id_) {
+        return;
+      }
+      const Duration time = channel_.get_environment().get_monotonic_time();
+      if (time > due_time + kTimerLatenessLimit && time < postponement_deadline) {
+        set_hedge_timer(postponement_deadline);
+      } else {
         hedge_reads();
       }
     });

@@ -139,6 +139,21 @@ TEST_F(StoreTest, DoesNotHedgeAGetWhileRepliesKeepArriving) {
   EXPECT_EQ(reply_count, 3);
 }
 
+TEST_F(StoreTest, DoesNotHedgeAGetWhenTheClientIsOverloaded) {
+  const auto blobs = make_blobs(30);
+  ASSERT_TRUE(put_blobs(blobs));
+  int reply_count = 0;
+  simulation_.get_fault_model().get_message_delays = [&](const auto&, const auto&, const Envelope& message) {
+    reply_count += message.store().has_get_reply() ? 1 : 0;
+    return std::vector{message.store().has_get_reply() ? 60ms : 1ms};
+  };
+  // The pause delays the hedge timer, but ends before the replies arrive.
+  simulation_.get_node("a").set_timer(10ms, [this] { simulation_.get_node("client").pause(); });
+  simulation_.get_node("a").set_timer(50ms, [this] { simulation_.get_node("client").resume(); });
+  EXPECT_EQ(count_readable_blobs(blobs), 30);
+  EXPECT_EQ(reply_count, 3);
+}
+
 TEST_F(StoreTest, DuplicateAcknowledgementsOfOneStoreAreNoMajority) {
   simulation_.get_fault_model().get_message_delays = [](auto&&...) { return std::vector{1ms, 5ms, 9ms}; };
   simulation_.get_node("a").kill();
