@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Usage: scripts/sanitize.sh asan|tsan
-# Builds that CMake preset, and runs the unit tests, the simulator and a live cluster with it. Any report fails, also
+# Usage: scripts/sanitize.sh asan|tsan [--build-only]
+# Builds that CMake preset, and runs a live cluster, the simulator and the unit tests with it. Any report fails, also
 # that of a node whose failure the cluster tolerates. Run scripts/build.sh --with-tests first.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -14,6 +14,9 @@ job_count=${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count)}
 cmake --preset "$preset" --log-level=WARNING >/dev/null
 cmake --build --preset "$preset" --parallel "$job_count"
 ln -sfn "$PWD/$BUILD_DIRECTORY/libexec" "build/$preset/libexec"
+if [[ ${2:-} == --build-only ]]; then
+  exit
+fi
 
 report_directory=$PWD/build/$preset/reports
 rm -rf "$report_directory"
@@ -23,6 +26,6 @@ export ASAN_OPTIONS=log_path=$report_directory/asan:detect_stack_use_after_retur
 export UBSAN_OPTIONS=log_path=$report_directory/ubsan:print_stacktrace=1
 export TSAN_OPTIONS=log_path=$report_directory/tsan
 
-ctest --test-dir "build/$preset" --parallel "$job_count" --timeout 1800 --output-on-failure --tests-regex '_test$'
-"build/$preset/simulate" --seeds "$SEED_COUNT" --threads "$job_count"
 OPENBLAS_NUM_THREADS=1 "$VENV_DIRECTORY/bin/pytest" --gridse="build/$preset/gridse" "${SYSTEM_TESTS[@]}"
+"build/$preset/simulate" --seeds "$SEED_COUNT" --threads "$job_count"
+ctest --test-dir "build/$preset" --parallel "$job_count" --timeout 1800 --output-on-failure --tests-regex '_test$'
