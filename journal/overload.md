@@ -82,21 +82,56 @@ missing frames and no shed feeder, and took 1.9 to 8.9 s to reach the reader. Wi
 were published. In both, the next snapshot was a hit.
 
 **Resent writes.** A worker resent each unacknowledged write every 200 ms. In a simulation with a FIFO link of 4 MB/s
-to each store, that turned 5.4 MB per snapshot into 42 MB. A write is now not resent while the store acknowledges
-earlier ones, which gave 6.7 MB. The timeout also follows the latency of the last write, and the backoff reaches 800 ms.
+to each store, that turned 5.4 MB per snapshot into 42 MB. Deferring a resend while the store acknowledged
+earlier writes gave 6.7 MB, but no timeout can tell a lost write from a queued one. A store answers writes in order, so a
+worker now sends an empty write as a probe, and resends only if that is answered first.
 
 **Wrong guesses.** The fraction first fell only after skips with late progress. A gateway's backlog hides all progress of
 the following snapshots, so it never fell. Halving on every skip was worse: in simulator seed 10453 the only admitted feeder
 had no stream, gateways refused every frame, and a healthy cluster kept skipping. A skip without any work now ends the
 shedding, even though a gateway that is a whole snapshot behind looks the same.
 
-A deferred resend first waited for the next backoff step, and 3 of 5,000 simulator
-seeds then left a topology change unacknowledged; with a check every 100 ms, none did.
+The simulated tests of stores and gateways at five times their capacity first published too little for their limit of 7
+snapshots in 10. They meet it with the probe and three more changes, whose gains were not separated:
+
+| Cause | Change |
+|---|---|
+| Equally long ranges of feeders differ greatly in cost | The fraction is one of cost |
+| A forced growth of 5% caused a skip every ten snapshots | The forced growth starts near zero |
+| Repeated requests for slices multiplied a late gateway's work | It ignores them while it is cutting those slices |
+
+## Five times the capacity, on real processes
+
+The runs above have no known factor of overload. `benchmarks/overload.py` measures the capacity first, and
+[docs/performance.md](../docs/performance.md#overload) has its results. Two ways of slowing a role were misleading:
+
+- Competing busy loops limit each thread instead of the process, and mostly add scheduling latency.
+- With SIGSTOP and SIGCONT from a thread of normal priority, coordinators had 9 and 21 hits of 30 at "five times" their
+  capacity, probably because a busy host delayed the SIGSTOP. With a real-time thread they had none.
+
+Gateways collapsed in a way that the simulation cannot show, since it does not charge the main thread. Estimates were
+committed, but reading them failed with "none of the stores returned blob". The main thread used 70% of a gateway's CPU
+time, with a flat profile, and up to 1 MB from each store waited in its sockets. The event loop serves 64 connections with
+frames and 3 with shards in turn, and each hedge timeout requested another copy of the shards.
+
+Each pair ran simultaneously, at scale 2 and a duty cycle of 0.1. The first had the thread of normal priority.
+
+| Pair | Variant | Received | Skipped | Not received | Bus values |
+|---|---|---|---|---|---|
+| 1 | Unchanged | 15 | 2 | 13 | 5.1% |
+| 1 | No hedge while the node's own timers are late | 7 | 1 | 22 | 2.9% |
+| 2 | Replies to late frames withheld until the next snapshot | 13 | 1 | 6 | 6.3% |
+| 2 | **Both** | 20 | 0 | 0 | 13.6% |
+
+The postponed hedge first seemed sufficient, with 15 of 15 received in a run of its own. The host had become idle meanwhile.
+Decoding frames from a priority queue was built and removed: it delivered 8% of the bus values, against 25% without it.
 
 ## Left
 
-- The fraction falls too slowly for a queue that drops nothing. With simulated store links at five times their capacity,
-  the first publication came after about 20 skips. Stores also write the blobs of expired snapshots.
+- Overloaded gateways deliver after the deadline: a median of 1.8 s in the final run, and 3.5 s in pair 2. Missing frames
+  cause few skips, so little is shed, and the reader fetches every shard for a tenth of the values.
+- With workers or coordinators overloaded, a quarter of the first 30 snapshots is skipped.
+- Stores write the blobs of expired snapshots. They were the only bottleneck at a known factor only in simulation.
 - A feeder needs several streams, so shedding relieves a gateway less than in proportion. Admitting feeders that share
   streams would do better.
 - With overlapping snapshots (a period of 250 ms), overloaded workers published very uneven fractions, from 2 to 106

@@ -34,4 +34,11 @@ polls and for new subscriptions, although not for open ones.
 - Response buffers count a shared body once. Otherwise 1,000 readers of one estimate would look like gigabytes.
 - A request keeps its share of the quota until its handler ends, even if the client has disconnected.
 
+## Reads of old estimates
+
+The quotas did not bound this pattern. With 4,000 requests for different, nearly whole old estimates whose responses nobody
+read, a gateway grew from 161 to 1,172 MB, and 14 of the next 15 live estimates reached their reader late or never. Such
+reads now run four at a time on the thread for bulk reads. The gateway then grew from 125 to 294 MB, and only the first
+of 15 estimates was late, at 1,850 ms. Both runs had a load average of 40 to 50 on 32 cores.
+
 The limits are constants. The way to serve more readers is another gateway.
