@@ -98,8 +98,8 @@ void TopologyWriter::store_initial_version(InitialModel model) {
   record.set_model_version(kInitialTopologyVersion);
   loader_.set_planner(record.model(), model.planner);
 
-  static const NetworkLayout kEmptyLayout;
-  BlobSource plans = model.planner->plan_network(kEmptyLayout, context_.stores);
+  static const NetworkLayout empty_layout;
+  BlobSource plans = model.planner->plan_network(empty_layout, context_.stores);
   auto source = [model = std::move(model), plans = std::move(plans), index = std::size_t{0}]() mutable {
     return index < model.blobs.size() ? std::vector{std::move(model.blobs[index++])} : plans();
   };

@@ -129,6 +129,7 @@ void ClusterTest::expect_complete_estimate(const SnapshotOutcome& outcome, Durat
   const grid::NetworkPlan plan =
       grid::Planner(network.get_network()).replan_network(read_network(outcome.manifest.topology_version()));
   std::vector<estimation::FeederResult> published_results;
+  published_results.reserve(outcome.feeders.size());
   for (const FeederManifest& feeder : outcome.feeders) {
     published_results.push_back(
         results::decode_feeder_result(decode_record<Shard>(read_blob(feeder.shard())).result()));
