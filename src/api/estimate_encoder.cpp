@@ -5,7 +5,6 @@ namespace {
 
 // The read of an estimate that is this much older than the newest outcome is a bulk read.
 constexpr std::int64_t kBulkReadAgeMs = 6000;
-constexpr int kRunningBulkReadLimit = 4;
 
 std::string format_query(const EstimateQuery& query) {
   return fmt::format("{}/{}/{}/{}{}", query.view.name, query.format.media_type, format_filter(query.filter),
@@ -86,31 +85,10 @@ Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publica
   return bodies_.find_or_load(publication.manifest().digest() + format_query(query), [&] {
     return reader_.log.get_followed_id() - publication.snapshot_id() < kBulkReadAgeMs
                ? load_body(reader_.estimates, reader_.tasks, publication, query)
-               : queue_bulk_read(publication, query);
+               : reader_.bulk_reads.run_read([&reader = reader_, publication, query] {
+                   return load_body(reader.bulk_estimates, reader.bulk_tasks, publication, query);
+                 });
   });
-}
-
-Future<EstimateEncoder::CachedBody> EstimateEncoder::queue_bulk_read(const protocol::Publication& publication,
-                                                                     const EstimateQuery& query) {
-  Future<CachedBody> body = queued_bulk_reads_.emplace_back().then([this, publication, query](std::monostate) {
-    return load_body(reader_.bulk_estimates, reader_.bulk_tasks, publication, query);
-  });
-  body.on_ready([this](const Future<CachedBody>&) {
-    --running_bulk_read_count_;
-    // Through a timer, so that reads that fail at once do not recurse.
-    reader_.environment.set_timer(protocol::Duration(0), [this] { start_bulk_reads(); });
-  });
-  start_bulk_reads();
-  return body;
-}
-
-void EstimateEncoder::start_bulk_reads() {
-  while (!queued_bulk_reads_.empty() && running_bulk_read_count_ < kRunningBulkReadLimit) {
-    const Future<std::monostate> start = queued_bulk_reads_.front();
-    queued_bulk_reads_.pop_front();
-    ++running_bulk_read_count_;
-    start.set_result(std::monostate());
-  }
 }
 
 }  // namespace gridse::api

@@ -3,8 +3,6 @@
 // Encodes published estimates off the main thread. Readers with equal queries share one encoding and one buffer. The
 // bytes are a pure function of the publication and the query.
 
-#include <deque>
-
 #include "api/http/report_format.h"
 #include "api/http/router.h"
 #include "api/report/voltage_tables.h"
@@ -50,20 +48,12 @@ class EstimateEncoder {
   void prefetch_estimate(const protocol::Publication& publication);
 
  private:
-  using CachedBody = protocol::SizedValue<net::SharedBytes>;
-
   static constexpr std::size_t kPrefetchedQueryLimit = 256;
 
   Future<net::SharedBytes> find_or_encode(const protocol::Publication& publication, const EstimateQuery& query);
-  // Reads of different snapshots share no blob, so only a few run at a time. That bounds their memory, and the load
-  // that they put on the stores.
-  Future<CachedBody> queue_bulk_read(const protocol::Publication& publication, const EstimateQuery& query);
-  void start_bulk_reads();
 
   protocol::Reader& reader_;
   BodyCache& bodies_;
-  std::deque<Future<std::monostate>> queued_bulk_reads_;
-  int running_bulk_read_count_ = 0;
   // The newest requested or proposed snapshot, and the queries that readers have made of it.
   protocol::SnapshotId newest_snapshot_id_ = 0;
   std::map<std::string, EstimateQuery> live_queries_;

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "api/routes/routes.h"
 
 namespace gridse::api {
@@ -9,6 +11,7 @@ using protocol::SnapshotId;
 constexpr std::int64_t kSnapshotLimit = 50'000;
 constexpr std::int64_t kDefaultSnapshotCount = 300;
 constexpr std::int64_t kRecordsPerPage = 128;
+constexpr std::size_t kPendingPageLimit = protocol::Reader::kRunningBulkReadLimit;
 constexpr int kConcurrentHistoryLimit = 32;
 
 struct HistoryRow {
@@ -21,7 +24,7 @@ struct HistoryRow {
 // By model version: whether the model has the bus.
 using BusPresence = std::map<protocol::TopologyVersion, bool>;
 
-// Reads the commit log page by page, so that its memory does not grow with the number of estimates that it opens.
+// Reads the commit log page by page, a few pages ahead of the rows that are loaded, which bounds its memory.
 class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
  public:
   HistoryScan(Services& services, Id bus_id, BusPresence presence, SnapshotId last_id)
@@ -29,7 +32,10 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
 
   Future<std::vector<HistoryRow>> scan_from(SnapshotId first_id) {
     if (first_id > last_id_) {
-      return Future(std::move(rows_));
+      return join_futures(pages_).then([](const std::vector<std::vector<HistoryRow>>& pages) {
+        const auto rows = std::views::join(pages);
+        return std::vector(rows.begin(), rows.end());
+      });
     }
     const std::int64_t limit = std::min(kRecordsPerPage, ((last_id_ - first_id) / get_period_ms()) + 1);
     return services_.reader.log.read_commits(first_id, limit)
@@ -40,40 +46,48 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
   [[nodiscard]] std::int64_t get_period_ms() const { return services_.cluster.period.count(); }
 
   Future<std::vector<HistoryRow>> scan_page(SnapshotId first_id, const std::vector<CommitRecord>& records) {
-    std::vector<Future<HistoryRow>> rows;
+    pages_.push_back(load_rows(first_id, records));
+    const SnapshotId next_id = (records.empty() ? last_id_ : records.back().snapshot_id()) + get_period_ms();
+    if (pages_.size() <= kPendingPageLimit) {
+      return scan_from(next_id);
+    }
+    return pages_.rbegin()[kPendingPageLimit].then(
+        [self = shared_from_this(), next_id](const auto&) { return self->scan_from(next_id); });
+  }
+
+  Future<std::vector<HistoryRow>> load_rows(SnapshotId first_id, const std::vector<CommitRecord>& records) {
+    std::vector<HistoryRow> rows;
+    std::vector<protocol::Publication> publications;
     for (const CommitRecord& record : records) {
       const SnapshotId last_id = std::min(record.snapshot_id(), last_id_);
       for (SnapshotId id = std::max(record.first_snapshot_id(), first_id); id <= last_id; id += get_period_ms()) {
-        rows.push_back(protocol::is_published(record) ? load_row(record.last_publication()) : Future(HistoryRow{id}));
+        HistoryRow& row = rows.emplace_back(HistoryRow{id});
+        if (protocol::is_published(record)) {
+          const protocol::TopologyVersion version = record.last_publication().topology_version();
+          row.topology_version = version;
+          row.is_absent = !std::prev(presence_.upper_bound(version))->second;
+          if (!row.is_absent) {
+            publications.push_back(record.last_publication());
+          }
+        }
       }
     }
-    const SnapshotId next_id = (records.empty() ? last_id_ : records.back().snapshot_id()) + get_period_ms();
-    return join_futures(rows).then([self = shared_from_this(), next_id](const std::vector<HistoryRow>& page) {
-      self->rows_.insert(self->rows_.end(), page.begin(), page.end());
-      return self->scan_from(next_id);
-    });
-  }
-
-  Future<HistoryRow> load_row(const protocol::Publication& publication) {
-    if (!std::prev(presence_.upper_bound(publication.topology_version()))->second) {
-      return Future(HistoryRow{.snapshot_id = publication.snapshot_id(),
-                               .topology_version = publication.topology_version(),
-                               .is_absent = true});
-    }
-    const protocol::EstimateFilter filter{.bus_ids = {bus_id_}};
-    const auto extract_row = [filter, bus_id = bus_id_](const protocol::Estimate& estimate) {
-      const SelectedZone zone = select_zones(estimate, filter).at(0);
-      return HistoryRow{estimate.manifest->snapshot_id(), estimate.manifest->topology_version(),
-                        zone.get_bus_estimate(*std::ranges::find(zone.plan->nodes, bus_id, &grid::PlanNode::id))};
-    };
-    return services_.reader.bulk_estimates.load_estimate(publication, filter).then(extract_row);
+    return services_.reader.bulk_reads
+        .run_read(std::bind_front(&protocol::HistoryLoader::load_bus_estimates, &services_.reader.histories, bus_id_,
+                                  std::move(publications)))
+        .then([rows = std::move(rows)](const protocol::HistoryLoader::BusEstimates& estimates) mutable {
+          for (const auto& [snapshot_id, bus] : estimates) {
+            std::ranges::lower_bound(rows, snapshot_id, {}, &HistoryRow::snapshot_id)->bus = bus;
+          }
+          return std::move(rows);
+        });
   }
 
   Services& services_;
   Id bus_id_;
   BusPresence presence_;
   SnapshotId last_id_;
-  std::vector<HistoryRow> rows_;
+  std::vector<Future<std::vector<HistoryRow>>> pages_;
 };
 
 Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows) {

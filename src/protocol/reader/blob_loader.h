@@ -13,6 +13,32 @@
 
 namespace gridse::protocol {
 
+using BlobContents = std::vector<std::optional<std::string>>;
+
+// Returns decode(contents), which runs as one of `tasks`. A blob that no store returned has no content.
+template <typename Decode, typename Result = std::invoke_result_t<Decode, const BlobContents&>>
+Future<Result> read_and_decode_blobs(BlobClient& blobs, TaskQueue& tasks, std::vector<BlobReference> references,
+                                     Decode decode) {
+  constexpr Duration kReadTimeout{3000};
+  Future<Result> result;
+  blobs.get_blobs(std::move(references), kReadTimeout, [&tasks, result, decode](BlobContents contents) {
+    result.set_result(tasks.run_task([decode, contents = std::move(contents)] {
+      try {
+        return decode(contents);
+      } catch (const InputError& error) {
+        // Not the reader's input, so not an InputError.
+        throw std::runtime_error(fmt::format("cannot decode a stored blob: {}", error.what()));
+      }
+    }));
+  });
+  return result;
+}
+
+[[noreturn]] inline void throw_missing_blob(const BlobReference& reference) {
+  throw UnavailableError(fmt::format("none of the stores {} returned blob {}", fmt::join(reference.stores(), ", "),
+                                     encode_hex(reference.digest())));
+}
+
 template <typename Value>
 class BlobLoader {
  public:
@@ -53,34 +79,28 @@ class BlobLoader {
   }
 
  private:
-  static constexpr Duration kReadTimeout{3000};
-
   struct Miss {
     BlobReference reference;
     Future<SizedValue<Pointer>> future;
   };
-  using Contents = std::vector<std::optional<std::string>>;
   using Batch = std::vector<SizedValue<Pointer>>;
 
   void read_blobs(const std::vector<Miss>& misses) {
     std::vector<BlobReference> references(misses.size());
     std::ranges::transform(misses, references.begin(), &Miss::reference);
-    blobs_.get_blobs(std::move(references), kReadTimeout, [this, misses](Contents contents) {
-      const Future<Batch> batch = tasks_.run_task(
-          [decoder = decoder_, contents = std::move(contents)] { return decode_blobs(decoder, contents); });
-      for (std::size_t index = 0; index < misses.size(); ++index) {
-        misses[index].future.set_result(batch.then([index, reference = misses[index].reference](const Batch& values) {
-          if (!values[index].value) {
-            throw UnavailableError(fmt::format("none of the stores {} returned blob {}",
-                                               fmt::join(reference.stores(), ", "), encode_hex(reference.digest())));
-          }
-          return values[index];
-        }));
-      }
-    });
+    const Future<Batch> batch =
+        read_and_decode_blobs(blobs_, tasks_, std::move(references), std::bind_front(decode_blobs, decoder_));
+    for (std::size_t index = 0; index < misses.size(); ++index) {
+      misses[index].future.set_result(batch.then([index, reference = misses[index].reference](const Batch& values) {
+        if (!values[index].value) {
+          throw_missing_blob(reference);
+        }
+        return values[index];
+      }));
+    }
   }
 
-  static Batch decode_blobs(Decoder decoder, const Contents& contents) try {
+  static Batch decode_blobs(Decoder decoder, const BlobContents& contents) {
     Batch values(contents.size());
     for (std::size_t index = 0; index < contents.size(); ++index) {
       if (const std::optional<std::string>& content = contents[index]) {
@@ -88,9 +108,6 @@ class BlobLoader {
       }
     }
     return values;
-  } catch (const InputError& error) {
-    // Not the reader's input, so not an InputError.
-    throw std::runtime_error(fmt::format("cannot decode a stored blob: {}", error.what()));
   }
 
   BlobClient& blobs_;

@@ -1,16 +1,20 @@
 #pragma once
 
-// The gateway's read path. Reads other than an audit use at most three compute threads, which leaves at least one for
-// frames. Bulk reads (histories and network models) have their own thread and caches, so that they neither delay nor
+// The gateway's read path. Live reads use at most half of the compute threads, which leaves others for frames. Bulk
+// reads (old estimates, histories and network models) have their own thread and caches, so that they neither delay nor
 // evict live estimates.
 
 #include "protocol/reader/estimate_loader.h"
+#include "protocol/reader/history_loader.h"
 #include "protocol/reader/network_loader.h"
+#include "protocol/reader/read_queue.h"
 #include "protocol/reader/status_probe.h"
 
 namespace gridse::protocol {
 
 struct Reader final : Role {
+  static constexpr int kRunningBulkReadLimit = 4;
+
   Reader(Environment& node_environment, const ClusterDescription& description)
       : environment(node_environment), cluster(description) {}
 
@@ -26,11 +30,15 @@ struct Reader final : Role {
   BlobClient blobs{environment};
   LogFollower log{environment, blobs};
   StatusProbe status{environment, blobs, log};
-  TaskQueue tasks{environment, 2};
+  TaskQueue tasks{environment, std::max(environment.get_core_count() / 2, 2)};
   TaskQueue bulk_tasks{environment, 1};
   PlanLoader plans{environment, blobs, tasks};
   EstimateLoader estimates{environment, blobs, tasks, plans};
   EstimateLoader bulk_estimates{environment, blobs, bulk_tasks, plans};
+  HistoryLoader histories{blobs, bulk_tasks, plans};
+  // Reads of different snapshots share no blob, so only a few run at a time. That bounds their memory, and the load
+  // that they put on the stores.
+  ReadQueue bulk_reads{environment, kRunningBulkReadLimit};
   NetworkLoader networks{environment, blobs, bulk_tasks, log};
   bool has_preloaded_plans = false;
 };

@@ -51,9 +51,11 @@ std::shared_ptr<const estimation::GroupPass> combine_zones(const estimation::Gro
 }
 
 std::pair<Blob, ShardReport> encode_shard(const grid::FeederPlan& plan, const estimation::FeederResult& result,
-                                          const Digest& solve_digest, const BlobReference& inputs) {
+                                          const Digest& plan_digest, const Digest& solve_digest,
+                                          const BlobReference& inputs) {
   Shard shard;
   shard.set_snapshot_id(inputs.snapshot_id());
+  shard.set_plan_digest(plan_digest);
   shard.set_solve_digest(solve_digest);
   *shard.mutable_inputs() = inputs;
   shard.set_result(results::encode_feeder_result(result));
@@ -227,10 +229,10 @@ bool PassExecution::apply_correction(const Digest& solve_digest, const std::stri
   }
   store_inputs();
   scope_.run_task(
-      [estimator = estimator_, feeder_pass = feeder_pass_, inputs = inputs_blob_.reference(), solve_digest,
-       correction] {
+      [estimator = estimator_, feeder_pass = feeder_pass_, inputs = inputs_blob_.reference(),
+       plan_digest = factor_report_.plan_digest(), solve_digest, correction] {
         const auto result = estimator->apply_correction(*feeder_pass, estimation::decode_correction(correction));
-        return encode_shard(estimator->get_plan(), result, solve_digest, inputs);
+        return encode_shard(estimator->get_plan(), result, plan_digest, solve_digest, inputs);
       },
       [this, on_shard = std::move(on_shard)](std::pair<Blob, ShardReport> shard) {
         const Callback on_durable = scope_.guard_callback([this, on_shard, report = std::move(shard.second)] {
