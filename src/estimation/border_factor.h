@@ -45,6 +45,7 @@ struct BorderFactor {
   // noise cannot drive an impossible flow between two such injections. Statuses, sigmas and tests follow from `rows`.
   std::vector<double> damped_rows;
   std::vector<Residue> generic_rows;  // the same for the observability model
+  bool has_full_rank = false;         // it determines all of its buses, and generic_rows is empty
   // Measurements on the border buses that are not in the rows, so that the receiver can test them.
   MeasurementSet deferred;
   std::vector<IslandFragment> islands;  // in a feeder's factor only

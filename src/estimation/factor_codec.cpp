@@ -100,6 +100,7 @@ LinearSolution decode_linear_solution(const wire::LinearSolution& message, std::
 
 std::string encode_factor(const BorderFactor& factor) {
   wire::BorderFactor message;
+  message.set_has_full_rank(factor.has_full_rank);
   message.set_has_model_error(factor.has_model_error);
   message.set_has_missing_flows(factor.has_missing_flows);
   message.mutable_is_bus_suspect()->Assign(factor.is_bus_suspect.begin(), factor.is_bus_suspect.end());
@@ -133,6 +134,7 @@ BorderFactor decode_factor(std::string_view bytes) {
                       .bus_parts = {message.bus_parts().begin(), message.bus_parts().end()},
                       .rows = {message.rows().begin(), message.rows().end()},
                       .damped_rows = {message.damped_rows().begin(), message.damped_rows().end()},
+                      .has_full_rank = message.has_full_rank(),
                       .has_model_error = message.has_model_error(),
                       .has_missing_flows = message.has_missing_flows(),
                       .is_bus_suspect = {message.is_bus_suspect().begin(), message.is_bus_suspect().end()}};

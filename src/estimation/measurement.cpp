@@ -5,6 +5,8 @@
 namespace gridse::estimation {
 namespace {
 
+constexpr std::size_t kInitialCapacity = 4;
+
 Complex compute_current(std::span<const Term> terms, std::span<const Complex> voltages) {
   // Summing over voltage differences avoids the cancellation of large products at short cables.
   const Complex voltage = voltages[terms[0].bus];
@@ -66,6 +68,11 @@ double compute_angle(Complex value) {
 Measurement& MeasurementSet::append_measurement(Measurement item, std::span<const Term> item_terms,
                                                 std::span<const Contribution> item_contributions) {
   if (terms.use_count() != 1) terms = std::make_shared<std::vector<Term>>(terms ? *terms : std::vector<Term>());
+  if (items.empty()) {
+    items.reserve(kInitialCapacity);
+    terms->reserve(2 * kInitialCapacity);
+    contributions.reserve(kInitialCapacity);
+  }
   item.first_term = static_cast<Index>(terms->size());
   item.term_count = static_cast<Index>(item_terms.size());
   item.first_contribution = static_cast<Index>(contributions.size());

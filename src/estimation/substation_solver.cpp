@@ -142,8 +142,8 @@ Posterior estimate_borders(Level& level, const EstimatorOptions& options) {
       .posterior;
 }
 
-bool is_one_step_from_optimum(const Level& level, const Posterior& posterior) {
-  return !has_weak_buses(level, posterior) &&
+bool is_one_step_from_optimum(const Posterior& posterior) {
+  return !has_weak_buses(posterior) &&
          std::ranges::all_of(posterior.get_steps(), [](double step) { return std::abs(step) < kFinalStepLimit; });
 }
 
@@ -154,7 +154,7 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
   thread_local StructureCache cache;
   Level level = stack_factors(factors, {}, find_reference_buses(factors), cache);
   const Posterior posterior = estimate_borders(level, options);
-  if (!damping_scale && is_one_step_from_optimum(level, posterior))
+  if (!damping_scale && is_one_step_from_optimum(posterior))
     return mark_suspects(level.get_problem(), solve_level(level, {}, posterior).corrections);
   if (damping_scale) level.relinearize(collect_child_voltages(level.get_problem()), {}, *damping_scale);
   level.refine_voltages({}, kBorderRefinement);

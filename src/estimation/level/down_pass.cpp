@@ -54,7 +54,10 @@ std::vector<Complex> substitute_voltages(const Level& level, std::span<const Com
 std::vector<Complex> iterate_voltages(Level level, std::span<const Complex> border_voltages) {
   const Problem& problem = level.get_problem();
   level.scale_fragments(compute_border_ratios(level, problem.bus_fragments, problem.fragments.size(), border_voltages));
-  level.refine_voltages(border_voltages, {.tolerance = 1e-5, .iteration_limit = 4, .relaxes_damping = false});
+  // Factors are almost linear, so a step on them leaves less to correct.
+  level.refine_voltages(
+      border_voltages,
+      {.tolerance = problem.children.empty() ? 1e-5 : 1e-4, .iteration_limit = 4, .relaxes_damping = false});
   return problem.voltages;
 }
 
@@ -77,18 +80,19 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
   const auto null_vector = level.get_rank_analysis().extend_null_vector(border_null_vector, problem.bus_ids);
 
   const auto variances = posterior.get_variances();
-  std::vector<BusSolution> buses(voltages.size());
-  for (std::size_t bus = 0; bus < buses.size(); ++bus) {
+  std::vector<BusSolution> buses;
+  buses.reserve(voltages.size());
+  for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
     const std::size_t first = kUnknownsPerBus * bus;
     const double scale = compute_magnitude(problem.voltages[bus]);
     const double nonlinearity = compute_magnitude(voltages[bus]) - (scale * (1 + posterior.get_steps()[first]));
-    buses[bus] = {.voltage = voltages[bus],
-                  .magnitude_sigma =
-                      std::max(std::sqrt(variances[first]) * scale, std::abs(nonlinearity) / kNonlinearitySigmaCount),
-                  .angle_sigma = std::sqrt(variances[first + 1]),
-                  .null_magnitude = null_vector[first],
-                  .null_angle = null_vector[first + 1],
-                  .reason_if_undetermined = reasons[problem.bus_parts[bus]]};
+    buses.emplace_back() = {.voltage = voltages[bus],
+                            .magnitude_sigma = std::max(std::sqrt(variances[first]) * scale,
+                                                        std::abs(nonlinearity) / kNonlinearitySigmaCount),
+                            .angle_sigma = std::sqrt(variances[first + 1]),
+                            .null_magnitude = null_vector[first],
+                            .null_angle = null_vector[first + 1],
+                            .reason_if_undetermined = reasons[problem.bus_parts[bus]]};
   }
   for (std::size_t position = 0; position < border.size(); ++position) {
     buses[border[position]] = correction.buses[position];
@@ -143,9 +147,8 @@ LevelSolution build_solution(const Level& level, const Correction& correction, c
 
 }  // namespace
 
-bool has_weak_buses(const Level& level, const Posterior& posterior) {
-  return !level.get_rank_analysis().get_free_unknowns().empty() || level.has_unmeasured_injections() ||
-         std::ranges::any_of(posterior.get_variances(),
+bool has_weak_buses(const Posterior& posterior) {
+  return std::ranges::any_of(posterior.get_variances(),
                              [](double variance) { return variance > kWeakSigma * kWeakSigma; });
 }
 
@@ -161,17 +164,16 @@ LevelSolution solve_level(const Level& level, const Correction& correction) {
 
 LevelSolution solve_level(const Level& level, const Correction& correction, const Posterior& posterior) {
   const std::vector<Complex> border_voltages = extract_voltages(correction.buses);
-  if (!has_weak_buses(level, posterior)) {
+  const bool is_weak = has_weak_buses(posterior);
+  if (!is_weak && !level.has_unmeasured_injections()) {
     return build_solution(level, correction, posterior, substitute_voltages(level, border_voltages), posterior);
   }
   const std::vector<Complex> voltages = iterate_voltages(level, border_voltages);
-  if (level.get_problem().children.empty()) {
-    return correction.polar == correction.exact
-               ? build_solution(level, correction, posterior, voltages, posterior)
-               : build_solution(level, correction, posterior, voltages, Posterior(level, correction.polar));
-  }
+  const bool has_children = !level.get_problem().children.empty();
+  if (correction.polar == correction.exact && !(is_weak && has_children))
+    return build_solution(level, correction, posterior, voltages, posterior);
   Level polar = level;
-  polar.eliminate_undamped(Linearization::kPolarFactors);
+  if (has_children) polar.eliminate_undamped(Linearization::kPolarFactors);
   return build_solution(level, correction, posterior, voltages, Posterior(polar, correction.polar));
 }
 

@@ -17,7 +17,7 @@ LevelSolution solve_level(const Level& level, const Correction& correction, cons
 // For a level without a border whose voltages are final. Requires an elimination at them.
 LevelSolution describe_solved_level(const Level& level);
 
-// Whether an undamped step could follow noise far enough for its square to matter.
-bool has_weak_buses(const Level& level, const Posterior& posterior);
+// Whether a step could follow noise far enough for its square to matter.
+bool has_weak_buses(const Posterior& posterior);
 
 }  // namespace gridse::estimation

@@ -128,7 +128,7 @@ BorderFactor Level::build_numerical_factor() const {
   }
   factor.rows = elimination_.get_border_rows();
   for (const Measurement& item : problem_.measurements.items) {
-    if (item.state == MeasurementState::kDeferred) {
+    if (item.state == MeasurementState::kDeferred) [[unlikely]] {
       factor.deferred.append_copy(problem_.measurements, item, border_positions);
     }
   }
@@ -137,8 +137,9 @@ BorderFactor Level::build_numerical_factor() const {
 
 BorderFactor Level::build_factor() const {
   BorderFactor factor = build_numerical_factor();
-  const auto generic_rows = get_rank_analysis().get_border_rows().get_entries();
-  factor.generic_rows.assign(generic_rows.begin(), generic_rows.end());
+  const auto generic_rows = get_rank_analysis().get_border_rows();
+  factor.has_full_rank = generic_rows.row_count == generic_rows.column_count;
+  if (!factor.has_full_rank) factor.generic_rows.assign(generic_rows.data, generic_rows[generic_rows.row_count]);
   if (has_unmeasured_injections_) factor.damped_rows = compute_damped_rows();
   return factor;
 }

@@ -75,6 +75,7 @@ class Level {
   // In a local solution, which knows only that the border voltages are physically possible.
   static constexpr double kLocalBorderSigma = 0.2;
 
+  enum class FirstIterate : std::uint8_t { kFlat, kRadialSweep, kMeasuredVoltages };
   struct Step {
     std::vector<Complex> voltages;
     double distance = 0;  // the largest change
@@ -83,8 +84,8 @@ class Level {
 
   void find_missing_rows();
   [[nodiscard]] std::vector<double> compute_damped_rows() const;
-  // Moves to a better point than the flat start, if there is a plausible one. Returns the linearization that suits it.
-  Linearization set_first_iterate();
+  // Moves to a better point than the flat start, if there is a plausible one.
+  FirstIterate set_first_iterate();
   // Whether the linearization point carries about the flows that the branches' sensors read.
   [[nodiscard]] bool are_flows_matched() const;
   void eliminate_blocks(Linearization linearization, double prior_weight, Damping damping);

@@ -1,5 +1,7 @@
 // The members of Level that take damped steps.
 
+#include <utility>
+
 #include "estimation/level/level.h"
 #include "estimation/level/start_point.h"
 
@@ -60,13 +62,13 @@ std::optional<Level::Step> Level::compute_step(std::span<const double> border_st
   return Step{std::move(voltages), std::sqrt(squared_distance), angle};
 }
 
-Linearization Level::set_first_iterate() {
+Level::FirstIterate Level::set_first_iterate() {
   problem_.voltages = start_voltages_;
   const std::optional<RadialSweep>& sweep = *structure_.sweep;
   std::vector<Complex> voltages = sweep ? sweep->compute_voltages(problem_) : collect_measured_voltages(problem_);
-  if (!std::ranges::equal(voltages, start_voltages_, is_plausible)) return Linearization::kWithoutCurrents;
+  if (!std::ranges::equal(voltages, start_voltages_, is_plausible)) return FirstIterate::kFlat;
   problem_.voltages = std::move(voltages);
-  return sweep ? Linearization::kExact : Linearization::kWithoutCurrents;
+  return sweep ? FirstIterate::kRadialSweep : FirstIterate::kMeasuredVoltages;
 }
 
 bool Level::are_flows_matched() const {
@@ -87,10 +89,15 @@ bool Level::find_linearization_point() {
   const double weight = damps_border_only ? compute_damping_weight(kBorderDampingSigma, border_count)
                                           : compute_damping_weight(kDampingSigma, problem_.bus_ids.size());
   const Damping damping{.injection_weight = has_unmeasured_injections_ ? 1 / kStartInjectionSigma : 0};
-  const Linearization first_linearization = set_first_iterate();
+  const FirstIterate first = set_first_iterate();
+  Linearization linearization =
+      first == FirstIterate::kRadialSweep ? Linearization::kExact : Linearization::kWithoutCurrents;
+  // Factors in their own angle frames are linear.
+  double tolerance = first == FirstIterate::kMeasuredVoltages && problem_.measurements.items.empty()
+                         ? kSafeStep
+                         : kLinearizationTolerance;
   for (int iteration = 0; iteration < kDampedIterationLimit; ++iteration) {
-    eliminate_blocks(iteration == 0 ? first_linearization : Linearization::kExact, damps_border_only ? 0 : weight,
-                     damping);
+    eliminate_blocks(std::exchange(linearization, Linearization::kExact), damps_border_only ? 0 : weight, damping);
     elimination_.eliminate_border(weight);
     std::optional<Step> step = compute_step({});
     if (!step) break;
@@ -100,8 +107,8 @@ bool Level::find_linearization_point() {
       return true;
     }
     problem_.voltages = std::move(step->voltages);
-    const bool is_last = iteration + 1 == kDampedIterationLimit;
-    if (step->distance < (is_last ? 4 * kLinearizationTolerance : kLinearizationTolerance)) {
+    if (iteration + 1 == kDampedIterationLimit) tolerance *= 4;
+    if (step->distance < std::exchange(tolerance, kLinearizationTolerance)) {
       eliminate_undamped();
       return true;
     }

@@ -1,5 +1,7 @@
 #include "estimation/level/posterior.h"
 
+#include "estimation/linear/covariance.h"
+
 namespace gridse::estimation {
 namespace {
 
@@ -33,26 +35,42 @@ void write_residual_statistics(MatrixView<const double> rows, std::span<const Te
       matrix.second_variance + floor;
 }
 
+// For a row with one nonzero entry, in column `part`.
+void write_voltage_statistics(MatrixView<const double> rows, std::size_t part, double step, double variance,
+                              bool is_active, ResidualStatistics& statistics) {
+  const double leverage = rows[0][part] * rows[0][part] * variance;
+  statistics.residuals << rows[0][kUnknownsPerBus] - (rows[0][part] * step), 0;
+  statistics.covariance << std::abs(is_active ? 1 - leverage : 1 + leverage) + kMeasurementVarianceFloor, 0, 0, 1;
+}
+
 }  // namespace
 
 Posterior::Posterior(const Level& level, const LinearSolution& border)
-    : level_(&level),
-      steps_(level.get_elimination().substitute_back(border.steps)),
-      covariance_(level.get_elimination(), border.covariance_root, level.get_blocks(),
-                  level.get_problem().measurements.items.size()) {
+    : level_(&level), steps_(level.get_elimination().substitute_back(border.steps)) {
   const MeasurementSet& measurements = level.get_problem().measurements;
   const std::size_t count = measurements.items.size();
+  // A zone's voltage readings come first, and need only their own bus's variance.
+  const std::size_t voltage_count =
+      std::ranges::find(measurements.items, 2, &Measurement::get_row_count) - measurements.items.begin();
+  Covariance covariance(level.get_elimination(), border.covariance_root, level.get_blocks(), {voltage_count, count});
+  variances_ = covariance.take_variances();
   statistics_.resize(count);
-  for (std::size_t index = 0; index < count; ++index) {
+  for (std::size_t index = 0; index < voltage_count; ++index) {
+    const std::size_t part = measurements.items[index].kind == MeasurementKind::kMagnitude ? 0 : 1;
+    const std::size_t unknown = (kUnknownsPerBus * measurements.get_bus(measurements.items[index])) + part;
+    write_voltage_statistics(level.get_blocks()[index], part, steps_[unknown], variances_[unknown],
+                             level.is_block_active(index), statistics_[index]);
+  }
+  for (std::size_t index = voltage_count; index < count; ++index) {
     write_residual_statistics(level.get_blocks()[index], measurements.get_terms(measurements.items[index]), steps_,
-                              covariance_.get_row_covariance(index), level.is_block_active(index), statistics_[index]);
+                              covariance.get_row_covariance(index), level.is_block_active(index), statistics_[index]);
   }
   child_solutions_.reserve(level.get_problem().children.size());
   for (const ChildFactor& child : level.get_problem().children) {
     std::vector<double> steps(kUnknownsPerBus * child.buses.size());
     for (std::size_t column = 0; column < steps.size(); ++column)
       steps[column] = steps_[get_unknown(child.buses, column)];
-    child_solutions_.push_back({std::move(steps), covariance_.take_block_root(count + child_solutions_.size())});
+    child_solutions_.push_back({std::move(steps), covariance.take_block_root(count + child_solutions_.size())});
   }
 }
 

@@ -6,7 +6,6 @@
 
 #include "estimation/level/disagreement.h"
 #include "estimation/level/level.h"
-#include "estimation/linear/covariance.h"
 
 namespace gridse::estimation {
 
@@ -32,7 +31,7 @@ class Posterior {
   static Posterior solve_locally(const Level& level);
 
   [[nodiscard]] const std::vector<double>& get_steps() const { return steps_; }
-  [[nodiscard]] std::span<const double> get_variances() const { return covariance_.get_variances(); }
+  [[nodiscard]] std::span<const double> get_variances() const { return variances_; }
   [[nodiscard]] const ResidualStatistics& get_residual_statistics(std::size_t measurement) const {
     return statistics_[measurement];
   }
@@ -44,7 +43,7 @@ class Posterior {
  private:
   const Level* level_;
   std::vector<double> steps_;
-  Covariance covariance_;
+  UninitializedVector<double> variances_;
   UninitializedVector<ResidualStatistics> statistics_;
   std::vector<LinearSolution> child_solutions_;  // in this level's unknowns
 };

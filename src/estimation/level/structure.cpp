@@ -33,7 +33,7 @@ std::vector<std::uint64_t> compute_signature(const Problem& problem) {
   }
   for (const ChildFactor& child : problem.children) {
     const BorderFactor& factor = *child.factor;
-    append_pair(child.buses.size(), factor.generic_rows.size());
+    append_pair(child.buses.size(), (2 * factor.generic_rows.size()) + (factor.has_full_rank ? 1 : 0));
     for (std::size_t bus = 0; bus < child.buses.size(); ++bus) {
       const Part& part = factor.parts[factor.bus_parts[bus]];
       const Part& fragment = factor.fragments[factor.bus_fragments[bus]];
@@ -55,6 +55,20 @@ void copy_layout(const Problem& source, Problem& target) {
   target.fragments = source.fragments;
 }
 
+// Zeroing the columns of determined buses keeps the null space, and saves most of the elimination.
+void append_generic_block(const ChildFactor& child, const std::vector<bool>& is_determined,
+                          MatrixList<Residue>& blocks) {
+  const std::vector<Residue>& entries = child.factor->generic_rows;
+  const std::size_t size = child.factor->get_unknown_count();
+  const auto rows = blocks.append_matrix(child.factor->has_full_rank || size == 0 ? size : entries.size() / size, size);
+  std::ranges::fill(rows.get_entries(), Residue{});
+  for (std::size_t column = 0; column < size; ++column) {
+    if (child.factor->has_full_rank) rows[column][column] = {1};
+    if (is_determined[child.buses[column / kUnknownsPerBus]]) continue;
+    for (std::size_t row = 0; row < rows.row_count; ++row) rows[row][column] = entries[(row * size) + column];
+  }
+}
+
 RankAnalysis analyze_rank(const Problem& problem, const EliminationTree& tree) {
   thread_local MatrixList<Residue> blocks;
   blocks.clear();
@@ -63,11 +77,11 @@ RankAnalysis analyze_rank(const Problem& problem, const EliminationTree& tree) {
         blocks.append_matrix(item.is_active() ? item.get_row_count() : 0, kUnknownsPerBus * item.term_count);
     if (item.is_active()) write_generic_rows(item, problem.measurements.get_terms(item), rows);
   }
+  std::vector<bool> is_determined(problem.bus_ids.size());
   for (const ChildFactor& child : problem.children) {
-    const std::vector<Residue>& rows = child.factor->generic_rows;
-    const std::size_t column_count = child.factor->get_unknown_count();
-    std::ranges::copy(rows, blocks.append_matrix(rows.empty() ? 0 : rows.size() / column_count, column_count).data);
+    for (const Index bus : child.buses) is_determined[bus] = is_determined[bus] || child.factor->has_full_rank;
   }
+  for (const ChildFactor& child : problem.children) append_generic_block(child, is_determined, blocks);
   RankAnalysis analysis;
   analysis.eliminate_interior(tree, blocks);
   return analysis;

@@ -109,10 +109,6 @@ class FrontRoot {
 
   [[nodiscard]] RowCovariance compute_row_covariance(MatrixView<const double> rows,
                                                      std::span<const Index> positions) const {
-    if (rows.row_count == 1 && positions.size() == 1 && rows[0][0] * rows[0][1] == 0) {
-      const double* const variances = variances_ + (kUnknownsPerBus * members_[positions[0]].bus);
-      return {(rows[0][0] * rows[0][0] * variances[0]) + (rows[0][1] * rows[0][1] * variances[1]), 0, 0};
-    }
     RowCovariance result{};
     for (std::size_t first = 0; first < length_; first += kRootPanelSize) {
       RowPair sums;
@@ -182,10 +178,10 @@ class FrontRoot {
 }  // namespace
 
 Covariance::Covariance(const Elimination& elimination, std::span<const double> border_root,
-                       const MatrixList<double>& blocks, std::size_t block_count)
+                       const MatrixList<double>& blocks, BlockRanges ranges)
     : variances_(kUnknownsPerBus * elimination.get_tree().pattern.bus_count),
-      row_covariances_(block_count),
-      block_roots_(elimination.get_tree().block_fronts.size() - block_count) {
+      row_covariances_(ranges.first_factor),
+      block_roots_(elimination.get_tree().block_fronts.size() - ranges.first_factor) {
   const EliminationTree& tree = elimination.get_tree();
   const std::span roots(reserve_entries(get_workspace().roots, tree.root_size), tree.root_size);
   const auto propagate_to_front = [&](Index index, auto root) {
@@ -201,11 +197,12 @@ Covariance::Covariance(const Elimination& elimination, std::span<const double> b
     for (std::size_t pivot = pivot_count; pivot-- > 0;)
       root.substitute_pivot(pivot, elimination.get_conditional(tree.get_members(front)[pivot]));
     for (const Index block : tree.front_blocks[index]) {
+      if (block < ranges.first_measurement) continue;
       const auto positions = tree.positions_in_front[block];
-      if (block < block_count) {
+      if (block < ranges.first_factor) {
         row_covariances_[block] = root.compute_row_covariance(blocks[block], positions);
       } else {
-        block_roots_[block - block_count] = root.compute_block_root(tree, positions);
+        block_roots_[block - ranges.first_factor] = root.compute_block_root(tree, positions);
       }
     }
   };

@@ -16,16 +16,21 @@ struct RowCovariance {
   double covariance;
 };
 
+// Blocks below `first_measurement` are skipped. Those from there to `first_factor` have one or two rows, and get a
+// RowCovariance. Each of the others gets a square root for its buses.
+struct BlockRanges {
+  std::size_t first_measurement = 0;
+  std::size_t first_factor = 0;
+};
+
 class Covariance {
  public:
   // `border_root` is square and row-major. Without it, this is the covariance of the local solution.
-  // Computes a RowCovariance for each block below `block_count`; those have one or two rows.
-  // Computes a square root for the buses of each other block.
   Covariance(const Elimination& elimination, std::span<const double> border_root, const MatrixList<double>& blocks,
-             std::size_t block_count);
+             BlockRanges ranges);
 
   // By unknown.
-  [[nodiscard]] std::span<const double> get_variances() const { return variances_; }
+  UninitializedVector<double> take_variances() { return std::move(variances_); }
   [[nodiscard]] const RowCovariance& get_row_covariance(std::size_t block) const { return row_covariances_[block]; }
   std::vector<double> take_block_root(std::size_t block) {
     return std::move(block_roots_[block - row_covariances_.size()]);

@@ -65,9 +65,9 @@ Solution solve_system(const RandomSystem& system) {
   Elimination elimination;
   elimination.eliminate_interior(tree, system.blocks, system.is_active, 0);
   elimination.eliminate_border(1e-2);
-  const Covariance covariance(elimination, {}, system.blocks, system.is_active.size());
-  Solution solution{elimination.substitute_back({}),
-                    {covariance.get_variances().begin(), covariance.get_variances().end()}};
+  Covariance covariance(elimination, {}, system.blocks, {0, system.is_active.size()});
+  const auto variances = covariance.take_variances();
+  Solution solution{elimination.substitute_back({}), {variances.begin(), variances.end()}};
   for (std::size_t block = 0; block < system.is_active.size(); ++block) {
     solution.row_variances.push_back(covariance.get_row_covariance(block).first_variance);
   }
