@@ -54,6 +54,7 @@ struct BorderFactor {
   // In the factor of a group of feeders, which has no model error as a whole: whether each bus is suspect. Else empty.
   std::vector<bool> is_bus_suspect;
 
+  [[nodiscard]] bool is_group() const { return !is_bus_suspect.empty(); }
   // Whether its rows are mostly zero injections, as a substation's are.
   [[nodiscard]] bool is_mostly_constraints() const {
     return std::ranges::all_of(parts, [&](const Part& part) { return part.reading_count < bus_ids.size(); });

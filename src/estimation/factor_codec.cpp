@@ -1,5 +1,8 @@
 #include "estimation/factor_codec.h"
 
+#include <bit>
+#include <utility>
+
 #include "common/input_error.h"
 #include "estimation/factor.pb.h"
 
@@ -29,6 +32,37 @@ void append_complex(Doubles* field, Complex value) {
 Complex get_complex(const Doubles& field, int index) {
   require_consistent((2 * index) + 1 < field.size(), "of complex numbers");
   return {field[2 * index], field[(2 * index) + 1]};
+}
+
+template <typename Scalar>
+void encode_matrix(const std::vector<Scalar>& entries, std::size_t column_count, wire::Matrix& message) {
+  const auto get_bits = [&](std::size_t index) { return std::bit_cast<std::uint64_t>(entries[index]); };
+  for (std::size_t row_start = 0; row_start < entries.size(); row_start += column_count) {
+    std::size_t first = row_start;
+    std::size_t end = row_start + column_count;
+    while (first < end && get_bits(first) == 0) ++first;
+    while (first < end && get_bits(end - 1) == 0) --end;
+    message.add_first_columns(first - row_start);
+    message.add_entry_counts(end - first);
+    for (; first < end; ++first) message.add_entries(get_bits(first));
+  }
+}
+
+template <typename Scalar>
+std::vector<Scalar> decode_matrix(const wire::Matrix& message, std::size_t column_count) {
+  const int row_count = message.first_columns_size();
+  require_consistent(message.entry_counts_size() == row_count && std::cmp_less_equal(row_count, column_count),
+                     "entry_counts");
+  std::vector<Scalar> entries(row_count * column_count);
+  std::span source(message.entries().data(), message.entries_size());
+  for (int row = 0; row < row_count; ++row) {
+    const std::size_t count = message.entry_counts(row);
+    require_consistent(message.first_columns(row) + count <= column_count && count <= source.size(), "entries");
+    std::ranges::transform(source.first(count), entries.data() + (row * column_count) + message.first_columns(row),
+                           [](std::uint64_t bits) { return std::bit_cast<Scalar>(bits); });
+    source = source.subspan(count);
+  }
+  return entries;
 }
 
 void encode_part(const Part& part, wire::Part& message) {
@@ -85,14 +119,13 @@ void decode_measurement(const wire::Measurement& message, BorderFactor& factor) 
 
 void encode_linear_solution(const LinearSolution& solution, wire::LinearSolution& message) {
   message.mutable_steps()->Assign(solution.steps.begin(), solution.steps.end());
-  message.mutable_covariance_root()->Assign(solution.covariance_root.begin(), solution.covariance_root.end());
+  encode_matrix(solution.covariance_root, solution.steps.size(), *message.mutable_covariance_root());
 }
 
 LinearSolution decode_linear_solution(const wire::LinearSolution& message, std::size_t unknown_count) {
   LinearSolution solution{{message.steps().begin(), message.steps().end()},
-                          {message.covariance_root().begin(), message.covariance_root().end()}};
+                          decode_matrix<double>(message.covariance_root(), unknown_count)};
   require_consistent(solution.steps.size() == unknown_count, "steps");
-  require_consistent(solution.covariance_root.size() == unknown_count * unknown_count, "covariance_root");
   return solution;
 }
 
@@ -111,9 +144,10 @@ std::string encode_factor(const BorderFactor& factor) {
   message.mutable_bus_parts()->Assign(factor.bus_parts.begin(), factor.bus_parts.end());
   for (const Part& part : factor.parts) encode_part(part, *message.add_parts());
   for (const Part& part : factor.fragments) encode_part(part, *message.add_fragments());
-  message.mutable_damped_rows()->Assign(factor.damped_rows.begin(), factor.damped_rows.end());
-  message.mutable_rows()->Assign(factor.rows.begin(), factor.rows.end());
-  for (const Residue entry : factor.generic_rows) message.add_generic_rows(entry.value);
+  const std::size_t size = factor.get_unknown_count();
+  encode_matrix(factor.rows, size + 1, *message.mutable_rows());
+  encode_matrix(factor.damped_rows, size + 1, *message.mutable_damped_rows());
+  encode_matrix(factor.generic_rows, size, *message.mutable_generic_rows());
   for (const Measurement& item : factor.deferred.items) {
     encode_measurement(factor.deferred, item, *message.add_deferred());
   }
@@ -129,11 +163,13 @@ std::string encode_factor(const BorderFactor& factor) {
 
 BorderFactor decode_factor(std::string_view bytes) {
   const auto message = parse_message<wire::BorderFactor>(bytes);
+  const std::size_t size = kUnknownsPerBus * message.bus_ids_size();
   BorderFactor factor{.bus_ids = {message.bus_ids().begin(), message.bus_ids().end()},
                       .bus_fragments = {message.bus_fragments().begin(), message.bus_fragments().end()},
                       .bus_parts = {message.bus_parts().begin(), message.bus_parts().end()},
-                      .rows = {message.rows().begin(), message.rows().end()},
-                      .damped_rows = {message.damped_rows().begin(), message.damped_rows().end()},
+                      .rows = decode_matrix<double>(message.rows(), size + 1),
+                      .damped_rows = decode_matrix<double>(message.damped_rows(), size + 1),
+                      .generic_rows = decode_matrix<Residue>(message.generic_rows(), size),
                       .has_full_rank = message.has_full_rank(),
                       .has_model_error = message.has_model_error(),
                       .has_missing_flows = message.has_missing_flows(),
@@ -148,12 +184,6 @@ BorderFactor decode_factor(std::string_view bytes) {
     factor.voltages.push_back(get_complex(message.voltages(), bus));
     factor.start_voltages.push_back(get_complex(message.start_voltages(), bus));
   }
-  for (const std::uint64_t entry : message.generic_rows()) factor.generic_rows.push_back({entry});
-  const std::size_t size = factor.get_unknown_count();
-  require_consistent(factor.rows.size() % (size + 1) == 0, "rows");
-  require_consistent(factor.damped_rows.size() % (size + 1) == 0, "damped_rows");
-  require_consistent(factor.generic_rows.empty() || (size > 0 && factor.generic_rows.size() % size == 0),
-                     "generic_rows");
   for (const wire::Measurement& item : message.deferred()) decode_measurement(item, factor);
   for (const wire::IslandFragment& entry : message.islands()) {
     factor.islands.push_back({{entry.owned_border_buses().begin(), entry.owned_border_buses().end()},

@@ -26,6 +26,21 @@ Level stack_factors(const FeederModel& model, std::span<const std::shared_ptr<co
   return {std::move(problem), model.border_structure};
 }
 
+// Whether the flow through the feeder may stay undetermined, while a voltage reading determines some of its buses.
+bool may_be_partly_determined(const Level& level) {
+  const Problem& problem = level.get_problem();
+  bool has_voltage = std::ranges::any_of(problem.parts, [](const Part& part) { return part.magnitude_count > 0; });
+  const auto rows = level.get_rank_analysis().get_border_rows();
+  // A common scale and rotation need no flow.
+  std::size_t rank = rows.row_count + kUnknownsPerBus;
+  for (const Measurement& item : problem.measurements.items) {
+    if (item.state != MeasurementState::kDeferred) continue;
+    has_voltage = has_voltage || item.kind == MeasurementKind::kMagnitude;
+    if (item.get_row_count() == 2) rank += 2;
+  }
+  return has_voltage && rank < rows.column_count;
+}
+
 void adopt_zone_level(FeederPass& pass) {
   const ZonePass& zone = *pass.zones[0];
   pass.level = {pass.zones[0], &zone.level};
@@ -45,7 +60,7 @@ void estimate_feeder_level(const FeederModel& model, FeederPass& pass) {
     const bool does_disagree = model.options.reject_bad_data && pass.disagreements.back().exceeds(kJoinSigmaCount);
     if (does_disagree || zone->needs_joining) is_consistent = false;
   }
-  if (is_consistent) return;
+  if (is_consistent && !may_be_partly_determined(*level)) return;
   std::vector<ZoneMeasurements> measurements;
   measurements.reserve(pass.zones.size());
   for (const auto& zone : pass.zones)

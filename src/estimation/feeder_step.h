@@ -2,7 +2,7 @@
 
 // A feeder coordinator's way up. It normally stacks its zones' factors. If they contradict each other, the cause is a
 // reading that no zone could check alone, so it stacks the zones' measurements instead and tests each of them.
-// It does the same if an injection is unmeasured, because zones then linearize around incompatible flows.
+// It does the same if a flow may be undetermined, because zones then linearize around incompatible flows.
 // Either way, nothing goes back to a zone before the correction.
 
 #include "estimation/zone_step.h"

@@ -124,8 +124,10 @@ std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
         },
         damping_scale);
     const double change = compute_largest_change(pass.results, next.results).distance_pu;
+    // The cost of readings at undetermined buses varies by itself, so it cannot judge a short step.
+    const bool fits_worse = change > kOnePassAccuracy && compute_cost(next.results) > compute_cost(pass.results) + 1;
     if (change > kTrustRadius || compute_largest_change(first_results, next.results).sigma_count > kDriftSigmaCount ||
-        compute_cost(next.results) > compute_cost(pass.results) + 1) {
+        fits_worse) {
       ++discarded_count;
       damping_scale *= kRelaxation * kRelaxation;
       continue;

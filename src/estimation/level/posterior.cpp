@@ -80,7 +80,10 @@ LinearSolution Posterior::select_child_solution(std::size_t child) const {
   const FrameAlignment alignment = level_->align_child(child);
   LinearSolution solution = child_solutions_[child];
   alignment.transform_step(solution.steps);
-  alignment.transform_directions({solution.covariance_root.data(), solution.steps.size(), solution.steps.size()});
+  const MatrixView<double> root{solution.covariance_root.data(), solution.steps.size(), solution.steps.size()};
+  alignment.transform_directions(root);
+  // This halves the bytes that the coordinator of a large cluster sends.
+  if (level_->get_problem().children[child].factor->is_group()) triangularize_root(root);
   return solution;
 }
 

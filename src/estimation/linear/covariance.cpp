@@ -218,4 +218,12 @@ Covariance::Covariance(const Elimination& elimination, std::span<const double> b
   });
 }
 
+void triangularize_root(MatrixView<double> root) {
+  const std::size_t length = round_up(root.column_count, kRootPanelSize);
+  std::vector<double> entries(root.row_count * length);
+  const MatrixView<double> padded{entries.data(), root.row_count, length};
+  for (std::size_t row = 0; row < root.row_count; ++row) std::swap_ranges(root[row], root[row + 1], padded[row]);
+  run_vectorized([&]<std::size_t kLaneCount>() { reduce_root<kLaneCount>(padded, root); });
+}
+
 }  // namespace gridse::estimation

@@ -42,4 +42,7 @@ class Covariance {
   std::vector<std::vector<double>> block_roots_;
 };
 
+// Replaces a square root by a lower triangular one with the same covariance.
+void triangularize_root(MatrixView<double> root);
+
 }  // namespace gridse::estimation

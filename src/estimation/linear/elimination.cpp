@@ -132,8 +132,9 @@ class FrontMatrix {
     const std::size_t unknown_count = kUnknownsPerBus * front_->member_count;
     rows.resize(matrix_.row_count * (unknown_count + 1));
     for (std::size_t row = 0; row < matrix_.row_count; ++row) {
-      *std::copy_n(matrix_[row], unknown_count, &rows[row * (unknown_count + 1)]) =
-          matrix_[row][matrix_.column_count - 1];
+      // Adding 0 turns -0 into 0, which the wire format leaves out.
+      *std::transform(matrix_[row], matrix_[row] + unknown_count, &rows[row * (unknown_count + 1)],
+                      [](double entry) { return entry + 0.0; }) = matrix_[row][matrix_.column_count - 1];
     }
   }
 
