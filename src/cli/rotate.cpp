@@ -36,21 +36,20 @@ node::ClusterConfig load_tls_config(const fs::path& site) {
   return config;
 }
 
-// Returns the names of the nodes that are unreachable, or do not use the files of their machine's directory in `site`.
+// Returns the names of the members that are unreachable, or do not use the files of their machine's directory in
+// `site`. The members are those of `status`, because `config` also lists the nodes that `gridse drain` has removed.
 std::vector<std::string> find_outdated_nodes(const fs::path& site, const node::ClusterConfig& config,
                                              const api::Json& status) {
-  std::map<std::string, api::Json> reported;
-  for (const api::Json& node : status.at("nodes")) {
-    reported[node.at("name")] = node.at("reachable") ? node.value("tls", api::Json()) : api::Json();
-  }
   std::vector<std::string> names;
-  for (const node::NodeConfig& node : config.nodes) {
-    const auto compute_file_digest = [&](std::string_view file_name) {
-      return encode_hex(compute_digest(read_file(node::get_machine_directory(site, node.host) / file_name)));
+  for (const api::Json& member : status.at("nodes")) {
+    const node::NodeConfig& node = config.get_node(member.at("name"));
+    const auto uses_file = [&](const char* digest_key, std::string_view file_name) {
+      const std::string content = read_file(node::get_machine_directory(site, node.host) / file_name);
+      return member.at("tls").at(digest_key) == encode_hex(compute_digest(content));
     };
-    api::Json& tls = reported[node.name];
-    if (tls["authority_sha256"] != compute_file_digest(node::kAuthorityFileName) ||
-        tls["certificate_sha256"] != compute_file_digest(node::kCertificateFileName)) {
+    if (!member.at("reachable") || !member.contains("tls") ||
+        !uses_file("authority_sha256", node::kAuthorityFileName) ||
+        !uses_file("certificate_sha256", node::kCertificateFileName)) {
       names.push_back(node.name);
     }
   }

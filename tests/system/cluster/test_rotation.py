@@ -76,6 +76,12 @@ def test_certificates_and_authority_rotate_without_a_miss(deployment, run_gridse
             fetch_server_certificate(address, site, old_credentials)
 
 
+def test_verification_ignores_a_drained_node(deployment, run_gridse):
+    client, _ = deployment
+    run_gridse("drain", "--cluster", client.cluster_file, "worker-0")
+    assert "Every node uses" in run_gridse("rotate", "verify", client.directory, "--timeout-s", 20).stderr
+
+
 def test_token_rotates_without_a_miss(deployment, run_gridse):
     client, machines = deployment
     site = client.directory
