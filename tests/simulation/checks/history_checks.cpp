@@ -42,6 +42,9 @@ void check_availability(Context& context, const History& history) {
     } else if (scenario.late_frame_probability == 0 && !lacks_added_stream) {
       check_hit(kAvailability, snapshot_id, history, kMaximumWait);
       context.log.increment_counter("hit: required with punctual frames");
+    } else if (scenario.late_frame_probability == 0) {
+      check_hit(kAvailability, snapshot_id, history, scenario.cluster.cutoffs.commit + kDeliveryTime);
+      context.log.increment_counter("hit: required without an added stream");
     } else if (sent.punctual_streams.size() == catalog.get_stream_names().size() ||
                !history.outcomes.at(snapshot_id).has_switch_in_flight) {
       // A switch may abort a snapshot that has spent its time waiting for a frame.

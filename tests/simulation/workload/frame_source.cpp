@@ -65,16 +65,17 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stre
   const auto first_body = std::make_shared<std::string>();
   for (const auto& [gateway, send_time_ms] : deliveries) {
     context_.schedule_at(send_time_ms, [this, snapshot_id, stream, gateway, target, first_body] {
-      if (!context_.models[history_.get_model_index(snapshot_id)].catalog.find_stream(stream)) {
-        history_.sent_snapshots[snapshot_id].premature_streams.insert(stream);
-      }
+      const bool is_premature = !context_.models[history_.get_model_index(snapshot_id)].catalog.find_stream(stream);
       if (first_body->empty()) {
         *first_body = draw_body(snapshot_id, stream);
       }
       const std::string body =
           draw_anomaly(snapshot_id, conflict_probability_) ? draw_body(snapshot_id, stream) : *first_body;
       // A gateway whose cluster time lags answers 400, because the frame seems too early.
-      send_request(context_, gateway, target, body, {202, 400, 409}, [this](int status, const std::string&) {
+      send_request(context_, gateway, target, body, {202, 400, 409}, [=, this](int status, const std::string&) {
+        if (is_premature && status != 202) {
+          history_.sent_snapshots[snapshot_id].premature_streams.insert(stream);
+        }
         context_.log.increment_counter(fmt::format("http: frame {}", status));
       });
     });

@@ -56,7 +56,10 @@ TEST_F(EstimateAssessment, MissesWithAStaleZone) {
 TEST_F(EstimateAssessment, MissesWithAnAbsentBus) {
   estimate_.buses.pop_back();
   EXPECT_EQ(assess_snapshot(20).withheld_bus_count, 1);
+  EXPECT_FALSE(assess_snapshot(20).is_hit);
   EXPECT_FALSE(assess_snapshot(20, {.allow_unobservable = true}).is_hit);
+  estimate_.buses[0].u_angle.reset();
+  EXPECT_EQ(assess_snapshot(20).withheld_bus_count, 2);
 }
 
 TEST_F(EstimateAssessment, MissesWithAWithheldBusUnlessAllowed) {
