@@ -176,7 +176,8 @@ void resume_cluster(const LocalClusterOptions& options, const std::optional<std:
   ClusterConfig config = load_config(options.directory / kConfigFileName);
   if (network_json && !is_same_network(*network_json, read_file(config.network_path))) {
     throw InputError(
-        "the cluster in {} was created with a different network ({}); pass that network or another --data-dir",
+        "the cluster in {} was created with a different network ({}); pass that network or another --data-dir, or omit "
+        "--network and use `gridse model activate`",
         directory, config.network_path.string());
   }
   if (options.period_ms && *options.period_ms != config.period.count()) {
