@@ -1,6 +1,5 @@
 #include "net/http_client.h"
 
-#include <limits>
 #include <unordered_map>
 #include <vector>
 
@@ -25,17 +24,15 @@ struct Exchange {
   Duration timeout{};
   Timer timer;
   std::function<void(HttpResult)> on_result;
-  std::optional<HttpStreamHandlers> stream_handlers;
   std::shared_ptr<ClientConnection> connection;  // Null once the exchange has ended.
 };
 
 struct ConnectionPool {
   explicit ConnectionPool(EventLoop& event_loop) : loop(event_loop) {}
 
-  HttpClient::RequestId start_exchange(HttpRequest request, Duration timeout, std::function<void(HttpResult)> on_result,
-                                       std::optional<HttpStreamHandlers> stream_handlers);
+  HttpClient::RequestId start_exchange(HttpRequest request, Duration timeout,
+                                       std::function<void(HttpResult)> on_result);
   void write_request(const std::shared_ptr<Exchange>& exchange, bool allow_reuse);
-  void restart_timer(Exchange& exchange);
   // Detaches `exchange` from the pool and from its connection.
   void remove_exchange(Exchange& exchange, bool is_connection_reusable);
   void fail_exchange(HttpClient::RequestId id, const std::string& reason);
@@ -60,19 +57,11 @@ struct ClientConnection : Connection {
       return;
     }
     can_retry = false;
-    if (exchange->stream_handlers) {
-      pool.restart_timer(*exchange);
-    }
     parser.append_input(data);
     ParseStatus status = parser.parse_input();
     while (status == ParseStatus::kHeadersComplete && !is_closed()) {
       handle_headers(*exchange);
       status = parser.parse_input();
-    }
-    if (exchange->stream_handlers && !is_closed()) {
-      if (const std::string part = parser.take_body(); !part.empty()) {
-        exchange->stream_handlers->on_data(part);
-      }
     }
     if (status == ParseStatus::kMessageComplete && !is_closed()) {
       complete_exchange(*exchange);
@@ -82,17 +71,13 @@ struct ClientConnection : Connection {
   }
 
   void expect_response(const Exchange& exchange) {
-    parser.start_message(
-        exchange.stream_handlers ? std::numeric_limits<std::size_t>::max() : pool.options.max_body_bytes,
-        exchange.request.method == "HEAD");
+    parser.start_message(pool.options.max_body_bytes, exchange.request.method == "HEAD");
   }
 
   void handle_headers(Exchange& exchange) {
     exchange.response = parser.get_head();
     if (exchange.response.status < 200) {  // An interim response.
       expect_response(exchange);
-    } else if (exchange.stream_handlers && exchange.stream_handlers->on_headers) {
-      exchange.stream_handlers->on_headers(exchange.response);
     }
   }
 
@@ -127,8 +112,7 @@ struct ClientConnection : Connection {
 };
 
 HttpClient::RequestId ConnectionPool::start_exchange(HttpRequest request, Duration timeout,
-                                                     std::function<void(HttpResult)> on_result,
-                                                     std::optional<HttpStreamHandlers> stream_handlers) {
+                                                     std::function<void(HttpResult)> on_result) {
   request.headers.emplace_back("Host", format_address(address));
   if (request.body || request.method == "POST" || request.method == "PUT") {
     request.headers.emplace_back("Content-Length", std::to_string(request.body ? request.body->size() : 0));
@@ -138,9 +122,10 @@ HttpClient::RequestId ConnectionPool::start_exchange(HttpRequest request, Durati
   exchange->request = std::move(request);
   exchange->timeout = timeout;
   exchange->on_result = std::move(on_result);
-  exchange->stream_handlers = std::move(stream_handlers);
   exchanges.emplace(exchange->id, exchange);
-  restart_timer(*exchange);
+  exchange->timer.start(timeout, [this, id = exchange->id, timeout] {
+    fail_exchange(id, fmt::format("timeout of {} ms exceeded", timeout / std::chrono::milliseconds(1)));
+  });
   write_request(exchange, /*allow_reuse=*/true);
   return exchange->id;
 }
@@ -158,13 +143,6 @@ void ConnectionPool::write_request(const std::shared_ptr<Exchange>& exchange, bo
   connection->current_exchange = exchange;
   connection->expect_response(*exchange);
   connection->write({format_request_head(exchange->request), exchange->request.body});
-}
-
-void ConnectionPool::restart_timer(Exchange& exchange) {
-  exchange.timer.start(exchange.timeout, [this, &exchange] {
-    fail_exchange(exchange.id,
-                  fmt::format("timeout of {} ms exceeded", exchange.timeout / std::chrono::milliseconds(1)));
-  });
 }
 
 void ConnectionPool::remove_exchange(Exchange& exchange, bool is_connection_reusable) {
@@ -214,14 +192,7 @@ HttpClient::~HttpClient() {
 
 HttpClient::RequestId HttpClient::send_request(HttpRequest request, Duration timeout,
                                                std::function<void(HttpResult)> on_result) {
-  return state_->start_exchange(std::move(request), timeout, std::move(on_result), std::nullopt);
-}
-
-HttpClient::RequestId HttpClient::open_stream(HttpRequest request, Duration idle_timeout, HttpStreamHandlers handlers) {
-  auto on_result = [on_end = handlers.on_end](const HttpResult& result) {
-    on_end(result.response ? std::nullopt : std::optional(result.error));
-  };
-  return state_->start_exchange(std::move(request), idle_timeout, std::move(on_result), std::move(handlers));
+  return state_->start_exchange(std::move(request), timeout, std::move(on_result));
 }
 
 void HttpClient::cancel_request(RequestId id) {

@@ -25,16 +25,10 @@ struct HttpResult {
   std::string error;                     // Otherwise the reason.
 };
 
-struct HttpStreamHandlers {
-  std::function<void(const HttpResponse&)> on_headers;  // The body is empty.
-  std::function<void(std::string_view)> on_data;        // Consecutive parts of the body, split at arbitrary offsets.
-  std::function<void(const std::optional<std::string>& error)> on_end;  // Called last, exactly once.
-};
-
 struct HttpClientOptions {
   TlsFiles tls;  // Used for an https URL.
   std::size_t max_idle_connections = 64;
-  std::size_t max_body_bytes = std::size_t{1} << 30;  // Does not apply to streams.
+  std::size_t max_body_bytes = std::size_t{1} << 30;
 };
 
 class HttpClient {
@@ -50,9 +44,7 @@ class HttpClient {
 
   // `timeout` covers connecting, sending and receiving.
   RequestId send_request(HttpRequest request, Duration timeout, std::function<void(HttpResult)> on_result);
-  // Delivers the response as it arrives. Fails if no byte arrives for `idle_timeout`.
-  RequestId open_stream(HttpRequest request, Duration idle_timeout, HttpStreamHandlers handlers);
-  // Closes the request's connection; none of its callbacks is called afterwards. Ignores a finished request.
+  // Closes the request's connection; its callback is not called afterwards. Ignores a finished request.
   void cancel_request(RequestId id);
 
  private:

@@ -79,17 +79,4 @@ std::string_view get_reason_name(estimation::SuspectReason reason) {
   return kUnknownName;
 }
 
-std::string_view get_kind_name(grid::FeederKind kind) {
-  using enum grid::FeederKind;
-  switch (kind) {
-    case kFeeder:
-      return "feeder";
-    case kSubstation:
-      return "substation";
-    case kIsland:
-      return "island";
-  }
-  return kUnknownName;
-}
-
 }  // namespace gridse::results

@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "estimation/result.h"
-#include "grid/planning/network_plan.h"
 
 namespace gridse::results {
 
@@ -13,6 +12,5 @@ std::string_view get_status_name(estimation::ZoneStatus status);
 std::string_view get_status_name(estimation::BusStatus status);
 std::string_view get_reason_name(estimation::StatusReason reason);
 std::string_view get_reason_name(estimation::SuspectReason reason);
-std::string_view get_kind_name(grid::FeederKind kind);
 
 }  // namespace gridse::results

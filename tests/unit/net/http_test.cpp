@@ -193,20 +193,17 @@ TEST_P(HttpTest, EvictsIdleConnectionWithoutPriorityAtLimit) {
 
 TEST_P(HttpTest, StreamsDataBeforeResponseEnds) {
   start_server();
-  std::string received;
-  client_->open_stream(
-      {.target = "/hold"}, kTestTimeout,
-      {.on_headers = [&](const HttpResponse& head) { received += std::to_string(head.status); },
-       .on_data = [&](std::string_view data) { received += data; },
-       .on_end = [&](const std::optional<std::string>& error) { received += error.value_or(" end"); }});
+  const auto client = send_raw_bytes(port_, "GET /hold HTTP/1.1\r\n\r\n");
   auto responder = wait_for_responder();
   responder->start_stream(200, {}, nullptr);
   responder->write_stream(share_bytes(" a"));
-  run_until([&] { return received == "200 a"; });
+  run_until([&] { return client->received.ends_with("\r\n\r\n2\r\n a\r\n"); });
+  EXPECT_THAT(client->received, ContainsRegex("^HTTP/1.1 200.*Transfer-Encoding: chunked"));
   responder->write_stream(share_bytes(" b"));
   responder.reset();
-  run_until([&] { return received == "200 a b end"; });
-  EXPECT_TRUE(post_body("c").response);
+  run_until([&] { return client->received.ends_with(" a\r\n2\r\n b\r\n0\r\n\r\n"); });
+  client->write({share_bytes("POST / HTTP/1.1\r\nContent-Length: 1\r\n\r\nc")});
+  run_until([&] { return client->received.ends_with("\r\n\r\nc"); });
 }
 
 TEST_P(HttpTest, DisconnectsStalledStreamReader) {
