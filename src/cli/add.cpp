@@ -4,6 +4,7 @@
 #include "client/cluster_client.h"
 #include "node/config_file.h"
 #include "node/expansion.h"
+#include "node/site.h"
 
 namespace gridse::cli {
 namespace {
@@ -16,12 +17,12 @@ void run_add(const node::ExpansionOptions& options) {
   }
   node::add_machines(options, member_names, [&client](const node::NodeConfig& node) {
     const api::Json body = {
-        {"role", node::get_role_name(node.role)}, {"machine", node.machine}, {"host", node.host}, {"port", node.port}};
+        {"role", get_role_name(node.role)}, {"machine", node.machine}, {"host", node.host}, {"port", node.port}};
     client.send_request({.method = "PUT", .target = "/v1/nodes/" + node.name, .body = net::share_bytes(body.dump())});
     fmt::print("Added {} on {}.\n", node.name, node.host);
   });
   fmt::print("Copy {} to each new HOST and run `gridse start` on that copy.\n",
-             (options.site / "machines/HOST").string());
+             node::get_machine_directory(options.site, "HOST").string());
 }
 
 void configure_add(CLI::App& command) {

@@ -6,7 +6,9 @@
 
 #include "cli/subcommand.h"
 #include "common/file_io.h"
+#include "node/config_file.h"
 #include "node/deployment.h"
+#include "node/site.h"
 
 namespace gridse::cli {
 namespace {
@@ -30,8 +32,8 @@ void run_init(const node::DeploymentOptions& options) {
     fmt::print("{:>6} {} nodes\n", std::ranges::count(config.nodes, role, &node::NodeConfig::role), name);
   }
   fmt::print("Copy {} to each HOST and run `gridse start` on that copy.\nClients use {}.\n",
-             (options.output_directory / "machines/HOST").string(),
-             (options.output_directory / "cluster.json").string());
+             node::get_machine_directory(options.output_directory, "HOST").string(),
+             (options.output_directory / node::kClientFileName).string());
 }
 
 void configure_init(CLI::App& command) {

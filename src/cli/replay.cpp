@@ -61,7 +61,7 @@ void select_control_gateways(synthetic::Part part, std::vector<std::string>& url
 
 void run_replay(const ReplayArguments& arguments) {
   net::reserve_file_descriptors();
-  synthetic::ClusterAccess cluster = synthetic::load_cluster_access(arguments.cluster_file);
+  client::ClusterAccess cluster = client::load_cluster_access(arguments.cluster_file);
   if (arguments.period_ms) cluster.period = milliseconds(*arguments.period_ms);
   if (arguments.part) select_control_gateways(*arguments.part, cluster.gateway_urls);
   synthetic::ReplayOptions options = resolve_options(arguments, cluster.period);

@@ -25,7 +25,7 @@ std::string describe_problem(const net::HttpResponse& response) {
 }  // namespace
 
 ClusterClient::ClusterClient(const std::filesystem::path& cluster_file, net::Duration timeout)
-    : access_(synthetic::load_cluster_access(cluster_file)), timeout_(timeout) {
+    : access_(load_cluster_access(cluster_file)), timeout_(timeout) {
   create_gateway_clients();
 }
 

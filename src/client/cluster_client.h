@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "api/http/response.h"
+#include "client/cluster_file.h"
 #include "grid/types.h"
 #include "net/http_client.h"
-#include "synthetic/replay/cluster_file.h"
 
 namespace gridse::client {
 
@@ -38,7 +38,7 @@ class ClusterClient {
  private:
   void create_gateway_clients();
 
-  synthetic::ClusterAccess access_;
+  ClusterAccess access_;
   net::Duration timeout_;
   net::EventLoop loop_;
   std::vector<std::unique_ptr<net::HttpClient>> gateways_;

@@ -2,7 +2,6 @@
 
 #include <fmt/chrono.h>
 
-#include "common/digest.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "net/random_bytes.h"
@@ -58,7 +57,7 @@ std::vector<std::string> format_difference(const Json& difference) {
 }
 
 void post_activation(ClusterClient& client, const ModelOptions& options, const std::string& path, std::string body) {
-  const std::string request_id = encode_hex(net::generate_random_bytes(kRequestIdBytes));
+  const std::string request_id = net::generate_random_hex(kRequestIdBytes);
   const std::string target = fmt::format("{}?request_id={}&dry_run={}", path, request_id, options.is_dry_run);
   const Json result = Json::parse(client.send_request(
       {.method = "POST", .target = target, .body = net::share_bytes(std::move(body))}, kHedgeDelay));

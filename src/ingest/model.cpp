@@ -1,9 +1,9 @@
 #include "ingest/model.h"
 
 #include "common/error_context.h"
+#include "common/parse_number.h"
 #include "ingest/mqtt/connection.h"
 #include "ingest/mqtt/payload.h"
-#include "ingest/text.h"
 
 namespace gridse::ingest {
 namespace {

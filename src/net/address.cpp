@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <boost/asio/ip/address.hpp>
-#include <charconv>
 
 #include "common/input_error.h"
+#include "common/parse_number.h"
 #include "net/connection.h"
 
 namespace gridse::net {
@@ -15,13 +15,11 @@ Address parse_address(std::string_view text) {
   if (host.starts_with('[') && host.ends_with(']')) {
     host = host.substr(1, host.size() - 2);
   }
-  Address address{.host = std::string(host)};
-  const std::string_view port = text.substr(separator_index + 1);
-  const auto [end, error] = std::from_chars(port.begin(), port.end(), address.port);
-  if (separator_index == std::string_view::npos || host.empty() || error != std::errc() || end != port.end()) {
+  const auto port = parse_number<std::uint16_t>(text.substr(separator_index + 1));
+  if (separator_index == std::string_view::npos || host.empty() || !port) {
     throw InputError("address \"{}\" is not HOST:PORT with a port up to 65535", text);
   }
-  return address;
+  return {std::string(host), *port};
 }
 
 std::string format_address(const Address& address) {

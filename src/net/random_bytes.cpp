@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "common/digest.h"
+
 namespace gridse::net {
 
 std::string generate_random_bytes(std::size_t byte_count) {
@@ -13,5 +15,7 @@ std::string generate_random_bytes(std::size_t byte_count) {
   }
   return bytes;
 }
+
+std::string generate_random_hex(std::size_t byte_count) { return encode_hex(generate_random_bytes(byte_count)); }
 
 }  // namespace gridse::net

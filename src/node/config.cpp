@@ -34,8 +34,6 @@ std::vector<PortField> get_port_fields(NodeRole role) {
   return fields;
 }
 
-std::string_view get_role_name(NodeRole role) { return std::ranges::find(kRoleNames, role, &RoleName::role)->name; }
-
 const NodeConfig& ClusterConfig::get_node(const std::string& name) const {
   const auto node = std::ranges::find(nodes, name, &NodeConfig::name);
   if (node == nodes.end()) {

@@ -14,9 +14,11 @@
 #include "net/address.h"
 #include "net/tls.h"
 #include "protocol/cluster.h"
+#include "protocol/role_names.h"
 
 namespace gridse::node {
 
+using protocol::kRoleNames;
 using protocol::NodeRole;
 
 inline constexpr std::string_view kConfigFileName = "cluster.toml";
@@ -28,17 +30,6 @@ inline constexpr const char* kAdminTokenName = "admin";
 inline constexpr const char* kUnlimitedRetention = "forever";
 inline constexpr std::int64_t kMinPeriodMs = 10;
 inline constexpr std::int64_t kMaxPeriodMs = 3'600'000;
-
-struct RoleName {
-  NodeRole role;
-  std::string_view name;
-};
-
-inline constexpr std::array<RoleName, 5> kRoleNames = {{{NodeRole::kGateway, "gateway"},
-                                                        {NodeRole::kWorker, "worker"},
-                                                        {NodeRole::kCoordinator, "coordinator"},
-                                                        {NodeRole::kStore, "store"},
-                                                        {NodeRole::kConsensus, "consensus"}}};
 
 struct NodeConfig {
   std::string name;
@@ -63,7 +54,6 @@ struct PortField {
 
 // Returns the ports that a node with `role` uses.
 std::vector<PortField> get_port_fields(NodeRole role);
-std::string_view get_role_name(NodeRole role);
 
 // Fault injection: every worker sleeps before it estimates the zone, in one snapshot out of `snapshot_interval`.
 struct ZoneStall {

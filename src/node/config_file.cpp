@@ -68,7 +68,7 @@ NodeConfig parse_node(toml::table& table) {
   protocol::check_node_name(node.name);
   net::check_host(node.host);
   const std::string role_name = take_string(table, "role");
-  const auto* role = std::ranges::find(kRoleNames, role_name, &RoleName::name);
+  const auto* role = std::ranges::find(kRoleNames, role_name, &protocol::RoleName::name);
   if (role == kRoleNames.end()) {
     throw InputError("role is {:?}, expected gateway, worker, coordinator, store or consensus", role_name);
   }

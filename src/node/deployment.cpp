@@ -17,11 +17,8 @@
 #include "protocol/compiled_model.h"
 
 namespace gridse::node {
-namespace {
 
 namespace fs = std::filesystem;
-
-}  // namespace
 
 ClusterConfig create_deployment(const DeploymentOptions& options) {
   ClusterConfig config = create_cluster_config(protocol::Duration(options.period_ms));

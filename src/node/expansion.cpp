@@ -1,11 +1,11 @@
 #include "node/expansion.h"
 
 #include <boost/algorithm/string/predicate.hpp>
-#include <charconv>
 #include <span>
 
 #include "common/file_io.h"
 #include "common/input_error.h"
+#include "common/parse_number.h"
 #include "node/config_file.h"
 #include "node/site.h"
 
@@ -18,8 +18,7 @@ std::string choose_node_name(const ClusterConfig& config, NodeRole role) {
   std::size_t next_number = 0;
   for (const NodeConfig& node : config.nodes) {
     if (const std::string_view name = node.name; name.starts_with(prefix)) {
-      std::size_t number = 0;
-      std::from_chars(name.substr(prefix.size()).begin(), name.end(), number);
+      const std::size_t number = parse_number<std::size_t>(name.substr(prefix.size())).value_or(0);
       next_number = std::max(next_number, number + 1);
     }
   }

@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include "common/digest.h"
 #include "common/input_error.h"
 #include "net/random_bytes.h"
 
@@ -21,8 +20,6 @@ constexpr std::size_t kMinGatewayCount = 2;
 constexpr std::size_t kMinDedicatedWorkerCount = 3;
 constexpr std::size_t kHostsPerGatewayOrStore = 5;
 constexpr std::size_t kMinHostsForDedicatedConsensus = 16;
-
-std::string generate_hex_string(std::size_t byte_count) { return encode_hex(net::generate_random_bytes(byte_count)); }
 
 // Adds `count` nodes on consecutive hosts from `first_index`, wrapping around. Returns the index after the last.
 std::size_t add_nodes(std::vector<NodeConfig>& nodes, NodeRole role, std::size_t count,
@@ -83,11 +80,13 @@ std::size_t choose_node_count(std::string_view option, std::optional<std::size_t
 
 }  // namespace
 
-std::string generate_secret() { return generate_hex_string(32); }
+std::string generate_secret() { return net::generate_random_hex(32); }
 
 ClusterConfig create_cluster_config(protocol::Duration period) {
-  return {
-      .cluster_id = generate_hex_string(8), .secret = generate_secret(), .token = generate_secret(), .period = period};
+  return {.cluster_id = net::generate_random_hex(8),
+          .secret = generate_secret(),
+          .token = generate_secret(),
+          .period = period};
 }
 
 std::vector<NodeConfig> lay_out_local_nodes(std::size_t worker_count, int base_port) {

@@ -36,8 +36,8 @@ void save_site_config(const fs::path& site, const ClusterConfig& config) {
 }
 
 std::string create_authority_file(const fs::path& path) {
-  const net::Credentials authority = net::create_certificate_authority(
-      "gridse authority " + encode_hex(net::generate_random_bytes(kAuthorityIdBytes)));
+  const net::Credentials authority =
+      net::create_certificate_authority("gridse authority " + net::generate_random_hex(kAuthorityIdBytes));
   write_file_atomically(path, authority.certificate_pem + authority.private_key_pem,
                         {.is_private = true, .is_durable = true});
   return authority.certificate_pem;

@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED GLOBAL)
-gridse_add_module(synthetic gridse_api gridse_grid gridse_ingest gridse_net nlohmann_json::nlohmann_json)
+gridse_add_module(synthetic gridse_api gridse_client gridse_grid gridse_ingest gridse_net nlohmann_json::nlohmann_json)

@@ -2,19 +2,18 @@
 
 #include <boost/algorithm/string.hpp>
 #include <boost/url/src.hpp>
-#include <charconv>
 
 #include "common/input_error.h"
+#include "common/parse_number.h"
 
 namespace gridse::api {
 
 std::int64_t parse_integer(std::string_view name, std::string_view text, IntegerRange range) {
-  std::int64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || end != text.end() || value < range.minimum || value > range.maximum) {
+  const auto value = parse_number<std::int64_t>(text);
+  if (!value || *value < range.minimum || *value > range.maximum) {
     throw InputError("{}: expected an integer from {} to {}, got \"{}\"", name, range.minimum, range.maximum, text);
   }
-  return value;
+  return *value;
 }
 
 std::vector<std::string> split_text(std::string_view text, char separator) {

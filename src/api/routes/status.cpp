@@ -1,5 +1,6 @@
 #include "api/routes/routes.h"
 #include "protocol/placement.h"
+#include "protocol/role_names.h"
 
 namespace gridse::api {
 namespace {
@@ -7,7 +8,6 @@ namespace {
 using protocol::ClusterStatus;
 
 // By enumerator of protocol::NodeRole.
-constexpr std::array<std::string_view, 5> kRoleNames = {"gateway", "worker", "coordinator", "store", "consensus"};
 
 std::map<std::string, std::vector<Id>> group_feeders_by_worker(const protocol::Placement& placement) {
   std::map<std::string, std::vector<Id>> feeder_ids;
@@ -47,7 +47,7 @@ Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterSt
   Json nodes = Json::array();
   for (const protocol::NodeDescription& node : cluster.nodes) {
     nodes.push_back({{"name", node.name},
-                     {"role", kRoleNames.at(static_cast<std::size_t>(node.role))},
+                     {"role", get_role_name(node.role)},
                      {"machine", node.machine},
                      {"state", get_state_name(node.state)},
                      {"reachable", status.reachable_nodes.contains(node.name)}});

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <cmath>
 
+#include "common/parse_number.h"
 #include "grid/attributes.h"
 
 namespace gridse::grid {
@@ -22,8 +22,9 @@ void visit_maps(MaybeConstNetwork& network, Visitor visit) {
 
 // Each overload returns whether its first argument is valid.
 bool parse_key(std::string_view text, Id& id) {
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), id);
-  return error == std::errc() && end == text.end();
+  const auto number = parse_number<Id>(text);
+  id = number.value_or(0);
+  return number.has_value();
 }
 
 bool parse_key(std::string_view text, std::string& name) {

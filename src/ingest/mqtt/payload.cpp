@@ -3,8 +3,8 @@
 #include <cmath>
 
 #include "common/input_error.h"
+#include "common/parse_number.h"
 #include "grid/json/document.h"
-#include "ingest/text.h"
 
 namespace gridse::ingest::mqtt {
 namespace {

@@ -1,9 +1,10 @@
 #include "ingest/points/localized_number.h"
 
 #include <cmath>
+#include <string>
 #include <utility>
 
-#include "ingest/text.h"
+#include "common/parse_number.h"
 
 namespace gridse::ingest {
 namespace {

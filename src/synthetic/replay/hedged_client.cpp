@@ -23,7 +23,7 @@ void HedgedClient::Call::report_result(CallStatus status, net::SharedBytes body)
   if (callback) std::exchange(callback, nullptr)({status, std::move(body), error});
 }
 
-HedgedClient::HedgedClient(net::EventLoop& loop, const ClusterAccess& access, net::Duration attempt_timeout)
+HedgedClient::HedgedClient(net::EventLoop& loop, const client::ClusterAccess& access, net::Duration attempt_timeout)
     : loop_(loop), authorization_("Bearer " + access.token), attempt_timeout_(attempt_timeout) {
   const net::HttpClientOptions options{.tls = {.authority = access.certificate_authority},
                                        .max_idle_connections = kMaxInFlightPerGateway};

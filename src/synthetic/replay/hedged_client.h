@@ -7,8 +7,8 @@
 
 #include <deque>
 
+#include "client/cluster_file.h"
 #include "net/http_client.h"
-#include "synthetic/replay/cluster_file.h"
 
 namespace gridse::synthetic {
 
@@ -29,7 +29,7 @@ class HedgedClient {
   using Callback = std::function<void(const CallResult&)>;
 
   // `attempt_timeout` limits one exchange with one gateway. `loop` must not run after this object is destroyed.
-  HedgedClient(net::EventLoop& loop, const ClusterAccess& access, net::Duration attempt_timeout);
+  HedgedClient(net::EventLoop& loop, const client::ClusterAccess& access, net::Duration attempt_timeout);
 
   // Opens connections for `request_count` concurrent requests, at least 1, so that none of them waits for a TLS
   // handshake. Calls `on_finished` once each connection has been opened or has failed, at the latest after `timeout`.

@@ -36,7 +36,7 @@ struct PreparedSnapshot {
 
 class Replayer {
  public:
-  Replayer(SnapshotSource& source, const ClusterAccess& cluster, const ReplayOptions& options,
+  Replayer(SnapshotSource& source, const client::ClusterAccess& cluster, const ReplayOptions& options,
            const std::function<void(const SnapshotRecord&)>& on_record)
       : source_(source),
         options_(options),
@@ -284,7 +284,7 @@ class Replayer {
   SnapshotSource& source_;
   const ReplayOptions& options_;
   const std::function<void(const SnapshotRecord&)>& on_record_;
-  const ClusterAccess& cluster_;
+  const client::ClusterAccess& cluster_;
   const milliseconds period_;
   const std::optional<PartScope> scope_;
   const grid::ElementIndex index_;
@@ -309,7 +309,7 @@ class Replayer {
 
 }  // namespace
 
-void replay_snapshots(SnapshotSource& source, const ClusterAccess& cluster, const ReplayOptions& options,
+void replay_snapshots(SnapshotSource& source, const client::ClusterAccess& cluster, const ReplayOptions& options,
                       const std::function<void(const SnapshotRecord&)>& on_record) {
   Replayer(source, cluster, options, on_record).run_replay();
 }

@@ -9,7 +9,7 @@
 
 #include <functional>
 
-#include "synthetic/replay/cluster_file.h"
+#include "client/cluster_file.h"
 #include "synthetic/replay/snapshot_record.h"
 #include "synthetic/replay/snapshot_source.h"
 
@@ -31,7 +31,7 @@ struct ReplayOptions {
 
 // Passes each snapshot's record to `on_record`, in order. Returns after the last snapshot, or on SIGINT or SIGTERM.
 // Throws if the cluster does not become ready, or refuses the token, the first frames or a topology change.
-void replay_snapshots(SnapshotSource& source, const ClusterAccess& cluster, const ReplayOptions& options,
+void replay_snapshots(SnapshotSource& source, const client::ClusterAccess& cluster, const ReplayOptions& options,
                       const std::function<void(const SnapshotRecord&)>& on_record);
 
 }  // namespace gridse::synthetic

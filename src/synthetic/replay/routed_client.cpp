@@ -9,7 +9,7 @@ constexpr std::chrono::milliseconds kLongPollDuration{4000};
 
 }  // namespace
 
-RoutedClient::RoutedClient(net::EventLoop& loop, ClusterAccess cluster, const std::vector<Route>& routes) {
+RoutedClient::RoutedClient(net::EventLoop& loop, client::ClusterAccess cluster, const std::vector<Route>& routes) {
   for (const Route& route : routes) {
     cluster.gateway_urls = route.gateway_urls;
     Channel& channel = channels_.emplace_back(loop, cluster, route);

@@ -14,7 +14,7 @@ inline constexpr std::chrono::milliseconds kAttemptTimeout{5000};
 class RoutedClient {
  public:
   // `loop` must not run after this object is destroyed.
-  RoutedClient(net::EventLoop& loop, ClusterAccess cluster, const std::vector<Route>& routes);
+  RoutedClient(net::EventLoop& loop, client::ClusterAccess cluster, const std::vector<Route>& routes);
 
   // Calls `on_finished` once each connection that a snapshot needs has been opened or has failed.
   void open_connections(const std::function<void()>& on_finished);
@@ -29,7 +29,7 @@ class RoutedClient {
 
  private:
   struct Channel {
-    Channel(net::EventLoop& loop, const ClusterAccess& access, Route channel_route)
+    Channel(net::EventLoop& loop, const client::ClusterAccess& access, Route channel_route)
         : route(std::move(channel_route)),
           frame_client(loop, access, access.period),
           read_client(loop, access, kAttemptTimeout) {}

@@ -1,11 +1,11 @@
-#include "synthetic/replay/cluster_file.h"
+#include "client/cluster_file.h"
 
 #include <nlohmann/json.hpp>
 
 #include "common/file_io.h"
 #include "common/input_error.h"
 
-namespace gridse::synthetic {
+namespace gridse::client {
 
 ClusterAccess load_cluster_access(const std::filesystem::path& path) {
   const auto document = nlohmann::json::parse(read_file(path), nullptr, /*allow_exceptions=*/false);
@@ -32,4 +32,4 @@ ClusterAccess load_cluster_access(const std::filesystem::path& path) {
   return access;
 }
 
-}  // namespace gridse::synthetic
+}  // namespace gridse::client

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-namespace gridse::synthetic {
+namespace gridse::client {
 
 // What a client needs from a cluster.json.
 struct ClusterAccess {
@@ -18,4 +18,4 @@ struct ClusterAccess {
 // Throws InputError.
 ClusterAccess load_cluster_access(const std::filesystem::path& path);
 
-}  // namespace gridse::synthetic
+}  // namespace gridse::client
