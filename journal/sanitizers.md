@@ -19,5 +19,8 @@ CI took 10 minutes on 32 cores, and should stay near 15. The costs below were me
 | Option | Verdict |
 |---|---|
 | All 1,000 seeds of the quick set | 74 CPU minutes, as much as both builds. The first 100 run instead |
-| The sanitizers' tests after the other tests | They cannot fill the cores: one capacity test alone takes 150 s on one thread |
+| The sanitizers' tests after the other tests | They cannot fill the cores: `protocol_test` takes 177 s on one thread with ASan |
 | **The builds in turn, then their tests concurrently with the other tests** | Chosen |
+
+One unit test is excluded, `AreasTest.TrafficPerNodeDoesNotGrowWithTheNetwork`. It takes 30 s without a sanitizer, and
+with one it makes `api_test` the longest executable, at over 250 s.

@@ -25,6 +25,8 @@ trap 'if grep --recursive --no-filename "" "$report_directory" >&2; then exit 1;
 export ASAN_OPTIONS=log_path=$report_directory/asan:detect_stack_use_after_return=1:handle_abort=1
 export UBSAN_OPTIONS=log_path=$report_directory/ubsan:print_stacktrace=1
 export TSAN_OPTIONS=log_path=$report_directory/tsan
+# This test of scaling takes 30 s without a sanitizer. The other tests of its suite run the same code on fewer buses.
+export GTEST_FILTER=-AreasTest.TrafficPerNodeDoesNotGrowWithTheNetwork
 
 OPENBLAS_NUM_THREADS=1 "$VENV_DIRECTORY/bin/pytest" --gridse="build/$preset/gridse" "${SYSTEM_TESTS[@]}"
 "build/$preset/simulate" --seeds "$SEED_COUNT" --threads "$job_count"

@@ -219,6 +219,7 @@ TEST_P(HttpTest, DisconnectsStalledStreamReader) {
 
 TEST_P(HttpTest, SharedResponseBodyCountsOnceAgainstBufferLimit) {
   start_server({.max_response_buffer_bytes = 30'000'000});
+  // NOLINTNEXTLINE(bugprone-string-constructor): the body must exceed the socket buffers.
   const SharedBytes body = share_bytes(std::string(20'000'000, 'x'));
   const std::string request = "GET /hold HTTP/1.0\r\n\r\n";
   std::vector<decltype(send_raw_bytes(port_, request))> readers;
