@@ -21,7 +21,7 @@ from gridse_check.case import GeneratedSnapshot
 from gridse_check.estimate import Estimate, get_node_column, get_node_voltages
 from gridse_check.reference.arrays import FloatArray
 from gridse_check.reference.dataset import remove_elements
-from gridse_check.reference.estimator import compute_reference_estimate
+from gridse_check.reference.estimator import compute_reference_estimate, evaluate_true_voltages
 from gridse_check.reference.observability import BusStatus
 
 
@@ -57,8 +57,15 @@ class Comparison(NamedTuple):
 
 
 def compare_snapshot(estimate: Estimate, snapshot: GeneratedSnapshot) -> Comparison:
-    """The reference is given only the sensors that have no gross error."""
-    reference = compute_reference_estimate(remove_elements(snapshot.dataset, snapshot.bad_sensor_ids))
+    """The reference is given only the sensors that have no gross error.
+
+    A status must be the reference's at its solution or at the truth, because the sigma limit depends on the voltages.
+    """
+    dataset = remove_elements(snapshot.dataset, snapshot.bad_sensor_ids)
+    reference = compute_reference_estimate(dataset)
+    has_wrong_status = estimate.find_status_mismatches(reference)
+    if has_wrong_status.any():
+        has_wrong_status &= estimate.find_status_mismatches(evaluate_true_voltages(dataset, snapshot.true_voltages))
     has_magnitude = estimate.has_magnitude & (reference.statuses != BusStatus.UNOBSERVABLE)
     has_equal_status = estimate.statuses == reference.statuses
     has_phasor = has_equal_status & (reference.statuses == BusStatus.ESTIMATED)
@@ -69,7 +76,7 @@ def compare_snapshot(estimate: Estimate, snapshot: GeneratedSnapshot) -> Compari
         squared_magnitude_errors=np.sum((magnitudes - abs(truth))[:, has_magnitude] ** 2, axis=1),
         squared_phasor_errors=np.sum(abs(phasors - truth)[:, has_phasor] ** 2, axis=1),
         magnitude_count=int(has_magnitude.sum()),
-        status_mismatch_count=int(estimate.find_status_mismatches(reference).sum()),
+        status_mismatch_count=int(has_wrong_status.sum()),
         outlier_count=int(np.sum(estimate.compute_normalized_errors(np.abs(truth)) > OUTLIER_THRESHOLD)),
         max_distance_pu=estimate.compute_errors(reference.voltages)[has_equal_status].max(),
     )

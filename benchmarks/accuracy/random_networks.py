@@ -1,9 +1,10 @@
 """Compares statuses, voltages and standard deviations with the reference, on random networks with missing sensors."""
 
-from collections import Counter, defaultdict
+import math
+from collections import Counter
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 from itertools import product
-from typing import NamedTuple
 
 import numpy as np
 from harness import (
@@ -18,6 +19,7 @@ from harness import (
     sum_counters,
 )
 
+from gridse_check.case import Case
 from gridse_check.comparison import (
     CONVERGED,
     ONE_PASS,
@@ -25,27 +27,48 @@ from gridse_check.comparison import (
     Mode,
     NetworkComparison,
     compute_polar_distances,
-    compute_published_distances,
     get_polar_sigmas,
     get_polar_values,
 )
-from gridse_check.estimate import Estimate
+from gridse_check.noise_samples import NoiseSamples
 from gridse_check.random_network import generate_random_network
+from gridse_check.reference.dataset import apply_update
 from gridse_check.reference.estimator import ReferenceEstimate
 
 MODES = ONE_PASS, CONVERGED
 ZONE_SIZES = 2, 7, 25, 1000
-COMPARED_ATTRIBUTES = "status", "magnitude", "angle", "sigma"
-WELL_CONDITIONED_SIGMA = 0.02
+SAMPLES_PER_ZONE_SIZE = 10
+STATUS_CRITERIA = "undetermined value", "rank deficiency", "status"
+OPTIMUM_CRITERIA = "magnitude", "angle", "sigma"
+ALL_CRITERIA = *STATUS_CRITERIA, "outlier", *OPTIMUM_CRITERIA
+
+# No network may violate these criteria. Other violations are counted without a limit, because one Gauss-Newton step of
+# the reference from the true voltages has them too (journal/reference-estimator.md).
+REQUIRED_CRITERIA = {
+    "well-conditioned, one-pass": ALL_CRITERIA,
+    "well-conditioned, converged": ALL_CRITERIA,
+    "ill-conditioned, one-pass": (*STATUS_CRITERIA, "outlier"),
+    "ill-conditioned, converged": ALL_CRITERIA,
+    "no optimum, one-pass": (*STATUS_CRITERIA, "outlier"),
+    "no optimum, converged": (*STATUS_CRITERIA, "outlier"),
+    "exact readings": (*STATUS_CRITERIA, "magnitude", "angle"),
+    "repeated noise": (
+        "magnitude error above the bound",
+        "angle error above the bound",
+        "sigma too small",
+        "sigma too large",
+        "withheld magnitude",
+    ),
+}
 
 
-class NetworkResult(NamedTuple):
-    """A network is well-conditioned if it has an optimum and no published sigma above WELL_CONDITIONED_SIGMA."""
+@dataclass
+class NetworkResult:
+    """Each violation is a key of REQUIRED_CRITERIA and a criterion."""
 
     counts: Counter[str]
-    is_well_conditioned: bool
-    failures: set[tuple[Mode, str]]
-    distances_in_sigmas: defaultdict[Mode, list[float]]
+    violations: set[tuple[str, str]] = field(default_factory=set)
+    noise_samples: NoiseSamples | None = None
 
 
 def count_reference_nodes(first: ReferenceEstimate, second: ReferenceEstimate) -> Counter[str]:
@@ -59,71 +82,99 @@ def count_reference_nodes(first: ReferenceEstimate, second: ReferenceEstimate) -
     return Counter({f"reference: nodes that are {name}": count for name, count in counts.items()})
 
 
-def compute_distances_in_sigmas(estimate: Estimate, reference: ReferenceEstimate) -> list[float]:
-    """Omits the reference angles, whose sigma is 0 but for rounding."""
-    distances, sigmas = compute_published_distances(estimate, reference), get_polar_sigmas(reference)
-    is_comparable = np.isfinite(distances) & (sigmas > 1e-9)
-    return (distances[is_comparable] / sigmas[is_comparable]).tolist()
+def classify_network(comparison: NetworkComparison) -> str:
+    if not comparison.reference.is_optimum:
+        return "no optimum"
+    return "well-conditioned" if comparison.is_well_conditioned else "ill-conditioned"
+
+
+class NetworkCheck:
+    def __init__(self, options: Options, case: Case, seed: int) -> None:
+        self._options, self._case, self._seed = options, case, seed
+        self._network = generate_random_network(seed)
+        self._comparison = NetworkComparison(self._network)
+        self._result = NetworkResult(count_reference_nodes(*self._comparison.references))
+        self._result.counts[f"networks: {classify_network(self._comparison)}"] = 1
+
+    def _record_violations(self, group: str, case_name: str, violations: dict[str, str]) -> None:
+        for criterion, message in violations.items():
+            self._result.violations.add((group, criterion))
+            if criterion in REQUIRED_CRITERIA[group]:
+                report_failure(self._options, self._case, f"seed-{self._seed}-{case_name}", f"{group}: {message}")
+
+    def _check_optimum(self, mode: Mode, zone_size: int) -> None:
+        comparison, arguments = self._comparison, ("--keep-bad-data", f"--zone-size={zone_size}", *mode.arguments)
+        estimate = self._case.estimate_network(self._network, *arguments)
+        violations = comparison.find_disagreements(estimate, mode)
+        # A displacement of k sigma from the optimum raises the cost by at least k squared.
+        if (
+            violations.keys() & VALUE_ATTRIBUTES
+            and comparison.compute_excess_cost(estimate) > mode.tolerance_in_sigmas**2
+        ):
+            violations["value with a higher WLS cost"] = "the published values raise the WLS cost"
+        max_error = estimate.compute_normalized_errors(np.abs(comparison.truth.node_voltages)).max(initial=0)
+        if max_error > OUTLIER_THRESHOLD:
+            violations["outlier"] = f"a magnitude is {max_error:.3g} sigma from the truth"
+        group = f"{classify_network(comparison)}, {mode.name}"
+        self._record_violations(group, f"{mode.name}-zone-size-{zone_size}", violations)
+
+    def _check_simulated_readings(self) -> None:
+        """Runs one pass on exact readings, whose optimum is the truth, and on new noise for each zone size."""
+        truth, rng = self._comparison.truth, np.random.default_rng([self._seed, 1])
+        exact_readings = truth.simulate_readings()
+        exact_comparison = NetworkComparison(apply_update(self._network, exact_readings))
+        noisy_estimates = []
+        for zone_size in ZONE_SIZES:
+            updates = [exact_readings, *(truth.simulate_readings(rng) for _ in range(SAMPLES_PER_ZONE_SIZE))]
+            self._case.write_files(self._network, updates)
+            exact_estimate, *estimates = self._case.estimate_files("--keep-bad-data", f"--zone-size={zone_size}")
+            violations = exact_comparison.find_disagreements(exact_estimate, ONE_PASS)
+            self._record_violations("exact readings", f"exact-zone-size-{zone_size}", violations)
+            noisy_estimates += estimates
+        self._result.noise_samples = NoiseSamples(noisy_estimates, exact_comparison.reference_at_truth)
+        self._record_violations("repeated noise", "noise", self._result.noise_samples.find_violations())
+
+    def run_checks(self) -> NetworkResult:
+        for mode, zone_size in product(MODES, ZONE_SIZES):
+            self._check_optimum(mode, zone_size)
+        if not self._comparison.is_well_conditioned:
+            self._check_simulated_readings()
+        return self._result
 
 
 def check_network(options: Options, seed: int) -> NetworkResult:
-    network = generate_random_network(seed)
-    comparison = NetworkComparison(network)
-    reference = comparison.reference
-    is_well_conditioned = reference.is_optimum and not np.any(get_polar_sigmas(reference) > WELL_CONDITIONED_SIGMA)
-    result = NetworkResult(count_reference_nodes(*comparison.references), is_well_conditioned, set(), defaultdict(list))
-    result.counts["reference: regularized networks"] = int(not reference.is_optimum)
     with create_case(options) as case:
-        for mode, zone_size in product(MODES, ZONE_SIZES):
-            estimate = case.estimate_network(network, "--keep-bad-data", f"--zone-size={zone_size}", *mode.arguments)
-            disagreements = comparison.find_disagreements(estimate, mode)
-            different_values = VALUE_ATTRIBUTES.intersection(disagreements)
-            # A displacement of k sigma from the optimum raises the cost by at least k squared.
-            if different_values and comparison.compute_excess_cost(estimate) > mode.tolerance_in_sigmas**2:
-                result.failures.update((mode, f"{attribute} cost") for attribute in different_values)
-            max_error = estimate.compute_normalized_errors(np.abs(comparison.truth.node_voltages)).max(initial=0)
-            if max_error > OUTLIER_THRESHOLD:
-                disagreements["outlier"] = f"a magnitude is {max_error:.3g} sigma from the truth"
-            for attribute, message in disagreements.items():
-                result.failures.add((mode, attribute))
-                report_failure(options, case, f"seed-{seed}-{mode.name}-zone-size-{zone_size}", message)
-            result.distances_in_sigmas[mode] += compute_distances_in_sigmas(estimate, reference)
-            result.counts["statuses"] += len(reference.statuses)
-            result.counts["equal statuses"] += int((estimate.statuses == reference.statuses).sum())
-    return result
+        return NetworkCheck(options, case, seed).run_checks()
 
 
-def count_failures(results: list[NetworkResult], mode: Mode, attribute: str) -> int:
-    return sum((mode, attribute) in result.failures for result in results)
+def summarize_violations(results: list[NetworkResult]) -> Iterator[Metric]:
+    counts = Counter(violation for result in results for violation in result.violations)
+    for group, required_criteria in REQUIRED_CRITERIA.items():
+        violated_criteria = sorted(criterion for name, criterion in counts if name == group)
+        for criterion in dict.fromkeys([*required_criteria, *violated_criteria]):
+            maximum = 0 if criterion in required_criteria else math.inf
+            yield Metric(f"{group}: {criterion}, networks", counts[group, criterion], maximum=maximum)
 
 
-def summarize_mode(mode: Mode, results: list[NetworkResult]) -> Iterator[Metric]:
-    outlier_count = count_failures(results, mode, "outlier")
-    yield Metric(f"{mode.name}: networks with an error above {OUTLIER_THRESHOLD} sigma", outlier_count, maximum=0)
-    undetermined_count = count_failures(results, mode, "undetermined value")
-    yield Metric(f"{mode.name}: networks with a published value in the null space", undetermined_count, maximum=0)
-    for attribute in COMPARED_ATTRIBUTES:
-        failed = [result for result in results if (mode, attribute) in result.failures]
-        yield Metric(f"{mode.name}: networks with a different {attribute}", len(failed), maximum=0)
-        yield Metric(f"{mode.name}:   of those, well-conditioned", sum(result.is_well_conditioned for result in failed))
-        if attribute in VALUE_ATTRIBUTES:
-            higher_cost_count = count_failures(failed, mode, f"{attribute} cost")
-            yield Metric(f"{mode.name}:   of those, with a higher WLS cost", higher_cost_count)
-    distances = np.concatenate([result.distances_in_sigmas[mode] for result in results])
-    for percentile in (50, 99, 99.9, 100):
-        yield Metric(f"{mode.name}: distance in sigmas, p{percentile}", float(np.percentile(distances, percentile)))
+def summarize_noise_samples(networks: list[NoiseSamples]) -> Iterator[Metric]:
+    errors = np.concatenate([samples.errors_in_published_sigmas for samples in networks], axis=-1)
+    errors = errors[np.isfinite(errors)]
+    yield Metric("repeated noise: magnitudes", len(errors))
+    yield Metric("repeated noise: coverage of the 95% interval, %", 100 * float(np.mean(errors <= 1.96)), 93, 97)
+    yield Metric("repeated noise: largest error in sigmas", errors.max(), maximum=OUTLIER_THRESHOLD)
+    errors = np.concatenate([samples.errors_in_bound_sigmas for samples in networks], axis=-1)
+    for quantity, ratio in zip(("magnitude", "angle"), np.sqrt(np.nanmean(errors**2, axis=(0, 2))), strict=True):
+        yield Metric(f"repeated noise: RMS {quantity} error over the bound", ratio, maximum=1.1)
 
 
 def measure_metrics(options: Options) -> Iterator[Metric]:
     results = map_seeds(check_network, options)
     counts = sum_counters(result.counts for result in results)
-    yield Metric("networks", len(results))
-    yield Metric("well-conditioned networks", sum(result.is_well_conditioned for result in results))
-    yield from (Metric(name, counts[name]) for name in sorted(counts) if name.startswith("reference"))
-    yield Metric("statuses that agree without any allowance, %", 100 * counts["equal statuses"] / counts["statuses"])
-    for mode in MODES:
-        yield from summarize_mode(mode, results)
+    yield from (Metric(name, counts[name]) for name in sorted(counts))
+    yield from summarize_violations(results)
+    if noise_samples := [result.noise_samples for result in results if result.noise_samples]:
+        yield from summarize_noise_samples(noise_samples)
 
 
 if __name__ == "__main__":
-    report_and_exit(measure_metrics(create_parser(__doc__, seed_count=1000).parse_args()))
+    report_and_exit(measure_metrics(create_parser(__doc__, seed_count=1500).parse_args()))

@@ -2,6 +2,9 @@
 
 Where flows are undetermined, the optimum is not unique, and the results for other nodes depend slightly on which one is
 linearized. The reference is therefore solved twice, from the flat start and from the truth, and its spread is accepted.
+
+In an ill-conditioned network, a standard deviation can differ by orders of magnitude between the optimum and the truth.
+The status at the truth is accepted there too.
 """
 
 from dataclasses import replace
@@ -13,14 +16,17 @@ from gridse_check.estimate import Estimate, get_node_column
 from gridse_check.reference.arrays import FloatArray
 from gridse_check.reference.cost import Descent, complete_voltages, minimize_cost
 from gridse_check.reference.dataset import Dataset
-from gridse_check.reference.estimator import ReferenceEstimate, compute_reference_estimate
+from gridse_check.reference.estimator import ReferenceEstimate, compute_reference_estimate, evaluate_true_voltages
 from gridse_check.reference.observability import BusStatus
 from gridse_check.reference.problem import Problem
+from gridse_check.reference.solver import AugmentedSystem
 from gridse_check.simulation import PowerFlow
 
 References = tuple[ReferenceEstimate, ReferenceEstimate]
 
 VALUE_ATTRIBUTES = frozenset({"magnitude", "angle"})
+# One linearization leaves an error of (2 sigma)^2 / 2, which equals ONE_PASS.tolerance_pu at this sigma.
+WELL_CONDITIONED_SIGMA = 0.01
 
 
 class Mode(NamedTuple):
@@ -58,7 +64,9 @@ def compute_published_distances(estimate: Estimate, reference: ReferenceEstimate
     return compute_polar_distances(values, reference)
 
 
-def _find_disagreements(estimate: Estimate, references: References, mode: Mode) -> dict[str, str]:
+def _find_disagreements(
+    estimate: Estimate, references: References, mode: Mode, *status_references: ReferenceEstimate
+) -> dict[str, str]:
     """Returns a description of the first disagreeing node, for each attribute that has one."""
     first, second = references
     is_comparable = estimate.has_magnitude & (first.statuses != BusStatus.UNOBSERVABLE)
@@ -72,7 +80,8 @@ def _find_disagreements(estimate: Estimate, references: References, mode: Mode) 
     disagreements = {}
     for attribute, disagrees in (
         ("undetermined value", estimate.find_undetermined_values(first)),
-        ("status", estimate.find_status_mismatches(first) & estimate.find_status_mismatches(second)),
+        ("rank deficiency", estimate.find_false_rank_deficiencies(first)),
+        ("status", estimate.find_status_mismatches(*references, *status_references)),
         ("magnitude", is_comparable & ~is_close[0]),
         ("angle", has_angle & ~is_close[1]),
         ("sigma", is_comparable & ~((min_sigmas <= sigmas) & (sigmas <= max_sigmas))),
@@ -88,12 +97,20 @@ def _find_disagreements(estimate: Estimate, references: References, mode: Mode) 
 
 
 class NetworkComparison:
+    """Attributes:
+    is_well_conditioned: Whether the reference has an optimum, and no sigma at the truth exceeds WELL_CONDITIONED_SIGMA
+        outside the null space. It does not depend on the estimate.
+    """
+
     def __init__(self, network: Dataset) -> None:
         self.truth = PowerFlow(network)
         self.reference = compute_reference_estimate(network)
         self.references = self.reference, compute_reference_estimate(network, initial_bus_voltages=self.truth.voltages)
         self._problem = Problem(network)
         self._reference_cost = self._problem.compute_cost(self.reference.bus_voltages)
+        self.reference_at_truth = evaluate_true_voltages(network, self.truth.node_voltages)
+        max_sigma = AugmentedSystem(self._problem, self.reference_at_truth.bus_voltages).compute_max_finite_sigma()
+        self.is_well_conditioned = self.reference.is_optimum and max_sigma <= WELL_CONDITIONED_SIGMA
 
     def _complete_voltages(self, estimate: Estimate) -> Descent:
         start_points = [self.reference.bus_voltages, self._problem.align_voltages(self.truth.voltages)]
@@ -116,9 +133,10 @@ class NetworkComparison:
         A regularized reference is approximate, so the tolerances of ONE_PASS apply to it. Values that differ from it
         still agree with WLS if they are within the tolerances of `mode` of an optimum with a lower cost.
         """
+        status_references = () if self.is_well_conditioned else (self.reference_at_truth,)
         if self.reference.is_optimum:
-            return _find_disagreements(estimate, self.references, mode)
-        disagreements = _find_disagreements(estimate, self.references, ONE_PASS)
+            return _find_disagreements(estimate, self.references, mode, *status_references)
+        disagreements = _find_disagreements(estimate, self.references, ONE_PASS, *status_references)
         if VALUE_ATTRIBUTES.isdisjoint(disagreements) or not self._is_at_lower_optimum(estimate, mode):
             return disagreements
         return {attribute: text for attribute, text in disagreements.items() if attribute not in VALUE_ATTRIBUTES}

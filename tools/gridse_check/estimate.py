@@ -62,12 +62,25 @@ class Estimate:
         errors = abs(get_node_column(self.output, "u_pu") - true_magnitudes)
         return errors[self.has_magnitude] / get_node_column(self.output, "u_sigma_pu")[self.has_magnitude]
 
-    def find_status_mismatches(self, reference: ReferenceEstimate) -> BoolArray:
-        """Returns whether each node's status is none of those that `reference` gives it."""
-        accepted_statuses = np.array([reference.statuses, *reference.borderline_statuses, reference.no_load_statuses])
+    def find_status_mismatches(self, *references: ReferenceEstimate) -> BoolArray:
+        """Returns whether each node's status is none of those that `references` give it."""
+        accepted_statuses = np.vstack(
+            [
+                [reference.statuses, *reference.borderline_statuses, reference.no_load_statuses]
+                for reference in references
+            ]
+        )
         return np.asarray(np.all(accepted_statuses != self.statuses, axis=0))
 
     def find_undetermined_values(self, reference: ReferenceEstimate) -> BoolArray:
         """Returns whether each node has a published value that a null vector of the Jacobian changes."""
         statuses = reference.null_space_statuses
         return self.has_magnitude & (statuses != BusStatus.ESTIMATED) & (statuses != self.statuses)
+
+    def find_false_rank_deficiencies(self, reference: ReferenceEstimate) -> BoolArray:
+        """Returns whether each node withholds a value that no null vector changes, other than for its sigma."""
+        is_above_limit = np.array([node.get("reason") == "sigma_above_limit" for node in self.output["node"]])
+        statuses = reference.no_load_null_space_statuses
+        lacks_magnitude = (statuses == BusStatus.MAGNITUDE_ONLY) & ~self.has_magnitude
+        lacks_phasor = (statuses == BusStatus.ESTIMATED) & (self.statuses != statuses)
+        return np.asarray((lacks_magnitude | lacks_phasor) & ~is_above_limit)

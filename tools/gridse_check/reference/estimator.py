@@ -28,7 +28,8 @@ class ReferenceEstimate:
         borderline_statuses: The statuses with the sigma limit divided, and multiplied, by BORDERLINE_FACTOR.
         no_load_statuses: The statuses without the unknowns that only losses or shunt currents determine.
         null_space_statuses: The statuses without the sigma limit.
-        is_optimum: False if the voltages come from solve_regularized_wls.
+        no_load_null_space_statuses: no_load_statuses without the sigma limit.
+        is_optimum: Whether the voltages come from solve_wls.
     """
 
     voltages: ComplexArray
@@ -39,6 +40,7 @@ class ReferenceEstimate:
     borderline_statuses: tuple[StringArray, StringArray]
     no_load_statuses: StringArray
     null_space_statuses: StringArray
+    no_load_null_space_statuses: StringArray
     is_optimum: bool
 
 
@@ -67,6 +69,22 @@ def compute_reference_estimate(
         voltages, is_optimum = solve_wls(problem, start), True
     except ConvergenceError:
         voltages, is_optimum = solve_regularized_wls(problem, start), False
+    return _evaluate_voltages(dataset, frequency_hz, problem, voltages, is_optimum)
+
+
+def evaluate_true_voltages(
+    dataset: Dataset, node_voltages: ComplexArray, frequency_hz: float = 50
+) -> ReferenceEstimate:
+    """Returns the statuses and standard deviations at the true `node_voltages`: the Cramer-Rao bound."""
+    problem = Problem(dataset, Network(dataset, frequency_hz))
+    bus_voltages = problem.flat_start.copy()
+    bus_voltages[problem.network.node_buses] = node_voltages
+    return _evaluate_voltages(dataset, frequency_hz, problem, problem.align_voltages(bus_voltages), is_optimum=False)
+
+
+def _evaluate_voltages(
+    dataset: Dataset, frequency_hz: float, problem: Problem, voltages: ComplexArray, is_optimum: bool
+) -> ReferenceEstimate:
     sigmas = _compute_sigmas(problem, voltages)
     no_load_problem = Problem(dataset, Network(dataset, frequency_hz, is_idealized=True))
     no_load_sigmas = _compute_sigmas(no_load_problem, no_load_problem.flat_start)
@@ -84,5 +102,6 @@ def compute_reference_estimate(
         borderline_statuses=(classify_nodes(sigmas * BORDERLINE_FACTOR), classify_nodes(sigmas / BORDERLINE_FACTOR)),
         no_load_statuses=classify_nodes(np.maximum(sigmas, no_load_sigmas)),
         null_space_statuses=classify_nodes(np.where(np.isinf(sigmas), np.inf, 0)),
+        no_load_null_space_statuses=classify_nodes(np.where(np.isinf(sigmas + no_load_sigmas), np.inf, 0)),
         is_optimum=is_optimum,
     )

@@ -65,12 +65,24 @@ class AugmentedSystem:
         radial, tangential = np.split(step, 2)
         return radial + 1j * tangential
 
+    def _compute_covariance(self, columns: IntArray) -> FloatArray:
+        unit_vectors = np.zeros((len(self._diagonal), len(columns)))
+        unit_vectors[self._row_count + columns, np.arange(len(columns))] = -COLUMN_SCALE_PU
+        return self._solve(unit_vectors)[columns]
+
     def compute_sigmas(self, columns: IntArray) -> FloatArray:
         """Returns the standard deviations of the unknowns at `columns`, with one solve for each."""
-        indices = np.arange(len(columns))
-        unit_vectors = np.zeros((len(self._diagonal), len(columns)))
-        unit_vectors[self._row_count + columns, indices] = -COLUMN_SCALE_PU
-        return np.sqrt(abs(self._solve(unit_vectors)[columns, indices]))
+        return np.sqrt(abs(self._compute_covariance(columns).diagonal()))
+
+    def compute_max_finite_sigma(self) -> float:
+        """Returns the largest standard deviation of any unknown, after projecting out the null space.
+
+        A null vector has the variance 1 / COVARIANCE_DAMPING. The cost is cubic in the number of buses.
+        """
+        covariance = self._compute_covariance(np.arange(self._column_count))
+        variances, directions = np.linalg.eigh((covariance + covariance.T) / 2)
+        is_finite = variances < 0.9 / COVARIANCE_DAMPING
+        return float(np.sqrt(abs(directions[:, is_finite] ** 2 @ variances[is_finite]).max()))
 
     def sample_sigmas(self, sample_count: int) -> FloatArray:
         """Estimates the standard deviations of all unknowns, with a relative error of 1 / sqrt(2 sample_count)."""
