@@ -142,3 +142,80 @@ gridse then changed how it computes sigmas ([observability](observability.md)). 
 
 Magnitudes with a reference sigma below 0.005 pu are now withheld on other seeds (71, 746, 1480, 1758, 1875, 1973). The new
 differences were not classified one by one.
+
+## Replacing a tolerance that one linearization cannot meet
+
+After commit ace500d, the estimator's author claimed that no difference remains on networks whose sigmas at the truth are at
+most 0.01, and that no single linearization can match the optimum on the others. A reviewer who did not write the estimator
+tested both claims.
+
+### Was the test wrong?
+
+The control is one Gauss-Newton step of the reference from the true voltages. Networks of seeds 1 to 2,000 that miss the
+tolerance of one pass, with gridse at zone size 7:
+
+| Networks | Estimate | Status | Magnitude | Angle | Sigma |
+|---|---|---|---|---|---|
+| 1,400 well-conditioned | Control and gridse | 0 | 0 | 0 | 0 |
+| 324 others with an optimum | Control, rectangular step | 5 | 81 | 25 | 45 |
+| | Control, polar step | 5 | 44 | 28 | 45 |
+| | gridse | 3 | 75 | 56 | 41 |
+| 276 without an optimum | Control, rectangular step | 3 | 134 | 35 | 51 |
+| | Control, polar step | 3 | 89 | 35 | 51 |
+| | gridse | 5 | 46 | 21 | 65 |
+
+So the test was wrong for one pass. The author chose 0.01 after seeing failures at 0.02, but the control supports a limit near
+it: its first miss is at 0.017 (rectangular) or 0.024 (polar).
+
+That explains only part of the differences. In 11 networks gridse misses a magnitude, and in 16 an angle, where an optimum exists
+and both controls meet every tolerance; the smallest is seed 288, with 8 nodes. Nor does it apply to `--converge`, which keeps its
+tolerances wherever an optimum exists.
+
+### The replacement
+
+[docs/testing.md](../docs/testing.md#random-networks) lists the criteria. Three choices were not obvious:
+
+- Readings without noise put the optimum at the truth, so the tolerance of one pass applies to values again.
+- A small sigma is judged by the actual errors. On seed 29, one node's sigma in the reference alternates between 0.00038 and
+  0.0008 with the noise.
+- Repeated noise is not applied to `--converge`. On seed 203 the optimum itself is 8 sigma from the truth.
+
+The criteria were committed before the first run on seeds 10,001 to 11,500, and not changed afterwards.
+
+| Networks that miss a limit | Before ace500d | At 090e664 |
+|---|---|---|
+| Null space, in either direction, of 1,500 | 0 | 0 |
+| Error over 7 sigma, of 1,500 | 0 | 0 |
+| Status at the sigma limit, of 1,500 | 11 | 3 |
+| Any limit, of 1,062 well-conditioned | 35 | 4 |
+| `--converge`, of 251 others with an optimum | 34 | 13 |
+| Values from exact readings, of 438 | 28 | 4 |
+| Repeated noise, of 438 | 48 | 3 |
+| **Any, of 1,500** | 136 | 27 |
+| Coverage under repeated noise | 96.3% | 95.9% |
+| RMS error over the bound: magnitude, angle | 0.91, 0.90 | 1.09, 0.92 |
+
+Wrong guess, again: that no miss on the development seeds carries over. Pooled figures alone would have passed both estimators.
+
+| Seed | Miss at 090e664 |
+|---|---|
+| 10283, zone size 2 | In one of 40 noise samples, 1.286 ± 0.073 pu where the optimum is 1.0668 ± 0.0008. The older estimator is right |
+| 10387, zone size 2 | Well-conditioned, with a sigma 4.4 times too large |
+| 10549, zone size 2 | Well-conditioned, and one pass is 4e-4 pu away |
+| 10007, 10515 | Well-conditioned, and `--converge` stops short of the optimum |
+| 10259, 10805, 10864 | A value is published although its sigma is over twice the limit |
+| 119 (a development seed) | Five magnitudes are `underdetermined`, but outside the exact null space even at no load |
+
+### Missing sensors on the preset
+
+All 51 status differences in the system test's sample matched the reference at the true voltages. The reference regularizes
+there, and its angle sigmas at the solution and at the truth differ by factors of up to several hundred. Either status is now
+accepted. On 27 new snapshots of 2,000 buses, 187 statuses differ before ace500d and none at 090e664. Between those commits the
+RMS phasor ratio rose from 0.69 to 1.31, and a limit on the angle step brought it back to 0.91.
+
+### The promise checker's 3 sigma
+
+It cannot be lowered for every degraded estimate. Of 386 offline estimates at 800 buses with 10 to 60% of the streams missing, 8
+were more than 1 sigma from the reference. One was 8 sigma away, where the reference was 10 of its own sigmas from the truth and
+gridse was right, so even 3 sigma can raise a false alarm. Every estimate beyond 0.1 sigma had a published bus with a reference
+sigma above 0.01. The others are now held to 0.5 sigma. On new seeds that class had 155 of 235 estimates, and at most 0.11 sigma.

@@ -27,17 +27,17 @@ COMMANDS = [
 ]
 
 
-# Limits that the estimator misses where flows are barely determined (docs/estimator.md). All others must hold.
-# Each has a ceiling above today's count, so that a regression still fails.
+# Limits that random networks 29 and 55 miss (docs/estimator.md). A second network that misses one fails the test.
 EXPECTED_MISSES = {
-    "random_networks.py": ("networks with a different", 16),
-    "--variant=sensor-dropout": ("nodes with a different status", 70),
+    "ill-conditioned, converged: magnitude, networks",
+    "ill-conditioned, converged: sigma, networks",
+    "repeated noise: withheld magnitude, networks",
 }
 
 
-def is_expected_miss(command, line):
-    count = float(line.partition("FAILED")[0].split()[-1].replace(",", ""))
-    return any(key in command and metric in line and count <= limit for key, (metric, limit) in EXPECTED_MISSES.items())
+def is_expected_miss(line):
+    metric, value = line.partition("FAILED")[0].rsplit(maxsplit=1)
+    return metric in EXPECTED_MISSES and value == "1"
 
 
 @pytest.mark.parametrize("command", COMMANDS)
@@ -49,6 +49,6 @@ def test_benchmark_meets_its_limits(pytestconfig, gridse_binary, tmp_path, comma
     process = subprocess.run([sys.executable, script, *options], capture_output=True, text=True)
 
     failures = [line for line in process.stdout.splitlines() if "FAILED" in line]
-    if failures and all(is_expected_miss(command, line) for line in failures):
+    if failures and all(is_expected_miss(line) for line in failures):
         pytest.xfail("\n".join(failures))
     assert process.returncode == 0, process.stdout + process.stderr

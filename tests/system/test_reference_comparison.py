@@ -6,10 +6,13 @@ from scipy import linalg
 
 from gridse_check.comparison import CONVERGED, ONE_PASS, NetworkComparison
 from gridse_check.estimate import Estimate
+from gridse_check.noise_samples import NoiseSamples
 from gridse_check.random_network import generate_random_network
 from gridse_check.reference.cost import minimize_cost
+from gridse_check.reference.dataset import apply_update
 from gridse_check.reference.null_space import find_undetermined_unknowns
 from gridse_check.reference.problem import Problem
+from gridse_check.reference.solver import STEP_DAMPING, AugmentedSystem
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, MeteredFeeder
 
@@ -21,6 +24,8 @@ def create_estimate(network, reference, voltages):
         network["node"], reference.statuses, voltages, reference.sigmas, strict=True
     ):
         nodes.append({"id": node["id"], "status": status, "energized": status != "deenergized"})
+        if status in ("unobservable", "magnitude_only"):
+            nodes[-1].update(reason="sigma_above_limit")
         if status in ("estimated", "magnitude_only"):
             nodes[-1].update(u_pu=abs(voltage), u_sigma_pu=sigma)
         if status == "estimated":
@@ -60,12 +65,15 @@ def test_value_with_a_null_vector_entry_below_1e_6_is_reported(seed, node_id):
 
 
 @pytest.mark.parametrize("status", ["magnitude_only", "unobservable", "deenergized"])
-def test_withheld_value_is_reported(status):
+@pytest.mark.parametrize(
+    ("reason", "expected"), [("sigma_above_limit", {"status"}), ("underdetermined", {"status", "rank deficiency"})]
+)
+def test_withheld_value_is_reported(status, reason, expected):
     comparison, estimate = create_correct_estimate(MeteredFeeder().simulate_network())
 
-    estimate.output["node"][5]["status"] = status
+    estimate.output["node"][5].update(status=status, reason=reason)
 
-    assert comparison.find_disagreements(estimate, ONE_PASS).keys() == {"status"}
+    assert comparison.find_disagreements(estimate, ONE_PASS).keys() == expected
 
 
 @pytest.mark.parametrize(("mode", "error"), [(ONE_PASS, 5e-4), (CONVERGED, 2e-5)])
@@ -104,3 +112,51 @@ def test_optimum_that_gauss_newton_misses_is_accepted_only_without_an_error(erro
     node["u_pu"] += error_in_sigmas * node["u_sigma_pu"]
 
     assert comparison.find_disagreements(estimate, CONVERGED).keys() - {"angle"} == expected
+
+
+def estimate_by_one_step(network, comparison):
+    """Returns the ideal single linearization: one polar Gauss-Newton step from the true voltages."""
+    problem, voltages = Problem(network), comparison.reference_at_truth.bus_voltages
+    step = AugmentedSystem(problem, voltages, STEP_DAMPING).compute_step(problem.compute_residuals(voltages))
+    voltages = (abs(voltages) + step.real) * np.exp(1j * (np.angle(voltages) + step.imag / abs(voltages)))
+    return create_estimate(network, comparison.reference_at_truth, voltages[problem.network.node_buses])
+
+
+@pytest.mark.parametrize(("seed", "is_well_conditioned"), [(1, True), (10322, True), (567, False), (2000, False)])
+def test_one_step_from_the_truth_reaches_the_optimum_only_if_well_conditioned(seed, is_well_conditioned):
+    network = generate_random_network(seed)
+    comparison = NetworkComparison(network)
+
+    disagreements = comparison.find_disagreements(estimate_by_one_step(network, comparison), ONE_PASS)
+
+    assert comparison.reference.is_optimum
+    assert comparison.is_well_conditioned == is_well_conditioned
+    assert (disagreements == {}) == is_well_conditioned
+
+
+@pytest.mark.parametrize(
+    ("compute_changes", "expected"),
+    [
+        (lambda node: {}, set()),
+        (lambda node: {"u_sigma_pu": node["u_sigma_pu"] / 2.5}, {"sigma too small"}),
+        (lambda node: {"u_sigma_pu": node["u_sigma_pu"] * 2.5}, {"sigma too large"}),
+        (
+            lambda node: {"u_pu": node["u_pu"] + 2 * node["u_sigma_pu"]},
+            {"magnitude error above the bound", "sigma too small"},
+        ),
+        (lambda node: {"u_angle": node["u_angle"] + 0.1}, {"angle error above the bound"}),
+        (lambda node: {"status": "unobservable"}, {"withheld magnitude"}),
+    ],
+)
+def test_repeated_noise_accepts_one_step_from_the_truth_only_without_an_error(compute_changes, expected):
+    network, rng = generate_random_network(288), np.random.default_rng(0)
+    comparison = NetworkComparison(network)
+    samples = [apply_update(network, comparison.truth.simulate_readings(rng)) for _ in range(40)]
+    estimates = [estimate_by_one_step(sample, comparison) for sample in samples]
+    bound = comparison.reference_at_truth
+    index = np.where(bound.angle_sigmas > 1e-6, bound.sigmas, np.inf).argmin()
+
+    for estimate in estimates:
+        estimate.output["node"][index] |= compute_changes(estimate.output["node"][index])
+
+    assert NoiseSamples(estimates, bound).find_violations().keys() == expected

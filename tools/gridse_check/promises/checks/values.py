@@ -11,6 +11,7 @@ from enum import Enum
 
 import numpy as np
 
+from gridse_check.comparison import WELL_CONDITIONED_SIGMA
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.inputs import FramesByStream
 from gridse_check.promises.checks.zones import BusValue, get_bus_values
@@ -28,7 +29,8 @@ from gridse_check.reference.solver import AugmentedSystem, ConvergenceError, sol
 WEAK_SIGMA_PU = 0.02
 VOLTAGE_TOLERANCE_PU = 2e-4
 VOLTAGE_TOLERANCE_SIGMAS = 0.1
-DEGRADED_VOLTAGE_TOLERANCE_SIGMAS = 3
+DEGRADED_VOLTAGE_TOLERANCE_SIGMAS = 0.5
+ILL_CONDITIONED_VOLTAGE_TOLERANCE_SIGMAS = 3
 SIGMA_TOLERANCE = 0.1
 # Stricter than documented, because counting one feeder twice can change the sigmas by less than SIGMA_TOLERANCE.
 SMALL_SIGMA_PU = 2e-3
@@ -126,9 +128,14 @@ class Comparison:
 
     def check_optimum(self) -> None:
         """Compares the voltages with the tolerance for a reference that has the same optimum as the cluster."""
-        quality = "well determined" if self.is_well_determined else "degraded"
+        if self.is_well_determined:
+            quality, sigma_factor = "well determined", VOLTAGE_TOLERANCE_SIGMAS
+        elif self._reference_sigmas[:, np.isfinite(self._magnitudes)].max(initial=0) <= WELL_CONDITIONED_SIGMA:
+            quality, sigma_factor = "degraded", DEGRADED_VOLTAGE_TOLERANCE_SIGMAS
+        else:
+            quality, sigma_factor = "ill-conditioned", ILL_CONDITIONED_VOLTAGE_TOLERANCE_SIGMAS
         self._findings.coverage[f"estimates compared as {quality}"] += 1
-        self.check_voltages(VOLTAGE_TOLERANCE_SIGMAS if self.is_well_determined else DEGRADED_VOLTAGE_TOLERANCE_SIGMAS)
+        self.check_voltages(sigma_factor)
 
     def check_voltages(self, sigma_factor: float) -> None:
         tolerances = VOLTAGE_TOLERANCE_PU + sigma_factor * self._reference_sigmas
