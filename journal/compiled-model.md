@@ -50,6 +50,29 @@ after 24,000 steps of random switching had the same hash as those of the previou
 A tap change also rebuilt every feeder of its busbar. Neighbors are now rebuilt only if a shared bus changed. On the preset a
 switch rebuilds one to three feeders, in a median of 0.15 ms (before: 0.5 ms) and at most 0.75 ms (4 ms).
 
+## A whole cluster's first start
+
+Real processes at 4 million buses, with TLS and disks in memory, pinned to six cores of the same loaded machine. One run
+each. No frames were sent, so the end is a healthy `gridse status`, not an estimate.
+
+| Stores, gateways, workers | Plan cache | First version | Healthy | Peak memory: gateway | Worker | Store |
+|---|---|---|---|---|---|---|
+| 3, 4, 3 | 256 MiB | 30 s | 60 s | 1.6 GB | not recorded | not recorded |
+| 3, 4, 3 | 1 GiB | 30 s | 58 s | 1.5 GB | 2.6 GB | 0.7 GB |
+| 3, 2, 5 | 256 MiB | 29 s | not after 100 s | 2.8 GB | 1.5 GB | 0.6 GB |
+| 3, 2, 5 | 1 GiB | 34 s | not after 104 s | 2.7 GB | 1.5 GB | 0.4 GB |
+| 7, 25, 13 | 256 MiB | 40 s | not after 111 s | 0.33 GB | 0.6 GB | 1.0 GB |
+
+Coordinators peaked at 2.3 GB. Two gateways each hold all 100 areas, and were still loading plans at the end. I guessed
+that their 816 MB of plans evicted each other from the cache, but a larger cache changed nothing, so it keeps its size. The
+cause is unknown; the next suspect is the timeout of 3 s on the single read of all plans.
+
+In the last run 48 nodes shared four cores. The consensus nodes then restarted their etcd members every few seconds as not
+serving, and had no quorum at the end.
+
+A viewer could still make a gateway parse the whole file, by downloading the network, and an open console repeats that
+request. It is now refused above 256 MiB.
+
 ## Left
 
 - The compiled file is one Protobuf message, 937 MB at 4 million buses, so it ends near 9 million.
