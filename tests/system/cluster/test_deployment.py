@@ -81,7 +81,9 @@ def test_init_omits_tls_on_loopback_or_on_request(run_gridse, network_file, tmp_
     assert "tls" not in tomllib.loads((tmp_path / "cluster.toml").read_text())
 
 
-def test_adding_and_draining_nodes_costs_no_snapshot_and_no_estimate(deployment, run_gridse, start_supervisor, base_port):
+def test_adding_and_draining_nodes_costs_no_snapshot_and_no_estimate(
+    deployment, run_gridse, start_supervisor, base_port
+):
     client, machines = deployment
 
     def add_hosts(*hosts, check=True):
