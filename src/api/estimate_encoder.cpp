@@ -30,8 +30,11 @@ auto load_body(protocol::EstimateLoader& loader, protocol::TaskQueue& tasks, con
     loaded = loaded.then(std::bind_front(query.view.extend_estimate, &loader));
   }
   return loaded.then([&tasks, publication, query](const protocol::Estimate& estimate) {
+    // An unfiltered estimate is loaded last, and its encoding is the longest.
+    const bool is_unfiltered = format_filter(query.filter) == format_filter({});
     return tasks.run_task(
-        [=] { return make_cached_body(query.format.encode_report(make_report(publication, estimate, query))); });
+        [=] { return make_cached_body(query.format.encode_report(make_report(publication, estimate, query))); },
+        is_unfiltered ? protocol::TaskPriority::kHigh : protocol::TaskPriority::kNormal);
   });
 }
 

@@ -176,6 +176,18 @@ struct Connection::Socket {
     start_operation(read, std::move(complete));
   }
 
+  // The writes of one callback are handed to an I/O thread together.
+  void schedule_write() {
+    if (io_context == &loop_context) {
+      start_write();
+    } else if (is_open && !std::exchange(is_writing, true)) {
+      asio::post(loop_context, [this, owner = connection.shared_from_this()] {
+        is_writing = false;
+        start_write();
+      });
+    }
+  }
+
   void start_write() {
     if (!is_open || is_writing || write_queue.empty()) {
       return;
@@ -242,7 +254,7 @@ void Connection::write(std::initializer_list<SharedBytes> parts) {
       socket_->queued_bytes += part->size();
     }
   }
-  socket_->start_write();
+  socket_->schedule_write();
 }
 
 void Connection::close() {

@@ -16,11 +16,75 @@ std::string format_event(SnapshotId snapshot_id, const Json& data) {
   return fmt::format("id: {}\ndata: {}\n\n", snapshot_id, format_json(data));
 }
 
+struct Events {
+  std::vector<net::SharedBytes> buffers;
+  SnapshotId next_id = 0;
+};
+
+// Subscriptions with the same cursor and query share one read.
+class EventReader {
+ public:
+  explicit EventReader(Services& services) : services_(services) {}
+
+  // Returns the events from `next_id` on of one commit record, or a keep-alive comment. Without `query` they carry no
+  // values.
+  Future<Events> read_events(SnapshotId next_id, const std::optional<EstimateQuery>& query) {
+    const auto [entry, is_new] = pending_reads_.try_emplace({next_id, query ? format_filter(query->filter) : ""});
+    Future<Events> events = entry->second;
+    if (is_new) {
+      events.on_ready([this, entry = entry](const Future<Events>&) { pending_reads_.erase(entry); });
+      events.set_result(services_.reader.log.read_commits(next_id, 1, kKeepAliveInterval)
+                            .then(std::bind_front(&EventReader::encode_events, this, next_id, query)));
+    }
+    return events;
+  }
+
+ private:
+  Future<Events> encode_events(SnapshotId next_id, const std::optional<EstimateQuery>& query,
+                               const std::vector<CommitRecord>& records) {
+    if (records.empty()) {
+      return Future(Events{{net::share_bytes(": keep-alive\n\n")}, next_id});
+    }
+    if (!protocol::is_published(records.front())) {
+      return Future(encode_skips(next_id, records.front()));
+    }
+    const protocol::Publication& publication = records.front().last_publication();
+    const SnapshotId snapshot_id = publication.snapshot_id();
+    next_id = snapshot_id + services_.cluster.period.count();
+    if (const bool is_expired = snapshot_id < services_.reader.log.get_first_retained_id(); is_expired || !query) {
+      Json description = describe_publication(publication);
+      if (is_expired) {
+        description["status"] = "expired";
+      }
+      return Future(Events{{net::share_bytes(format_event(snapshot_id, description))}, next_id});
+    }
+    return deliver_estimate(services_, publication, *query).then([snapshot_id, next_id](const net::SharedBytes& body) {
+      return Events{{net::share_bytes(fmt::format("id: {}\ndata: ", snapshot_id)), body, net::share_bytes("\n\n")},
+                    next_id};
+    });
+  }
+
+  [[nodiscard]] Events encode_skips(SnapshotId next_id, const CommitRecord& record) const {
+    std::string events;
+    next_id = std::max(next_id, record.first_snapshot_id());
+    for (int count = 0; count < kSkipsPerWrite && next_id <= record.snapshot_id(); ++count) {
+      events += format_event(next_id, describe_skip(next_id, record));
+      next_id += services_.cluster.period.count();
+    }
+    return {{net::share_bytes(std::move(events))}, next_id};
+  }
+
+  Services& services_;
+  std::map<std::pair<SnapshotId, std::string>, Future<Events>> pending_reads_;
+};
+
 class Subscription : public std::enable_shared_from_this<Subscription> {
  public:
-  Subscription(Services& services, Responder responder, net::HttpHeaders headers, std::optional<EstimateQuery> query,
-               SnapshotId after_id, std::function<void(const std::shared_ptr<Subscription>&)> on_end)
-      : services_(services),
+  Subscription(Services& services, EventReader& reader, Responder responder, net::HttpHeaders headers,
+               std::optional<EstimateQuery> query, SnapshotId after_id,
+               std::function<void(const std::shared_ptr<Subscription>&)> on_end)
+      : access_(services.access),
+        reader_(reader),
         responder_(std::move(responder)),
         headers_(std::move(headers)),
         query_(std::move(query)),
@@ -34,8 +98,6 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   }
 
  private:
-  using Buffers = std::vector<net::SharedBytes>;
-
   template <typename... Arguments>
   std::function<void(Arguments...)> bind_weakly(void (Subscription::*method)(Arguments...)) {
     return [weak = weak_from_this(), method](Arguments... arguments) {
@@ -47,62 +109,22 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
 
   void read_next_outcome() {
     if (!std::exchange(is_reading_, true)) {
-      services_.reader.log.read_commits(next_id_, 1, kKeepAliveInterval)
-          .on_ready(bind_weakly(&Subscription::handle_records));
+      reader_.read_events(next_id_, query_).on_ready(bind_weakly(&Subscription::write_events));
     }
   }
 
-  void handle_records(const Future<std::vector<CommitRecord>>& ready) {
-    ready
-        .then([this](const auto& records) {
-          std::ignore = services_.access.authorize_client(headers_, AccessRole::kViewer);  // The token may be revoked.
-          return encode_events(records);
-        })
-        .on_ready(bind_weakly(&Subscription::write_events));
-  }
-
-  // Advances the cursor past the events that it returns.
-  Future<Buffers> encode_events(const std::vector<CommitRecord>& records) {
-    if (records.empty()) {
-      return Future(Buffers{net::share_bytes(": keep-alive\n\n")});
-    }
-    if (!protocol::is_published(records.front())) {
-      return Future(Buffers{net::share_bytes(encode_skips(records.front()))});
-    }
-    const protocol::Publication& publication = records.front().last_publication();
-    const SnapshotId snapshot_id = publication.snapshot_id();
-    next_id_ = snapshot_id + services_.cluster.period.count();
-    if (const bool is_expired = snapshot_id < services_.reader.log.get_first_retained_id(); is_expired || !query_) {
-      Json description = describe_publication(publication);
-      if (is_expired) {
-        description["status"] = "expired";
-      }
-      return Future(Buffers{net::share_bytes(format_event(snapshot_id, description))});
-    }
-    return deliver_estimate(services_, publication, *query_).then([snapshot_id](const net::SharedBytes& body) {
-      return Buffers{net::share_bytes(fmt::format("id: {}\ndata: ", snapshot_id)), body, net::share_bytes("\n\n")};
-    });
-  }
-
-  std::string encode_skips(const CommitRecord& record) {
-    std::string events;
-    next_id_ = std::max(next_id_, record.first_snapshot_id());
-    for (int count = 0; count < kSkipsPerWrite && next_id_ <= record.snapshot_id(); ++count) {
-      events += format_event(next_id_, describe_skip(next_id_, record));
-      next_id_ += services_.cluster.period.count();
-    }
-    return events;
-  }
-
-  void write_events(const Future<Buffers>& ready) {
-    if (ready.get_error()) {
+  void write_events(const Future<Events>& ready) {
+    try {
+      std::ignore = access_.authorize_client(headers_, AccessRole::kViewer);  // The token may be revoked.
+      next_id_ = ready.get_value().next_id;
+    } catch (const std::exception&) {
       // A comment, so that every `data` line of the stream is an outcome.
-      const net::SharedBytes problem = make_problem_response(ready.get_error()).body;
+      const net::SharedBytes problem = make_problem_response(std::current_exception()).body;
       responder_->write_stream(net::share_bytes(fmt::format(": error {}\n\n", *problem)));
       end_stream();
       return;
     }
-    for (const net::SharedBytes& buffer : ready.get_value()) {
+    for (const net::SharedBytes& buffer : ready.get_value().buffers) {
       responder_->write_stream(buffer);
     }
     is_reading_ = false;
@@ -110,7 +132,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
 
   void end_stream() { on_end_(shared_from_this()); }
 
-  Services& services_;
+  const AccessControl& access_;
+  EventReader& reader_;
   Responder responder_;
   net::HttpHeaders headers_;
   std::optional<EstimateQuery> query_;  // empty if the events carry no values
@@ -119,7 +142,10 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
   bool is_reading_ = false;
 };
 
-using Subscriptions = std::set<std::shared_ptr<Subscription>>;
+struct Subscriptions {
+  EventReader reader;
+  std::set<std::shared_ptr<Subscription>> active;
+};
 
 std::optional<EstimateQuery> parse_value_query(const Request& request) {
   protocol::EstimateFilter filter = parse_filter(request);
@@ -146,9 +172,10 @@ void subscribe_to_events(Services& services, Subscriptions& subscriptions, const
     }
     const std::optional<protocol::CommitEntry>& head = heads.get_value().commit;
     const auto subscription = std::make_shared<Subscription>(
-        services, responder, headers, query, after_id.value_or(head ? head->record.snapshot_id() : 0),
-        [&subscriptions](const std::shared_ptr<Subscription>& ended) { subscriptions.erase(ended); });
-    subscriptions.insert(subscription);
+        services, subscriptions.reader, responder, headers, query,
+        after_id.value_or(head ? head->record.snapshot_id() : 0),
+        [&subscriptions](const std::shared_ptr<Subscription>& ended) { subscriptions.active.erase(ended); });
+    subscriptions.active.insert(subscription);
     subscription->start_stream();
   });
 }
@@ -156,7 +183,7 @@ void subscribe_to_events(Services& services, Subscriptions& subscriptions, const
 }  // namespace
 
 void add_event_routes(Router& router, Services& services) {
-  const auto subscriptions = std::make_shared<Subscriptions>();
+  const auto subscriptions = std::make_shared<Subscriptions>(Subscriptions{EventReader(services)});
   router.add_route({"GET",
                     "/v1/events",
                     AccessRole::kViewer,

@@ -12,7 +12,7 @@ namespace gridse::api {
 
 // The state that the routes share. It outlives the router and every pending callback.
 struct Services {
-  static constexpr std::size_t kBodyCacheBytes = std::size_t{64} << 20;
+  static constexpr std::size_t kBodyCacheBytes = std::size_t{32} << 20;
 
   Services(protocol::Environment& environment, protocol::ClusterDescription description)
       : cluster(std::move(description)),

@@ -1,7 +1,7 @@
 #pragma once
 
 // The gateway's read path. Live reads use at most half of the compute threads, which leaves others for frames. Bulk
-// reads (old estimates, histories and network models) have their own thread and caches, so that they neither delay nor
+// reads (old estimates, histories and network models) have their own threads and caches, so that they neither delay nor
 // evict live estimates.
 
 #include "protocol/reader/estimate_loader.h"
@@ -31,7 +31,7 @@ struct Reader final : Role {
   LogFollower log{environment, blobs};
   StatusProbe status{environment, blobs, log};
   TaskQueue tasks{environment, std::max(environment.get_core_count() / 2, 2)};
-  TaskQueue bulk_tasks{environment, 1};
+  TaskQueue bulk_tasks{environment, std::max(environment.get_core_count() / 4, 1)};
   PlanLoader plans{environment, blobs, tasks};
   EstimateLoader estimates{environment, blobs, tasks, plans};
   EstimateLoader bulk_estimates{environment, blobs, bulk_tasks, plans};

@@ -11,6 +11,8 @@
 
 namespace gridse::protocol {
 
+enum class TaskPriority : std::uint8_t { kNormal, kHigh };
+
 class TaskQueue {
  public:
   static constexpr std::size_t kQueuedTaskLimit = 4096;
@@ -19,11 +21,12 @@ class TaskQueue {
 
   // `task` must own all that it reads. Fails with UnavailableError if the queue is full.
   template <typename Task, typename Result = std::invoke_result_t<Task>>
-  Future<Result> run_task(Task task) {
+  Future<Result> run_task(Task task, TaskPriority priority = TaskPriority::kNormal) {
     const auto packaged = std::make_shared<std::packaged_task<Result()>>(std::move(task));
     const Future<std::monostate> completion;
     if (queue_.size() < kQueuedTaskLimit) {
-      queue_.push_back({[packaged] { (*packaged)(); }, completion});
+      queue_.insert(priority == TaskPriority::kHigh ? queue_.begin() : queue_.end(),
+                    QueuedTask{[packaged] { (*packaged)(); }, completion});
       start_next_task();
     } else {
       completion.set_error(std::make_exception_ptr(UnavailableError("the gateway's queue of read tasks is full")));

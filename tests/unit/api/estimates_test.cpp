@@ -111,6 +111,10 @@ TEST_F(EstimatesTest, StaleFeederHasNoValues) {
   EXPECT_THAT(estimate["buses"]["u_pu"], Each(Json()));
   EXPECT_THAT(get_json(make_target(stale_id, "/flows" + query))["branches"]["p_from"], Each(Json()));
 
+  const Json history =
+      get_json(fmt::format("/v1/buses/{}/history?from={}", estimate["buses"]["id"].back().dump(), fresh_id));
+  EXPECT_EQ(history["history"]["status"], Json({"estimated", "stale"}));
+
   const Json busbar_zone_id = get_json(make_target(stale_id))["buses"]["zone_id"][0];
   const Json neighbor = get_json(make_target(stale_id, "/zones/" + busbar_zone_id.dump()))["buses"];
   EXPECT_EQ(neighbor["id"].back(), estimate["buses"]["id"].front());
@@ -133,6 +137,24 @@ TEST_F(EstimatesTest, HistoryFollowsBusThroughSkipAndTransfer) {
   const Json last = get_json(make_target(last_id, fmt::format("?bus={}", bus_id)));
   EXPECT_NE(first["zones"][0]["feeder_id"], last["zones"][0]["feeder_id"]);
   EXPECT_EQ(history["u_pu"], Json({first["buses"]["u_pu"][0], nullptr, 0, last["buses"]["u_pu"][0]}));
+}
+
+TEST_F(EstimatesTest, HistoryEqualsTheEstimatesWhileFeedersAreSwitched) {
+  std::vector<SnapshotId> snapshot_ids = {publish_snapshot()};
+  for (int index = 0; index < 9; ++index) {
+    open_line(ThreeFeederNetwork::get_line_id(index % 3, 120 - (10 * index)));
+    snapshot_ids.push_back(publish_snapshot());
+  }
+  for (const Id bus_id : {ThreeFeederNetwork::get_node_id(0, 10), ThreeFeederNetwork::get_node_id(1, 95)}) {
+    const Json history = get_json(fmt::format("/v1/buses/{}/history?from={}", bus_id, snapshot_ids[0]))["history"];
+    ASSERT_EQ(history["snapshot_id"], Json(snapshot_ids));
+    for (std::size_t row = 0; row < snapshot_ids.size(); ++row) {
+      const Json expected = get_json(make_target(snapshot_ids[row], fmt::format("?bus={}", bus_id)))["buses"];
+      for (const char* column : {"status", "u_pu", "u_angle", "u_sigma_pu"}) {
+        EXPECT_EQ(history.at(column).at(row), expected.at(column).at(0)) << column << " in row " << row;
+      }
+    }
+  }
 }
 
 }  // namespace
