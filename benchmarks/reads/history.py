@@ -4,7 +4,9 @@ The first run fills DATA_DIRECTORY, which takes about 13 GB. Every run then star
 history finds no cache in any process. Fails unless a sample of each history equals the estimates.
 """
 
+import collections
 import json
+import os
 import random
 import statistics
 import time
@@ -14,7 +16,7 @@ from typing import Any
 from load_generator import time_request
 from local_cluster import Cluster, Connection, make_parser, run_cluster
 
-BUS_COUNT = 11
+BUS_COUNT = 6
 CHECKED_ROW_COUNT = 20
 
 
@@ -40,23 +42,33 @@ def measure_histories(cluster: Cluster, snapshot_count: int) -> None:
     cpu_ms = {role: round((cluster.read_cpu_ms(role) - start) / BUS_COUNT) for role, start in start_cpu_ms.items()}
     for bus_id, history in histories.items():
         check_history(reference_connection, bus_id, history)
-    versions = [version for version in history["topology_version"] if version]
-    print(f"{len(versions)} estimates in {len(set(versions))} topology versions; CPU ms per history: {cpu_ms}")
+    print(f"rows: {dict(collections.Counter(history['status']))}; CPU ms per history: {cpu_ms}")
     first_ms, *other_ms = times_ms
     print(f"first {first_ms:.0f} ms; other buses: median {statistics.median(other_ms):.0f}, max {max(other_ms):.0f} ms")
+
+
+def evict_page_cache(directory: Path) -> None:
+    for path in directory.rglob("*.sqlite"):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def main() -> None:
     parser = make_parser(__doc__, snapshot_count=1800, period_ms=200)
     parser.add_argument("data_directory", type=Path)
-    parser.add_argument("--delay-s", type=float, default=3, help="from readiness to the first request")
+    parser.add_argument("--from-disk", action="store_true", help="repeat after evicting the files from the page cache")
     options = parser.parse_args()
     if not options.data_directory.exists():
         with run_cluster(options, options.data_directory) as cluster:
             cluster.replay_snapshots(f"--snapshots={options.snapshots}", "--switch-every=1")
     with run_cluster(options, options.data_directory) as cluster:
-        time.sleep(options.delay_s)
+        # Restarted stores compare their inventories, which a restart of a gateway does not cause.
+        while cluster.connect_gateway(1).fetch_json("/v1/status")["problems"]:
+            time.sleep(0.5)
         measure_histories(cluster, options.snapshots)
+        if options.from_disk:
+            evict_page_cache(options.data_directory)
+            measure_histories(cluster, options.snapshots)
 
 
 if __name__ == "__main__":

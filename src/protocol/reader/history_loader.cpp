@@ -1,5 +1,8 @@
 #include "protocol/reader/history_loader.h"
 
+#include <ranges>
+
+#include "protocol/reader/split_message.h"
 #include "protocol/record_codec.h"
 #include "results/shard_codec.h"
 
@@ -30,10 +33,13 @@ struct HistoryLoader::Lookup {
   }
 
   void visit_area_manifest(std::string_view content) {
-    const auto manifest = decode_record<UnparsedAreaManifest>(content);
-    const auto entries =
-        std::ranges::equal_range(manifest.feeders(), location->feeder.feeder_id(), {},
-                                 [](const std::string& entry) { return parse_entry(entry).feeder_id(); });
+    const SplitMessage manifest(content);
+    const auto parse_entry = [&manifest](Index index) {
+      return decode_record<AreaManifest>(manifest.select_element(index)).feeders().at(0);
+    };
+    const auto entries = std::ranges::equal_range(
+        std::views::iota(Index{0}, static_cast<Index>(manifest.get_element_count())), location->feeder.feeder_id(), {},
+        [&](Index index) { return parse_entry(index).feeder_id(); });
     if (entries.empty()) {
       return;
     }
@@ -47,8 +53,9 @@ struct HistoryLoader::Lookup {
   void visit_shard(std::string_view content) {
     const auto shard = decode_record<Shard>(content);
     if (has_same_layout() || shard.plan_digest() == location->feeder.plan().digest()) {
-      const estimation::FeederResult result = results::decode_feeder_result(shard.result());
-      const estimation::ZoneResult& zone = result.zones.at(location->zone_index);
+      const estimation::FeederResult result =
+          results::decode_feeder_result(SplitMessage(shard.result()).select_element(location->zone_index));
+      const estimation::ZoneResult& zone = result.zones.at(0);
       bus = zone.status == estimation::ZoneStatus::kStale
                 ? estimation::BusEstimate{.status = estimation::BusStatus::kStale}
                 : zone.buses.at(location->bus_index);
@@ -56,14 +63,6 @@ struct HistoryLoader::Lookup {
   }
 
   [[nodiscard]] bool has_same_layout() const { return publication.layout().digest() == location->layout_digest; }
-
-  static FeederManifest parse_entry(const std::string& entry) {
-    FeederManifest feeder;
-    if (!feeder.ParseFromString(entry)) {
-      throw InputError("an entry of AreaManifest.feeders is malformed");
-    }
-    return feeder;
-  }
 
   std::shared_ptr<const BusLocation> location;
   Publication publication;

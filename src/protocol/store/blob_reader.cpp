@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "common/digest.h"
@@ -25,6 +26,12 @@ constexpr Duration kMinScrubBatchDelay{10};
 constexpr std::size_t kScrubBatchSize = 32;
 constexpr std::size_t kScrubBytesPerMs = 20'000;
 
+// A request for a history spans snapshots, and takes far longer than one for a live estimate.
+bool is_scan(const GetRequest& request) {
+  const auto& references = request.references();
+  return !references.empty() && references.begin()->snapshot_id() != references.rbegin()->snapshot_id();
+}
+
 }  // namespace
 
 void BlobReader::read_blobs(const GetRequest& request, std::function<void(GetReply)> callback) {
@@ -33,7 +40,9 @@ void BlobReader::read_blobs(const GetRequest& request, std::function<void(GetRep
     queue.front().callback({});
     queue.pop_front();
   }
-  queue.push_back({request, std::move(callback), environment_.get_monotonic_time()});
+  const auto position =
+      is_scan(request) || request.is_background() ? queue.end() : std::ranges::find_if(queue, is_scan, &Read::request);
+  queue.insert(position, {request, std::move(callback), environment_.get_monotonic_time()});
   start_due_reads();
 }
 

@@ -2,6 +2,7 @@
 
 #include <sqlite3.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 
@@ -13,7 +14,6 @@ namespace {
 using protocol::BlobReference;
 
 constexpr int kBusyTimeoutMs = 10'000;
-// A read loads its whole pack.
 constexpr std::size_t kPackBytes = std::size_t{128} << 10;
 // Locks out other processes, and keeps the log's index in memory instead of in a file, so a full disk stays readable.
 constexpr const char* kFileSystem = "unix-excl";
@@ -54,6 +54,22 @@ void bind_reference(SQLite::Statement& statement, const BlobReference& reference
   bind_bytes(statement, ":stores", replica_set.SerializeAsString());
 }
 
+// Reads only the frame's pages of the pack. The result is empty if the pack is absent or does not have that range.
+std::string read_frame(const SQLite::Database& database, std::int64_t pack_id, int offset, int size) {
+  sqlite3_blob* handle = nullptr;
+  int status = sqlite3_blob_open(database.getHandle(), "main", "packs", "frames", pack_id, /*flags=*/0, &handle);
+  const std::unique_ptr<sqlite3_blob, decltype(&sqlite3_blob_close)> pack(handle, sqlite3_blob_close);
+  std::string frame;
+  if (status == SQLITE_OK) {
+    frame.resize(std::clamp(size, 0, sqlite3_blob_bytes(handle)));
+    status = sqlite3_blob_read(handle, frame.data(), static_cast<int>(frame.size()), offset);
+  }
+  if (status != SQLITE_OK && status != SQLITE_ERROR) {
+    throw SQLite::Exception(database.getHandle(), status);
+  }
+  return status == SQLITE_OK ? std::move(frame) : "";
+}
+
 }  // namespace
 
 Segment::Segment(const std::filesystem::path& path)
@@ -88,8 +104,8 @@ void Segment::write_blobs(const std::vector<const protocol::Blob*>& blobs) {
 
 std::optional<std::string> Segment::read_blob(const BlobReference& reference) {
   const ActiveStatement query = prepare_statement(R"(
-    SELECT content, NULL FROM blobs WHERE snapshot_id = :snapshot_id AND digest = :digest UNION ALL
-    SELECT substr(frames, frame_offset + 1, frame_size), content_size FROM packed_blobs LEFT JOIN packs USING (pack_id)
+    SELECT content, NULL, NULL, NULL, NULL FROM blobs WHERE snapshot_id = :snapshot_id AND digest = :digest UNION ALL
+    SELECT NULL, content_size, pack_id, frame_offset, frame_size FROM packed_blobs
     WHERE snapshot_id = :snapshot_id AND digest = :digest)");
   bind_address(*query, reference);
   if (!query->executeStep()) {
@@ -98,8 +114,9 @@ std::optional<std::string> Segment::read_blob(const BlobReference& reference) {
   if (query->isColumnNull(1)) {
     return query->getColumn(0).getString();
   }
+  const std::string frame = read_frame(database_, query->getColumn(2), query->getColumn(3), query->getColumn(4));
   // A malformed frame is corrupt content, which the caller's digest check detects.
-  return decompress_frame(query->getColumn(0).getString(), query->getColumn(1).getInt64()).value_or("");
+  return decompress_frame(frame, query->getColumn(1).getInt64()).value_or("");
 }
 
 void Segment::delete_blob(const BlobReference& reference) {
