@@ -149,7 +149,7 @@ def test_invalid_requests_cost_no_snapshot(cluster, open_connection):
         assert read_status(open_connection(format_head("GET", "/" + "x" * 2**15))) == 431
         for endpoint in (endpoint for endpoint in ENDPOINTS if endpoint.has_body):
             target = endpoint.get_target(stream=stream)
-            for body, detail in [('{"a":' * 3000, "deep"), ('{"data": {"line": [', "invalid")]:
+            for body, detail in [('{"a":' * 200, "deep"), ('{"data": {"line": [', "invalid")]:
                 response = cluster.send_request(endpoint.method, target, data=body)
                 assert (response.status_code, detail in response.text) == (400, True), (endpoint, response.text)
 
