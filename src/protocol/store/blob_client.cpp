@@ -14,7 +14,6 @@ namespace gridse::protocol {
 namespace {
 
 constexpr std::size_t kCachedBlobLimit = 8;
-constexpr Duration kClockTolerance{25};
 constexpr Duration kResendDelay{100};
 constexpr Duration kHedgeDelay{25};
 constexpr Duration kTimerLatenessLimit{10};
@@ -304,17 +303,15 @@ class GetBlobsOperation final : public StoreOperation {
   std::int64_t store_version_ = channel_.get_environment().get_membership().get_store_version();
 };
 
-using StatusReplies = std::map<std::string, StoreMessage>;
-
-// Collects one status reply per store, until all have answered or `is_sufficient` accepts the replies so far.
+// Collects one status reply per store.
 class GetStatusesOperation final : public StoreOperation {
  public:
   GetStatusesOperation(StoreChannel& channel, std::vector<std::string> stores,
-                       std::function<bool(const StatusReplies&)> is_sufficient,
-                       std::function<void(const StatusReplies&)> callback)
+
+                       BlobClient::StatusCallback callback)
       : StoreOperation(channel),
         stores_(std::move(stores)),
-        is_sufficient_(std::move(is_sufficient)),
+
         callback_(std::move(callback)) {}
 
  private:
@@ -324,35 +321,21 @@ class GetStatusesOperation final : public StoreOperation {
         Envelope request;
         request.mutable_store()->mutable_status_request();
         request.mutable_store()->set_request_id(
-            register_request([this, store](const StoreMessage& reply) { replies_[store] = reply; }));
+            register_request([this, store](const StoreMessage& reply) { replies_[store] = reply.status_reply(); }));
         channel_.get_environment().send_message(store, request);
       }
     }
     set_timer(kResendDelay, [this] { send_requests(); });
   }
 
-  [[nodiscard]] bool is_complete() const override {
-    return replies_.size() == stores_.size() || is_sufficient_(replies_);
-  }
+  [[nodiscard]] bool is_complete() const override { return replies_.size() == stores_.size(); }
 
   void deliver_result() override { callback_(replies_); }
 
   std::vector<std::string> stores_;
-  std::function<bool(const StatusReplies&)> is_sufficient_;
-  std::function<void(const StatusReplies&)> callback_;
-  StatusReplies replies_;
+  BlobClient::StatusCallback callback_;
+  std::map<std::string, StoreStatus> replies_;
 };
-
-// Returns the `count` latest clock readings in descending order, or none if there are fewer.
-std::vector<std::int64_t> get_latest_times(const StatusReplies& replies, std::size_t count) {
-  std::vector<std::int64_t> times_ms;
-  for (const auto& [store, reply] : replies) {
-    times_ms.push_back(reply.store_time_ms());
-  }
-  std::ranges::sort(times_ms, std::greater());
-  times_ms.resize(times_ms.size() < count ? 0 : count);
-  return times_ms;
-}
 
 }  // namespace
 
@@ -398,32 +381,8 @@ const std::string* BlobClient::find_cached_blob(const BlobReference& reference) 
   return blob == cached_blobs_.end() ? nullptr : &blob->content();
 }
 
-void BlobClient::get_majority_time(const std::vector<std::string>& stores, Duration timeout,
-                                   std::function<void(std::optional<std::int64_t> time_ms)> callback) {
-  const std::size_t majority_count = get_majority_count(stores.size());
-  // If a majority agrees this closely, the remaining replies could raise the result by no more than that.
-  const auto do_clocks_agree = [majority_count](const StatusReplies& replies) {
-    const auto times_ms = get_latest_times(replies, majority_count);
-    return !times_ms.empty() && times_ms.front() - times_ms.back() <= kClockTolerance.count();
-  };
-  const auto deliver_time = [majority_count, callback = std::move(callback)](const StatusReplies& replies) {
-    const auto times_ms = get_latest_times(replies, majority_count);
-    callback(times_ms.empty() ? std::nullopt : std::optional(times_ms.back()));
-  };
-  std::make_shared<GetStatusesOperation>(channel_, stores, do_clocks_agree, deliver_time)->start(timeout);
-}
-
-void BlobClient::get_store_statuses(const std::vector<std::string>& stores, Duration timeout,
-                                    std::function<void(std::map<std::string, StoreStatus>)> callback) {
-  const auto deliver_statuses = [callback = std::move(callback)](const StatusReplies& replies) {
-    std::map<std::string, StoreStatus> statuses;
-    for (const auto& [store, reply] : replies) {
-      statuses[store] = reply.status_reply();
-    }
-    callback(std::move(statuses));
-  };
-  const auto is_sufficient = [](const StatusReplies&) { return false; };
-  std::make_shared<GetStatusesOperation>(channel_, stores, is_sufficient, deliver_statuses)->start(timeout);
+void BlobClient::get_store_statuses(const std::vector<std::string>& stores, Duration timeout, StatusCallback callback) {
+  std::make_shared<GetStatusesOperation>(channel_, stores, std::move(callback))->start(timeout);
 }
 
 void BlobClient::handle_message(const std::string& sender, const Envelope& message) {

@@ -31,6 +31,7 @@ enum class ReadPurpose : std::uint8_t { kDefault, kCopy };
 
 class BlobClient {
  public:
+  using StatusCallback = std::function<void(std::map<std::string, StoreStatus>)>;
   // After `durable == false`, any of the blobs may still have been stored.
   using PutCallback = std::function<void(bool durable)>;
   // One entry per reference, in order. std::nullopt means that no store returned the blob before the timeout; it
@@ -49,15 +50,8 @@ class BlobClient {
   void get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback,
                  ReadPurpose purpose = ReadPurpose::kDefault);
 
-  // Receives a Unix time in ms that the clocks of a majority of `stores` reached during this call, or std::nullopt if
-  // no majority answered within `timeout`. One wrong clock can neither advance nor hold back the result while the other
-  // stores answer.
-  void get_majority_time(const std::vector<std::string>& stores, Duration timeout,
-                         std::function<void(std::optional<std::int64_t> time_ms)> callback);
-
   // Receives the status of each of `stores` that answered within `timeout`, by name.
-  void get_store_statuses(const std::vector<std::string>& stores, Duration timeout,
-                          std::function<void(std::map<std::string, StoreStatus>)> callback);
+  void get_store_statuses(const std::vector<std::string>& stores, Duration timeout, StatusCallback callback);
 
   // Keeps `content` for a few more calls of this function, during which a read of only such blobs asks no store.
   void cache_blob(std::string content);

@@ -81,10 +81,6 @@ class StoreTest : public testing::Test {
         .at(store);
   }
 
-  std::optional<std::int64_t> get_majority_time() {
-    return call_client<std::optional<std::int64_t>>(&BlobClient::get_majority_time, replicas_);
-  }
-
   Simulation simulation_;
   BlobClient client_{simulation_.start_node("client")};
   std::vector<std::string> stores_{"a", "b", "c", "d"};
@@ -247,19 +243,6 @@ TEST_F(StoreTest, ClientRejectsWrongContentFromAStore) {
   EXPECT_EQ(count_readable_blobs(blobs), 0);
   ASSERT_TRUE(put_blobs(blobs));
   EXPECT_EQ(count_readable_blobs(blobs), 30);
-}
-
-TEST_F(StoreTest, OneWrongClockDoesNotChangeTheMajorityTime) {
-  for (const Duration offset : {Duration(1h), Duration(-1h)}) {
-    simulation_.get_node("a").set_clock_offset(offset);
-    const auto time_ms = get_majority_time();
-    EXPECT_EQ(time_ms, simulation_.get_time_ms() - 1);
-  }
-  simulation_.get_node("a").kill();
-  EXPECT_TRUE(get_majority_time().has_value());
-  EXPECT_EQ(call_duration_, 2ms);
-  simulation_.get_node("b").kill();
-  EXPECT_EQ(get_majority_time(), std::nullopt);
 }
 
 TEST_F(StoreTest, SurvivesTheLossOfEveryDiskInTurn) {
