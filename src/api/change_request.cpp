@@ -41,24 +41,16 @@ void write_canonical_json(grid::JsonValue value, JsonWriter& writer) {
   }
 }
 
-template <typename Value>
-Value convert_value(std::string_view name, std::string_view expected, grid::JsonValue value) {
-  const std::optional<Value> converted = grid::get_as<Value>(value);
-  if (!converted) {
-    throw InputError("{}: {}", name, grid::describe_mismatch(expected, value));
-  }
-  return *converted;
-}
-
 }  // namespace
 
 protocol::TopologyChangeRequest parse_change_request(std::string_view body) {
   const grid::JsonDocument document(body);
-  const Members members = sort_members(convert_value<grid::JsonObject>("the body", "an object", document.get_root()));
+  const Members members =
+      sort_members(grid::require_type<grid::JsonObject>(document.get_root(), "the body", "an object"));
   protocol::TopologyChangeRequest request;
   for (const auto& [key, value] : members) {
     if (key == "request_id") {
-      request.request_id = convert_value<std::string_view>(key, "a string", value);
+      request.request_id = grid::require_type<std::string_view>(value, key, "a string");
     } else if (key == "update") {
       JsonWriter writer;
       write_canonical_json(value, writer);
@@ -66,7 +58,7 @@ protocol::TopologyChangeRequest parse_change_request(std::string_view body) {
     } else if (key != "effective_time_ms") {
       throw InputError("unknown field \"{}\"; expected request_id, effective_time_ms or update", key);
     } else if (!value.is_null()) {
-      request.effective_time_ms = convert_value<std::int64_t>(key, "an integer", value);
+      request.effective_time_ms = grid::require_type<std::int64_t>(value, key, "an integer");
     }
   }
   for (const std::string_view key : {"request_id", "update"}) {

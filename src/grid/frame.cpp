@@ -110,15 +110,11 @@ std::map<Id, Origin> read_origins(JsonValue root) {
     if (!list) {
       continue;
     }
-    const std::optional<JsonArray> elements = get_as<JsonArray>(*list);
-    if (!elements) {
-      throw InputError("gridse.{}: {}", get_origin_name(origin), describe_mismatch("an array of sensor IDs", *list));
-    }
-    for (const JsonValue element : *elements) {
+    const std::string path = fmt::format("gridse.{}", get_origin_name(origin));
+    for (const JsonValue element : require_type<JsonArray>(*list, path, "an array of sensor IDs")) {
       const std::optional<std::int64_t> id = get_as<std::int64_t>(element);
       if (!id || !std::in_range<Id>(*id) || !origins.emplace(*id, origin).second) {
-        throw InputError("gridse.{}: {}", get_origin_name(origin),
-                         describe_mismatch("a sensor ID that is listed once", element));
+        throw InputError("{}: {}", path, describe_mismatch("a sensor ID that is listed once", element));
       }
     }
   }

@@ -11,15 +11,6 @@ bool is_unused_component(std::string_view name) {
 
 bool is_unsupported_component(std::string_view name) { return name == "asym_line"; }
 
-template <typename Type>
-Type require_type(JsonValue value, std::string_view path, std::string_view expectation) {
-  const auto result = get_as<Type>(value);
-  if (!result) {
-    throw InputError("{}: {}", path, describe_mismatch(expectation, value));
-  }
-  return *result;
-}
-
 JsonValue require_root_key(JsonValue root, std::string_view key) {
   const auto member = find_member(root, key);
   if (!member) {

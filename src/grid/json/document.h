@@ -7,6 +7,8 @@
 #include <optional>
 #include <string>
 
+#include "common/input_error.h"
+
 namespace gridse::grid {
 
 using JsonValue = simdjson::dom::element;
@@ -45,5 +47,15 @@ std::optional<JsonValue> find_member(JsonValue object, std::string_view key);
 
 // Returns "expected EXPECTATION, got VALUE".
 std::string describe_mismatch(std::string_view expectation, JsonValue value);
+
+// Throws an InputError that names `path` if `value` has another type.
+template <typename Type>
+Type require_type(JsonValue value, std::string_view path, std::string_view expectation) {
+  const auto result = get_as<Type>(value);
+  if (!result) {
+    throw InputError("{}: {}", path, describe_mismatch(expectation, value));
+  }
+  return *result;
+}
 
 }  // namespace gridse::grid

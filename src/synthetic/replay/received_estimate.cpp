@@ -17,9 +17,7 @@ void count_zone(std::string_view status, bool is_suspect, ReceivedEstimate& esti
 std::vector<ReceivedBus> decode_json_buses(grid::JsonValue columns) {
   std::vector<ReceivedBus> buses;
   for (const grid::JsonValue value : read_member<grid::JsonArray>(columns, "id")) {
-    const std::optional<std::int64_t> id = grid::get_as<std::int64_t>(value);
-    if (!id) throw InputError("buses.id: {}", grid::describe_mismatch("an integer", value));
-    buses.push_back({.id = static_cast<Id>(*id)});
+    buses.push_back({.id = static_cast<Id>(grid::require_type<std::int64_t>(value, "buses.id", "an integer"))});
   }
   const auto read_column = [&](std::string_view name, std::optional<double> ReceivedBus::* member) {
     const auto values = read_member<grid::JsonArray>(columns, name);

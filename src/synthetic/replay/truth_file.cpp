@@ -1,5 +1,6 @@
 #include "synthetic/replay/truth_file.h"
 
+#include "common/error_context.h"
 #include "synthetic/numerics/portable_math.h"
 #include "synthetic/replay/json_members.h"
 
@@ -25,12 +26,10 @@ std::vector<Complex> read_voltages(grid::JsonValue scenario, const std::vector<s
   for (const grid::Node& node : network.nodes) {
     const auto entry = elements.find(node.id);
     if (entry == elements.end()) throw InputError("node {} is missing", node.id);
-    try {
-      voltages.push_back(read_attribute<double>(entry->second, columns, "u_pu") *
-                         make_unit_phasor(read_attribute<double>(entry->second, columns, "u_angle")));
-    } catch (const InputError& error) {
-      throw InputError("node {}: {}", node.id, error.what());
-    }
+    voltages.push_back(call_with_error_context(fmt::format("node {}", node.id), [&] {
+      return read_attribute<double>(entry->second, columns, "u_pu") *
+             make_unit_phasor(read_attribute<double>(entry->second, columns, "u_angle"));
+    }));
   }
   return voltages;
 }
