@@ -86,6 +86,7 @@ void Level::eliminate_blocks(Linearization linearization, double prior_weight, D
 void Level::scale_fragments(std::span<const Complex> multipliers) {
   for (std::size_t bus = 0; bus < problem_.voltages.size(); ++bus) {
     problem_.voltages[bus] *= multipliers[problem_.bus_fragments[bus]];
+    start_voltages_[bus] *= multipliers[problem_.bus_fragments[bus]];
   }
 }
 

@@ -54,7 +54,7 @@ class Level {
   // determined direction would carry the voltages far away. Invalidates the elimination.
   void refine_voltages(std::span<const Complex> border_voltages, const RefinementOptions& options);
 
-  // Multiplies the voltages of each fragment. Invalidates the elimination.
+  // Multiplies the voltages of each fragment, and its start point. Invalidates the elimination.
   void scale_fragments(std::span<const Complex> multipliers);
 
   // Linearizes and eliminates without damping.

@@ -31,7 +31,7 @@ constexpr double kRefinementSigma = 1;
 constexpr double kSafeStep = 0.1;
 constexpr double kRefinementDistanceLimit = 0.1;
 constexpr double kRelaxation = 3;
-constexpr double kLargestDampingScale = 100;
+constexpr double kLargestDampingScale = 30;
 // Voltages are implausible beyond this distance from the start point, relative to it.
 constexpr double kPlausibleMagnitudeChange = 0.4;
 
@@ -119,7 +119,8 @@ bool Level::find_linearization_point() {
 
 void Level::refine_voltages(std::span<const Complex> border_voltages, const RefinementOptions& options) {
   double scale = damping_scale_;
-  double previous_step = std::numeric_limits<double>::infinity();
+  // The first step must reach the border's voltages, however far they are.
+  double previous_step = border_voltages.empty() ? 0 : std::numeric_limits<double>::infinity();
   double distance = 0;
   bool is_contracting = true;
   for (int iteration = 0; iteration < options.iteration_limit; ++iteration) {
@@ -139,7 +140,8 @@ void Level::refine_voltages(std::span<const Complex> border_voltages, const Refi
     }
     // As the damping falls, steps shrink along determined directions and grow along barely determined ones.
     is_contracting = is_contracting && step && distance < kRefinementDistanceLimit && options.relaxes_damping;
-    scale = is_contracting ? scale / kRelaxation : std::clamp(scale * kRelaxation, 1.0, kLargestDampingScale);
+    scale = is_contracting ? scale / kRelaxation : std::max(scale * kRelaxation, 1.0);
+    if (scale > kLargestDampingScale) return;
   }
 }
 
