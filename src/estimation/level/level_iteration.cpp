@@ -20,8 +20,8 @@ constexpr double kStartInjectionSigma = 0.02;
 constexpr double kDifferenceStepSigma = 0.05;
 // A step below this size leaves an error of about its square times the voltage drop.
 constexpr double kLinearizationTolerance = 5e-3;
-// A point is kept if the step from it is below these. The model is almost linear in magnitudes.
-constexpr double kAcceptedStep = 0.03;
+// A point is kept if the step from it is below these. The first is also the relative error of standard deviations.
+constexpr double kAcceptedStep = 0.012;
 constexpr double kAcceptedAngleStep = 4e-3;
 constexpr double kMatchedFlowSigmaCount = 20;
 constexpr int kDampedIterationLimit = 12;

@@ -17,7 +17,7 @@ std::optional<RadialSweep> RadialSweep::create_sweep(const Problem& problem) {
   }
   std::ranges::stable_sort(upstream_first, {}, [&](Index index) { return measurements.items[index].path_impedance; });
 
-  // A tree's root is a bus without an injection, and keeps its flat voltage.
+  // A tree's root is a bus without an injection.
   RadialSweep sweep;
   std::vector<bool> is_visited(injections.size());
   for (const Index index : upstream_first) {
@@ -85,9 +85,16 @@ std::vector<Complex> RadialSweep::compute_voltages(const Problem& problem) const
     }
     currents[node.parent] += node.current_ratio * currents[node.bus];
   }
+  double flat_square_sum = 0;
+  double square_sum = 0;
   for (const Node& node : nodes_) {
+    flat_square_sum += compute_squared_magnitude(voltages[node.bus]);
     voltages[node.bus] = (node.voltage_ratio * voltages[node.parent]) + (node.impedance * currents[node.bus]);
+    square_sum += compute_squared_magnitude(voltages[node.bus]);
   }
+  if (nodes_.empty()) return voltages;
+  const double scale = std::sqrt(flat_square_sum / square_sum);
+  for (Complex& voltage : voltages) voltage *= scale;
   return voltages;
 }
 

@@ -12,7 +12,8 @@ class RadialSweep {
   // Returns nothing if the problem has children, or if its injections' buses form a loop. Its voltages must be flat.
   static std::optional<RadialSweep> create_sweep(const Problem& problem);
 
-  // The problem's voltages must be flat. Injections that are not active count as zero.
+  // The problem's voltages must be flat, and the result has their mean magnitude. Injections that are not active count
+  // as zero.
   [[nodiscard]] std::vector<Complex> compute_voltages(const Problem& problem) const;
 
  private:
