@@ -5,8 +5,6 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <future>
 
 #include "protocol/messages.pb.h"
@@ -70,10 +68,10 @@ void increase_niceness(const NodeConfig& node, int increment) {
   }
 }
 
-std::unique_ptr<boost::asio::thread_pool> make_compute_pool(const ClusterConfig& config, const NodeConfig& node) {
+std::unique_ptr<ThreadPool> make_compute_pool(const ClusterConfig& config, const NodeConfig& node) {
   const auto make_pool = [&] {
     increase_niceness(node, node.role == NodeRole::kWorker ? kEstimationNicenessIncrement : 0);
-    return std::make_unique<boost::asio::thread_pool>(
+    return std::make_unique<ThreadPool>(
         std::max(node.role == NodeRole::kWorker ? kMinWorkerThreadCount : kMinComputeThreadCount,
                  count_available_cores(config, node)));
   };
@@ -105,7 +103,7 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
                           .tls = config.tls.value_or(net::TlsFiles{})}),
       random_engine_(generate_seed()),
       compute_pool_(make_compute_pool(config, node)),
-      disk_pool_(std::make_unique<boost::asio::thread_pool>(kDiskThreadCount)) {
+      disk_pool_(std::make_unique<ThreadPool>(kDiskThreadCount)) {
   membership_.add_observer([this] {
     for (const auto& member : membership_.get_record().value().members()) {
       if (!member.host().empty()) {
@@ -126,10 +124,8 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
 ProcessEnvironment::~ProcessEnvironment() = default;
 
 void ProcessEnvironment::stop_tasks() {
-  for (auto* pool : {compute_pool_.get(), disk_pool_.get()}) {
-    pool->stop();
-    pool->join();
-  }
+  compute_pool_->stop_threads();
+  disk_pool_->stop_threads();
 }
 
 std::int64_t ProcessEnvironment::get_wall_time_ms() const {
@@ -160,8 +156,8 @@ void ProcessEnvironment::run_transaction(protocol::Transaction transaction, prot
   etcd_client_.run_transaction(transaction, std::move(callback));
 }
 
-void ProcessEnvironment::run_task(boost::asio::thread_pool& pool, Callback task, Callback completion) {
-  boost::asio::post(pool, [&loop = loop_, task = std::move(task), completion = std::move(completion)]() mutable {
+void ProcessEnvironment::run_task(ThreadPool& pool, Callback task, Callback completion) {
+  pool.submit_task([&loop = loop_, task = std::move(task), completion = std::move(completion)]() mutable {
     std::exchange(task, nullptr)();  // Releases the task's captures before the completion can run.
     loop.post(std::move(completion));
   });

@@ -9,13 +9,10 @@
 
 #include "net/transport.h"
 #include "node/config.h"
+#include "node/thread_pool.h"
 #include "protocol/environment.h"
 #include "protocol/membership/membership.h"
 #include "storage/etcd_client.h"
-
-namespace boost::asio {
-class thread_pool;  // NOLINT(readability-identifier-naming)
-}
 
 namespace gridse::node {
 
@@ -48,7 +45,7 @@ class ProcessEnvironment : public protocol::Environment {
   void run_transaction(protocol::Transaction transaction, protocol::TransactionCallback callback) override;
 
  private:
-  void run_task(boost::asio::thread_pool& pool, protocol::Callback task, protocol::Callback completion);
+  void run_task(ThreadPool& pool, protocol::Callback task, protocol::Callback completion);
 
   net::EventLoop& loop_;
   int core_count_;
@@ -56,8 +53,8 @@ class ProcessEnvironment : public protocol::Environment {
   net::Transport transport_;
   storage::EtcdClient etcd_client_;
   std::mt19937_64 random_engine_;
-  std::unique_ptr<boost::asio::thread_pool> compute_pool_;
-  std::unique_ptr<boost::asio::thread_pool> disk_pool_;
+  std::unique_ptr<ThreadPool> compute_pool_;
+  std::unique_ptr<ThreadPool> disk_pool_;
 };
 
 }  // namespace gridse::node
