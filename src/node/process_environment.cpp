@@ -136,7 +136,13 @@ Duration ProcessEnvironment::get_monotonic_time() const {
   return std::chrono::floor<Duration>(std::chrono::steady_clock::now().time_since_epoch());
 }
 
-void ProcessEnvironment::set_timer(Duration delay, Callback callback) { loop_.post_after(delay, std::move(callback)); }
+void ProcessEnvironment::set_timer(Duration delay, Callback callback) {
+  if (delay > Duration(0)) {
+    loop_.post_after(delay, std::move(callback));
+  } else {
+    loop_.post(std::move(callback));  // Arming a timer would be a system call.
+  }
+}
 
 std::uint64_t ProcessEnvironment::generate_random_number() { return random_engine_(); }
 
