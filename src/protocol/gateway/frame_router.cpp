@@ -10,12 +10,11 @@
 namespace gridse::protocol {
 namespace {
 
-struct Delivery {
-  FeederLayout feeder;
-  std::shared_ptr<const FeederRoutes> routes;
-  std::string primary_worker;
-  std::vector<std::string> workers;
-};
+// A task sends one message per worker, so this trades the number of messages against parallelism.
+constexpr std::ptrdiff_t kFramesPerSlicingTask = 16;
+
+// By snapshot ID and worker.
+using SliceMessages = std::map<std::pair<SnapshotId, std::string>, Envelope>;
 
 bool has_stream(const FeederLayout& feeder, Index stream) {
   return std::binary_search(feeder.streams().begin(), feeder.streams().end(), stream);
@@ -25,24 +24,22 @@ std::size_t count_bytes(const Frame& frame) {
   return sizeof(Frame) + frame.body->size() + (frame.readings.capacity() * sizeof(grid::SensorReading));
 }
 
-std::map<std::string, Envelope> build_slice_batches(const Frame& frame, TopologyVersion model_version,
-                                                    const std::vector<Delivery>& deliveries) {
-  std::map<std::string, Envelope> messages;
-  for (const Delivery& delivery : deliveries) {
-    SliceBatch::Entry entry;
-    *entry.mutable_feeder() = delivery.feeder;
-    *entry.mutable_slice() = delivery.routes->extract_slice(frame.catalog_stream, frame.readings);
-    entry.mutable_slice()->set_stream(frame.stream);
-    entry.mutable_slice()->set_frame_digest(frame.digest);
+void add_slices(const SlicingJob& job, TopologyVersion model_version, SliceMessages& messages) {
+  const Frame& frame = *job.frame;
+  for (const SlicingJob::Delivery& delivery : job.deliveries) {
+    Slice slice = delivery.routes->extract_slice(frame.catalog_stream, frame.readings);
+    slice.set_stream(frame.stream);
+    slice.set_frame_digest(frame.digest);
     for (const std::string& worker : delivery.workers) {
-      SliceBatch& batch = *messages[worker].mutable_slice_batch();
+      SliceBatch& batch = *messages[{frame.snapshot_id, worker}].mutable_slice_batch();
       batch.set_snapshot_id(frame.snapshot_id);
       batch.set_model_version(model_version);
+      SliceBatch::Entry& entry = *batch.add_entries();
+      *entry.mutable_feeder() = *delivery.feeder;
+      *entry.mutable_slice() = slice;
       entry.set_is_backup(worker != delivery.primary_worker);
-      *batch.add_entries() = entry;
     }
   }
-  return messages;
 }
 
 }  // namespace
@@ -76,7 +73,7 @@ std::shared_ptr<const Frame> FrameRouter::add_frame(std::shared_ptr<const Frame>
 // Workers repeat their requests, which would multiply the load of a gateway whose slices are only late.
 void FrameRouter::resend_slices(SnapshotId snapshot_id, Index stream, const std::string& worker) {
   if (const auto entry = frames_.find({snapshot_id, stream});
-      entry != frames_.end() && entry->second.task_token.expired()) {
+      entry != frames_.end() && entry->second.newest_job.expired()) {
     entry->second.sent_plan_digests.erase(worker);
     entry->second.routed_basis = {};
     route_frame(entry->second);
@@ -180,7 +177,7 @@ void FrameRouter::route_frame(FrameState& state) {
   if (std::exchange(state.routed_basis, basis) == basis) {
     return;
   }
-  std::vector<Delivery> deliveries;
+  std::vector<SlicingJob::Delivery> deliveries;
   for (const FeederLayout* admitted :
        receivers->list_feeders(state.frame->snapshot_id, state.frame->stream, view_.get_load_shedding())) {
     const FeederLayout& feeder = *admitted;
@@ -194,24 +191,36 @@ void FrameRouter::route_frame(FrameState& state) {
       return !state.sent_plan_digests[worker].insert(feeder.plan().digest()).second;
     });
     if (!workers.empty()) {
-      deliveries.push_back({feeder, routes, view_.get_workers(feeder.feeder_id()).front(), std::move(workers)});
+      deliveries.push_back({&feeder, routes, view_.get_workers(feeder.feeder_id()).front(), std::move(workers)});
     }
   }
   if (deliveries.empty()) {
     return;
   }
-  const auto task_token = std::make_shared<bool>();
-  state.task_token = task_token;
-  run_task(
-      environment_,
-      [frame = state.frame, model_version = model_version_, deliveries = std::move(deliveries)] {
-        return build_slice_batches(*frame, model_version, deliveries);
-      },
-      [&environment = environment_, task_token](const std::map<std::string, Envelope>& messages) {
-        for (const auto& [worker, message] : messages) {
-          environment.send_message(worker, message);
-        }
-      });
+  auto job = std::make_shared<const SlicingJob>(SlicingJob{state.frame, receivers->areas, std::move(deliveries)});
+  state.newest_job = job;
+  slicing_jobs_.add_item(std::move(job));
+}
+
+void FrameRouter::start_slicing_tasks(const SlicingJobs& jobs) {
+  for (auto first = jobs.begin(); first != jobs.end();) {
+    const SlicingJobs batch(first, std::ranges::next(first, kFramesPerSlicingTask, jobs.end()));
+    first += std::ssize(batch);
+    run_task(
+        environment_,
+        [batch, model_version = model_version_] {
+          SliceMessages messages;
+          for (const std::shared_ptr<const SlicingJob>& job : batch) {
+            add_slices(*job, model_version, messages);
+          }
+          return messages;
+        },
+        [&environment = environment_, batch](const SliceMessages& messages) {
+          for (const auto& [key, message] : messages) {
+            environment.send_message(key.second, message);
+          }
+        });
+  }
 }
 
 }  // namespace gridse::protocol

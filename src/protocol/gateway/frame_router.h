@@ -23,6 +23,22 @@ struct Frame {
   std::shared_ptr<const std::string> body;
 };
 
+// The slices of one frame that are still to be cut and sent.
+struct SlicingJob {
+  struct Delivery {
+    // Points into `areas`.
+    const FeederLayout* feeder = nullptr;
+    std::shared_ptr<const FeederRoutes> routes;
+    std::string primary_worker;
+    std::vector<std::string> workers;
+  };
+
+  std::shared_ptr<const Frame> frame;
+  std::vector<std::shared_ptr<const Layout>> areas;
+  std::vector<Delivery> deliveries;
+};
+using SlicingJobs = std::vector<std::shared_ptr<const SlicingJob>>;
+
 class FrameRouter {
  public:
   FrameRouter(Environment& environment, BlobClient& blobs, ClusterView& view, TopologyVersion model_version, Index area,
@@ -50,8 +66,8 @@ class FrameRouter {
     std::tuple<TopologyVersion, std::int64_t, double> routed_basis;
     // By worker.
     std::map<std::string, std::set<Digest>> sent_plan_digests;
-    // Expires when the newest task that cuts slices has sent them.
-    std::weak_ptr<bool> task_token;
+    // Expires when its slices have been sent.
+    std::weak_ptr<const SlicingJob> newest_job;
   };
 
   // The areas that have a sensor of this router's streams, under one topology version.
@@ -69,6 +85,7 @@ class FrameRouter {
   void load_routes(const Receivers& receivers);
   void route_frames();
   void route_frame(FrameState& state);
+  void start_slicing_tasks(const SlicingJobs& jobs);
 
   Environment& environment_;
   ClusterView& view_;
@@ -78,6 +95,8 @@ class FrameRouter {
   Receivers last_receivers_;
   Trigger trigger_;
   BlobCache<FeederRoutes> routes_;
+  Batcher<std::shared_ptr<const SlicingJob>> slicing_jobs_{environment_, Duration(0),
+                                                           std::bind_front(&FrameRouter::start_slicing_tasks, this)};
   std::map<std::pair<SnapshotId, Index>, FrameState> frames_;
   std::size_t byte_count_ = 0;
   bool is_ready_ = false;

@@ -17,6 +17,8 @@ namespace {
 constexpr std::size_t kFrameByteLimit = 512'000'000;
 // With more bodies than this waiting, one whose snapshot has expired is discarded without validation.
 constexpr std::size_t kDecodeBacklogThreshold = 8;
+// A task decodes bodies up to this total size, because a typical frame takes less time than a thread switch.
+constexpr std::size_t kDecodeTaskBytes = 65'536;
 constexpr Duration kModelPollInterval{10};
 constexpr const char* kNoCoordinatorReason = "no coordinator answers";
 constexpr const char* kNoModelReason = "the gateway is loading the network model";
@@ -29,6 +31,13 @@ struct Submission {
 };
 
 using FrameOrRefusal = std::variant<std::shared_ptr<const Frame>, FrameResult>;
+
+struct DecodeJob {
+  Submission submission;
+  TopologyVersion model_version = 0;
+  // Thread-safe.
+  std::function<FrameOrRefusal()> decode_frame;
+};
 
 FrameResult make_late_result(SnapshotId snapshot_id) {
   return {IngestStatus::kLate, fmt::format("snapshot {} is already decided or past its cutoff", snapshot_id)};
@@ -237,26 +246,58 @@ class GatewayIngest final : public Ingest {
                                      fmt::format("overload excludes this stream from snapshot {}", snapshot_id)});
       return;
     }
+    decode_jobs_.add_item({submission, model->version,
+                           [directory = model->directory, catalog = model->catalog, activation = model->activation,
+                            &expired_id = expired_snapshot_id_, snapshot_id, stream = submission.stream,
+                            body = submission.body, has_backlog = decoding_count_ > kDecodeBacklogThreshold] {
+                             return has_backlog && snapshot_id <= expired_id
+                                        ? make_late_result(snapshot_id)
+                                        : decode_body(*directory, *catalog, *activation, {snapshot_id, stream, body});
+                           }});
+  }
+
+  void start_decode_tasks(std::vector<DecodeJob> jobs) {
+    std::vector<DecodeJob> batch;
+    std::size_t byte_count = 0;
+    for (DecodeJob& job : jobs) {
+      const bool is_last = &job == &jobs.back();
+      byte_count += job.submission.body->size();
+      batch.push_back(std::move(job));
+      if (byte_count >= kDecodeTaskBytes || is_last) {
+        start_decode_task(std::exchange(batch, {}));
+        byte_count = 0;
+      }
+    }
+  }
+
+  // The task does not own the submissions, because their callbacks must be destroyed on the main thread.
+  void start_decode_task(std::vector<DecodeJob> jobs) {
+    std::vector<std::function<FrameOrRefusal()>> decoders(jobs.size());
+    std::ranges::transform(jobs, decoders.begin(), [](DecodeJob& job) { return std::move(job.decode_frame); });
     run_task(
         environment_,
-        [directory = model->directory, catalog = model->catalog, activation = model->activation,
-         &expired_id = expired_snapshot_id_, snapshot_id, stream = submission.stream, body = submission.body,
-         has_backlog = decoding_count_ > kDecodeBacklogThreshold] {
-          return has_backlog && snapshot_id <= expired_id
-                     ? make_late_result(snapshot_id)
-                     : decode_body(*directory, *catalog, *activation, {snapshot_id, stream, body});
+        [decoders = std::move(decoders)] {
+          std::vector<FrameOrRefusal> results(decoders.size());
+          std::ranges::transform(decoders, results.begin(), [](const auto& decode_frame) { return decode_frame(); });
+          return results;
         },
-        [this, submission, version = model->version](const FrameOrRefusal& result) {
-          const FrameResult* refusal = std::get_if<FrameResult>(&result);
-          if (const AreaModel* current = routers_.find_or_load_model(submission.snapshot_id, submission.stream);
-              current == nullptr || current->version != version) {
-            decode_submission(submission);
-          } else {
-            finish_submission(submission, refusal != nullptr
-                                              ? *refusal
-                                              : accept_frame(*current, std::get<std::shared_ptr<const Frame>>(result)));
+        [this, jobs = std::move(jobs)](const std::vector<FrameOrRefusal>& results) {
+          for (std::size_t index = 0; index < jobs.size(); ++index) {
+            finish_decoding(jobs[index], results[index]);
           }
         });
+  }
+
+  void finish_decoding(const DecodeJob& job, const FrameOrRefusal& result) {
+    const Submission& submission = job.submission;
+    const AreaModel* model = routers_.find_or_load_model(submission.snapshot_id, submission.stream);
+    if (model == nullptr || model->version != job.model_version) {
+      decode_submission(submission);
+    } else if (const auto* refusal = std::get_if<FrameResult>(&result)) {
+      finish_submission(submission, *refusal);
+    } else {
+      finish_submission(submission, accept_frame(*model, std::get<std::shared_ptr<const Frame>>(result)));
+    }
   }
 
   void wait_for_model(const Submission& submission) {
@@ -278,7 +319,7 @@ class GatewayIngest final : public Ingest {
     FrameIdentity& identity = *notice.add_frames();
     identity.set_stream(frame->stream);
     identity.set_digest(frame->digest);
-    notice_trigger_.schedule_run(cluster_.get_notice_linger());
+    notice_trigger_.schedule_run(std::max(cluster_.get_notice_linger(), Duration(1)));
     if (model.router->add_frame(frame)->digest == frame->digest) {
       return {};
     }
@@ -303,6 +344,7 @@ class GatewayIngest final : public Ingest {
   ClusterView view_;
   RouterPool routers_;
   TopologyClient topology_client_;
+  Batcher<DecodeJob> decode_jobs_{environment_, Duration(0), std::bind_front(&GatewayIngest::start_decode_tasks, this)};
 
   // By snapshot ID and model version.
   std::map<std::pair<SnapshotId, TopologyVersion>, Envelope> unsent_notices_;
