@@ -17,6 +17,8 @@ struct BusRow {
 template <typename Predicate>
 std::vector<BusRow> collect_bus_rows(const std::vector<SelectedZone>& zones, Predicate is_selected) {
   std::vector<BusRow> rows;
+  rows.reserve(std::transform_reduce(zones.begin(), zones.end(), std::size_t{0}, std::plus(),
+                                     [](const SelectedZone& zone) { return zone.plan->nodes.size(); }));
   for (const SelectedZone& zone : zones) {
     for (const grid::PlanNode& node : zone.plan->nodes) {
       if (is_selected(zone, node)) {
