@@ -76,26 +76,11 @@ void FeederTask::enqueue_pass_if_due() {
     estimator_ = estimators_.find_or_load(feeder_.plan());
   }
   const bool is_due = is_factor_requested_ || std::ssize(slices_) == feeder_.streams_size();
-  if (estimator_ && is_due && have_inputs_changed_ && !is_pass_pending_ && !defer_backup_pass()) {
+  if (estimator_ && is_due && have_inputs_changed_ && !is_pass_pending_) {
     is_pass_pending_ = true;
     queue_.waiting_tasks.emplace(std::pair(get_priority(), context_.environment.generate_random_number()), this);
     queue_.trigger.schedule_run();
   }
-}
-
-// A backup runs a pass only if a coordinator needs it, or if the primary has not reported within the hedge delay.
-bool FeederTask::defer_backup_pass() {
-  constexpr Duration kHedgeDelay{30};
-  if (!is_backup_ || is_factor_requested_ || !pending_corrections_.empty()) {
-    return false;
-  }
-  if (!hedge_scope_) {
-    hedge_scope_.emplace(context_.environment).set_timer(kHedgeDelay, [this] {
-      is_hedge_due_ = true;
-      enqueue_pass_if_due();
-    });
-  }
-  return !is_hedge_due_ || get_priority() != TaskPriority::kBackup;
 }
 
 void FeederTask::start_pass() {

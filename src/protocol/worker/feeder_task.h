@@ -61,7 +61,6 @@ class FeederTask {
 
  private:
   void enqueue_pass_if_due();
-  bool defer_backup_pass();
 
   WorkerContext& context_;
   EstimatorCache& estimators_;
@@ -77,8 +76,6 @@ class FeederTask {
   bool is_pass_pending_ = false;
   bool have_inputs_changed_ = true;
   bool is_factor_requested_ = false;
-  std::optional<CancellationScope> hedge_scope_;
-  bool is_hedge_due_ = false;
   std::list<PassExecution> passes_;
   // By solve digest. The slower twin receives a correction before it has finished the pass that the correction names.
   std::map<Digest, CorrectionBatch::Entry> pending_corrections_;
