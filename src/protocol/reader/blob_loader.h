@@ -62,6 +62,25 @@ class BlobLoader {
     });
   }
 
+  // Caches blobs ahead of their reads. The keys are computed here, so wrong content cannot answer a read.
+  void cache_blobs(BlobContents contents) {
+    const auto decode_contents = [decoder = decoder_](const BlobContents& blobs) {
+      std::vector<Digest> digests(blobs.size());
+      std::ranges::transform(blobs, digests.begin(), [](const auto& content) { return compute_digest(*content); });
+      return std::pair(std::move(digests), decode_blobs(decoder, blobs));
+    };
+    tasks_.run_task(std::bind_front(decode_contents, std::move(contents)))
+        .on_ready([this](const Future<std::pair<std::vector<Digest>, Batch>>& decoded) {
+          if (decoded.get_error()) {
+            return;
+          }
+          const auto& [digests, values] = decoded.get_value();
+          for (std::size_t index = 0; index < digests.size(); ++index) {
+            cache_.find_or_load(digests[index], [&value = values[index]] { return Future(value); });
+          }
+        });
+  }
+
   // Returns `items` with `member` of each set to the blob that find_reference(item) points to, unless that is null.
   template <typename Item, typename Function>
   Future<std::vector<Item>> attach_blobs(std::vector<Item> items, Pointer Item::* member, Function find_reference) {

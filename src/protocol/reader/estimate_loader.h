@@ -13,6 +13,7 @@ class EstimateLoader {
 
   // Reads only the shards of the feeders that `filter` can match.
   Future<Estimate> load_estimate(const Publication& publication, const EstimateFilter& filter);
+  void cache_shards(BlobContents contents) { shards_.cache_blobs(std::move(contents)); }
   // Returns `estimate` with the inputs of each feeder that has a shard.
   Future<Estimate> add_inputs(const Estimate& estimate);
   // Returns `estimate` with its stale_border_bus_ids. Reads only the plans that own its border buses.

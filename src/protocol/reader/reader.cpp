@@ -19,6 +19,8 @@ void Reader::handle_message(const std::string& sender, const Envelope& message) 
   status.handle_message(sender, message);
   if (message.has_proposed_publication()) {
     blobs.cache_blob(message.proposed_publication().root_blob());
+  } else if (message.has_shard_copies()) {
+    estimates.cache_shards({message.shard_copies().contents().begin(), message.shard_copies().contents().end()});
   } else if (message.has_topology_notice()) {
     preload_plans(decode_record<TopologyRecord>(message.topology_notice().record()).layout());
   } else if (message.has_commit_notice()) {

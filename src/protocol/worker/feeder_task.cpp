@@ -31,7 +31,8 @@ TaskPriority FeederTask::get_priority() const {
   return is_backup_ ? TaskPriority::kBackup : TaskPriority::kPrimary;
 }
 
-void FeederTask::add_slice(const Slice& slice, bool is_backup) {
+void FeederTask::add_slice(const std::string& gateway, const Slice& slice, bool is_backup) {
+  gateways_.insert(gateway);
   is_backup_ = is_backup;
   const auto existing = slices_.find(slice.stream());
   if (existing == slices_.end() || slice.frame_digest() < existing->second.frame_digest()) {
@@ -64,7 +65,8 @@ void FeederTask::advance_task() {
     if (pass == passes_.end()) {
       ++entry;
     } else {
-      queue_.pending_shard_count += pass->apply_correction(entry->first, entry->second.correction(), on_shard) ? 1 : 0;
+      queue_.pending_shard_count +=
+          pass->apply_correction(entry->first, entry->second.correction(), gateways_, on_shard) ? 1 : 0;
       entry = pending_corrections_.erase(entry);
     }
   }

@@ -48,7 +48,7 @@ class FeederTask {
         feeder_(std::move(feeder)) {}
 
   // Of different frames of one stream, the one with the smallest digest stands, so that all workers converge on it.
-  void add_slice(const Slice& slice, bool is_backup);
+  void add_slice(const std::string& gateway, const Slice& slice, bool is_backup);
   [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
   [[nodiscard]] TaskPriority get_priority() const;
   // Stops waiting for slices and starts the zone timeout. Repeats the newest factor, if there is one.
@@ -71,6 +71,7 @@ class FeederTask {
 
   EstimatorCache::Pointer estimator_;
   std::map<Index, Slice> slices_;
+  std::set<std::string> gateways_;
   bool is_backup_ = false;
   // A pass is waiting or running.
   bool is_pass_pending_ = false;

@@ -222,7 +222,8 @@ void PassExecution::report_factor() {
   }
 }
 
-bool PassExecution::apply_correction(const Digest& solve_digest, const std::string& correction, Callback on_shard) {
+bool PassExecution::apply_correction(const Digest& solve_digest, const std::string& correction,
+                                     const std::set<std::string>& gateways, Callback on_shard) {
   if (!shard_reports_.try_emplace(solve_digest).second) {
     report_shard(solve_digest);
     return false;
@@ -234,13 +235,13 @@ bool PassExecution::apply_correction(const Digest& solve_digest, const std::stri
         const auto result = estimator->apply_correction(*feeder_pass, estimation::decode_correction(correction));
         return encode_shard(estimator->get_plan(), result, plan_digest, solve_digest, inputs);
       },
-      [this, on_shard = std::move(on_shard)](std::pair<Blob, ShardReport> shard) {
+      [this, gateways, on_shard = std::move(on_shard)](std::pair<Blob, ShardReport> shard) {
         const Callback on_durable = scope_.guard_callback([this, on_shard, report = std::move(shard.second)] {
           shard_reports_[report.solve_digest()] = report;
           report_shard(report.solve_digest());
           on_shard();
         });
-        context_.blob_writes.add_item({std::move(shard.first), on_durable});
+        context_.blob_writes.add_item({std::move(shard.first), on_durable, gateways});
       });
   return true;
 }

@@ -26,9 +26,10 @@ class PassExecution {
   void store_inputs();
   // Does nothing before the upward pass has ended, or if every zone is stale.
   void report_factor();
-  // Writes and reports the shard, and then calls `on_shard`. For a repeated correction it only repeats the report, and
-  // returns false.
-  bool apply_correction(const Digest& solve_digest, const std::string& correction, Callback on_shard);
+  // Writes the shard, copies it to `gateways`, reports it, and then calls `on_shard`. For a repeated correction it only
+  // repeats the report, and returns false.
+  bool apply_correction(const Digest& solve_digest, const std::string& correction,
+                        const std::set<std::string>& gateways, Callback on_shard);
 
   [[nodiscard]] bool has_factor() const { return feeder_pass_ != nullptr; }
   // Covers the upward pass.

@@ -30,7 +30,7 @@ class Worker final : public Role {
   void handle_message(const std::string& sender, const Envelope& message) override {
     switch (message.body_case()) {
       case Envelope::kSliceBatch:
-        handle_slices(message.slice_batch());
+        handle_slices(sender, message.slice_batch());
         break;
       case Envelope::kFactorRequest:
         handle_factor_request(message.factor_request());
@@ -99,12 +99,12 @@ class Worker final : public Role {
         .first->second;
   }
 
-  void handle_slices(const SliceBatch& batch) {
+  void handle_slices(const std::string& sender, const SliceBatch& batch) {
     if (admit_snapshot(batch.snapshot_id(), batch.model_version())) {
       for (const SliceBatch::Entry& entry : batch.entries()) {
         FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
         if (entry.has_slice()) {
-          task.add_slice(entry.slice(), entry.is_backup());
+          task.add_slice(sender, entry.slice(), entry.is_backup());
         }
         task.advance_task();
       }

@@ -19,7 +19,11 @@ void send_reports(WorkerContext& context, std::vector<Report> reports, Batch* (E
 void write_blobs(WorkerContext& context, std::vector<BlobWrite> writes) {
   std::vector<Blob> blobs;
   std::vector<Callback> callbacks;
+  std::map<std::string, Envelope> copies;
   for (BlobWrite& write : writes) {
+    for (const std::string& gateway : write.gateways) {
+      copies[gateway].mutable_shard_copies()->add_contents(write.blob.content());
+    }
     blobs.push_back(std::move(write.blob));
     callbacks.push_back(std::move(write.on_durable));
   }
@@ -31,6 +35,9 @@ void write_blobs(WorkerContext& context, std::vector<BlobWrite> writes) {
                               }
                             }
                           });
+  for (const auto& [gateway, message] : copies) {
+    context.environment.send_message(gateway, message);
+  }
 }
 
 }  // namespace

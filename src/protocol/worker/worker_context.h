@@ -15,6 +15,8 @@ struct BlobWrite {
   Blob blob;
   // Not called if the write fails.
   Callback on_durable;
+  // They receive a copy of a shard, which saves their readers a request to the stores.
+  std::set<std::string> gateways;
 };
 
 struct WorkerContext {
