@@ -56,7 +56,9 @@ void HedgedClient::send_request(net::HttpRequest request, net::Duration timeout,
   const auto call =
       std::make_shared<Call>(Call{std::move(request), std::chrono::steady_clock::now() + timeout, std::move(callback)});
   loop_.post_after(timeout, [call] { call->report_result(CallStatus::kTimedOut); });
-  for (std::size_t copy = 0; copy < active_gateways_.size(); ++copy) enqueue_attempt({call, copy});
+  const std::size_t first_copy = call_count_++ % active_gateways_.size();
+  enqueue_attempt({call, first_copy});
+  if (active_gateways_.size() == kCopyCount) loop_.post([=, this] { enqueue_attempt({call, 1 - first_copy}); });
 }
 
 void HedgedClient::enqueue_attempt(const Attempt& attempt) {

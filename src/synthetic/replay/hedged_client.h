@@ -4,6 +4,9 @@
 //
 // A copy that fails is repeated until the call has a result. If the cluster has more than two gateways, one that is
 // unreachable or unavailable is replaced by the next. Both copies are sent even if the first succeeds at once.
+//
+// First copies alternate between the gateways, and a burst of calls sends all of them before any second copy. So each
+// gateway starts with a different half of a snapshot.
 
 #include <deque>
 
@@ -76,6 +79,7 @@ class HedgedClient {
   // Both index gateways_.
   std::vector<std::size_t> active_gateways_;
   std::deque<std::size_t> spare_gateways_;
+  std::size_t call_count_ = 0;
 };
 
 }  // namespace gridse::synthetic
