@@ -4,22 +4,37 @@
 
 #include <cmath>
 
+#include "common/parallel_for.h"
+
 namespace gridse::api {
 namespace {
 
+// Formatting a column of this many numbers takes about ten times as long as starting a thread.
+constexpr std::size_t kRowsPerThread = 10'000;
+
+std::string format_json_column(const Column& column, std::size_t row_count) {
+  JsonWriter writer;
+  writer.begin_array();
+  std::visit(
+      [&](const auto& values) {
+        for (std::size_t row = 0; row < row_count; ++row) {
+          writer.write_value(values[row]);
+        }
+      },
+      column.values);
+  writer.end_array();
+  return writer.take_text();
+}
+
 void write_json_columns(const Table& table, JsonWriter& writer) {
+  std::vector<std::string> arrays(table.columns.size());
+  visit_in_parallel(arrays.size(), table.row_count / kRowsPerThread, [&](std::size_t index) {
+    arrays[index] = format_json_column(table.columns[index], table.row_count);
+  });
   writer.begin_object();
-  for (const Column& column : table.columns) {
-    writer.write_key(column.name);
-    writer.begin_array();
-    std::visit(
-        [&](const auto& values) {
-          for (std::size_t row = 0; row < table.row_count; ++row) {
-            writer.write_value(values[row]);
-          }
-        },
-        column.values);
-    writer.end_array();
+  for (std::size_t index = 0; index < arrays.size(); ++index) {
+    writer.write_key(table.columns[index].name);
+    writer.write_raw(std::exchange(arrays[index], {}));
   }
   writer.end_object();
 }
