@@ -50,8 +50,9 @@ def pause_worker_periodically(cluster: dict[str, Any], stop: threading.Event) ->
         if stop.wait((offset_ms / 1000 - time.time()) % period_s):
             return
         os.kill(pid, signal.SIGSTOP)
-        time.sleep(period_s / 2)
-        os.kill(pid, signal.SIGCONT)
+        stop.wait(period_s / 2)
+        with contextlib.suppress(ProcessLookupError):  # The supervisor may have stopped it.
+            os.kill(pid, signal.SIGCONT)
 
 
 def fetch_stage_medians(cluster: dict[str, Any]) -> dict[str, float]:
