@@ -22,9 +22,10 @@ constexpr std::size_t kMaxActiveRequests = 4096;
 // select_nodes puts the copies of a blob on consecutive stores, unless those share a machine.
 constexpr std::ptrdiff_t kNeighborDistance = 4;
 
-// Maintenance runs once writes have paused for kMaintenanceIdleTime, and within these intervals.
-constexpr Duration kMaintenanceIdleTime{100};
-constexpr Duration kMinMaintenanceInterval{500};
+// Maintenance runs as soon as writes have paused for kMaintenanceIdleTime, so that it ends before the next snapshot.
+// The intervals apply without writes, and without a pause.
+constexpr Duration kMaintenanceIdleTime{50};
+constexpr Duration kIdleMaintenanceInterval{500};
 constexpr Duration kMaxMaintenanceInterval{3000};
 
 class StoreRole final : public Role {
@@ -199,8 +200,9 @@ class StoreRole final : public Role {
   }
 
   void schedule_maintenance(Duration elapsed_time) {
-    const bool is_idle = writer_.get_idle_time() >= kMaintenanceIdleTime;
-    if (elapsed_time >= (is_idle ? kMinMaintenanceInterval : kMaxMaintenanceInterval)) {
+    const Duration idle_time = writer_.get_idle_time();
+    const bool is_due = idle_time < elapsed_time || elapsed_time >= kIdleMaintenanceInterval;
+    if ((is_due && idle_time >= kMaintenanceIdleTime) || elapsed_time >= kMaxMaintenanceInterval) {
       run_maintenance();
     } else {
       environment_.set_timer(kMaintenanceIdleTime,
