@@ -44,6 +44,7 @@ class CapacityTest : public ClusterTest {
       busy_end_times_ms_.erase(name);  // A gateway discards the queued frames of an expired snapshot without decoding.
       for (const synthetic::EncodedFrame& frame : frames_) {
         gateway->submit_frame(snapshot_id, frame.stream, *frame.body, [](const auto&) {});
+        simulation.run_for(Duration(0));  // Ends the batch, because gateway_task_ms is the cost of one frame.
       }
     }
     return wait_for_outcome(snapshot_id);
