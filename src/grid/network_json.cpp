@@ -1,5 +1,7 @@
 #include "grid/network_json.h"
 
+#include <numeric>
+
 #include "common/error_context.h"
 #include "common/file_io.h"
 #include "grid/json/dataset_reader.h"
@@ -11,20 +13,35 @@ namespace gridse::grid {
 namespace {
 
 template <typename Element>
-void append_elements(ElementReader& reader, std::vector<Element>& elements) {
-  elements.reserve(elements.size() + reader.count_elements());
-  reader.read_elements<Element>([&](const Element& element) { elements.push_back(element); });
+ViolationList::Task make_reading_task(std::vector<ElementReader> readers, std::vector<Element>& elements) {
+  return [readers = std::move(readers), &elements](ViolationList& violations) mutable {
+    elements.reserve(std::transform_reduce(readers.begin(), readers.end(), std::size_t{0}, std::plus(),
+                                           std::mem_fn(&ElementReader::count_elements)));
+    for (ElementReader& reader : readers) {
+      reader.set_violations(violations);
+      reader.read_elements<Element>([&](const Element& element) { elements.push_back(element); });
+    }
+  };
 }
 
-void read_component(ElementReader& reader, Network& network) {
-  if (is_sensor(reader.get_component())) {
-    append_elements(reader, network.sensors);
-  }
-  visit_equipment(network, [&](Component component, auto& elements) {
-    if (component == reader.get_component()) {
-      append_elements(reader, elements);
+// Returns one task per component of equipment, and one for all sensors. They fill different members of `network`.
+std::vector<ViolationList::Task> make_reading_tasks(JsonValue data, const CompactColumns& columns,
+                                                    UnknownKeys unknown_keys, Network& network,
+                                                    ViolationList& violations) {
+  std::vector<ViolationList::Task> tasks;
+  std::vector<ElementReader> sensor_readers;
+  read_components(data, columns, unknown_keys, violations, [&](const ElementReader& reader) {
+    if (is_sensor(reader.get_component())) {
+      sensor_readers.push_back(reader);
     }
+    visit_equipment(network, [&](Component component, auto& elements) {
+      if (component == reader.get_component()) {
+        tasks.push_back(make_reading_task({reader}, elements));
+      }
+    });
   });
+  tasks.push_back(make_reading_task(std::move(sensor_readers), network.sensors));
+  return tasks;
 }
 
 void emit_equipment(const Network& network, const ElementSink& sink) {
@@ -35,19 +52,20 @@ void emit_equipment(const Network& network, const ElementSink& sink) {
   });
 }
 
-Network read_network(const JsonDocument& document, std::size_t violation_limit) {
+Network read_network(const JsonDocument& document, std::size_t violation_limit, unsigned thread_count) {
   const Dataset dataset = read_dataset(document.get_root(), "input");
   if (dataset.is_batch) {
     throw InputError("is_batch: expected false for a network, got true");
   }
   Network network;
   ViolationList violations(violation_limit);
-  read_components(dataset.scenarios.front(), dataset.columns, UnknownKeys::kIgnore, violations,
-                  [&](ElementReader& reader) { read_component(reader, network); });
+  std::vector tasks =
+      make_reading_tasks(dataset.scenarios.front(), dataset.columns, UnknownKeys::kIgnore, network, violations);
   if (const auto extension = find_member(document.get_root(), "gridse")) {
-    read_extension(*extension, network, violations);
+    tasks.emplace_back([&network, json = *extension](ViolationList& list) { read_extension(json, network, list); });
   }
-  validate_network(network, violations);
+  violations.run_tasks(tasks, thread_count);
+  validate_network(network, violations, thread_count);
   violations.throw_if_any();
   return network;
 }
@@ -55,13 +73,13 @@ Network read_network(const JsonDocument& document, std::size_t violation_limit) 
 }  // namespace
 
 Network parse_network(std::string_view json, std::size_t violation_limit) {
-  return read_network(JsonDocument(json), violation_limit);
+  return read_network(JsonDocument(json), violation_limit, 1);
 }
 
-Network load_network(const std::filesystem::path& path, std::size_t violation_limit) {
+Network load_network(const std::filesystem::path& path, std::size_t violation_limit, unsigned thread_count) {
   std::string json = read_file(path);
-  return call_with_error_context(path.string(),
-                                 [&] { return read_network(JsonDocument(std::move(json)), violation_limit); });
+  return call_with_error_context(
+      path.string(), [&] { return read_network(JsonDocument(std::move(json)), violation_limit, thread_count); });
 }
 
 std::string format_network(const Network& network) {
@@ -87,8 +105,7 @@ Network parse_equipment(std::string_view json) {
   const JsonDocument document(json);
   Network network;
   ViolationList violations;
-  read_components(document.get_root(), {}, UnknownKeys::kReject, violations,
-                  [&](ElementReader& reader) { read_component(reader, network); });
+  violations.run_tasks(make_reading_tasks(document.get_root(), {}, UnknownKeys::kReject, network, violations), 1);
   violations.throw_if_any();
   return network;
 }

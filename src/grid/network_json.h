@@ -11,7 +11,8 @@ namespace gridse::grid {
 
 // Both return a validated network, or throw an InputError that lists up to `violation_limit` violations.
 Network parse_network(std::string_view json, std::size_t violation_limit = ViolationList::kDefaultLimit);
-Network load_network(const std::filesystem::path& path, std::size_t violation_limit = ViolationList::kDefaultLimit);
+Network load_network(const std::filesystem::path& path, std::size_t violation_limit = ViolationList::kDefaultLimit,
+                     unsigned thread_count = 1);
 
 // Parsing the result restores every bit of `network`, except that its sensors are then grouped by component.
 std::string format_network(const Network& network);

@@ -49,6 +49,13 @@ class ElementValidator {
     }
   }
 
+  void validate_sensors() {
+    for (Index index = 0; index < network_->sensors.size(); ++index) {
+      validate_element({network_->sensors[index].component, index}, network_->sensors[index]);
+    }
+  }
+
+ private:
   template <typename Element>
   void validate_element(ElementLocation location, const Element& element) {
     component_ = location.component;
@@ -62,7 +69,6 @@ class ElementValidator {
     }
   }
 
- private:
   void report_violation(std::string_view field, std::string message) {
     violations_->add(component_, id_, field, std::move(message));
   }
@@ -168,18 +174,20 @@ class ElementValidator {
 
 }  // namespace
 
-void validate_network(const Network& network, ViolationList& violations) {
+void validate_network(const Network& network, ViolationList& violations, unsigned thread_count) {
   if (network.nodes.empty()) {
     violations.add("node", "", "the network has no nodes");
   }
   const ElementIndex element_index(network);
-  ElementValidator validator(network, element_index, violations);
-  visit_equipment(
-      network, [&](Component component, const auto& elements) { validator.validate_equipment(component, elements); });
-  for (Index index = 0; index < network.sensors.size(); ++index) {
-    validator.validate_element({network.sensors[index].component, index}, network.sensors[index]);
-  }
-  validate_extension(network, element_index, violations);
+  std::vector<ViolationList::Task> tasks;
+  visit_equipment(network, [&](Component component, const auto& elements) {
+    tasks.emplace_back([&, component](ViolationList& list) {
+      ElementValidator(network, element_index, list).validate_equipment(component, elements);
+    });
+  });
+  tasks.emplace_back([&](ViolationList& list) { ElementValidator(network, element_index, list).validate_sensors(); });
+  tasks.emplace_back([&](ViolationList& list) { validate_extension(network, element_index, list); });
+  violations.run_tasks(tasks, thread_count);
 }
 
 bool validate_update_target(Component component, Id id, std::optional<Component> actual, ViolationList& violations) {

@@ -7,7 +7,7 @@
 
 namespace gridse::grid {
 
-void validate_network(const Network& network, ViolationList& violations);
+void validate_network(const Network& network, ViolationList& violations, unsigned thread_count = 1);
 
 // Checks that an update of `component` refers to such an element. `actual` is the component that has this ID, if any.
 bool validate_update_target(Component component, Id id, std::optional<Component> actual, ViolationList& violations);

@@ -2,6 +2,7 @@
 
 #include "common/input_error.h"
 #include "common/json_writer.h"
+#include "common/parallel_for.h"
 
 namespace gridse::grid {
 
@@ -26,6 +27,26 @@ void ViolationList::add(Component component, Id id, std::string_view field, std:
 
 void ViolationList::add(std::string_view subject, std::string_view field, std::string message) {
   add({std::string(subject), std::nullopt, std::string(field), std::move(message)});
+}
+
+void ViolationList::run_tasks(const std::vector<Task>& tasks, unsigned thread_count) {
+  // A full list of a task then exceeds this list's limit, even if it repeats all of this list's violations.
+  const std::size_t task_limit = limit_ == kUnlimited ? kUnlimited : 2 * limit_ + 1;
+  std::vector lists(tasks.size(), ViolationList(task_limit));
+  visit_in_parallel(tasks.size(), thread_count, [&](std::size_t index) {
+    try {
+      tasks[index](lists[index]);
+    } catch (const InputError&) {
+      if (lists[index].violations_.size() < task_limit) {
+        throw;
+      }
+    }
+  });
+  for (ViolationList& list : lists) {
+    for (Violation& violation : list.violations_) {
+      add(std::move(violation));
+    }
+  }
 }
 
 void ViolationList::throw_if_any() const {

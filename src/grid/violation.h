@@ -2,6 +2,7 @@
 
 // Collects what is wrong with an input, so that one run reports all of it.
 
+#include <functional>
 #include <limits>
 #include <set>
 #include <string>
@@ -25,6 +26,8 @@ std::string format_violation(const Violation& violation);
 
 class ViolationList {
  public:
+  using Task = std::function<void(ViolationList&)>;
+
   static constexpr std::size_t kDefaultLimit = 20;
   static constexpr std::size_t kUnlimited = std::numeric_limits<std::size_t>::max();
 
@@ -35,6 +38,9 @@ class ViolationList {
   void add(Violation violation);
   void add(Component component, Id id, std::string_view field, std::string message);
   void add(std::string_view subject, std::string_view field, std::string message);
+
+  // Runs the tasks in parallel, each with a list of its own, and adds their violations in the order of `tasks`.
+  void run_tasks(const std::vector<Task>& tasks, unsigned thread_count);
 
   [[nodiscard]] const std::vector<Violation>& get_violations() const { return violations_; }
 

@@ -86,7 +86,8 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
 
 void run_estimate(const EstimateOptions& options) {
   check_output_path(options);
-  const grid::Network network = grid::load_network(options.network_path);
+  const grid::Network network =
+      grid::load_network(options.network_path, grid::ViolationList::kDefaultLimit, options.solver.thread_count);
   const std::vector<grid::Scenario> scenarios =
       options.updates_path ? grid::load_scenarios(*options.updates_path, network, options.solver.thread_count)
                            : std::vector<grid::Scenario>(1);

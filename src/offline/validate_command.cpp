@@ -64,7 +64,8 @@ void print_observability(const grid::Network& network, const SnapshotEstimate& e
 }  // namespace
 
 void run_validate(const ValidateOptions& options) {
-  const grid::Network network = grid::load_network(options.network_path, grid::ViolationList::kUnlimited);
+  const grid::Network network =
+      grid::load_network(options.network_path, grid::ViolationList::kUnlimited, options.solver.thread_count);
   const grid::ElementIndex index(network);
   const grid::SensorCatalog catalog(network);
 

@@ -227,3 +227,17 @@ def test_validate_warns_of_probable_mistakes(network, run_command):
     report = run_command("validate").stdout
     assert "warning: transformer 10: tap_pos: 12 is clamped to the range -9 to 9" in report
     assert "warning: transformer 10: u2: 10 V is far from u_rated of node 2" in report
+
+
+@pytest.mark.parametrize("thread_count", [1, 4])
+def test_first_errors_do_not_depend_on_the_thread_count(run_gridse, network, tmp_path, thread_count):
+    network["node"][0]["u_rated"] = -1
+    network["line"] += [network["line"][0] | {"id": line_id, "to_node": 99} for line_id in range(100, 200)]
+    network["sym_voltage_sensor"][0]["measured_object"] = 99
+    path = tmp_path / "input.json"
+    path.write_text(json.dumps(make_dataset("input", network)))
+    result = run_gridse("estimate", path, "--threads", thread_count, "--output", tmp_path / "output.json", check=False)
+    heading, *lines = result.stderr.splitlines()
+    assert heading.endswith("the first 20 errors:")
+    expected_subjects = [f"node {SOURCE_NODE}", *(f"line {line_id}" for line_id in range(100, 119))]
+    assert [line.split(":")[0] for line in lines] == expected_subjects

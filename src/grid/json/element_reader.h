@@ -21,6 +21,7 @@ class ElementReader {
 
   [[nodiscard]] Component get_component() const { return component_; }
   [[nodiscard]] std::size_t count_elements() const;
+  void set_violations(ViolationList& violations) { violations_ = &violations; }
 
   // An update may omit its IDs if it lists every element in input order. If so, pass those IDs to set_implicit_ids.
   [[nodiscard]] bool omits_ids() const;
