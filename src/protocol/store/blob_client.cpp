@@ -31,16 +31,7 @@ class PutBlobsOperation final : public StoreOperation {
  public:
   PutBlobsOperation(StoreChannel& channel, std::vector<Blob> blobs, Duration timeout, BlobClient::PutCallback callback)
       : StoreOperation(channel), blobs_(std::move(blobs)), timeout_(timeout), callback_(std::move(callback)) {
-    for (std::size_t index = 0; index < blobs_.size(); ++index) {
-      const auto stores = channel.get_environment().get_membership().locate_copies(blobs_[index].reference());
-      missing_copy_counts_.push_back(static_cast<int>(get_majority_count(stores.size())));
-      for (const std::string& store : stores) {
-        auto& indices = unacknowledged_[store].blob_indices;
-        if (indices.empty() || indices.back() != index) {
-          indices.push_back(index);
-        }
-      }
-    }
+    assign_blobs();
   }
 
  private:
@@ -52,24 +43,47 @@ class PutBlobsOperation final : public StoreOperation {
     std::optional<std::uint64_t> probe_id;
   };
 
+  void assign_blobs() {
+    const Membership& membership = channel_.get_environment().get_membership();
+    store_version_ = membership.get_store_version();
+    missing_copy_counts_.clear();
+    unacknowledged_.clear();
+    for (std::size_t index = 0; index < blobs_.size(); ++index) {
+      const auto stores = membership.locate_copies(blobs_[index].reference());
+      missing_copy_counts_.push_back(static_cast<int>(get_majority_count(stores.size())));
+      for (const std::string& store : stores) {
+        auto& indices = unacknowledged_[store].blob_indices;
+        if (indices.empty() || indices.back() != index) {
+          indices.push_back(index);
+        }
+      }
+    }
+  }
+
   void send_requests() override {
     for (auto& [store, batch] : unacknowledged_) {
       send_batch(store, batch);
-      schedule_probe(store, kResendDelay);
     }
+    schedule_probes(kResendDelay);
+  }
+
+  void schedule_probes(Duration delay) {
+    set_timer(delay, [this, delay] {
+      // A draining store acknowledges no write, so the operation restarts with its substitutes.
+      if (store_version_ != channel_.get_environment().get_membership().get_store_version()) {
+        assign_blobs();
+        send_requests();
+        return;
+      }
+      for (auto& [store, batch] : unacknowledged_) {
+        send_probe(store, batch);
+      }
+      schedule_probes(increase_retry_delay(delay, timeout_));
+    });
   }
 
   // Resending a write that only waits in a queue would multiply the load of an overloaded store. A store answers writes
   // in order, so a write has failed if a later, empty one is answered first (journal/overload.md).
-  void schedule_probe(const std::string& store, Duration delay) {
-    set_timer(delay, [this, store, delay] {
-      if (const auto batch = unacknowledged_.find(store); batch != unacknowledged_.end()) {
-        send_probe(store, batch->second);
-        schedule_probe(store, increase_retry_delay(delay, timeout_));
-      }
-    });
-  }
-
   void send_probe(const std::string& store, Batch& batch) {
     if (!batch.probe_id) {
       batch.probe_id = register_request([this, store](const StoreMessage& reply) {
@@ -104,13 +118,13 @@ class PutBlobsOperation final : public StoreOperation {
   }
 
   void handle_reply(const std::string& store, const StoreMessage& reply) {
-    if (!reply.has_put_reply() || !reply.put_reply().error().empty()) {
-      return;
-    }
-    if (const auto batch = unacknowledged_.extract(store)) {
-      for (const std::size_t index : batch.mapped().blob_indices) {
+    const auto batch = unacknowledged_.find(store);
+    if (is_write_acknowledgement(reply) && batch != unacknowledged_.end() &&
+        batch->second.request_id == reply.request_id()) {
+      for (const std::size_t index : batch->second.blob_indices) {
         --missing_copy_counts_[index];
       }
+      unacknowledged_.erase(batch);
     }
   }
 
@@ -125,6 +139,7 @@ class PutBlobsOperation final : public StoreOperation {
   BlobClient::PutCallback callback_;
   std::vector<int> missing_copy_counts_;         // Per blob, to a majority.
   std::map<std::string, Batch> unacknowledged_;  // By store.
+  std::int64_t store_version_ = 0;
 };
 
 class GetBlobsOperation final : public StoreOperation {

@@ -164,6 +164,24 @@ TEST_F(StoreTest, EveryBlobNeedsAMajorityOfItsOwnStores) {
   EXPECT_FALSE(put_blobs({make_blob("first", 0, {"a", "b", "c"}), make_blob("second", 0, {"b", "c", "d"})}));
 }
 
+TEST_F(StoreTest, PendingPutMovesToTheSubstituteOfADrainingStore) {
+  simulation_.get_node("a").kill();
+  simulation_.get_node("b").kill();
+  SimulatedNode& client_node = simulation_.get_node("client");
+  client_node.set_timer(50ms, [&] {
+    std::vector<NodeDescription> nodes;
+    std::ranges::transform(stores_, std::back_inserter(nodes),
+                           [](const std::string& name) { return NodeDescription{name, NodeRole::kStore, name}; });
+    nodes.front().state = NodeState::kDraining;
+    MembershipRecord record;
+    record.set_store_version(1);
+    client_node.get_membership().update_record(nodes, record);
+  });
+  const auto blobs = make_blobs(3);
+  EXPECT_TRUE(put_blobs(blobs));
+  EXPECT_TRUE(has_intact_copies("d", blobs));
+}
+
 TEST_F(StoreTest, RefusesContentThatDoesNotMatchItsDigest) {
   auto blobs = make_blobs(1);
   blobs[0].set_content("changed in transit");
