@@ -41,6 +41,8 @@ Seeds refer to the code of that moment; any change to the protocol or the genera
 | 24457 | No recovery 5 s after the last fault | After its first rotation, a blob read asked one store per backoff interval of up to 3.75 s, even after an immediate "not found" | Each retry may ask every store |
 | 30105 | A plan lacked its third copy after 30 s | Repair waited 10 s per batch for blobs that no store had any more, and runs one job at a time | Repair gives up on a blob that all of its stores lack |
 | 10453 | A healthy cluster kept skipping after an outage | Every skip halved the feeders that load shedding admits, even an idle one. When no admitted feeder had a stream, gateways refused all frames | A skip without any work ends shedding |
+| 11196, 13712 | Topology changes stalled, for a write timeout of 30 s | Two stores of a pending write began to drain. They acknowledge nothing, and the write never looked for their substitutes | A write restarts when the set of stores changes |
+| 22590 | Two workers drained for ever | They were each other's twins. One step moves one twin per feeder, which left both in the placement, so it did not count as progress | Every step is written while a draining worker has a feeder |
 
 With the generator temporarily restricted to broken links on a coordinator's machine and late frames, 7 of 3,000 seeds
 failed without the coordinator fixes and 0 of 8,000 with them.

@@ -19,6 +19,12 @@ bool has_current_workers(const Placement& placement, std::span<const NodeDescrip
   return std::ranges::all_of(live_workers, match_worker) && unmatched.empty();
 }
 
+bool has_draining_worker(const Placement& placement, std::span<const NodeDescription> live_workers) {
+  return std::ranges::any_of(live_workers, [&](const NodeDescription& node) {
+    return node.is_draining() && std::ranges::count(placement.workers(), node.name) > 0;
+  });
+}
+
 }  // namespace
 
 WorkerPool::WorkerPool(CoordinatorContext& context)
@@ -186,7 +192,7 @@ void WorkerPool::update_placement(const Layout& layout) {
   intervals_since_placement_ = 0;
   const PlacementProblem problem = costs_.make_problem(layout, live_workers, current);
   Placement proposal = compute_placement(problem, current);
-  if (is_outdated || proposal.workers_size() != current.workers_size() || is_worth_moving(problem, current, proposal)) {
+  if (is_outdated || has_draining_worker(current, live_workers) || is_worth_moving(problem, current, proposal)) {
     write_placement(std::move(proposal));
   }
 }
