@@ -110,6 +110,12 @@ The status also names the leader, so calls go there directly and a follower's fa
 failures of the leader gave waits of at most 755 ms, against 1,935 ms for the one before. Thread priorities
 ([machine-failure.md](machine-failure.md)) changed in the same run.
 
+## A restart loop under CPU starvation
+
+With 48 nodes and 4 million buses on four shared cores, recovered members served for less than 3 s, lost their leader, and
+were stopped for the next recovery: terms 15 to 30 in 30 s. Voting reset the backoff each time. It is now reset only after
+3 s of uninterrupted service, so the timeouts grow until an election fits. The starved run has not been repeated.
+
 ## Left open
 
 The marker that calls a learner's log redundant is removed just before promotion. If the quorum is lost then, and that log

@@ -29,6 +29,8 @@ constexpr int kRestartDelayTicks = 12;
 // Timeouts and the delay before a rejoin grow with the number of consecutive failed runs, up to this count.
 constexpr int kMaxBackoffCount = 10;
 constexpr int kJoinBackoffTicks = 5;
+// A run counts as failed unless the member has served for this long without interruption.
+constexpr int kStableServingTicks = 30;
 // The number of consecutive exits with ExitCause::kData after which the disk counts as corrupt.
 constexpr int kMaxDataFailures = 2;
 
@@ -87,6 +89,10 @@ class ConsensusRole final : public protocol::Role {
     tick_timer_.start(kTickInterval, [this] { handle_tick(); });
     recovery_.advance_tick();
     stalled_tick_count_ = is_serving() ? 0 : stalled_tick_count_ + 1;
+    serving_tick_count_ = is_serving() ? serving_tick_count_ + 1 : 0;
+    if (serving_tick_count_ == kStableServingTicks) {
+      failed_run_count_ = 0;
+    }
     if (!is_serving()) {
       read_exclusion_request();
     }
@@ -198,7 +204,6 @@ class ConsensusRole final : public protocol::Role {
     if (phase == ConsensusMessage::VOTING && get_state().phase() != phase) {
       spdlog::info("etcd is voting");
       stalled_tick_count_ = 0;  // The start may have taken longer than the timeout without backoff.
-      failed_run_count_ = 0;
       data_failure_count_ = 0;
     }
     if (has_leader && !get_state().has_leader()) {
@@ -266,6 +271,7 @@ class ConsensusRole final : public protocol::Role {
   std::optional<ValueScrub> admission_scrub_;
   std::string sent_state_;
   std::int64_t stalled_tick_count_ = 0;  // Since the member last served, found a leader, started or stopped.
+  std::int64_t serving_tick_count_ = 0;
   int failed_run_count_ = 0;
   int data_failure_count_ = 0;
   std::optional<net::TlsLoader> tls_;
