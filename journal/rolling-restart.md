@@ -29,3 +29,16 @@ thus takes the same path as a crash.
 
 The handshake already refused another version, but its message did not name the peer or say what to do, and only a unit
 test covered it. Versions must be equal. A range of accepted versions is worth adding with the first release that can speak two.
+
+## Data of another format
+
+The records changed after 2689f81 while every `format_version` stayed 1, because nothing was released. On a data directory of
+that commit, the cluster then started etcd, rewrote its log, and stopped with `LayoutIndex of 872 bytes is malformed`. It stopped
+only because an old field happened not to be UTF-8.
+
+| Option | Result |
+|---|---|
+| Raise the records' `format_version` | They are read through etcd, whose recovery has by then discarded a member's log |
+| Raise that of `cluster.toml` | Refuses configurations that are still valid, and misses old data under a new configuration |
+| A version file per node | Its loss or corruption would stop a node that can otherwise repair itself |
+| The version in the name of etcd's directory, as the stores already had it | Chosen. Supervisors check all of their nodes before they start any |

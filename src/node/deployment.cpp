@@ -77,6 +77,7 @@ void run_machine(const fs::path& machine_directory) {
     throw InputError("{} has no node with machine {:?}", config_path.string(), machine);
   }
   const DirectoryLock lock(machine_directory);
+  check_data_formats(config.data_directory, nodes);
   check_ports_available(nodes);
   lock.sync_files();  // The tool that copied them probably did not, and the nodes need them after a power loss.
 

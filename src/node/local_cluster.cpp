@@ -174,6 +174,7 @@ void keep_etcd_peer_ports(const ClusterConfig& stored, std::vector<NodeConfig>& 
 void resume_cluster(const LocalClusterOptions& options, const std::optional<std::string>& network_json) {
   const std::string directory = options.directory;
   ClusterConfig config = load_config(options.directory / kConfigFileName);
+  check_data_formats(config.data_directory, config.nodes);
   if (network_json && !is_same_network(*network_json, read_file(config.network_path))) {
     throw InputError(
         "the cluster in {} was created with a different network ({}); pass that network or another --data-dir, or omit "
@@ -183,6 +184,10 @@ void resume_cluster(const LocalClusterOptions& options, const std::optional<std:
   if (options.period_ms && *options.period_ms != config.period.count()) {
     throw InputError("--period-ms is {}, but the cluster in {} was created with {}", *options.period_ms, directory,
                      config.period.count());
+  }
+  if (options.area_size && *options.area_size != config.area_size) {
+    throw InputError("--area-size is {}, but the cluster in {} was created with {}", *options.area_size, directory,
+                     config.area_size);
   }
   std::vector<NodeConfig> nodes = config.nodes;
   if (options.worker_count || options.base_port) {

@@ -179,6 +179,7 @@ void run_node(const std::filesystem::path& config_path, const std::string& name)
   const ClusterConfig config = load_config(config_path);
   const NodeConfig& node_config = config.get_node(name);
   const DirectoryLock lock(config.data_directory / name);
+  check_data_formats(config.data_directory, {node_config});
   check_ports_available({node_config});
 
   net::EventLoop loop;

@@ -66,4 +66,10 @@ void check_ports_available(const std::vector<NodeConfig>& nodes) {
   }
 }
 
+void check_data_formats(const std::filesystem::path& data_directory, const std::vector<NodeConfig>& nodes) {
+  for (const NodeConfig& node : nodes) {
+    storage::check_data_format(data_directory / node.name);
+  }
+}
+
 }  // namespace gridse::node

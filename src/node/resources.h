@@ -27,4 +27,7 @@ class DirectoryLock {
 
 void check_ports_available(const std::vector<NodeConfig>& nodes);
 
+// Throws InputError, without waiting, if one of `nodes` has data of another format version in `data_directory`.
+void check_data_formats(const std::filesystem::path& data_directory, const std::vector<NodeConfig>& nodes);
+
 }  // namespace gridse::node

@@ -1,5 +1,7 @@
 #include "storage/blob_disk.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <limits>
 #include <map>
@@ -7,7 +9,6 @@
 #include <set>
 #include <stdexcept>
 
-#include "common/input_error.h"
 #include "protocol/store/blob_client.h"
 #include "storage/blob/segment_pool.h"
 #include "storage/directory.h"
@@ -17,10 +18,6 @@ namespace {
 
 using protocol::Blob;
 using protocol::BlobReference;
-
-// The format version is part of a directory name, where corruption of a file cannot alter it.
-constexpr std::string_view kDirectoryPrefix = "blobs-v";
-constexpr std::string_view kDirectoryName = "blobs-v1";
 
 constexpr std::int64_t kSegmentSpanMs = 600'000;
 // Left free for checkpoints, and for an etcd member on the same file system.
@@ -154,13 +151,8 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
 
 std::shared_ptr<protocol::BlobDisk> open_blob_disk(const std::filesystem::path& data_directory) {
   create_durable_directory(data_directory);
-  for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
-    const std::string name = entry.path().filename();
-    if (name.starts_with(kDirectoryPrefix) && name != kDirectoryName) {
-      throw InputError("{} has an unknown format; this release reads {}", entry.path().string(), kDirectoryName);
-    }
-  }
-  return std::make_shared<SegmentedBlobDisk>(data_directory / kDirectoryName);
+  check_data_format(data_directory);
+  return std::make_shared<SegmentedBlobDisk>(data_directory / kBlobDirectoryName);
 }
 
 }  // namespace gridse::storage

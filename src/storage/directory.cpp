@@ -6,7 +6,27 @@
 #include <cerrno>
 #include <system_error>
 
+#include "common/input_error.h"
+
 namespace gridse::storage {
+
+void check_data_format(const std::filesystem::path& node_directory) {
+  if (!std::filesystem::exists(node_directory)) {
+    return;
+  }
+  for (const auto& entry : std::filesystem::directory_iterator(node_directory)) {
+    const std::string name = entry.path().filename();
+    for (const std::string_view expected : {kBlobDirectoryName, kEtcdDirectoryName}) {
+      if (name != expected && name.substr(0, name.find("-v")) == expected.substr(0, expected.find("-v"))) {
+        throw InputError(
+            "{} has an unsupported format version: this release reads only {}; run the release that wrote it, or "
+            "create "
+            "a cluster in another directory",
+            entry.path().string(), expected);
+      }
+    }
+  }
+}
 
 void sync_path(const std::filesystem::path& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);

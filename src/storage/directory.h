@@ -1,10 +1,19 @@
 #pragma once
 
-// Directory operations that survive a power loss. They throw std::system_error.
+// The format version of a node's data, and directory operations that survive a power loss. They throw
+// std::system_error.
 
 #include <filesystem>
 
 namespace gridse::storage {
+
+// The version covers the files and the records in them. It is part of a directory name, where corruption of a file
+// cannot alter it.
+inline constexpr const char* kBlobDirectoryName = "blobs-v2";
+inline constexpr const char* kEtcdDirectoryName = "etcd-v2";
+
+// Throws InputError if `node_directory` holds blobs or an etcd log of another format version. It need not exist.
+void check_data_format(const std::filesystem::path& node_directory);
 
 // Makes the content of a file, or the entries of a directory, durable.
 void sync_path(const std::filesystem::path& path);

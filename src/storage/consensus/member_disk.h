@@ -2,10 +2,10 @@
 
 // The data directory of a consensus node. Methods throw std::system_error.
 //
-//   etcd/              etcd's data directory
-//   etcd.redundant     present while etcd/ belongs to a learner or to a removed member
+//   etcd-v2/           etcd's data directory
+//   etcd.redundant     present while etcd-v2/ belongs to a learner or to a removed member
 //   etcd.discarded     present from the discarding of a redundant log until the member votes again
-//   etcd.corrupt/      the last etcd/ that was discarded as corrupt
+//   etcd.corrupt/      the last etcd-v2/ that was discarded as corrupt
 //   etcd.log           etcd's output; etcd.log.1 is that of the previous run
 //   continue-without   an operator's request that the node has not accepted yet
 
@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "protocol/store/consensus.pb.h"
+#include "storage/directory.h"
 
 namespace gridse::storage {
 
@@ -22,7 +23,7 @@ class MemberDisk {
  public:
   explicit MemberDisk(std::filesystem::path data_directory) : directory_(std::move(data_directory)) {}
 
-  [[nodiscard]] std::filesystem::path get_etcd_directory() const { return directory_ / "etcd"; }
+  [[nodiscard]] std::filesystem::path get_etcd_directory() const { return directory_ / kEtcdDirectoryName; }
   [[nodiscard]] std::filesystem::path get_output_path() const { return directory_ / "etcd.log"; }
 
   // Call only while etcd is stopped.

@@ -114,7 +114,7 @@ def create_fixture(binary, directory):
         FIXTURE_DIRECTORY.mkdir(exist_ok=True)
         path = FIXTURE_DIRECTORY / f"{re.search(r'[0-9.]+', run_gridse('--version'))[0]}.tar.xz"
         with tarfile.open(path, "w:xz") as archive:
-            for name in ("input.json", "responses.json", "backup", "data/store-0", "data/consensus-0/etcd"):
+            for name in ("input.json", "responses.json", "backup", "data/store-0", "data/consensus-0/etcd-v2"):
                 archive.add(directory / name, name)
     print(f"Wrote {path}: {path.stat().st_size} bytes, {len(responses)} responses")
 

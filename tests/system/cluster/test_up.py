@@ -61,6 +61,7 @@ def test_refuses_options_that_conflict_with_existing_cluster(cluster, run_gridse
     run_gridse("generate", *SMALL_PRESET, "--seed", 2, "--snapshots", 0, "--output", tmp_path / "other")
     assert "created with a different network" in get_error("--network", tmp_path / "other/input.json")
     assert "--period-ms is 500" in get_error("--period-ms", 500)
+    assert "--area-size is 100" in get_error("--area-size", 100)
     assert cluster.get_pids() == pids
 
 

@@ -1,10 +1,12 @@
-"""Rolling restarts, and peers of another protocol version."""
+"""Rolling restarts, and the peers and data of other releases."""
 
 import os
 import signal
 import socket
 import struct
 import tomllib
+
+import pytest
 
 from .harness import TIMEOUT_S, find_live_processes, wait_until
 
@@ -48,3 +50,27 @@ def test_node_refuses_a_peer_with_another_protocol_version(cluster):
     expected_line = r"the peer \"gateway-0\" has the incompatible protocol_version 99"
     wait_until(lambda: expected_line in (cluster.directory / "logs/worker-0.log").read_text(), "the refusal is logged")
     cluster.publish_snapshots(1)
+
+
+@pytest.mark.parametrize(
+    ("node_name", "directory_name"), [("store-2", "blobs-v1"), ("consensus-2", "etcd"), ("consensus-2", "etcd-v99")]
+)
+def test_data_of_another_format_is_refused_and_left_unchanged(cluster, run_gridse, node_name, directory_name):
+    def list_modification_times():
+        return {path: path.stat().st_mtime_ns for path in cluster.directory.rglob("*")}
+
+    cluster.stop_process()
+    cluster.wait_for_node_exits()
+    (current_path,) = (cluster.directory / "data" / node_name).glob("*-v*")
+    path = current_path.rename(current_path.with_name(directory_name))
+    (cluster.directory / "machine_name").write_text(node_name)
+    expected_times = list_modification_times()
+    for arguments in (
+        ("up", "--data-dir", cluster.directory, "--retention", "1d"),
+        ("start", cluster.directory),
+        ("node", "--config", cluster.directory / "cluster.toml", "--name", node_name),
+    ):
+        process = run_gridse(*arguments, check=False)
+        assert process.returncode == 2
+        assert f"{path} has an unsupported format version" in process.stderr
+    assert list_modification_times() == expected_times

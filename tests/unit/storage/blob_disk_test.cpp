@@ -67,7 +67,7 @@ class BlobDiskTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
-  fs::path segment_path_ = directory_.get_path() / "blobs-v1/1800000000000.sqlite";
+  fs::path segment_path_ = directory_.get_path() / "blobs-v2/1800000000000.sqlite";
   std::shared_ptr<BlobDisk> disk_ = open_blob_disk(directory_.get_path());
 };
 
@@ -151,7 +151,7 @@ TEST_F(BlobDiskTest, DeletesOnlySegmentsThatHaveExpiredEntirely) {
 }
 
 TEST_F(BlobDiskTest, RefusesANewerFormat) {
-  fs::create_directory(directory_.get_path() / "blobs-v2");
+  fs::create_directory(directory_.get_path() / "blobs-v3");
   EXPECT_THROW(reopen_disk(), InputError);
 }
 

@@ -100,14 +100,14 @@ class ConsensusTest : public testing::Test {
 
   void inject_fault(int index, DiskFault fault) {
     const fs::path directory = cluster_.get_data_directory(index);
-    const fs::path database_path = directory / "etcd/member/snap/db";
+    const fs::path database_path = directory / "etcd-v2/member/snap/db";
     if (fault == DiskFault::kEmpty || fault == DiskFault::kOld) {
       fs::remove_all(directory);
     }
     if (fault == DiskFault::kOld) {
       fs::copy(get_backup_directory(index), directory, fs::copy_options::recursive);
     } else if (fault == DiskFault::kCorruptLog) {
-      corrupt_values(directory / "etcd/member/wal/0000000000000000-0000000000000000.wal");
+      corrupt_values(directory / "etcd-v2/member/wal/0000000000000000-0000000000000000.wal");
     } else if (fault == DiskFault::kCorruptDatabase) {
       write_file_atomically(database_path, std::string(fs::file_size(database_path), 'x'));
     } else if (fault == DiskFault::kCorruptValues) {
@@ -221,7 +221,7 @@ TEST_F(ConsensusTest, CorruptValuesOfARunningMemberDoNotSpreadToALearner) {
   write_keys(10);
   for (int corrupt_index = 0; corrupt_index < 3; ++corrupt_index) {
     wait_for_database_flush();
-    const fs::path path = cluster_.get_data_directory(corrupt_index) / "etcd/member/snap/db";
+    const fs::path path = cluster_.get_data_directory(corrupt_index) / "etcd-v2/member/snap/db";
     const std::string bytes = read_file(path);
     std::fstream database(path);
     for (auto offset = bytes.find("original"); offset != std::string::npos;
