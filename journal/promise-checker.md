@@ -3,7 +3,7 @@
 ## Problem
 
 A torn or doubly counted estimate looks healthy: its borders agree by construction, and its labels are whatever the
-cluster wrote. Comparing responses with each other finds only promises 2 to 4. The checker was written from the brief,
+cluster wrote. Comparing responses with each other finds only promises 2 to 4. The checker was written from the requirements,
 the public interfaces, the user docs and observed responses, by an author who had not read `src/`. The source was
 opened only afterwards, to plant bugs.
 

@@ -20,7 +20,7 @@ where the same core would need about 40 s per snapshot.
 The third option is the honest competitor. At 40,000 buses it would be simpler and faster than what we built: no slices,
 no factors on the wire, no placement. It still needs the replicated stores, the consensus log and the fence between
 topology and commits, which are most of the hard parts. It cannot run on one-core machines at the target size, and the
-brief asks for zones computed in parallel. We chose the fourth, and arranged it so that the third is nearly a special
+requirements ask for zones computed in parallel. We chose the fourth, and arranged it so that the third is nearly a special
 case: with two workers, each runs every feeder.
 
 ## What it costs
