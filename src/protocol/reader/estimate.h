@@ -16,7 +16,7 @@ struct EstimateFilter {
   std::set<Id> feeder_ids;
   std::set<Id> zone_ids;
   std::set<Id> bus_ids;
-  // Whether an ID that the topology version lacks selects nothing, instead of being an error.
+  // Whether an area, feeder or zone that the topology version lacks selects nothing. An absent bus is always an error.
   bool allows_absent_ids = false;
   std::set<Id> area_ids;
 

@@ -78,7 +78,11 @@ Future<std::shared_ptr<const Directory>> PlanLoader::load_directory(const BlobRe
 
 Future<PlanList> PlanLoader::select_plans(const BlobReference& layout, const EstimateFilter& filter) {
   const auto search_all_areas = [this, filter](const Areas& areas) {
-    if (const std::optional<std::string> absence = update_hints(areas, filter); absence && !filter.allows_absent_ids) {
+    std::optional<std::string> absence = update_hints(areas, filter);
+    if (filter.allows_absent_ids) {
+      absence = update_hints(areas, {.bus_ids = filter.bus_ids});
+    }
+    if (absence) {
       throw NotFoundError(*absence);
     }
     return list_matching_plans(filter, areas);
