@@ -140,7 +140,7 @@ def test_broker_connection_uses_mutual_tls_and_copied_files(start_cluster, run_g
         run_gridse(
             "points",
             "check",
-            directory / "network.json",
+            site.network_file,
             "--telemetry",
             directory / "telemetry/telemetry.toml",
             "--snapshots",
