@@ -85,3 +85,23 @@ Three of the four follow a machine's *return*, not its loss.
 The goal of at most 50 ms more during a fault is not met on twelve machines, where the loss of a worker adds up to
 170 ms to the median. It is not shown on three servers: the waits around the six faults peaked 55 to 175 ms above the
 median, those without a fault ranged from 276 to 474 ms, and the etcd leader was not recorded.
+
+## Later runs
+
+[machine-failure.md](machine-failure.md) has the causes of those waits. With its first five changes, 220 snapshots took up
+to 585 ms on three servers (median 294 ms, 12 faults) and up to 1,150 ms on twelve machines (median 647 ms, 28 faults); all
+were hits. The logs of that run were lost, so the 1,150 ms is unexplained. The checker passed at that time with 128 node faults.
+
+At 432e5b8, after the estimator and the data path had become faster, six deployments ran side by side on 51 VMs. The binary
+had the tracing patch. One machine at a time lost power, was paused or was cut off, for 4 s in every 11.1 s.
+
+| Deployment | Switch in every | Faults | Hits | Median | Maximum |
+|---|---|---|---|---|---|
+| Three | 5th snapshot | 7 | 95 of 95 | 174 ms | 316 ms (the first) |
+| Three | snapshot | 7 | 95 of 95 | 195 ms | 376 ms |
+| Twelve | 5th snapshot | 16 | 95 of 95 | 328 ms | 520 ms |
+| Twelve | snapshot | 16 | 95 of 95 | 339 ms | 486 ms |
+
+The checker **failed** on the other two deployments, with 109 and 120 violations of `standard_deviations`: up to 2.2% against
+a limit of 2%, also before the first fault. The estimator had begun to reuse a linearization point up to 3% from its
+estimate. 021ed09 lowered that to 1.2%, and the limit is unchanged. Every other check passed.

@@ -22,9 +22,13 @@ order of events are better evidence than a difference between two runs' waits.
 | Reads were hedged again and again while a store was down | The store was tried again every 5 s, and one survivor got its whole share | Avoid it until it answers a probe, and spread its share (4f5b467) | Not isolated | In the unit test, only the first read is delayed |
 | A restarted gateway received 50 to 65 MB during snapshots | It loaded the model and the plans at once, with hedged copies | Stores send bulk reads between snapshots (fea0963) | 1,108 ms | At most 669 ms in three returns |
 | On three servers, frames reached the *healthy* gateway 200 ms late after the other's restart | The replayer opened 64 TLS connections at once on its only event loop | Restart at 8 requests in flight (9f0afed) | Median 376 to 381 ms after a return, against 336 ms | 296 to 318 ms, against 278 to 284 ms |
-| A gateway received 1,565 kB per estimate on average, for 1,169 kB of shards | Three replies take one core longer than the hedge delay of 25 ms. The 62% of reads with duplicates took 70 ms, the others 37 ms (medians) | Each reply with a new blob restarts the hedge timer | In the unit test, more than one reply per store | One reply per store |
+| A gateway received 1,565 kB per estimate on average, for 1,169 kB of shards | Three replies take one core longer than the hedge delay of 25 ms. The 62% of reads with duplicates took 70 ms, the others 37 ms (medians) | Each reply with a new blob restarts the hedge timer | 62% of reads with duplicates | See below |
+| After a server's failure, the other workers received a third of their new plans 1 s late, and compiled them during the next snapshot | A live store asked for a background request, which raised the hedge delay also for the dead store's share | Foreground requests that are already sent time out after 100 ms | 263 ms, against 220 ms in the snapshot before | The read takes under 150 ms in the unit test |
 
 The first three changes went into the same run, so their gains are not separated.
+
+Restarting the hedge timer was mostly a wrong guess. On loopback with one core per machine, no read of 47 snapshots had a duplicated
+share afterwards. On VMs, 57% of 366 still did, presumably because a one-core store is itself often silent for 25 ms.
 
 ## The etcd leader
 

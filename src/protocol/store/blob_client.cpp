@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t kCachedBlobLimit = 8;
 constexpr Duration kResendDelay{100};
 constexpr Duration kHedgeDelay{25};
+constexpr Duration kForegroundReplyTimeout{100};
 constexpr Duration kTimerLatenessLimit{10};
 constexpr Duration kBackgroundHedgeDelay = kBackgroundReadDelayLimit + Duration(300);
 constexpr Duration kRetryDelayLimit{200};
@@ -264,6 +265,7 @@ class GetBlobsOperation final : public StoreOperation {
     if (reply.get_reply().needs_background_request() && !std::exchange(is_background_, true)) {
       retry_delay_ = std::max(retry_delay_, kBackgroundHedgeDelay);
       restart_hedge_timer();
+      set_foreground_timeouts();
     }
     Indices retry_indices;
     for (const std::size_t index : indices) {
@@ -283,6 +285,24 @@ class GetBlobsOperation final : public StoreOperation {
       }
     }
     request_missing_blobs(retry_indices);
+  }
+
+  // A live store defers no foreground request, so those already sent need not wait for the background hedge delay. A
+  // timeout counts as an empty reply.
+  void set_foreground_timeouts() {
+    std::map<std::uint64_t, Indices> requests;
+    for (std::size_t index = 0; index < reads_.size(); ++index) {
+      if (const auto request_id = reads_[index].unanswered_request_id) {
+        requests[*request_id].push_back(index);
+      }
+    }
+    set_timer(kForegroundReplyTimeout, [this, requests = std::move(requests)] {
+      StoreMessage empty_reply;
+      for (const auto& [request_id, indices] : requests) {
+        empty_reply.set_request_id(request_id);
+        handle_reply(indices, empty_reply);
+      }
+    });
   }
 
   // Returns whether the reply contains a blob that was missing.

@@ -247,6 +247,17 @@ TEST_F(StoreTest, SendsAModelOnceAndAfterTheWritesOfASnapshot) {
   EXPECT_TRUE(contents == Contents{model.content()});
 }
 
+TEST_F(StoreTest, BulkReadDoesNotWaitForTheBackgroundHedgeOnAFailedStore) {
+  std::vector<Blob> plans(30);
+  std::ranges::generate(plans, [&] {
+    return make_blob(std::to_string(++blob_count_) + std::string(200'000, 'x'), kPermanentSnapshotId, replicas_);
+  });
+  ASSERT_TRUE(put_blobs(plans));
+  simulation_.get_node("a").kill();
+  EXPECT_EQ(count_readable_blobs(plans), 30);
+  EXPECT_LT(call_duration_, 150ms);
+}
+
 TEST_F(StoreTest, ClientRejectsWrongContentFromAStore) {
   SimulatedNode& faulty_store = simulation_.start_node("a");
   faulty_store.add_message_handler([&](const std::string& sender, const Envelope& request) {
