@@ -33,7 +33,7 @@ class MembershipFollower final : public Role {
     const MembershipMessage& body = message.membership();
     const std::optional<MembershipRecord>& record = membership_.get_record();
     if (body.has_record()) {
-      membership_.update_record(configured_nodes_, body.record());
+      apply_record(body.record());
     } else if (body.has_request() && record &&
                (!body.request().has_known_version() || body.request().known_version() < record->version())) {
       environment_.send_message(sender, make_message(*record));
@@ -52,15 +52,16 @@ class MembershipFollower final : public Role {
         {.on_success = {RangeOperation{kMembershipKey}}}, [this](const std::optional<TransactionResult>& result) {
           if (result) {
             const std::vector<KeyValue>& pairs = result->ranges.at(0);
-            publish_record(pairs.empty() ? MembershipRecord() : decode_record<MembershipRecord>(pairs.front().value));
+            apply_record(pairs.empty() ? MembershipRecord() : decode_record<MembershipRecord>(pairs.front().value));
           }
         });
   }
 
+  // A coordinator also pushes a record that it has from its twin, whose own pushes may be lost.
   // The first record is not pushed: that would connect a starting coordinator to every node at once.
-  void publish_record(const MembershipRecord& record) {
+  void apply_record(const MembershipRecord& record) {
     const bool is_first = !membership_.get_record();
-    if (membership_.update_record(configured_nodes_, record) && !is_first) {
+    if (membership_.update_record(configured_nodes_, record) && is_coordinator_ && !is_first) {
       const Envelope message = make_message(record);
       for (const NodeDescription& node : apply_membership(configured_nodes_, record)) {
         environment_.send_message(node.name, message);
