@@ -59,6 +59,22 @@ TEST_F(EstimatesTest, GatewayWithoutEtcdServesOnlyOutcomesThatItKnows) {
   EXPECT_EQ(send_request({.target = make_target(snapshot_id)}).status, 200);
 }
 
+TEST_F(EstimatesTest, GatewayOfTheFramesReadsNoShardFromTheStores) {
+  std::map<std::string, std::map<SnapshotId, std::set<Digest>>> received_digests;
+  lose_messages([&](const auto& receiver, const protocol::Envelope& message) {
+    for (const protocol::Blob& blob : message.store().get_reply().blobs()) {
+      received_digests[receiver][blob.reference().snapshot_id()].insert(blob.reference().digest());
+    }
+    return false;
+  });
+  const SnapshotId snapshot_id = publish_snapshot();
+  const std::string body = send_request({.target = make_target(snapshot_id)}, 0).body;
+  EXPECT_EQ(received_digests["gateway-0"][snapshot_id].size(), 1);  // The area's manifest.
+  start_gateway(1);
+  EXPECT_EQ(send_request({.target = make_target(snapshot_id)}, 1).body, body);
+  EXPECT_GT(received_digests["gateway-1"][snapshot_id].size(), 2);
+}
+
 TEST_F(EstimatesTest, UnreadableBlobsGive503UntilStoresAnswer) {
   const std::string target = make_target(publish_snapshot());
   lose_messages([](const auto& receiver, const auto&) { return receiver == "gateway-1"; });

@@ -2,6 +2,7 @@
 
 #include "api/http/report_format.h"
 #include "api/report/binary_report.h"
+#include "api/report/sort_by_id.h"
 
 namespace gridse::api {
 namespace {
@@ -20,6 +21,24 @@ Report make_report(JsonLayout json_layout = JsonLayout::kColumns) {
   table.add_column("flag", &Row::flag);
   table.add_column("label", &Row::label);
   return {{{"snapshot_id", 4000}, {"status", "published"}}, list_tables(table.take_table())};
+}
+
+TEST(SortByIdTest, EqualsStableSortOverTheWholeIdRange) {
+  struct Row {
+    Id id = 0;
+    std::size_t index = 0;
+
+    bool operator==(const Row&) const = default;
+  };
+  std::vector<Row> rows;
+  for (const Id id :
+       {1025, std::numeric_limits<Id>::max(), 1, -1, 1025, 1 << 20, std::numeric_limits<Id>::min(), 0, 1}) {
+    rows.push_back({id, rows.size()});
+  }
+  std::vector<Row> expected = rows;
+  std::ranges::stable_sort(expected, {}, &Row::id);
+  sort_by_id(rows);
+  EXPECT_EQ(rows, expected);
 }
 
 TEST(ReportTest, EncodesJsonColumns) {
