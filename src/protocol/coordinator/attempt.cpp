@@ -19,6 +19,15 @@ void collect_missing_streams(const FeederLayout& feeder, const FactorReport& rep
   }
 }
 
+Envelope make_proposal(const Publication& publication, std::span<const Blob> manifests) {
+  Envelope message;
+  *message.mutable_proposed_publication()->mutable_publication() = publication;
+  for (const Blob& manifest : manifests) {
+    message.mutable_proposed_publication()->add_manifests(manifest.content());
+  }
+  return message;
+}
+
 }  // namespace
 
 Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
@@ -220,14 +229,26 @@ void Attempt::store_manifest(Manifest manifest, std::vector<AreaManifest> areas)
   *publication.mutable_manifest() = add_blob(encode_record(std::move(manifest)), kManifestKey);
   context_.blobs.cache_blob(blobs.back().content());
   *publication.mutable_layout() = topology_.layout_reference;
+  // A single area's manifest goes with the proposal, which then need not wait for the stores.
+  const bool has_single_area = areas.size() == 1;
+  const Callback send_proposal =
+      [this, message = make_proposal(publication, std::span(blobs).last(has_single_area ? 2 : 1))] {
+        broadcast_message(context_.environment, context_.cluster.get_node_names(NodeRole::kGateway), message);
+      };
   context_.blobs.put_blobs(std::move(blobs), context_.cluster.get_frame_lead_limit(),
-                           scope_.guard_callback([this, publication](bool is_durable) {
+                           scope_.guard_callback([=, this](bool is_durable) {
                              if (is_durable) {
                                statistics_.set_manifest_ms(get_elapsed_ms());
                                *publication_.emplace(publication).mutable_statistics() = statistics_;
                                context_.trigger.schedule_run();
+                               if (!has_single_area) {
+                                 send_proposal();
+                               }
                              }
                            }));
+  if (has_single_area) {
+    send_proposal();
+  }
 }
 
 SkipReason Attempt::describe_failure() const {

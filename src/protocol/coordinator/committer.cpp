@@ -124,12 +124,6 @@ std::optional<CommitRecord> Committer::prepare_record() {
   }
   const SnapshotId snapshot_id = head->record.snapshot_id() + context_.cluster.period.count();
   if (std::optional<Publication> publication = prepare_publication(snapshot_id)) {
-    Envelope message;
-    *message.mutable_proposed_publication()->mutable_publication() = *publication;
-    if (const std::string* manifest = context_.blobs.find_cached_blob(publication->manifest())) {
-      message.mutable_proposed_publication()->set_root_blob(*manifest);
-    }
-    broadcast_message(context_.environment, context_.cluster.get_node_names(NodeRole::kGateway), message);
     CommitRecord record = make_record(snapshot_id, snapshot_id, {NOT_SKIPPED});
     *record.mutable_last_publication() = std::move(*publication);
     return record;

@@ -59,7 +59,7 @@ TEST_F(EstimatesTest, GatewayWithoutEtcdServesOnlyOutcomesThatItKnows) {
   EXPECT_EQ(send_request({.target = make_target(snapshot_id)}).status, 200);
 }
 
-TEST_F(EstimatesTest, GatewayOfTheFramesReadsNoShardFromTheStores) {
+TEST_F(EstimatesTest, ShardCopiesReplaceStoreReadsAndGiveTheSameBytes) {
   std::map<std::string, std::map<SnapshotId, std::set<Digest>>> received_digests;
   lose_messages([&](const auto& receiver, const protocol::Envelope& message) {
     for (const protocol::Blob& blob : message.store().get_reply().blobs()) {
@@ -69,7 +69,7 @@ TEST_F(EstimatesTest, GatewayOfTheFramesReadsNoShardFromTheStores) {
   });
   const SnapshotId snapshot_id = publish_snapshot();
   const std::string body = send_request({.target = make_target(snapshot_id)}, 0).body;
-  EXPECT_EQ(received_digests["gateway-0"][snapshot_id].size(), 1);  // The area's manifest.
+  EXPECT_EQ(received_digests["gateway-0"][snapshot_id].size(), 1);  // A feeder without sensors has no gateway.
   start_gateway(1);
   EXPECT_EQ(send_request({.target = make_target(snapshot_id)}, 1).body, body);
   EXPECT_GT(received_digests["gateway-1"][snapshot_id].size(), 2);
@@ -83,7 +83,7 @@ TEST_F(EstimatesTest, UnreadableBlobsGive503UntilStoresAnswer) {
   EXPECT_EQ(send_request({.target = target}, 1).status, 200);
 }
 
-TEST_F(EstimatesTest, FilterReadsOnlyOneAreaManifestAndOneShard) {
+TEST_F(EstimatesTest, FilterReadsOnlyOneShard) {
   const SnapshotId snapshot_id = publish_snapshot();
   int blob_count = 0;
   lose_messages([&](const auto& receiver, const protocol::Envelope& message) {
@@ -99,7 +99,7 @@ TEST_F(EstimatesTest, FilterReadsOnlyOneAreaManifestAndOneShard) {
     EXPECT_EQ(estimate["buses"]["id"], Json::array({bus_id}));
     EXPECT_EQ(estimate["zones"].size(), 1);
   }
-  EXPECT_EQ(blob_count, 2);
+  EXPECT_EQ(blob_count, 1);
 }
 
 TEST_F(EstimatesTest, StaleFeederHasNoValues) {
