@@ -57,7 +57,8 @@ def pause_worker_periodically(cluster: dict[str, Any], stop: threading.Event) ->
 
 def fetch_stage_medians(cluster: dict[str, Any]) -> dict[str, float]:
     headers = {"Authorization": f"Bearer {cluster['token']}"}
-    with urllib.request.urlopen(urllib.request.Request(f"{cluster['gateways'][0]}/v1/timings", headers=headers)) as body:
+    request = urllib.request.Request(f"{cluster['gateways'][0]}/v1/timings", headers=headers)
+    with urllib.request.urlopen(request) as body:
         rows = [timing["stages_ms"] for timing in json.load(body)["timings"]]
     return {stage: statistics.median(row[stage] for row in rows if stage in row) for stage in rows[0]}
 
@@ -86,7 +87,9 @@ def measure_replay(command: list[str], cluster: dict[str, Any], summary_file: Pa
     with contextlib.suppress(urllib.error.HTTPError):  # The tag `baseline` has no timings.
         print(f"median stages, ms: {format_figures(fetch_stage_medians(cluster))}")
     summary = json.loads(summary_file.read_text())
-    percentiles = ", ".join(f"{name} {summary[f'wait_{name}_ms'] or float('inf'):.1f}" for name in ("p50", "p99", "max"))
+    percentiles = ", ".join(
+        f"{name} {summary[f'wait_{name}_ms'] or float('inf'):.1f}" for name in ("p50", "p99", "max")
+    )
     print(f"wait, ms: first {first_wait}, {percentiles}")
     print(f"hits: {summary['hit_count']} of {summary['snapshot_count']}, RMS error {summary['rms_error_pu']:.2e} pu")
     return bool(summary["hit_rate"] == 1 and summary["rms_error_pu"] <= MAX_ERROR_RATIO * summary["rms_sigma_pu"])
