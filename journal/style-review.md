@@ -39,6 +39,7 @@ hosts file with only carriage returns as line ends counts as one host.
 | `77b277e`: the rotation test polls for the expiry metric | Yes, except for time. It still requires one value for all nodes, with the same tolerance. The metric comes from periodic reports, so it may lag; the served certificates are still checked at once |
 | `46ef148`: a coordinator with another network file resumes instead of refusing | Yes. The refusal conflicts with model activation. The test now shows that the file is ignored, by a switch of a line that it lacks and a complete estimate. `test_up.py` still tests the command's refusal |
 | `2a65cec`: an absent bus is a miss even with `allow_unobservable` | The rule is stricter, but **two assertions were lost; restored**: the miss under the default criteria, and the sum of absent and withheld buses |
+| `524353e`: the placement test's limits were raised to 14% moved and 20% imbalance after a further failure | The raised limits belong to a new, harder test of 20 consecutive failures, and were never committed at their first values. They are regression limits fitted to the result, not requirements. But that commit also **dropped older, stricter assertions; restored**: 2% initial imbalance, backups spread within 30% over all pairs, and 11% moved when a worker is first lost or added. The new balancer passes all three |
 
 The reviewer's own test changes, in the third and fourth rows of the first table, have had no second review.
 

@@ -126,7 +126,33 @@ TEST(PlacementTest, AnAddedNodeTakesAnEqualShareOfTheKeysAndNoOtherKeyMoves) {
 
 TEST(PlacementTest, KeepsTwinsOnDifferentMachines) {
   const PlacementProblem problem = make_problem(make_nodes(10, 2));
-  expect_balance(problem, compute_placement(problem, {}));
+  const Placement placement = compute_placement(problem, {});
+  expect_balance(problem, placement);
+  EXPECT_LE(compute_imbalance(problem, placement).total, 1.02);
+}
+
+TEST(PlacementTest, SpreadsTheBackupsOfEachPrimary) {
+  const PlacementProblem problem = make_problem(make_nodes(6, 2));
+  const Placement placement = compute_placement(problem, {});
+  std::map<std::vector<std::string>, double> pair_costs;
+  double total_cost = 0;
+  for (const PlacementProblem::Feeder& feeder : problem.feeders) {
+    pair_costs[find_placed_workers(placement, feeder.id)] += feeder.get_cost();
+    total_cost += feeder.get_cost();
+  }
+  ASSERT_EQ(pair_costs.size(), 24);
+  for (const auto& [twins, cost] : pair_costs) {
+    EXPECT_LE(cost, 1.3 * total_cost / 24);
+  }
+}
+
+TEST(PlacementTest, FirstLossOrAdditionOfAWorkerMovesLittle) {
+  for (const int worker_count : {9, 11}) {
+    Placement placement = compute_placement(make_problem(make_nodes(10, 2)), {});
+    const PlacementProblem problem = make_problem(make_nodes(worker_count, 2));
+    EXPECT_LE(update_placement(problem, placement), 0.11) << worker_count << " workers";
+    EXPECT_LE(compute_imbalance(problem, placement).total, 1.1) << worker_count << " workers";
+  }
 }
 
 TEST(PlacementTest, LosingAndRestoringAWorkerMovesItsShareAndKeepsTheBalance) {
