@@ -59,6 +59,6 @@ More local iterations are worse: they only follow more noise.
 
 ## Speed
 
-Nothing here is tuned. A profile of the preset has 20% in the Householder kernel, 10% in the allocator, 6% in the exact rank
+[estimator-speed.md](estimator-speed.md) continues from here. Nothing was tuned yet. A profile of the preset has 20% in the Householder kernel, 10% in the allocator, 6% in the exact rank
 analysis, which runs on every snapshot although its input rarely changes, and a long tail. Each zone does two or three
 eliminations and two covariance passes, on fronts of run-time size.

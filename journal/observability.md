@@ -74,16 +74,49 @@ WLS cost. On held-out seeds it found right values with sigmas 20 and 90 times to
 These counts are from before the check's own four were corrected. The prior agrees with the reference less often, but it removed
 the errors of 28 σ and 57 σ, and raised two nodes' interval coverage from 50% and 61% to 96% and 100%. It was kept for that.
 
+## The real cause of the wrong standard deviations
+
+That left sigmas 28 times too large in networks with no weak direction at all. Sorting the random networks by their largest finite
+sigma at the true voltages separated those from the networks where WLS itself is unstable. The prior was the wrong suspect: any
+width only traded one error for the other.
+
+The derivative of the frame alignment turns a part's mean angle into each bus's magnitude, in proportion to how far the
+coordinator's voltages are from the factor's. A part is not rigid when a flow in it is undetermined, so an angle sigma of 3 rad
+leaked into determined magnitudes. Zones that linearize around different flows also disagree on the null vectors.
+
+| Change, each on top of the last | Of 725 stable networks, a sigma over 10% off |
+|---|---|
+| Before | 7 |
+| A feeder with an unmeasured injection joins its zones' measurements; sigmas come from the way up | 7 |
+| The same with a prior of 100 pu on one unknown per null dimension, which exposes every leak | 30 |
+| Covariances map each magnitude and angle to its own (`kPolarFactors`), up and down | 3 |
+| Every feeder joins, as a control | 0 |
+
+The last 3 are feeders whose through-flow is undetermined although all their loads are metered. Those now join too.
+
+Further findings:
+
+| Finding | Fix |
+|---|---|
+| With one prior per null dimension, null vectors reach 1e6 pu, and their rounding errors rejected 5 good loads in 12 snapshots | A prior of 300 pu on every unknown of a level with unmeasured injections |
+| The branch prior also held back magnitudes, in which the model is linear | Ten times wider for magnitudes: 39 networks with a different magnitude became 17, among 78 mildly weak ones |
+| 5 of 18,000 snapshots with fresh noise had an error over 7 σ, one of 246 σ. One noise sample per network had hidden them | A sigma is at least a third of the distance from the linear estimate |
+| An undetermined border bus drifted to 1.46 pu. Its feeder then rejected every step as implausible and published its scaled start, 0.22 pu off | The coordinator's first step is limited, and plausibility follows the border |
+
+A wider angle prior failed twice. In the factor, 0.1 instead of 0.05 gave errors of 24 σ with 10% drop-outs. In the iterations,
+0.15 agreed better with the reference and was committed (ace500d); the independent review then found phasor errors up to 7 times
+larger in squares, and 090e664 took it back. One more step of the feeder's linearization point fixed 1 network in 1,467 and let
+others drift by 10%.
+
 ## Open
 
-docs/estimator.md has the current counts. Smallest known cases, by `generate_random_network` seed:
+docs/estimator.md has the current counts, and [the reference's entry](reference-estimator.md) the criteria. Where a direction has a
+sigma above about 0.02, the optimum depends on second-order terms that one linearization does not have. Sending such a feeder's
+measurements to the substation coordinator would match it, but only small networks could afford that, so the random networks would
+no longer test what large ones run. Small known cases, by seed:
 
 | Seed | Difference |
 |---|---|
-| 1758, zone size 7 | Node 11 is withheld; the reference's sigma is 0.0008 |
-| 1524 | Node 7 has sigma 0.0023 against 0.152 |
-| 128 (7 nodes), 434 (10 nodes) | Full rank, but the branch prior leaves 0.9 σ and 0.2 σ |
-| 1708, zone size 2 | `--converge` stops 1.7e-6 pu away; the wide prior is suspected |
-
-Not tried: fixing the unknown with the largest numerical share of each null vector; letting the substation coordinator start from
-the previous pass under `--converge`; and stacking a feeder's measurements whenever it has weak directions, now that steps are damped.
+| 548 | Only losses determine the scale: 0.009 pu off with noise-free readings, and a sigma of 0.015 against 0.030 |
+| 119 | Five buses behind a global current sensor are withheld, though determined with a sigma of 0.03 |
+| 10259 | An angle with a sigma of 0.53 rad is published |
