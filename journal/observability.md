@@ -108,6 +108,9 @@ A wider angle prior failed twice. In the factor, 0.1 instead of 0.05 gave errors
 larger in squares, and 090e664 took it back. One more step of the feeder's linearization point fixed 1 network in 1,467 and let
 others drift by 10%.
 
+`--converge` stops when a pass changes a status. Going on instead cut the ill-conditioned networks with a different magnitude from 23
+to 10 of 2,000, but raised those with a different status from 8 to 32 and gave one error over 7 σ. It still stops.
+
 ## Open
 
 docs/estimator.md has the current counts, and [the reference's entry](reference-estimator.md) the criteria. Where a direction has a

@@ -27,6 +27,7 @@ double compute_cost(std::span<const FeederResult> results) {
 }
 
 struct Change {
+  // A value that appears or disappears counts from 0, so a pass that changes a status is usually discarded.
   double distance_pu = 0;
   // Of a magnitude in a zone that was not suspect, in its standard deviations.
   double sigma_count = 0;
