@@ -31,7 +31,7 @@ void read_field_if(unsigned is_present, std::string_view& bytes, Number& number)
   if (bytes.size() < sizeof(Number)) {
     throw InputError("packed readings: expected a field of {} bytes, got {}", sizeof(Number), bytes.size());
   }
-  std::memcpy(&number, bytes.data(), sizeof(Number));
+  std::memcpy(&number, &bytes.front(), sizeof(Number));
   bytes.remove_prefix(sizeof(Number));
 }
 

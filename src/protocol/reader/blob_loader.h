@@ -18,7 +18,7 @@ using BlobContents = std::vector<std::optional<std::string>>;
 // Returns decode(contents), which runs as one of `tasks`. A blob that no store returned has no content.
 template <typename Decode, typename Result = std::invoke_result_t<Decode, const BlobContents&>>
 Future<Result> read_and_decode_blobs(BlobClient& blobs, TaskQueue& tasks, std::vector<BlobReference> references,
-                                     Decode decode) {
+                                     const Decode& decode) {
   constexpr Duration kReadTimeout{3000};
   Future<Result> result;
   blobs.get_blobs(std::move(references), kReadTimeout, [&tasks, result, decode](BlobContents contents) {

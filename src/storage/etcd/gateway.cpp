@@ -40,7 +40,7 @@ MemberStatus decode_member_status(const GatewayResult& response) {
   }
   const Json& status = *response.body;
   return {.has_leader = status.contains("leader"),
-          .is_leader = status.value("leader", "") == status.at("header").at("member_id"),
+          .is_leader = status.value("leader", "") == status.at("header").at("member_id").get<std::string>(),
           .is_learner = status.value("isLearner", false),
           .term = std::stoull(status.value("raftTerm", "0"))};
 }
