@@ -9,7 +9,7 @@ constexpr int kRoundLimit = 48;
 constexpr double kDistantAngle = 0.5;
 // A rejected injection that would drop more voltage than this is not restored merely because nothing contradicts it.
 constexpr double kCredibleVoltageDrop = 0.1;
-constexpr double kSoftenedConstraintSigma = 3e-4;  // pu
+constexpr double kRelaxedConstraintSigma = 3e-4;  // pu
 // A linearization that a gross error has displaced resolves that error to about 1 / sqrt(this) of its size.
 constexpr double kLargestResolvedChiSquare = 400;
 // Measurements below this fraction of the largest chi-square wait for a later round.
@@ -22,9 +22,9 @@ constexpr double kChildRivalRatio = 0.9;
 // A child's factor, not a measurement, is the cause if it explains this many times as much.
 constexpr double kChildCauseRatio = 3;
 constexpr double kModelCauseRatio = 1.2;
-// A child is contained if its disagreement exceeds this, even if no measurement fails.
-constexpr double kContainmentChiSquare = 50;
-constexpr double kContainedWeight = 0.3;
+// A child is downweighted if its disagreement exceeds this, even if no measurement fails.
+constexpr double kDownweightChiSquare = 50;
+constexpr double kDownweightFactor = 0.3;
 constexpr std::size_t kDeferredRivalLimit = 4;
 
 struct Candidate {
@@ -65,7 +65,7 @@ class BadDataSearch {
  public:
   BadDataSearch(Level& level, RejectionPolicy policy)
       : level_(&level), policy_(policy), was_restored_(level.get_problem().measurements.items.size()) {
-    if (policy == RejectionPolicy::kMostLikely) soften_open_branch_constraints();
+    if (policy == RejectionPolicy::kMostLikely) relax_open_branch_constraints();
     reject_distant_angles();
   }
 
@@ -77,7 +77,7 @@ class BadDataSearch {
       const std::vector<Candidate> candidates = find_candidates(*level_, posterior);
       if (candidates.empty() && is_plausible) {
         if (round >= kRoundLimit) return {Consistency::kConsistent, std::move(posterior)};
-        if (policy_ == RejectionPolicy::kMostLikely && contain_worst_child(posterior)) continue;
+        if (policy_ == RejectionPolicy::kMostLikely && downweight_worst_child(posterior)) continue;
         if (!restore_consistent_measurements(posterior)) return {Consistency::kConsistent, std::move(posterior)};
       } else if (candidates.empty() || round >= kRoundLimit || !remove_cause(posterior, candidates)) {
         return {is_plausible ? Consistency::kInconsistent : Consistency::kDiverged, std::move(posterior)};
@@ -104,12 +104,12 @@ class BadDataSearch {
   }
 
   // A zero injection beside an open switch can be wrong, but an exact constraint has no residual to test.
-  void soften_open_branch_constraints() {
+  void relax_open_branch_constraints() {
     const std::vector<Measurement>& items = level_->get_problem().measurements.items;
     for (std::size_t index = 0; index < items.size(); ++index) {
       if (!items[index].is_constraint() || !items[index].is_at_open_branch) continue;
       constraint_weights_.emplace_back(index, items[index].weights[0]);
-      level_->set_measurement_weight(index, 1 / kSoftenedConstraintSigma);
+      level_->set_measurement_weight(index, 1 / kRelaxedConstraintSigma);
     }
   }
 
@@ -147,10 +147,10 @@ class BadDataSearch {
     return worst;
   }
 
-  bool contain_worst_child(const Posterior& posterior) {
+  bool downweight_worst_child(const Posterior& posterior) {
     const auto [child, excess] = find_worst_child(posterior);
-    if (excess <= kContainmentChiSquare) return false;
-    level_->set_child_weight(child, kContainedWeight / std::sqrt(excess));
+    if (excess <= kDownweightChiSquare) return false;
+    level_->set_child_weight(child, kDownweightFactor / std::sqrt(excess));
     return true;
   }
 
@@ -210,14 +210,14 @@ class BadDataSearch {
       explained = best.is_outweighed() && candidate.is_outweighed() ? explained + candidate.chi_square
                                                                     : std::max(explained, candidate.chi_square);
     }
-    // A child without readings has only the model to blame, and loses nothing if it is contained wrongly.
+    // A child without readings has only the model to blame, and loses nothing if it is downweighted wrongly.
     const bool has_readings =
         child_excess == 0 || !level_->get_problem().children[child].factor->is_mostly_constraints();
     if (child_excess >
-        (has_readings ? kChildCauseRatio * explained : (kModelCauseRatio * explained) + kContainmentChiSquare)) {
+        (has_readings ? kChildCauseRatio * explained : (kModelCauseRatio * explained) + kDownweightChiSquare)) {
       if (policy_ == RejectionPolicy::kCertain) return false;
       // This child can no longer convict good measurements or move other feeders' voltages. It ends up suspect.
-      level_->set_child_weight(child, kContainedWeight / std::sqrt(child_excess));
+      level_->set_child_weight(child, kDownweightFactor / std::sqrt(child_excess));
       return true;
     }
     if (policy_ == RejectionPolicy::kCertain && child_excess > kChildRivalRatio * explained) {

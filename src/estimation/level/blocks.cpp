@@ -9,7 +9,7 @@ namespace {
 
 // The model is almost linear in magnitudes, so their steps may be this many times longer.
 constexpr double kMagnitudeStepRatio = 10;
-constexpr double kWeakenedConstraintSigma = 0.01;
+constexpr double kDownweightedConstraintSigma = 0.01;
 
 // Returns `item` with each absent or inactive row reading zero, weighted by the voltage that it drops.
 Measurement replace_unmeasured_rows(Measurement item, double voltage_weight) {
@@ -34,12 +34,12 @@ void write_difference_rows(const Problem& problem, std::span<const Index> buses,
 }
 
 // Constraints are so heavy that they survive the weight. If the child has nothing else, they are what is wrong.
-void weaken_rows(const ChildFactor& child, MatrixView<double> rows) {
+void downweight_rows(const ChildFactor& child, MatrixView<double> rows) {
   for (std::size_t index = 0; index < rows.row_count; ++index) {
     const std::span row(rows[index], rows.column_count);
     const double norm = std::sqrt(std::inner_product(row.begin(), row.end() - 1, row.begin(), 0.0));
     const double weight =
-        child.factor->is_mostly_constraints() ? 1 / (1 + (kWeakenedConstraintSigma * norm)) : child.weight;
+        child.factor->is_mostly_constraints() ? 1 / (1 + (kDownweightedConstraintSigma * norm)) : child.weight;
     for (double& entry : row) entry *= weight;
   }
 }
@@ -90,7 +90,7 @@ void linearize_problem(const Problem& problem, Linearization linearization, Damp
     const auto rows = child.factor->get_rows(is_damped);
     const auto block = append_block(problem, child.buses, rows.row_count, damping, blocks.rows);
     FrameAlignment(*child.factor, child.buses, problem.voltages, linearization).linearize_factor(rows, block);
-    if (child.weight < 1) weaken_rows(child, block);
+    if (child.weight < 1) downweight_rows(child, block);
   }
 }
 

@@ -100,7 +100,7 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
   return buses;
 }
 
-std::vector<Verdict> judge_measurements(const Level& level, const Correction& correction, const Posterior& posterior) {
+std::vector<Verdict> test_measurements(const Level& level, const Correction& correction, const Posterior& posterior) {
   const std::vector<Measurement>& items = level.get_problem().measurements.items;
   std::vector<Verdict> verdicts(items.size());
   auto deferred = correction.verdicts.begin();
@@ -129,7 +129,7 @@ std::vector<Verdict> judge_measurements(const Level& level, const Correction& co
 LevelSolution build_solution(const Level& level, const Correction& correction, const Posterior& posterior,
                              std::span<const Complex> voltages, const Posterior& polar_posterior) {
   LevelSolution solution{solve_buses(level, correction, voltages, polar_posterior),
-                         judge_measurements(level, correction, posterior)};
+                         test_measurements(level, correction, posterior)};
   const std::vector<ChildFactor>& children = level.get_problem().children;
   solution.corrections.reserve(children.size());
   for (std::size_t index = 0; index < children.size(); ++index) {
