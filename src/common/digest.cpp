@@ -11,9 +11,9 @@ namespace gridse {
 
 Digest compute_digest(std::string_view bytes) {
   // SHA256() would look the algorithm up under a lock in every call.
-  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   Digest digest(SHA256_DIGEST_LENGTH, '\0');
-  if (EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()), nullptr, kAlgorithm,
+  if (EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()), nullptr, algorithm,
                  nullptr) == 0) {
     throw std::runtime_error("SHA-256 failed");
   }
