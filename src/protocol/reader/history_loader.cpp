@@ -62,29 +62,40 @@ struct HistoryLoader::Lookup {
     }
   }
 
+  [[nodiscard]] bool needs_read() const { return next_blob && !contents.contains(next_blob->digest()); }
   [[nodiscard]] bool has_same_layout() const { return publication.layout().digest() == location->layout_digest; }
 
-  std::shared_ptr<const BusLocation> location;
   Publication publication;
+  // The blobs that were read so far. A repeated lookup usually needs the same ones.
+  std::map<Digest, std::string> contents;
+  std::shared_ptr<const BusLocation> location;
   std::optional<BlobReference> next_blob;
   std::optional<estimation::BusEstimate> bus;
 };
 
 Future<HistoryLoader::BusEstimates> HistoryLoader::load_bus_estimates(Id bus_id,
                                                                       const std::vector<Publication>& publications) {
-  if (publications.empty()) {
+  const auto lookups = std::make_shared<std::vector<Lookup>>();
+  for (const Publication& publication : publications) {
+    lookups->push_back({publication});
+  }
+  return run_lookups(bus_id, lookups);
+}
+
+Future<HistoryLoader::BusEstimates> HistoryLoader::run_lookups(Id bus_id, const Lookups& lookups) {
+  if (lookups->empty()) {
     return Future(BusEstimates());
   }
-  const auto start_lookups = [bus_id, publications](const PlanList& plans) {
-    const auto location =
-        std::make_shared<const BusLocation>(bus_id, publications.back().layout().digest(), plans.at(0));
-    auto lookups = std::make_shared<std::vector<Lookup>>();
-    for (const Publication& publication : publications) {
-      lookups->push_back({location, publication, publication.manifest()});
+  const BlobReference& layout = lookups->back().publication.layout();
+  const auto start_lookups = [bus_id, lookups, layout_digest = layout.digest()](const PlanList& plans) {
+    const auto location = std::make_shared<const BusLocation>(bus_id, layout_digest, plans.at(0));
+    for (Lookup& lookup : *lookups) {
+      lookup.location = location;
+      lookup.next_blob = lookup.publication.manifest();
     }
     return lookups;
   };
-  return plans_.load_plans(publications.back().layout(), {.bus_ids = {bus_id}})
+  return plans_.load_plans(layout, {.bus_ids = {bus_id}})
       .then(start_lookups)
       .then(std::bind_front(&HistoryLoader::advance_lookups, this, &Lookup::visit_manifest))
       .then(std::bind_front(&HistoryLoader::advance_lookups, this, &Lookup::visit_area_manifest))
@@ -95,19 +106,22 @@ Future<HistoryLoader::BusEstimates> HistoryLoader::load_bus_estimates(Id bus_id,
 Future<HistoryLoader::Lookups> HistoryLoader::advance_lookups(Step step, const Lookups& lookups) {
   std::vector<BlobReference> references;
   for (const Lookup& lookup : *lookups) {
-    if (lookup.next_blob) {
-      references.push_back(*lookup.next_blob);
+    if (lookup.needs_read()) {
+      references.push_back(lookup.next_blob.value());
     }
   }
   return read_and_decode_blobs(blobs_, tasks_, std::move(references), [step, lookups](const BlobContents& contents) {
     auto next_content = contents.begin();
     for (Lookup& lookup : *lookups) {
-      if (const std::optional<BlobReference> reference = std::exchange(lookup.next_blob, std::nullopt)) {
+      if (lookup.needs_read()) {
         const std::optional<std::string>& content = *next_content++;
         if (!content) {
-          throw_missing_blob(*reference);
+          throw_missing_blob(lookup.next_blob.value());
         }
-        (lookup.*step)(*content);
+        lookup.contents[lookup.next_blob.value().digest()] = *content;
+      }
+      if (const std::optional<BlobReference> reference = std::exchange(lookup.next_blob, std::nullopt)) {
+        (lookup.*step)(lookup.contents.at(reference->digest()));
       }
     }
     return lookups;
@@ -120,18 +134,21 @@ Future<HistoryLoader::BusEstimates> HistoryLoader::complete_lookups(Id bus_id, c
                                          lookups->back().publication.snapshot_id(), bus_id));
   }
   BusEstimates estimates;
-  std::vector<Publication> remaining;
-  for (const Lookup& lookup : *lookups) {
+  std::vector<Lookup> remaining;
+  for (Lookup& lookup : *lookups) {
     if (lookup.bus) {
       estimates[lookup.publication.snapshot_id()] = *lookup.bus;
     } else {
-      remaining.push_back(lookup.publication);
+      remaining.push_back(std::move(lookup));
     }
   }
   // Bisection keeps the number of rounds logarithmic, even if the plan changes in every snapshot.
   const auto middle = remaining.begin() + (std::ssize(remaining) / 2);
-  return join_futures<BusEstimates>({load_bus_estimates(bus_id, {remaining.begin(), middle}),
-                                     load_bus_estimates(bus_id, {middle, remaining.end()})})
+  const auto run_half = [&](auto first, auto last) {
+    return run_lookups(bus_id,
+                       std::make_shared<std::vector<Lookup>>(std::move_iterator(first), std::move_iterator(last)));
+  };
+  return join_futures<BusEstimates>({run_half(remaining.begin(), middle), run_half(middle, remaining.end())})
       .then([estimates = std::move(estimates)](const std::vector<BusEstimates>& halves) mutable {
         for (const BusEstimates& half : halves) {
           estimates.insert(half.begin(), half.end());

@@ -1,6 +1,6 @@
 #pragma once
 
-// Loads one bus from many estimates. It caches no blob, and decodes only the bus's entry of each area manifest.
+// Loads one bus from many estimates. Of each area manifest and shard it decodes only the entry with the bus.
 //
 // Each switch creates a new layout, which is far larger than the other blobs of a row. So the bus is located in one
 // layout, and that location is used for every estimate whose shard names the same plan (journal/history.md).
@@ -26,9 +26,11 @@ class HistoryLoader {
   using Lookups = std::shared_ptr<std::vector<Lookup>>;
   using Step = void (Lookup::*)(std::string_view content);
 
+  // Locates the bus in the last lookup's layout, and tries that location in all.
+  Future<BusEstimates> run_lookups(Id bus_id, const Lookups& lookups);
   // Reads the next blob of each lookup that has one, and passes it to `step` on a compute thread.
   Future<Lookups> advance_lookups(Step step, const Lookups& lookups);
-  // Loads again the estimates in which the bus had another location.
+  // Repeats the lookups in which the bus had another location.
   Future<BusEstimates> complete_lookups(Id bus_id, const Lookups& lookups);
 
   BlobClient& blobs_;
