@@ -40,8 +40,8 @@ for. Each frame is decompressed and compared before its blob is deleted, because
 ## Page waste mattered more than the codec
 
 With one SQLite row per frame, the 61% became 76% on 16 KB pages, 70% on 4 KB and 65% on 1 KB. Concatenating frames into rows
-of 128 KB gives 63% with the index, and keeps the 16 KB pages of the write path. A read then loads a whole row: 29 µs from
-the page cache, where SQLite's incremental blob API would take 11 µs. That is not used yet.
+of 128 KB gives 63% with the index, and keeps the 16 KB pages of the write path. Loading a whole row takes 29 µs from
+the page cache, so a read uses SQLite's incremental blob API, which takes 11 µs.
 
 ## Result
 

@@ -4,7 +4,7 @@ All figures are from the 40,000-bus demo on 32 cores that other work held at a l
 
 ## Memory
 
-After `benchmarks/reads.py` the gateways had 400 to 480 MB resident and kept it. The first suspects were the caches, which
+After a benchmark of reads the gateways had 400 to 480 MB resident and kept it. The first suspects were the caches, which
 count a blob's stored size although they hold it decoded. Swapping only the allocator, with the same binary, showed that
 most of it was free memory: a gateway has 16 compute threads here, glibc gives each an arena, and each arena keeps the
 multi-megabyte buffers that its thread once used.

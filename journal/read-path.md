@@ -3,8 +3,8 @@
 ## Problem
 
 A gateway has no durable state, yet `latest` must never go back, an outcome must have the same bytes everywhere, and
-1,000 readers must not delay the frames that arrive on the same process. The figures below are from
-`benchmarks/reads.py` against the 40,000-bus demo, on 32 cores that compilers were saturating. Options without figures
+1,000 readers must not delay the frames that arrive on the same process. The figures below are from an
+early benchmark against the 40,000-bus demo, on 32 cores that compilers were saturating. Options without figures
 were rejected by reasoning and never built.
 
 ## Decisions
@@ -29,28 +29,8 @@ and makes catching up and live delivery the same code.
 propagates the failure to one place that writes the problem document. C++20 coroutines would read better, but a cache
 needs results that several readers await, which is most of the `Future` class anyway.
 
-**Threads.** Reads get two compute threads, and histories one more with separate caches, out of at least four.
-
-## Readers against the main job
-
-1,000 subscribers with JSON values on two gateways (940 on feeders by Zipf's law, 50 on the whole network, 10 that never
-read; 112 MB/s), alternating with none, nine snapshots each. The replayer's wait, median (maximum), in ms:
-
-| Round | No subscribers | 1,000 subscribers |
-|---|---|---|
-| 1 | 342 (427) | 331 (439) |
-| 2 | 272 (349) | 364 (479) |
-| 3 | 256 (316) | 225 (361) |
-
-All 54 snapshots were hits. The load average was 66 to 96, so the noise exceeds any effect; this does not show that the
-cost is below 25 ms. Socket writes still run on the main thread. After these runs and the uncached reads the two
-gateways had 480 and 395 MB resident; [gateway-memory-and-startup.md](gateway-memory-and-startup.md) has the cause.
-
-## What is slow
-
-A history opens one manifest and one shard per snapshot: 57 ms for 124 snapshots, which extrapolates to 0.8 s per hour.
-Each manifest lists all feeders although one is needed. Selecting the feeder at the store, or storing a transposed
-copy per feeder and hour, has not been tried.
+**Threads.** Live reads get half of the compute threads, and bulk reads a quarter with separate caches.
+[many-readers.md](many-readers.md) and [history.md](history.md) have the later measurements.
 
 ## Mistakes
 

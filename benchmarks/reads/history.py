@@ -54,7 +54,7 @@ def evict_page_cache(directory: Path) -> None:
 
 
 def main() -> None:
-    parser = make_parser(__doc__, snapshot_count=1800, period_ms=200)
+    parser = make_parser(__doc__, snapshot_count=1800, period_ms=250)
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("--from-disk", action="store_true", help="repeat after evicting the files from the page cache")
     options = parser.parse_args()
