@@ -31,6 +31,7 @@ minute, so each row compares two programs in adjacent or simultaneous runs, and 
 | Roots in reused storage that siblings share; the substation reuses its posterior | 81 | 71 |
 | Conditionals without padding | 91 | 88 |
 | Voltage readings outside the covariance kernel | 66.8 | 66.4 |
+| Releasing each feeder right after its way down (`solve_ms`, best of eight) | 54.5 | 52.7 |
 | With 2% gross errors: rank only for the final rows, one tree for all trial solutions | 998 | 739 |
 | The border problem of 4 million buses: a start from the factors' phasors, 3 eliminations instead of 7 | 640 (5 eliminations) | 240 |
 

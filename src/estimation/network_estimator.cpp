@@ -80,19 +80,24 @@ NetworkEstimator::Pass NetworkEstimator::run_pass(
     std::optional<double> damping_scale) const {
   Pass pass;
   pass.feeders.resize(feeders_.size());
-  pass.results.resize(feeders_.size());
   std::vector<const BorderFactor*> factors(feeders_.size());
   visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t feeder) {
     pass.feeders[feeder] = run_feeder(feeder);
     factors[feeder] = &get_border_factor(*pass.feeders[feeder]);
   });
   pass.corrections = solve_substation(factors, options_, damping_scale);
-  visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t index) {
-    // The last feeders are still in the cache.
-    const std::size_t feeder = feeders_.size() - 1 - index;
-    pass.results[feeder] = feeders_[feeder].apply_correction(*pass.feeders[feeder], pass.corrections[feeder]);
-  });
   return pass;
+}
+
+std::vector<FeederResult> NetworkEstimator::apply_corrections(Pass pass) const {
+  std::vector<FeederResult> results(feeders_.size());
+  visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t index) {
+    // The last feeders are still in the cache, and each is released while it is.
+    const std::size_t feeder = feeders_.size() - 1 - index;
+    results[feeder] = feeders_[feeder].apply_correction(*pass.feeders[feeder], pass.corrections[feeder]);
+    pass.feeders[feeder].reset();
+  });
+  return results;
 }
 
 NetworkEstimator::Pass NetworkEstimator::run_first_pass(std::span<const std::vector<grid::Reading>> readings) const {
@@ -106,7 +111,7 @@ NetworkEstimator::Pass NetworkEstimator::run_first_pass(std::span<const std::vec
 }
 
 std::vector<FeederResult> NetworkEstimator::estimate(std::span<const std::vector<grid::Reading>> readings) const {
-  return run_first_pass(readings).results;
+  return apply_corrections(run_first_pass(readings));
 }
 
 std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
@@ -114,7 +119,8 @@ std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
   Pass pass = run_first_pass(readings);
   // A trust region: the damping falls while steps stay short, and one that is long, fits worse or leaves the first
   // pass's error bars is discarded.
-  const std::vector<FeederResult> first_results = pass.results;
+  const std::vector<FeederResult> first_results = apply_corrections(pass);
+  std::vector<FeederResult> results = first_results;
   double damping_scale = 1;
   int discarded_count = 0;
   for (int count = 1; count < kPassLimit && discarded_count < kDiscardLimit; ++count) {
@@ -124,20 +130,22 @@ std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
               repeat_feeder_step(*pass.feeders[feeder], pass.corrections[feeder], damping_scale));
         },
         damping_scale);
-    const double change = compute_largest_change(pass.results, next.results).distance_pu;
+    std::vector<FeederResult> next_results = apply_corrections(next);
+    const double change = compute_largest_change(results, next_results).distance_pu;
     // The cost of readings at undetermined buses varies by itself, so it cannot judge a short step.
-    const bool fits_worse = change > kOnePassAccuracy && compute_cost(next.results) > compute_cost(pass.results) + 1;
-    if (change > kTrustRadius || compute_largest_change(first_results, next.results).sigma_count > kDriftSigmaCount ||
+    const bool fits_worse = change > kOnePassAccuracy && compute_cost(next_results) > compute_cost(results) + 1;
+    if (change > kTrustRadius || compute_largest_change(first_results, next_results).sigma_count > kDriftSigmaCount ||
         fits_worse) {
       ++discarded_count;
       damping_scale *= kRelaxation * kRelaxation;
       continue;
     }
     pass = std::move(next);
+    results = std::move(next_results);
     if (change < kConvergenceTolerance) break;
     if (discarded_count == 0) damping_scale = std::max(damping_scale / kRelaxation, kSmallestDampingScale);
   }
-  return std::move(pass.results);
+  return results;
 }
 
 }  // namespace gridse::estimation

@@ -27,12 +27,13 @@ class NetworkEstimator {
   struct Pass {
     std::vector<std::shared_ptr<const FeederPass>> feeders;
     std::vector<Correction> corrections;
-    std::vector<FeederResult> results;
   };
 
+  // Both stop before the way down.
   [[nodiscard]] Pass run_pass(const std::function<std::shared_ptr<const FeederPass>(std::size_t)>& run_feeder,
                               std::optional<double> damping_scale = {}) const;
   [[nodiscard]] Pass run_first_pass(std::span<const std::vector<grid::Reading>> readings) const;
+  [[nodiscard]] std::vector<FeederResult> apply_corrections(Pass pass) const;
 
   std::vector<FeederEstimator> feeders_;
   EstimatorOptions options_;
