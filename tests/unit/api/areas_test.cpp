@@ -125,14 +125,6 @@ TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
   }
 }
 
-// Prints the figures of journal/scaling.md for 4 million buses on 1,002 nodes. It takes minutes and tens of GB.
-TEST(AreasTest, DISABLED_PrintsTrafficAtFullScale) {
-  const auto traffic = GeneratedCluster(100, kPresetBusCount).measure_traffic();
-  for (const std::string_view role : {"gateway", "worker", "store", "coordinator"}) {
-    summarize_traffic(traffic, role);
-  }
-}
-
 TEST(AreasTest, AreasPartitionTheEstimateOfAnUndividedCluster) {
   GeneratedCluster undivided(1, 16'000);
   const Json expected = undivided.read_estimate(undivided.publish_generated_snapshot(), "");
