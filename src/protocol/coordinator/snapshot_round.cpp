@@ -201,6 +201,7 @@ void SnapshotRound::start_attempt() {
     lacks_announced_frame_ |= factor != nullptr && !slots_.has_all_known_frames(feeder, *factor);
   }
   if (std::ranges::all_of(selection, [](const auto& factor) { return !factor || factor->report.frames().empty(); })) {
+    admits_no_sensor_ = missing_count == 0;
     return;
   }
   attempts_.emplace_back(context_, snapshot_id_, topology_, std::move(selection), missing_count);

@@ -34,7 +34,10 @@ class SnapshotRound {
 
   // Whether this coordinator or its twin has started an attempt.
   [[nodiscard]] bool has_attempts() const { return has_attempts_; }
-  [[nodiscard]] ProgressTimes get_progress_times() const { return {frame_time_, busy_time_}; }
+  // Reports no progress if only feeders without sensors were admitted, which ends load shedding.
+  [[nodiscard]] ProgressTimes get_progress_times() const {
+    return admits_no_sensor_ && !has_attempts_ ? ProgressTimes() : ProgressTimes{frame_time_, busy_time_};
+  }
   [[nodiscard]] SkipReason describe_failure() const;
 
  private:
@@ -77,6 +80,7 @@ class SnapshotRound {
   // The feeder at which the last search for an unsettled one stopped.
   int unsettled_index_ = 0;
   bool has_attempts_ = false;
+  bool admits_no_sensor_ = false;
   // Whether the newest attempt started without a frame that a gateway had announced.
   bool lacks_announced_frame_ = false;
   // Of the attempt that each twin announced last, by topology version and twin.
