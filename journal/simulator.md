@@ -45,6 +45,7 @@ Seeds refer to the code of that moment; any change to the protocol or the genera
 | 22590 | Two workers drained for ever | They were each other's twins. One step moves one twin per feeder, which left both in the placement, so it did not count as progress | Every step is written while a draining worker has a feeder |
 | 21297 | A stale zone with one faulty machine during a drain | The faulty coordinator's push of the membership reached its twin but not a worker, which kept writing to the draining store | A coordinator also pushes a record that it has from its twin |
 | 107268 | A healthy cluster skipped 29 snapshots after an overload | As in 10453, but frames for shed feeders now count as work, and two of the four feeders were cheap and had no sensors. Ignoring only their factors did not help | A skip that admitted no sensor ends shedding |
+| 200038 | A blob was lost, after three disks were corrupted during a drain | That exceeds the promise's conditions, but the draining store still had an intact copy, and was removed because the others had files of that digest | Stores verify their copies of a draining store's blobs |
 
 With the generator temporarily restricted to broken links on a coordinator's machine and late frames, 7 of 3,000 seeds
 failed without the coordinator fixes and 0 of 8,000 with them.

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "common/digest.h"
 #include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
 
@@ -18,6 +19,12 @@ constexpr Duration kFetchTimeout{10'000};
 constexpr std::size_t kBatchSize = 256;
 // After a batch, repair waits as long as its disk access took, up to this limit.
 constexpr Duration kMaxIdleTime{1000};
+
+void delete_blob_if_corrupt(BlobDisk& disk, const BlobReference& reference) {
+  if (const auto content = disk.read_blob(reference); content && compute_digest(*content) != reference.digest()) {
+    disk.delete_blob(reference);
+  }
+}
 
 }  // namespace
 
@@ -106,7 +113,8 @@ void Repairer::handle_page(const std::string& peer_name, const InventoryReply& p
   peer.unanswered_request_id.reset();
   peer.cursor = page.next_cursor();
   add_job({{page.references().begin(), page.references().end()},
-           [this, peer_name](bool succeeded) { finish_page(peer_name, succeeded); }});
+           [this, peer_name](bool succeeded) { finish_page(peer_name, succeeded); },
+           /*verifies_digests=*/!environment_.get_membership().is_active_store(peer_name)});
 }
 
 void Repairer::finish_page(const std::string& peer_name, bool succeeded) {
@@ -136,7 +144,11 @@ void Repairer::find_missing_blobs() {
   const Duration start_time = environment_.get_monotonic_time();
   access_disk(
       environment_,
-      [this, references = std::move(jobs_.front().references)]() mutable {
+      [this, references = std::move(jobs_.front().references),
+       verifies_digests = jobs_.front().verifies_digests]() mutable {
+        if (verifies_digests) {
+          std::ranges::for_each(references, std::bind_front(delete_blob_if_corrupt, std::ref(disk_)));
+        }
         std::erase_if(references, [this](const BlobReference& reference) { return disk_.contains_blob(reference); });
         return std::move(references);
       },

@@ -53,6 +53,8 @@ class Repairer {
   struct Job {
     std::vector<BlobReference> references;
     std::function<void(bool succeeded)> on_finished;
+    // Set for the blobs of a draining store, which may have the last intact copy.
+    bool verifies_digests = false;
     bool has_failed = false;
   };
 
