@@ -14,6 +14,7 @@ from .deployment import pause_processes
 CORRUPTION_INTERVAL_BYTES = 3000
 # etcd preallocates its log files, and a short run uses only their beginning.
 MAX_CORRUPTED_BYTES_PER_FILE = 4_000_000
+DETACH_TIMEOUT_S = 2
 SLOW_DISK = "fsync,fdatasync", "delay_enter=400ms"
 FULL_DISK = "write,pwrite64,fallocate", "error=ENOSPC"
 FAILING_FSYNC = "fsync,fdatasync", "error=EIO"
@@ -64,6 +65,10 @@ def inject_disk_fault(machine, system_calls, effect):
             yield
         finally:
             tracer.terminate()
+            # strace can deadlock while it detaches from an exiting process. After SIGKILL, the kernel detaches it.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                tracer.wait(DETACH_TIMEOUT_S)
+            tracer.kill()
 
 
 def can_attach_tracer():
