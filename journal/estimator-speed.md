@@ -61,7 +61,26 @@ exits are therefore a third of the pass; no hardware counters were available to 
 
 ## Result and what is left
 
-RESULT
+`solve_ms` on an idle machine with AVX2 only, three alternating runs. The second and third rows used another seed.
+
+| Commit | Preset, ms | power-grid-model, ms |
+|---|---|---|
+| `baseline` | 247, 349, 289 | 489, 515, 509 |
+| ace500d, before this work | 224, 227, 244 | |
+| 76434cd, the first four changes | 83, 88, 87 | |
+| 3cd7d7a, all of them and [the readings' conversion](offline-speed.md) | 62, 62, 70 | 512, 508, 512 |
+
+That is 8.2 times the peer, short of 10, and 6 times the roofline, short of 2. Dense meshing gave 5.5, 5.7 and 3.6 times.
+`MALLOC_CONF=thp:always` saves another 7%, but its effect on a cluster's memory was not measured. Not tried: skipping a zone's own
+covariance pass with residual variances cached for its sigmas (about 9%), and root panels that fit AVX2's 16 registers.
+
+| `--zone-size` | Preset, ms |
+|---|---|
+| 15 | 95, 103, 90 |
+| **Default, about 57** | 62, 62, 70 |
+| 250, about one zone per feeder | 55, 57, 56 |
+
+The largest zones save a tenth. The default stays, because a stalled or suspect zone then costs a quarter as many buses.
 
 The kernels are now 43% of the pass and the allocator 9%. The rest is some 25 loops over the measurements, none above 5%. A missing
 injection makes its feeder join its measurements and iterate, so 2% of drop-outs cost five to six times a clean pass. That is the
