@@ -23,14 +23,22 @@ struct Arguments {
 
 void continue_without_member(const Arguments& arguments) {
   storage::MemberDisk disk(arguments.data_directory);
-  disk.write_exclusion_request(arguments.member_name);
+  disk.take_exclusion_acceptance();  // That of an interrupted command.
+  disk.remove_exclusion_request();
+  bool is_accepted = false;
   for (int poll_index = 0; poll_index < kAcceptanceTimeout / kPollInterval; ++poll_index) {
-    std::this_thread::sleep_for(kPollInterval);
+    // A starting node removes the request without accepting it.
     if (!disk.read_exclusion_request()) {
-      break;
+      is_accepted = disk.take_exclusion_acceptance();
+      if (is_accepted) {
+        break;
+      }
+      disk.write_exclusion_request(arguments.member_name);
     }
+    std::this_thread::sleep_for(kPollInterval);
   }
-  if (disk.remove_exclusion_request()) {
+  disk.remove_exclusion_request();
+  if (!is_accepted && !disk.take_exclusion_acceptance()) {
     throw InputError(
         "the request was not accepted: no consensus node runs in {}, etcd has a quorum, or {} is not another member",
         arguments.data_directory.string(), arguments.member_name);

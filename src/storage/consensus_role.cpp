@@ -118,9 +118,9 @@ class ConsensusRole final : public protocol::Role {
 
   void read_exclusion_request() {
     const std::optional<std::string> name = disk_.read_exclusion_request();
-    if (name && name != options_.name && std::ranges::count(options_.members, *name, &ConsensusMember::name) > 0) {
+    if (name && name != options_.name && std::ranges::count(options_.members, *name, &ConsensusMember::name) > 0 &&
+        disk_.accept_exclusion_request()) {
       spdlog::warn("continuing without {} at the operator's request", *name);
-      disk_.remove_exclusion_request();
       recovery_.exclude_member(*name);
     }
   }

@@ -20,8 +20,7 @@ void check_data_format(const std::filesystem::path& node_directory) {
       if (name != expected && name.substr(0, name.find("-v")) == expected.substr(0, expected.find("-v"))) {
         throw InputError(
             "{} has an unsupported format version: this release reads only {}; run the release that wrote it, or "
-            "create "
-            "a cluster in another directory",
+            "create a cluster in another directory",
             entry.path().string(), expected);
       }
     }

@@ -16,6 +16,7 @@ constexpr const char* kRedundantMarkerName = "etcd.redundant";
 constexpr const char* kDiscardedMarkerName = "etcd.discarded";
 constexpr const char* kCorruptDirectoryName = "etcd.corrupt";
 constexpr const char* kExclusionRequestName = "continue-without";
+constexpr const char* kExclusionAcceptanceName = "continue-without.accepted";
 
 void set_marker(const fs::path& path, bool is_present) {
   create_durable_directory(path.parent_path());
@@ -66,6 +67,14 @@ std::optional<std::string> MemberDisk::read_exclusion_request() const {
   return std::getline(file, member_name) ? std::optional(member_name) : std::nullopt;
 }
 
-bool MemberDisk::remove_exclusion_request() { return fs::remove(directory_ / kExclusionRequestName); }
+void MemberDisk::remove_exclusion_request() { fs::remove(directory_ / kExclusionRequestName); }
+
+bool MemberDisk::accept_exclusion_request() {
+  std::error_code error;
+  fs::rename(directory_ / kExclusionRequestName, directory_ / kExclusionAcceptanceName, error);
+  return !error;
+}
+
+bool MemberDisk::take_exclusion_acceptance() { return fs::remove(directory_ / kExclusionAcceptanceName); }
 
 }  // namespace gridse::storage

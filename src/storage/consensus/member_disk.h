@@ -7,7 +7,7 @@
 //   etcd.discarded     present from the discarding of a redundant log until the member votes again
 //   etcd.corrupt/      the last etcd-v2/ that was discarded as corrupt
 //   etcd.log           etcd's output; etcd.log.1 is that of the previous run
-//   continue-without   an operator's request that the node has not accepted yet
+//   continue-without   an operator's request, which the node accepts by adding the suffix .accepted
 
 #include <filesystem>
 #include <optional>
@@ -37,7 +37,11 @@ class MemberDisk {
   void write_exclusion_request(const std::string& member_name);
   [[nodiscard]] std::optional<std::string> read_exclusion_request() const;
   // Returns false if there was none. The node removes a request to accept it.
-  bool remove_exclusion_request();
+  void remove_exclusion_request();
+  // Returns false if the request was removed meanwhile.
+  bool accept_exclusion_request();
+  // Returns whether a request was accepted since the last call.
+  bool take_exclusion_acceptance();
 
  private:
   std::filesystem::path directory_;
