@@ -1,9 +1,10 @@
 # From snapshot to reader
 
 The goal is a p99 of 50 ms on the preset, and 100 ms with JSON or a switch in every snapshot. The
-[baseline](baseline.md) had a median of 156 ms. The median is now 60 ms and p99 is 93 ms, so **the 50 ms are missed**.
-The JSON and switching runs are too short to give a p99. Profiles showed that estimation was a small part of the CPU
-time: thread wakeups, small messages and redundant bytes were larger, and several stages ran in sequence without need.
+[baseline](baseline.md) had a median of 156 ms. In [runs of 1,000 snapshots](#runs-of-1000-snapshots) the median is
+61 ms, and p99 is 137 ms with binary frames, 173 ms with JSON and 87 ms with switching. So **the binary and JSON goals are
+missed**. Profiles showed that estimation was a small part of the CPU time: thread wakeups, small messages and redundant
+bytes were larger, and several stages ran in sequence without need.
 
 All runs use `benchmarks/latency.py` on idle 32-core VMs, in turn. A change's own gain is measured by removing only that
 change from the finished code, not by adding it to the baseline. The host's speed drifts by about 10%, so differences
@@ -50,6 +51,29 @@ baseline's longer period has about 100 ms more.
 Not measured separately: packed readings (`8ce5675`), sensor prediction (`b15a120`), reused SQL statements (`3da3569`),
 triggers without timers (`6dfc942`), the radix sort (`849b202`), parallel JSON columns (`5e7937d`), the phase of store
 maintenance (`9177a68`), and proposing before the manifest is durable.
+
+## Runs of 1,000 snapshots
+
+One contiguous run each, in this order on one VM, at `3ebcd74` with a period of 250 ms. A wrapper passed as `--gridse`
+saved the replayer's output and the nodes' logs.
+
+| Figure | Binary | JSON both ways | A switch per snapshot |
+|---|---|---|---|
+| Hits within 187 ms | 1,000 | 995 | 1,000 |
+| p50, p99 and maximum, ms | 61.2, 136.6, 154.0 | 104.1, 173.3, 286.8 | 62.8, 87.1, 127.5 |
+| p50 of each 250 snapshots, ms | 59, 61, 59, 70 | 121, 111, 93, 98 | 63, 63, 64, 62 |
+| Snapshots within 50 ms; within 100 ms | 0; 935 | 0; 403 | 0; 999 |
+| Median `frames` and `delivery`, ms | 18, 4 | 26, 15 | 18, 4 |
+| Cluster's CPU ms per snapshot | 767 | 928 | 836 |
+| Time that the vCPUs waited for the host, s | 65 | 105 | 15, including a subsequent overload run |
+
+- Host contention probably inflates the first two p99 values. The binary run's eight slowest snapshots are in its last
+  quarter, the JSON run's are among its first 26, and the switching run does more work than the binary one with a lower
+  p99. The vCPU wait is known only per run, so this is not proven.
+- Contention does not explain the missed 50 ms: none of the 3,000 snapshots was that fast.
+- The JSON misses are the snapshots with indices 0, 1, 14, 15 and 16, at 287, 239, 198, 223 and 189 ms.
+- The [cluster-wide stall](many-readers.md) of an earlier run did not recur, and remains unexplained. All 3,000 snapshots
+  were published, and no node logged a warning.
 
 ## What remains
 

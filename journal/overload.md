@@ -126,10 +126,27 @@ Each pair ran simultaneously, at scale 2 and a duty cycle of 0.1. The first had 
 The postponed hedge first seemed sufficient, with 15 of 15 received in a run of its own. The host had become idle meanwhile.
 Decoding frames from a priority queue was built and removed: it delivered 8% of the bus values, against 25% without it.
 
+### Gateways with batched decoding
+
+`benchmarks/overload.py --roles gateway --duty-cycle 0.1`, one run each. The host's load and other code differ too, so the
+gain cannot be attributed to decoding frames in batches.
+
+| Figure | Before batching, busy host | `3ebcd74`, idle VM |
+|---|---|---|
+| Capacity; offered scale | 0.26; 1.28 | 0.62; 3.12 |
+| Published; of those, late; skipped | 27; 25; 3 | 30; 29; 0 |
+| Bus values | 7% | 54% |
+| Median and longest wait, ms | 1,794 and 2,235 | 1,988 and 3,388 |
+| Peak resident memory before and during, MB | 1,444 and 1,623 | 2,217 and 2,920 |
+
+At `3ebcd74`, scales 0.40, 0.50, 0.62 and 0.78 had 10, 10, 9 and 8 hits of 10, and the overload had none of 30. From the
+second snapshot after it, 4 of 4 were hits, with a median wait of 143 ms (153 ms before it) and a peak of 2,544 MB.
+
 ## Left
 
-- Overloaded gateways deliver after the deadline: a median of 1.8 s in the final run, and 3.5 s in pair 2. Missing frames
-  cause few skips, so little is shed, and the reader fetches every shard for a tenth of the values.
+- Overloaded gateways deliver after the deadline: a median of 2.0 s in the final run, and 3.5 s in pair 2. Missing frames
+  cause few skips, so little is shed, and the reader fetches every shard for half of the values.
+- Memory grew by 32% in that run's 30 snapshots. Whether it keeps growing in a longer overload was not measured.
 - With workers or coordinators overloaded, a quarter of the first 30 snapshots is skipped.
 - Stores write the blobs of expired snapshots. They were the only bottleneck at a known factor only in simulation.
 - A feeder needs several streams, so shedding relieves a gateway less than in proportion. Admitting feeders that share
