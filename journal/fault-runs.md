@@ -105,3 +105,33 @@ had the tracing patch. One machine at a time lost power, was paused or was cut o
 The checker **failed** on the other two deployments, with 109 and 120 violations of `standard_deviations`: up to 2.2% against
 a limit of 2%, also before the first fault. The estimator had begun to reuse a linearization point up to 3% from its
 estimate. 021ed09 lowered that to 1.2%, and the limit is unchanged. Every other check passed.
+
+## The run at 3ebcd74
+
+The same six deployments, in one run of an unmodified binary. [promises.md](../docs/promises.md#results-on-separate-machines)
+has the tables.
+
+**Promises: no violation in 662 faults.** There were 55 machine faults and 607 node faults (216 kills, 188 pauses and 203
+throttles). They include three power losses of every machine, one of them with an emptied disk, and the old-disk history
+described above. The checker compared 2,624,221 magnitudes and angles (at most 22% of the tolerance), 24,388 standard
+deviations (27%), 117,486 border values, 66,890 repeated reads and 34,383 reads of `latest`. It did not solve 240 of the
+1,918 estimates, because a change was too late for them and they had a suspect zone. Both clusters were healthy afterwards.
+The twelve published 84% of their snapshots, against 33% at 7d3e893, whose machine faults were about three times as frequent.
+
+**One machine failing: 640 of 640 hits, and at most 656 ms.** Two of the four runs had a switch in every snapshot. The
+goal of 750 ms is met on both deployments.
+
+**The goal of at most 50 ms more is not met.** Without the etcd leader's failures:
+
+| Measure | Result |
+|---|---|
+| Median while a machine is down, worst role per deployment | 3 to 42 ms more |
+| Median in the 4 s after its return | 26 to 66 ms more; above 50 ms in two of four deployments |
+| Worst snapshot while a machine is down | 165 ms above the median between faults |
+| Worst snapshot after a return | 283 ms above it |
+| Worst snapshot between faults, per deployment | 112 to 206 ms above it |
+
+The noise of these VMs exceeds 50 ms, so a limit per snapshot could not be shown on them. But the three longest waits on
+twelve machines (526, 572 and 656 ms) all directly follow the restart of a machine with a store and an etcd member. In the
+trace at 432e5b8, etcd calls took up to 134 ms then, and the two other stores received writes late. The likely cause is that
+the member's rejoin competes with them for their one core. Starting the rejoin between snapshots has not been tried.
