@@ -110,3 +110,14 @@ Each was compiled in alone, run on seeds 0 to 499, and removed.
 
 "Later" is the final generator in mode `single`. The last rate is too low for the 1,000 seeds of the quick set, so a
 change to the coordinators' rules needs `--mode single` with some 20,000 seeds.
+
+## Open violations
+
+`simulate --seed 1000000 --seeds 100000` at 3ebcd74, the first long run with model activation, draining and areas. No check was changed.
+
+| Seeds | Violation | Known so far |
+|---|---|---|
+| 1056648 | Durability: a topology version's blob is acknowledged with 1 written copy | The same content was first written, unacknowledged, with a store that was then drained. The acknowledged write names three other stores, and all three replied. Whether a copy was then deleted or the check miscounts is not known |
+| 1023702, 1034393, 1047189, 1059279 | Recovery: an activation is not acknowledged | In the first two, three activations are queued after the faults, each takes one snapshot, and the run ends before the third |
+| 1057935 | Recovery: a copy is not restored within 30 s | Not examined |
+| 1038413, 1064838 | Availability: a punctual frame is missing; a zone is stale | Not examined |
