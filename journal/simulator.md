@@ -117,7 +117,7 @@ change to the coordinators' rules needs `--mode single` with some 20,000 seeds.
 
 | Seeds | Violation | Known so far |
 |---|---|---|
-| 1056648 | Durability: a topology version's blob is acknowledged with 1 written copy | The same content was first written, unacknowledged, with a store that was then drained. The acknowledged write names three other stores, and all three replied. Whether a copy was then deleted or the check miscounts is not known |
+| 1056648 | Durability: a topology version's blob is acknowledged with 1 written copy | **Fixed.** A torn, unacknowledged write of the same content, with a store that was then drained, sorted before the acknowledged entry. A read would have found it corrupt and deleted both. A store now deletes such an entry before it writes |
 | 1023702, 1034393, 1047189, 1059279 | Recovery: an activation is not acknowledged | In the first two, three activations are queued after the faults, each takes one snapshot, and the run ends before the third |
 | 1057935 | Recovery: a copy is not restored within 30 s | Not examined |
 | 1038413, 1064838 | Availability: a punctual frame is missing; a zone is stale | Not examined |

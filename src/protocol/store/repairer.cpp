@@ -20,12 +20,6 @@ constexpr std::size_t kBatchSize = 256;
 // After a batch, repair waits as long as its disk access took, up to this limit.
 constexpr Duration kMaxIdleTime{1000};
 
-void delete_blob_if_corrupt(BlobDisk& disk, const BlobReference& reference) {
-  if (const auto content = disk.read_blob(reference); content && compute_digest(*content) != reference.digest()) {
-    disk.delete_blob(reference);
-  }
-}
-
 }  // namespace
 
 Repairer::Repairer(Environment& environment, BlobDisk& disk, BlobWriter& writer)
