@@ -172,8 +172,9 @@ LevelSolution solve_level(const Level& level, const Correction& correction, cons
   const bool has_children = !level.get_problem().children.empty();
   if (correction.polar == correction.exact && !(is_weak && has_children))
     return build_solution(level, correction, posterior, voltages, posterior);
+  if (!has_children) return build_solution(level, correction, posterior, voltages, Posterior(level, correction.polar));
   Level polar = level;
-  if (has_children) polar.eliminate_undamped(Linearization::kPolarFactors);
+  polar.eliminate_undamped(Linearization::kPolarFactors);
   return build_solution(level, correction, posterior, voltages, Posterior(polar, correction.polar));
 }
 

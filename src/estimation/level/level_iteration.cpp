@@ -8,7 +8,7 @@
 namespace gridse::estimation {
 namespace {
 
-// Damping selects the linearization point only; it is never part of a factor or of a published value.
+// The first four sigmas select the linearization point only.
 // A common step of all buses of a zone has this standard deviation, in pu.
 constexpr double kDampingSigma = 0.003;
 // The same if only the border is damped, which suffices where it determines the other buses.
@@ -16,7 +16,7 @@ constexpr double kBorderDampingSigma = 0.004;
 constexpr double kMaximumDampingSigmaPerBus = 0.1;
 // The voltage drop that one unmeasured injection causes at the linearization point.
 constexpr double kStartInjectionSigma = 0.02;
-// One step of the angle across a branch.
+// One step of the angle across a branch. It is also in a factor's damped rows, and so limits published values.
 constexpr double kDifferenceStepSigma = 0.05;
 // A step below this size leaves an error of about its square times the voltage drop.
 constexpr double kLinearizationTolerance = 5e-3;
