@@ -1,4 +1,4 @@
-"""Replays the Cuvara preset against a new local cluster, and prints the wait by stage and the CPU time by role.
+"""Replays the Cuvara preset against a new local cluster, and prints its start time, wait, CPU time and memory.
 
 Options that are not listed here go to `gridse replay`. The exit status is 1 unless every snapshot is an accurate hit.
 """
@@ -19,12 +19,15 @@ import threading
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 # Of the RMS error against the truth to the RMS of the published standard deviations.
 MAX_ERROR_RATIO = 1.1
 IDLE_MEASUREMENT_S = 0.5
+START_POLL_INTERVAL_S = 0.02
+START_TIMEOUT_S = 120
 # The times after a snapshot at which a worker is paused, in turn. They cover all of its stages.
 PAUSE_OFFSETS_MS = range(0, 30, 3)
 
@@ -34,12 +37,30 @@ def read_cpu_ms(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2) * 1000
 
 
-def read_cpu_ms_by_role(cluster: dict[str, Any]) -> dict[str, float]:
-    times: dict[str, float] = collections.defaultdict(float)
+def read_memory_mb(pid: int) -> float:
+    return int(re.findall(r"\nPss: +(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())[0]) * 1024 / 1e6
+
+
+def sum_by_role(cluster: dict[str, Any], read_figure: Callable[[int], float]) -> dict[str, float]:
+    sums: dict[str, float] = collections.defaultdict(float)
     for node in cluster["nodes"]:
         children = Path(f"/proc/{node['pid']}/task/{node['pid']}/children").read_text()
-        times[node["role"]] += sum(read_cpu_ms(int(pid)) for pid in [node["pid"], *children.split()])
-    return times
+        sums[node["role"]] += sum(read_figure(int(pid)) for pid in [node["pid"], *children.split()])
+    return sums | {"total": sum(sums.values())}
+
+
+def is_gateway_ready(url: str) -> bool:
+    with contextlib.suppress(OSError), urllib.request.urlopen(f"{url}/readyz"):
+        return True
+    return False
+
+
+def wait_until_ready(cluster: dict[str, Any]) -> None:
+    deadline = time.monotonic() + START_TIMEOUT_S
+    while not all(map(is_gateway_ready, cluster["gateways"])):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the gateways are not ready after {START_TIMEOUT_S} s")
+        time.sleep(START_POLL_INTERVAL_S)
 
 
 def pause_worker_periodically(cluster: dict[str, Any], stop: threading.Event) -> None:
@@ -55,21 +76,23 @@ def pause_worker_periodically(cluster: dict[str, Any], stop: threading.Event) ->
             os.kill(pid, signal.SIGCONT)
 
 
-def fetch_stage_medians(cluster: dict[str, Any]) -> dict[str, float]:
+def print_stages(cluster: dict[str, Any]) -> None:
     headers = {"Authorization": f"Bearer {cluster['token']}"}
     request = urllib.request.Request(f"{cluster['gateways'][0]}/v1/timings", headers=headers)
     with urllib.request.urlopen(request) as body:
-        rows = [timing["stages_ms"] for timing in json.load(body)["timings"]]
-    return {stage: statistics.median(row[stage] for row in rows if stage in row) for stage in rows[0]}
+        timings = sorted(json.load(body)["timings"], key=lambda timing: -timing["wait_ms"])
+    rows = [timing["stages_ms"] for timing in timings if "delivery" in timing["stages_ms"]]
+    for label, selected_rows in (("all", rows), ("the slowest 2%", rows[: len(rows) // 50 + 1])):
+        means = {stage: statistics.mean(row[stage] for row in selected_rows) for stage in rows[0]}
+        print(f"mean stages of {label}, ms: {format_figures(means, precision=1)}")
 
 
-def format_figures(figures: dict[str, float]) -> str:
-    return ", ".join(f"{name} {value:.0f}" for name, value in figures.items())
+def format_figures(figures: dict[str, float], precision: int = 0) -> str:
+    return ", ".join(f"{name} {value:.{precision}f}" for name, value in figures.items())
 
 
 def print_cpu_times(label: str, start: dict[str, float], end: dict[str, float], divisor: float) -> None:
-    times = {role: (end[role] - start[role]) / divisor for role in start}
-    print(f"{label}: {format_figures(times | {'total': sum(times.values())})}")
+    print(f"{label}: {format_figures({role: (end[role] - start[role]) / divisor for role in start})}")
 
 
 def measure_replay(command: list[str], cluster: dict[str, Any], summary_file: Path) -> bool:
@@ -77,21 +100,24 @@ def measure_replay(command: list[str], cluster: dict[str, Any], summary_file: Pa
     with subprocess.Popen([*command, "--summary", summary_file], stdout=subprocess.PIPE, text=True) as replay:
         waits = (match[1] for line in replay.stdout or () if (match := re.search(r"wait +([\d.]+) ms", line)))
         first_wait = next(waits)
-        start_times = read_cpu_ms_by_role(cluster)
+        start_times = sum_by_role(cluster, read_cpu_ms)
         later_count = len(list(waits))
-    print_cpu_times("CPU ms per snapshot", start_times, read_cpu_ms_by_role(cluster), later_count)
+    print_cpu_times("CPU ms per snapshot", start_times, sum_by_role(cluster, read_cpu_ms), later_count)
+    print(f"memory, MB: {format_figures(sum_by_role(cluster, read_memory_mb))}")
     time.sleep(IDLE_MEASUREMENT_S)
-    start_times = read_cpu_ms_by_role(cluster)
+    start_times = sum_by_role(cluster, read_cpu_ms)
     time.sleep(IDLE_MEASUREMENT_S)
-    print_cpu_times("idle CPU ms per second", start_times, read_cpu_ms_by_role(cluster), IDLE_MEASUREMENT_S)
+    print_cpu_times("idle CPU ms per second", start_times, sum_by_role(cluster, read_cpu_ms), IDLE_MEASUREMENT_S)
     with contextlib.suppress(urllib.error.HTTPError):  # The tag `baseline` has no timings.
-        print(f"median stages, ms: {format_figures(fetch_stage_medians(cluster))}")
+        print_stages(cluster)
     summary = json.loads(summary_file.read_text())
     percentiles = ", ".join(
         f"{name} {summary[f'wait_{name}_ms'] or float('inf'):.1f}" for name in ("p50", "p99", "max")
     )
     print(f"wait, ms: first {first_wait}, {percentiles}")
     print(f"hits: {summary['hit_count']} of {summary['snapshot_count']}, RMS error {summary['rms_error_pu']:.2e} pu")
+    for reason, count in summary.get("reason_counts", {}).items():
+        print(f"{count} times: {reason}")
     return bool(summary["hit_rate"] == 1 and summary["rms_error_pu"] <= MAX_ERROR_RATIO * summary["rms_sigma_pu"])
 
 
@@ -112,12 +138,15 @@ def main() -> None:
         up_command = [options.gridse, "up", "--network", f"{directory}/input.json", "--data-dir", cluster_file.parent]
         replay_command = [options.gridse, "replay", "--cluster", str(cluster_file), *preset]
         replay_command += ["--snapshots", options.snapshots, *replay_options]
+        start_time = time.monotonic()
         with subprocess.Popen(up_command + (options.up_options or []), stdout=subprocess.DEVNULL) as supervisor:
             stop = threading.Event()
             try:
                 while supervisor.poll() is None and not cluster_file.exists():
-                    time.sleep(0.1)
+                    time.sleep(START_POLL_INTERVAL_S)
                 cluster = json.loads(cluster_file.read_text())
+                wait_until_ready(cluster)
+                print(f"ready after {time.monotonic() - start_time:.2f} s")
                 if options.pause_worker:
                     threading.Thread(target=pause_worker_periodically, args=(cluster, stop)).start()
                 sys.exit(0 if measure_replay(replay_command, cluster, Path(directory, "summary.json")) else 1)

@@ -43,6 +43,7 @@ void ReplaySummary::add_record(const SnapshotRecord& record) {
   waits_ms_.push_back(record.wait_ms);
   ++outcome_counts_.at(static_cast<std::size_t>(record.outcome));
   if (record.is_hit) ++hit_count_;
+  if (!record.reason.empty()) ++reason_counts_[record.reason];
   stale_zone_count_ += record.stale_zone_count;
   suspect_zone_count_ += record.suspect_zone_count;
   withheld_bus_count_ += record.withheld_bus_count;
@@ -82,6 +83,13 @@ std::string ReplaySummary::format_json() const {
   writer.write_member("skipped_count", get_outcome_count(Outcome::kSkipped));
   writer.write_member("not_received_count", get_outcome_count(Outcome::kNotReceived));
   writer.write_member("inconsistent_count", get_outcome_count(Outcome::kInconsistent));
+  writer.write_key("reason_counts");
+  writer.begin_object();
+  for (const auto& [reason, count] : reason_counts_) {
+    writer.write_escaped_key(reason);
+    writer.write_value(count);
+  }
+  writer.end_object();
   writer.write_member("hit_count", hit_count_);
   writer.write_member("hit_rate", compute_hit_rate());
   writer.write_member("wait_p50_ms", compute_wait_percentile_ms(50));

@@ -3,6 +3,7 @@
 // The replayer's output (docs/simulation.md). No text ends with a newline.
 
 #include <filesystem>
+#include <map>
 
 #include "synthetic/replay/snapshot_record.h"
 
@@ -27,6 +28,7 @@ class ReplaySummary {
 
   std::vector<double> waits_ms_;
   std::array<std::uint64_t, 4> outcome_counts_{};  // by Outcome
+  std::map<std::string, std::uint64_t> reason_counts_;
   std::uint64_t hit_count_ = 0;
   std::uint64_t stale_zone_count_ = 0;
   std::uint64_t suspect_zone_count_ = 0;

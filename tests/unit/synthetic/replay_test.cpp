@@ -74,11 +74,12 @@ TEST(ReplaySummary, CountsASkippedSnapshotAsAMissWithAnInfiniteWait) {
   for (int wait_ms = 99; wait_ms > 0; --wait_ms) {
     summary.add_record({.outcome = Outcome::kPublished, .is_hit = true, .wait_ms = static_cast<double>(wait_ms)});
   }
-  summary.add_record({.outcome = Outcome::kSkipped});
+  summary.add_record({.outcome = Outcome::kSkipped, .reason = R"(no "frame")"});
   EXPECT_THAT(summary.format_text(),
               testing::EndsWith("hit rate: 99.00% (99 of 100)\nwait: p50 50.0 ms, p99 99.0 ms, max inf ms"));
   const auto json = nlohmann::json::parse(summary.format_json());
   EXPECT_EQ(json.at("skipped_count"), 1);
+  EXPECT_EQ(json.at("reason_counts"), nlohmann::json({{R"(no "frame")", 1}}));
   EXPECT_EQ(json.at("wait_p99_ms"), 99);
   EXPECT_TRUE(json.at("wait_max_ms").is_null());
 }
