@@ -57,9 +57,9 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     return content;
   }
 
-  void delete_blob(const BlobReference& reference) override {
+  void delete_blob_if_corrupt(const BlobReference& reference) override {
     const std::scoped_lock lock(write_mutex_);
-    use_segment_of(reference, [&](Segment& segment) { segment.delete_blob(reference); });
+    use_segment_of(reference, [&](Segment& segment) { segment.delete_blob_if_corrupt(reference); });
   }
 
   bool contains_blob(const BlobReference& reference) override {

@@ -6,8 +6,9 @@
 #include <limits>
 #include <map>
 #include <stdexcept>
-#include <tuple>
+#include <utility>
 
+#include "common/digest.h"
 #include "protocol/store/blob_client.h"
 #include "protocol/store/blob_disk.h"
 
@@ -21,75 +22,79 @@ class MemoryBlobDisk final : public BlobDisk {
     }
     ++write_count_;
     for (const Blob* blob : blobs) {
-      blobs_[make_key(blob->reference())] = *blob;
+      references_[make_key(blob->reference())] = blob->reference();
+      contents_[make_address(blob->reference())] = blob->content();
     }
   }
 
   std::optional<std::string> read_blob(const BlobReference& reference) override {
-    const auto entry = find_blob(reference);
-    return entry == blobs_.end() ? std::nullopt : std::optional(entry->second.content());
+    const auto entry = contents_.find(make_address(reference));
+    return entry == contents_.end() ? std::nullopt : std::optional(entry->second);
   }
 
-  void delete_blob(const BlobReference& reference) override {
-    for (auto entry = find_blob(reference); entry != blobs_.end(); entry = find_blob(reference)) {
-      blobs_.erase(entry);
+  void delete_blob_if_corrupt(const BlobReference& reference) override {
+    const auto entry = contents_.find(make_address(reference));
+    if (entry != contents_.end() && compute_digest(entry->second) != reference.digest()) {
+      std::erase_if(references_, [&entry](const auto& listed) { return listed.first.first == entry->first; });
+      contents_.erase(entry);
     }
   }
 
-  bool contains_blob(const BlobReference& reference) override { return blobs_.contains(make_key(reference)); }
+  bool contains_blob(const BlobReference& reference) override { return references_.contains(make_key(reference)); }
 
   std::vector<BlobReference> list_blobs(const std::optional<BlobReference>& position, std::size_t limit) override {
-    std::vector<BlobReference> references;
-    auto entry = position ? blobs_.upper_bound(make_key(*position)) : blobs_.begin();
-    for (; entry != blobs_.end() && references.size() < limit; ++entry) {
-      references.push_back(entry->second.reference());
+    std::vector<BlobReference> page;
+    auto entry = position ? references_.upper_bound(make_key(*position)) : references_.begin();
+    for (; entry != references_.end() && page.size() < limit; ++entry) {
+      page.push_back(entry->second);
     }
-    return references;
+    return page;
   }
 
   void delete_snapshots_before(std::int64_t snapshot_id) override {
     if (snapshot_id > kPermanentSnapshotId) {
-      blobs_.erase(blobs_.lower_bound({1 - snapshot_id, {}, {}}), blobs_.end());
+      const Address first_expired{1 - snapshot_id, {}};
+      references_.erase(references_.lower_bound({first_expired, {}}), references_.end());
+      contents_.erase(contents_.lower_bound(first_expired), contents_.end());
     }
   }
 
   DiskHealth run_maintenance() override { return {is_full_ ? 0 : std::uint64_t{1} << 40, lost_file_count_}; }
 
-  [[nodiscard]] std::size_t get_blob_count() const { return blobs_.size(); }
+  [[nodiscard]] std::size_t get_blob_count() const { return references_.size(); }
   [[nodiscard]] int get_write_count() const { return write_count_; }
   void set_full(bool is_full) { is_full_ = is_full; }
 
   void corrupt_all_blobs() {
-    for (auto& [key, blob] : blobs_) {
-      blob.mutable_content()->push_back('!');
+    for (auto& [address, content] : contents_) {
+      content.push_back('!');
     }
   }
 
   // Like a corrupt file that is discarded while the store runs.
   void lose_all_blobs() {
-    blobs_.clear();
+    references_.clear();
+    contents_.clear();
     ++lost_file_count_;
   }
 
  private:
-  // The rank of the snapshot in the listing, the digest, and the replica set.
-  using Key = std::tuple<std::int64_t, std::string, std::vector<std::string>>;
+  // The rank of the snapshot in the listing, and the digest.
+  using Address = std::pair<std::int64_t, Digest>;
+  // Adds the replica set.
+  using Key = std::pair<Address, std::vector<std::string>>;
+
+  static Address make_address(const BlobReference& reference) {
+    const bool is_permanent = reference.snapshot_id() == kPermanentSnapshotId;
+    return {is_permanent ? std::numeric_limits<std::int64_t>::min() : -reference.snapshot_id(), reference.digest()};
+  }
 
   static Key make_key(const BlobReference& reference) {
-    const bool is_permanent = reference.snapshot_id() == kPermanentSnapshotId;
-    return {is_permanent ? std::numeric_limits<std::int64_t>::min() : -reference.snapshot_id(), reference.digest(),
-            std::vector<std::string>(reference.stores().begin(), reference.stores().end())};
+    return {make_address(reference), {reference.stores().begin(), reference.stores().end()}};
   }
 
-  std::map<Key, Blob>::iterator find_blob(BlobReference reference) {
-    reference.clear_stores();
-    const auto entry = blobs_.lower_bound(make_key(reference));
-    const bool is_match = entry != blobs_.end() && entry->second.reference().digest() == reference.digest() &&
-                          entry->second.reference().snapshot_id() == reference.snapshot_id();
-    return is_match ? entry : blobs_.end();
-  }
-
-  std::map<Key, Blob> blobs_;
+  std::map<Key, BlobReference> references_;
+  std::map<Address, std::string> contents_;
   bool is_full_ = false;
   int write_count_ = 0;
   std::uint64_t lost_file_count_ = 0;

@@ -1,7 +1,9 @@
 #pragma once
 
-// One store's local copies. Methods block, are thread-safe, and throw std::exception if the disk fails. The disk does
-// not check digests, and may return corrupt content.
+// One store's local copies. Methods block, are thread-safe, and throw std::exception if the disk fails. A read may
+// return corrupt content, so its caller checks the digest.
+//
+// References that differ only in `stores` share one content: a write under any of them repairs it for all.
 
 #include <cstddef>
 #include <cstdint>
@@ -31,9 +33,10 @@ class BlobDisk {
 
   // Returns once all `blobs` are durable. After an exception any of them may be stored; earlier blobs are unaffected.
   virtual void write_blobs(const std::vector<const Blob*>& blobs) = 0;
-  // These two ignore BlobReference.stores.
+  // Ignores BlobReference.stores.
   virtual std::optional<std::string> read_blob(const BlobReference& reference) = 0;
-  virtual void delete_blob(const BlobReference& reference) = 0;
+  // Deletes the content and all its references unless it matches the digest. Atomic with respect to write_blobs.
+  virtual void delete_blob_if_corrupt(const BlobReference& reference) = 0;
   // True if the blob was written with exactly this reference.
   virtual bool contains_blob(const BlobReference& reference) = 0;
   // Returns the next blobs after `position`, fewer than `limit` only at the end. Permanent blobs come first, then the

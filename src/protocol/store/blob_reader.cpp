@@ -115,7 +115,7 @@ std::optional<std::string> BlobReader::read_intact_blob(const BlobReference& ref
     }
     if (content) {
       summary.corrupt_blobs.push_back(reference);
-      disk_.delete_blob(reference);
+      disk_.delete_blob_if_corrupt(reference);
     }
   } catch (const std::exception& error) {
     spdlog::warn("cannot read blob {}: {}", encode_hex(reference.digest()), error.what());

@@ -11,22 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
 
-// A corrupt entry with the same digest and other stores would hide the new one from reads.
-void delete_corrupt_duplicate(BlobDisk& disk, const BlobReference& reference) {
-  try {
-    delete_blob_if_corrupt(disk, reference);
-  } catch (const std::exception& error) {
-    spdlog::warn("cannot check blob {} before writing it: {}", encode_hex(reference.digest()), error.what());
-  }
-}
-
 }  // namespace
-
-void delete_blob_if_corrupt(BlobDisk& disk, const BlobReference& reference) {
-  if (const auto content = disk.read_blob(reference); content && compute_digest(*content) != reference.digest()) {
-    disk.delete_blob(reference);
-  }
-}
 
 void BlobWriter::write_blobs(std::vector<Blob> blobs, WriteCallback callback) {
   if (queued_bytes_ > kMaxQueuedBytes) {
@@ -85,7 +70,6 @@ std::vector<std::string> BlobWriter::write_group(const std::vector<Write>& group
     std::string& error = errors.emplace_back();
     for (const Blob& blob : write.blobs) {
       if (compute_digest(blob.content()) == blob.reference().digest()) {
-        delete_corrupt_duplicate(disk_, blob.reference());
         intact_blobs.push_back(&blob);
       } else {
         error = fmt::format("the content of blob {} does not match its digest", encode_hex(blob.reference().digest()));

@@ -49,7 +49,4 @@ class BlobWriter {
   std::string last_disk_error_;
 };
 
-// Deletes the stored content with the digest of `reference` unless it matches that digest.
-void delete_blob_if_corrupt(BlobDisk& disk, const BlobReference& reference);
-
 }  // namespace gridse::protocol

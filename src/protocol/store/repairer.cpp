@@ -4,7 +4,6 @@
 #include <ranges>
 #include <utility>
 
-#include "common/digest.h"
 #include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
 
@@ -141,7 +140,7 @@ void Repairer::find_missing_blobs() {
       [this, references = std::move(jobs_.front().references),
        verifies_digests = jobs_.front().verifies_digests]() mutable {
         if (verifies_digests) {
-          std::ranges::for_each(references, std::bind_front(delete_blob_if_corrupt, std::ref(disk_)));
+          std::ranges::for_each(references, std::bind_front(&BlobDisk::delete_blob_if_corrupt, &disk_));
         }
         std::erase_if(references, [this](const BlobReference& reference) { return disk_.contains_blob(reference); });
         return std::move(references);

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "common/compression.h"
+#include "common/digest.h"
 
 namespace gridse::storage {
 namespace {
@@ -70,6 +71,16 @@ std::string read_frame(const SQLite::Database& database, std::int64_t pack_id, i
   return status == SQLITE_OK ? std::move(frame) : "";
 }
 
+// `row` has the columns content, content_size, pack_id, frame_offset and frame_size.
+std::string read_content(const SQLite::Database& database, const SQLite::Statement& row) {
+  if (row.isColumnNull(1)) {
+    return row.getColumn(0).getString();
+  }
+  const std::string frame = read_frame(database, row.getColumn(2), row.getColumn(3), row.getColumn(4));
+  // A malformed frame is corrupt content, which the digest check detects.
+  return decompress_frame(frame, row.getColumn(1).getInt64()).value_or("");
+}
+
 }  // namespace
 
 Segment::Segment(const std::filesystem::path& path)
@@ -108,18 +119,18 @@ std::optional<std::string> Segment::read_blob(const BlobReference& reference) {
     SELECT NULL, content_size, pack_id, frame_offset, frame_size FROM packed_blobs
     WHERE snapshot_id = :snapshot_id AND digest = :digest)");
   bind_address(*query, reference);
-  if (!query->executeStep()) {
-    return std::nullopt;
+  std::optional<std::string> content;
+  // A single row, the usual case, needs no digest.
+  while (query->executeStep() && (!content || compute_digest(*content) != reference.digest())) {
+    content = read_content(database_, *query);
   }
-  if (query->isColumnNull(1)) {
-    return query->getColumn(0).getString();
-  }
-  const std::string frame = read_frame(database_, query->getColumn(2), query->getColumn(3), query->getColumn(4));
-  // A malformed frame is corrupt content, which the caller's digest check detects.
-  return decompress_frame(frame, query->getColumn(1).getInt64()).value_or("");
+  return content;
 }
 
-void Segment::delete_blob(const BlobReference& reference) {
+void Segment::delete_blob_if_corrupt(const BlobReference& reference) {
+  if (const auto content = read_blob(reference); !content || compute_digest(*content) == reference.digest()) {
+    return;
+  }
   for (const std::string table : {"blobs", "packed_blobs"}) {
     SQLite::Statement statement(database_,
                                 "DELETE FROM " + table + " WHERE snapshot_id = :snapshot_id AND digest = :digest");

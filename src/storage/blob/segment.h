@@ -40,8 +40,9 @@ class Segment {
 
   // One transaction and one fsync.
   void write_blobs(const std::vector<const protocol::Blob*>& blobs);
+  // A digest has one row per replica set. Returns the content of an intact one, if there is any.
   std::optional<std::string> read_blob(const protocol::BlobReference& reference);
-  void delete_blob(const protocol::BlobReference& reference);
+  void delete_blob_if_corrupt(const protocol::BlobReference& reference);
   bool contains_blob(const protocol::BlobReference& reference);
   // Appends the blobs before `position` in descending order, until `references` has `limit` elements.
   void list_blobs(const std::optional<protocol::BlobReference>& position, std::size_t limit,

@@ -71,16 +71,45 @@ class BlobDiskTest : public testing::Test {
   std::shared_ptr<BlobDisk> disk_ = open_blob_disk(directory_.get_path());
 };
 
-TEST_F(BlobDiskTest, ReadsAndDeletesAfterReopening) {
+TEST_F(BlobDiskTest, ReadsAfterReopening) {
   const std::vector blobs{protocol::make_blob("", kSnapshotId, {"a"}),
                           protocol::make_blob(std::string(5'000'000, '\0'), kSnapshotId, {"a"})};
   EXPECT_EQ(disk_->read_blob(blobs[0].reference()), std::nullopt);
   write_blobs(*disk_, blobs);
   reopen_disk();
   EXPECT_TRUE(has_blobs(blobs));
-  disk_->delete_blob(blobs[0].reference());
-  EXPECT_EQ(disk_->read_blob(blobs[0].reference()), std::nullopt);
-  EXPECT_TRUE(has_blobs({blobs[1]}));
+}
+
+TEST_F(BlobDiskTest, DeletesOnlyCorruptBlobs) {
+  auto blobs = make_blobs(kSnapshotId, 2);
+  blobs[0].set_content("corrupt");
+  for (const bool is_compressed : {false, true}) {
+    write_blobs(*disk_, blobs);
+    if (is_compressed) {
+      disk_->run_maintenance();
+    }
+    disk_->delete_blob_if_corrupt(blobs[0].reference());
+    disk_->delete_blob_if_corrupt(blobs[1].reference());
+    EXPECT_EQ(disk_->read_blob(blobs[0].reference()), std::nullopt);
+    EXPECT_TRUE(has_blobs({blobs[1]}));
+  }
+}
+
+TEST_F(BlobDiskTest, TornWriteWithOtherStoresDoesNotHideAnAcknowledgedWrite) {
+  std::int64_t snapshot_id = kSnapshotId;
+  // The torn row sorts before or after the acknowledged one.
+  for (const std::string torn_store : {"0", "c"}) {
+    const auto blobs = make_blobs(++snapshot_id, 1);
+    Blob torn_blob = blobs[0];
+    torn_blob.mutable_reference()->set_stores(1, torn_store);
+    torn_blob.mutable_content()->resize(10);
+    write_blobs(*disk_, {torn_blob});
+    write_blobs(*disk_, blobs);
+    EXPECT_TRUE(has_blobs(blobs));
+    disk_->run_maintenance();
+    disk_->delete_blob_if_corrupt(torn_blob.reference());
+    EXPECT_TRUE(has_blobs(blobs));
+  }
 }
 
 TEST_F(BlobDiskTest, RepeatedWriteReplacesCorruptContent) {
@@ -117,8 +146,6 @@ TEST_F(BlobDiskTest, CompressesEachBlobOnceAndReleasesItsSpace) {
     EXPECT_TRUE(has_blobs(blobs));
     EXPECT_LT(fs::file_size(segment_path_), 3'000'000);  // The entropy is 2.5 MB.
   }
-  disk_->delete_blob(blobs[1].reference());
-  EXPECT_EQ(disk_->read_blob(blobs[1].reference()), std::nullopt);
 }
 
 TEST_F(BlobDiskTest, ListsPermanentBlobsFirstAndThenFromNewestToOldest) {
