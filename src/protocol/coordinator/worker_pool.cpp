@@ -10,6 +10,9 @@
 namespace gridse::protocol {
 namespace {
 
+// After a partition, the stores may be heard before the workers. This many interval starts enclose a whole interval.
+constexpr int kReconnectionIntervals = 2;
+
 // Whether the placement lists no dead worker, and every live one that is not draining.
 bool has_current_workers(const Placement& placement, std::span<const NodeDescription> live_workers) {
   std::set<std::string_view> unmatched(placement.workers().begin(), placement.workers().end());
@@ -63,6 +66,8 @@ void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& he
 void WorkerPool::start_interval() {
   const auto increment_count = [this](int& count) { count = std::min(count + 1, missed_limit_ + 1); };
   increment_count(intervals_since_placement_);
+  intervals_with_quorum_ =
+      context_.clock.has_quorum() ? std::min(intervals_with_quorum_ + 1, kReconnectionIntervals) : 0;
   Envelope message;
   Heartbeat& heartbeat = *message.mutable_heartbeat();
   for (auto& [name, worker] : workers_) {
@@ -173,16 +178,38 @@ std::vector<NodeDescription> WorkerPool::get_live_workers() const {
   return live_workers;
 }
 
+// A coordinator that hears only its own machine's workers may be the one that is cut off. A silent worker of another
+// machine then remains as their twin, so that no feeder depends on this machine alone.
+void WorkerPool::retain_remote_worker(std::vector<NodeDescription>& live_workers) const {
+  const std::vector<NodeDescription>& nodes = context_.cluster.nodes;
+  const auto self = std::ranges::find(nodes, context_.environment.get_node_name(), &NodeDescription::name);
+  const auto is_remote = [&self](const NodeDescription& node) {
+    return node.machine != self->machine && !node.is_draining();
+  };
+  if (std::ranges::any_of(live_workers, is_remote)) {
+    return;
+  }
+  const auto worker = std::ranges::find_if(nodes, [&](const NodeDescription& node) {
+    return is_remote(node) && std::ranges::count(context_.view.get_placement().workers(), node.name) > 0;
+  });
+  if (worker != nodes.end()) {
+    live_workers.push_back(*worker);
+  }
+}
+
 void WorkerPool::update_placement(const Layout& layout) {
   const Placement& current = context_.view.get_placement();
-  const std::vector<NodeDescription> live_workers = get_live_workers();
+  std::vector<NodeDescription> live_workers = get_live_workers();
   const bool has_settled = intervals_since_placement_ > missed_limit_;
   const bool is_starting = current.workers().empty() && live_workers.size() < workers_.size() && !has_settled;
   // A coordinator that hears no majority of the stores is itself cut off, and must not evict the other workers.
+  const bool is_cut_off =
+      !context_.clock.has_quorum() || (!current.workers().empty() && intervals_with_quorum_ < kReconnectionIntervals);
   if (is_writing_placement_ || std::ranges::all_of(live_workers, &NodeDescription::is_draining) || is_starting ||
-      !context_.clock.has_quorum()) {
+      is_cut_off) {
     return;
   }
+  retain_remote_worker(live_workers);
   const bool is_outdated = !has_current_workers(current, live_workers) ||
                            !std::ranges::equal(current.feeders(), layout.feeders(), {}, &FeederPlacement::feeder_id,
                                                &FeederLayout::feeder_id);

@@ -40,6 +40,7 @@ class WorkerPool {
   void update_assignment(const std::string& worker);
   void send_assignment(const std::string& worker);
   [[nodiscard]] std::vector<NodeDescription> get_live_workers() const;
+  void retain_remote_worker(std::vector<NodeDescription>& live_workers) const;
   bool check_idle_phase();
   void update_placement(const Layout& layout);
   void write_placement(Placement placement);
@@ -48,6 +49,8 @@ class WorkerPool {
   int missed_limit_;
   std::map<std::string, WorkerState> workers_;
   int intervals_since_placement_ = 0;
+  // Consecutive intervals at whose start a majority of the stores was reachable.
+  int intervals_with_quorum_ = 0;
   CostModel costs_;
   // The placement revision and the layout of the assignments.
   std::int64_t assigned_revision_ = 0;

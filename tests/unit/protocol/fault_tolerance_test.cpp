@@ -198,6 +198,34 @@ TEST_F(FaultToleranceTest, FeedersMoveOffDeadWorkersAndBack) {
   expect_complete_estimate(run_snapshot());
 }
 
+TEST_F(FaultToleranceTest, PartitionedCoordinatorDoesNotMoveAllFeedersToItsOwnMachine) {
+  start_cluster();
+  // machine-0 reaches the stores and etcd, and no other node.
+  drop_messages([](const std::string& sender, const std::string& receiver, const Envelope&) {
+    return sender.ends_with("-0") != receiver.ends_with("-0") && !sender.starts_with("store") &&
+           !receiver.starts_with("store");
+  });
+  const auto has_single_worker = [this] { return read_placement().workers_size() < 2; };
+  EXPECT_FALSE(simulation.run_until(has_single_worker, 5 * cluster.period));
+}
+
+TEST_F(FaultToleranceTest, ReconnectedCoordinatorWaitsForHeartbeatsBeforeItEvictsWorkers) {
+  start_cluster();
+  for (int phase_ms = 0; phase_ms < 2000; phase_ms += 50) {
+    drop_messages([](const std::string& sender, const std::string& receiver, const Envelope&) {
+      return receiver == "coordinator-0" && !sender.ends_with("-0");
+    });
+    begin_snapshot();
+    simulation.run_for(Duration(4000 + phase_ms));
+    // The stores are heard first.
+    simulation.get_fault_model().get_message_delays = [](const auto&, const auto&, const Envelope& message) {
+      return std::vector{Duration(message.has_heartbeat() ? 100 : 1)};
+    };
+    const auto has_evicted_worker = [this] { return read_placement().workers_size() < 3; };
+    ASSERT_FALSE(simulation.run_until(has_evicted_worker, cluster.period)) << "phase_ms " << phase_ms;
+  }
+}
+
 TEST_F(FaultToleranceTest, SkipsUnlessAMajorityOfStoresHasTheShards) {
   start_cluster();
   disks.at("store-0")->set_full(true);
