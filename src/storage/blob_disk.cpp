@@ -41,7 +41,8 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
       batches[get_segment_id(blob->reference().snapshot_id())].push_back(blob);
       byte_count += blob->content().size();
     }
-    if (byte_count > get_available_bytes()) {
+    // An empty write is a probe, and must fail on a full disk too.
+    if (byte_count >= get_available_bytes()) {
       throw std::runtime_error(fmt::format("{} has no space for {} bytes", directory_.string(), byte_count));
     }
     const std::scoped_lock lock(write_mutex_);

@@ -79,17 +79,20 @@ class PutBlobsOperation final : public StoreOperation {
       for (auto& [store, batch] : unacknowledged_) {
         send_probe(store, batch);
       }
-      schedule_probes(increase_retry_delay(delay, timeout_));
+      // Only retransmissions back off. Probes are small, and must find a store soon after its outage.
+      schedule_probes(std::exchange(has_resent_, false) ? increase_retry_delay(delay, timeout_) : kRetryDelayLimit);
     });
   }
 
   // Resending a write that only waits in a queue would multiply the load of an overloaded store. A store answers writes
-  // in order, so a write has failed if a later, empty one is answered first (journal/overload.md).
+  // in order, so a write has failed if a later, empty one succeeds first (journal/overload.md).
   void send_probe(const std::string& store, Batch& batch) {
     if (!batch.probe_id) {
       batch.probe_id = register_request([this, store](const StoreMessage& reply) {
-        if (const auto failed = unacknowledged_.find(store);
-            failed != unacknowledged_.end() && failed->second.probe_id == reply.request_id()) {
+        if (const auto failed = unacknowledged_.find(store); is_write_acknowledgement(reply) &&
+                                                             failed != unacknowledged_.end() &&
+                                                             failed->second.probe_id == reply.request_id()) {
+          has_resent_ = true;
           failed->second.probe_id.reset();
           send_batch(store, failed->second);
         }
@@ -141,6 +144,7 @@ class PutBlobsOperation final : public StoreOperation {
   std::vector<int> missing_copy_counts_;         // Per blob, to a majority.
   std::map<std::string, Batch> unacknowledged_;  // By store.
   std::int64_t store_version_ = 0;
+  bool has_resent_ = false;  // Since the last probes.
 };
 
 class GetBlobsOperation final : public StoreOperation {
@@ -152,8 +156,7 @@ class GetBlobsOperation final : public StoreOperation {
         timeout_(timeout),
         purpose_(purpose),
         callback_(std::move(callback)),
-        is_background_(purpose == ReadPurpose::kCopy),
-        retry_delay_(is_background_ ? kBackgroundHedgeDelay : kHedgeDelay) {
+        is_background_(purpose == ReadPurpose::kCopy) {
     for (BlobReference& reference : references) {
       std::vector<std::string> stores = order_stores(reference);
       reads_.push_back({.reference = std::move(reference), .stores = std::move(stores)});
@@ -196,6 +199,14 @@ class GetBlobsOperation final : public StoreOperation {
     std::iota(indices.begin(), indices.end(), 0);
     request_missing_blobs(indices);
     restart_hedge_timer();
+  }
+
+  [[nodiscard]] Duration get_initial_delay() const { return is_background_ ? kBackgroundHedgeDelay : kHedgeDelay; }
+
+  void handle_store_recovery() override {
+    if (std::exchange(retry_delay_, get_initial_delay()) > get_initial_delay()) {
+      restart_hedge_timer();
+    }
   }
 
   void restart_hedge_timer() { set_hedge_timer(channel_.get_environment().get_monotonic_time() + (timeout_ / 2)); }
@@ -333,7 +344,7 @@ class GetBlobsOperation final : public StoreOperation {
   ReadPurpose purpose_;
   BlobClient::GetCallback callback_;
   bool is_background_;
-  Duration retry_delay_;
+  Duration retry_delay_ = get_initial_delay();
   int hedge_timer_id_ = 0;
   std::int64_t store_version_ = channel_.get_environment().get_membership().get_store_version();
 };

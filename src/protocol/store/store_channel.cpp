@@ -14,6 +14,7 @@ constexpr Duration kSlowStoreProbeInterval{500};
 void StoreOperation::start(Duration timeout) {
   // Reply handlers own the operation. This one does so even if no request is sent.
   register_request([](const StoreMessage&) {});
+  channel_.operations_.push_back(this);
   set_timer(is_complete() ? Duration(0) : timeout, [this] { finish(); });
   send_requests();
 }
@@ -41,6 +42,7 @@ void StoreOperation::finish() {
   for (const std::uint64_t request_id : request_ids_) {
     channel_.reply_handlers_.erase(request_id);
   }
+  std::erase(channel_.operations_, this);
   deliver_result();
 }
 
@@ -48,7 +50,10 @@ void StoreChannel::handle_message(const std::string& sender, const Envelope& mes
   if (!message.has_store()) {
     return;
   }
-  slow_stores_.erase(sender);
+  // A store that is only busy answers its first probe.
+  if (const auto slow_store = slow_stores_.extract(sender); slow_store && slow_store.mapped() > 1) {
+    std::ranges::for_each(operations_, &StoreOperation::handle_store_recovery);
+  }
   if (const auto entry = reply_handlers_.find(message.store().request_id()); entry != reply_handlers_.end()) {
     const StoreReplyHandler handler = entry->second;  // A copy, because the call may erase the entry.
     handler(message.store());
@@ -56,14 +61,15 @@ void StoreChannel::handle_message(const std::string& sender, const Envelope& mes
 }
 
 void StoreChannel::mark_slow(const std::string& store) {
-  slow_stores_.insert(store);
+  slow_stores_.try_emplace(store);
   probe_trigger_.schedule_run(kSlowStoreProbeInterval);
 }
 
 void StoreChannel::probe_slow_stores() {
   Envelope request;
   request.mutable_store()->mutable_status_request();
-  for (const std::string& store : slow_stores_) {
+  for (auto& [store, probe_count] : slow_stores_) {
+    ++probe_count;
     environment_.send_message(store, request);
     probe_trigger_.schedule_run(kSlowStoreProbeInterval);
   }

@@ -6,7 +6,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +30,8 @@ class StoreOperation : public std::enable_shared_from_this<StoreOperation> {
 
   // The channel owns the operation until it finishes, at the latest after `timeout`.
   void start(Duration timeout);
+  // Called when a store answers after an outage. Must not finish the operation.
+  virtual void handle_store_recovery() {}
 
  protected:
   virtual void send_requests() = 0;
@@ -68,7 +69,9 @@ class StoreChannel {
 
   Environment& environment_;
   std::map<std::uint64_t, StoreReplyHandler> reply_handlers_;
-  std::set<std::string> slow_stores_;
+  std::vector<StoreOperation*> operations_;
+  // The number of unanswered probes, by store.
+  std::map<std::string, int> slow_stores_;
   Trigger probe_trigger_;
 };
 

@@ -79,17 +79,17 @@ class StoreRole final : public Role {
   };
 
   // A draining store acknowledges no write, so that a writer with an old membership cannot count on its copy.
+  // Neither does a store without a membership record, which may have been removed before it restarted.
   void apply_membership() {
     const Membership& membership = environment_.get_membership();
+    accepts_writes_ = std::ranges::any_of(membership.get_stores(), [this](const NodeDescription& store) {
+      return store.name == name_ && !store.is_draining();
+    });
     if (std::exchange(store_version_, membership.get_store_version()) == membership.get_store_version()) {
       return;
     }
     store_names_.clear();
-    accepts_writes_ = false;
     for (const NodeDescription& store : membership.get_stores()) {
-      if (store.name == name_) {
-        accepts_writes_ = !store.is_draining();
-      }
       if (store.state != NodeState::kJoining || store.name == name_) {
         store_names_.push_back(store.name);
       }
@@ -235,7 +235,7 @@ class StoreRole final : public Role {
   // This store, and the others that have joined.
   std::vector<std::string> store_names_;
   std::int64_t store_version_ = 0;
-  bool accepts_writes_ = true;
+  bool accepts_writes_ = false;
   std::shared_ptr<BlobDisk> disk_;
   Inventory inventory_;
   BlobWriter writer_;

@@ -26,10 +26,18 @@ class StoreTest : public testing::Test {
     }
   }
 
+  [[nodiscard]] std::vector<NodeDescription> describe_stores() const {
+    std::vector<NodeDescription> nodes;
+    std::ranges::transform(stores_, std::back_inserter(nodes),
+                           [](const std::string& name) { return NodeDescription{name, NodeRole::kStore, name}; });
+    return nodes;
+  }
+
   void start_store(const std::string& name, const MemoryBlobDisk& disk) {
     disks_[name] = std::make_shared<MemoryBlobDisk>(disk);
     SimulatedNode& node = simulation_.start_node(name);
     node.add_role(make_store_role(node, name, stores_, disks_[name]));
+    node.get_membership().update_record(describe_stores(), {});
   }
 
   // Returns new blobs, spread over several snapshots and the permanent ID.
@@ -169,9 +177,7 @@ TEST_F(StoreTest, PendingPutMovesToTheSubstituteOfADrainingStore) {
   simulation_.get_node("b").kill();
   SimulatedNode& client_node = simulation_.get_node("client");
   client_node.set_timer(50ms, [&] {
-    std::vector<NodeDescription> nodes;
-    std::ranges::transform(stores_, std::back_inserter(nodes),
-                           [](const std::string& name) { return NodeDescription{name, NodeRole::kStore, name}; });
+    std::vector<NodeDescription> nodes = describe_stores();
     nodes.front().state = NodeState::kDraining;
     MembershipRecord record;
     record.set_store_version(1);
@@ -180,6 +186,49 @@ TEST_F(StoreTest, PendingPutMovesToTheSubstituteOfADrainingStore) {
   const auto blobs = make_blobs(3);
   EXPECT_TRUE(put_blobs(blobs));
   EXPECT_TRUE(has_intact_copies("d", blobs));
+}
+
+TEST_F(StoreTest, RestartedStoreAcknowledgesNoWriteBeforeItKnowsThatItIsAMember) {
+  replicas_ = {"a"};
+  SimulatedNode& node = simulation_.start_node("a");
+  node.add_role(make_store_role(node, "a", stores_, disks_["a"]));
+  EXPECT_FALSE(put_blobs(make_blobs(1)));
+  node.get_membership().update_record(describe_stores(), {});
+  EXPECT_TRUE(put_blobs(make_blobs(1)));
+}
+
+TEST_F(StoreTest, LongOperationsResumeSoonAfterAnOutage) {
+  const auto blobs = make_blobs(1);
+  ASSERT_TRUE(put_blobs(blobs));
+  for (Duration outage_duration = 7s; outage_duration < 11s; outage_duration += 700ms) {
+    simulation_.get_fault_model().get_message_delays = [](auto&&...) { return std::vector<Duration>(); };
+    bool is_written = false;
+    bool is_read = false;
+    client_.put_blobs(make_blobs(1), 30s, [&](bool is_durable) { is_written = is_durable; });
+    client_.get_blobs({blobs[0].reference()}, 30s, [&](Contents contents) { is_read = contents[0].has_value(); });
+    simulation_.run_for(outage_duration);
+    simulation_.get_fault_model() = {};
+    simulation_.run_for(600ms);
+    ASSERT_TRUE(is_written);
+    ASSERT_TRUE(is_read);
+  }
+}
+
+TEST_F(StoreTest, ResendsAWriteOnlyOnceAFullDiskHasSpace) {
+  replicas_ = {"a"};
+  int transfer_count = 0;
+  simulation_.get_fault_model().get_message_delays = [&](const auto&, const auto&, const Envelope& message) {
+    transfer_count += message.store().put_request().blobs_size();
+    return std::vector{1ms};
+  };
+  disks_["a"]->set_full(true);
+  bool is_written = false;
+  client_.put_blobs(make_blobs(1), 30s, [&](bool is_durable) { is_written = is_durable; });
+  simulation_.run_for(7s);
+  disks_["a"]->set_full(false);
+  simulation_.run_for(300ms);
+  EXPECT_TRUE(is_written);
+  EXPECT_EQ(transfer_count, 2);
 }
 
 TEST_F(StoreTest, RefusesContentThatDoesNotMatchItsDigest) {
