@@ -29,6 +29,9 @@ class GroupEstimator {
       const std::vector<std::shared_ptr<const ZonePass>>& zones) const;
   [[nodiscard]] FeederResult apply_correction(const GroupPass& pass, const Correction& correction) const;
 
+  // Includes every bus that another plan holds.
+  [[nodiscard]] const std::unordered_set<Id>& get_border_ids() const { return border_ids_; }
+
  private:
   struct Feeder {
     FeederEstimator estimator;

@@ -12,7 +12,8 @@ BorderCheck::Words encode_words(const estimation::BusEstimate& bus) {
 
 }  // namespace
 
-BorderReport make_border_report(const grid::FeederPlan& plan, const estimation::FeederResult& result) {
+BorderReport make_border_report(const grid::FeederPlan& plan, const std::unordered_set<Id>& shared_bus_ids,
+                                const estimation::FeederResult& result) {
   BorderReport report;
   BorderCheck check;
   for (std::size_t zone = 0; zone < plan.zones.size(); ++zone) {
@@ -20,8 +21,7 @@ BorderReport make_border_report(const grid::FeederPlan& plan, const estimation::
     for (std::size_t index = 0; index < estimates.size(); ++index) {
       const grid::PlanBus& bus = plan.zones[zone].buses[index];
       const BorderCheck::Words words = encode_words(estimates[index]);
-      if (bus.scope != grid::BusScope::kZone && check.add_value(bus.id, words) &&
-          bus.scope == grid::BusScope::kSubstation) {
+      if (bus.scope != grid::BusScope::kZone && check.add_value(bus.id, words) && shared_bus_ids.contains(bus.id)) {
         report.add_bus_ids(bus.id);
         report.mutable_words()->Add(words.begin(), words.end());
       }

@@ -6,6 +6,7 @@
 #include <array>
 #include <optional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "estimation/result.h"
 #include "grid/plan.h"
@@ -13,7 +14,9 @@
 
 namespace gridse::protocol {
 
-BorderReport make_border_report(const grid::FeederPlan& plan, const estimation::FeederResult& result);
+// `shared_bus_ids` includes every bus that another plan holds.
+BorderReport make_border_report(const grid::FeederPlan& plan, const std::unordered_set<Id>& shared_bus_ids,
+                                const estimation::FeederResult& result);
 
 class BorderCheck {
  public:

@@ -10,6 +10,8 @@ namespace {
 // The other twins receive their corrections if no shard arrives for this long (journal/twins-or-hedging.md).
 constexpr Duration kFirstShardTimeout{30};
 constexpr Duration kNextShardTimeout{10};
+// Neither timeout is shorter than the transfer of the unanswered corrections at this rate, which a hedge would repeat.
+constexpr std::size_t kCorrectionBytesPerMillisecond = 32'000;
 
 void collect_missing_streams(const FeederLayout& feeder, const FactorReport& report, std::set<Index>& missing_streams) {
   for (const Index stream : feeder.streams()) {
@@ -17,15 +19,6 @@ void collect_missing_streams(const FeederLayout& feeder, const FactorReport& rep
       missing_streams.insert(stream);
     }
   }
-}
-
-Envelope make_proposal(const Publication& publication, std::span<const Blob> manifests) {
-  Envelope message;
-  *message.mutable_proposed_publication()->mutable_publication() = publication;
-  for (const Blob& manifest : manifests) {
-    message.mutable_proposed_publication()->add_manifests(manifest.content());
-  }
-  return message;
 }
 
 }  // namespace
@@ -47,6 +40,9 @@ Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology t
                    factors = factors_] { return solve_borders(snapshot_id, version, factors); },
                   [this](Solution solution) {
                     solution_ = std::move(solution);
+                    for (const auto& [feeder_id, correction] : solution_.corrections) {
+                      unanswered_byte_count_ += correction.size();
+                    }
                     statistics_.set_solve_ms(get_elapsed_ms());
                     last_progress_time_ms_ = context_.get_time_ms();
                     send_corrections();
@@ -87,7 +83,8 @@ std::vector<std::string> Attempt::select_workers(Id feeder_id) const {
   return workers;
 }
 
-void Attempt::schedule_hedge(Duration delay) {
+void Attempt::schedule_hedge(Duration minimum_delay) {
+  const Duration delay = std::max(minimum_delay, Duration(unanswered_byte_count_ / kCorrectionBytesPerMillisecond));
   hedge_time_ = context_.environment.get_monotonic_time() + delay;
   hedge_trigger_.schedule_run(delay);
 }
@@ -133,6 +130,7 @@ bool Attempt::add_shard(const ShardReport& report) {
   if (report.solve_digest() == solution_.digest && factors_.contains(report.feeder_id()) &&
       shards_.try_emplace(report.feeder_id(), report).second) {
     border_check_.add_report(report.border());
+    unanswered_byte_count_ -= solution_.corrections.at(report.feeder_id()).size();
     statistics_.set_shards_ms(get_elapsed_ms());
     last_progress_time_ms_ = context_.get_time_ms();
     schedule_hedge(kNextShardTimeout);
@@ -210,10 +208,8 @@ std::vector<AreaManifest> Attempt::build_area_manifests() const {
 void Attempt::store_manifest(Manifest manifest, std::vector<AreaManifest> areas) {
   statistics_.set_missing_stream_count(manifest.missing_streams_size());
   std::vector<Blob> blobs;
-  const auto add_blob = [this, &blobs](std::string content, std::int64_t key) {
-    return blobs
-        .emplace_back(make_blob(std::move(content), snapshot_id_, select_nodes(context_.stores, key, kCopyCount)))
-        .reference();
+  const auto add_blob = [&, stores = select_nodes(context_.stores, kManifestKey, kCopyCount)](std::string content) {
+    return blobs.emplace_back(make_blob(std::move(content), snapshot_id_, stores)).reference();
   };
   for (Index area = 0; area < areas.size(); ++area) {
     Manifest::Entry& entry = *manifest.add_areas();
@@ -221,33 +217,38 @@ void Attempt::store_manifest(Manifest manifest, std::vector<AreaManifest> areas)
       statistics_.set_stale_zone_count(statistics_.stale_zone_count() + feeder.stale_zones_size());
       entry.set_lists_zones(entry.lists_zones() || feeder.stale_zones_size() + feeder.unestimated_zones_size() > 0);
     }
-    *entry.mutable_manifest() = add_blob(encode_record(std::move(areas[area])), get_area_key(area));
+    *entry.mutable_manifest() = add_blob(encode_record(std::move(areas[area])));
   }
   Publication publication;
   publication.set_snapshot_id(snapshot_id_);
   publication.set_topology_version(topology_.version);
-  *publication.mutable_manifest() = add_blob(encode_record(std::move(manifest)), kManifestKey);
+  *publication.mutable_manifest() = add_blob(encode_record(std::move(manifest)));
   context_.blobs.cache_blob(blobs.back().content());
   *publication.mutable_layout() = topology_.layout_reference;
-  // A single area's manifest goes with the proposal, which then need not wait for the stores.
-  const bool has_single_area = areas.size() == 1;
-  const Callback send_proposal =
-      [this, message = make_proposal(publication, std::span(blobs).last(has_single_area ? 2 : 1))] {
-        broadcast_message(context_.environment, context_.cluster.get_node_names(NodeRole::kGateway), message);
-      };
-  context_.blobs.put_blobs(std::move(blobs), context_.cluster.get_frame_lead_limit(),
-                           scope_.guard_callback([=, this](bool is_durable) {
+  context_.blobs.put_blobs(blobs, context_.cluster.get_frame_lead_limit(),
+                           scope_.guard_callback([this, publication](bool is_durable) {
                              if (is_durable) {
                                statistics_.set_manifest_ms(get_elapsed_ms());
                                *publication_.emplace(publication).mutable_statistics() = statistics_;
                                context_.trigger.schedule_run();
-                               if (!has_single_area) {
-                                 send_proposal();
-                               }
                              }
                            }));
-  if (has_single_area) {
-    send_proposal();
+  send_proposals(publication, blobs);
+}
+
+void Attempt::send_proposals(const Publication& publication, std::span<const Blob> manifests) const {
+  Envelope proposal;
+  *proposal.mutable_proposed_publication()->mutable_publication() = publication;
+  proposal.mutable_proposed_publication()->add_manifests(manifests.back().content());
+  const std::vector<std::string> gateways = context_.cluster.get_node_names(NodeRole::kGateway);
+  std::vector proposals(gateways.size(), proposal);
+  for (Index area = 0; area + 1 < manifests.size(); ++area) {
+    for (const std::size_t gateway : select_area_gateways(gateways.size(), area)) {
+      proposals[gateway].mutable_proposed_publication()->add_manifests(manifests[area].content());
+    }
+  }
+  for (std::size_t gateway = 0; gateway < gateways.size(); ++gateway) {
+    context_.environment.send_message(gateways[gateway], proposals[gateway]);
   }
 }
 

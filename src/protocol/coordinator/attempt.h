@@ -49,11 +49,13 @@ class Attempt {
   static Solution solve_borders(SnapshotId snapshot_id, TopologyVersion version,
                                 const std::map<Id, std::shared_ptr<const Factor>>& factors);
   [[nodiscard]] std::vector<std::string> select_workers(Id feeder_id) const;
-  void schedule_hedge(Duration delay);
+  void schedule_hedge(Duration minimum_delay);
   void hedge_if_due();
   [[nodiscard]] Manifest build_manifest(const FactorSlots& slots) const;
   [[nodiscard]] std::vector<AreaManifest> build_area_manifests() const;
   void store_manifest(Manifest manifest, std::vector<AreaManifest> areas);
+  // `manifests` are those of the areas, followed by the Manifest.
+  void send_proposals(const Publication& publication, std::span<const Blob> manifests) const;
   [[nodiscard]] std::int64_t get_elapsed_ms() const { return context_.get_time_ms() - snapshot_id_; }
 
   CoordinatorContext& context_;
@@ -66,6 +68,8 @@ class Attempt {
   std::map<Id, std::shared_ptr<const Factor>> factors_;
   std::map<Id, ShardReport> shards_;
   Solution solution_;
+  // Of the corrections whose shard has not arrived.
+  std::size_t unanswered_byte_count_ = 0;
   // When the solve ended or the newest shard arrived.
   std::int64_t last_progress_time_ms_ = 0;
   std::int64_t next_send_time_ms_ = 0;

@@ -19,9 +19,6 @@ Comparison compare_head(const LogKeys& keys, const std::optional<LogEntry<Record
   return {keys.get_head_key(), head ? head->revision : 0};
 }
 
-const BlobReference& get_root_reference(const CommitRecord& record) { return record.last_publication().manifest(); }
-const BlobReference& get_root_reference(const TopologyRecord& record) { return record.layout(); }
-
 Transaction make_guarded_transaction(const LogHeads& heads) {
   return {.comparisons = {compare_head(kCommitLog, heads.commit), compare_head(kTopologyLog, heads.topology)},
           .on_failure = make_head_reads()};
@@ -53,8 +50,10 @@ void append_record(CoordinatorContext& context, const Log<Record>& log, Record r
             Envelope message;
             (message.*log.get_notice)()->set_record(encode_record(head->record));
             (message.*log.get_notice)()->set_revision(head->revision);
-            if (const std::string* root = context.blobs.find_cached_blob(get_root_reference(head->record))) {
-              (message.*log.get_notice)()->set_root_blob(*root);
+            if constexpr (std::is_same_v<Record, TopologyRecord>) {
+              if (const std::string* index = context.blobs.find_cached_blob(head->record.layout())) {
+                message.mutable_topology_notice()->set_root_blob(*index);
+              }
             }
             broadcast_message(context.environment, context.notice_recipients, message);
           }

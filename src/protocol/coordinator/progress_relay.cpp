@@ -10,8 +10,10 @@ constexpr std::size_t kMinFeedersPerWorker = 8;
 }  // namespace
 
 void ProgressRelay::relay_reports(const std::string& sender, const Envelope& message) {
+  // A worker starts up to one more pass for each millisecond that the notices linger.
+  const std::size_t started_count = kMinFeedersPerWorker + context_.cluster.get_notice_linger().count();
   if (const Placement& placement = context_.view.get_placement();
-      kTwinCount * placement.feeders_size() <= kMinFeedersPerWorker * placement.workers_size()) {
+      kTwinCount * placement.feeders_size() <= started_count * placement.workers_size()) {
     return;
   }
   for (const FactorReport& report : message.factor_batch().reports()) {

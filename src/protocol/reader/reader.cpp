@@ -48,7 +48,7 @@ Future<std::monostate> Reader::preload_plans(const BlobReference& layout) {
     plans.set_own_areas({areas.begin(), areas.end()}, index->areas_size());
     return areas.empty() ? Future(PlanList()) : plans.load_plans(layout, {.area_ids = plans.get_own_areas()});
   };
-  // An area's manifests have the stores of its layout, and a feeder's shards those of its plan.
+  // A feeder's shards have the stores of its plan.
   return plans.load_index(layout).then(load_own_plans).then([this](const PlanList& loaded) {
     for (const Id area : plans.get_own_areas()) {
       open_connections(environment, select_nodes(cluster.get_nodes(NodeRole::kStore), get_area_key(area), kCopyCount));

@@ -50,8 +50,9 @@ void FeederTask::request_factor() {
   advance_task();
 }
 
-void FeederTask::add_correction(const Digest& solve_digest, const CorrectionBatch::Entry& correction) {
-  pending_corrections_[solve_digest] = correction;
+void FeederTask::add_correction(const std::string& coordinator, const Digest& solve_digest,
+                                const CorrectionBatch::Entry& correction) {
+  pending_corrections_[{coordinator, solve_digest}] = correction;
   advance_task();
 }
 
@@ -65,8 +66,9 @@ void FeederTask::advance_task() {
     if (pass == passes_.end()) {
       ++entry;
     } else {
+      const auto& [coordinator, solve_digest] = entry->first;
       queue_.pending_shard_count +=
-          pass->apply_correction(entry->first, entry->second.correction(), gateways_, on_shard) ? 1 : 0;
+          pass->apply_correction(coordinator, solve_digest, entry->second.correction(), gateways_, on_shard) ? 1 : 0;
       entry = pending_corrections_.erase(entry);
     }
   }

@@ -53,7 +53,8 @@ class FeederTask {
   [[nodiscard]] TaskPriority get_priority() const;
   // Stops waiting for slices and starts the zone timeout. Repeats the newest factor, if there is one.
   void request_factor();
-  void add_correction(const Digest& solve_digest, const CorrectionBatch::Entry& correction);
+  void add_correction(const std::string& coordinator, const Digest& solve_digest,
+                      const CorrectionBatch::Entry& correction);
   // Idempotent. The worker calls it after adding a slice or loading a plan.
   void advance_task();
   // Called by the scheduler when it takes this task from the queue.
@@ -78,8 +79,9 @@ class FeederTask {
   bool have_inputs_changed_ = true;
   bool is_factor_requested_ = false;
   std::list<PassExecution> passes_;
-  // By solve digest. The slower twin receives a correction before it has finished the pass that the correction names.
-  std::map<Digest, CorrectionBatch::Entry> pending_corrections_;
+  // By coordinator and solve digest. The slower twin receives a correction before it has finished the pass that the
+  // correction names.
+  std::map<std::pair<std::string, Digest>, CorrectionBatch::Entry> pending_corrections_;
 };
 
 }  // namespace gridse::protocol

@@ -50,9 +50,9 @@ std::shared_ptr<const estimation::GroupPass> combine_zones(const estimation::Gro
   return feeder_pass;
 }
 
-std::pair<Blob, ShardReport> encode_shard(const grid::FeederPlan& plan, const estimation::FeederResult& result,
-                                          const Digest& plan_digest, const Digest& solve_digest,
-                                          const BlobReference& inputs) {
+std::pair<Blob, ShardReport> encode_shard(const estimation::GroupEstimator& estimator,
+                                          const estimation::FeederResult& result, const Digest& plan_digest,
+                                          const Digest& solve_digest, const BlobReference& inputs) {
   Shard shard;
   shard.set_snapshot_id(inputs.snapshot_id());
   shard.set_plan_digest(plan_digest);
@@ -65,9 +65,9 @@ std::pair<Blob, ShardReport> encode_shard(const grid::FeederPlan& plan, const es
   ShardReport report;
   report.set_snapshot_id(inputs.snapshot_id());
   report.set_solve_digest(solve_digest);
-  report.set_feeder_id(plan.id);
+  report.set_feeder_id(estimator.get_plan().id);
   *report.mutable_shard() = blob.reference();
-  *report.mutable_border() = make_border_report(plan, result);
+  *report.mutable_border() = make_border_report(estimator.get_plan(), estimator.get_border_ids(), result);
   for (const estimation::ZoneResult& zone : result.zones) {
     if (zone.status != estimation::ZoneStatus::kFresh && zone.status != estimation::ZoneStatus::kStale) {
       report.add_unestimated_zone_ids(zone.id);
@@ -140,7 +140,7 @@ void PassExecution::store_inputs() {
   *inputs_blob_.mutable_reference() = blob.reference();
   const Callback on_durable = scope_.guard_callback([this] {
     are_inputs_durable_ = true;
-    for (const auto& [solve_digest, report] : shard_reports_) {
+    for (const auto& [solve_digest, shard] : shards_) {
       report_shard(solve_digest);
     }
   });
@@ -222,9 +222,12 @@ void PassExecution::report_factor() {
   }
 }
 
-bool PassExecution::apply_correction(const Digest& solve_digest, const std::string& correction,
-                                     const std::set<std::string>& gateways, Callback on_shard) {
-  if (!shard_reports_.try_emplace(solve_digest).second) {
+bool PassExecution::apply_correction(const std::string& coordinator, const Digest& solve_digest,
+                                     const std::string& correction, const std::set<std::string>& gateways,
+                                     Callback on_shard) {
+  const auto [entry, is_new] = shards_.try_emplace(solve_digest);
+  entry->second.waiting_coordinators.insert(coordinator);
+  if (!is_new) {
     report_shard(solve_digest);
     return false;
   }
@@ -233,11 +236,11 @@ bool PassExecution::apply_correction(const Digest& solve_digest, const std::stri
       [estimator = estimator_, feeder_pass = feeder_pass_, inputs = inputs_blob_.reference(),
        plan_digest = factor_report_.plan_digest(), solve_digest, correction] {
         const auto result = estimator->apply_correction(*feeder_pass, estimation::decode_correction(correction));
-        return encode_shard(estimator->get_plan(), result, plan_digest, solve_digest, inputs);
+        return encode_shard(*estimator, result, plan_digest, solve_digest, inputs);
       },
       [this, gateways, on_shard = std::move(on_shard)](std::pair<Blob, ShardReport> shard) {
         const Callback on_durable = scope_.guard_callback([this, on_shard, report = std::move(shard.second)] {
-          shard_reports_[report.solve_digest()] = report;
+          shards_.at(report.solve_digest()).report = report;
           report_shard(report.solve_digest());
           on_shard();
         });
@@ -247,8 +250,10 @@ bool PassExecution::apply_correction(const Digest& solve_digest, const std::stri
 }
 
 void PassExecution::report_shard(const Digest& solve_digest) {
-  if (const std::optional<ShardReport>& report = shard_reports_.at(solve_digest); report && are_inputs_durable_) {
-    context_.shard_reports.add_item(*report);
+  if (ShardState& shard = shards_.at(solve_digest); shard.report && are_inputs_durable_) {
+    for (const std::string& coordinator : std::exchange(shard.waiting_coordinators, {})) {
+      context_.shard_reports.add_item({coordinator, *shard.report});
+    }
   }
 }
 

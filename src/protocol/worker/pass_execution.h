@@ -26,9 +26,9 @@ class PassExecution {
   void store_inputs();
   // Does nothing before the upward pass has ended, or if every zone is stale.
   void report_factor();
-  // Writes the shard, copies it to `gateways`, reports it, and then calls `on_shard`. For a repeated correction it only
-  // repeats the report, and returns false.
-  bool apply_correction(const Digest& solve_digest, const std::string& correction,
+  // Writes the shard, copies it to `gateways`, reports it to `coordinator`, and then calls `on_shard`. For a repeated
+  // correction it only repeats the report, and returns false.
+  bool apply_correction(const std::string& coordinator, const Digest& solve_digest, const std::string& correction,
                         const std::set<std::string>& gateways, Callback on_shard);
 
   [[nodiscard]] bool has_factor() const { return feeder_pass_ != nullptr; }
@@ -39,6 +39,12 @@ class PassExecution {
 
  private:
   using Readings = std::shared_ptr<const std::vector<grid::Reading>>;
+
+  struct ShardState {
+    // Empty until the shard is durable.
+    std::optional<ShardReport> report;
+    std::set<std::string> waiting_coordinators;
+  };
 
   void isolate_zones();
 
@@ -69,8 +75,8 @@ class PassExecution {
   bool has_timed_out_ = false;
   std::shared_ptr<const estimation::GroupPass> feeder_pass_;
   FactorReport factor_report_;
-  // By solve digest; empty until the shard is durable.
-  std::map<Digest, std::optional<ShardReport>> shard_reports_;
+  // By solve digest.
+  std::map<Digest, ShardState> shards_;
 };
 
 }  // namespace gridse::protocol

@@ -36,7 +36,7 @@ class Worker final : public Role {
         handle_factor_request(message.factor_request());
         break;
       case Envelope::kCorrectionBatch:
-        handle_corrections(message.correction_batch());
+        handle_corrections(sender, message.correction_batch());
         break;
       case Envelope::kProgressNotice:
         handle_progress_notice(message.progress_notice());
@@ -133,7 +133,7 @@ class Worker final : public Role {
     }
   }
 
-  void handle_corrections(const CorrectionBatch& batch) {
+  void handle_corrections(const std::string& sender, const CorrectionBatch& batch) {
     const auto snapshot = snapshots_.find(batch.snapshot_id());
     if (snapshot == snapshots_.end()) {
       return;
@@ -147,7 +147,7 @@ class Worker final : public Role {
     }
     for (const auto& [priority, correction] : corrections) {
       const auto& [task, entry] = correction;
-      task->add_correction(batch.solve_digest(), *entry);
+      task->add_correction(sender, batch.solve_digest(), *entry);
     }
   }
 
@@ -206,7 +206,8 @@ class Worker final : public Role {
     bool has_pending_pass = false;
     bool has_pending_shard = false;
     for (const auto& [snapshot_id, snapshot] : snapshots_) {
-      has_pending_pass |= snapshot.queue.running_count > 0 || snapshot.queue.started_task_count < snapshot.tasks.size();
+      const std::size_t task_count = std::max<std::size_t>(snapshot.tasks.size(), assignment_.plans_size());
+      has_pending_pass |= snapshot.queue.running_count > 0 || snapshot.queue.started_task_count < task_count;
       has_pending_shard |= snapshot.queue.pending_shard_count > 0;
     }
     if (!has_pending_pass) {

@@ -7,13 +7,22 @@ namespace {
 
 constexpr Duration kBatchLinger{1};
 
-template <typename Report, typename Batch>
-void send_reports(WorkerContext& context, std::vector<Report> reports, Batch* (Envelope::*get_batch)()) {
+void send_factor_reports(WorkerContext& context, std::vector<FactorReport> reports) {
   Envelope message;
-  for (Report& report : reports) {
-    *(message.*get_batch)()->add_reports() = std::move(report);
+  for (FactorReport& report : reports) {
+    *message.mutable_factor_batch()->add_reports() = std::move(report);
   }
   broadcast_message(context.environment, context.coordinators, message);
+}
+
+void send_shard_reports(WorkerContext& context, std::vector<std::pair<std::string, ShardReport>> reports) {
+  std::map<std::string, Envelope> messages;
+  for (auto& [coordinator, report] : reports) {
+    *messages[coordinator].mutable_shard_batch()->add_reports() = std::move(report);
+  }
+  for (const auto& [coordinator, message] : messages) {
+    context.environment.send_message(coordinator, message);
+  }
 }
 
 void write_blobs(WorkerContext& context, std::vector<BlobWrite> writes) {
@@ -49,11 +58,10 @@ WorkerContext::WorkerContext(Environment& environment, const ClusterDescription&
       stores(cluster.get_nodes(NodeRole::kStore)),
       coordinators(cluster.get_node_names(NodeRole::kCoordinator)),
       blobs(environment),
-      factor_reports(
-          environment, kBatchLinger + cluster.get_notice_linger(),
-          [this](auto reports) { send_reports(*this, std::move(reports), &Envelope::mutable_factor_batch); }),
+      factor_reports(environment, kBatchLinger + cluster.get_notice_linger(),
+                     [this](auto reports) { send_factor_reports(*this, std::move(reports)); }),
       shard_reports(environment, cluster.get_notice_linger(),
-                    [this](auto reports) { send_reports(*this, std::move(reports), &Envelope::mutable_shard_batch); }),
+                    [this](auto reports) { send_shard_reports(*this, std::move(reports)); }),
       blob_writes(environment, kBatchLinger, [this](auto writes) { write_blobs(*this, std::move(writes)); }) {
   Membership& membership = environment.get_membership();
   membership.add_observer([this, &membership] { stores = membership.get_stores(); });

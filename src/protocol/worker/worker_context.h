@@ -32,7 +32,8 @@ struct WorkerContext {
 
   // Each batch becomes one message per peer.
   Batcher<FactorReport> factor_reports;
-  Batcher<ShardReport> shard_reports;
+  // Each with the coordinator that it answers.
+  Batcher<std::pair<std::string, ShardReport>> shard_reports;
   Batcher<BlobWrite> blob_writes;
 
   // The zone ID and monotonic submission time of every zone task that has not returned, even if its pass has ended.

@@ -11,6 +11,8 @@ constexpr Id kBorderBusId = 7;
 
 // Each inner vector is one feeder, and lists the angle that each of its zones reports for the border bus.
 std::optional<Id> find_mismatch(const std::vector<std::vector<double>>& feeders, grid::BusScope scope) {
+  const auto shared_bus_ids =
+      scope == grid::BusScope::kSubstation ? std::unordered_set{kBorderBusId} : std::unordered_set<Id>();
   BorderCheck check;
   for (const std::vector<double>& angles : feeders) {
     grid::FeederPlan plan;
@@ -19,7 +21,7 @@ std::optional<Id> find_mismatch(const std::vector<std::vector<double>>& feeders,
       plan.zones.push_back({.buses = {{kBorderBusId, scope}}});
       result.zones.push_back({.buses = {{.status = estimation::BusStatus::kEstimated, .u_pu = 1, .u_angle = angle}}});
     }
-    check.add_report(make_border_report(plan, result));
+    check.add_report(make_border_report(plan, shared_bus_ids, result));
   }
   return check.get_mismatched_bus_id();
 }
