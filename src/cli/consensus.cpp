@@ -13,8 +13,10 @@
 namespace gridse::cli {
 namespace {
 
-constexpr std::chrono::milliseconds kPollInterval{50};
-constexpr std::chrono::seconds kAcceptanceTimeout{3};
+using namespace std::chrono_literals;
+
+constexpr auto kPollInterval = 50ms;
+constexpr auto kAcceptanceTimeout = 3s;
 
 struct Arguments {
   std::string member_name;
@@ -23,22 +25,14 @@ struct Arguments {
 
 void continue_without_member(const Arguments& arguments) {
   storage::MemberDisk disk(arguments.data_directory);
-  disk.take_exclusion_acceptance();  // That of an interrupted command.
-  disk.remove_exclusion_request();
-  bool is_accepted = false;
-  for (int poll_index = 0; poll_index < kAcceptanceTimeout / kPollInterval; ++poll_index) {
-    // A starting node removes the request without accepting it.
-    if (!disk.read_exclusion_request()) {
-      is_accepted = disk.take_exclusion_acceptance();
-      if (is_accepted) {
-        break;
-      }
-      disk.write_exclusion_request(arguments.member_name);
-    }
+  disk.remove_exclusion_acceptance();
+  // The request is repeated, because a starting node discards it.
+  for (auto elapsed = 0ms; elapsed < kAcceptanceTimeout && !disk.has_exclusion_acceptance(); elapsed += kPollInterval) {
+    disk.write_exclusion_request(arguments.member_name);
     std::this_thread::sleep_for(kPollInterval);
   }
   disk.remove_exclusion_request();
-  if (!is_accepted && !disk.take_exclusion_acceptance()) {
+  if (!disk.has_exclusion_acceptance()) {
     throw InputError(
         "the request was not accepted: no consensus node runs in {}, etcd has a quorum, or {} is not another member",
         arguments.data_directory.string(), arguments.member_name);

@@ -75,6 +75,8 @@ bool MemberDisk::accept_exclusion_request() {
   return !error;
 }
 
-bool MemberDisk::take_exclusion_acceptance() { return fs::remove(directory_ / kExclusionAcceptanceName); }
+bool MemberDisk::has_exclusion_acceptance() const { return fs::exists(directory_ / kExclusionAcceptanceName); }
+
+void MemberDisk::remove_exclusion_acceptance() { fs::remove(directory_ / kExclusionAcceptanceName); }
 
 }  // namespace gridse::storage

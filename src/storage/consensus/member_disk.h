@@ -36,12 +36,11 @@ class MemberDisk {
 
   void write_exclusion_request(const std::string& member_name);
   [[nodiscard]] std::optional<std::string> read_exclusion_request() const;
-  // Returns false if there was none. The node removes a request to accept it.
   void remove_exclusion_request();
   // Returns false if the request was removed meanwhile.
   bool accept_exclusion_request();
-  // Returns whether a request was accepted since the last call.
-  bool take_exclusion_acceptance();
+  [[nodiscard]] bool has_exclusion_acceptance() const;
+  void remove_exclusion_acceptance();
 
  private:
   std::filesystem::path directory_;
