@@ -148,6 +148,9 @@ struct Transport::State : PeerConnection::Observer {
       if (std::exchange(peer.last_error, reason) != reason) {
         spdlog::info("no connection to {} at {}: {}", peer.name, format_address(peer.address), reason);
       }
+      // A returning peer would otherwise start with the traffic of snapshots that are already decided.
+      peer.queue.clear();
+      peer.queued_bytes = 0;
       schedule_reconnect(peer);
     }
   }

@@ -2,10 +2,10 @@
 
 // Length-prefixed messages between named nodes over TCP, with optional mutual TLS.
 //
-// Delivery is at most once: a message is lost if its connection fails, or if it is dropped from a full or expired
-// queue. Messages to one peer arrive in order while the connection lasts. Connections are opened on first use or by
-// connect_peer, and are reopened automatically. Both ends check the cluster ID, the protocol version, the peer's name
-// and its knowledge of the shared secret before any message passes.
+// Delivery is at most once: a message is lost if its connection or a connection attempt fails, or if it is dropped from
+// a full or expired queue. Messages to one peer arrive in order while the connection lasts. Connections are opened on
+// first use or by connect_peer, and are reopened automatically. Both ends check the cluster ID, the protocol version,
+// the peer's name and its knowledge of the shared secret before any message passes.
 
 #include <cstddef>
 #include <cstdint>

@@ -116,6 +116,25 @@ TEST_F(TransportTest, DropsOldestMessagesFromFullQueue) {
   EXPECT_THAT(received_, ElementsAre("a:3", "a:4"));
 }
 
+TEST_F(TransportTest, DropsQueueWhenConnectionAttemptFails) {
+  const auto a = start_node("a");
+  {
+    bool has_refused = false;
+    const Listener listener(loop_, options_.addresses.at("b"), std::nullopt, [&] {
+      has_refused = true;
+      return nullptr;
+    });
+    a->send_message("b", share_bytes("old"));
+    run_until([&] { return has_refused; });
+  }
+  const auto b = start_node("b");
+  run_until([&] {
+    a->send_message("b", share_bytes("new"));
+    return !received_.empty();
+  });
+  EXPECT_EQ(received_.front(), "a:new");
+}
+
 TEST_F(TransportTest, RejectsMismatchedPeer) {
   expect_rejection([this] { options_.secret = "other"; });
   expect_rejection([this] { options_.cluster_id = "other"; });
