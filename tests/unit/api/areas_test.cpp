@@ -1,7 +1,6 @@
 // Generated networks with several areas, on a simulated cluster that grows with the network.
 
 #include <cstring>
-#include <numeric>
 
 #include "grid/network_json.h"
 #include "synthetic/generator/snapshot_generator.h"
@@ -90,23 +89,19 @@ class GeneratedCluster : public ServiceCluster {
   std::map<std::string, net::SharedBytes> frames_;
 };
 
-// Returns the most messages and peers of any node with `role`, and the mean of their bytes.
-std::array<double, 3> summarize_traffic(const std::map<std::string, Traffic>& traffic, std::string_view role) {
-  std::vector<double> byte_counts;
-  double message_count = 0;
-  std::size_t peer_count = 0;
+// Returns the most messages, peers and bytes of any node with `role`.
+std::array<double, 3> find_peak_traffic(const std::map<std::string, Traffic>& traffic, std::string_view role) {
+  std::array<double, 3> peaks{};
+  auto& [message_count, peer_count, byte_count] = peaks;
   for (const auto& [name, node] : traffic) {
     if (name.starts_with(role)) {
-      byte_counts.push_back(node.byte_count);
       message_count = std::max(message_count, node.message_count);
-      peer_count = std::max(peer_count, node.peers.size());
+      peer_count = std::max(peer_count, static_cast<double>(node.peers.size()));
+      byte_count = std::max(byte_count, node.byte_count);
     }
   }
-  const double mean_bytes =
-      std::reduce(byte_counts.begin(), byte_counts.end()) / static_cast<double>(byte_counts.size());
-  fmt::print("{} {}s: at most {} messages, {} peers and {:.0f} bytes; mean {:.0f} bytes\n", byte_counts.size(), role,
-             message_count, peer_count, std::ranges::max(byte_counts), mean_bytes);
-  return {message_count, static_cast<double>(peer_count), mean_bytes};
+  fmt::print("{}: at most {} messages, {} peers and {:.0f} bytes\n", role, message_count, peer_count, byte_count);
+  return peaks;
 }
 
 TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
@@ -115,12 +110,12 @@ TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
   const auto small = GeneratedCluster(6, kAreaSize).measure_traffic();
   const auto large = GeneratedCluster(6 * kGrowth, kAreaSize).measure_traffic();
   for (const std::string_view role : {"gateway", "worker", "store", "coordinator"}) {
-    const std::array small_summary = summarize_traffic(small, role);
-    const std::array large_summary = summarize_traffic(large, role);
+    const std::array small_peaks = find_peak_traffic(small, role);
+    const std::array large_peaks = find_peak_traffic(large, role);
     // Substations differ in size, so the maximum over more nodes is somewhat higher.
     const double limit = role == "coordinator" ? 2 * kGrowth : 2;
-    for (std::size_t quantity = 0; quantity < small_summary.size(); ++quantity) {
-      EXPECT_LE(large_summary.at(quantity), limit * small_summary.at(quantity)) << role << ", quantity " << quantity;
+    for (std::size_t quantity = 0; quantity < small_peaks.size(); ++quantity) {
+      EXPECT_LE(large_peaks.at(quantity), limit * small_peaks.at(quantity)) << role << ", quantity " << quantity;
     }
   }
 }
