@@ -13,7 +13,7 @@ import requests
 
 from cluster.harness import TIMEOUT_S, ClusterClient, Supervisor, reserve_ports, wait_until
 from gridse_check.promises.checks.runner import check_record
-from gridse_check.promises.workload.runner import WorkloadOptions, run_workload
+from gridse_check.promises.workload.runner import GridOptions, WorkloadOptions, run_workload
 
 HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 PERIOD_MS = 500
@@ -75,8 +75,8 @@ class Deployment(ClusterClient):
         super().__init__(binary, directory)
         self.machines = machines
         self.record_path = directory / "record.sqlite"
-        workload_files = workload_directory / "input.json", workload_directory / "updates.json"
-        self._options = WorkloadOptions(self.cluster_file, *workload_files, self.record_path, 1, TIMEOUT_S)
+        self._options = WorkloadOptions(self.cluster_file, self.record_path, recovery_timeout_s=TIMEOUT_S)
+        self._grid_options = GridOptions(workload_directory / "input.json", workload_directory / "updates.json")
 
     def find_nodes(self, role):
         """Returns the machine and the name of each node with `role`."""
@@ -115,22 +115,22 @@ class Deployment(ClusterClient):
 
         Each of `expected_situations` is a key of the checker's coverage that the body's faults must have caused.
         """
-        with run_workload(self._options):
+        with run_workload(self._options, self._grid_options):
             self.wait_for_recovery()
             yield
             self.wait_for_recovery()
-        findings = check_record(self.record_path, CHECKER_PROCESS_COUNT)
+        findings = check_record(self.record_path, CHECKER_PROCESS_COUNT).findings
         print(findings.format_report())
         assert findings.has_passed, findings.violations[:3]
         assert [situation for situation in expected_situations if not findings.coverage[situation]] == []
 
 
 @contextlib.contextmanager
-def start_deployment(binary, workload_directory, directory, has_fake_clocks=False):
+def start_deployment(binary, workload_directory, directory, has_fake_clocks=False, init_options=()):
     with reserve_ports() as base_port, contextlib.ExitStack() as stack:
         options = [f"--hosts={','.join(HOSTS)}", f"--base-port={base_port}", f"--period-ms={PERIOD_MS}", "--tls"]
         paths = [f"--network={workload_directory / 'input.json'}", f"--output={directory}"]
-        subprocess.run([binary, "init", "--retention=forever", *options, *paths], check=True)
+        subprocess.run([binary, "init", "--retention=forever", *options, *init_options, *paths], check=True)
         machines = [
             stack.enter_context(contextlib.closing(Machine(binary, directory / "machines" / host, has_fake_clocks)))
             for host in HOSTS

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from cluster.harness import SMALL_PRESET
 from gridse_check.promises.checks.findings import Check
 from gridse_check.promises.checks.inputs import read_sent_frames
 from gridse_check.promises.checks.runner import check_record
+from gridse_check.promises.checks.summary import BusChecksum, merge_summaries, read_summary
 from gridse_check.promises.checks.topology import TopologyLog
 from gridse_check.promises.checks.values import build_dataset
 from gridse_check.promises.grid import read_grid
@@ -25,7 +27,13 @@ from .deployment import CHECKER_PROCESS_COUNT, PERIOD_MS, start_deployment
 VALUE_COLUMNS = ("u_pu", "u_angle", "u_sigma_pu")
 ESTIMATE_KINDS = (Kind.ESTIMATE, Kind.LATEST, Kind.EVENT, Kind.ZONE, Kind.NEIGHBORS, Kind.INPUTS, Kind.SENSORS)
 
-in_both_modes = pytest.mark.parametrize("editor", ["correct_record_path", "observed_record_path"], indirect=True)
+
+def edit_records(*names):
+    return pytest.mark.parametrize("editor", [f"{name}_record_path" for name in names], indirect=True)
+
+
+in_modes_with_solve = edit_records("correct", "observed")
+in_all_modes = edit_records("correct", "observed", "area")
 
 
 def run_checker(*arguments):
@@ -45,18 +53,42 @@ def correct_record_path(gridse_binary, workload_directory, tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def observed_record_path(gridse_binary, run_gridse, workload_directory, tmp_path_factory):
-    """The record of one of the two substations, beside a replay."""
-    part_directory, snapshots = tmp_path_factory.mktemp("part"), ("--snapshots=12", "--switch-every=1")
-    run_gridse("generate", *SMALL_PRESET, *snapshots, "--part=1/2", "--output", part_directory)
-    with start_deployment(gridse_binary, workload_directory, tmp_path_factory.mktemp("deployment")) as deployment:
-        inputs = [f"--{name}={part_directory / name}.json" for name in ("updates", "scope")]
-        options = f"--cluster={deployment.cluster_file}", f"--record={deployment.record_path}"
+def observed_directory(gridse_binary, run_gridse, workload_directory, tmp_path_factory):
+    """The records and summaries of one of the two substations and of both areas, beside a replay."""
+    directory, snapshots = tmp_path_factory.mktemp("observed"), ("--snapshots=16", "--switch-every=8")
+    run_gridse("generate", *SMALL_PRESET, *snapshots, "--part=1/2", "--output", directory)
+    commands = {
+        "scope": (
+            "observe",
+            directory / "input.json",
+            *(f"--{key}={directory / key}.json" for key in ("updates", "scope")),
+        ),
+        **{f"area{area_id}": ("observe-area", str(area_id), snapshots[0]) for area_id in range(2)},
+    }
+    arguments = gridse_binary, workload_directory, tmp_path_factory.mktemp("deployment")
+    with start_deployment(*arguments, init_options=["--area-size=400"]) as deployment:
         start_time = f"--start-time-ms={1000 * time.time() + 3000:.0f}"
-        with deployment.start_replay(*snapshots, start_time):
-            process = run_checker("observe", part_directory / "input.json", *inputs, *options, start_time)
-        assert process.returncode == 0, process.stdout + process.stderr
-    return deployment.record_path
+
+        def run_observer(name):
+            outputs = f"--record={directory / name}.sqlite", f"--summary={directory / name}.summary"
+            return run_checker(*commands[name], f"--cluster={deployment.cluster_file}", *outputs, start_time)
+
+        with deployment.start_replay(*snapshots, start_time), ThreadPoolExecutor(len(commands)) as pool:
+            for process in pool.map(run_observer, commands):
+                assert process.returncode == 0, process.stdout + process.stderr
+    return directory
+
+
+@pytest.fixture
+def observed_record_path(observed_directory):
+    return observed_directory / "scope.sqlite"
+
+
+@pytest.fixture
+def area_record_path(observed_directory):
+    """The record of an area that has a zone with a bus of the other area."""
+    paths = sorted(observed_directory.glob("area*.summary"))
+    return next(path for path in paths if "another area" in path.read_text()).with_suffix(".sqlite")
 
 
 class RecordEditor:
@@ -125,7 +157,7 @@ class RecordEditor:
 
     def find_violated_checks(self):
         self.record.commit_changes()
-        return check_record(self._path, process_count=1).violated_checks
+        return check_record(self._path, process_count=1).findings.violated_checks
 
 
 @pytest.fixture
@@ -147,13 +179,13 @@ def test_recomputed_values_are_accepted(editor, case):
     assert editor.find_violated_checks() == set()
 
 
-@in_both_modes
+@in_modes_with_solve
 def test_zone_from_another_snapshot(editor):
     editor.set_bus_values(get_bus_rows(editor.earlier_estimate, editor.zone_bus_ids))
     assert Check.VOLTAGES in editor.find_violated_checks()
 
 
-@in_both_modes
+@in_modes_with_solve
 @pytest.mark.parametrize("name", ["u_pu", "u_angle"])
 def test_zone_with_a_small_offset(editor, name):
     rows = get_bus_rows(editor.estimate, editor.zone_bus_ids)
@@ -161,7 +193,7 @@ def test_zone_with_a_small_offset(editor, name):
     assert Check.VOLTAGES in editor.find_violated_checks()
 
 
-@pytest.mark.parametrize("editor", ["observed_record_path"], indirect=True)
+@edit_records("observed", "area")
 def test_border_value_that_differs_outside_the_scope(editor):
     neighbors = editor.read_view(Kind.NEIGHBORS)
     rows = get_bus_rows(neighbors, neighbors["buses"]["id"])
@@ -176,13 +208,13 @@ def test_values_from_another_topology_version(editor, case):
     assert Check.VOLTAGES in editor.find_violated_checks()
 
 
-@in_both_modes
+@in_all_modes
 def test_label_of_another_topology_version(editor):
     editor.edit_responses(lambda body: body.update(topology_version=body["topology_version"] - 1))
     assert Check.TOPOLOGY_VERSION in editor.find_violated_checks()
 
 
-@in_both_modes
+@in_modes_with_solve
 def test_inputs_from_another_snapshot(editor):
     readings = editor.read_view(Kind.INPUTS, editor.earlier_estimate["snapshot_id"])["readings"]
     editor.edit_responses(lambda body: body.update(readings=readings), [Kind.INPUTS])
@@ -201,6 +233,7 @@ def test_zone_counted_twice(editor, case):
     assert Check.STANDARD_DEVIATIONS in editor.find_violated_checks()
 
 
+@in_all_modes
 def test_border_value_that_differs_in_the_last_bit(editor):
     buses = next(
         report["buses"]
@@ -213,49 +246,51 @@ def test_border_value_that_differs_in_the_last_bit(editor):
 
 
 @pytest.mark.parametrize("status", [404, 503, None])
-@in_both_modes
+@in_all_modes
 def test_estimate_that_is_unreadable_after_recovery(editor, status):
     assert editor.get_final_read().client == FINAL_READER
     editor.edit_operation(editor.get_final_read(), status=status)
     assert editor.find_violated_checks() == {Check.DURABILITY}
 
 
-@in_both_modes
+@in_all_modes
 def test_estimate_that_reads_back_with_other_bytes(editor):
     editor.edit_response(editor.get_final_read(), lambda body: None)
     assert Check.SAME_BYTES in editor.find_violated_checks()
 
 
+@in_all_modes
 def test_estimate_that_becomes_a_skip(editor):
     editor.edit_response(editor.get_final_read(), lambda body: body.update(status="skipped", reason="downtime"))
     assert editor.find_violated_checks() == {Check.LABELS, Check.SAME_BYTES}
 
 
-@in_both_modes
+@in_all_modes
 def test_latest_that_goes_back(editor):
     first, *_, last = (read for read in editor.record.read_operations(Kind.LATEST) if read.is_ok)
     editor.edit_operation(last, snapshot_id=first.snapshot_id, response_digest=first.response_digest)
     assert editor.find_violated_checks() == {Check.LATEST_ORDER}
 
 
-@in_both_modes
+@in_all_modes
 def test_repeated_event(editor):
     editor.record.add_operation(editor.record.read_operations(Kind.EVENT)[0])
     assert editor.find_violated_checks() == {Check.EVENT_ORDER}
 
 
-@in_both_modes
+@in_all_modes
 def test_stale_zone_with_values(editor):
     editor.set_zone_stale(last_fresh_snapshot_id=None)
     assert editor.find_violated_checks() == {Check.FLAGS}
 
 
+@in_all_modes
 def test_wrong_last_fresh_snapshot_id(editor):
     editor.set_zone_stale(last_fresh_snapshot_id=editor.snapshot_id + PERIOD_MS)
     assert Check.LAST_FRESH in editor.find_violated_checks()
 
 
-@in_both_modes
+@in_modes_with_solve
 def test_zone_without_inputs_that_is_filled_in(editor):
     def remove_zone_readings(body):
         is_kept = np.not_equal(body["readings"]["zone_id"], editor.zone_id)
@@ -265,7 +300,7 @@ def test_zone_without_inputs_that_is_filled_in(editor):
     assert editor.find_violated_checks() >= {Check.MISSING_STREAMS, Check.OBSERVABILITY}
 
 
-@in_both_modes
+@in_all_modes
 def test_snapshot_without_outcome(editor):
     editor.record.execute_sql("UPDATE operations SET status = 404 WHERE snapshot_id = ?", editor.snapshot_id)
     assert Check.OUTCOMES in editor.find_violated_checks()
@@ -279,6 +314,7 @@ def test_acknowledged_change_that_the_log_lacks(editor):
     assert editor.find_violated_checks() == {Check.TOPOLOGY_LOG}
 
 
+@in_all_modes
 def test_outcome_before_the_snapshot_time(editor):
     editor.edit_operation(editor.get_final_read(), end_ms=editor.snapshot_id - PERIOD_MS)
     assert Check.NOT_EARLY in editor.find_violated_checks()
@@ -298,3 +334,48 @@ def test_check_without_evidence_fails_the_run(correct_record_path, tmp_path):
     assert process.returncode == 1
     assert "VIOLATED" not in process.stdout
     assert [line.split()[1] for line in process.stdout.splitlines() if "NO EVIDENCE" in line] == ["borders"]
+
+
+@edit_records("observed")
+def test_sigma_that_is_lower_in_one_estimate(editor):
+    """A double count between substations lowers only the smallest sigmas, which the solves of a scope do not bound."""
+    editor.record.execute_sql("UPDATE run SET first_snapshot_id = ?", editor.earlier_estimate["snapshot_id"])
+    rows = get_bus_rows(editor.estimate, editor.estimate["buses"]["id"])
+    sigma, bus_id = min((row["u_sigma_pu"], bus_id) for bus_id, row in rows.items() if row["u_sigma_pu"])
+    editor.set_bus_values({bus_id: {"u_sigma_pu": 0.96 * sigma}})
+    assert Check.SIGMA_STABILITY in editor.find_violated_checks()
+
+
+@pytest.fixture
+def summaries(observed_directory):
+    """Those of area 0, area 1 and the scope."""
+    return [read_summary(path) for path in sorted(observed_directory.glob("*.summary"))]
+
+
+def test_merged_summaries_pass(observed_directory):
+    command = [sys.executable, "-m", "gridse_check.promises", "merge", *observed_directory.glob("*.summary")]
+    report = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    assert [line.split()[1] for line in report.splitlines() if "not covered" in line] == ["topology_log", "audit"]
+
+
+def test_areas_with_different_topology_versions(summaries):
+    summaries[0].labels = [label._replace(topology_version=99) for label in summaries[0].labels]
+    assert merge_summaries(summaries).violated_checks == {Check.LABELS}
+
+
+@pytest.mark.parametrize("error", [BusChecksum(-1, 0), BusChecksum(0, 1)])
+def test_areas_that_do_not_partition_the_buses(summaries, error):
+    snapshot_id, checksum = max(summaries[0].bus_checksums.items())
+    summaries[0].bus_checksums[snapshot_id] = BusChecksum(*np.add(checksum, error))
+    assert merge_summaries(summaries).violated_checks == {Check.AREAS}
+
+
+def test_merge_does_not_hide_a_failed_record(summaries):
+    summaries[0].findings.add_violation(Check.FLAGS, "planted")
+    del summaries[1].findings.evidence[Check.BORDERS]
+    assert merge_summaries(summaries).violated_checks == {Check.FLAGS, Check.BORDERS}
+
+
+def test_merge_reports_unobserved_areas(summaries):
+    findings = merge_summaries(summaries[1:])
+    assert (findings.coverage["areas without a record"], findings.evidence[Check.AREAS]) == (1, 0)

@@ -5,7 +5,8 @@ from collections import defaultdict
 from collections.abc import Collection
 from typing import NamedTuple
 
-from gridse_check.promises.record import Document, Record
+from gridse_check.promises.bodies import Document
+from gridse_check.promises.record import Record
 from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements, parse_scenarios
 
 SWITCH_ATTRIBUTES = ("from_status", "to_status", "status", "status_1", "status_2", "status_3", "tap_pos")
@@ -79,6 +80,10 @@ class Grid:
         """Returns the measured node, or the nodes of the measured element."""
         return get_element_nodes(self.elements[self.elements[sensor_id]["measured_object"]])
 
+    def restrict_state(self, state: SwitchState) -> SwitchState:
+        """Returns `state` without the elements that the file lacks."""
+        return {key: value for key, value in state.items() if key[1] in self.elements}
+
     def compute_switch_update(self, old_state: SwitchState, new_state: SwitchState) -> Dataset:
         """Returns the `update` of the topology change from `old_state` to `new_state`; empty if they are equal."""
         changes: dict[str, dict[int, Element]] = defaultdict(dict)
@@ -92,7 +97,7 @@ class Grid:
         return {component: list(elements.values()) for component, elements in changes.items()}
 
 
-def read_grid(record: Record) -> Grid:
+def read_grid(record: Record) -> Grid | None:
     run = record.read_run()
     scope = parse_scope(record.read_document(run.scope_digest)) if run.scope_digest else None
-    return Grid(record.read_document(run.network_digest), scope)
+    return Grid(record.read_document(run.network_digest), scope) if run.network_digest else None

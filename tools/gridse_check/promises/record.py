@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-import json
 import sqlite3
 import threading
 import zlib
@@ -13,19 +12,19 @@ from http import HTTPStatus
 from pathlib import Path
 from typing import Any, NamedTuple
 
-FORMAT_VERSION = 2
+from gridse_check.promises.bodies import Document, decode_body
+
+FORMAT_VERSION = 3
 
 FINAL_READER = "final reader"
 """The client that reads everything again after the load has ended."""
-
-Document = dict[str, Any]
-"""A decoded JSON object."""
 
 
 class Kind(StrEnum):
     FRAME = "frame"
     CHANGE = "change"
     TOPOLOGY_LOG = "topology_log"
+    TOPOLOGY = "topology"
     LATEST = "latest"
     SUBSCRIPTION = "subscription"
     EVENT = "event"
@@ -67,14 +66,21 @@ class Operation(NamedTuple):
 
 
 class Run(NamedTuple):
-    """The workload sent the snapshots from `first_snapshot_id` to `last_snapshot_id`, both included."""
+    """The workload sent the snapshots from `first_snapshot_id` to `last_snapshot_id`, both included.
+
+    The record of an area has an `area_id` and no network.
+    """
 
     period_ms: int
-    gateway_count: int
     first_snapshot_id: int
     last_snapshot_id: int
-    network_digest: str
-    scope_digest: str | None
+    network_digest: str | None = None
+    scope_digest: str | None = None
+    area_id: int | None = None
+
+    @property
+    def is_filtered(self) -> bool:
+        return self.scope_digest is not None or self.area_id is not None
 
     @property
     def snapshot_ids(self) -> range:
@@ -135,7 +141,7 @@ class Record:
 
     def read_document(self, digest: str) -> Document:
         ((compressed,),) = self.execute_sql("SELECT compressed FROM bodies WHERE digest = ?", digest)
-        return json.loads(zlib.decompress(compressed))
+        return decode_body(zlib.decompress(compressed))
 
     def read_operations(self, *kinds: Kind, snapshot_id: int | None = None) -> list[Operation]:
         """Returns the operations of `kinds` in the order of `end_ms`: all of them, or those of `snapshot_id`."""

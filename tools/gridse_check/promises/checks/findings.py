@@ -25,7 +25,9 @@ class Check(Enum):
     LAST_FRESH = 5, "zone statuses"
     MISSING_STREAMS = 5, "sensors"
     OBSERVABILITY = 5, "buses with a value"
+    AREAS = 5, "estimates with all areas"
     STANDARD_DEVIATIONS = 6, "standard deviations"
+    SIGMA_STABILITY = 6, "standard deviations over time"
     TOPOLOGY_LOG = 7, "acknowledgements"
     NOT_EARLY = 8, "outcomes"
     AUDIT = 9, "audits"
@@ -51,7 +53,7 @@ class Findings:
     violations: list[Violation] = field(default_factory=list)
     coverage: Counter[str] = field(default_factory=Counter)
     margins: dict[Check, float] = field(default_factory=dict)
-    optional_checks: tuple[Check, ...] = ()
+    optional_checks: set[Check] = field(default_factory=set)
 
     def add_violation(self, check: Check, message: str) -> None:
         self.violations.append(Violation(check, message))
@@ -76,8 +78,12 @@ class Findings:
         return {violation.check for violation in self.violations}
 
     @property
+    def checks_without_evidence(self) -> list[Check]:
+        return [check for check in Check if not self.evidence[check] and check not in self.optional_checks]
+
+    @property
     def has_passed(self) -> bool:
-        return not self.violations and all(self.evidence[check] for check in Check if check not in self.optional_checks)
+        return not self.violations and not self.checks_without_evidence
 
     def _format_check(self, check: Check) -> list[str]:
         messages = [violation.message for violation in self.violations if violation.check == check]

@@ -4,10 +4,11 @@ import math
 from collections import defaultdict
 from urllib.parse import unquote
 
+from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.zones import get_bus_values
 from gridse_check.promises.grid import Grid
-from gridse_check.promises.record import Document, Kind, Record
+from gridse_check.promises.record import Kind, Record
 from gridse_check.reference.dataset import SENSORS, Dataset, iterate_elements
 
 UNIT_CONVERSION_TOLERANCE = 1e-12

@@ -4,10 +4,11 @@ import bisect
 import itertools
 from collections import Counter
 
+from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.history import History
 from gridse_check.promises.grid import SwitchState, extract_switch_state
-from gridse_check.promises.record import FINAL_READER, Document, Kind, Record
+from gridse_check.promises.record import FINAL_READER, Kind, Record
 
 INITIAL_VERSION = 1
 

@@ -12,11 +12,11 @@ from enum import Enum
 import numpy as np
 
 from gridse_check.comparison import WELL_CONDITIONED_SIGMA
+from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.inputs import FramesByStream
 from gridse_check.promises.checks.zones import BusValue, get_bus_values
 from gridse_check.promises.grid import Grid, SwitchState
-from gridse_check.promises.record import Document
 from gridse_check.reference.arrays import ComplexArray, FloatArray, IntArray
 from gridse_check.reference.dataset import SENSORS, Dataset, apply_snapshot
 from gridse_check.reference.estimator import SIGMA_SAMPLE_COUNT

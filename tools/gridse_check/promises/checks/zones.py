@@ -2,8 +2,9 @@
 
 from typing import NamedTuple
 
+from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
-from gridse_check.promises.record import Document, Run
+from gridse_check.promises.record import Run
 
 BUS_STATUSES_BY_ZONE_STATUS = {
     "fresh": {"estimated", "magnitude_only", "unobservable", "deenergized"},
@@ -57,6 +58,7 @@ def check_zone_reports(
     estimate: Document, expected_values: dict[int, BusValue], zone_reports: list[Document], findings: Findings
 ) -> None:
     """Every zone must report the estimate's own values, and so those of its neighbors. A stale zone reports none."""
+    own_ids = set(estimate["buses"]["id"])
     for report in zone_reports:
         (zone,) = report["zones"]
         prefix = f"snapshot {estimate['snapshot_id']}: zone {zone['id']}"
@@ -73,6 +75,8 @@ def check_zone_reports(
             if value != expected_values.get(bus_id)
         ]
         findings.add_result(Check.BORDERS, not errors, f"{prefix} reports {errors[:1]}", sum(report["buses"]["border"]))
+        if foreign_ids := values.keys() - own_ids:
+            findings.coverage["border values compared with another area or scope"] += len(foreign_ids)
 
 
 def check_last_fresh_ids(zones_by_snapshot: dict[int, list[Document]], run: Run, findings: Findings) -> None:
@@ -82,8 +86,8 @@ def check_last_fresh_ids(zones_by_snapshot: dict[int, list[Document]], run: Run,
         findings.evidence[Check.LAST_FRESH] += len(zones)
         for removed_zone_id in last_fresh_ids.keys() - {zone["id"] for zone in zones}:
             del last_fresh_ids[removed_zone_id]
-        # A zone that a transfer moves into a scope may have been fresh outside it.
-        first_id = snapshot_id if run.scope_digest else run.first_snapshot_id
+        # A zone that a transfer moves into a scope or an area may have been fresh outside it.
+        first_id = snapshot_id if run.is_filtered else run.first_snapshot_id
         for zone in zones:
             actual_id, expected_id = zone.get("last_fresh_snapshot_id"), last_fresh_ids.get(zone["id"])
             is_correct = actual_id == expected_id if expected_id else (actual_id or 0) < first_id

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
+from gridse_check.promises.bodies import BINARY_MEDIA_TYPE
 from gridse_check.promises.record import Kind, Operation, Record
 
 # Longer than the 5 s after which a gateway answers a topology change with 503.
@@ -23,6 +24,7 @@ RETRY_DELAY_S = 0.05
 # Parsing a whole estimate would hold the interpreter lock for long enough to delay the frames.
 SNAPSHOT_ID_PATTERN = re.compile(rb'"snapshot_id":\s*(\d+)')
 FILTERED_KINDS = (Kind.LATEST, Kind.ESTIMATE, Kind.INPUTS, Kind.SENSORS, Kind.SUBSCRIPTION)
+BINARY_KINDS = (Kind.LATEST, Kind.ESTIMATE, Kind.ZONE)
 _CLOCK_OFFSET_S = time.time() - time.monotonic()
 
 
@@ -57,31 +59,32 @@ class Response(NamedTuple):
 
 
 class ClusterClient:
-    """A thread-safe client of the gateways in a cluster.json file."""
+    """A thread-safe client of the gateways in a cluster.json file. `is_binary` selects the form of BINARY_KINDS."""
 
-    def __init__(self, cluster_path: Path, record: Record) -> None:
+    def __init__(self, cluster_path: Path, record: Record, is_binary: bool) -> None:
         cluster = json.loads(cluster_path.read_bytes())
         self.period_ms: int = cluster["period_ms"]
         self._record = record
+        self._is_binary = is_binary
         self._headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
         authority = cluster.get("certificate_authority")
         self._tls_context = ssl.create_default_context(cafile=authority and cluster_path.parent / authority)
         self._idle_connections: list[queue.LifoQueue[HTTPConnection]] = []
-        self.select_targets(cluster["gateways"], feeder_ids=[])
+        self.select_targets(cluster["gateways"], read_filter="")
 
-    def select_targets(self, gateway_urls: list[str], feeder_ids: list[int]) -> None:
-        """Restricts later reads to `feeder_ids`, unless that is empty. No request may be in progress."""
+    def select_targets(self, gateway_urls: list[str], read_filter: str) -> None:
+        """Adds the query parameters `read_filter` to later reads. No request may be in progress."""
         self.close()
         self.gateway_indices = range(len(gateway_urls))
         self._urls = [urlsplit(url) for url in gateway_urls]
-        self._feeder_ids = feeder_ids
+        self._read_filter = read_filter
         self._idle_connections = [queue.LifoQueue() for _ in self._urls]
         self._last_success_ms = [0.0] * len(self._urls)
 
     def _build_target(self, request: Request) -> str:
-        if not self._feeder_ids or request.kind not in FILTERED_KINDS:
+        if not self._read_filter or request.kind not in FILTERED_KINDS:
             return request.path
-        target = f"{request.path}{'&' if '?' in request.path else '?'}feeder={','.join(map(str, self._feeder_ids))}"
+        target = f"{request.path}{'&' if '?' in request.path else '?'}{self._read_filter}"
         return target if request.kind == Kind.SUBSCRIPTION else f"{target}&allow_absent=true"
 
     def shuffle_gateways(self, rng: random.Random) -> list[int]:
@@ -124,7 +127,8 @@ class ClusterClient:
         start_ms = get_time_ms()
         try:
             method = "POST" if request.body else "GET"
-            connection.request(method, self._build_target(request), request.body or None, self._headers)
+            accept = {"Accept": BINARY_MEDIA_TYPE} if self._is_binary and request.kind in BINARY_KINDS else {}
+            connection.request(method, self._build_target(request), request.body or None, self._headers | accept)
             http_response = connection.getresponse()
             response = Response(http_response.status, http_response.read())
             self._idle_connections[gateway_index].put(connection)

@@ -5,8 +5,9 @@ import json
 import random
 import uuid
 
+from gridse_check.promises.bodies import Document
 from gridse_check.promises.grid import Grid, SwitchState, extract_switch_state
-from gridse_check.promises.record import Document, Kind
+from gridse_check.promises.record import Kind
 from gridse_check.promises.workload.client import ClusterClient, Request
 from gridse_check.promises.workload.schedule import Schedule
 

@@ -1,0 +1,80 @@
+"""The checks that need only one estimate. They run in worker processes."""
+
+from functools import cache
+from pathlib import Path
+from typing import NamedTuple
+
+from gridse_check.promises.bodies import Document
+from gridse_check.promises.checks.findings import Check, Findings
+from gridse_check.promises.checks.inputs import check_inputs, check_missing_streams, read_sent_frames
+from gridse_check.promises.checks.subnetwork import SigmaSample, check_subnetwork_values, sample_sigmas
+from gridse_check.promises.checks.summary import BusChecksum
+from gridse_check.promises.checks.values import build_dataset, check_values
+from gridse_check.promises.checks.zones import check_flags, check_zone_reports, get_bus_values
+from gridse_check.promises.grid import Grid, SwitchState, read_grid
+from gridse_check.promises.record import Kind, open_record
+from gridse_check.reference.solver import ConvergenceError
+
+
+class Publication(NamedTuple):
+    snapshot_id: int
+    switch_state: SwitchState
+    has_late_change: bool
+    is_solved: bool
+
+
+class EstimateResult(NamedTuple):
+    """The findings, and what the checks across estimates need."""
+
+    findings: Findings
+    zones: list[Document]
+    bus_checksum: BusChecksum
+    sigma_sample: SigmaSample | None = None
+
+
+@cache
+def _load_grid(record_path: Path) -> Grid | None:
+    with open_record(record_path) as record:
+        return read_grid(record)
+
+
+def check_publication(record_path: Path, publication: Publication) -> EstimateResult:
+    grid, findings, snapshot_id = _load_grid(record_path), Findings(), publication.snapshot_id
+    required_kinds = (Kind.ESTIMATE, Kind.INPUTS, Kind.SENSORS) if grid else (Kind.ESTIMATE, Kind.TOPOLOGY)
+    with open_record(record_path) as record:
+        views = [record.read_responses(kind, snapshot_id) for kind in required_kinds]
+        zone_reports = record.read_responses(Kind.ZONE, snapshot_id)
+        neighbors = record.read_responses(Kind.NEIGHBORS, snapshot_id)
+        frames = read_sent_frames(record, snapshot_id)
+    if not all(views):
+        findings.add_violation(Check.DURABILITY, f"snapshot {snapshot_id}: its values or details were never readable")
+        return EstimateResult(findings, [], BusChecksum(0, 0))
+    estimate, *details = (responses[0] for responses in views)
+    bus_ids = estimate["buses"]["id"]
+    values = {bus_id: value for body in (estimate, *neighbors) for bus_id, value in get_bus_values(body).items()}
+    check_flags(estimate, grid.node_ids if grid and not grid.scope else list(set(bus_ids)), findings)
+    if grid and (absent_ids := grid.find_neighbors(bus_ids) - values.keys()):
+        findings.add_violation(Check.FLAGS, f"snapshot {snapshot_id}: no read returned bus {min(absent_ids)}")
+    is_well_formed = not findings.violations
+    check_zone_reports(estimate, values, zone_reports, findings)
+    result = EstimateResult(findings, estimate["zones"], BusChecksum(len(bus_ids), sum(bus_ids)))
+    if not grid:
+        return result
+
+    inputs, sensors = details
+    check_inputs(grid, frames, inputs, findings)
+    check_missing_streams(grid, frames, estimate, inputs, findings)
+    # Readings that contradict the labelled topology have no defined estimate, provided that the cluster flags them.
+    if publication.has_late_change and any(zone["suspect"] for zone in estimate["zones"]):
+        findings.coverage["estimates not compared: suspect, and a change was too late for them"] += 1
+    elif is_well_formed and publication.is_solved:
+        dataset = build_dataset(grid, publication.switch_state, frames, estimate, inputs, sensors)
+        try:
+            (check_subnetwork_values if grid.scope else check_values)(grid, dataset, estimate, values, findings)
+        except ConvergenceError:
+            findings.coverage["estimates not compared: the reference found no solution"] += 1
+    if grid.scope and not estimate["missing_streams"]:
+        return result._replace(
+            sigma_sample=sample_sigmas(snapshot_id, publication.switch_state, get_bus_values(estimate))
+        )
+    return result

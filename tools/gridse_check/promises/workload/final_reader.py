@@ -1,0 +1,76 @@
+"""Reads everything again after the load has ended."""
+
+import itertools
+import random
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from gridse_check.promises.bodies import Document, decode_body
+from gridse_check.promises.grid import Grid
+from gridse_check.promises.record import FINAL_READER, Kind
+from gridse_check.promises.workload.client import ClusterClient, Request, UnavailableError
+from gridse_check.promises.workload.requests import build_detail_requests, build_estimate_request
+
+AUDIT_INTERVAL = 4
+THREAD_COUNT = 4
+MAX_IDS_PER_FILTER = 1000
+
+ReadBody = Callable[[Request], bytes | None]
+"""Returns None if the read failed."""
+
+ReadDetails = Callable[[Document, ReadBody], None]
+
+
+def read_neighbors(estimate: Document, zone_bodies: list[bytes | None], bus_ids: set[int], read_body: ReadBody) -> None:
+    """Reads the buses of `zone_bodies` and of `bus_ids` that the filtered `estimate` lacks."""
+    snapshot_id = estimate["snapshot_id"]
+    zone_bus_ids = (decode_body(body)["buses"]["id"] for body in zone_bodies if body)
+    ids = list(map(str, sorted(bus_ids.union(*zone_bus_ids).difference(estimate["buses"]["id"]))))
+    for start in range(0, len(ids), MAX_IDS_PER_FILTER):
+        path = f"/v1/estimates/{snapshot_id}?bus={','.join(ids[start : start + MAX_IDS_PER_FILTER])}"
+        read_body(Request(FINAL_READER, Kind.NEIGHBORS, path, snapshot_id))
+
+
+def read_grid_details(grid: Grid, estimate: Document, read_body: ReadBody) -> None:
+    """Reads what the independent solve needs, and a sample of zones."""
+    details = [(request.kind, read_body(request)) for request in build_detail_requests(FINAL_READER, estimate)]
+    if grid.scope:
+        zone_bodies = [body for kind, body in details if kind == Kind.ZONE]
+        read_neighbors(estimate, zone_bodies, grid.find_neighbors(estimate["buses"]["id"]), read_body)
+
+
+class FinalReader:
+    """After one read has failed for `timeout_s`, the others get one attempt. The checks report the failures."""
+
+    def __init__(self, client: ClusterClient, timeout_s: float) -> None:
+        self._client = client
+        self._timeout_s = timeout_s
+
+    def _read_body(self, gateway_index: int, request: Request) -> bytes | None:
+        try:
+            return self._client.retry_request(request, [gateway_index], self._timeout_s)
+        except UnavailableError:
+            self._timeout_s = 0
+            return None
+
+    def _read_outcome(self, read_details: ReadDetails, snapshot_id: int) -> bool:
+        request = build_estimate_request(FINAL_READER, snapshot_id)
+        bodies = [(index, body) for index in self._client.gateway_indices if (body := self._read_body(index, request))]
+        if not bodies:
+            return False
+        gateway_index, body = random.Random(snapshot_id).choice(bodies)
+        outcome = decode_body(body)
+        if is_published := "zones" in outcome:
+            read_details(outcome, partial(self._read_body, gateway_index))
+        return is_published
+
+    def read_outcomes(self, snapshot_ids: range, read_details: ReadDetails) -> list[int]:
+        """Reads each outcome from every gateway and its details from one. Returns the IDs of the estimates."""
+        with ThreadPoolExecutor(THREAD_COUNT) as pool:
+            is_published = pool.map(partial(self._read_outcome, read_details), snapshot_ids)
+            return list(itertools.compress(snapshot_ids, is_published))
+
+    def audit_estimates(self, snapshot_ids: list[int]) -> None:
+        for snapshot_id, index in zip(snapshot_ids[::AUDIT_INTERVAL], itertools.cycle(self._client.gateway_indices)):
+            self._read_body(index, Request(FINAL_READER, Kind.AUDIT, f"/v1/estimates/{snapshot_id}/audit", snapshot_id))

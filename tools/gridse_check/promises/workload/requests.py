@@ -1,0 +1,36 @@
+"""The reads of an estimate that several readers send."""
+
+import random
+
+from gridse_check.promises.bodies import Document
+from gridse_check.promises.record import Kind
+from gridse_check.promises.workload.client import Request
+
+MAX_ZONE_READS_PER_SNAPSHOT = 32
+
+
+def build_latest_request(name: str) -> Request:
+    return Request(name, Kind.LATEST, "/v1/estimates/latest")
+
+
+def build_estimate_request(name: str, snapshot_id: int, wait_ms: int = 0) -> Request:
+    query = f"?wait_ms={wait_ms}" if wait_ms else ""
+    return Request(name, Kind.ESTIMATE, f"/v1/estimates/{snapshot_id}{query}", snapshot_id)
+
+
+def build_zone_request(name: str, snapshot_id: int, zone_id: int) -> Request:
+    return Request(name, Kind.ZONE, f"/v1/estimates/{snapshot_id}/zones/{zone_id}", snapshot_id)
+
+
+def sample_zone_ids(estimate: Document) -> list[int]:
+    """The sample depends only on the estimate, so that all readers read the same zones."""
+    zone_ids = [zone["id"] for zone in estimate["zones"]]
+    return random.Random(estimate["snapshot_id"]).sample(zone_ids, min(len(zone_ids), MAX_ZONE_READS_PER_SNAPSHOT))
+
+
+def build_detail_requests(name: str, estimate: Document) -> list[Request]:
+    """Returns the reads of the inputs, the rejected sensors and a sample of zones."""
+    snapshot_id = estimate["snapshot_id"]
+    path = f"/v1/estimates/{snapshot_id}"
+    requests = [Request(name, kind, f"{path}/{kind}", snapshot_id) for kind in (Kind.INPUTS, Kind.SENSORS)]
+    return requests + [build_zone_request(name, snapshot_id, zone_id) for zone_id in sample_zone_ids(estimate)]
