@@ -55,7 +55,7 @@ PlacementProblem CostModel::make_problem(const Layout& layout, std::span<const N
     const auto factor =
         apply_deadband(entry == log_cost_factors_.end() ? std::nullopt : std::optional(std::exp(entry->second)),
                        get_stored_factor(placement, feeder.feeder_id()));
-    problem.feeders.push_back({feeder.feeder_id(), static_cast<double>(feeder.cost()), factor.value()});
+    problem.feeders.push_back({feeder.feeder_id(), static_cast<double>(feeder.cost()), factor.value(), feeder.area()});
   }
 
   std::map<std::string_view, std::optional<double>> capacities;

@@ -12,6 +12,8 @@ namespace {
 // Each round accepts the moves that save this fraction of the time, so the best moves come first.
 constexpr std::array kRequiredGains{0.5, 0.3, 0.15, 0.07, 0.03};
 constexpr double kRequiredPeakGain = 0.05;
+// A worker that has no feeder of an area is rated as if it had this fraction of an area's cost in addition.
+constexpr double kForeignAreaPenalty = 0.3;
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 // Worker indices; the primary is first.
@@ -39,9 +41,13 @@ class LoadTable {
 
   [[nodiscard]] Twins get_twins(Index feeder) const { return twins_[feeder]; }
   void set_twins(Index feeder, const Twins& twins) {
-    const double cost = problem_.feeders[feeder].get_cost();
-    add_load(std::exchange(twins_[feeder], twins), -cost);
-    add_load(twins, cost);
+    add_load(feeder, -1);
+    twins_[feeder] = twins;
+    add_load(feeder, 1);
+  }
+  [[nodiscard]] bool has_area(Index worker, Index area) const {
+    const auto entry = area_feeder_counts_.find({worker, area});
+    return entry != area_feeder_counts_.end() && entry->second > 0;
   }
 
   [[nodiscard]] double get_time(Index worker, double extra_load = 0) const {
@@ -60,8 +66,11 @@ class LoadTable {
   }
 
  private:
-  void add_load(const Twins& twins, double cost) {
+  void add_load(Index feeder, int sign) {
+    const Twins& twins = twins_[feeder];
+    const double cost = sign * problem_.feeders[feeder].get_cost();
     for (const Index worker : twins) {
+      area_feeder_counts_[{worker, problem_.feeders[feeder].area}] += sign;
       loads_[worker] += cost;
       (worker == twins.front() ? primary_loads_[worker] : pair_loads_[{twins.front(), worker}]) += cost;
     }
@@ -73,6 +82,8 @@ class LoadTable {
   std::vector<double> primary_loads_;
   // By primary and backup.
   boost::unordered_flat_map<std::pair<Index, Index>, double> pair_loads_;
+  // By worker and area.
+  boost::unordered_flat_map<std::pair<Index, Index>, int> area_feeder_counts_;
 };
 
 class LoadBalancer {
@@ -80,7 +91,13 @@ class LoadBalancer {
   LoadBalancer(const PlacementProblem& problem, const Placement& previous)
       : problem_(problem), table_(problem, previous), feeders_(problem.feeders.size()), has_moved_(feeders_.size()) {
     std::iota(feeders_.begin(), feeders_.end(), 0U);
-    std::ranges::stable_sort(feeders_, std::greater(), [this](Index feeder) { return get_cost(feeder); });
+    std::ranges::stable_sort(feeders_, {},
+                             [this](Index feeder) { return std::pair(get_area(feeder), -get_cost(feeder)); });
+    if (!feeders_.empty() && get_area(feeders_.back()) > 0) {
+      for (const Index feeder : feeders_) {
+        foreign_area_load_ += kForeignAreaPenalty * get_cost(feeder) / (get_area(feeders_.back()) + 1);
+      }
+    }
     for (Index worker = 0; worker < problem.workers.size(); ++worker) {
       if (!is_draining(worker)) {
         targets_.push_back(worker);
@@ -109,6 +126,7 @@ class LoadBalancer {
 
  private:
   [[nodiscard]] double get_cost(Index feeder) const { return problem_.feeders[feeder].get_cost(); }
+  [[nodiscard]] Index get_area(Index feeder) const { return problem_.feeders[feeder].area; }
   [[nodiscard]] const std::string& get_machine(Index worker) const { return problem_.workers[worker].node.machine; }
   [[nodiscard]] bool is_draining(Index worker) const { return problem_.workers[worker].node.is_draining(); }
 
@@ -127,8 +145,8 @@ class LoadBalancer {
 
   // Returns the time of `worker` with one more feeder. The load that it shares with that feeder's other twin counts
   // twice, so that a failed worker's feeders are spread over many survivors.
-  [[nodiscard]] double rate_worker(Index worker, const Twins& other_twins, double cost) const {
-    double extra_load = cost;
+  [[nodiscard]] double rate_worker(Index worker, const Twins& other_twins, Index area, double cost) const {
+    double extra_load = cost + (table_.has_area(worker, area) ? 0 : foreign_area_load_);
     for (const Index twin : other_twins) {
       if (has_several_machines_ ? get_machine(twin) == get_machine(worker) : twin == worker) {
         return kInfinity;
@@ -139,11 +157,12 @@ class LoadBalancer {
   }
 
   // Returns the lowest rating, and its worker.
-  [[nodiscard]] std::pair<double, Index> find_best_worker(const Twins& other_twins, double cost) const {
+  [[nodiscard]] std::pair<double, Index> find_best_worker(const Twins& other_twins, Index feeder) const {
+    const double cost = get_cost(feeder);
     std::pair<double, Index> best{kInfinity, 0};
     for (const Index worker : targets_) {
       if (table_.get_time(worker, cost) < best.first) {
-        best = std::min(best, {rate_worker(worker, other_twins, cost), worker});
+        best = std::min(best, {rate_worker(worker, other_twins, get_area(feeder), cost), worker});
       }
     }
     return best;
@@ -157,7 +176,7 @@ class LoadBalancer {
       twins.erase(draining);
     }
     while (twins.size() < kTwinCount) {
-      const auto [rating, worker] = find_best_worker(twins, get_cost(feeder));
+      const auto [rating, worker] = find_best_worker(twins, feeder);
       if (rating == kInfinity) {
         break;
       }
@@ -178,9 +197,9 @@ class LoadBalancer {
     }
     Twins best_twins = twins;
     for (const auto& [kept, source] : {std::pair(twins[0], twins[1]), std::pair(twins[1], twins[0])}) {
-      const double source_rating = rate_worker(source, {kept}, 0);
+      const double source_rating = rate_worker(source, {kept}, get_area(feeder), 0);
       if (table_.get_time(source) > time_floor || source_rating == kInfinity) {
-        const auto [rating, target] = find_best_worker({kept}, get_cost(feeder));
+        const auto [rating, target] = find_best_worker({kept}, feeder);
         if (const double gain = 1 - (rating / source_rating); gain > required_gain) {
           required_gain = gain;
           best_twins = {kept, target};
@@ -206,9 +225,10 @@ class LoadBalancer {
 
   const PlacementProblem& problem_;
   LoadTable table_;
-  std::vector<Index> feeders_;   // descending by cost
+  std::vector<Index> feeders_;   // by area, then descending by cost
   std::vector<bool> has_moved_;  // by feeder
   std::vector<Index> targets_;   // the workers that are not draining
+  double foreign_area_load_ = 0;
   bool has_several_machines_ = false;
 };
 

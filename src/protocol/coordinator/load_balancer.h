@@ -3,7 +3,8 @@
 // Chooses the workers of each feeder (journal/placement.md). A worker's time is its load divided by its capacity.
 //
 // It balances three times per worker: that of all its feeders, that of those for which it is the primary, and the
-// latter after the failure of any one other worker.
+// latter after the failure of any one other worker. It also keeps each area on few workers, because messages are
+// batched per pair of nodes.
 
 #include "protocol/placement.h"
 
@@ -14,6 +15,7 @@ struct PlacementProblem {
     Id id = 0;
     double planned_cost = 1;  // FeederLayout.cost
     double cost_factor = 1;
+    Index area = 0;
 
     [[nodiscard]] double get_cost() const { return planned_cost * cost_factor; }
   };

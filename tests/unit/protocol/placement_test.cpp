@@ -183,6 +183,27 @@ TEST(PlacementTest, FeederOnTwoDrainingWorkersMovesInTwoSteps) {
   EXPECT_EQ(placement.workers_size(), 3);
 }
 
+TEST(PlacementTest, KeepsEachAreaOnFewWorkers) {
+  constexpr int kAreaCount = 100;
+  for (const int worker_count : {32, 200, 335, 600}) {
+    PlacementProblem problem = make_problem(make_nodes(worker_count), 14 * kAreaCount);
+    for (Index index = 0; PlacementProblem::Feeder & feeder : problem.feeders) {
+      feeder.planned_cost = static_cast<double>(100 + (hash_key(feeder.id) % 200));
+      feeder.area = index++ % kAreaCount;
+    }
+    const Placement placement = compute_placement(problem, {});
+    std::set<std::pair<Index, std::string>> area_workers;
+    for (const PlacementProblem::Feeder& feeder : problem.feeders) {
+      for (const std::string& worker : find_placed_workers(placement, feeder.id)) {
+        area_workers.emplace(feeder.area, worker);
+      }
+    }
+               compute_imbalance(problem, placement).primary);
+    EXPECT_LE(area_workers.size(), 8 * kAreaCount) << worker_count;
+    EXPECT_LE(compute_imbalance(problem, placement).total, 1.5) << worker_count;
+  }
+}
+
 TEST(PlacementTest, LosingOneOfManyWorkersMovesLittle) {
   for (const int feeder_count : {200, 1400, 19'000}) {
     PlacementProblem problem = make_problem(make_nodes(900), feeder_count);
