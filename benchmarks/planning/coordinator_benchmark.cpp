@@ -1,13 +1,13 @@
 // Measures a coordinator's work on a compiled model: loading it, planning it, and each switch (docs/performance.md).
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "common/file_io.h"
 #include "protocol/compiled_model.h"
 #include "protocol/coordinator/topology_planner.h"
 #include "protocol/record_codec.h"
@@ -45,20 +45,17 @@ void print_distribution(std::string_view name, std::vector<double> values) {
   fmt::print("{}: median {:.1f}, maximum {:.1f}\n", name, values.at(values.size() / 2), values.back());
 }
 
-void run_benchmark(const std::string& model_path, const nlohmann::json& updates) {
+void run_benchmark(const std::string& network_path, const nlohmann::json& updates) {
   const std::vector<NodeDescription> stores{{"a", {}, "a"}, {"b", {}, "b"}, {"c", {}, "c"}};
-  std::vector<Blob> blobs = make_model_blobs(read_model_file(model_path), stores);
+  std::vector<Blob> blobs = make_model_blobs(compile_model(read_file(network_path)), stores);
+  double start_ms = get_cpu_time_ms();
   TopologyPlanner planner(blobs);
-  fmt::print("loading: {:.0f} ms, {:.1f} MB\n", get_cpu_time_ms(), count_bytes(blobs) / 1e6);
+  fmt::print("loading: {:.0f} ms, {:.1f} MB\n", get_cpu_time_ms() - start_ms, count_bytes(blobs) / 1e6);
 
   NetworkLayout layout{.directory = decode_shared_record<Directory>(blobs[blobs.size() - 2].content())};
-  double start_ms = get_cpu_time_ms();
-  double byte_count = 0;
-  const BlobSource source = planner.plan_network(layout, stores);
-  for (std::vector<Blob> batch = source(); !batch.empty(); batch = source()) {
-    byte_count += count_bytes(blobs = std::move(batch));
-  }
-  fmt::print("planning: {:.0f} ms, {:.1f} MB\n", get_cpu_time_ms() - start_ms, byte_count / 1e6);
+  start_ms = get_cpu_time_ms();
+  blobs = planner.plan_network(layout, stores);
+  fmt::print("planning: {:.0f} ms, {:.1f} MB\n", get_cpu_time_ms() - start_ms, count_bytes(blobs) / 1e6);
 
   std::vector<double> times_ms;
   std::vector<double> sizes_kb;
@@ -72,22 +69,19 @@ void run_benchmark(const std::string& model_path, const nlohmann::json& updates)
   }
   print_distribution("switch, ms", times_ms);
   print_distribution("switch, kB", sizes_kb);
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  fmt::print("peak memory: {} MiB\n", usage.ru_maxrss / 1024);  // NOLINT(cppcoreguidelines-pro-type-union-access)
 }
 
 }  // namespace
 }  // namespace gridse::protocol
 
 int main(int argc, char** argv) try {
-  std::string model_path;
+  std::string network_path;
   std::string updates_path;
-  CLI::App app("Measures the CPU time and memory of a coordinator's planner");
-  app.add_option("model", model_path, "A network.model from `gridse init`")->required();
+  CLI::App app("Measures the CPU time of a coordinator's planner");
+  app.add_option("network", network_path, "The network file")->required();
   app.add_option("updates", updates_path, "A JSON array of topology updates")->required();
   CLI11_PARSE(app, argc, argv);
-  gridse::protocol::run_benchmark(model_path, nlohmann::json::parse(std::ifstream(updates_path)));
+  gridse::protocol::run_benchmark(network_path, nlohmann::json::parse(std::ifstream(updates_path)));
   return 0;
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

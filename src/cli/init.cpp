@@ -56,8 +56,9 @@ void configure_init(CLI::App& command) {
   command.add_option("--period-ms", options->period_ms, "The time between snapshots")
       ->check(CLI::Range(node::kMinPeriodMs, node::kMaxPeriodMs))
       ->capture_default_str();
-  command.add_option("--gateways", options->layout.gateway_count, "Default: one per 5 hosts, at least 2");
-  command.add_option("--stores", options->layout.store_count, "Default: one per 5 hosts, at least 3");
+  command.add_option("--gateways", options->layout.gateway_count, "Default: chosen for the hosts and the network");
+  command.add_option("--stores", options->layout.store_count, "Default: chosen for the hosts and the network");
+  command.add_option("--workers", options->layout.worker_count, "Default: chosen for the hosts and the network");
   const auto* tls_flag =
       command.add_flag("--tls,!--no-tls")->description("Mutual TLS and HTTPS. Default: on, except on loopback");
   command.callback([=] {

@@ -72,8 +72,8 @@ Network read_network(const JsonDocument& document, std::size_t violation_limit, 
 
 }  // namespace
 
-Network parse_network(std::string_view json, std::size_t violation_limit) {
-  return read_network(JsonDocument(json), violation_limit, 1);
+Network parse_network(std::string_view json, std::size_t violation_limit, unsigned thread_count) {
+  return read_network(JsonDocument(json), violation_limit, thread_count);
 }
 
 Network load_network(const std::filesystem::path& path, std::size_t violation_limit, unsigned thread_count) {

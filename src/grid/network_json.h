@@ -10,7 +10,8 @@
 namespace gridse::grid {
 
 // Both return a validated network, or throw an InputError that lists up to `violation_limit` violations.
-Network parse_network(std::string_view json, std::size_t violation_limit = ViolationList::kDefaultLimit);
+Network parse_network(std::string_view json, std::size_t violation_limit = ViolationList::kDefaultLimit,
+                      unsigned thread_count = 1);
 Network load_network(const std::filesystem::path& path, std::size_t violation_limit = ViolationList::kDefaultLimit,
                      unsigned thread_count = 1);
 

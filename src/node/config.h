@@ -23,8 +23,8 @@ using protocol::NodeRole;
 
 inline constexpr std::string_view kConfigFileName = "cluster.toml";
 inline constexpr std::string_view kNetworkFileName = "network.json";
-// A network file with this name holds a protocol::CompiledModel.
-inline constexpr std::string_view kModelFileName = "network.model";
+// A `network_path` with this name is a model directory (model_directory.h).
+inline constexpr std::string_view kModelDirectoryName = "network.model";
 inline constexpr std::string_view kTelemetryDirectoryName = "telemetry";
 inline constexpr const char* kAdminTokenName = "admin";
 inline constexpr const char* kUnlimitedRetention = "forever";

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/algorithm/string/trim.hpp>
+#include <thread>
 
 #include "common/error_context.h"
 #include "common/file_io.h"
@@ -11,6 +12,7 @@
 #include "ingest/telemetry.h"
 #include "node/config_watcher.h"
 #include "node/logging.h"
+#include "node/model_directory.h"
 #include "node/resources.h"
 #include "node/site.h"
 #include "node/supervisor.h"
@@ -26,16 +28,18 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
   config.retention = options.retention;
   config.area_size = options.area_size.value_or(config.area_size);
   config.should_await_restore = options.should_await_restore;
-  config.nodes = lay_out_nodes(options.layout);
+  check_layout_options(options.layout);
   if (options.use_tls.value_or(!net::is_loopback_host(options.layout.hosts.front()))) {
     config.tls = {
         .authority = kAuthorityFileName, .certificate = kCertificateFileName, .private_key = kPrivateKeyFileName};
   }
   const std::string network_json = read_file(options.network_path);
-  const std::string model = call_with_error_context(options.network_path.string(), [&] {
-    return protocol::encode_model_file(protocol::compile_model(network_json, {.target_area_size = config.area_size}));
+  const unsigned thread_count = std::thread::hardware_concurrency();
+  protocol::CompiledModel model = call_with_error_context(options.network_path.string(), [&] {
+    return protocol::compile_model(network_json, {.target_area_size = config.area_size}, thread_count);
   });
-  config.network_path = kModelFileName;
+  config.nodes = lay_out_nodes(options.layout, model.directory.areas_size());
+  config.network_path = kModelDirectoryName;
   if (options.telemetry_path) {
     ingest::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());
     config.telemetry_path = fs::path(kTelemetryDirectoryName) / ingest::kTelemetryFileName;
@@ -55,9 +59,10 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
       ingest::copy_telemetry_files(*options.telemetry_path,
                                    get_machine_directory(site, node.host) / kTelemetryDirectoryName);
     }
-    if (node.role == NodeRole::kCoordinator) {
-      write_file_atomically(get_machine_directory(site, node.host) / config.network_path, model);
-    }
+  }
+  if (!options.should_await_restore) {
+    const auto stores = config.describe_cluster().get_nodes(NodeRole::kStore);
+    write_model_directories(site, config, protocol::plan_initial_version(std::move(model), stores), thread_count);
   }
   if (config.tls) {
     save_trusted_authorities(site, {}, create_authority_file(site / kSigningAuthorityFileName));

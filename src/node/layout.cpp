@@ -20,6 +20,22 @@ constexpr std::size_t kMinGatewayCount = 2;
 constexpr std::size_t kMinDedicatedWorkerCount = 3;
 constexpr std::size_t kHostsPerGatewayOrStore = 5;
 constexpr std::size_t kMinHostsForDedicatedConsensus = 16;
+constexpr std::size_t kMinWorkerCount = 2;
+constexpr std::size_t kMaxNodesPerRoleAndHost = 16;
+// With fewer hosts per area, each needs several cores. The stages of a snapshot follow each other, so all roles then
+// share all hosts.
+constexpr std::size_t kMinDedicatedHostsPerArea = 3;
+// A node handles all its messages on one thread, so a large host gets one node per role for this many areas.
+constexpr std::size_t kAreasPerSharedNode = 4;
+constexpr std::size_t kMaxStoresPerArea = 4;
+
+struct NodeCounts {
+  std::size_t gateway_count = 0;
+  std::size_t store_count = 0;
+  std::optional<std::size_t> worker_count;  // Empty: one on each remaining host.
+};
+
+std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) { return (dividend + divisor - 1) / divisor; }
 
 // Adds `count` nodes on consecutive hosts from `first_index`, wrapping around. Returns the index after the last.
 std::size_t add_nodes(std::vector<NodeConfig>& nodes, NodeRole role, std::size_t count,
@@ -69,13 +85,27 @@ void check_hosts(const std::vector<std::string>& hosts) {
   }
 }
 
-std::size_t choose_node_count(std::string_view option, std::optional<std::size_t> requested, std::size_t minimum,
-                              std::size_t host_count) {
-  const std::size_t count = requested.value_or(std::max(minimum, host_count / kHostsPerGatewayOrStore));
-  if (count < minimum || count > host_count) {
-    throw InputError("{} is {}, expected {} to {} (the number of hosts)", option, count, minimum, host_count);
+void check_node_count(std::string_view option, std::optional<std::size_t> count, std::size_t minimum,
+                      std::size_t maximum) {
+  if (count && (count < minimum || count > maximum)) {
+    throw InputError("{} is {}, expected {} to {}", option, *count, minimum, maximum);
   }
-  return count;
+}
+
+NodeCounts choose_default_counts(std::size_t host_count, std::size_t area_count) {
+  if (host_count < kMinDedicatedHostsPerArea * area_count) {
+    const std::size_t count = host_count * std::min(divide_rounding_up(area_count, kAreasPerSharedNode * host_count),
+                                                    kMaxNodesPerRoleAndHost);
+    return {count, count, count};
+  }
+  const std::size_t base_count = host_count / kHostsPerGatewayOrStore;
+  if (area_count == 1) {
+    return {std::max(kMinGatewayCount, base_count), std::max(kMinStoreCount, base_count)};
+  }
+  // The pair of gateways with the most areas determines the wait. Gateways take up to a quarter of the hosts.
+  const std::size_t areas_per_pair = divide_rounding_up(area_count, std::max<std::size_t>(host_count / 8, 1));
+  return {2 * divide_rounding_up(area_count, areas_per_pair),
+          std::max(kMinStoreCount, std::clamp(kMaxStoresPerArea * area_count, base_count, 2 * base_count))};
 }
 
 }  // namespace
@@ -104,12 +134,20 @@ std::vector<NodeConfig> lay_out_local_nodes(std::size_t worker_count, int base_p
   return nodes;
 }
 
-std::vector<NodeConfig> lay_out_nodes(const LayoutOptions& options) {
+void check_layout_options(const LayoutOptions& options) {
+  check_hosts(options.hosts);
+  const std::size_t maximum = kMaxNodesPerRoleAndHost * options.hosts.size();
+  check_node_count("--gateways", options.gateway_count, kMinGatewayCount, maximum);
+  check_node_count("--stores", options.store_count, kMinStoreCount, maximum);
+  check_node_count("--workers", options.worker_count, kMinWorkerCount, maximum);
+}
+
+std::vector<NodeConfig> lay_out_nodes(const LayoutOptions& options, std::size_t area_count) {
+  check_layout_options(options);
   const std::vector<std::string>& hosts = options.hosts;
-  check_hosts(hosts);
-  const std::size_t store_count = choose_node_count("--stores", options.store_count, kMinStoreCount, hosts.size());
-  const std::size_t gateway_count =
-      choose_node_count("--gateways", options.gateway_count, kMinGatewayCount, hosts.size());
+  const NodeCounts defaults = choose_default_counts(hosts.size(), area_count);
+  const std::size_t store_count = options.store_count.value_or(defaults.store_count);
+  const std::size_t gateway_count = options.gateway_count.value_or(defaults.gateway_count);
 
   std::vector<NodeConfig> nodes;
   add_nodes(nodes, NodeRole::kConsensus, kConsensusCount, hosts);
@@ -118,7 +156,9 @@ std::vector<NodeConfig> lay_out_nodes(const LayoutOptions& options) {
   next_index = add_nodes(nodes, NodeRole::kCoordinator, kCoordinatorCount, hosts, next_index);
   next_index = add_nodes(nodes, NodeRole::kGateway, gateway_count, hosts, next_index);
   const std::size_t first_worker_index = next_index + kMinDedicatedWorkerCount <= hosts.size() ? next_index : 0;
-  add_nodes(nodes, NodeRole::kWorker, hosts.size() - first_worker_index, hosts, first_worker_index);
+  const std::size_t worker_count =
+      options.worker_count.value_or(defaults.worker_count.value_or(hosts.size() - first_worker_index));
+  add_nodes(nodes, NodeRole::kWorker, worker_count, hosts, first_worker_index);
   assign_ports(nodes, options.base_port);
   return nodes;
 }

@@ -23,12 +23,17 @@ std::vector<NodeConfig> lay_out_local_nodes(std::size_t worker_count, int base_p
 struct LayoutOptions {
   std::vector<std::string> hosts;
   int base_port = kDefaultBasePort;
-  std::optional<std::size_t> gateway_count;  // Default: one per 5 hosts, at least 2.
-  std::optional<std::size_t> store_count;    // Default: one per 5 hosts, at least 3.
+  // The defaults depend on the numbers of hosts and areas (docs/deployment.md).
+  std::optional<std::size_t> gateway_count;
+  std::optional<std::size_t> store_count;
+  std::optional<std::size_t> worker_count;
 };
 
-// No host gets two nodes of one role, so twins and copies never share a machine. Throws InputError.
-std::vector<NodeConfig> lay_out_nodes(const LayoutOptions& options);
+// Throws InputError for an invalid host or count.
+void check_layout_options(const LayoutOptions& options);
+
+// Consecutive nodes of a role are on different hosts. Throws InputError.
+std::vector<NodeConfig> lay_out_nodes(const LayoutOptions& options, std::size_t area_count = 1);
 
 // Returns 256 random bits in hexadecimal.
 std::string generate_secret();

@@ -10,6 +10,7 @@
 #include "net/tls_loader.h"
 #include "node/config_watcher.h"
 #include "node/logging.h"
+#include "node/model_directory.h"
 #include "node/process_environment.h"
 #include "node/resources.h"
 #include "protocol/coordinator/coordinator.h"
@@ -75,13 +76,23 @@ protocol::WorkerOptions make_worker_options(const ClusterConfig& config, const N
 protocol::CoordinatorOptions make_coordinator_options(const ClusterConfig& config, const NodeConfig& node) {
   protocol::CoordinatorOptions options{.node_name = node.name};
   if (!config.should_await_restore) {
-    options.load_initial_model = [path = config.network_path, area_size = config.area_size] {
-      return path.filename() == kModelFileName
-                 ? protocol::read_model_file(path)
-                 : protocol::compile_model(read_file(path), {.target_area_size = area_size});
+    options.load_initial_version = [path = config.network_path, area_size = config.area_size](const auto& stores) {
+      if (path.filename() == kModelDirectoryName) {
+        return protocol::InitialVersion{read_initial_record(path)};
+      }
+      return protocol::plan_initial_version(protocol::compile_model(read_file(path), {.target_area_size = area_size}),
+                                            stores);
     };
   }
   return options;
+}
+
+std::shared_ptr<protocol::BlobDisk> open_store_disk(const ClusterConfig& config, const std::string& name) {
+  std::shared_ptr<protocol::BlobDisk> disk = storage::open_blob_disk(config.data_directory / name);
+  if (std::filesystem::is_directory(config.network_path)) {
+    import_initial_blobs(config.network_path, name, *disk);
+  }
+  return disk;
 }
 
 storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, const std::string& name) {
@@ -157,7 +168,7 @@ class Node {
         return protocol::make_coordinator(environment_, cluster_, make_coordinator_options(config, node));
       case NodeRole::kStore:
         return protocol::make_store_role(environment_, node.name, cluster_.get_node_names(NodeRole::kStore),
-                                         storage::open_blob_disk(config.data_directory / node.name));
+                                         open_store_disk(config, node.name));
       case NodeRole::kConsensus:
         return storage::make_consensus_role(loop, environment_, make_consensus_options(config, node.name));
     }

@@ -1,13 +1,13 @@
 #include "protocol/compiled_model.h"
 
-#include <fstream>
-
 #include "common/compression.h"
 #include "common/digest.h"
+#include "common/parallel_for.h"
 #include "grid/network_json.h"
 #include "grid/planning/incremental_planner.h"
 #include "protocol/areas.h"
 #include "protocol/coordinator/network_division.h"
+#include "protocol/coordinator/topology_planner.h"
 #include "protocol/placement.h"
 #include "protocol/record_codec.h"
 #include "protocol/store/blob_client.h"
@@ -15,54 +15,55 @@
 namespace gridse::protocol {
 namespace {
 
-// Below the limit of a Protobuf message.
-constexpr std::size_t kMaxFileBytes = 2'100'000'000;
+std::vector<std::string> compress_network(std::string_view network_json, unsigned thread_count) {
+  std::vector<std::string> chunks((network_json.size() + kNetworkChunkBytes - 1) / kNetworkChunkBytes);
+  visit_in_parallel(chunks.size(), thread_count, [&](std::size_t index) {
+    chunks[index] = compress_content(network_json.substr(index * kNetworkChunkBytes, kNetworkChunkBytes));
+  });
+  return chunks;
+}
 
-grid::NetworkPlan plan_all_feeders(const grid::IncrementalPlanner& planner) {
+// Frees the parsed network before it returns.
+std::pair<grid::PlanningModel, grid::SensorCatalog> analyze_network(std::string_view network_json,
+                                                                    Index target_zone_size, unsigned thread_count) {
+  const grid::Network network = grid::parse_network(network_json, grid::ViolationList::kDefaultLimit, thread_count);
+  auto catalog = std::async(get_launch_policy(thread_count), [&network] { return grid::SensorCatalog(network); });
+  return {grid::make_planning_model(network, target_zone_size), catalog.get()};
+}
+
+grid::NetworkPlan plan_all_feeders(const grid::IncrementalPlanner& planner, unsigned thread_count) {
+  const std::vector<Id> feeder_ids = planner.list_feeder_ids();
+  std::vector<std::optional<grid::PlannedFeeder>> feeders(feeder_ids.size());
+  visit_in_parallel(feeders.size(), thread_count,
+                    [&](std::size_t index) { feeders[index] = planner.plan_feeder(feeder_ids[index]); });
   grid::NetworkPlan plan;
-  for (const Id feeder_id : planner.list_feeder_ids()) {
-    if (std::optional<grid::PlannedFeeder> feeder = planner.plan_feeder(feeder_id)) {
+  for (std::optional<grid::PlannedFeeder>& feeder : feeders) {
+    if (feeder) {
       plan.feeders.push_back(*std::move(feeder));
     }
   }
   return plan;
 }
 
-Digest compute_checksum(const CompiledModel& compiled) {
-  std::string bytes = compiled.model().SerializeAsString() + compiled.directory().SerializeAsString();
-  for (const auto* contents : {&compiled.network_chunks(), &compiled.planner_chunks(), &compiled.catalogs()}) {
-    for (const std::string& content : *contents) {
-      bytes += compute_digest(content);
-    }
-  }
-  return compute_digest(bytes);
-}
-
 }  // namespace
 
-CompiledModel compile_model(std::string_view network_json, const grid::PlannerOptions& options) {
-  const grid::Network network = grid::parse_network(network_json);
-  const grid::SensorCatalog catalog(network);
-  CompiledModel compiled;
-  compiled.mutable_model()->set_network_digest(compute_digest(network_json));
-  compiled.mutable_model()->set_target_zone_size(options.target_zone_size);
-  compiled.mutable_model()->set_target_area_size(options.target_area_size);
-  for (std::size_t offset = 0; offset < network_json.size(); offset += kNetworkChunkBytes) {
-    compiled.add_network_chunks(compress_content(network_json.substr(offset, kNetworkChunkBytes)));
-  }
+CompiledModel compile_model(std::string_view network_json, const grid::PlannerOptions& options, unsigned thread_count) {
+  auto network_digest = std::async(get_launch_policy(thread_count), compute_digest, network_json);
+  auto [model, catalog] = analyze_network(network_json, options.target_zone_size, thread_count);
+  CompiledModel compiled{.network_chunks = compress_network(network_json, thread_count)};
+  compiled.model.set_network_digest(network_digest.get());
+  compiled.model.set_target_zone_size(options.target_zone_size);
+  compiled.model.set_target_area_size(options.target_area_size);
 
-  grid::PlanningModel model = grid::make_planning_model(network, options.target_zone_size);
   std::ranges::transform(catalog.get_entries(), std::back_inserter(model.sensor_streams),
                          &grid::SensorCatalog::Entry::stream);
-  grid::encode_planning_model(model,
-                              [&](const std::string& chunk) { compiled.add_planner_chunks(compress_content(chunk)); });
+  grid::encode_planning_model(
+      model, [&](const std::string& chunk) { compiled.planner_chunks.push_back(compress_content(chunk)); });
 
-  NetworkDivision division =
-      divide_network(plan_all_feeders(grid::IncrementalPlanner(std::move(model))), catalog, options.target_area_size);
-  *compiled.mutable_directory() = std::move(division.directory);
-  for (std::string& content : division.catalogs) {
-    compiled.add_catalogs(std::move(content));
-  }
+  NetworkDivision division = divide_network(plan_all_feeders(grid::IncrementalPlanner(std::move(model)), thread_count),
+                                            catalog, options.target_area_size);
+  compiled.directory = std::move(division.directory);
+  compiled.catalogs = std::move(division.catalogs);
   return compiled;
 }
 
@@ -74,20 +75,31 @@ std::vector<Blob> make_model_blobs(CompiledModel compiled, std::span<const NodeD
             make_blob(std::move(content), kPermanentSnapshotId, select_nodes(stores, placement_key, kCopyCount)))
         .reference();
   };
-  Model& model = *compiled.mutable_model();
-  for (std::string& chunk : *compiled.mutable_network_chunks()) {
+  Model& model = compiled.model;
+  for (std::string& chunk : compiled.network_chunks) {
     *model.add_network_chunks() = add_blob(std::move(chunk), std::ssize(blobs));
   }
-  for (std::string& chunk : *compiled.mutable_planner_chunks()) {
+  for (std::string& chunk : compiled.planner_chunks) {
     *model.add_planner_chunks() = add_blob(std::move(chunk), std::ssize(blobs));
   }
-  for (int area = 0; area < compiled.catalogs_size(); ++area) {
-    *compiled.mutable_directory()->mutable_areas(area)->mutable_catalog() =
-        add_blob(std::move(*compiled.mutable_catalogs(area)), get_area_key(area));
+  for (int area = 0; area < compiled.directory.areas_size(); ++area) {
+    *compiled.directory.mutable_areas(area)->mutable_catalog() =
+        add_blob(std::move(compiled.catalogs[area]), get_area_key(area));
   }
-  *model.mutable_directory() = add_blob(encode_record(compiled.directory()), kLayoutIndexKey);
+  *model.mutable_directory() = add_blob(encode_record(compiled.directory), kLayoutIndexKey);
   add_blob(encode_record(model), kLayoutIndexKey);
   return blobs;
+}
+
+InitialVersion plan_initial_version(CompiledModel compiled, const std::vector<NodeDescription>& stores) {
+  InitialVersion version;
+  version.record.set_model_version(kInitialTopologyVersion);
+  version.record.set_network_digest(compiled.model.network_digest());
+  version.blobs = make_model_blobs(std::move(compiled), stores);
+  *version.record.mutable_model() = version.blobs.back().reference();
+  std::ranges::move(TopologyPlanner(version.blobs).plan_network({}, stores), std::back_inserter(version.blobs));
+  *version.record.mutable_layout() = version.blobs.back().reference();
+  return version;
 }
 
 std::string join_network_chunks(std::span<const std::string> chunks) {
@@ -96,27 +108,6 @@ std::string join_network_chunks(std::span<const std::string> chunks) {
     network_json += decompress_content(chunk);
   }
   return network_json;
-}
-
-std::string encode_model_file(CompiledModel compiled) {
-  compiled.set_checksum(compute_checksum(compiled));
-  if (const std::size_t byte_count = compiled.ByteSizeLong(); byte_count > kMaxFileBytes) {
-    throw InputError("the compiled model has {} bytes, but the limit is {}", byte_count, kMaxFileBytes);
-  }
-  return encode_record(std::move(compiled));
-}
-
-// Parsing from a stream avoids a second copy of the file in memory.
-CompiledModel read_model_file(const std::filesystem::path& path) {
-  CompiledModel compiled;
-  std::ifstream file(path, std::ios::binary);
-  if (!compiled.ParseFromIstream(&file) || compiled.format_version() != kRecordFormatVersion ||
-      compiled.checksum() != compute_checksum(compiled)) {
-    throw InputError(
-        "{} is unreadable, corrupt or from a newer release; copy it again from the output of `gridse init`",
-        path.string());
-  }
-  return compiled;
 }
 
 }  // namespace gridse::protocol

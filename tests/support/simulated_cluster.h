@@ -33,7 +33,8 @@ inline ClusterDescription describe_test_cluster(Duration period = kDefaultPeriod
 
 struct SimulatedCluster {
   void set_network(const std::string& network_json, const grid::PlannerOptions& options = {}) {
-    coordinator_options.load_initial_model = [model = compile_model(network_json, options)] { return model; };
+    coordinator_options.load_initial_version =
+        std::bind_front(plan_initial_version, compile_model(network_json, options));
   }
 
   // Starts the node, or kills and restarts it. A store keeps its disk.

@@ -1,6 +1,7 @@
 #include "grid/planning/planning_model.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/column_table.h"
 #include "common/versioned_message.h"
@@ -44,6 +45,23 @@ void map_member(ColumnTable<Rows>& table, Member member, stored::TableChunk::Col
     table.map_column(column.mutable_reals(), member);
   } else {
     table.map_column(column.mutable_integers(), member);
+  }
+}
+
+// Most integer columns are nearly ascending, so their differences compress well. The arithmetic is modulo 2^32.
+void encode_differences(stored::TableChunk& chunk) {
+  for (stored::TableChunk::Column& column : *chunk.mutable_columns()) {
+    auto& values = *column.mutable_integers();
+    std::adjacent_difference(values.begin(), values.end(), values.begin(), std::minus<std::uint32_t>());
+    column.set_has_differences(true);
+  }
+}
+
+void decode_differences(stored::TableChunk& chunk) {
+  for (stored::TableChunk::Column& column : *chunk.mutable_columns()) {
+    if (auto& values = *column.mutable_integers(); column.has_differences()) {
+      std::partial_sum(values.begin(), values.end(), values.begin(), std::plus<std::uint32_t>());
+    }
   }
 }
 
@@ -103,6 +121,7 @@ void encode_planning_model(const PlanningModel& model, const std::function<void(
       chunk.set_format_version(kFormatVersion);
       ColumnTable table(name, chunk_rows, 0);
       (map_member<Row>(table, members, *chunk.add_columns()), ...);
+      encode_differences(chunk);
       consume_chunk(chunk.SerializeAsString());
     }
   });
@@ -119,6 +138,7 @@ PlanningModel decode_planning_model(const std::function<std::string()>& read_chu
     while (rows.size() < row_count) {
       auto chunk = parse_versioned_message<stored::TableChunk>(read_chunk(), kFormatVersion);
       check_stored_index("column index", sizeof...(members) - 1, chunk.columns().size());
+      decode_differences(chunk);
       std::vector<Row> chunk_rows;
       ColumnTable table(name, chunk_rows, static_cast<int>(std::min(kRowsPerChunk, row_count - rows.size())));
       int column_index = 0;

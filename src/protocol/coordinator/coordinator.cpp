@@ -22,7 +22,7 @@ class Coordinator final : public Role {
   Coordinator(Environment& environment, const ClusterDescription& cluster, CoordinatorOptions options)
       : context_(environment, cluster, options.node_name, [this] { advance_parts(); }),
         archive_record_count_(options.archive_record_count),
-        topology_writer_(context_, std::move(options.load_initial_model), options.archive_record_count),
+        topology_writer_(context_, std::move(options.load_initial_version), options.archive_record_count),
         committer_(context_, topology_writer_),
         progress_relay_(context_),
         worker_pool_(context_) {}
@@ -63,10 +63,7 @@ class Coordinator final : public Role {
     }
   }
 
-  void fill_report(NodeReport& report) const override {
-    report.set_unready_reason(topology_writer_.has_model() ? describe_unreadiness()
-                                                           : "the coordinator is loading the network model");
-  }
+  void fill_report(NodeReport& report) const override { report.set_unready_reason(describe_unreadiness()); }
 
  private:
   void start_interval() {
@@ -117,6 +114,9 @@ class Coordinator final : public Role {
     }
     if (!context_.view.get_heads().commit) {
       return "the network model is not stored yet";
+    }
+    if (!topology_writer_.has_model()) {
+      return "the coordinator is loading the network model";
     }
     return worker_pool_.is_ready() ? "" : "a feeder has no worker that is ready";
   }

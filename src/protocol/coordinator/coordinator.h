@@ -11,11 +11,13 @@
 
 namespace gridse::protocol {
 
+using InitialVersionLoader = std::function<InitialVersion(const std::vector<NodeDescription>& stores)>;
+
 struct CoordinatorOptions {
   std::string node_name;
   // Called in a compute task if the cluster has no topology version; its result becomes the initial one. If it is
   // empty, the coordinator waits for one. If the cluster was created with another period, a callback throws InputError.
-  std::function<CompiledModel()> load_initial_model;
+  InitialVersionLoader load_initial_version;
   // The number of log records per archive. etcd holds between one and two times as many per log. It is
   // also the number of topology versions per checkpoint.
   std::size_t archive_record_count = 256;

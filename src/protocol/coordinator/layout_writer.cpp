@@ -140,7 +140,7 @@ std::vector<Blob> LayoutWriter::finish_layout() {
     entry.mutable_source_areas()->Assign(source_areas.begin(), source_areas.end());
   }
   add_blob(encode_record(std::move(index_)), kLayoutIndexKey);
-  return take_blobs();
+  return std::exchange(blobs_, {});
 }
 
 LayoutWriter::AreaFeeders& LayoutWriter::get_changed_area(Index area) {

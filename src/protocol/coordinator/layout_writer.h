@@ -23,9 +23,7 @@ class LayoutWriter {
   // Plans these feeders of the substation again, with the rest of their group. A feeder without buses is removed.
   void update_feeders(Id substation_id, std::set<Id> feeder_ids, const grid::IncrementalPlanner& planner);
 
-  // Returns the blobs so far that `stored` lacks, so that a large model need not be held in memory.
-  std::vector<Blob> take_blobs() { return std::exchange(blobs_, {}); }
-  // Returns the remaining blobs. The last is the LayoutIndex.
+  // Returns the blobs that `stored` lacks. The last is the LayoutIndex.
   std::vector<Blob> finish_layout();
 
  private:

@@ -17,12 +17,6 @@ void ModelLoader::start_loading(const BlobReference& model) {
   read_blobs({model}, [this](const std::vector<std::string>& contents) { read_model(contents.front()); });
 }
 
-void ModelLoader::set_planner(const BlobReference& model, std::shared_ptr<TopologyPlanner> planner) {
-  discard_model();
-  digest_ = model.digest();
-  result_ = std::move(planner);
-}
-
 void ModelLoader::discard_model() {
   scope_.cancel_pending_work();
   digest_.clear();

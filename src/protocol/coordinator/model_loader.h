@@ -16,8 +16,6 @@ class ModelLoader {
 
   // Discards any other model. Schedules the coordinator's trigger when the load ends.
   void start_loading(const BlobReference& model);
-  // Takes the place of a load. `planner` must have the states of the model's file.
-  void set_planner(const BlobReference& model, std::shared_ptr<TopologyPlanner> planner);
   void discard_model();
 
   // Whether `model` is loading or loaded.

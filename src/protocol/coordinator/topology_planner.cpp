@@ -63,21 +63,15 @@ void TopologyPlanner::apply_recorded_change(std::string_view update_json) {
   planner_.apply_change(planner_.parse_change(update_json));
 }
 
-BlobSource TopologyPlanner::plan_network(const NetworkLayout& stored_layout, const Stores& stores) const {
-  auto writer = std::make_shared<LayoutWriter>(stored_layout, stores);
-  writer->replace_model(model_, directory_);
+std::vector<Blob> TopologyPlanner::plan_network(const NetworkLayout& stored_layout, const Stores& stores) const {
+  LayoutWriter writer(stored_layout, stores);
+  writer.replace_model(model_, directory_);
   FeederGroups groups;
   add_to_groups(planner_.list_feeder_ids(), groups);
-  return [this, writer, groups = std::move(groups)]() mutable {
-    while (!groups.empty()) {
-      const auto group = groups.extract(groups.begin());
-      writer->update_feeders(group.key(), group.mapped(), planner_);
-      if (std::vector<Blob> blobs = writer->take_blobs(); !blobs.empty()) {
-        return blobs;
-      }
-    }
-    return writer ? std::exchange(writer, nullptr)->finish_layout() : std::vector<Blob>();
-  };
+  for (const auto& [substation_id, group] : groups) {
+    writer.update_feeders(substation_id, group, planner_);
+  }
+  return writer.finish_layout();
 }
 
 std::vector<Blob> TopologyPlanner::plan_change(std::string_view update_json, const NetworkLayout& stored_layout,
@@ -107,10 +101,7 @@ std::vector<Blob> TopologyPlanner::plan_activation(const TopologyPlanner& previo
   activation.set_update_json(format_update(retained));
   std::vector blobs{make_permanent_blob(encode_record(std::move(activation)), stores)};
   const grid::TopologyChange inverse = planner_.apply_change(retained).inverse;
-  const BlobSource source = plan_network(stored_layout, stores);
-  for (std::vector<Blob> batch = source(); !batch.empty(); batch = source()) {
-    std::ranges::move(batch, std::back_inserter(blobs));
-  }
+  std::ranges::move(plan_network(stored_layout, stores), std::back_inserter(blobs));
   planner_.apply_change(inverse);
   return blobs;
 }

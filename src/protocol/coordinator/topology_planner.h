@@ -5,7 +5,6 @@
 
 #include "grid/model_transition.h"
 #include "grid/planning/incremental_planner.h"
-#include "protocol/coordinator/blob_upload.h"
 #include "protocol/coordinator/layout_writer.h"
 
 namespace gridse::protocol {
@@ -26,9 +25,8 @@ class TopologyPlanner {
   // Advances to the next version in the log.
   void apply_recorded_change(std::string_view update_json);
 
-  // Returns the blobs that `stored_layout` lacks. The last is the LayoutIndex. The planner and `stored_layout` must
-  // outlive the result.
-  [[nodiscard]] BlobSource plan_network(const NetworkLayout& stored_layout, const Stores& stores) const;
+  // Returns the blobs that `stored_layout` lacks. The last is the LayoutIndex.
+  [[nodiscard]] std::vector<Blob> plan_network(const NetworkLayout& stored_layout, const Stores& stores) const;
   // The same for the network with one more change, which is then undone. `stored_layout` must be that of the current
   // version. Throws InputError for an invalid change.
   std::vector<Blob> plan_change(std::string_view update_json, const NetworkLayout& stored_layout, const Stores& stores);

@@ -54,7 +54,7 @@ bool TopologyWriter::has_pending_change(SnapshotId snapshot_id) const {
 void TopologyWriter::advance_writer() {
   const LogHeads& heads = context_.view.get_heads();
   if (!heads.topology) {
-    if (load_initial_model_ && !is_step_in_flight_) {
+    if (load_initial_version_ && !is_step_in_flight_) {
       create_initial_version();
     }
     return;
@@ -80,36 +80,8 @@ void TopologyWriter::create_initial_version() {
     return;
   }
   is_step_in_flight_ = true;
-  const auto load_model = [load = load_initial_model_, stores = context_.stores] {
-    std::vector<Blob> blobs = make_model_blobs(load(), stores);
-    auto planner = std::make_shared<TopologyPlanner>(blobs);
-    return InitialModel{std::move(blobs), std::move(planner)};
-  };
-  run_task(context_.environment, load_model, std::bind_front(&TopologyWriter::store_initial_version, this));
-}
-
-void TopologyWriter::store_initial_version(InitialModel model) {
-  spdlog::info("storing the initial network model and its plans");
-  TopologyRecord record;
-  record.set_version(kInitialTopologyVersion);
-  record.set_period_ms(context_.cluster.period.count());
-  *record.mutable_model() = model.blobs.back().reference();
-  record.set_network_digest(model.planner->get_model().network_digest());
-  record.set_model_version(kInitialTopologyVersion);
-  loader_.set_planner(record.model(), model.planner);
-
-  static const NetworkLayout empty_layout;
-  BlobSource plans = model.planner->plan_network(empty_layout, context_.stores);
-  auto source = [model = std::move(model), plans = std::move(plans), index = std::size_t{0}]() mutable {
-    return index < model.blobs.size() ? std::vector{std::move(model.blobs[index++])} : plans();
-  };
-  upload_blobs(context_.environment, context_.blobs, std::move(source),
-               [this, record](const std::optional<BlobReference>& layout) {
-                 if (layout) {
-                   *proposal_.emplace(record).mutable_layout() = *layout;
-                 }
-                 finish_step();
-               });
+  run_task(context_.environment, std::bind_front(load_initial_version_, context_.stores),
+           [this](InitialVersion version) { store_proposal(std::move(version.record), std::move(version.blobs)); });
 }
 
 // The versions before the checkpoint or the activation are not needed, because both record the states that they led to.
@@ -276,8 +248,10 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
 void TopologyWriter::store_proposal(TopologyRecord record, std::vector<Blob> blobs) {
   record.set_version(planner_version_ + 1);
   record.set_period_ms(context_.cluster.period.count());
-  *record.mutable_layout() = blobs.back().reference();
-  context_.blobs.cache_blob(blobs.back().content());
+  if (!blobs.empty()) {
+    *record.mutable_layout() = blobs.back().reference();
+    context_.blobs.cache_blob(blobs.back().content());
+  }
   context_.blobs.put_blobs(std::move(blobs), kBlobTimeout, [this, record = std::move(record)](bool is_durable) {
     if (is_durable) {
       proposal_ = record;

@@ -6,7 +6,7 @@
 //
 // Changes are appended in order of arrival. They overtake the activation of a model that is still loading.
 
-#include "protocol/compiled_model.h"
+#include "protocol/coordinator/coordinator.h"
 #include "protocol/coordinator/model_loader.h"
 #include "protocol/coordinator/request_queue.h"
 
@@ -14,12 +14,12 @@ namespace gridse::protocol {
 
 class TopologyWriter {
  public:
-  TopologyWriter(CoordinatorContext& context, std::function<CompiledModel()> load_initial_model,
+  TopologyWriter(CoordinatorContext& context, InitialVersionLoader load_initial_version,
                  std::size_t checkpoint_interval)
       : context_(context),
         requests_(context.environment),
         loader_(context),
-        load_initial_model_(std::move(load_initial_model)),
+        load_initial_version_(std::move(load_initial_version)),
         checkpoint_interval_(static_cast<TopologyVersion>(checkpoint_interval)) {}
 
   void add_request(const std::string& gateway, const TopologyRequest& request) {
@@ -32,14 +32,7 @@ class TopologyWriter {
   [[nodiscard]] bool has_model() const { return planner_ != nullptr; }
 
  private:
-  struct InitialModel {
-    // The last is the Model.
-    std::vector<Blob> blobs;
-    std::shared_ptr<TopologyPlanner> planner;
-  };
-
   void create_initial_version();
-  void store_initial_version(InitialModel model);
   void adopt_model(const TopologyRecord& head);
   void read_new_versions(const TopologyEntry& head);
   void apply_versions(const std::vector<TopologyEntry>& entries);
@@ -49,6 +42,7 @@ class TopologyWriter {
                    std::shared_ptr<const NetworkLayout> layout);
   void plan_activation(const TopologyRequest& request, const TopologyRecord& head,
                        std::shared_ptr<const NetworkLayout> layout);
+  // The last of `blobs`, if any, is the LayoutIndex.
   void store_proposal(TopologyRecord record, std::vector<Blob> blobs);
   void append_proposal(TopologyRecord record);
   // Runs `callback` if no version has the request's request_id. Otherwise answers the request from that version.
@@ -60,7 +54,7 @@ class TopologyWriter {
   CoordinatorContext& context_;
   RequestQueue requests_;
   ModelLoader loader_;
-  std::function<CompiledModel()> load_initial_model_;
+  InitialVersionLoader load_initial_version_;
   TopologyVersion checkpoint_interval_;
   BlobCache<StateCheckpoint> checkpoints_{context_.environment, context_.blobs, decode_shared_record<StateCheckpoint>,
                                           [this] { context_.trigger.schedule_run(); }};

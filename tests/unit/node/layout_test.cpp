@@ -9,12 +9,12 @@
 namespace gridse::node {
 namespace {
 
-std::vector<NodeConfig> lay_out_hosts(int host_count) {
+std::vector<NodeConfig> lay_out_hosts(int host_count, std::size_t area_count = 1) {
   LayoutOptions options;
   for (int index = 0; index < host_count; ++index) {
     options.hosts.push_back(fmt::format("host{}", index));
   }
-  return lay_out_nodes(options);
+  return lay_out_nodes(options, area_count);
 }
 
 // In the order gateway, worker, coordinator, store, consensus.
@@ -30,6 +30,22 @@ TEST(LayoutTest, ScalesRolesWithHostCount) {
   EXPECT_EQ(count_roles(lay_out_hosts(3)), (std::vector{2, 3, 2, 3, 3}));
   EXPECT_EQ(count_roles(lay_out_hosts(12)), (std::vector{2, 5, 2, 3, 3}));
   EXPECT_EQ(count_roles(lay_out_hosts(1000)), (std::vector{200, 595, 2, 200, 3}));
+}
+
+TEST(LayoutTest, GivesEachAreaItsOwnGatewaysOnManyHosts) {
+  EXPECT_EQ(count_roles(lay_out_hosts(900, 100)), (std::vector{200, 335, 2, 360, 3}));
+  EXPECT_EQ(count_roles(lay_out_hosts(500, 100)), (std::vector{100, 195, 2, 200, 3}));
+}
+
+TEST(LayoutTest, SharesFewHostsOfALargeNetworkEqually) {
+  std::map<std::pair<std::string, NodeRole>, int> counts;
+  for (const NodeConfig& node : lay_out_hosts(8, 100)) {
+    ++counts[{node.machine, node.role}];
+  }
+  EXPECT_EQ(counts.size(), (3 * 8) + 3 + 2);
+  for (const auto& [key, count] : counts) {
+    EXPECT_EQ(count, key.second == NodeRole::kConsensus || key.second == NodeRole::kCoordinator ? 1 : 4);
+  }
 }
 
 TEST(LayoutTest, UsesEveryHostAndNeverRepeatsRoleOrPortOnOne) {
@@ -53,7 +69,8 @@ TEST(LayoutTest, RejectsInvalidOptions) {
   EXPECT_THROW(lay_out_nodes({.hosts = {"a", "b", "c/d"}}), InputError);
   EXPECT_THROW(lay_out_nodes({.hosts = {"a", "b", "127.0.0.1"}}), InputError);
   EXPECT_THROW(lay_out_nodes({.hosts = {"a", "b", "c"}, .base_port = 65533}), InputError);
-  EXPECT_THROW(lay_out_nodes({.hosts = {"a", "b", "c"}, .store_count = 4}), InputError);
+  EXPECT_THROW(lay_out_nodes({.hosts = {"a", "b", "c"}, .store_count = 49}), InputError);
+  EXPECT_THROW(lay_out_nodes({.hosts = {"a", "b", "c"}, .worker_count = 1}), InputError);
 }
 
 }  // namespace

@@ -58,7 +58,7 @@ TEST_F(TopologyLogTest, RepeatedRequestReturnsItsVersionEvenAfterArchivingAndRes
               count + 2);
   }
   simulation.run_for(2 * cluster.period);
-  coordinator_options.load_initial_model = nullptr;
+  coordinator_options.load_initial_version = nullptr;
   start_cluster();
   EXPECT_EQ(change_topology({"0", std::nullopt, make_transfer(true)}).record.version(), 2);
   EXPECT_EQ(change_topology({"0", std::nullopt, make_transfer(false)}).status, IngestStatus::kConflict);
