@@ -44,6 +44,8 @@ struct BorderFactor {
   // If injections are unmeasured, the same with their steps damped; else empty. Voltages follow from these, so that
   // noise cannot drive an impossible flow between two such injections. Statuses, sigmas and tests follow from `rows`.
   std::vector<double> damped_rows;
+  // If a group has missing flows, the same under Linearization::kPolarFactors, for standard deviations; else empty.
+  std::vector<double> polar_rows;
   std::vector<Residue> generic_rows;  // the same for the observability model
   bool has_full_rank = false;         // it determines all of its buses, and generic_rows is empty
   // Measurements on the border buses that are not in the rows, so that the receiver can test them.
@@ -60,8 +62,9 @@ struct BorderFactor {
     return std::ranges::all_of(parts, [&](const Part& part) { return part.reading_count < bus_ids.size(); });
   }
   [[nodiscard]] std::size_t get_unknown_count() const { return kUnknownsPerBus * bus_ids.size(); }
-  [[nodiscard]] MatrixView<const double> get_rows(bool is_damped = false) const {
-    const std::vector<double>& entries = is_damped && !damped_rows.empty() ? damped_rows : rows;
+  // Returns `variant`, which is damped_rows or polar_rows, unless it is empty.
+  [[nodiscard]] MatrixView<const double> get_rows(std::span<const double> variant = {}) const {
+    const std::span<const double> entries = variant.empty() ? rows : variant;
     return {entries.data(), entries.size() / (get_unknown_count() + 1), get_unknown_count() + 1};
   }
 };

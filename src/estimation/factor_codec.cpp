@@ -147,6 +147,7 @@ std::string encode_factor(const BorderFactor& factor) {
   const std::size_t size = factor.get_unknown_count();
   encode_matrix(factor.rows, size + 1, *message.mutable_rows());
   encode_matrix(factor.damped_rows, size + 1, *message.mutable_damped_rows());
+  encode_matrix(factor.polar_rows, size + 1, *message.mutable_polar_rows());
   encode_matrix(factor.generic_rows, size, *message.mutable_generic_rows());
   for (const Measurement& item : factor.deferred.items) {
     encode_measurement(factor.deferred, item, *message.add_deferred());
@@ -169,6 +170,7 @@ BorderFactor decode_factor(std::string_view bytes) {
                       .bus_parts = {message.bus_parts().begin(), message.bus_parts().end()},
                       .rows = decode_matrix<double>(message.rows(), size + 1),
                       .damped_rows = decode_matrix<double>(message.damped_rows(), size + 1),
+                      .polar_rows = decode_matrix<double>(message.polar_rows(), size + 1),
                       .generic_rows = decode_matrix<Residue>(message.generic_rows(), size),
                       .has_full_rank = message.has_full_rank(),
                       .has_model_error = message.has_model_error(),

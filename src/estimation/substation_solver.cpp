@@ -117,6 +117,20 @@ std::vector<Correction> mark_suspects(const Problem& problem, std::vector<Correc
   return corrections;
 }
 
+// A group cannot check a flow between its border buses, nor an outsized injection that another group could supply.
+void select_deferred_measurements(Problem& problem) {
+  const auto is_border = [&](Index bus) -> bool { return problem.is_border[bus]; };
+  for (const ChildFactor& child : problem.children) {
+    const bool has_border = std::ranges::any_of(child.buses, is_border);
+    for (Measurement& item :
+         std::span(problem.measurements.items).subspan(child.first_measurement, child.factor->deferred.items.size())) {
+      const bool is_border_flow =
+          item.get_row_count() == 2 && std::ranges::all_of(problem.measurements.get_terms(item), is_border, &Term::bus);
+      item.needs_substation = is_border_flow || (has_border && item.is_outsized);
+    }
+  }
+}
+
 Level stack_factors(std::span<const BorderFactor* const> factors, const std::unordered_set<Id>& border_ids,
                     const std::unordered_set<Id>& reference_ids, StructureCache& cache) {
   ProblemBuilder builder;
@@ -126,13 +140,14 @@ Level stack_factors(std::span<const BorderFactor* const> factors, const std::uno
     problem.is_border[bus] = border_ids.contains(problem.bus_ids[bus]);
     if (reference_ids.contains(problem.bus_ids[bus])) add_reference_angle(problem, bus);
   }
-  for (Measurement& item : problem.measurements.items) item.needs_substation = false;
+  select_deferred_measurements(problem);
   join_child_voltages(problem);
 
   Level level(std::move(problem), cache);
   const std::vector<Measurement>& items = level.get_problem().measurements.items;
   for (std::size_t index = 0; index < items.size(); ++index) {
-    if (items[index].is_outsized) level.set_measurement_state(index, MeasurementState::kRejected);
+    if (items[index].is_outsized && items[index].is_active())
+      level.set_measurement_state(index, MeasurementState::kRejected);
   }
   return level;
 }
@@ -158,7 +173,7 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
     return mark_suspects(level.get_problem(), solve_level(level, {}, posterior).corrections);
   if (damping_scale) level.relinearize(collect_child_voltages(level.get_problem()), {}, *damping_scale);
   level.refine_voltages({}, kBorderRefinement);
-  level.eliminate_undamped(Linearization::kPolarFactors);
+  level.eliminate_undamped();
   return mark_suspects(level.get_problem(), describe_solved_level(level).corrections);
 }
 
@@ -175,6 +190,7 @@ ReducedFactors reduce_factors(std::span<const BorderFactor* const> factors, cons
   const std::vector<bool> is_suspect = find_suspect_buses(level->get_problem(), local_corrections);
   for (const Index bus : level->get_tree().pattern.border) factor.is_bus_suspect.push_back(is_suspect[bus]);
   factor.has_model_error = false;
+  if (factor.has_missing_flows) factor.polar_rows = eliminate_polar_factors(*level).get_elimination().get_border_rows();
   return {level, std::move(factor)};
 }
 

@@ -87,7 +87,10 @@ void linearize_problem(const Problem& problem, Linearization linearization, Damp
     linearize_measurements(problem.measurements, problem.voltages, linearization, blocks.rows);
   }
   for (const ChildFactor& child : problem.children) {
-    const auto rows = child.factor->get_rows(is_damped);
+    std::span<const double> variant;
+    if (linearization == Linearization::kPolarFactors) variant = child.factor->polar_rows;
+    if (is_damped) variant = child.factor->damped_rows;
+    const auto rows = child.factor->get_rows(variant);
     const auto block = append_block(problem, child.buses, rows.row_count, damping, blocks.rows);
     FrameAlignment(*child.factor, child.buses, problem.voltages, linearization).linearize_factor(rows, block);
     if (child.weight < 1) downweight_rows(child, block);

@@ -61,8 +61,8 @@ std::vector<Complex> iterate_voltages(Level level, std::span<const Complex> bord
   return problem.voltages;
 }
 
-std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction,
-                                     std::span<const Complex> voltages, const Posterior& posterior) {
+std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction, const Posterior& posterior,
+                                     std::span<const Complex> voltages, const Posterior& polar_posterior) {
   const Problem& problem = level.get_problem();
   const std::vector<Index>& border = level.get_tree().pattern.border;
   std::vector<StatusReason> reasons(problem.parts.size(), StatusReason::kUnderdetermined);
@@ -79,13 +79,16 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
   }
   const auto null_vector = level.get_rank_analysis().extend_null_vector(border_null_vector, problem.bus_ids);
 
-  const auto variances = posterior.get_variances();
+  const auto variances = polar_posterior.get_variances();
   std::vector<BusSolution> buses;
   buses.reserve(voltages.size());
   for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
     const std::size_t first = kUnknownsPerBus * bus;
     const double scale = compute_magnitude(problem.voltages[bus]);
-    const double nonlinearity = compute_magnitude(voltages[bus]) - (scale * (1 + posterior.get_steps()[first]));
+    const double change = compute_magnitude(voltages[bus]) - scale;
+    // Either linear estimate alone can be displaced by the alignment of the factors.
+    const double nonlinearity = std::min(std::abs(change - (scale * posterior.get_steps()[first])),
+                                         std::abs(change - (scale * polar_posterior.get_steps()[first])));
     buses.emplace_back() = {.voltage = voltages[bus],
                             .magnitude_sigma = std::max(std::sqrt(variances[first]) * scale,
                                                         std::abs(nonlinearity) / kNonlinearitySigmaCount),
@@ -128,7 +131,7 @@ std::vector<Verdict> test_measurements(const Level& level, const Correction& cor
 // Residual tests use `posterior`, and standard deviations `polar_posterior`.
 LevelSolution build_solution(const Level& level, const Correction& correction, const Posterior& posterior,
                              std::span<const Complex> voltages, const Posterior& polar_posterior) {
-  LevelSolution solution{solve_buses(level, correction, voltages, polar_posterior),
+  LevelSolution solution{solve_buses(level, correction, posterior, voltages, polar_posterior),
                          test_measurements(level, correction, posterior)};
   const std::vector<ChildFactor>& children = level.get_problem().children;
   solution.corrections.reserve(children.size());
@@ -152,9 +155,15 @@ bool has_weak_buses(const Posterior& posterior) {
                              [](double variance) { return variance > kWeakSigma * kWeakSigma; });
 }
 
+Level eliminate_polar_factors(Level level) {
+  level.eliminate_undamped(Linearization::kPolarFactors);
+  return level;
+}
+
 LevelSolution describe_solved_level(const Level& level) {
-  const Posterior posterior = Posterior::solve_locally(level);
-  return build_solution(level, {}, posterior, level.get_problem().voltages, posterior);
+  const Level polar = eliminate_polar_factors(level);
+  return build_solution(level, {}, Posterior::solve_locally(level), level.get_problem().voltages,
+                        Posterior::solve_locally(polar));
 }
 
 LevelSolution solve_level(const Level& level, const Correction& correction) {
@@ -165,16 +174,14 @@ LevelSolution solve_level(const Level& level, const Correction& correction) {
 LevelSolution solve_level(const Level& level, const Correction& correction, const Posterior& posterior) {
   const std::vector<Complex> border_voltages = extract_voltages(correction.buses);
   const bool is_weak = has_weak_buses(posterior);
-  if (!is_weak && !level.has_unmeasured_injections()) {
-    return build_solution(level, correction, posterior, substitute_voltages(level, border_voltages), posterior);
-  }
-  const std::vector<Complex> voltages = iterate_voltages(level, border_voltages);
+  const std::vector<Complex> voltages = is_weak || level.has_unmeasured_injections()
+                                            ? iterate_voltages(level, border_voltages)
+                                            : substitute_voltages(level, border_voltages);
   const bool has_children = !level.get_problem().children.empty();
   if (correction.polar == correction.exact && !(is_weak && has_children))
     return build_solution(level, correction, posterior, voltages, posterior);
   if (!has_children) return build_solution(level, correction, posterior, voltages, Posterior(level, correction.polar));
-  Level polar = level;
-  polar.eliminate_undamped(Linearization::kPolarFactors);
+  const Level polar = eliminate_polar_factors(level);
   return build_solution(level, correction, posterior, voltages, Posterior(polar, correction.polar));
 }
 

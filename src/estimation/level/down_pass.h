@@ -17,6 +17,9 @@ LevelSolution solve_level(const Level& level, const Correction& correction, cons
 // For a level without a border whose voltages are final. Requires an elimination at them.
 LevelSolution describe_solved_level(const Level& level);
 
+// Returns a copy that is eliminated under Linearization::kPolarFactors.
+Level eliminate_polar_factors(Level level);
+
 // Whether a step could follow noise far enough for its square to matter.
 bool has_weak_buses(const Posterior& posterior);
 
