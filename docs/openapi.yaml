@@ -63,6 +63,30 @@ paths:
                   status: {enum: [received, late]}
         default: *problem
 
+  /v1/snapshots/{snapshot_id}/streams:
+    post:
+      operationId: postFrames
+      summary: Send the frames of up to 1,024 streams, each after a line "SIZE STREAM"
+      security:
+        - token: [ingest]
+      parameters:
+        - {name: snapshot_id, in: path, required: true, schema: *snapshot_id}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+      responses:
+        "202":
+          description: Received, not saved
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  snapshot_id: *snapshot_id
+                  statuses: {type: array, items: {enum: [received, late]}}
+        default: *problem
+
   /v1/estimates/{snapshot_id}:
     get:
       operationId: getEstimate

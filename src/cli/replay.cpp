@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "api/frame_batch.h"
 #include "cli/generator_arguments.h"
 #include "cli/subcommand.h"
 #include "common/input_error.h"
@@ -114,6 +115,11 @@ void configure_replay(CLI::App& command) {
                                                              {"json", synthetic::WireFormat::kJson}};
   command.add_option("--telemetry", options.telemetry_path, "Act as the phasor units and MQTT publishers of this file")
       ->excludes(add_choice_option(command, "--frames", options.frame_format, formats, "Format of the frames sent"));
+  command
+      .add_option("--frames-per-request", options.frames_per_request,
+                  "Most frames in one request, as from a data concentrator")
+      ->check(CLI::Range(std::size_t{1}, api::kMaxFramesPerBatch))
+      ->capture_default_str();
   add_choice_option(command, "--estimates", options.estimate_format, formats, "Format of the estimates read");
   command.add_flag("--allow-unobservable", options.hit_criteria.allow_unobservable,
                    "Count a snapshot as a hit even if it has unobservable buses");

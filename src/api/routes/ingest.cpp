@@ -1,4 +1,5 @@
 #include "api/change_request.h"
+#include "api/frame_batch.h"
 #include "api/routes/routes.h"
 
 namespace gridse::api {
@@ -27,16 +28,43 @@ void throw_if_refused(const Result& result) {
   }
 }
 
+Future<protocol::FrameResult> submit_frame(Services& services, protocol::SnapshotId snapshot_id,
+                                           const BatchedFrame& frame) {
+  Future<protocol::FrameResult> submitted;
+  services.ingest->submit_frame(snapshot_id, std::string(frame.stream), std::string(frame.body),
+                                [submitted](const protocol::FrameResult& result) { submitted.set_result(result); });
+  return submitted;
+}
+
+const char* get_status_name(const protocol::FrameResult& result) {
+  return result.status == IngestStatus::kLate ? "late" : "received";
+}
+
 Future<net::HttpResponse> post_frame(Services& services, const Request& request) {
   const protocol::SnapshotId snapshot_id = request.find_integer("snapshot_id").value();
   const std::string stream = request.find_text("stream").value();
-  const Future<protocol::FrameResult> submitted;
-  services.ingest->submit_frame(snapshot_id, stream, *request.message.body,
-                                [submitted](const protocol::FrameResult& result) { submitted.set_result(result); });
-  return submitted.then([=](const protocol::FrameResult& result) {
-    throw_if_refused(result);
-    const char* status = result.status == IngestStatus::kLate ? "late" : "received";
-    return make_json_response({{"snapshot_id", snapshot_id}, {"stream", stream}, {"status", status}}, 202);
+  return submit_frame(services, snapshot_id, {stream, *request.message.body})
+      .then([=](const protocol::FrameResult& result) {
+        throw_if_refused(result);
+        return make_json_response(
+            {{"snapshot_id", snapshot_id}, {"stream", stream}, {"status", get_status_name(result)}}, 202);
+      });
+}
+
+Future<net::HttpResponse> post_frame_batch(Services& services, const Request& request) {
+  const protocol::SnapshotId snapshot_id = request.find_integer("snapshot_id").value();
+  std::vector<Future<protocol::FrameResult>> submissions;
+  for (const BatchedFrame& frame : split_frame_batch(*request.message.body)) {
+    submissions.push_back(submit_frame(services, snapshot_id, frame));
+  }
+  return protocol::join_futures(submissions).then([snapshot_id](const std::vector<protocol::FrameResult>& results) {
+    // A refusal that a repetition can cure has a higher status than one that it cannot.
+    const auto worst = std::ranges::max_element(results, {}, &protocol::FrameResult::status);
+    throw_if_refused(
+        protocol::FrameResult{worst->status, fmt::format("frame {}: {}", worst - results.begin(), worst->message)});
+    Json statuses;
+    std::ranges::transform(results, std::back_inserter(statuses), get_status_name);
+    return make_json_response({{"snapshot_id", snapshot_id}, {"statuses", std::move(statuses)}}, 202);
   });
 }
 
@@ -87,6 +115,12 @@ void add_ingest_routes(Router& router, Services& services) {
                     AccessRole::kIngest,
                     {},
                     bind_services(post_frame, services),
+                    kFrameSizeLimit});
+  router.add_route({"POST",
+                    "/v1/snapshots/{snapshot_id}/streams",
+                    AccessRole::kIngest,
+                    {},
+                    bind_services(post_frame_batch, services),
                     kFrameSizeLimit});
   router.add_route({"POST",
                     "/v1/topology/changes",

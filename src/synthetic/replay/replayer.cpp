@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "api/frame_batch.h"
 #include "common/input_error.h"
 #include "synthetic/generator/switching.h"
 #include "synthetic/replay/frame_encoder.h"
@@ -27,9 +28,15 @@ double measure_elapsed_ms(SnapshotTime time) {
   return std::chrono::duration<double, std::milli>(Clock::now() - time).count();
 }
 
+struct FrameRequest {
+  HedgedClient* client = nullptr;
+  std::string path;  // relative to the snapshot
+  net::SharedBytes body;
+};
+
 struct PreparedSnapshot {
   grid::TopologyChange topology;
-  std::vector<EncodedFrame> frames;
+  std::vector<FrameRequest> requests;
   std::vector<DeviceMessage> device_messages;
   std::vector<Complex> true_voltages;
 };
@@ -140,7 +147,8 @@ class Replayer {
           if (devices_) {
             snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
           } else {
-            snapshot.frames = encode_frames(catalog_, std::move(scenario.sensors), options_.frame_format);
+            snapshot.requests =
+                make_frame_requests(encode_frames(catalog_, std::move(scenario.sensors), options_.frame_format));
           }
           return snapshot;
         });
@@ -148,6 +156,26 @@ class Replayer {
       (*task)();
       loop_.post([this, task, overrides] { finish_preparation(task->get_future().get(), overrides); });
     });
+  }
+
+  std::vector<FrameRequest> make_frame_requests(const std::vector<EncodedFrame>& frames) {
+    std::vector<FrameRequest> requests;
+    for (auto frame = frames.begin(); frame != frames.end();) {
+      HedgedClient* client = &routed_client_->get_frame_client(frame->stream);
+      if (options_.frames_per_request == 1) {
+        requests.push_back({client, "streams/" + frame->stream, frame->body});
+        ++frame;
+        continue;
+      }
+      std::string batch;
+      for (const auto end =
+               std::ranges::next(frame, static_cast<std::ptrdiff_t>(options_.frames_per_request), frames.end());
+           frame != end && &routed_client_->get_frame_client(frame->stream) == client; ++frame) {
+        api::append_batched_frame(batch, {frame->stream, *frame->body});
+      }
+      requests.push_back({client, "streams", net::share_bytes(std::move(batch))});
+    }
+    return requests;
   }
 
   void finish_preparation(PreparedSnapshot snapshot, const grid::TopologyChange& used_overrides) {
@@ -183,7 +211,7 @@ class Replayer {
 
   void send_snapshot(std::uint64_t index) {
     PreparedSnapshot snapshot = std::move(unsent_snapshots_.extract(index).mapped());
-    for (const EncodedFrame& frame : snapshot.frames) send_frame(index, frame, snapshot.frames.size());
+    for (const FrameRequest& request : snapshot.requests) send_frames(index, request, snapshot.requests.size());
     if (devices_) devices_->send_measurements(get_snapshot_id(index), snapshot.device_messages);
     read_estimate(index, std::move(snapshot.true_voltages));
   }
@@ -197,23 +225,22 @@ class Replayer {
     post_at(get_snapshot_time(index) - period_ * 7 / 5, [this, index] { prepare_snapshot(index); });
   }
 
-  void send_frame(std::uint64_t index, const EncodedFrame& frame, std::size_t frame_count) {
-    const bool is_json = options_.frame_format == WireFormat::kJson;
-    routed_client_->get_frame_client(frame.stream)
-        .send_request(
-            {.method = "POST",
-             .target = fmt::format("/v1/snapshots/{}/streams/{}", get_snapshot_id(index), frame.stream),
-             .headers = {{"Content-Type", is_json ? "application/json" : "application/octet-stream"}},
-             .body = frame.body},
-            period_, [this, index, frame_count](const CallResult& result) {
-              if (result.status == CallStatus::kSucceeded) return;
-              if (index == 0 && result.status == CallStatus::kRefused && ++first_refusal_count_ == frame_count) {
-                throw InputError("the cluster refused every frame; check its network and period: {}", result.error);
-              }
-              if (std::exchange(last_warning_index_, index) == index) return;
-              fmt::print(stderr, "warning: a frame of snapshot {} was not delivered: {}\n", get_snapshot_id(index),
-                         result.error);
-            });
+  void send_frames(std::uint64_t index, const FrameRequest& request, std::size_t request_count) {
+    const bool is_json = options_.frame_format == WireFormat::kJson && options_.frames_per_request == 1;
+    request.client->send_request(
+        {.method = "POST",
+         .target = fmt::format("/v1/snapshots/{}/{}", get_snapshot_id(index), request.path),
+         .headers = {{"Content-Type", is_json ? "application/json" : "application/octet-stream"}},
+         .body = request.body},
+        period_, [this, index, request_count](const CallResult& result) {
+          if (result.status == CallStatus::kSucceeded) return;
+          if (index == 0 && result.status == CallStatus::kRefused && ++first_refusal_count_ == request_count) {
+            throw InputError("the cluster refused every frame; check its network and period: {}", result.error);
+          }
+          if (std::exchange(last_warning_index_, index) == index) return;
+          fmt::print(stderr, "warning: a frame of snapshot {} was not delivered: {}\n", get_snapshot_id(index),
+                     result.error);
+        });
   }
 
   void read_estimate(std::uint64_t index, std::vector<Complex> true_voltages) {

@@ -21,6 +21,7 @@ struct ReplayOptions {
   std::optional<std::int64_t> start_time_ms;
   std::optional<std::filesystem::path> telemetry_path;  // replaces HTTP for frames and topology changes
   WireFormat frame_format = WireFormat::kBinary;
+  std::size_t frames_per_request = 1;
   WireFormat estimate_format = WireFormat::kBinary;
   // How long before its first snapshot a topology change is sent; negative for a change while that snapshot is in
   // flight. Its magnitude must be below the period.
