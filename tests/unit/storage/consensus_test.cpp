@@ -115,6 +115,18 @@ class ConsensusTest : public testing::Test {
     }
   }
 
+  // The etcd of each member that starts from now on runs for 20 ms at a time, between pauses of 200 to 400 ms.
+  void starve_new_members() {
+    const fs::path script_path = cluster_.get_data_directory(0).parent_path() / "starved-etcd";
+    write_file_atomically(script_path, fmt::format(R"(#!/bin/sh
+while kill -STOP $$ && sleep "$(shuf -n 1 -i 200-400)e-3" && kill -CONT $$; do sleep 0.02; done 2>/dev/null &
+exec '{}/libexec/etcd' "$@"
+)",
+                                                   fs::read_symlink("/proc/self/exe").parent_path().string()));
+    fs::permissions(script_path, fs::perms::owner_all);
+    cluster_.set_etcd_path(script_path);
+  }
+
   // etcd writes its database every 100 ms.
   void wait_for_database_flush() {
     cluster_.run_until([] { return false; }, 300ms);
@@ -243,6 +255,24 @@ TEST_F(ConsensusTest, SurvivorTakesPartInRecoveryWhenTwoMembersRestart) {
   kill_members({0, 1});
   inject_fault(0, DiskFault::kEmpty);
   start_and_wait({0, 1});
+  expect_acknowledged_values();
+}
+
+TEST_F(ConsensusTest, StarvedMemberRejoins) {
+  start_and_wait({0, 1, 2});
+  kill_members({0});
+  write_keys(10);
+  starve_new_members();
+  start_and_wait({0});
+  expect_acknowledged_values();
+}
+
+TEST_F(ConsensusTest, StarvedMembersRecover) {
+  start_and_wait({0, 1, 2});
+  write_keys(10);
+  kill_members({0, 1, 2});
+  starve_new_members();
+  start_and_wait({0, 1, 2});
   expect_acknowledged_values();
 }
 

@@ -18,6 +18,8 @@ class EtcdCluster {
   explicit EtcdCluster(int member_count);
   ~EtcdCluster();
 
+  // For the members that start from now on.
+  void set_etcd_path(const std::filesystem::path& path) { options_.etcd_path = path; }
   void start_member(int index);
   // SIGKILL for the supervisor and its etcd.
   void kill_member(int index);
