@@ -3,8 +3,8 @@ if(BUILD_TESTING)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_executable(simulate ${sources})
   target_include_directories(simulate PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  # mimalloc saves a fifth of the CPU time.
-  target_link_libraries(simulate PRIVATE gridse_api gridse_synthetic CLI11::CLI11 mimalloc)
+  # A seed spends much of its time in small allocations (journal/simulator.md).
+  target_link_libraries(simulate PRIVATE gridse_api gridse_synthetic CLI11::CLI11 jemalloc)
   add_test(NAME simulation COMMAND simulate --seeds 1000 --threads 4)
   add_test(NAME simulation_replay COMMAND simulate --seeds 20 --check-replay)
 endif()
