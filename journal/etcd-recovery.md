@@ -114,7 +114,19 @@ failures of the leader gave waits of at most 755 ms, against 1,935 ms for the on
 
 With 48 nodes and 4 million buses on four shared cores, recovered members served for less than 3 s, lost their leader, and
 were stopped for the next recovery: terms 15 to 30 in 30 s. Voting reset the backoff each time. It is now reset only after
-3 s of uninterrupted service, so the timeouts grow until an election fits. The starved run has not been repeated.
+3 s of uninterrupted service, so the timeouts grow until an election fits.
+
+That run was not repeated. Instead, a wrapper stops and continues each etcd, with independent random pauses. One run each:
+
+| etcd runs for | Pauses | One starved member rejoins after | Three starved members recover after |
+|---|---|---|---|
+| 20 ms | 200 to 400 ms | 7 s, in the first run | 10 s and 3 restarts |
+| 50 ms | 500 to 1,500 ms | 17 s and 1 restart | 46 s and 8 restarts |
+| 10 ms | 500 to 1,500 ms | 72 s and 3 restarts | Not within 90 s and 12 restarts |
+
+No recovered member restarted in the following 60 s of starvation. The first row is in `consensus_test.cpp`. The timeout
+stops growing at 16.5 s, so an etcd that needs longer to start and elect a leader restarts until it gets more CPU. The
+limit stays: with 1% of a core it could commit no snapshot in time, and the limit bounds the outage after the starvation.
 
 ## Left open
 

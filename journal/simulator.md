@@ -26,6 +26,12 @@ about 30% in `malloc` and `free`, 22% in compute tasks, and the rest in messages
 86.5 → 73.6 and 88.2 → 67.0 ms in two alternating pairs. A larger glibc thread cache gave 75.6 ms. Later additions to
 the workload and the product brought it back to about 100 ms.
 
+In a later profile 20% was in mimalloc's `operator new`, most of it at the load from the free list. jemalloc has 5% there.
+With the variants sharing one core, three trials gave 99.7 → 87.0, 90.8 → 82.7 and 131.0 → 120.7 ms; tcmalloc was
+similar. Storing an event's node beside its callback saves an allocation per timer, but gave 97.1, 89.6 and 123.6 ms with
+jemalloc, and was dropped. No other function has more than 5%, and the checks take about a tenth, so what remains is the
+product's own work.
+
 ## Bugs found
 
 Seeds refer to the code of that moment; any change to the protocol or the generator changes what a seed does.
@@ -111,13 +117,33 @@ Each was compiled in alone, run on seeds 0 to 499, and removed.
 "Later" is the final generator in mode `single`. The last rate is too low for the 1,000 seeds of the quick set, so a
 change to the coordinators' rules needs `--mode single` with some 20,000 seeds.
 
-## Open violations
+## The eight violations at 3ebcd74
 
-`simulate --seed 1000000 --seeds 100000` at 3ebcd74, the first long run with model activation, draining and areas. No check was changed.
+`simulate --seed 1000000 --seeds 100000` was the first long run with model activation, draining and areas. A fix changes
+what every seed does, so a seed that passes afterwards proves nothing. Each fix of the product has a unit test instead,
+which failed with the fix removed.
 
-| Seeds | Violation | Known so far |
-|---|---|---|
-| 1056648 | Durability: a topology version's blob is acknowledged with 1 written copy | **Fixed.** A torn, unacknowledged write of the same content, with a store that was then drained, sorted before the acknowledged entry. A read would have found it corrupt and deleted both. A store now deletes such an entry before it writes |
-| 1023702, 1034393, 1047189, 1059279 | Recovery: an activation is not acknowledged | In the first two, three activations are queued after the faults, each takes one snapshot, and the run ends before the third |
-| 1057935 | Recovery: a copy is not restored within 30 s | Not examined |
-| 1038413, 1064838 | Availability: a punctual frame is missing; a zone is stale | Not examined |
+| Seeds | Symptom | Root cause | Fix |
+|---|---|---|---|
+| 1056648 | A blob was acknowledged with one readable copy | A torn write of the same content under other stores hid the acknowledged row, and a read deleted both | One content per digest, below |
+| 1023702, 1034393, 1047189, 1059279 | The third of three queued activations was not acknowledged | Transfers with a 30 s timeout backed off to 3.75 s. The topology log stood still for about 3 s after the last fault, while estimates went out without the waiting switches | A write probes every 200 ms, and backs off only its retransmissions. A read resets its backoff when a store that missed a probe answers again |
+| 1038413 | A punctual frame was missing, with one faulty machine | The faulty coordinator reached etcd and the stores, but only its own machine's worker. It placed every feeder there | A coordinator that hears no other machine's worker keeps one of them as the twin |
+| 1064838 | A zone was stale, with one faulty machine | The same placement. After a partition the coordinator heard the stores before the next heartbeats | The same, and no eviction for one interval after regaining the stores |
+| 1057935 | A blob was lost | The injector destroyed all three copies within 1.2 s, which its bound forbids. It had counted a fourth on a removed store, which had fetched it while restarting without the membership | The bound counts only members. A second model reviewed and accepted this; no property changed |
+
+The first guess for the activations was that the check allowed too little time, since each takes a snapshot. The traces
+showed the idle 3 s before the first. The stores that miss a probe are told apart from those that are only slow, because
+resetting the backoff for a busy store would repeat large reads during an overload.
+
+Seed 1057935 also showed a hole that no seed had reached: a restarted store acknowledged writes before it knew that it had
+been removed. It now waits for the membership.
+
+**One content per digest.** The first fix read each digest before writing it, a lookup on every write.
+
+| Option | Result |
+|---|---|
+| A table of contents and a table of replica sets | Not built. Every write would update a second index, and corruption could make the two disagree |
+| Keep one row per replica set, and let a read prefer the intact one | Chosen. Writes pay nothing, and a read hashes only if it finds a second row |
+
+The check and the deletion of a corrupt blob are now one step under the disk's write lock. Before, a read could delete the
+intact copy that a concurrent write had just stored. The simulator cannot find that race, because its disk tasks are atomic.
