@@ -74,13 +74,16 @@ Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Public
   return find_or_encode(publication, query);
 }
 
-void EstimateEncoder::prefetch_estimate(const protocol::Publication& publication) {
+Future<std::vector<net::SharedBytes>> EstimateEncoder::prefetch_estimate(const protocol::Publication& publication) {
   if (publication.snapshot_id() > newest_snapshot_id_) {
     newest_snapshot_id_ = publication.snapshot_id();
+    std::vector<Future<net::SharedBytes>> bodies;
     for (const auto& [key, query] : std::exchange(live_queries_, {})) {
-      find_or_encode(publication, query);
+      bodies.push_back(find_or_encode(publication, query));
     }
+    prefetched_bodies_ = join_futures(bodies);
   }
+  return prefetched_bodies_;
 }
 
 Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publication& publication,

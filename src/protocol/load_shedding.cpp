@@ -20,6 +20,24 @@ double compute_minimum_growth(std::uint32_t publication_count) {
   return std::min(1 + std::pow(publication_count / 55.0, 4), kMaximumGrowth);
 }
 
+// The time at which the work would have ended with all feeders admitted.
+auto extrapolate_work(const ProgressTimes& progress, Duration fixed_time, double admitted_fraction) {
+  return fixed_time + ((progress.last_work - fixed_time) / admitted_fraction);
+}
+
+// The delivery wait is that of an earlier snapshot, so only this snapshot's work shows that an overload has just ended.
+bool are_gateways_overloaded(const ProgressTimes& progress, double admitted_fraction, const Cutoffs& cutoffs) {
+  return (admitted_fraction < 1 || progress.delivery_wait > cutoffs.commit) &&
+         progress.delivery_wait > progress.last_work + cutoffs.get_stage_timeout() &&
+         extrapolate_work(progress, cutoffs.get_stage_timeout(), admitted_fraction) > cutoffs.feeders;
+}
+
+// Aims at a wait that leaves time to send the responses.
+double compute_delivery_growth(Duration delivery_wait, const Cutoffs& cutoffs) {
+  const std::chrono::duration<double> target_wait = cutoffs.commit - (2 * cutoffs.get_stage_timeout());
+  return delivery_wait > cutoffs.commit ? 0.5 : std::min(target_wait / delivery_wait, kMaximumGrowth);
+}
+
 struct CandidateRange {
   AdmittedFeeders feeders;
   double unused_cost = 0;  // negative if the first feeder alone exceeds the admitted cost
@@ -39,7 +57,7 @@ CandidateRange fill_range(const Layout& area, int first_index, double admitted_c
 
 }  // namespace
 
-LoadShedding update_load_shedding(LoadShedding state, bool is_published, ProgressTimes progress,
+LoadShedding update_load_shedding(LoadShedding state, bool is_published, const ProgressTimes& progress,
                                   const Cutoffs& cutoffs) {
   const Duration busy_time = progress.last_work;
   // A snapshot without any work disproves overload. Its cause may be that no admitted feeder has a stream.
@@ -47,13 +65,15 @@ LoadShedding update_load_shedding(LoadShedding state, bool is_published, Progres
     return {};
   }
   double admitted_fraction = 1 - state.shed_fraction();
-  if (is_published) {
+  if (is_published && are_gateways_overloaded(progress, admitted_fraction, cutoffs)) {
+    admitted_fraction *= compute_delivery_growth(progress.delivery_wait, cutoffs);
+    state.set_is_overloaded(true);
+  } else if (is_published) {
     // The sources' delay does not grow with the admitted fraction.
     const Duration fixed_time = std::max(cutoffs.get_stage_timeout(), std::min(progress.last_frame, cutoffs.frames));
-    const auto expected_complete_time = fixed_time + ((busy_time - fixed_time) / admitted_fraction);
     const std::chrono::duration<double> target_time = cutoffs.shards;
     admitted_fraction =
-        expected_complete_time <= cutoffs.commit
+        extrapolate_work(progress, fixed_time, admitted_fraction) <= cutoffs.commit
             ? 1
             : admitted_fraction * std::clamp(target_time / busy_time, compute_minimum_growth(state.publication_count()),
                                              kMaximumGrowth);

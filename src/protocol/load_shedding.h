@@ -1,8 +1,8 @@
 #pragma once
 
-// When overload causes consecutive skips, the cluster admits only a part of the feeders and publishes the others as
-// stale. The part is in the newest commit record, so gateways and coordinators agree on it, and a node that cannot
-// append cannot change it (journal/overload.md).
+// When overload causes consecutive skips or late deliveries, the cluster admits only a part of the feeders and
+// publishes the others as stale. The part is in the newest commit record, so gateways and coordinators agree on it, and
+// a node that cannot append cannot change it (journal/overload.md).
 
 #include "protocol/cluster.h"
 #include "protocol/records.pb.h"
@@ -13,10 +13,12 @@ namespace gridse::protocol {
 struct ProgressTimes {
   Duration last_frame{0};
   Duration last_work{0};
+  // Of the previous estimate, at the fastest gateway, because a reader can use two at once.
+  Duration delivery_wait{0};
 };
 
 // Returns the state after one outcome.
-LoadShedding update_load_shedding(LoadShedding state, bool is_published, ProgressTimes progress,
+LoadShedding update_load_shedding(LoadShedding state, bool is_published, const ProgressTimes& progress,
                                   const Cutoffs& cutoffs);
 
 // A cyclic range of the feeder indices of one area.

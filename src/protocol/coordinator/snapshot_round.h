@@ -36,7 +36,9 @@ class SnapshotRound {
   [[nodiscard]] bool has_attempts() const { return has_attempts_; }
   // Reports no progress if only feeders without sensors were admitted, which ends load shedding.
   [[nodiscard]] ProgressTimes get_progress_times() const {
-    return admits_no_sensor_ && !has_attempts_ ? ProgressTimes() : ProgressTimes{frame_time_, busy_time_};
+    return admits_no_sensor_ && !has_attempts_
+               ? ProgressTimes()
+               : ProgressTimes{frame_time_, busy_time_, delivery_wait_.value_or(Duration(0))};
   }
   [[nodiscard]] SkipReason describe_failure() const;
 
@@ -76,6 +78,8 @@ class SnapshotRound {
   Duration busy_time_{0};
   // From the snapshot's time to the last frame before the first attempt.
   Duration frame_time_{0};
+  // The shortest in any frame notice.
+  std::optional<Duration> delivery_wait_;
   std::int64_t next_request_time_ms_ = 0;
   // The feeder at which the last search for an unsettled one stopped.
   int unsettled_index_ = 0;

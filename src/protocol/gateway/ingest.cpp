@@ -95,6 +95,9 @@ class GatewayIngest final : public Ingest {
       handle_heartbeat_reply(sender, message.heartbeat_reply());
     } else if (message.has_topology_reply()) {
       topology_client_.handle_reply(message.topology_reply());
+    } else if (message.has_proposed_publication()) {
+      proposed_snapshot_id_ =
+          std::max(proposed_snapshot_id_, message.proposed_publication().publication().snapshot_id());
     } else if (message.has_slice_request()) {
       routers_.visit_routers([&](FrameRouter& router) {
         router.resend_slices(message.slice_request().snapshot_id(), message.slice_request().stream(), sender);
@@ -117,6 +120,13 @@ class GatewayIngest final : public Ingest {
       topology_client_.submit_change(request, *time_ms, std::move(callback));
     } else {
       callback({IngestStatus::kUnavailable, kNoCoordinatorReason});
+    }
+  }
+
+  void record_delivery(SnapshotId snapshot_id) override {
+    if (snapshot_id > delivered_snapshot_id_) {
+      delivered_snapshot_id_ = snapshot_id;
+      delivery_wait_ = get_snapshot_age(snapshot_id);
     }
   }
 
@@ -172,6 +182,10 @@ class GatewayIngest final : public Ingest {
     }
   }
 
+  [[nodiscard]] Duration get_snapshot_age(SnapshotId snapshot_id) const {
+    return Duration(clock_.get_time_ms().value_or(snapshot_id) - snapshot_id);
+  }
+
   [[nodiscard]] SnapshotId get_next_snapshot_id() const {
     return view_.get_decided_snapshot_id() + cluster_.period.count();
   }
@@ -205,9 +219,13 @@ class GatewayIngest final : public Ingest {
   FrameCallback add_backpressure(SnapshotId snapshot_id, FrameCallback callback) {
     return [this, snapshot_id, callback = std::move(callback),
             start_time = environment_.get_monotonic_time()](const FrameResult& result) {
-      const Duration snapshot_age(clock_.get_time_ms().value_or(0) - snapshot_id);
-      const bool is_saturated = environment_.get_monotonic_time() - start_time > cluster_.cutoffs.get_stage_timeout();
-      if (is_saturated && snapshot_age > cluster_.cutoffs.shards && snapshot_age < cluster_.period) {
+      const Duration snapshot_age = get_snapshot_age(snapshot_id);
+      const bool is_shedding = view_.get_load_shedding().shed_fraction() > 0;
+      const bool is_saturated =
+          is_shedding || environment_.get_monotonic_time() - start_time > cluster_.cutoffs.get_stage_timeout();
+      const bool is_late =
+          snapshot_age > cluster_.cutoffs.shards || (is_shedding && snapshot_id <= proposed_snapshot_id_);
+      if (is_saturated && is_late && snapshot_age < cluster_.period) {
         environment_.set_timer(cluster_.period - snapshot_age, std::bind_front(callback, result));
       } else {
         callback(result);
@@ -331,7 +349,10 @@ class GatewayIngest final : public Ingest {
   }
 
   void send_frame_notices() {
-    for (const auto& [key, message] : std::exchange(unsent_notices_, {})) {
+    const Duration pending_wait =
+        proposed_snapshot_id_ > delivered_snapshot_id_ ? get_snapshot_age(proposed_snapshot_id_) : Duration(0);
+    for (auto& [key, message] : std::exchange(unsent_notices_, {})) {
+      message.mutable_frame_notice()->set_delivery_wait_ms(std::max(delivery_wait_, pending_wait).count());
       broadcast_message(environment_, coordinators_, message);
     }
   }
@@ -352,6 +373,9 @@ class GatewayIngest final : public Ingest {
   std::map<std::string, CoordinatorStatus> coordinator_statuses_;
   // Also read by decoding tasks.
   std::atomic<SnapshotId> expired_snapshot_id_ = 0;
+  SnapshotId proposed_snapshot_id_ = 0;
+  SnapshotId delivered_snapshot_id_ = 0;
+  Duration delivery_wait_{0};
   std::size_t decoding_count_ = 0;
   std::size_t decoding_byte_count_ = 0;
 };

@@ -27,6 +27,31 @@ TEST(LoadSheddingTest, DelayOfSourcesDoesNotDelayRecovery) {
   EXPECT_EQ(update_load_shedding(state, /*is_published=*/true, progress, {}).shed_fraction(), 0);
 }
 
+double compute_next_shed_fraction(double shed_fraction, int work_ms, int delivery_wait_ms) {
+  LoadShedding state;
+  state.set_shed_fraction(shed_fraction);
+  const ProgressTimes progress{.last_work = Duration(work_ms), .delivery_wait = Duration(delivery_wait_ms)};
+  return update_load_shedding(state, /*is_published=*/true, progress, {}).shed_fraction();
+}
+
+TEST(LoadSheddingTest, StartsOnlyIfTheDeliveryIsLateAndTheWorkIsSlow) {
+  EXPECT_EQ(compute_next_shed_fraction(0, 900, 1600), 0.5);
+  EXPECT_EQ(compute_next_shed_fraction(0, 900, 1300), 0);
+  EXPECT_EQ(compute_next_shed_fraction(0, 300, 1600), 0);
+}
+
+TEST(LoadSheddingTest, ConvergesToTimelyDeliveriesAndEndsWithTheFirstFastSnapshot) {
+  double shed_fraction = 0;
+  int wait_ms = 0;
+  for (int index = 0; index < 100; ++index) {
+    const auto work_ms = static_cast<int>(400 + (800 * (1 - shed_fraction)));
+    shed_fraction = compute_next_shed_fraction(shed_fraction, work_ms, std::exchange(wait_ms, 2 * work_ms));
+    EXPECT_TRUE(index < 3 || wait_ms < 1400) << index;
+  }
+  EXPECT_NEAR(wait_ms, 1100, 10);
+  EXPECT_EQ(compute_next_shed_fraction(shed_fraction, 100, wait_ms), 0);
+}
+
 TEST(LoadSheddingTest, AdmitsEveryFeederInTurnWithinTheCostLimit) {
   Layout area;
   for (int index = 0; index < 40; ++index) {
