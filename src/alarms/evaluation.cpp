@@ -61,6 +61,23 @@ void append_cleared_alarm(Alarm alarm, AlarmState& state) {
   cleared.Add(std::move(alarm));
 }
 
+// Removes the branches and get_nodes(zone) of every zone from `ids`. Few elements leave the feeder of their alarm, so
+// the search usually ends after `alarm_feeder_ids`.
+void erase_present_ids(const protocol::Estimate& estimate, const std::set<Id>& alarm_feeder_ids, const auto& get_nodes,
+                       std::unordered_set<Id>& ids) {
+  const auto erase_id = [&ids](const auto& element) { ids.erase(element.id); };
+  for (const bool has_alarm : {true, false}) {
+    for (const protocol::FeederEstimate& feeder : estimate.feeders) {
+      for (const grid::ZonePlan& zone : feeder.plan->zones) {
+        if (!ids.empty() && alarm_feeder_ids.contains(zone.feeder_id) == has_alarm) {
+          std::ranges::for_each(std::invoke(get_nodes, zone), erase_id);
+          std::ranges::for_each(zone.branches, erase_id);
+        }
+      }
+    }
+  }
+}
+
 class Evaluation {
  public:
   Evaluation(std::int64_t snapshot_id, AlarmState& state)
@@ -96,26 +113,22 @@ class Evaluation {
                         {OVERLOAD, flow.id, *flow.loading, settings_.loading_limit(), flow.is_energized, is_suspect});
       }
     };
-    const results::ZoneFlows flows = results::compute_flows(plan, result);
+    const results::ZoneFlows flows = results::compute_branch_flows(plan, result);
     std::ranges::for_each(flows.branches, observe_flow);
     std::ranges::for_each(flows.three_winding_transformers, observe_flow);
   }
 
   // An element that a model activation has removed would otherwise keep its alarm open for ever.
   void remove_absent_elements(const protocol::Estimate& estimate) {
-    std::set<Id> absent_ids;
+    std::unordered_set<Id> absent_ids;
+    std::set<Id> feeder_ids;
     for (const auto& [key, tracker] : trackers_) {
       if (tracker.observed_count < tracker.element_ids.size()) {
         absent_ids.insert(tracker.element_ids.begin(), tracker.element_ids.end());
+        feeder_ids.insert(tracker.alarm.feeder_id());
       }
     }
-    for (auto feeder = estimate.feeders.begin(); feeder != estimate.feeders.end() && !absent_ids.empty(); ++feeder) {
-      for (const grid::ZonePlan& zone : feeder->plan->zones) {
-        const auto mark_present = [&absent_ids](const auto& element) { absent_ids.erase(element.id); };
-        std::ranges::for_each(zone.nodes, mark_present);
-        std::ranges::for_each(zone.branches, mark_present);
-      }
-    }
+    erase_present_ids(estimate, feeder_ids, &grid::ZonePlan::nodes, absent_ids);
     for (auto& [key, tracker] : trackers_) {
       std::erase_if(tracker.element_ids, [&absent_ids](Id id) { return absent_ids.contains(id); });
     }
@@ -223,15 +236,12 @@ void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmStat
 
 bool has_all_elements(const protocol::Estimate& estimate, const AlarmState& state) {
   std::unordered_set<Id> absent_ids;
+  std::set<Id> feeder_ids;
   for (const Alarm& alarm : state.open_alarms()) {
     absent_ids.insert(alarm.element_ids().begin(), alarm.element_ids().end());
+    feeder_ids.insert(alarm.feeder_id());
   }
-  for (const protocol::FeederEstimate& feeder : estimate.feeders) {
-    for (const grid::ZonePlan& zone : feeder.plan->zones) {
-      std::ranges::for_each(zone.get_owned_nodes(), [&](const grid::PlanNode& node) { absent_ids.erase(node.id); });
-      std::ranges::for_each(zone.branches, [&](const grid::PlanBranch& branch) { absent_ids.erase(branch.id); });
-    }
-  }
+  erase_present_ids(estimate, feeder_ids, &grid::ZonePlan::get_owned_nodes, absent_ids);
   return absent_ids.empty();
 }
 

@@ -94,12 +94,9 @@ BranchFlow convert_merged_link(const grid::ZonePlan& plan, const ZoneState& stat
   return flow;
 }
 
-}  // namespace
-
-ZoneFlows compute_flows(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
-                        std::span<const grid::Reading> readings) {
-  const ZoneState state = compute_zone_state(plan, result, readings);
+ZoneFlows convert_branches(const grid::ZonePlan& plan, const ZoneState& state) {
   ZoneFlows flows;
+  flows.branches.reserve(plan.branches.size());
   for (Index index = 0; index < plan.branches.size(); ++index) {
     if (!is_owned(plan, get_reporting_end(plan.branches[index]))) {
       continue;
@@ -110,6 +107,19 @@ ZoneFlows compute_flows(const grid::ZonePlan& plan, const estimation::ZoneResult
       flows.branches.push_back(convert_branch(plan, state, index));
     }
   }
+  return flows;
+}
+
+}  // namespace
+
+ZoneFlows compute_branch_flows(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+  return convert_branches(plan, compute_branch_state(plan, result));
+}
+
+ZoneFlows compute_flows(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
+                        std::span<const grid::Reading> readings) {
+  const ZoneState state = compute_zone_state(plan, result, readings);
+  ZoneFlows flows = convert_branches(plan, state);
   for (Index link = 0; const OptionalComplex& power : compute_link_powers(plan, state)) {
     flows.branches.push_back(convert_merged_link(plan, state, plan.merged_links[link++], power));
   }

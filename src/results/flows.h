@@ -67,6 +67,9 @@ struct ZoneFlows {
   std::vector<AppliancePower> appliances;  // one per ZonePlan::appliances
 };
 
+// Returns only the branches other than merged links, and the three-winding transformers.
+ZoneFlows compute_branch_flows(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
+
 // Only appliances that share a bus, and the node injections and link flows inside such a bus, depend on `readings`.
 ZoneFlows compute_flows(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                         std::span<const grid::Reading> readings = {});

@@ -101,21 +101,28 @@ void check_result_matches_plan(const grid::ZonePlan& plan, const estimation::Zon
   }
 }
 
+ZoneState compute_branch_state(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+  check_result_matches_plan(plan, result);
+  ZoneState state{.voltages = convert_voltages(plan, result)};
+  state.branch_powers.resize(plan.branches.size());
+  if (result.status != estimation::ZoneStatus::kStale) {
+    compute_branch_powers(plan, result, state);
+  }
+  return state;
+}
+
 ZoneState compute_zone_state(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                              std::span<const grid::Reading> readings) {
-  check_result_matches_plan(plan, result);
+  ZoneState state = compute_branch_state(plan, result);
   if (!readings.empty() && readings.size() != plan.sensors.size()) {
     throw InputError("zone {} has {} sensors, but {} readings", plan.id, plan.sensors.size(), readings.size());
   }
   const Index owned_node_count = find_first_node(plan, plan.owned_bus_count);
-  ZoneState state{.voltages = convert_voltages(plan, result)};
-  state.branch_powers.resize(plan.branches.size());
   state.appliance_powers.resize(plan.appliances.size());
   state.node_injections.resize(owned_node_count);
   state.node_outflows.resize(owned_node_count);
   if (result.status != estimation::ZoneStatus::kStale) {
     std::ranges::fill(state.appliance_powers, Complex{});
-    compute_branch_powers(plan, result, state);
     compute_node_outflows(plan, state);
     allocate_injections(plan, result, readings, state);
   }

@@ -53,6 +53,8 @@ struct ZoneState {
 // Throws InputError if `result` does not belong to `plan`.
 void check_result_matches_plan(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
 
+// Sets only `voltages` and `branch_powers`.
+ZoneState compute_branch_state(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
 // The arguments are as in results/flows.h.
 ZoneState compute_zone_state(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                              std::span<const grid::Reading> readings);
