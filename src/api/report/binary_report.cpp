@@ -13,6 +13,7 @@ constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kAlignment = 8;
 // By alternative of Column::values.
 constexpr std::array<std::string_view, 4> kDataTypes = {"<i4", "<f8", "|b1", "|u1"};
+constexpr std::array<std::size_t, 4> kValueSizes = {sizeof(Id), sizeof(double), 1, 1};
 
 struct Prefix {
   std::array<char, 4> magic = kMagic;
@@ -20,9 +21,9 @@ struct Prefix {
   std::uint64_t header_size = 0;
 };
 
-void pad_to_alignment(std::string& bytes, char filler) {
-  bytes.resize((bytes.size() + kAlignment - 1) / kAlignment * kAlignment, filler);
-}
+std::size_t align_size(std::size_t size) { return (size + kAlignment - 1) / kAlignment * kAlignment; }
+
+void pad_to_alignment(std::string& bytes, char filler) { bytes.resize(align_size(bytes.size()), filler); }
 
 template <typename Value>
 void append_values(const std::vector<Value>& values, std::string& bytes) {
@@ -83,24 +84,30 @@ Report read_tables(const Json& header, std::string_view data) {
 
 std::string encode_binary_report(const Report& report) {
   Json tables = Json::array();
-  std::string data;
+  std::size_t data_size = 0;
   for (const Table& table : report.tables) {
-    data.reserve(data.size() + (table.columns.size() * table.row_count * sizeof(double)));
     Json columns = Json::array();
     for (const Column& column : table.columns) {
-      columns.push_back({{"name", column.name}, {"dtype", kDataTypes[column.values.index()]}, {"offset", data.size()}});
+      columns.push_back({{"name", column.name}, {"dtype", kDataTypes[column.values.index()]}, {"offset", data_size}});
       if (const auto* values = std::get_if<LabelColumn>(&column.values)) {
         columns.back()["labels"] = values->labels;
       }
-      std::visit([&data](const auto& values) { append_values(values, data); }, column.values);
+      data_size += align_size(table.row_count * kValueSizes[column.values.index()]);
     }
     tables.push_back({{"name", table.name}, {"row_count", table.row_count}, {"columns", columns}});
   }
   std::string header = format_json({{"metadata", report.metadata}, {"tables", tables}});
   pad_to_alignment(header, ' ');
   std::string bytes;
+  bytes.reserve(sizeof(Prefix) + header.size() + data_size);
   append_values(std::vector{Prefix{.header_size = header.size()}}, bytes);
-  return bytes + header + data;
+  bytes += header;
+  for (const Table& table : report.tables) {
+    for (const Column& column : table.columns) {
+      std::visit([&bytes](const auto& values) { append_values(values, bytes); }, column.values);
+    }
+  }
+  return bytes;
 }
 
 Report decode_binary_report(std::string_view bytes) {

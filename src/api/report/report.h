@@ -24,13 +24,14 @@ struct LabelColumn {
   std::vector<std::string> labels;
   std::vector<std::uint8_t> codes;
 
-  void push_back(std::string_view label) {
-    codes.push_back(std::ranges::find(labels, label) - labels.begin());
-    if (codes.back() == labels.size()) {
+  // Returns the label's code.
+  std::uint8_t find_or_add_label(std::string_view label) {
+    const std::size_t code = std::ranges::find(labels, label) - labels.begin();
+    if (code == labels.size()) {
       labels.emplace_back(label);
     }
+    return code;
   }
-  void reserve(std::size_t row_count) { codes.reserve(row_count); }
   std::optional<std::string_view> operator[](std::size_t row) const {
     const std::string& label = labels.at(codes[row]);
     return label.empty() ? std::nullopt : std::optional<std::string_view>(label);
@@ -101,7 +102,7 @@ class TableBuilder {
     if constexpr (std::same_as<Cell, Id> || std::same_as<Cell, bool>) {
       column.values = project_rows<std::vector<Cell>>(project);
     } else if constexpr (std::same_as<Cell, std::string_view>) {
-      column.values = project_rows<LabelColumn>(project);
+      column.values = project_labels(project);
     } else {
       column.values = project_rows<NumberColumn>([&project](const Row& row) {
         return std::optional<double>(std::invoke(project, row)).value_or(std::numeric_limits<double>::quiet_NaN());
@@ -114,12 +115,28 @@ class TableBuilder {
  private:
   template <typename Values, typename Projection>
   [[nodiscard]] Values project_rows(Projection project) const {
-    Values values;
-    values.reserve(rows_.size());
-    for (const Row& row : rows_) {
-      values.push_back(std::invoke(project, row));
+    Values values(rows_.size());
+    for (auto value = values.begin(); const Row& row : rows_) {
+      *value++ = std::invoke(project, row);
     }
     return values;
+  }
+
+  // Most rows have the label of the previous row, which is cheaper to recognize by its address than by its text.
+  template <typename Projection>
+  [[nodiscard]] LabelColumn project_labels(Projection project) const {
+    LabelColumn column;
+    std::optional<std::string_view> previous_label;
+    std::uint8_t code = 0;
+    column.codes = project_rows<std::vector<std::uint8_t>>([&](const Row& row) {
+      const std::string_view label = std::invoke(project, row);
+      if (!previous_label || label.data() != previous_label->data() || label.size() != previous_label->size()) {
+        previous_label = label;
+        code = column.find_or_add_label(label);
+      }
+      return code;
+    });
+    return column;
   }
 
   const std::vector<Row>& rows_;

@@ -8,34 +8,25 @@ namespace {
 struct BusRow {
   Id id = 0;
   Id zone_id = 0;
-  bool is_owned = false;
-  bool is_border = false;
-  estimation::BusEstimate bus;
+  const estimation::BusEstimate* bus = nullptr;
 };
 
-// Returns the rows for which is_selected(zone, node) holds, ascending by ID.
-template <typename Predicate>
-std::vector<BusRow> collect_bus_rows(const std::vector<SelectedZone>& zones, Predicate is_selected) {
-  std::vector<BusRow> rows;
-  rows.reserve(std::transform_reduce(zones.begin(), zones.end(), std::size_t{0}, std::plus(),
-                                     [](const SelectedZone& zone) { return zone.plan->nodes.size(); }));
-  for (const SelectedZone& zone : zones) {
-    for (const grid::PlanNode& node : zone.plan->nodes) {
-      if (is_selected(zone, node)) {
-        rows.push_back({node.id, zone.plan->id, zone.owns_node(node),
-                        zone.plan->buses[node.bus].scope != grid::BusScope::kZone, zone.get_bus_estimate(node)});
-      }
-    }
-  }
-  sort_by_id(rows);
-  return rows;
+struct OverlapRow : BusRow {
+  bool is_owned = false;
+  bool is_border = false;
+};
+
+BusRow make_bus_row(const SelectedZone& zone, const grid::PlanNode& node) {
+  return {node.id, zone.plan->id, &zone.get_bus_estimate(node)};
 }
 
-TableBuilder<BusRow> start_bus_table(const std::vector<BusRow>& rows) {
+template <typename Row>
+TableBuilder<Row> start_bus_table(std::vector<Row>& rows) {
+  sort_by_id(rows);
   TableBuilder table("buses", rows);
-  table.add_column("id", &BusRow::id);
-  table.add_column("status", [](const BusRow& row) { return results::get_status_name(row.bus.status); });
-  add_voltage_columns(table);
+  table.add_column("id", &Row::id);
+  table.add_column("status", [](const Row& row) { return results::get_status_name(row.bus->status); });
+  add_voltage_columns(table, [](const Row& row) -> auto& { return *row.bus; });
   return table;
 }
 
@@ -77,9 +68,16 @@ Table make_zone_table(const std::vector<SelectedZone>& zones) {
 }
 
 std::vector<Table> make_voltage_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter) {
-  const std::vector<BusRow> rows = collect_bus_rows(zones, [&](const SelectedZone& zone, const grid::PlanNode& node) {
-    return zone.owns_node(node) && (filter.bus_ids.empty() || filter.bus_ids.contains(node.id));
-  });
+  std::vector<BusRow> rows;
+  rows.reserve(std::transform_reduce(zones.begin(), zones.end(), std::size_t{0}, std::plus(),
+                                     [](const SelectedZone& zone) { return zone.plan->nodes.size(); }));
+  for (const SelectedZone& zone : zones) {
+    for (const grid::PlanNode& node : zone.plan->get_owned_nodes()) {
+      if (filter.bus_ids.empty() || filter.bus_ids.contains(node.id)) {
+        rows.push_back(make_bus_row(zone, node));
+      }
+    }
+  }
   TableBuilder table = start_bus_table(rows);
   table.add_column("zone_id", &BusRow::zone_id);
   return list_tables(table.take_table(), make_zone_table(zones));
@@ -87,10 +85,16 @@ std::vector<Table> make_voltage_tables(const std::vector<SelectedZone>& zones, c
 
 std::vector<Table> make_overlap_tables(const std::vector<SelectedZone>& zones,
                                        const protocol::EstimateFilter& /*filter*/) {
-  const std::vector<BusRow> rows = collect_bus_rows(zones, [](const auto&, const auto&) { return true; });
+  std::vector<OverlapRow> rows;
+  for (const SelectedZone& zone : zones) {
+    for (const grid::PlanNode& node : zone.plan->nodes) {
+      rows.push_back(
+          {make_bus_row(zone, node), zone.owns_node(node), zone.plan->buses[node.bus].scope != grid::BusScope::kZone});
+    }
+  }
   TableBuilder table = start_bus_table(rows);
-  table.add_column("owned", &BusRow::is_owned);
-  table.add_column("border", &BusRow::is_border);
+  table.add_column("owned", &OverlapRow::is_owned);
+  table.add_column("border", &OverlapRow::is_border);
   return list_tables(table.take_table(), make_zone_table(zones));
 }
 

@@ -15,22 +15,24 @@ std::vector<Table> make_voltage_tables(const std::vector<SelectedZone>& zones, c
 // The same with every bus that the zones hold, as each zone itself reported it, and the columns `owned` and `border`.
 std::vector<Table> make_overlap_tables(const std::vector<SelectedZone>& zones, const protocol::EstimateFilter& filter);
 
-// Adds the published values of `Row::bus`, an estimation::BusEstimate.
-template <typename Row>
-void add_voltage_columns(TableBuilder<Row>& table) {
+// Adds the published values of the estimation::BusEstimate that `get_bus` projects from a row.
+template <typename Row, typename Projection>
+void add_voltage_columns(TableBuilder<Row>& table, Projection get_bus) {
   using Status = estimation::BusStatus;
-  const auto add_value = [&table](std::string name, double estimation::BusEstimate::* member, bool needs_angle) {
+  const auto add_value = [&](std::string name, double estimation::BusEstimate::* member, bool needs_angle) {
     table.add_column(std::move(name), [=](const Row& row) {
-      const bool is_known = row.bus.status == Status::kEstimated || row.bus.status == Status::kDeenergized ||
-                            (row.bus.status == Status::kMagnitudeOnly && !needs_angle);
-      return is_known ? std::optional(row.bus.*member) : std::nullopt;
+      const estimation::BusEstimate& bus = std::invoke(get_bus, row);
+      const bool is_known = bus.status == Status::kEstimated || bus.status == Status::kDeenergized ||
+                            (bus.status == Status::kMagnitudeOnly && !needs_angle);
+      return is_known ? std::optional(bus.*member) : std::nullopt;
     });
   };
   add_value("u_pu", &estimation::BusEstimate::u_pu, false);
   add_value("u_angle", &estimation::BusEstimate::u_angle, true);
   add_value("u_sigma_pu", &estimation::BusEstimate::u_sigma_pu, false);
-  table.add_column("reason", [](const Row& row) {
-    return row.bus.reason == estimation::StatusReason::kNone ? "" : results::get_reason_name(row.bus.reason);
+  table.add_column("reason", [=](const Row& row) {
+    const estimation::StatusReason reason = std::invoke(get_bus, row).reason;
+    return reason == estimation::StatusReason::kNone ? "" : results::get_reason_name(reason);
   });
 }
 

@@ -100,7 +100,7 @@ Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows) {
     }
     return row.topology_version ? results::get_status_name(row.bus.status) : "skipped";
   });
-  add_voltage_columns(table);
+  add_voltage_columns(table, &HistoryRow::bus);
   return {{{"bus_id", bus_id}}, list_tables(table.take_table())};
 }
 
