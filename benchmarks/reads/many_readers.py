@@ -46,6 +46,13 @@ def make_readers(cluster: Cluster, snapshot_ids: range) -> list[Reader]:
     ]
 
 
+def divide_readers(readers: list[Reader], process_count: int) -> list[list[Reader]]:
+    """The readers of `latest` get their own process, so that their times exclude waits for a subscriber's GIL."""
+    others = [reader for reader in readers if reader.kind != "latest"]
+    groups = [others[index :: process_count - 1] for index in range(process_count - 1)]
+    return [*groups, [reader for reader in readers if reader.kind == "latest"]]
+
+
 def measure_replay(label: str, cluster: Cluster, snapshot_ids: range) -> Any:
     start_cpu_ms = cluster.read_cpu_ms("gateway")
     summary = cluster.replay_snapshots(f"--start-time-ms={snapshot_ids[0]}", f"--snapshots={len(snapshot_ids)}")
@@ -90,9 +97,7 @@ def main() -> None:
         readers = make_readers(cluster, snapshot_ids)
         responses_by_kind = collections.defaultdict(list)
         with ProcessPoolExecutor(options.processes) as processes:
-            results = processes.map(
-                run_readers, [readers[index :: options.processes] for index in range(options.processes)]
-            )
+            results = processes.map(run_readers, divide_readers(readers, options.processes))
             loaded = measure_replay(f"{len(readers)} readers", cluster, snapshot_ids)
             for result in results:
                 for kind, responses in result:
