@@ -76,3 +76,21 @@ The two solves only bracket the standard deviations: the lower bound of the comp
 published value, and the upper one between 100.3 and 262%. A double count of a few percent is therefore found only at
 the buses that their own feeder determines. The exact value would need the covariance of the fixed buses, which the API
 does not publish.
+
+### Every bus
+
+One substation is 0.07% of that network, and observers did not compare their results. A whole area as a scope would need
+30 s per solve, and 12 million Python dictionaries for 150 snapshots of frames. But promises 2 to 5 need no frames. So a second
+kind of observer reads a whole area in the binary form, and finds the zones at its borders from the topology. Exchanging
+border values through the summaries would have been larger than asking the cluster for those buses by ID.
+
+On 120,000 buses in three areas, with both twins of some groups paused and a gateway killed, 150 snapshots gave 19 million
+bus statuses and 12,000 comparisons across a border. Each summary had 12 to 14 kB.
+
+**Failed: finding a double count by comparing sigmas over time.** A substation that the coordinator counts twice should
+lower the smallest sigmas by several percent, and sigmas seemed to depend only on the sensors and the switch states. The check
+required each to be within 2% of its lower quartile. It passed at 800 buses and caught a planted 4%. On the run above it
+reported 40 of 450 estimates, by up to 7%, while the bounds of the two solves held. The smallest sigmas oscillate over about
+ten snapshots. The likely cause is that a current phasor has separate variances for its real and imaginary parts, which
+change as it turns. That is as large as the effect to be found, so the check was removed. The double count at that level
+is tested by the whole checker on a small network with several areas.

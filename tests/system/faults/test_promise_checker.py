@@ -55,7 +55,7 @@ def correct_record_path(gridse_binary, workload_directory, tmp_path_factory):
 @pytest.fixture(scope="module")
 def observed_directory(gridse_binary, run_gridse, workload_directory, tmp_path_factory):
     """The records and summaries of one of the two substations and of both areas, beside a replay."""
-    directory, snapshots = tmp_path_factory.mktemp("observed"), ("--snapshots=16", "--switch-every=8")
+    directory, snapshots = tmp_path_factory.mktemp("observed"), ("--snapshots=12", "--switch-every=1")
     run_gridse("generate", *SMALL_PRESET, *snapshots, "--part=1/2", "--output", directory)
     commands = {
         "scope": (
@@ -334,16 +334,6 @@ def test_check_without_evidence_fails_the_run(correct_record_path, tmp_path):
     assert process.returncode == 1
     assert "VIOLATED" not in process.stdout
     assert [line.split()[1] for line in process.stdout.splitlines() if "NO EVIDENCE" in line] == ["borders"]
-
-
-@edit_records("observed")
-def test_sigma_that_is_lower_in_one_estimate(editor):
-    """A double count between substations lowers only the smallest sigmas, which the solves of a scope do not bound."""
-    editor.record.execute_sql("UPDATE run SET first_snapshot_id = ?", editor.earlier_estimate["snapshot_id"])
-    rows = get_bus_rows(editor.estimate, editor.estimate["buses"]["id"])
-    sigma, bus_id = min((row["u_sigma_pu"], bus_id) for bus_id, row in rows.items() if row["u_sigma_pu"])
-    editor.set_bus_values({bus_id: {"u_sigma_pu": 0.96 * sigma}})
-    assert Check.SIGMA_STABILITY in editor.find_violated_checks()
 
 
 @pytest.fixture

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.inputs import check_inputs, check_missing_streams, read_sent_frames
-from gridse_check.promises.checks.subnetwork import SigmaSample, check_subnetwork_values, sample_sigmas
+from gridse_check.promises.checks.subnetwork import check_subnetwork_values
 from gridse_check.promises.checks.summary import BusChecksum
 from gridse_check.promises.checks.values import build_dataset, check_values
 from gridse_check.promises.checks.zones import check_flags, check_zone_reports, get_bus_values
@@ -29,7 +29,6 @@ class EstimateResult(NamedTuple):
     findings: Findings
     zones: list[Document]
     bus_checksum: BusChecksum
-    sigma_sample: SigmaSample | None = None
 
 
 @cache
@@ -73,8 +72,4 @@ def check_publication(record_path: Path, publication: Publication) -> EstimateRe
             (check_subnetwork_values if grid.scope else check_values)(grid, dataset, estimate, values, findings)
         except ConvergenceError:
             findings.coverage["estimates not compared: the reference found no solution"] += 1
-    if grid.scope and not estimate["missing_streams"]:
-        return result._replace(
-            sigma_sample=sample_sigmas(snapshot_id, publication.switch_state, get_bus_values(estimate))
-        )
     return result

@@ -27,7 +27,6 @@ class Check(Enum):
     OBSERVABILITY = 5, "buses with a value"
     AREAS = 5, "estimates with all areas"
     STANDARD_DEVIATIONS = 6, "standard deviations"
-    SIGMA_STABILITY = 6, "standard deviations over time"
     TOPOLOGY_LOG = 7, "acknowledgements"
     NOT_EARLY = 8, "outcomes"
     AUDIT = 9, "audits"

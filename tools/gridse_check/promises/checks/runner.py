@@ -10,7 +10,6 @@ from pathlib import Path
 from gridse_check.promises.checks.estimate import Publication, check_publication
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.history import History, check_history
-from gridse_check.promises.checks.subnetwork import check_sigma_stability
 from gridse_check.promises.checks.summary import Area, Summary
 from gridse_check.promises.checks.topology import TopologyLog, check_topology
 from gridse_check.promises.checks.zones import check_last_fresh_ids
@@ -21,7 +20,7 @@ SOLVE_CHECKS = {Check.INPUTS, Check.VOLTAGES, Check.MISSING_STREAMS, Check.OBSER
 
 
 def _list_optional_checks(run: Run) -> set[Check]:
-    checks = {Check.AREAS, Check.SIGMA_STABILITY}
+    checks = {Check.AREAS}
     if run.is_filtered:
         checks |= {Check.TOPOLOGY_LOG, Check.AUDIT}
     return checks if run.network_digest else checks | SOLVE_CHECKS
@@ -66,15 +65,13 @@ def check_record(record_path: Path, process_count: int | None = None, solve_inte
         check_topology(record, log, history, findings)
         _check_audits(record, findings)
         publications = _list_publications(record, history, log, solve_interval)
-    zones_by_snapshot, sigma_samples = {}, []
+    zones_by_snapshot = {}
     with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
         results = pool.map(partial(check_publication, record_path), publications)
         for publication, result in zip(publications, results, strict=True):
             findings.merge_findings(result.findings)
             zones_by_snapshot[publication.snapshot_id] = result.zones
             summary.bus_checksums[publication.snapshot_id] = result.bus_checksum
-            if result.sigma_sample:
-                sigma_samples.append(result.sigma_sample)
+
     check_last_fresh_ids(zones_by_snapshot, run, findings)
-    check_sigma_stability(sigma_samples, findings)
     return summary

@@ -4,33 +4,21 @@ The network-wide optimum is also optimal in any subset of its unknowns while the
 solve fixes, at its published voltage, every bus that an unknown reading or constraint can involve, and the remaining
 buses must agree as closely as with a solve of the whole network. The second fixes nothing. It has less information than
 the cluster, and tests the fixed buses too, within its own standard deviations. The published standard deviations lie
-between those of the two solves, and stay constant while the readings and the switch states are the same.
+between those of the two solves.
 """
 
 import itertools
-from collections import defaultdict
 from typing import NamedTuple
 
-import numpy as np
-
 from gridse_check.promises.bodies import Document
-from gridse_check.promises.checks.findings import Check, Findings
-from gridse_check.promises.checks.values import SMALL_SIGMA_PU, SMALL_SIGMA_TOLERANCE, Bound, Comparison
+from gridse_check.promises.checks.findings import Findings
+from gridse_check.promises.checks.values import Bound, Comparison
 from gridse_check.promises.checks.zones import BusValue
-from gridse_check.promises.grid import Grid, SwitchState, get_element_nodes
+from gridse_check.promises.grid import Grid, get_element_nodes
 from gridse_check.reference.dataset import SENSORS, VOLTAGE_SENSORS, Dataset, iterate_elements, remove_elements
 
 FIXED_VOLTAGE_SIGMA_PU = 1e-10
 LOCAL_VOLTAGE_TOLERANCE_SIGMAS = 6
-MIN_SIGMA_SAMPLE_COUNT = 5
-
-
-class SigmaSample(NamedTuple):
-    """The sigmas of one estimate, by bus ID."""
-
-    snapshot_id: int
-    switch_state: SwitchState
-    sigmas: dict[int, float]
 
 
 class _Subnetwork(NamedTuple):
@@ -107,30 +95,3 @@ def check_subnetwork_values(
     conditional.check_optimum()
     findings.coverage["buses solved"] += len(subnetwork.internal - subnetwork.fixed)
     findings.coverage["buses fixed at their published values"] += len(subnetwork.fixed)
-
-
-def sample_sigmas(snapshot_id: int, switch_state: SwitchState, values: dict[int, BusValue]) -> SigmaSample:
-    sigmas = {bus_id: value.u_sigma_pu for bus_id, value in values.items() if value.u_sigma_pu}
-    return SigmaSample(snapshot_id, switch_state, sigmas)
-
-
-def check_sigma_stability(samples: list[SigmaSample], findings: Findings) -> None:
-    """Compares each sigma with the lower quartile of its bus over the estimates with the same switch state.
-
-    A double count anywhere lowers sigmas. Missing readings raise them, and may do so in three estimates of four.
-    """
-    groups = defaultdict(list)
-    for sample in samples:
-        groups[frozenset(sample.switch_state.items()), tuple(sample.sigmas)].append(sample)
-    for (_, bus_ids), group in groups.items():
-        if len(group) < MIN_SIGMA_SAMPLE_COUNT or not bus_ids:
-            continue
-        sigmas = np.array([list(sample.sigmas.values()) for sample in group])
-        quartiles = np.quantile(sigmas, 0.25, axis=0, method="higher")
-        for sample, deficits in zip(group, (1 - sigmas / quartiles) * (quartiles < SMALL_SIGMA_PU), strict=True):
-            ratio = deficits.max() / SMALL_SIGMA_TOLERANCE
-            message = f"u_sigma_pu of bus {bus_ids[deficits.argmax()]} is {deficits.max():.1%} below its usual value"
-            findings.add_result(
-                Check.SIGMA_STABILITY, ratio <= 1, f"snapshot {sample.snapshot_id}: {message}", len(bus_ids)
-            )
-            findings.add_margin(Check.SIGMA_STABILITY, ratio)
