@@ -96,17 +96,19 @@ Measurement& MeasurementSet::append_copy(const MeasurementSet& source, const Mea
   return is_angle ? std::remainder(residual.real(), 2 * std::numbers::pi) : residual;
 }
 
-void linearize_measurement(const Measurement& item, std::span<const Term> terms, std::span<const Complex> voltages,
-                           Linearization linearization, MatrixView<double> rows) {
+[[gnu::flatten]] void linearize_measurement(const Measurement& item, std::span<const Term> terms,
+                                            std::span<const Complex> voltages, Linearization linearization,
+                                            MatrixView<double> rows) {
   const Complex voltage = voltages[terms[0].bus];
-  const Complex residual = compute_residual(item, terms, voltages);
   if (item.get_row_count() == 1) {
-    const bool is_magnitude = item.kind == MeasurementKind::kMagnitude;
-    rows[0][0] = is_magnitude ? item.weights[0] * compute_magnitude(voltage) : 0;
-    rows[0][1] = is_magnitude ? 0 : item.weights[0];
-    rows[0][2] = item.weights[0] * residual.real();
+    const VoltageRow row = linearize_voltage(item, voltage);
+    rows[0][0] = rows[0][1] = 0;
+    rows[0][item.kind == MeasurementKind::kMagnitude ? 0 : 1] = row.coefficient;
+    rows[0][kUnknownsPerBus] = row.right_side;
     return;
   }
+
+  const Complex residual = compute_residual(item, terms, voltages);
 
   const auto write_column = [&](std::size_t column, Complex value) {
     rows[0][column] = item.weights[0] * value.real();
@@ -132,14 +134,6 @@ void linearize_measurement(const Measurement& item, std::span<const Term> terms,
     write_column(kUnknownsPerBus * index, is_power ? derivative + computed : derivative);
     write_column((kUnknownsPerBus * index) + 1, rotate_quarter(computed - derivative));
     computed = {};
-  }
-}
-
-[[gnu::flatten]] void linearize_measurements(const MeasurementSet& measurements, std::span<const Complex> voltages,
-                                             Linearization linearization, MatrixList<double>& blocks) {
-  for (const Measurement& item : measurements.items) {
-    linearize_measurement(item, measurements.get_terms(item), voltages, linearization,
-                          blocks.append_matrix(item.get_row_count(), (kUnknownsPerBus * item.term_count) + 1));
   }
 }
 

@@ -50,6 +50,11 @@ struct Term {
   Residue generic_conductance;
   Residue generic_susceptance;
 
+  void add_coefficients(const Term& other) {
+    admittance += other.admittance;
+    generic_conductance = generic_conductance + other.generic_conductance;
+    generic_susceptance = generic_susceptance + other.generic_susceptance;
+  }
   bool operator==(const Term&) const = default;
 };
 
@@ -135,13 +140,24 @@ enum class Linearization : std::uint8_t {
   kPolarFactors,
 };
 
+// The weighted row of a measurement with one row, which depends on only the magnitude or only the angle of its bus.
+struct VoltageRow {
+  double coefficient = 0;
+  double right_side = 0;
+};
+
+inline VoltageRow linearize_voltage(const Measurement& item, Complex voltage) {
+  const double weight = item.weights[0];
+  if (item.kind != MeasurementKind::kMagnitude) [[unlikely]] {
+    return {weight, weight * compute_residual(item, std::array<Term, 1>{}, {&voltage, 1}).real()};
+  }
+  const double magnitude = compute_magnitude(voltage);
+  return {weight * magnitude, weight * (item.value.real() - magnitude)};
+}
+
 // Writes the weighted Jacobian rows and residuals.
 void linearize_measurement(const Measurement& item, std::span<const Term> terms, std::span<const Complex> voltages,
                            Linearization linearization, MatrixView<double> rows);
-
-// Appends one such block for each measurement, whatever its state.
-void linearize_measurements(const MeasurementSet& measurements, std::span<const Complex> voltages,
-                            Linearization linearization, MatrixList<double>& blocks);
 
 // Writes the rows of the observability model.
 void write_generic_rows(const Measurement& item, std::span<const Term> terms, MatrixView<Residue> rows);

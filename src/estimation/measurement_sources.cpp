@@ -14,11 +14,9 @@ void add_term(Terms& terms, const Term& term) {
   const auto existing = std::ranges::find(terms, term.bus, &Term::bus);
   if (existing == terms.end()) {
     terms.push_back(term);
-    return;
+  } else {
+    existing->add_coefficients(term);
   }
-  existing->admittance += term.admittance;
-  existing->generic_conductance = existing->generic_conductance + term.generic_conductance;
-  existing->generic_susceptance = existing->generic_susceptance + term.generic_susceptance;
 }
 
 // Adds the current into `branch` at its closed end `end`.

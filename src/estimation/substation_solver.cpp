@@ -188,7 +188,7 @@ ReducedFactors reduce_factors(std::span<const BorderFactor* const> factors, cons
     factor.islands.insert(factor.islands.end(), child->islands.begin(), child->islands.end());
   }
   const std::vector<bool> is_suspect = find_suspect_buses(level->get_problem(), local_corrections);
-  for (const Index bus : level->get_tree().pattern.border) factor.is_bus_suspect.push_back(is_suspect[bus]);
+  for (const Index bus : level->get_border()) factor.is_bus_suspect.push_back(is_suspect[bus]);
   factor.has_model_error = false;
   if (factor.has_missing_flows) factor.polar_rows = eliminate_polar_factors(*level).get_elimination().get_border_rows();
   return {level, std::move(factor)};

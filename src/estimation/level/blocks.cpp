@@ -1,6 +1,7 @@
 #include "estimation/level/blocks.h"
 
 #include <numeric>
+#include <ranges>
 
 #include "estimation/level/frame_alignment.h"
 
@@ -22,8 +23,8 @@ Measurement replace_unmeasured_rows(Measurement item, double voltage_weight) {
 }
 
 // Ties the step of each bus to that of the first, which leaves common scaling and rotation free.
-void write_difference_rows(const Problem& problem, std::span<const Index> buses, double weight,
-                           MatrixView<double> rows) {
+template <typename Buses>
+void write_difference_rows(const Problem& problem, const Buses& buses, double weight, MatrixView<double> rows) {
   std::ranges::fill(rows.get_entries(), 0.0);
   for (std::size_t row = 0; row < rows.row_count; ++row) {
     if (problem.bus_fragments[buses[0]] != problem.bus_fragments[buses[1 + (row / kUnknownsPerBus)]]) continue;
@@ -45,8 +46,9 @@ void downweight_rows(const ChildFactor& child, MatrixView<double> rows) {
 }
 
 // Appends a block with its difference rows, and returns its first `row_count` rows.
-MatrixView<double> append_block(const Problem& problem, std::span<const Index> buses, std::size_t row_count,
-                                Damping damping, MatrixList<double>& blocks) {
+template <typename Buses>
+MatrixView<double> append_block(const Problem& problem, const Buses& buses, std::size_t row_count, Damping damping,
+                                MatrixList<double>& blocks) {
   const std::size_t extra_count =
       damping.difference_weight > 0 && !buses.empty() ? kUnknownsPerBus * (buses.size() - 1) : 0;
   const auto rows = blocks.append_matrix(row_count + extra_count, (kUnknownsPerBus * buses.size()) + 1);
@@ -54,37 +56,34 @@ MatrixView<double> append_block(const Problem& problem, std::span<const Index> b
   return {rows.data, row_count, rows.column_count};
 }
 
-void append_damped_measurements(const Problem& problem, Linearization linearization, Damping damping, Blocks& blocks) {
-  std::vector<Index> buses;
-  for (const Measurement& item : problem.measurements.items) {
-    const auto terms = problem.measurements.get_terms(item);
-    buses.resize(terms.size());
-    std::ranges::transform(terms, buses.begin(), &Term::bus);
-    const double injection_weight = item.is_unmeasured_injection() ? damping.injection_weight : 0;
-    linearize_measurement(replace_unmeasured_rows(item, injection_weight), terms, problem.voltages, linearization,
-                          append_block(problem, buses, item.get_row_count(), damping, blocks.rows));
-  }
+void reserve_blocks(const Problem& problem, const Partition& partition, Blocks& blocks) {
+  blocks.is_active.assign(partition.get_child_block(problem.children.size()), 1);
+  std::size_t entry_count = (6 * partition.junction_count) + (4 * partition.trunk_terms.size()) +
+                            (2 * partition.trunk_measurements.size()) - (3 * partition.trunk_voltage_count);
+  for (const ChildFactor& child : problem.children) entry_count += child.factor->rows.size();
+  blocks.rows.clear();
+  blocks.rows.reserve(blocks.is_active.size(), entry_count);
 }
 
 }  // namespace
 
-void linearize_problem(const Problem& problem, Linearization linearization, Damping damping, Blocks& blocks) {
-  const std::vector<Measurement>& items = problem.measurements.items;
+void linearize_problem(const Problem& problem, const Partition& partition, Linearization linearization,
+                       double prior_weight, Damping damping, Blocks& blocks) {
   const bool is_damped = damping.difference_weight > 0 || damping.injection_weight > 0;
-  blocks.is_active.assign(items.size() + problem.children.size(), 1);
-  std::size_t entry_count = 0;
-  for (auto is_active = blocks.is_active.begin(); const Measurement& item : items) {
-    *is_active++ = is_damped || item.is_active() ? 1 : 0;
-    entry_count += item.get_row_count() * ((kUnknownsPerBus * item.term_count) + 1);
-  }
-  for (const ChildFactor& child : problem.children) entry_count += child.factor->rows.size();
-  blocks.rows.clear();
-  blocks.rows.reserve(blocks.is_active.size(), entry_count);
-
-  if (is_damped) {
-    append_damped_measurements(problem, linearization, damping, blocks);
-  } else {
-    linearize_measurements(problem.measurements, problem.voltages, linearization, blocks.rows);
+  reserve_blocks(problem, partition, blocks);
+  blocks.laterals.eliminate_laterals(problem, partition, linearization, prior_weight, blocks.rows);
+  for (std::size_t block = partition.get_measurement_block(0);
+       const TrunkMeasurement& entry : partition.trunk_measurements) {
+    Measurement item = problem.measurements.items[entry.measurement];
+    if (!is_damped) blocks.is_active[block] = item.is_active() ? 1 : 0;
+    if (is_damped) item = replace_unmeasured_rows(item, item.is_unmeasured_injection() ? damping.injection_weight : 0);
+    const auto terms = partition.get_terms(entry);
+    const auto rows =
+        append_block(problem, std::views::transform(terms, &Term::bus), item.get_row_count(), damping, blocks.rows);
+    linearize_measurement(item, terms, problem.voltages, linearization, rows);
+    if (block++ >= partition.get_junction_block(0)) {
+      blocks.laterals.complete_junction(item, problem.voltages[terms[0].bus], linearization, rows);
+    }
   }
   for (const ChildFactor& child : problem.children) {
     std::span<const double> variant;

@@ -1,23 +1,25 @@
 #pragma once
 
-// The rows of a problem's linearization. Block i is measurement i; the children's factors follow the measurements.
+// The linearization of a problem: the eliminated laterals, and the trunk's blocks in the order of level/partition.h.
 
-#include "estimation/level/problem.h"
+#include "estimation/level/lateral_elimination.h"
 
 namespace gridse::estimation {
 
 // Each weight is 1 / sigma of a step in pu of voltage; 0 disables it. Either one selects the children's damped rows.
 struct Damping {
-  double difference_weight = 0;  // between the buses of one block
+  double difference_weight = 0;  // between the buses of one block of the trunk
   double injection_weight = 0;   // of the voltage that an unmeasured injection drops, rather than of its step
 };
 
 struct Blocks {
+  LateralElimination laterals;
   MatrixList<double> rows;
   std::vector<std::uint8_t> is_active;
 };
 
-// Overwrites `blocks`.
-void linearize_problem(const Problem& problem, Linearization linearization, Damping damping, Blocks& blocks);
+// Overwrites `blocks`. `prior_weight` is that of the elimination.
+void linearize_problem(const Problem& problem, const Partition& partition, Linearization linearization,
+                       double prior_weight, Damping damping, Blocks& blocks);
 
 }  // namespace gridse::estimation

@@ -17,7 +17,7 @@ std::vector<Complex> compute_border_ratios(const Level& level, std::span<const I
   std::vector<Complex> ratios(group_count, 1);
   std::vector<double> counts(ratios.size());
   for (std::size_t position = 0; position < border_voltages.size(); ++position) {
-    const Index bus = level.get_tree().pattern.border[position];
+    const Index bus = level.get_border()[position];
     const Index group = bus_groups[bus];
     ratios[group] += (border_voltages[position] / problem.voltages[bus] - ratios[group]) / ++counts[group];
   }
@@ -39,11 +39,11 @@ std::vector<Complex> substitute_voltages(const Level& level, std::span<const Com
   std::vector<double> border_steps;
   border_steps.reserve(kUnknownsPerBus * border_voltages.size());
   for (std::size_t position = 0; position < border_voltages.size(); ++position) {
-    const Index bus = level.get_tree().pattern.border[position];
+    const Index bus = level.get_border()[position];
     const Complex step = border_voltages[position] / voltages[bus] - offsets[problem.bus_parts[bus]];
     border_steps.insert(border_steps.end(), {step.real(), step.imag()});
   }
-  const std::vector<double> steps = level.get_elimination().substitute_back(border_steps);
+  const std::vector<double> steps = level.substitute_back(border_steps).steps;
   for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
     voltages[bus] *= offsets[problem.bus_parts[bus]] + get_bus_step(steps, bus);
   }
@@ -64,7 +64,7 @@ std::vector<Complex> iterate_voltages(Level level, std::span<const Complex> bord
 std::vector<BusSolution> solve_buses(const Level& level, const Correction& correction, const Posterior& posterior,
                                      std::span<const Complex> voltages, const Posterior& polar_posterior) {
   const Problem& problem = level.get_problem();
-  const std::vector<Index>& border = level.get_tree().pattern.border;
+  const std::vector<Index>& border = level.get_border();
   std::vector<StatusReason> reasons(problem.parts.size(), StatusReason::kUnderdetermined);
   for (std::size_t part = 0; part < reasons.size(); ++part) {
     if (problem.parts[part].magnitude_count == 0) reasons[part] = StatusReason::kNoVoltageReading;
@@ -77,7 +77,10 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
     border_null_vector.insert(border_null_vector.end(), {bus.null_magnitude, bus.null_angle});
     reasons[problem.bus_parts[border[position]]] = bus.reason_if_undetermined;
   }
-  const auto null_vector = level.get_rank_analysis().extend_null_vector(border_null_vector, problem.bus_ids);
+  const Partition& partition = level.get_partition();
+  std::vector<Id> trunk_ids(partition.trunk_buses.size());
+  std::ranges::transform(partition.trunk_buses, trunk_ids.begin(), [&](Index bus) { return problem.bus_ids[bus]; });
+  const auto null_vector = level.get_rank_analysis().extend_null_vector(border_null_vector, trunk_ids);
 
   const auto variances = polar_posterior.get_variances();
   std::vector<BusSolution> buses;
@@ -93,8 +96,8 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
                             .magnitude_sigma = std::max(std::sqrt(variances[first]) * scale,
                                                         std::abs(nonlinearity) / kNonlinearitySigmaCount),
                             .angle_sigma = std::sqrt(variances[first + 1]),
-                            .null_magnitude = null_vector[first],
-                            .null_angle = null_vector[first + 1],
+                            .null_magnitude = null_vector[kUnknownsPerBus * partition.trunk_indices[bus]],
+                            .null_angle = null_vector[(kUnknownsPerBus * partition.trunk_indices[bus]) + 1],
                             .reason_if_undetermined = reasons[problem.bus_parts[bus]]};
   }
   for (std::size_t position = 0; position < border.size(); ++position) {

@@ -23,6 +23,7 @@ void append_border_group(Index group, std::span<const Part> counts, std::vector<
 
 Level::Level(Problem problem, StructureCache& cache)
     : problem_(std::move(problem)), structure_(cache.analyze_problem(problem_)) {
+  get_partition().prefetch_data();
   get_tree().prefetch_data();
   fit_voltages_to_readings(problem_);
   start_voltages_ = problem_.voltages;
@@ -31,9 +32,11 @@ Level::Level(Problem problem, StructureCache& cache)
 
 void Level::prefetch_data() const {
   prefetch_arrays(problem_.voltages, problem_.bus_parts, problem_.parts, problem_.measurements.items);
+  get_partition().prefetch_data();
   get_tree().prefetch_data();
   elimination_.prefetch_data();
   blocks_.rows.prefetch_data();
+  blocks_.laterals.prefetch_data();
   if (problem_.measurements.terms) prefetch_arrays(*problem_.measurements.terms);
 }
 
@@ -53,6 +56,9 @@ void Level::set_measurement_state(std::size_t index, MeasurementState state, Fau
   Measurement& item = problem_.measurements.items[index];
   item.state = state;
   item.cause = cause;
+  if (std::ranges::count(get_partition().lateral_buses, index, &LateralBus::injection) > 0) {
+    structure_.symbolic = std::make_shared<SymbolicAnalysis>(problem_);
+  }
   structure_.rank_analysis = std::make_shared<LazyRankAnalysis>();
   find_missing_rows();
 }
@@ -79,8 +85,36 @@ FrameAlignment Level::align_child(std::size_t child) const {
 
 void Level::eliminate_blocks(Linearization linearization, double prior_weight, Damping damping) {
   linearization_ = linearization;
-  linearize_problem(problem_, linearization, damping, blocks_);
+  linearize_problem(problem_, get_partition(), linearization, prior_weight, damping, blocks_);
   elimination_.eliminate_interior(get_tree(), blocks_.rows, blocks_.is_active, prior_weight);
+}
+
+LinearSteps Level::substitute_back(std::span<const double> border_steps) const {
+  const Partition& partition = get_partition();
+  std::vector<double> trunk_steps = elimination_.substitute_back(border_steps);
+  const std::size_t lateral_count = partition.lateral_buses.size();
+  if (lateral_count == 0) return {std::move(trunk_steps)};
+  LinearSteps result{std::vector<double>(kUnknownsPerBus * problem_.bus_ids.size()),
+                     UninitializedVector<NodeSolution>(lateral_count + partition.junction_count)};
+  const auto set_step = [&](Index bus, Vector2 step) {
+    result.steps[kUnknownsPerBus * bus] = step[0];
+    result.steps[(kUnknownsPerBus * bus) + 1] = step[1];
+  };
+  for (std::size_t index = 0; const Index bus : partition.trunk_buses)
+    set_step(bus, to_vector(get_bus_step(trunk_steps, index++)));
+  for (std::size_t junction = 0; junction < partition.junction_count; ++junction) {
+    const std::size_t block = partition.get_junction_block(junction);
+    const auto terms = partition.get_terms(partition.get_junctions()[junction]);
+    const Vector2 residuals =
+        blocks_.is_active[block] != 0 ? compute_linear_residuals(blocks_.rows[block], terms, result.steps) : Vector2{};
+    result.nodes[lateral_count + junction] = {
+        to_vector(get_bus_step(result.steps, terms[0].bus)),
+        blocks_.laterals.get_junction(junction).row_weights.transpose() * residuals};
+  }
+  blocks_.laterals.substitute_back(partition, result.nodes);
+  for (std::size_t node = 0; node < lateral_count; ++node)
+    set_step(partition.lateral_buses[node].bus, result.nodes[node].step);
+  return result;
 }
 
 void Level::scale_fragments(std::span<const Complex> multipliers) {
@@ -115,7 +149,7 @@ BorderFactor Level::build_numerical_factor() const {
   std::vector<Index> border_positions(problem_.bus_ids.size());
   std::vector<Index> border_parts;
   std::vector<Index> border_fragments;
-  const std::vector<Index>& border = get_tree().pattern.border;
+  const std::vector<Index>& border = get_border();
   [&](auto&... vectors) { (vectors.reserve(border.size()), ...); }(
       factor.bus_ids, factor.voltages, factor.start_voltages, factor.bus_parts, factor.bus_fragments);
   for (const Index bus : border) {

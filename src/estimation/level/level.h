@@ -15,27 +15,47 @@ struct RefinementOptions {
   bool relaxes_damping = true;
 };
 
+struct LinearSteps {
+  std::vector<double> steps;
+  UninitializedVector<NodeSolution> nodes;
+};
+
+// Returns the residuals of a block with two rows over the buses of `terms`.
+inline Vector2 compute_linear_residuals(MatrixView<const double> rows, std::span<const Term> terms,
+                                        std::span<const double> steps) {
+  const auto get_column = [&](std::size_t column) { return Vector2{rows[0][column], rows[1][column]}; };
+  Vector2 residuals = get_column(rows.column_count - 1);
+  for (std::size_t position = 0; position < terms.size(); ++position) {
+    const Complex step = get_bus_step(steps, terms[position].bus);
+    residuals -= (get_column(kUnknownsPerBus * position) * step.real()) +
+                 (get_column((kUnknownsPerBus * position) + 1) * step.imag());
+  }
+  return residuals;
+}
+
 class Level {
  public:
   // Defers what this level cannot check, and fits the problem's flat voltages to its readings as the start point.
   Level(Problem problem, StructureCache& cache);
 
   [[nodiscard]] const Problem& get_problem() const { return problem_; }
-  [[nodiscard]] const EliminationTree& get_tree() const { return *structure_.tree; }
+  [[nodiscard]] const Partition& get_partition() const { return structure_.symbolic->partition; }
+  [[nodiscard]] const std::vector<Index>& get_border() const { return get_partition().border; }
+  // These three cover the trunk, in its own bus indices.
+  [[nodiscard]] const EliminationTree& get_tree() const { return *structure_.symbolic->tree; }
   [[nodiscard]] const Elimination& get_elimination() const { return elimination_; }
   [[nodiscard]] const RankAnalysis& get_rank_analysis() const {
-    return structure_.rank_analysis->get_analysis(problem_, get_tree());
+    return structure_.rank_analysis->get_analysis(problem_, *structure_.symbolic);
   }
-  [[nodiscard]] const MatrixList<double>& get_blocks() const { return blocks_.rows; }
-  [[nodiscard]] bool is_block_active(std::size_t block) const { return blocks_.is_active[block] != 0; }
-  [[nodiscard]] std::size_t get_child_block(std::size_t child) const {
-    return problem_.measurements.items.size() + child;
-  }
+  [[nodiscard]] const Blocks& get_blocks() const { return blocks_; }
 
   // Whether an injection is unmeasured, here or below, so that a flow may be barely determined.
   [[nodiscard]] bool has_unmeasured_injections() const { return has_unmeasured_injections_; }
   // Returns the map to a child's unknowns that the current elimination used.
   [[nodiscard]] FrameAlignment align_child(std::size_t child) const;
+
+  // Returns the steps of all unknowns, given those of the border. Without those, returns the local solution.
+  [[nodiscard]] LinearSteps substitute_back(std::span<const double> border_steps) const;
 
   void prefetch_data() const;
 

@@ -48,7 +48,7 @@ bool is_plausible(Complex voltage, Complex start) {
 }  // namespace
 
 std::optional<Level::Step> Level::compute_step(std::span<const double> border_steps) const {
-  const std::vector<double> steps = elimination_.substitute_back(border_steps);
+  const std::vector<double> steps = substitute_back(border_steps).steps;
   std::vector<Complex> voltages = problem_.voltages;
   double squared_distance = 0;
   double angle = 0;
@@ -72,8 +72,9 @@ Level::FirstIterate Level::set_first_iterate() {
 }
 
 bool Level::are_flows_matched() const {
-  for (std::size_t index = 0; const Measurement& item : problem_.measurements.items) {
-    const std::size_t block = index++;
+  for (std::size_t index = 0; const TrunkMeasurement& entry : get_partition().trunk_measurements) {
+    const Measurement& item = problem_.measurements.items[entry.measurement];
+    const std::size_t block = get_partition().get_measurement_block(index++);
     if (item.path_impedance > 0 || item.get_row_count() == 1 || item.is_constraint() || !item.is_active()) continue;
     const auto rows = blocks_.rows[block];
     const Complex residual(rows[0][rows.column_count - 1], rows[1][rows.column_count - 1]);
@@ -83,7 +84,7 @@ bool Level::are_flows_matched() const {
 }
 
 bool Level::find_linearization_point() {
-  const std::size_t border_count = get_tree().pattern.border.size();
+  const std::size_t border_count = get_border().size();
   // Then the elimination itself is undamped, so that the last one serves as the final one.
   const bool damps_border_only = !has_missing_flows_ && border_count > 0;
   const double weight = damps_border_only ? compute_damping_weight(kBorderDampingSigma, border_count)
@@ -126,7 +127,7 @@ void Level::refine_voltages(std::span<const Complex> border_voltages, const Refi
   for (int iteration = 0; iteration < options.iteration_limit; ++iteration) {
     std::vector<double> border_steps;
     for (std::size_t position = 0; position < border_voltages.size(); ++position) {
-      const Complex step = border_voltages[position] / problem_.voltages[get_tree().pattern.border[position]] - 1.0;
+      const Complex step = border_voltages[position] / problem_.voltages[get_border()[position]] - 1.0;
       border_steps.insert(border_steps.end(), {step.real(), step.imag()});
     }
     eliminate_blocks(Linearization::kExact, scale / kRefinementSigma, {scale / kDifferenceStepSigma});
@@ -147,7 +148,8 @@ void Level::refine_voltages(std::span<const Complex> border_voltages, const Refi
 
 std::vector<double> Level::compute_damped_rows() const {
   Blocks blocks;
-  linearize_problem(problem_, Linearization::kExact, {damping_scale_ / kDifferenceStepSigma}, blocks);
+  linearize_problem(problem_, get_partition(), Linearization::kExact, 0, {damping_scale_ / kDifferenceStepSigma},
+                    blocks);
   Elimination damped;
   damped.eliminate_interior(get_tree(), blocks.rows, blocks.is_active, 0);
   return damped.get_border_rows();

@@ -8,69 +8,118 @@ namespace {
 // Added to residual variances, which are 1 minus a leverage and so have an absolute rounding error.
 constexpr double kMeasurementVarianceFloor = 1e-9;
 
-// Returns how much to add to both variances: twice as much as rounding made the smaller eigenvalue negative.
-double compute_variance_deficit(const RowCovariance& matrix) {
-  const auto [first, second, covariance] = matrix;
-  if (first >= 0 && second >= 0 && first * second >= covariance * covariance) return 0;
-  return std::max(0.0, compute_magnitude({first - second, 2 * covariance}) - first - second);
+Matrix2 to_matrix(const RowCovariance& rows) {
+  return {Matrix2::Entries{rows.first_variance, rows.covariance, rows.covariance, rows.second_variance}};
 }
 
-void write_residual_statistics(MatrixView<const double> rows, std::span<const Term> terms,
-                               std::span<const double> steps, RowCovariance matrix, bool is_active,
-                               ResidualStatistics& statistics) {
-  const double* const last_row = rows[rows.row_count - 1];
-  double first_residual = rows[0][rows.column_count - 1];
-  double last_residual = last_row[rows.column_count - 1];
-  for (std::size_t position = 0; position < terms.size(); ++position) {
-    const Complex step = get_bus_step(steps, terms[position].bus);
-    const std::size_t column = kUnknownsPerBus * position;
-    first_residual -= (rows[0][column] * step.real()) + (rows[0][column + 1] * step.imag());
-    last_residual -= (last_row[column] * step.real()) + (last_row[column + 1] * step.imag());
+void write_statistics(Vector2 residuals, const Matrix2& covariance, ResidualStatistics& statistics) {
+  const double first = covariance(0, 0);
+  const double second = covariance(1, 1);
+  const double product = covariance(1, 0);
+  double floor = kMeasurementVarianceFloor;
+  if (first + second < -floor / 4 || (first + (floor / 4)) * (second + (floor / 4)) < product * product) [[unlikely]] {
+    // Twice as much as rounding made the smaller eigenvalue negative.
+    floor += std::max(0.0, compute_magnitude({first - second, 2 * product}) - first - second);
   }
-  const double sign = is_active ? -1 : 1;
-  matrix = {1 + (sign * matrix.first_variance), 1 + (sign * matrix.second_variance), sign * matrix.covariance};
-  const double floor = kMeasurementVarianceFloor + compute_variance_deficit(matrix);
-  statistics.residuals << first_residual, rows.row_count == 2 ? last_residual : 0;
-  statistics.covariance << matrix.first_variance + floor, matrix.covariance, matrix.covariance,
-      matrix.second_variance + floor;
-}
-
-// For a row with one nonzero entry, in column `part`.
-void write_voltage_statistics(MatrixView<const double> rows, std::size_t part, double step, double variance,
-                              bool is_active, ResidualStatistics& statistics) {
-  const double leverage = rows[0][part] * rows[0][part] * variance;
-  statistics.residuals << rows[0][kUnknownsPerBus] - (rows[0][part] * step), 0;
-  statistics.covariance << std::abs(is_active ? 1 - leverage : 1 + leverage) + kMeasurementVarianceFloor, 0, 0, 1;
+  statistics.residuals << residuals[0], residuals[1];
+  statistics.covariance << first + floor, product, product, second + floor;
 }
 
 }  // namespace
 
+void Posterior::solve_trunk(Covariance& covariance) {
+  const Partition& partition = level_->get_partition();
+  const Blocks& blocks = level_->get_blocks();
+  const auto variances = covariance.take_variances();
+  for (std::size_t unknown = 0; unknown < variances.size(); ++unknown) {
+    variances_[get_unknown(partition.trunk_buses, unknown)] = variances[unknown];
+  }
+  for (std::size_t index = partition.trunk_voltage_count;
+       index + partition.junction_count < partition.trunk_measurements.size(); ++index) {
+    const TrunkMeasurement& entry = partition.trunk_measurements[index];
+    const std::size_t block = partition.get_measurement_block(index);
+    const Matrix2 leverage = to_matrix(covariance.get_row_covariance(block));
+    write_statistics(compute_linear_residuals(blocks.rows[block], partition.get_terms(entry), steps_),
+                     Matrix2::create_identity() + (blocks.is_active[block] != 0 ? -leverage : leverage),
+                     statistics_[entry.measurement]);
+  }
+}
+
+NodeCovariance Posterior::solve_junction(const Covariance& covariance, std::size_t junction) {
+  const Partition& partition = level_->get_partition();
+  const Blocks& blocks = level_->get_blocks();
+  const TrunkMeasurement& entry = partition.get_junctions()[junction];
+  const std::size_t block = partition.get_junction_block(junction);
+  const bool is_active = blocks.is_active[block] != 0;
+  const auto& [whitening, row_weights] = blocks.laterals.get_junction(junction);
+  const Matrix2 leverage = to_matrix(covariance.get_row_covariance(block));
+  const Matrix2 residual_covariance = Matrix2::create_identity() + (is_active ? -leverage : leverage);
+  const Matrix2 scale = is_active ? whitening.transpose() : whitening.invert();
+  write_statistics(scale * compute_linear_residuals(blocks.rows[block], partition.get_terms(entry), steps_),
+                   scale * residual_covariance * scale.transpose(), statistics_[entry.measurement]);
+
+  const auto [product, magnitude, angle] = covariance.get_cross_covariances()[junction];
+  const Complex variances = get_bus_step(variances_, partition.get_terms(entry)[0].bus);
+  const Matrix2 step = to_matrix({variances.real(), variances.imag(), product});
+  if (!is_active) return {step, Matrix2{}, Matrix2{}};
+  return {step, -row_weights.transpose() * Matrix2{{magnitude[0], magnitude[1], angle[0], angle[1]}},
+          row_weights.transpose() * residual_covariance * row_weights};
+}
+
+void Posterior::solve_laterals(const Covariance& covariance, std::span<const NodeSolution> nodes) {
+  const Partition& partition = level_->get_partition();
+  UninitializedVector<NodeCovariance> covariances(nodes.size());
+  for (std::size_t junction = 0; junction < partition.junction_count; ++junction) {
+    covariances[partition.lateral_buses.size() + junction] = solve_junction(covariance, junction);
+  }
+  level_->get_blocks().laterals.propagate_covariances(partition, covariances);
+  for (std::size_t node = 0; node < partition.lateral_buses.size(); ++node) {
+    const LateralBus& lateral = partition.lateral_buses[node];
+    variances_[kUnknownsPerBus * lateral.bus] = std::abs(covariances[node].step(0, 0));
+    variances_[(kUnknownsPerBus * lateral.bus) + 1] = std::abs(covariances[node].step(1, 1));
+    const auto [first_weight, second_weight] = level_->get_problem().measurements.items[lateral.injection].weights;
+    const Vector2 sigmas = 1 / Vector2{first_weight, second_weight};
+    const Matrix2 scale = Matrix2::create_diagonal(sigmas[0], sigmas[1]);
+    write_statistics(sigmas * nodes[node].multiplier, scale * covariances[node].multiplier * scale,
+                     statistics_[lateral.injection]);
+  }
+}
+
+void Posterior::test_voltage_readings() {
+  const Problem& problem = level_->get_problem();
+  for (const VoltageReading& reading : level_->get_partition().voltages) {
+    const Measurement& item = problem.measurements.items[reading.measurement];
+    const VoltageRow row = linearize_voltage(item, problem.voltages[reading.get_bus()]);
+    const double leverage = row.coefficient * row.coefficient * variances_[reading.unknown];
+    ResidualStatistics& statistics = statistics_[reading.measurement];
+    statistics.residuals << row.right_side - (row.coefficient * steps_[reading.unknown]), 0;
+    statistics.covariance << std::abs(item.is_active() ? 1 - leverage : 1 + leverage) + kMeasurementVarianceFloor, 0, 0,
+        1;
+  }
+}
+
 Posterior::Posterior(const Level& level, const LinearSolution& border)
-    : level_(&level), steps_(level.get_elimination().substitute_back(border.steps)) {
-  const MeasurementSet& measurements = level.get_problem().measurements;
-  const std::size_t count = measurements.items.size();
-  // A zone's voltage readings come first, and need only their own bus's variance.
-  const std::size_t voltage_count =
-      std::ranges::find(measurements.items, 2, &Measurement::get_row_count) - measurements.items.begin();
-  Covariance covariance(level.get_elimination(), border.covariance_root, level.get_blocks(), {voltage_count, count});
-  variances_ = covariance.take_variances();
-  statistics_.resize(count);
-  for (std::size_t index = 0; index < voltage_count; ++index) {
-    const std::size_t part = measurements.items[index].kind == MeasurementKind::kMagnitude ? 0 : 1;
-    const std::size_t unknown = (kUnknownsPerBus * measurements.get_bus(measurements.items[index])) + part;
-    write_voltage_statistics(level.get_blocks()[index], part, steps_[unknown], variances_[unknown],
-                             level.is_block_active(index), statistics_[index]);
-  }
-  for (std::size_t index = voltage_count; index < count; ++index) {
-    write_residual_statistics(level.get_blocks()[index], measurements.get_terms(measurements.items[index]), steps_,
-                              covariance.get_row_covariance(index), level.is_block_active(index), statistics_[index]);
-  }
+    : level_(&level),
+      variances_(kUnknownsPerBus * level.get_problem().bus_ids.size()),
+      statistics_(level.get_problem().measurements.items.size()) {
+  const Partition& partition = level.get_partition();
+  LinearSteps solution = level.substitute_back(border.steps);
+  steps_ = std::move(solution.steps);
+  Covariance covariance(level.get_elimination(), border.covariance_root, level.get_blocks().rows,
+                        {partition.get_measurement_block(partition.trunk_voltage_count), partition.get_child_block(0),
+                         partition.junction_count});
+  run_vectorized([&]<std::size_t>() {
+    solve_trunk(covariance);
+    solve_laterals(covariance, solution.nodes);
+  });
+  test_voltage_readings();
   child_solutions_.reserve(level.get_problem().children.size());
   for (const ChildFactor& child : level.get_problem().children) {
     std::vector<double> steps(kUnknownsPerBus * child.buses.size());
     for (std::size_t column = 0; column < steps.size(); ++column)
       steps[column] = steps_[get_unknown(child.buses, column)];
-    child_solutions_.push_back({std::move(steps), covariance.take_block_root(count + child_solutions_.size())});
+    child_solutions_.push_back(
+        {std::move(steps), covariance.take_block_root(partition.get_child_block(child_solutions_.size()))});
   }
 }
 
@@ -88,8 +137,8 @@ LinearSolution Posterior::select_child_solution(std::size_t child) const {
 }
 
 ChiSquare Posterior::compute_child_disagreement(std::size_t child) const {
-  const std::size_t block = level_->get_child_block(child);
-  return compute_disagreement(level_->get_blocks()[block], child_solutions_[child]);
+  const std::size_t block = level_->get_partition().get_child_block(child);
+  return compute_disagreement(level_->get_blocks().rows[block], child_solutions_[child]);
 }
 
 }  // namespace gridse::estimation

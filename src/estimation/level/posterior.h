@@ -22,6 +22,8 @@ struct ResidualStatistics {
   }
 };
 
+class Covariance;
+
 class Posterior {
  public:
   // Given the border's solution from the level above.
@@ -41,6 +43,12 @@ class Posterior {
   [[nodiscard]] LinearSolution select_child_solution(std::size_t child) const;
 
  private:
+  void solve_trunk(Covariance& covariance);
+  void solve_laterals(const Covariance& covariance, std::span<const NodeSolution> nodes);
+  // Also sets the statistics of its measurement.
+  NodeCovariance solve_junction(const Covariance& covariance, std::size_t junction);
+  void test_voltage_readings();
+
   const Level* level_;
   std::vector<double> steps_;
   UninitializedVector<double> variances_;

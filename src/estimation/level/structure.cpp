@@ -1,22 +1,14 @@
 #include "estimation/level/structure.h"
 
+#include <utility>
+
 namespace gridse::estimation {
 namespace {
 
-SparsityPattern build_pattern(const Problem& problem) {
-  SparsityPattern pattern{.bus_count = static_cast<Index>(problem.bus_ids.size())};
-  for (const Measurement& item : problem.measurements.items) {
-    for (const Term& term : problem.measurements.get_terms(item)) pattern.block_buses.append_index(term.bus);
-    pattern.block_buses.finish_list();
-  }
-  for (const ChildFactor& child : problem.children) pattern.block_buses.append_list(child.buses);
-  for (Index bus = 0; bus < pattern.bus_count; ++bus) {
-    if (problem.is_border[bus]) pattern.border.push_back(bus);
-  }
-  return pattern;
-}
+// The low bits of a word in a signature hold what a reading can change.
+constexpr unsigned kStateBitCount = 7;
 
-// Returns all that defer_measurements, build_pattern and analyze_rank read, except the terms.
+// Returns all that defer_measurements, Partition and analyze_rank read, except the terms.
 std::vector<std::uint64_t> compute_signature(const Problem& problem) {
   const std::vector<Measurement>& items = problem.measurements.items;
   std::vector<std::uint64_t> words;
@@ -26,10 +18,11 @@ std::vector<std::uint64_t> compute_signature(const Problem& problem) {
   for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus)
     append_pair(problem.bus_fragments[bus], problem.is_border[bus] ? 1 : 0);
   for (const Measurement& item : items) {
-    const unsigned flags =
-        (item.needs_substation ? 4U : 0U) | (item.weights[0] > 0 ? 2U : 0U) | (item.weights[1] > 0 ? 1U : 0U);
-    append_pair(item.first_term, (item.term_count << 9U) | (static_cast<unsigned>(item.kind) << 6U) |
-                                     (static_cast<unsigned>(item.state) << 3U) | flags);
+    const unsigned flags = (is_lateral_measurement(item) ? 8U : 0U) | (item.needs_substation ? 4U : 0U) |
+                           (item.weights[0] > 0 ? 2U : 0U) | (item.weights[1] > 0 ? 1U : 0U);
+    append_pair(item.first_term, (item.term_count << (kStateBitCount + 3U)) |
+                                     (static_cast<unsigned>(item.kind) << kStateBitCount) |
+                                     (static_cast<unsigned>(item.state) << 4U) | flags);
   }
   for (const ChildFactor& child : problem.children) {
     const BorderFactor& factor = *child.factor;
@@ -69,13 +62,28 @@ void append_generic_block(const ChildFactor& child, const std::vector<bool>& is_
   }
 }
 
-RankAnalysis analyze_rank(const Problem& problem, const EliminationTree& tree) {
+// Without load, a lateral has the voltage of its junction's bus.
+void append_lateral_blocks(const Problem& problem, const Partition& partition, MatrixList<Residue>& blocks) {
+  std::vector<std::array<Residue, kUnknownsPerBus * kUnknownsPerBus>> matrices(partition.trunk_buses.size());
+  for (const VoltageReading& reading : partition.get_lateral_voltages()) {
+    if (!problem.measurements.items[reading.measurement].is_active()) continue;
+    matrices[partition.trunk_indices[reading.get_bus()]][3 * (reading.unknown % kUnknownsPerBus)] = {1};
+  }
+  for (const TrunkMeasurement& junction : partition.get_junctions()) {
+    std::ranges::copy(std::exchange(matrices[partition.trunk_indices[partition.get_terms(junction)[0].bus]], {}),
+                      blocks.append_matrix(kUnknownsPerBus, kUnknownsPerBus).data);
+  }
+}
+
+RankAnalysis analyze_rank(const Problem& problem, const Partition& partition, const EliminationTree& tree) {
   thread_local MatrixList<Residue> blocks;
   blocks.clear();
-  for (const Measurement& item : problem.measurements.items) {
-    const auto rows =
-        blocks.append_matrix(item.is_active() ? item.get_row_count() : 0, kUnknownsPerBus * item.term_count);
-    if (item.is_active()) write_generic_rows(item, problem.measurements.get_terms(item), rows);
+  append_lateral_blocks(problem, partition, blocks);
+  for (const TrunkMeasurement& entry : partition.trunk_measurements) {
+    const Measurement& item = problem.measurements.items[entry.measurement];
+    const bool has_rows = item.is_active() && (entry.term_count > 1 || item.term_count == 1);
+    const auto rows = blocks.append_matrix(has_rows ? item.get_row_count() : 0, kUnknownsPerBus * entry.term_count);
+    if (has_rows) write_generic_rows(item, partition.get_terms(entry), rows);
   }
   std::vector<bool> is_determined(problem.bus_ids.size());
   for (const ChildFactor& child : problem.children) {
@@ -89,12 +97,18 @@ RankAnalysis analyze_rank(const Problem& problem, const EliminationTree& tree) {
 
 }  // namespace
 
-const RankAnalysis& LazyRankAnalysis::get_analysis(const Problem& problem, const EliminationTree& tree) {
-  std::call_once(once_, [&] { analysis_ = analyze_rank(problem, tree); });
+SymbolicAnalysis::SymbolicAnalysis(const Problem& problem, const SymbolicAnalysis* previous) : partition(problem) {
+  SparsityPattern pattern = partition.build_pattern(problem);
+  const bool has_same_pattern = previous != nullptr && previous->tree->pattern == pattern;
+  tree = has_same_pattern ? previous->tree : std::make_shared<EliminationTree>(std::move(pattern));
+}
+
+const RankAnalysis& LazyRankAnalysis::get_analysis(const Problem& problem, const SymbolicAnalysis& symbolic) {
+  std::call_once(once_, [&] { analysis_ = analyze_rank(problem, symbolic.partition, *symbolic.tree); });
   return analysis_;
 }
 
-void StructureCache::update_entry(Problem& problem, bool has_same_terms) {
+void StructureCache::update_entry(Problem& problem, bool has_same_measurements) {
   defer_measurements(problem);
   copy_layout(problem, layout_);
   inactive_measurements_.clear();
@@ -102,11 +116,9 @@ void StructureCache::update_entry(Problem& problem, bool has_same_terms) {
     if (!item.is_active()) inactive_measurements_.emplace_back(index, item.state);
     ++index;
   }
-  SparsityPattern pattern = build_pattern(problem);
-  const bool has_same_pattern = structure_.tree && structure_.tree->pattern == pattern;
-  if (!has_same_pattern || !has_same_terms)
+  if (!has_same_measurements)
     structure_.sweep = std::make_shared<std::optional<RadialSweep>>(RadialSweep::create_sweep(problem));
-  if (!has_same_pattern) structure_.tree = std::make_shared<EliminationTree>(std::move(pattern));
+  structure_.symbolic = std::make_shared<SymbolicAnalysis>(problem, structure_.symbolic.get());
   structure_.rank_analysis = std::make_shared<LazyRankAnalysis>();
 }
 
@@ -119,7 +131,8 @@ Structure StructureCache::analyze_problem(Problem& problem) {
     copy_layout(layout_, problem);
     for (const auto& [index, state] : inactive_measurements_) problem.measurements.items[index].state = state;
   } else {
-    update_entry(problem, has_same_terms);
+    const auto remove_state = [](std::uint64_t word) { return word >> kStateBitCount; };
+    update_entry(problem, has_same_terms && std::ranges::equal(signature, signature_, {}, remove_state, remove_state));
     signature_ = std::move(signature);
     terms_ = terms;
   }

@@ -4,16 +4,24 @@
 
 #include <mutex>
 
+#include "estimation/level/partition.h"
 #include "estimation/level/radial_sweep.h"
 #include "estimation/linear/rank_analysis.h"
 
 namespace gridse::estimation {
 
+struct SymbolicAnalysis {
+  explicit SymbolicAnalysis(const Problem& problem, const SymbolicAnalysis* previous = nullptr);
+
+  Partition partition;
+  std::shared_ptr<const EliminationTree> tree;  // of the trunk; that of `previous` if the pattern is the same
+};
+
 // Computed at its first use, since a level with bad data changes its rows before that.
 class LazyRankAnalysis {
  public:
   // All calls must have the same active rows. Thread-safe.
-  const RankAnalysis& get_analysis(const Problem& problem, const EliminationTree& tree);
+  const RankAnalysis& get_analysis(const Problem& problem, const SymbolicAnalysis& symbolic);
 
  private:
   std::once_flag once_;
@@ -21,7 +29,7 @@ class LazyRankAnalysis {
 };
 
 struct Structure {
-  std::shared_ptr<const EliminationTree> tree;  // over the blocks of level/blocks.h
+  std::shared_ptr<const SymbolicAnalysis> symbolic;
   std::shared_ptr<LazyRankAnalysis> rank_analysis;
   std::shared_ptr<const std::optional<RadialSweep>> sweep;
 };
@@ -33,7 +41,7 @@ class StructureCache {
   Structure analyze_problem(Problem& problem);
 
  private:
-  void update_entry(Problem& problem, bool has_same_terms);
+  void update_entry(Problem& problem, bool has_same_measurements);
 
   std::mutex mutex_;
   // The key.

@@ -107,8 +107,9 @@ class FrontRoot {
     variances_[(kUnknownsPerBus * member.bus) + 1] = angle_squares.sum_entries();
   }
 
-  [[nodiscard]] RowCovariance compute_row_covariance(MatrixView<const double> rows,
-                                                     std::span<const Index> positions) const {
+  // Also adds to `cross`, unless it is null.
+  [[nodiscard]] RowCovariance compute_row_covariance(MatrixView<const double> rows, std::span<const Index> positions,
+                                                     CrossCovariance* cross) const {
     RowCovariance result{};
     for (std::size_t first = 0; first < length_; first += kRootPanelSize) {
       RowPair sums;
@@ -119,6 +120,15 @@ class FrontRoot {
       result.first_variance += (sums.first * sums.first).sum_entries();
       result.second_variance += (sums.second * sums.second).sum_entries();
       result.covariance += (sums.first * sums.second).sum_entries();
+      if (cross == nullptr) continue;
+      const double* const magnitude = roots_ + members_[positions[0]].root_offset + first;
+      const auto add_products = [&](const double* unknown, std::array<double, 2>& products) {
+        products[0] += (Row::load(unknown) * sums.first).sum_entries();
+        products[1] += (Row::load(unknown) * sums.second).sum_entries();
+      };
+      add_products(magnitude, cross->magnitude_with_rows);
+      add_products(magnitude + length_, cross->angle_with_rows);
+      cross->magnitude_with_angle += (Row::load(magnitude) * Row::load(magnitude + length_)).sum_entries();
     }
     return rows.row_count == 1 ? RowCovariance{result.first_variance, 0, 0} : result;
   }
@@ -181,6 +191,7 @@ Covariance::Covariance(const Elimination& elimination, std::span<const double> b
                        const MatrixList<double>& blocks, BlockRanges ranges)
     : variances_(kUnknownsPerBus * elimination.get_tree().pattern.bus_count),
       row_covariances_(ranges.first_factor),
+      cross_covariances_(ranges.cross_count, CrossCovariance{}),
       block_roots_(elimination.get_tree().block_fronts.size() - ranges.first_factor) {
   const EliminationTree& tree = elimination.get_tree();
   const std::span roots(reserve_entries(get_workspace().roots, tree.root_size), tree.root_size);
@@ -200,7 +211,9 @@ Covariance::Covariance(const Elimination& elimination, std::span<const double> b
       if (block < ranges.first_measurement) continue;
       const auto positions = tree.positions_in_front[block];
       if (block < ranges.first_factor) {
-        row_covariances_[block] = root.compute_row_covariance(blocks[block], positions);
+        const std::size_t first_cross = ranges.first_factor - ranges.cross_count;
+        row_covariances_[block] = root.compute_row_covariance(
+            blocks[block], positions, block < first_cross ? nullptr : &cross_covariances_[block - first_cross]);
       } else {
         block_roots_[block - ranges.first_factor] = root.compute_block_root(tree, positions);
       }

@@ -16,11 +16,20 @@ struct RowCovariance {
   double covariance;
 };
 
+// Of the unknowns of a block's first bus: with each other, and with the left sides of its two rows.
+struct CrossCovariance {
+  double magnitude_with_angle;
+  std::array<double, 2> magnitude_with_rows;
+  std::array<double, 2> angle_with_rows;
+};
+
 // Blocks below `first_measurement` are skipped. Those from there to `first_factor` have one or two rows, and get a
-// RowCovariance. Each of the others gets a square root for its buses.
+// RowCovariance; the last `cross_count` of them also get a CrossCovariance. Each of the others gets a square root for
+// its buses.
 struct BlockRanges {
   std::size_t first_measurement = 0;
   std::size_t first_factor = 0;
+  std::size_t cross_count = 0;
 };
 
 class Covariance {
@@ -32,6 +41,7 @@ class Covariance {
   // By unknown.
   UninitializedVector<double> take_variances() { return std::move(variances_); }
   [[nodiscard]] const RowCovariance& get_row_covariance(std::size_t block) const { return row_covariances_[block]; }
+  [[nodiscard]] std::span<const CrossCovariance> get_cross_covariances() const { return cross_covariances_; }
   std::vector<double> take_block_root(std::size_t block) {
     return std::move(block_roots_[block - row_covariances_.size()]);
   }
@@ -39,6 +49,7 @@ class Covariance {
  private:
   UninitializedVector<double> variances_;
   UninitializedVector<RowCovariance> row_covariances_;
+  UninitializedVector<CrossCovariance> cross_covariances_;
   std::vector<std::vector<double>> block_roots_;
 };
 

@@ -54,7 +54,8 @@ double compute_trial_cost(const FeederModel& model, const FeederPass& pass,
   const Posterior posterior = estimate_level(level, RejectionPolicy::kNone).posterior;
   double cost = 0;
   for (std::size_t index = 0; index < level.get_problem().measurements.items.size(); ++index) {
-    if (level.is_block_active(index)) cost += posterior.get_residual_statistics(index).residuals.squaredNorm();
+    if (level.get_problem().measurements.items[index].is_active())
+      cost += posterior.get_residual_statistics(index).residuals.squaredNorm();
   }
   return cost;
 }

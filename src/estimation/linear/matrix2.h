@@ -1,0 +1,57 @@
+#pragma once
+
+// 2 by 2 matrices in one SIMD register. As with panels, every CPU computes the same bits.
+
+#include <cmath>
+
+#include "estimation/linear/panel.h"
+#include "grid/types.h"
+
+namespace gridse::estimation {
+
+using Vector2 = double __attribute__((vector_size(2 * sizeof(double))));
+
+inline Vector2 to_vector(Complex value) { return Vector2{value.real(), value.imag()}; }
+
+struct alignas(4 * sizeof(double)) Matrix2 {
+  using Entries = double __attribute__((vector_size(4 * sizeof(double))));
+
+  Entries entries;  // column-major
+
+  static Matrix2 create_diagonal(double first, double second) { return {Entries{first, 0, 0, second}}; }
+  static Matrix2 create_identity() { return create_diagonal(1, 1); }
+  // The maps from a complex x to `factor` * x and to `factor` * conj(x).
+  static Matrix2 create_product(Vector2 factor) { return {Entries{factor[0], factor[1], -factor[1], factor[0]}}; }
+  static Matrix2 create_conjugate_product(Vector2 factor) {
+    return {Entries{factor[0], factor[1], factor[1], -factor[0]}};
+  }
+
+  double operator()(int row, int column) const { return entries[row + (2 * column)]; }
+  Matrix2 operator-() const { return {-entries}; }
+  Matrix2 operator+(const Matrix2& other) const { return {entries + other.entries}; }
+  Matrix2 operator-(const Matrix2& other) const { return {entries - other.entries}; }
+  void operator+=(const Matrix2& other) { entries += other.entries; }
+  Matrix2 operator*(const Matrix2& other) const {
+    return {(select_entries<0, 1, 0, 1>().entries * other.select_entries<0, 0, 2, 2>().entries) +
+            (select_entries<2, 3, 2, 3>().entries * other.select_entries<1, 1, 3, 3>().entries)};
+  }
+  Vector2 operator*(Vector2 vector) const {
+    return (__builtin_shufflevector(entries, entries, 0, 1) * vector[0]) +
+           (__builtin_shufflevector(entries, entries, 2, 3) * vector[1]);
+  }
+
+  [[nodiscard]] Matrix2 transpose() const { return select_entries<0, 2, 1, 3>(); }
+  [[nodiscard]] Matrix2 invert() const {
+    const Matrix2 products{entries * select_entries<3, 2, 1, 0>().entries};
+    const Matrix2 signed_determinants = products - products.select_entries<1, 0, 3, 2>();
+    return {select_entries<3, 1, 2, 0>().entries / signed_determinants.entries};
+  }
+
+ private:
+  template <int kFirst, int kSecond, int kThird, int kFourth>
+  [[nodiscard]] Matrix2 select_entries() const {
+    return {__builtin_shufflevector(entries, entries, kFirst, kSecond, kThird, kFourth)};
+  }
+};
+
+}  // namespace gridse::estimation
