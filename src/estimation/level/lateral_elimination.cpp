@@ -105,7 +105,10 @@ void LateralElimination::eliminate_laterals(const Problem& problem, const Partit
   junctions_.reserve(partition.junction_count);
   prefetch_data();
   const Sums initial{.information = Matrix2::create_diagonal(prior_weight * prior_weight, prior_weight * prior_weight)};
-  run_vectorized([&]<std::size_t>() { std::ranges::fill(nodes, initial); });
+  run_vectorized([&]<std::size_t>() {
+    std::ranges::fill(nodes.first(laterals.size()), initial);
+    std::ranges::fill(nodes.subspan(laterals.size()), Sums{});
+  });
   for (const VoltageReading& reading : partition.get_lateral_voltages()) {
     if (!items[reading.measurement].is_active()) continue;
     const VoltageRow row = linearize_voltage(items[reading.measurement], problem.voltages[reading.get_bus()]);
