@@ -42,19 +42,20 @@ std::unordered_set<Id> find_border_ids(const grid::FeederPlan& plan) {
 GroupEstimator::GroupEstimator(std::shared_ptr<const grid::FeederPlan> plan, const EstimatorOptions& options)
     : plan_(std::move(plan)),
       options_(options),
-      border_ids_(find_border_ids(*plan_)),
-      structure_cache_(std::make_shared<StructureCache>()) {
-  const std::vector<grid::ZonePlan>& zones = plan_->zones;
-  for (auto first = zones.begin(); first != zones.end();) {
-    const auto last = std::ranges::upper_bound(zones, first->feeder_id, {}, &grid::ZonePlan::feeder_id);
-    const bool is_whole_plan = last - first == std::ssize(zones);
-    const FeederEstimator estimator(
-        is_whole_plan ? plan_ : std::make_shared<grid::FeederPlan>(grid::FeederPlan{first->feeder_id, {first, last}}),
-        options);
-    feeders_.push_back({estimator, static_cast<Index>(first - zones.begin()), sensor_count_});
-    sensor_count_ += estimator.get_sensor_count();
-    first = last;
+      feeders_{{FeederEstimator(plan_, options)}},
+      sensor_count_(feeders_.front().estimator.get_sensor_count()),
+      border_ids_(find_border_ids(*plan_)) {}
+
+GroupEstimator::GroupEstimator(std::span<const std::shared_ptr<const GroupEstimator>> members)
+    : options_(members.front()->options_), structure_cache_(std::make_shared<StructureCache>()) {
+  grid::FeederPlan plan{members.front()->plan_->id};
+  for (const std::shared_ptr<const GroupEstimator>& member : members) {
+    feeders_.push_back({member->feeders_.front().estimator, static_cast<Index>(plan.zones.size()), sensor_count_});
+    std::ranges::copy(member->plan_->zones, std::back_inserter(plan.zones));
+    sensor_count_ += member->sensor_count_;
   }
+  border_ids_ = find_border_ids(plan);
+  plan_ = std::make_shared<const grid::FeederPlan>(std::move(plan));
 }
 
 std::shared_ptr<const ZonePass> GroupEstimator::estimate_zone(Index zone_index,

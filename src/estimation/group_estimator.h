@@ -18,7 +18,10 @@ struct GroupPass;
 
 class GroupEstimator {
  public:
+  // `plan` has one feeder.
   explicit GroupEstimator(std::shared_ptr<const grid::FeederPlan> plan, const EstimatorOptions& options = {});
+  // Shares the compiled state of `members`, which have one feeder each and are ascending by its ID.
+  explicit GroupEstimator(std::span<const std::shared_ptr<const GroupEstimator>> members);
 
   // These have the contracts of FeederEstimator's methods.
   [[nodiscard]] const grid::FeederPlan& get_plan() const { return *plan_; }

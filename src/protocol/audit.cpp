@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "estimation/group_estimator.h"
 #include "estimation/substation_solver.h"
-#include "grid/planning/plan_codec.h"
-#include "protocol/record_codec.h"
+#include "protocol/plan_cache.h"
 #include "protocol/scheduling.h"
 #include "protocol/slices.h"
 #include "results/shard_codec.h"
@@ -19,7 +19,8 @@ constexpr Duration kReadTimeout{10'000};
 // The vectors have one entry per feeder with a shard.
 struct StoredEstimate {
   std::vector<FeederManifest> feeders;
-  std::vector<std::string> plans;
+  // By member.
+  std::vector<std::vector<std::string>> plans;
   std::vector<Shard> shards;
   std::vector<std::string> inputs;
 };
@@ -43,7 +44,12 @@ AuditReport recompute_estimate(const StoredEstimate& stored) {
   std::vector<std::shared_ptr<const estimation::GroupPass>> passes;
   std::vector<const estimation::BorderFactor*> factors;
   for (std::size_t index = 0; index < report.feeder_count; ++index) {
-    estimators.emplace_back(std::make_shared<const grid::FeederPlan>(grid::decode_feeder_plan(stored.plans[index])));
+    std::vector<std::shared_ptr<const estimation::GroupEstimator>> members;
+    for (const std::string& plan : stored.plans[index]) {
+      members.push_back(
+          std::make_shared<estimation::GroupEstimator>(std::make_shared<grid::FeederPlan>(decode_member_plan(plan))));
+    }
+    estimators.emplace_back(members);
     const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
     for (const Slice& slice : inputs.slices()) {
       report.reading_count += slice.reading_count();
@@ -83,26 +89,28 @@ class Audit : public std::enable_shared_from_this<Audit> {
   }
 
   void read_plans(std::vector<std::string> manifests_and_layouts) {
-    std::map<Id, std::pair<FeederManifest, BlobReference>> feeders;
+    std::map<Id, std::pair<FeederManifest, FeederContents>> feeders;
     for (std::size_t offset = 0; offset < manifests_and_layouts.size(); offset += 2) {
       const auto manifest = decode_record<AreaManifest>(manifests_and_layouts[offset]);
       const auto layout = decode_record<Layout>(manifests_and_layouts[offset + 1]);
       for (int index = 0; index < manifest.feeders_size(); ++index) {
         if (manifest.feeders(index).has_shard()) {
-          feeders[layout.feeders(index).feeder_id()] = {manifest.feeders(index), layout.feeders(index).plan()};
+          feeders[layout.feeders(index).feeder_id()] = {manifest.feeders(index), layout.contents(index)};
         }
       }
     }
     std::vector<BlobReference> references;
     for (const auto& [feeder_id, feeder] : feeders) {
       stored_.feeders.push_back(feeder.first);
-      references.push_back(feeder.second);
+      stored_.plans.emplace_back(feeder.second.members_size());
+      std::ranges::transform(feeder.second.members(), std::back_inserter(references), &FeederContents::Member::plan);
     }
     read_blobs(std::move(references), &Audit::read_shards);
   }
 
   void read_shards(std::vector<std::string> plans) {
-    stored_.plans = std::move(plans);
+    auto member_plans = std::views::join(stored_.plans);
+    std::ranges::move(plans, member_plans.begin());
     std::vector<BlobReference> references;
     std::ranges::transform(stored_.feeders, std::back_inserter(references), &FeederManifest::shard);
     read_blobs(std::move(references), &Audit::read_inputs);

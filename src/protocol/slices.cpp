@@ -15,17 +15,29 @@ Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const 
 }
 
 FeederRoutes::FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatalog& catalog) {
-  Index position = 0;
   for (const grid::ZonePlan& zone : plan.zones) {
     for (const grid::PlanSensor& plan_sensor : zone.sensors) {
       if (const std::optional<Index> sensor = catalog.find_sensor(plan_sensor.id)) {
-        routes_by_stream_[catalog.get_entries()[*sensor].stream].push_back({*sensor, position});
+        routes_by_stream_[catalog.get_entries()[*sensor].stream].push_back({*sensor, sensor_count_});
       }
-      ++position;
+      ++sensor_count_;
     }
   }
   for (auto& [stream, routes] : routes_by_stream_) {
     std::ranges::sort(routes, {}, &Route::sensor);
+  }
+}
+
+FeederRoutes::FeederRoutes(std::span<const std::shared_ptr<const FeederRoutes>> members) {
+  for (const std::shared_ptr<const FeederRoutes>& member : members) {
+    for (const auto& [stream, member_routes] : member->routes_by_stream_) {
+      std::vector<Route>& routes = routes_by_stream_[stream];
+      for (const Route& route : member_routes) {
+        routes.push_back({route.sensor, sensor_count_ + route.position});
+      }
+      std::ranges::inplace_merge(routes, routes.end() - std::ssize(member_routes), {}, &Route::sensor);
+    }
+    sensor_count_ += member->sensor_count_;
   }
 }
 

@@ -3,6 +3,7 @@
 // Converts between frames, the slices that carry them to a feeder, and the feeder's reading vector.
 
 #include <map>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -20,6 +21,8 @@ Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const 
 class FeederRoutes {
  public:
   FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatalog& catalog);
+  // Those of a group, whose reading vector is the concatenation of its members'.
+  explicit FeederRoutes(std::span<const std::shared_ptr<const FeederRoutes>> members);
 
   // Returns the feeder's part of `frame`, without a frame digest. The feeder must have a sensor in `stream`.
   [[nodiscard]] Slice extract_slice(Index stream, std::span<const grid::SensorReading> frame) const;
@@ -30,6 +33,7 @@ class FeederRoutes {
     Index position = 0;
   };
 
+  Index sensor_count_ = 0;
   // Ascending by sensor.
   std::map<Index, std::vector<Route>> routes_by_stream_;
 };

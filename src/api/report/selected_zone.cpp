@@ -26,12 +26,11 @@ void attach_readings(const protocol::FeederInputs& inputs, std::span<SelectedZon
 std::vector<SelectedZone> select_zones(const protocol::Estimate& estimate, const protocol::EstimateFilter& filter) {
   std::vector<SelectedZone> zones;
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
-    const std::vector<grid::ZonePlan>& plans = feeder.plan->zones;
-    for (std::size_t index = 0; index < plans.size(); ++index) {
-      zones.push_back({&estimate, &feeder, &plans[index], &feeder.shard->result.zones.at(index)});
+    for (std::size_t index = 0; const grid::ZonePlan& plan : feeder.plan->zones) {
+      zones.push_back({&estimate, &feeder, &plan, &feeder.shard->result.zones.at(index++)});
     }
     if (feeder.inputs) {
-      attach_readings(*feeder.inputs, std::span(zones).last(plans.size()));
+      attach_readings(*feeder.inputs, std::span(zones).last(feeder.plan->zones.size()));
     }
   }
   std::erase_if(zones, [&filter](const SelectedZone& zone) { return !filter.matches_zone(*zone.plan); });

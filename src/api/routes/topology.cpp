@@ -55,9 +55,8 @@ struct SelectedFeeder {
 std::map<Id, SelectedFeeder> select_feeders(const protocol::PlanList& plans, const protocol::EstimateFilter& filter) {
   std::map<Id, SelectedFeeder> feeders;
   for (const protocol::SelectedPlan& selected : plans) {
-    for (const protocol::FeederContents::Member& member : selected.get_contents().members()) {
-      const auto zones =
-          std::ranges::equal_range(selected.plan->zones, member.feeder_id(), {}, &grid::ZonePlan::feeder_id);
+    for (auto plan = selected.plan->members.begin(); const auto& member : selected.get_contents().members()) {
+      const std::vector<grid::ZonePlan>& zones = (*plan++)->zones;
       if (std::ranges::any_of(zones, std::bind_front(&protocol::EstimateFilter::matches_zone, &filter))) {
         feeders[member.feeder_id()] = {&member, zones};
       }

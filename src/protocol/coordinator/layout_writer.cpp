@@ -12,81 +12,49 @@ namespace {
 
 // The messages, tasks and blobs of one plan, in units of one bus or sensor.
 constexpr std::uint64_t kFixedFeederCost = 50;
-constexpr std::size_t kGroupBusLimit = 20'000;
+constexpr std::size_t kGroupNodeLimit = 20'000;
 
-FeederContents describe_contents(const grid::PlannedFeeder& feeder, std::span<const Index> sensor_streams) {
-  std::map<Id, std::set<Index>> streams_by_feeder;
+// The result lacks its `plan`.
+FeederContents::Member describe_member(const grid::PlannedFeeder& feeder, std::span<const Index> sensor_streams) {
+  FeederContents::Member member;
+  member.set_feeder_id(feeder.id);
+  member.set_cost(kFixedFeederCost);
   std::vector<Id> node_ids;
-  auto sensor = feeder.sensor_indices->begin();
   for (const grid::ZonePlan& zone : feeder.plan->zones) {
-    std::set<Index>& streams = streams_by_feeder[zone.feeder_id];
-    for (const auto end = sensor + std::ssize(zone.sensors); sensor != end; ++sensor) {
-      streams.insert(sensor_streams[*sensor]);
-    }
+    member.add_zone_ids(zone.id);
+    member.set_cost(member.cost() + zone.buses.size() + zone.sensors.size());
     std::ranges::transform(zone.get_owned_nodes(), std::back_inserter(node_ids), &grid::PlanNode::id);
-  }
-  FeederContents contents;
-  contents.set_substation_id(feeder.substation_id);
-  for (const auto& [feeder_id, streams] : streams_by_feeder) {
-    FeederContents::Member& member = *contents.add_members();
-    member.set_feeder_id(feeder_id);
-    member.mutable_streams()->Assign(streams.begin(), streams.end());
   }
   std::ranges::sort(node_ids);
   for (std::uint32_t previous_id = 0; const std::uint32_t node_id : node_ids) {
-    contents.add_node_id_deltas(node_id - std::exchange(previous_id, node_id));
-  }
-  return contents;
-}
-
-FeederLayout describe_feeder(const grid::FeederPlan& plan, const FeederContents& contents) {
-  FeederLayout feeder;
-  feeder.set_feeder_id(plan.id);
-  feeder.set_cost(kFixedFeederCost);
-  for (const grid::ZonePlan& zone : plan.zones) {
-    feeder.add_zone_ids(zone.id);
-    feeder.set_cost(feeder.cost() + zone.buses.size() + zone.sensors.size());
+    member.add_node_id_deltas(node_id - std::exchange(previous_id, node_id));
   }
   std::set<Index> streams;
-  for (const FeederContents::Member& member : contents.members()) {
-    streams.insert(member.streams().begin(), member.streams().end());
+  for (const Index sensor : *feeder.sensor_indices) {
+    streams.insert(sensor_streams[sensor]);
   }
-  feeder.mutable_streams()->Assign(streams.begin(), streams.end());
-  return feeder;
+  member.mutable_streams()->Assign(streams.begin(), streams.end());
+  return member;
 }
 
 }  // namespace
 
-std::vector<grid::PlannedFeeder> group_feeders(std::vector<grid::PlannedFeeder> feeders, const Directory& directory) {
-  if (directory.areas_size() == 1 || feeders.size() <= 1) {
-    return feeders;
-  }
-  const auto plan = std::make_shared<grid::FeederPlan>(grid::FeederPlan{feeders.front().id});
-  const auto sensor_indices = std::make_shared<std::vector<Index>>();
-  std::size_t bus_count = 0;
-  for (const grid::PlannedFeeder& feeder : feeders) {
-    for (const grid::ZonePlan& zone : feeder.plan->zones) {
-      bus_count += plan->zones.emplace_back(zone).owned_bus_count;
-    }
-    if (bus_count > kGroupBusLimit) {
-      return feeders;
-    }
-    std::ranges::copy(*feeder.sensor_indices, std::back_inserter(*sensor_indices));
-  }
-  return {{plan->id, grid::FeederKind::kSubstation, feeders.front().substation_id, plan, sensor_indices}};
-}
-
 LayoutWriter::LayoutWriter(const NetworkLayout& stored, std::vector<NodeDescription> stores)
-    : stored_(stored), stores_(std::move(stores)), directory_(stored.directory), index_(*stored.index) {
-  for (const FeederLayout& feeder : stored.merged.feeders()) {
-    stored_references_[feeder.plan().digest()] = &feeder.plan();
-  }
-  for (const LayoutIndex::Entry& area : stored.index->areas()) {
-    stored_references_[area.layout().digest()] = &area.layout();
+    : stored_(stored), stores_(std::move(stores)), directory_(stored.directory), index_(*stored.index) {}
+
+void LayoutWriter::index_stored_blobs(Index area) {
+  const auto add_reference = [this](const BlobReference& blob) { stored_references_[blob.digest()] = &blob; };
+  add_reference(stored_.index->areas(static_cast<int>(area)).layout());
+  std::ranges::for_each(stored_.areas[area]->feeders(), add_reference, &FeederLayout::plan);
+  for (const FeederContents& contents : stored_.areas[area]->contents()) {
+    std::ranges::for_each(contents.members(), add_reference, &FeederContents::Member::plan);
   }
 }
 
 void LayoutWriter::replace_model(const Model& model, std::shared_ptr<const Directory> directory) {
+  for (Index area = 0; area < stored_.areas.size(); ++area) {
+    index_stored_blobs(area);
+  }
   directory_ = std::move(directory);
   index_.Clear();
   *index_.mutable_directory() = model.directory();
@@ -96,29 +64,73 @@ void LayoutWriter::replace_model(const Model& model, std::shared_ptr<const Direc
   }
 }
 
-void LayoutWriter::update_feeders(Id substation_id, std::set<Id> feeder_ids, const grid::IncrementalPlanner& planner) {
+void LayoutWriter::update_feeders(Id substation_id, const std::set<Id>& feeder_ids,
+                                  const grid::IncrementalPlanner& planner) {
   AreaFeeders& area = get_changed_area(get_substation_area(*directory_, substation_id));
-  for (const auto& [feeder_id, entry] : area) {
-    if (directory_->areas_size() > 1 && entry.second.substation_id() == substation_id) {
-      std::ranges::transform(entry.second.members(), std::inserter(feeder_ids, feeder_ids.end()),
-                             &FeederContents::Member::feeder_id);
-    }
-  }
-  std::erase_if(area, [&](const auto& entry) {
-    return entry.second.second.substation_id() == substation_id && feeder_ids.contains(entry.first);
-  });
-  std::vector<grid::PlannedFeeder> feeders;
+  std::map<Id, FeederContents::Member> members = extract_members(substation_id, area);
+  std::vector<std::shared_ptr<const grid::FeederPlan>> new_plans;
   for (const Id feeder_id : feeder_ids) {
-    if (auto feeder = planner.plan_feeder(feeder_id); feeder && feeder->substation_id == substation_id) {
-      feeders.push_back(*std::move(feeder));
+    members.erase(feeder_id);
+    if (const auto feeder = planner.plan_feeder(feeder_id); feeder && feeder->substation_id == substation_id) {
+      members[feeder_id] = describe_member(*feeder, planner.get_sensor_streams());
+      new_plans.push_back(feeder->plan);
     }
   }
-  for (const grid::PlannedFeeder& planned : group_feeders(std::move(feeders), *directory_)) {
-    auto& [feeder, contents] = area[planned.id];
-    contents = describe_contents(planned, planner.get_sensor_streams());
-    feeder = describe_feeder(*planned.plan, contents);
-    *feeder.mutable_plan() = add_blob(grid::encode_feeder_plan(*planned.plan), planned.id);
+  std::size_t node_count = 0;
+  for (const auto& [feeder_id, member] : members) {
+    node_count += member.node_id_deltas_size();
   }
+  const bool is_grouped = directory_->areas_size() > 1 && node_count <= kGroupNodeLimit;
+  const auto get_group_id = [&](Id feeder_id) { return is_grouped ? members.begin()->first : feeder_id; };
+  for (const std::shared_ptr<const grid::FeederPlan>& plan : new_plans) {
+    *members[plan->id].mutable_plan() = add_member_plan(*plan, get_group_id(plan->id));
+  }
+  std::map<Id, FeederContents> groups;
+  for (auto& [feeder_id, member] : members) {
+    *groups[get_group_id(feeder_id)].add_members() = std::move(member);
+  }
+  for (auto& [group_id, contents] : groups) {
+    contents.set_substation_id(substation_id);
+    add_group(std::move(contents), area);
+  }
+}
+
+std::map<Id, FeederContents::Member> LayoutWriter::extract_members(Id substation_id, AreaFeeders& area) {
+  std::map<Id, FeederContents::Member> members;
+  for (auto entry = area.begin(); entry != area.end();) {
+    if (FeederContents& contents = entry->second.second; contents.substation_id() == substation_id) {
+      for (FeederContents::Member& member : *contents.mutable_members()) {
+        members[member.feeder_id()].Swap(&member);
+      }
+      entry = area.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+  return members;
+}
+
+BlobReference LayoutWriter::add_member_plan(const grid::FeederPlan& feeder_plan, Id group_id) {
+  Plan plan;
+  plan.set_feeder(grid::encode_feeder_plan(feeder_plan));
+  return add_blob(encode_record(std::move(plan)), group_id);
+}
+
+void LayoutWriter::add_group(FeederContents contents, AreaFeeders& area) {
+  const Id group_id = contents.members(0).feeder_id();
+  FeederLayout group;
+  Plan plan;
+  std::set<Index> streams;
+  for (const FeederContents::Member& member : contents.members()) {
+    group.mutable_zone_ids()->MergeFrom(member.zone_ids());
+    group.set_cost(group.cost() + member.cost());
+    streams.insert(member.streams().begin(), member.streams().end());
+    *plan.add_members() = member.plan();
+  }
+  group.set_feeder_id(group_id);
+  group.mutable_streams()->Assign(streams.begin(), streams.end());
+  *group.mutable_plan() = plan.members_size() == 1 ? plan.members(0) : add_blob(encode_record(plan), group_id);
+  area[group_id] = {std::move(group), std::move(contents)};
 }
 
 std::vector<Blob> LayoutWriter::finish_layout() {
@@ -145,9 +157,12 @@ std::vector<Blob> LayoutWriter::finish_layout() {
 
 LayoutWriter::AreaFeeders& LayoutWriter::get_changed_area(Index area) {
   const auto [entry, is_new] = changed_areas_.try_emplace(area);
-  for (int index = 0; is_new && index < stored_.areas[area]->feeders_size(); ++index) {
+  if (is_new) {
+    index_stored_blobs(area);
     const Layout& layout = *stored_.areas[area];
-    entry->second[layout.feeders(index).feeder_id()] = {layout.feeders(index), layout.contents(index)};
+    for (int index = 0; index < layout.feeders_size(); ++index) {
+      entry->second[layout.feeders(index).feeder_id()] = {layout.feeders(index), layout.contents(index)};
+    }
   }
   return entry->second;
 }

@@ -1,17 +1,14 @@
 #pragma once
 
 // Derives the blobs of one topology version from those of a stored version, one substation at a time. Its work is
-// proportional to the areas that change.
+// proportional to the areas that change. In a network with several areas, the feeders of a substation form one group,
+// unless that would occupy a worker for too long.
 
 #include "grid/planning/incremental_planner.h"
 #include "protocol/cluster.h"
 #include "protocol/layout_cache.h"
 
 namespace gridse::protocol {
-
-// Returns the plans that workers run for the feeders of one substation, which are ascending by ID. In a network with
-// several areas that is one plan for the whole group, unless it would occupy one worker for too long.
-std::vector<grid::PlannedFeeder> group_feeders(std::vector<grid::PlannedFeeder> feeders, const Directory& directory);
 
 class LayoutWriter {
  public:
@@ -20,8 +17,8 @@ class LayoutWriter {
 
   // Starts a model without feeders. Blobs that `stored` has are still reused.
   void replace_model(const Model& model, std::shared_ptr<const Directory> directory);
-  // Plans these feeders of the substation again, with the rest of their group. A feeder without buses is removed.
-  void update_feeders(Id substation_id, std::set<Id> feeder_ids, const grid::IncrementalPlanner& planner);
+  // Plans these feeders of the substation again. A feeder without buses is removed.
+  void update_feeders(Id substation_id, const std::set<Id>& feeder_ids, const grid::IncrementalPlanner& planner);
 
   // Returns the blobs that `stored` lacks. The last is the LayoutIndex.
   std::vector<Blob> finish_layout();
@@ -30,7 +27,13 @@ class LayoutWriter {
   // By feeder ID.
   using AreaFeeders = std::map<Id, std::pair<FeederLayout, FeederContents>>;
 
+  // Removes the substation's entries from `area`, and returns their members by feeder ID.
+  static std::map<Id, FeederContents::Member> extract_members(Id substation_id, AreaFeeders& area);
+  void index_stored_blobs(Index area);
   AreaFeeders& get_changed_area(Index area);
+  // The blob has the stores of the group, to which workers and gateways are connected.
+  BlobReference add_member_plan(const grid::FeederPlan& feeder_plan, Id group_id);
+  void add_group(FeederContents contents, AreaFeeders& area);
   BlobReference add_blob(std::string content, std::int64_t placement_key);
 
   const NetworkLayout& stored_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "grid/planning/plan_codec.h"
 #include "protocol/areas.h"
 #include "protocol/load_shedding.h"
 #include "protocol/messages.pb.h"
@@ -55,8 +54,8 @@ FrameRouter::FrameRouter(Environment& environment, BlobClient& blobs, ClusterVie
       trigger_(environment, [this] { route_frames(); }),
       routes_(
           environment, blobs,
-          [catalog = std::move(catalog)](const std::string& bytes) {
-            return std::make_shared<const FeederRoutes>(grid::decode_feeder_plan(bytes), *catalog);
+          [catalog = std::move(catalog)](const grid::FeederPlan& plan) {
+            return std::make_shared<const FeederRoutes>(plan, *catalog);
           },
           [this] { schedule_routing(); }) {}
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "protocol/cluster_view.h"
+#include "protocol/plan_cache.h"
 #include "protocol/slices.h"
 
 namespace gridse::protocol {
@@ -94,7 +95,7 @@ class FrameRouter {
   std::shared_ptr<const Directory> directory_;
   Receivers last_receivers_;
   Trigger trigger_;
-  BlobCache<FeederRoutes> routes_;
+  PlanCache<FeederRoutes> routes_;
   Batcher<std::shared_ptr<const SlicingJob>> slicing_jobs_{environment_, Duration(0),
                                                            std::bind_front(&FrameRouter::start_slicing_tasks, this)};
   std::map<std::pair<SnapshotId, Index>, FrameState> frames_;

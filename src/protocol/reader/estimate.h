@@ -3,6 +3,7 @@
 // The decoded parts of one published estimate that a read needs. Immutable, so any thread may use it.
 
 #include <memory>
+#include <ranges>
 #include <set>
 
 #include "estimation/result.h"
@@ -37,6 +38,27 @@ struct IdFilter {
 inline constexpr std::array<IdFilter, 3> kIdFilters = {
     {{"feeder", &EstimateFilter::feeder_ids}, {"zone", &EstimateFilter::zone_ids}, {"bus", &EstimateFilter::bus_ids}}};
 
+using MemberPlans = std::vector<std::shared_ptr<const grid::FeederPlan>>;
+
+// Returns a random-access view.
+inline auto concatenate_zones(const MemberPlans& members) {
+  std::vector<const grid::ZonePlan*> pointers;
+  for (const std::shared_ptr<const grid::FeederPlan>& member : members) {
+    for (const grid::ZonePlan& zone : member->zones) {
+      pointers.push_back(&zone);
+    }
+  }
+  return std::move(pointers) | std::views::transform([](const grid::ZonePlan* zone) -> auto& { return *zone; });
+}
+
+// The plans of the feeders that share one shard.
+struct GroupPlan {
+  // One per FeederContents.members.
+  MemberPlans members;
+  // In the order of the shard.
+  decltype(concatenate_zones({})) zones = concatenate_zones(members);
+};
+
 struct DecodedShard {
   estimation::FeederResult result;
   BlobReference inputs;
@@ -44,7 +66,7 @@ struct DecodedShard {
 
 struct FeederEstimate {
   std::shared_ptr<const FeederManifest> manifest;
-  std::shared_ptr<const grid::FeederPlan> plan;
+  std::shared_ptr<const GroupPlan> plan;
   // If the manifest has no shard, every zone in it is stale.
   std::shared_ptr<const DecodedShard> shard;
   // Null if the manifest has no shard, and until EstimateLoader::add_inputs.

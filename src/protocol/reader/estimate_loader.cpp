@@ -15,8 +15,8 @@ DecodedShard decode_shard(std::string_view bytes) {
   return {results::decode_feeder_result(shard.result()), shard.inputs()};
 }
 
-std::shared_ptr<const DecodedShard> make_stale_shard(const grid::FeederPlan& plan) {
-  DecodedShard shard{.result = {.id = plan.id}};
+std::shared_ptr<const DecodedShard> make_stale_shard(const GroupPlan& plan) {
+  DecodedShard shard{.result = {.id = plan.members.front()->id}};
   for (const grid::ZonePlan& zone : plan.zones) {
     shard.result.zones.push_back({.id = zone.id, .status = estimation::ZoneStatus::kStale});
   }

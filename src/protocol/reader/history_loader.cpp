@@ -12,9 +12,10 @@ struct HistoryLoader::BusLocation {
   BusLocation(Id bus_id, Digest digest, const SelectedPlan& selected)
       : layout_digest(std::move(digest)), feeder(selected.get_layout()) {
     const EstimateFilter filter{.bus_ids = {bus_id}};
-    const std::vector<grid::ZonePlan>& zones = selected.plan->zones;
-    zone_index = std::ranges::find_if(zones, std::bind_front(&EstimateFilter::matches_zone, &filter)) - zones.begin();
-    bus_index = std::ranges::find(zones.at(zone_index).nodes, bus_id, &grid::PlanNode::id)->bus;
+    const auto& zones = selected.plan->zones;
+    const auto zone = std::ranges::find_if(zones, std::bind_front(&EstimateFilter::matches_zone, &filter));
+    zone_index = zone - zones.begin();
+    bus_index = std::ranges::find((*zone).nodes, bus_id, &grid::PlanNode::id)->bus;
   }
 
   Digest layout_digest;

@@ -2,8 +2,7 @@
 
 #include <numeric>
 
-#include "grid/planning/plan_codec.h"
-#include "protocol/record_codec.h"
+#include "protocol/plan_cache.h"
 
 namespace gridse::protocol {
 namespace {
@@ -16,11 +15,13 @@ IndexedLayout decode_indexed_layout(std::string_view bytes) {
   IndexedLayout indexed{decode_record<Layout>(bytes)};
   for (int index = 0; index < indexed.layout.feeders_size(); ++index) {
     auto& [feeder_ids, zone_ids, bus_ids] = indexed.ids.emplace_back();
-    const FeederContents& contents = indexed.layout.contents().at(index);
-    std::ranges::transform(contents.members(), std::back_inserter(feeder_ids), &FeederContents::Member::feeder_id);
-    std::ranges::copy(indexed.layout.feeders(index).zone_ids(), std::back_inserter(zone_ids));
+    for (const FeederContents::Member& member : indexed.layout.contents().at(index).members()) {
+      feeder_ids.push_back(member.feeder_id());
+      std::ranges::copy(member.zone_ids(), std::back_inserter(zone_ids));
+      std::partial_sum(member.node_id_deltas().begin(), member.node_id_deltas().end(), std::back_inserter(bus_ids));
+      std::ranges::inplace_merge(bus_ids, bus_ids.end() - member.node_id_deltas_size());
+    }
     std::ranges::sort(zone_ids);
-    std::partial_sum(contents.node_id_deltas().begin(), contents.node_id_deltas().end(), std::back_inserter(bus_ids));
   }
   return indexed;
 }
@@ -56,6 +57,14 @@ PlanList list_matching_plans(const EstimateFilter& filter,
   return plans;
 }
 
+PlanList attach_member_plans(PlanList plans, const MemberPlans& members) {
+  for (auto next = members.begin(); SelectedPlan & entry : plans) {
+    const auto first = std::exchange(next, next + entry.get_contents().members_size());
+    entry.plan = std::make_shared<const GroupPlan>(GroupPlan{MemberPlans(first, next)});
+  }
+  return plans;
+}
+
 void check_areas_exist(const LayoutIndex& index, const EstimateFilter& filter) {
   for (const Id area : filter.area_ids) {
     if ((area < 0 || area >= index.areas_size()) && !filter.allows_absent_ids) {
@@ -70,7 +79,7 @@ PlanLoader::PlanLoader(Environment& environment, BlobClient& blobs, TaskQueue& t
     : indices_(environment, blobs, tasks, decode_record<LayoutIndex>, kIndexCacheBytes),
       directories_(environment, blobs, tasks, decode_record<Directory>, kIndexCacheBytes),
       layouts_(environment, blobs, tasks, decode_indexed_layout, kLayoutCacheBytes),
-      plans_(environment, blobs, tasks, grid::decode_feeder_plan, kPlanCacheBytes) {}
+      plans_(environment, blobs, tasks, decode_member_plan, kPlanCacheBytes) {}
 
 Future<std::shared_ptr<const Directory>> PlanLoader::load_directory(const BlobReference& layout) {
   return load_index(layout).then([this](const auto& index) { return directories_.load_blob(index->directory()); });
@@ -100,8 +109,13 @@ Future<PlanList> PlanLoader::select_plans(const BlobReference& layout, const Est
 
 Future<PlanList> PlanLoader::load_plans(const BlobReference& layout, const EstimateFilter& filter) {
   return select_plans(layout, filter).then([this](const PlanList& selected) {
-    return plans_.attach_blobs(selected, &SelectedPlan::plan,
-                               [](const SelectedPlan& entry) { return &entry.get_layout().plan(); });
+    std::vector<Future<MemberPlans::value_type>> members;
+    for (const SelectedPlan& entry : selected) {
+      for (const FeederContents::Member& member : entry.get_contents().members()) {
+        members.push_back(plans_.load_blob(member.plan()));
+      }
+    }
+    return join_futures(members).then(std::bind_front(attach_member_plans, selected));
   });
 }
 

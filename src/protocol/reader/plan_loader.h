@@ -18,7 +18,7 @@ struct IndexedLayout {
 struct SelectedPlan {
   std::shared_ptr<const IndexedLayout> area;
   int index = 0;
-  std::shared_ptr<const grid::FeederPlan> plan;
+  std::shared_ptr<const GroupPlan> plan;
 
   [[nodiscard]] const FeederLayout& get_layout() const { return area->layout.feeders(index); }
   [[nodiscard]] const FeederContents& get_contents() const { return area->layout.contents(index); }

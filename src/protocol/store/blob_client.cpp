@@ -13,7 +13,8 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr std::size_t kCachedBlobLimit = 8;
+// A gateway receives a manifest for each of its areas from each coordinator.
+constexpr std::size_t kCachedBlobLimit = 128;
 constexpr Duration kResendDelay{100};
 constexpr Duration kHedgeDelay{25};
 constexpr Duration kForegroundReplyTimeout{100};
@@ -432,10 +433,8 @@ void BlobClient::get_store_statuses(const std::vector<std::string>& stores, Dura
 }
 
 void BlobClient::handle_message(const std::string& sender, const Envelope& message) {
-  for (const RecordNotice* notice : {&message.commit_notice(), &message.topology_notice()}) {
-    if (notice->has_root_blob()) {
-      cache_blob(notice->root_blob());
-    }
+  if (message.topology_notice().has_root_blob()) {
+    cache_blob(message.topology_notice().root_blob());
   }
   channel_.handle_message(sender, message);
 }

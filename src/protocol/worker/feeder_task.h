@@ -5,12 +5,12 @@
 
 #include <list>
 
-#include "protocol/blob_cache.h"
+#include "protocol/plan_cache.h"
 #include "protocol/worker/pass_execution.h"
 
 namespace gridse::protocol {
 
-using EstimatorCache = BlobCache<estimation::GroupEstimator>;
+using EstimatorCache = PlanCache<estimation::GroupEstimator>;
 
 class FeederTask;
 

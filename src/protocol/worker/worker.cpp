@@ -1,14 +1,12 @@
 #include "protocol/worker/worker.h"
 
-#include "grid/planning/plan_codec.h"
 #include "protocol/worker/feeder_task.h"
 
 namespace gridse::protocol {
 namespace {
 
-EstimatorCache::Pointer compile_plan(const std::string& bytes) {
-  return std::make_shared<const estimation::GroupEstimator>(
-      std::make_shared<const grid::FeederPlan>(grid::decode_feeder_plan(bytes)));
+EstimatorCache::Pointer compile_plan(grid::FeederPlan plan) {
+  return std::make_shared<const estimation::GroupEstimator>(std::make_shared<const grid::FeederPlan>(std::move(plan)));
 }
 
 class Worker final : public Role {
@@ -20,7 +18,11 @@ class Worker final : public Role {
                         start_waiting_passes();
                         flush_final_reports();
                       }),
-        plan_trigger_(environment, [this] { advance_tasks(); }),
+        plan_trigger_(environment,
+                      [this] {
+                        load_assigned_plans();
+                        advance_tasks();
+                      }),
         estimators_(environment, context_.blobs, compile_plan, [this] { plan_trigger_.schedule_run(); }) {}
 
   void start() override {

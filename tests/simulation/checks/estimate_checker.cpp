@@ -2,7 +2,6 @@
 
 #include "estimation/substation_solver.h"
 #include "grid/topology_change.h"
-#include "protocol/coordinator/layout_writer.h"
 #include "protocol/record_codec.h"
 #include "protocol/slices.h"
 #include "results/shard_codec.h"
@@ -42,19 +41,6 @@ std::optional<std::vector<grid::SensorReading>> find_sent_frame(const SentSnapsh
   return std::nullopt;
 }
 
-grid::NetworkPlan group_substations(const grid::NetworkPlan& plan, const protocol::Directory& directory) {
-  std::map<Id, std::vector<grid::PlannedFeeder>> substations;
-  for (const grid::PlannedFeeder& feeder : plan.feeders) {
-    substations[feeder.substation_id].push_back(feeder);
-  }
-  grid::NetworkPlan grouped;
-  for (const auto& [substation_id, feeders] : substations) {
-    std::ranges::move(protocol::group_feeders(feeders, directory), std::back_inserter(grouped.feeders));
-  }
-  std::ranges::sort(grouped.feeders, {}, &grid::PlannedFeeder::id);
-  return grouped;
-}
-
 void check_borders(SnapshotId snapshot_id, const ExpectedEstimate& estimate) {
   std::map<Id, estimation::BusEstimate> values;
   estimate.visit_zones([&](const grid::ZonePlan& plan, const estimation::ZoneResult& zone) {
@@ -83,7 +69,8 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
     blobs_.add_blob(area.catalog());
   }
   for (const protocol::FeederLayout& feeder : protocol::read_feeder_layouts(record.layout(), get_blob_reader())) {
-    blobs_.add_blob(feeder.plan());
+    const auto plan = decode_record<protocol::Plan>(blobs_.add_blob(feeder.plan()));
+    std::ranges::for_each(plan.members(), get_blob_reader());
   }
   const grid::NetworkPlan previous = planner_.get_plan();
   if (record.version() > protocol::kInitialTopologyVersion) {
@@ -96,7 +83,7 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
     }
   }
   const grid::NetworkPlan plan = planner_.replan_network(network_);
-  plans_[record.version()] = group_substations(plan, directory);
+  plans_[record.version()] = directory.areas_size() > 1 ? group_substations(plan) : plan;
   context_.log.increment_counter("topology: several areas", directory.areas_size() > 1);
   context_.log.increment_counter("topology: buses moved between feeders",
                                  map_bus_owners(plan) != map_bus_owners(previous));
@@ -244,6 +231,25 @@ void EstimateChecker::check_gap_labels(const Recomputation& recomputation) {
       last_fresh_ids_[zone.id] = manifest.snapshot_id();
     }
   });
+}
+
+grid::NetworkPlan EstimateChecker::group_substations(const grid::NetworkPlan& plan) {
+  std::map<Id, std::vector<std::shared_ptr<const estimation::GroupEstimator>>> members;
+  std::map<Id, std::vector<Index>> sensor_indices;
+  for (const grid::PlannedFeeder& feeder : plan.feeders) {
+    members[feeder.substation_id].push_back(std::make_shared<estimation::GroupEstimator>(feeder.plan));
+    std::ranges::copy(*feeder.sensor_indices, std::back_inserter(sensor_indices[feeder.substation_id]));
+  }
+  grid::NetworkPlan grouped;
+  for (const auto& [substation_id, estimators] : members) {
+    const estimation::GroupEstimator group(estimators);
+    const auto group_plan = std::make_shared<grid::FeederPlan>(group.get_plan());
+    estimators_.emplace(group_plan, group);
+    grouped.feeders.push_back({group_plan->id, grid::FeederKind::kSubstation, substation_id, group_plan,
+                               std::make_shared<std::vector<Index>>(sensor_indices[substation_id])});
+  }
+  std::ranges::sort(grouped.feeders, {}, &grid::PlannedFeeder::id);
+  return grouped;
 }
 
 const estimation::GroupEstimator& EstimateChecker::get_estimator(const grid::PlannedFeeder& feeder) {

@@ -39,6 +39,8 @@ class EstimateChecker {
   void check_downward_pass(const std::vector<FeederPass>& passes, const Recomputation& recomputation);
   void check_gap_labels(const Recomputation& recomputation);
   auto get_blob_reader() { return std::bind_front(&AcknowledgedBlobs::add_blob, &blobs_); }
+  // Returns one entry per substation, and adds its estimator.
+  grid::NetworkPlan group_substations(const grid::NetworkPlan& plan);
   const estimation::GroupEstimator& get_estimator(const grid::PlannedFeeder& feeder);
 
   Context& context_;

@@ -82,6 +82,13 @@ class GeneratedCluster : public ServiceCluster {
     return *traffic;
   }
 
+  // Opens a line inside one feeder.
+  void publish_switched_snapshot() {
+    const std::vector<grid::Line>& lines = generator_.get_network().lines;
+    open_line(lines[lines.size() / 2].id);
+    publish_generated_snapshot();
+  }
+
   Json areas;
 
  private:
@@ -118,6 +125,31 @@ TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
       EXPECT_LE(large_peaks.at(quantity), limit * small_peaks.at(quantity)) << role << ", quantity " << quantity;
     }
   }
+}
+
+TEST(AreasTest, SwitchStoresAndLoadsOnlyTheChangedFeederOfAGroup) {
+  std::set<Digest> stored_digests;
+  std::set<Digest> loaded_digests;
+  GeneratedCluster cluster(4, 4000);
+  cluster.publish_generated_snapshot();
+  cluster.simulation.get_fault_model().get_message_delays = [&](const std::string& sender, const std::string&,
+                                                                const protocol::Envelope& message) {
+    for (const protocol::Blob& blob : message.store().put_request().blobs()) {
+      if (blob.reference().snapshot_id() == protocol::kPermanentSnapshotId) {
+        stored_digests.insert(blob.reference().digest());
+      }
+    }
+    for (const protocol::BlobReference& reference : message.store().get_request().references()) {
+      if (reference.snapshot_id() == protocol::kPermanentSnapshotId && !sender.starts_with("store")) {
+        loaded_digests.insert(reference.digest());
+      }
+    }
+    return std::vector{Duration(1)};
+  };
+  cluster.publish_switched_snapshot();
+  // The plans of the feeder and of its group, the Layout and the LayoutIndex.
+  EXPECT_EQ(stored_digests.size(), 4);
+  EXPECT_THAT(loaded_digests, testing::IsSubsetOf(stored_digests));
 }
 
 TEST(AreasTest, AreasPartitionTheEstimateOfAnUndividedCluster) {

@@ -198,7 +198,6 @@ TEST(PlacementTest, KeepsEachAreaOnFewWorkers) {
         area_workers.emplace(feeder.area, worker);
       }
     }
-               compute_imbalance(problem, placement).primary);
     EXPECT_LE(area_workers.size(), 8 * kAreaCount) << worker_count;
     EXPECT_LE(compute_imbalance(problem, placement).total, 1.5) << worker_count;
   }
