@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <ranges>
 
 #include "protocol/placement.h"
 
@@ -56,6 +57,11 @@ CandidateRange fill_range(const Layout& area, int first_index, double admitted_c
 }
 
 }  // namespace
+
+Duration find_delivery_wait(const DeliveryWaits& waits, const ClusterDescription& cluster) {
+  const bool has_other_gateway = std::ranges::count(cluster.nodes, NodeRole::kGateway, &NodeDescription::role) > 1;
+  return waits.size() < (has_other_gateway ? 2 : 1) ? Duration(0) : std::ranges::min(std::views::values(waits));
+}
 
 LoadShedding update_load_shedding(LoadShedding state, bool is_published, const ProgressTimes& progress,
                                   const Cutoffs& cutoffs) {

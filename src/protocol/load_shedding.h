@@ -4,6 +4,8 @@
 // publishes the others as stale. The part is in the newest commit record, so gateways and coordinators agree on it, and
 // a node that cannot append cannot change it (journal/overload.md).
 
+#include <map>
+
 #include "protocol/cluster.h"
 #include "protocol/records.pb.h"
 
@@ -13,9 +15,16 @@ namespace gridse::protocol {
 struct ProgressTimes {
   Duration last_frame{0};
   Duration last_work{0};
-  // Of the previous estimate, at the fastest gateway, because a reader can use two at once.
+  // Of the previous estimate.
   Duration delivery_wait{0};
 };
+
+// FrameNotice.delivery_wait_ms by gateway.
+using DeliveryWaits = std::map<std::string, Duration>;
+
+// Returns the shortest, because a reader can use two gateways at once. One faulty gateway must not cause shedding, so
+// the result is zero if only one of several has reported.
+Duration find_delivery_wait(const DeliveryWaits& waits, const ClusterDescription& cluster);
 
 // Returns the state after one outcome.
 LoadShedding update_load_shedding(LoadShedding state, bool is_published, const ProgressTimes& progress,

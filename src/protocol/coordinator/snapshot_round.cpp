@@ -5,7 +5,7 @@
 namespace gridse::protocol {
 
 void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& notice) {
-  delivery_wait_ = std::min(delivery_wait_.value_or(Duration::max()), Duration(notice.delivery_wait_ms()));
+  delivery_waits_[gateway] = Duration(notice.delivery_wait_ms());
   const auto add_frame = std::bind_front(&FactorSlots::add_frame, &slots_, std::cref(gateway));
   if (admit_model(notice.model_version()) && std::ranges::count_if(notice.frames(), add_frame) > 0) {
     record_progress();

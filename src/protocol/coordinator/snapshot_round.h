@@ -38,7 +38,7 @@ class SnapshotRound {
   [[nodiscard]] ProgressTimes get_progress_times() const {
     return admits_no_sensor_ && !has_attempts_
                ? ProgressTimes()
-               : ProgressTimes{frame_time_, busy_time_, delivery_wait_.value_or(Duration(0))};
+               : ProgressTimes{frame_time_, busy_time_, find_delivery_wait(delivery_waits_, context_.cluster)};
   }
   [[nodiscard]] SkipReason describe_failure() const;
 
@@ -78,8 +78,7 @@ class SnapshotRound {
   Duration busy_time_{0};
   // From the snapshot's time to the last frame before the first attempt.
   Duration frame_time_{0};
-  // The shortest in any frame notice.
-  std::optional<Duration> delivery_wait_;
+  DeliveryWaits delivery_waits_;
   std::int64_t next_request_time_ms_ = 0;
   // The feeder at which the last search for an unsettled one stopped.
   int unsettled_index_ = 0;

@@ -40,6 +40,14 @@ TEST(LoadSheddingTest, StartsOnlyIfTheDeliveryIsLateAndTheWorkIsSlow) {
   EXPECT_EQ(compute_next_shed_fraction(0, 300, 1600), 0);
 }
 
+TEST(LoadSheddingTest, OneLateGatewayCountsOnlyIfThereIsNoOther) {
+  ClusterDescription cluster{.nodes = {{"a", NodeRole::kGateway}}};
+  EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}}, cluster), Duration(1800));
+  cluster.nodes.push_back({"b", NodeRole::kGateway});
+  EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}}, cluster), Duration(0));
+  EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}, {"b", Duration(90)}}, cluster), Duration(90));
+}
+
 TEST(LoadSheddingTest, ConvergesToTimelyDeliveriesAndEndsWithTheFirstFastSnapshot) {
   double shed_fraction = 0;
   int wait_ms = 0;
