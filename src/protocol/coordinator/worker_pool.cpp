@@ -10,9 +10,6 @@
 namespace gridse::protocol {
 namespace {
 
-// After a partition, the stores may be heard before the workers. This many interval starts enclose a whole interval.
-constexpr int kReconnectionIntervals = 2;
-
 // Whether the placement lists no dead worker, and every live one that is not draining.
 bool has_current_workers(const Placement& placement, std::span<const NodeDescription> live_workers) {
   std::set<std::string_view> unmatched(placement.workers().begin(), placement.workers().end());
@@ -66,8 +63,7 @@ void WorkerPool::record_heartbeat(const std::string& sender, const Heartbeat& he
 void WorkerPool::start_interval() {
   const auto increment_count = [this](int& count) { count = std::min(count + 1, missed_limit_ + 1); };
   increment_count(intervals_since_placement_);
-  intervals_with_quorum_ =
-      context_.clock.has_quorum() ? std::min(intervals_with_quorum_ + 1, kReconnectionIntervals) : 0;
+  intervals_with_quorum_ = context_.clock.has_quorum() ? std::min(intervals_with_quorum_ + 1, missed_limit_) : 0;
   Envelope message;
   Heartbeat& heartbeat = *message.mutable_heartbeat();
   for (auto& [name, worker] : workers_) {
@@ -203,8 +199,9 @@ void WorkerPool::update_placement(const Layout& layout) {
   const bool has_settled = intervals_since_placement_ > missed_limit_;
   const bool is_starting = current.workers().empty() && live_workers.size() < workers_.size() && !has_settled;
   // A coordinator that hears no majority of the stores is itself cut off, and must not evict the other workers.
+  // After a partition, the workers may reconnect up to 700 ms later than the stores.
   const bool is_cut_off =
-      !context_.clock.has_quorum() || (!current.workers().empty() && intervals_with_quorum_ < kReconnectionIntervals);
+      !context_.clock.has_quorum() || (!current.workers().empty() && intervals_with_quorum_ < missed_limit_ / 2);
   if (is_writing_placement_ || std::ranges::all_of(live_workers, &NodeDescription::is_draining) || is_starting ||
       is_cut_off) {
     return;
