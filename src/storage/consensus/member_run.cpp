@@ -17,6 +17,7 @@ constexpr std::chrono::milliseconds kPollInterval{200};
 constexpr std::chrono::milliseconds kLearnerStartTimeout{600};
 constexpr std::chrono::seconds kStatusTimeout{1};
 constexpr std::chrono::minutes kScrubInterval{10};
+constexpr std::chrono::seconds kScrubRetryDelay{5};
 
 // Calls a copy of `handler`, because the call may destroy the original.
 template <typename Handler, typename... Arguments>
@@ -145,7 +146,8 @@ void MemberRun::scrub_values() {
     }
     phase_ = ConsensusMessage::VOTING;
     disk_.record_voting();
-    scrub_timer_.start(kScrubInterval, [this] { scrub_values(); });
+    scrub_timer_.start(scrub_ && scrub_->is_conclusive() ? kScrubInterval : kScrubRetryDelay,
+                       [this] { scrub_values(); });
   });
 }
 
