@@ -1,17 +1,13 @@
 #include "protocol/coordinator/attempt.h"
 
+#include <ranges>
+
 #include "estimation/factor_codec.h"
 #include "estimation/substation_solver.h"
 #include "protocol/areas.h"
 
 namespace gridse::protocol {
 namespace {
-
-// The other twins receive their corrections if no shard arrives for this long (journal/twins-or-hedging.md).
-constexpr Duration kFirstShardTimeout{30};
-constexpr Duration kNextShardTimeout{10};
-// Neither timeout is shorter than the transfer of the unanswered corrections at this rate, which a hedge would repeat.
-constexpr std::size_t kCorrectionBytesPerMillisecond = 32'000;
 
 void collect_missing_streams(const FeederLayout& feeder, const FactorReport& report, std::set<Index>& missing_streams) {
   for (const Index stream : feeder.streams()) {
@@ -40,13 +36,9 @@ Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology t
                    factors = factors_] { return solve_borders(snapshot_id, version, factors); },
                   [this](Solution solution) {
                     solution_ = std::move(solution);
-                    for (const auto& [feeder_id, correction] : solution_.corrections) {
-                      unanswered_byte_count_ += correction.size();
-                    }
                     statistics_.set_solve_ms(get_elapsed_ms());
                     last_progress_time_ms_ = context_.get_time_ms();
-                    send_corrections();
-                    schedule_hedge(kFirstShardTimeout);
+                    start_downward_pass();
                     context_.trigger.schedule_run();
                   });
 }
@@ -72,57 +64,67 @@ Attempt::Solution Attempt::solve_borders(SnapshotId snapshot_id, TopologyVersion
   return solution;
 }
 
-std::vector<std::string> Attempt::select_workers(Id feeder_id) const {
+// Those with the pass come first, and among them the primary.
+std::vector<std::string> Attempt::list_workers(Id feeder_id) const {
   const std::set<std::string>& holders = factors_.at(feeder_id)->workers;
   std::vector<std::string> workers = context_.view.get_workers(feeder_id);
-  if (!are_corrections_sent_) {
-    return {!workers.empty() && holders.contains(workers.front()) ? workers.front() : *holders.begin()};
-  }
-  std::erase_if(workers, [&holders](const std::string& worker) { return holders.contains(worker); });
-  workers.insert(workers.end(), holders.begin(), holders.end());
+  std::ranges::copy_if(holders, std::back_inserter(workers),
+                       [&](const std::string& holder) { return std::ranges::count(workers, holder) == 0; });
+  std::ranges::stable_partition(workers, [&](const std::string& worker) { return holders.contains(worker); });
   return workers;
 }
 
-void Attempt::schedule_hedge(Duration minimum_delay) {
-  const Duration delay = std::max(minimum_delay, Duration(unanswered_byte_count_ / kCorrectionBytesPerMillisecond));
-  hedge_time_ = context_.environment.get_monotonic_time() + delay;
-  hedge_trigger_.schedule_run(delay);
-}
-
-void Attempt::hedge_if_due() {
-  if (const Duration delay = hedge_time_ - context_.environment.get_monotonic_time(); delay > Duration(0)) {
-    hedge_trigger_.schedule_run(delay);
-  } else if (!std::exchange(is_hedged_, true)) {
-    next_send_time_ms_ = 0;
-    send_corrections();
+void Attempt::start_downward_pass() {
+  std::map<std::string, Envelope> messages;
+  std::map<Id, std::string> first_workers;
+  std::size_t byte_count = 0;
+  for (const auto& [feeder_id, correction] : solution_.corrections) {
+    const std::string& worker = first_workers[feeder_id] = list_workers(feeder_id).front();
+    add_correction(feeder_id, messages[worker]);
+    byte_count += correction.size();
   }
+  send_batches(std::move(messages));
+  hedge_ = std::make_unique<CorrectionHedge>(context_, std::move(first_workers), byte_count,
+                                             std::bind_front(&Attempt::send_corrections_to_twins, this));
+  next_send_time_ms_ = context_.get_time_ms() + context_.cluster.cutoffs.get_stage_timeout().count();
 }
 
 void Attempt::send_corrections() {
   // A resend right after the solve would double the largest transfer of a round.
   const std::int64_t time_ms = context_.get_time_ms();
-  if (solution_.digest.empty() || time_ms < next_send_time_ms_) {
+  if (time_ms < next_send_time_ms_) {
     return;
   }
   next_send_time_ms_ = time_ms + context_.cluster.cutoffs.get_stage_timeout().count();
+  std::vector<Id> feeder_ids;
+  std::ranges::copy_if(solution_.corrections | std::views::keys, std::back_inserter(feeder_ids),
+                       [this](Id feeder_id) { return !has_shard(feeder_id); });
+  send_corrections_to_twins(feeder_ids);
+}
+
+void Attempt::send_corrections_to_twins(const std::vector<Id>& feeder_ids) const {
   std::map<std::string, Envelope> messages;
-  for (const auto& [feeder_id, correction] : solution_.corrections) {
-    if (shards_.contains(feeder_id)) {
-      continue;
-    }
-    const Factor& factor = *factors_.at(feeder_id);
-    for (const std::string& worker : select_workers(feeder_id)) {
-      CorrectionBatch::Entry& entry = *messages[worker].mutable_correction_batch()->add_entries();
-      entry.set_plan_digest(factor.report.plan_digest());
-      entry.set_pass_digest(factor.report.pass_digest());
-      entry.set_correction(correction);
+  for (const Id feeder_id : feeder_ids) {
+    for (const std::string& worker : list_workers(feeder_id)) {
+      add_correction(feeder_id, messages[worker]);
     }
   }
+  send_batches(std::move(messages));
+}
+
+void Attempt::add_correction(Id feeder_id, Envelope& message) const {
+  const FactorReport& report = factors_.at(feeder_id)->report;
+  CorrectionBatch::Entry& entry = *message.mutable_correction_batch()->add_entries();
+  entry.set_plan_digest(report.plan_digest());
+  entry.set_pass_digest(report.pass_digest());
+  entry.set_correction(solution_.corrections.at(feeder_id));
+}
+
+void Attempt::send_batches(std::map<std::string, Envelope> messages) const {
   for (auto& [worker, message] : messages) {
     message.mutable_correction_batch()->set_snapshot_id(snapshot_id_);
     message.mutable_correction_batch()->set_solve_digest(solution_.digest);
     context_.environment.send_message(worker, message);
-    are_corrections_sent_ = true;
   }
 }
 
@@ -130,10 +132,9 @@ bool Attempt::add_shard(const ShardReport& report) {
   if (report.solve_digest() == solution_.digest && factors_.contains(report.feeder_id()) &&
       shards_.try_emplace(report.feeder_id(), report).second) {
     border_check_.add_report(report.border());
-    unanswered_byte_count_ -= solution_.corrections.at(report.feeder_id()).size();
     statistics_.set_shards_ms(get_elapsed_ms());
     last_progress_time_ms_ = context_.get_time_ms();
-    schedule_hedge(kNextShardTimeout);
+    hedge_->record_shard(report.feeder_id());
     return true;
   }
   return false;

@@ -4,7 +4,7 @@
 // name its solve digest, compares their border values and stores the manifest.
 
 #include "protocol/border_check.h"
-#include "protocol/coordinator/coordinator_context.h"
+#include "protocol/coordinator/correction_hedge.h"
 #include "protocol/coordinator/factor_slots.h"
 
 namespace gridse::protocol {
@@ -20,15 +20,13 @@ class Attempt {
   Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
           std::size_t missing_count);
 
-  // Sends the corrections of the feeders whose shard has not arrived, at most once per stage timeout: the first time to
-  // one twin, and then to both.
+  // Sends the corrections of the feeders without a shard to both twins, at most once per stage timeout.
   void send_corrections();
   // Returns whether the attempt lacked this shard.
   bool add_shard(const ShardReport& report);
 
   // Returns the factors whose shard is missing at `cutoff_ms` and after one stage timeout without progress. Returns
-  // them
-  // once, and nothing on every other call.
+  // them once, and nothing on every other call.
   FactorSelection take_overdue_factors(std::int64_t cutoff_ms);
 
   // Returns std::nullopt until all shards and the manifest are durable. The first call after the last shard stores the
@@ -48,9 +46,12 @@ class Attempt {
 
   static Solution solve_borders(SnapshotId snapshot_id, TopologyVersion version,
                                 const std::map<Id, std::shared_ptr<const Factor>>& factors);
-  [[nodiscard]] std::vector<std::string> select_workers(Id feeder_id) const;
-  void schedule_hedge(Duration minimum_delay);
-  void hedge_if_due();
+  [[nodiscard]] std::vector<std::string> list_workers(Id feeder_id) const;
+  void start_downward_pass();
+  void send_corrections_to_twins(const std::vector<Id>& feeder_ids) const;
+  void add_correction(Id feeder_id, Envelope& message) const;
+  // `messages` is keyed by worker.
+  void send_batches(std::map<std::string, Envelope> messages) const;
   [[nodiscard]] Manifest build_manifest(const FactorSlots& slots) const;
   [[nodiscard]] std::vector<AreaManifest> build_area_manifests() const;
   void store_manifest(Manifest manifest, std::vector<AreaManifest> areas);
@@ -68,16 +69,12 @@ class Attempt {
   std::map<Id, std::shared_ptr<const Factor>> factors_;
   std::map<Id, ShardReport> shards_;
   Solution solution_;
-  // Of the corrections whose shard has not arrived.
-  std::size_t unanswered_byte_count_ = 0;
   // When the solve ended or the newest shard arrived.
   std::int64_t last_progress_time_ms_ = 0;
   std::int64_t next_send_time_ms_ = 0;
   bool has_timed_out_ = false;
-  bool are_corrections_sent_ = false;
-  bool is_hedged_ = false;
-  Duration hedge_time_{};
-  Trigger hedge_trigger_{context_.environment, [this] { hedge_if_due(); }};
+  // Null until the solve has ended.
+  std::unique_ptr<CorrectionHedge> hedge_;
   BorderCheck border_check_;
   bool is_manifest_started_ = false;
   PublicationStatistics statistics_;

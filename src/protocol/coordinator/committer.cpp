@@ -26,6 +26,7 @@ CommitRecord make_record(SnapshotId first_snapshot_id, SnapshotId last_snapshot_
 }  // namespace
 
 void Committer::record_message(const std::string& sender, const Envelope& message) {
+  context_.last_message_times[sender] = context_.environment.get_monotonic_time();
   if (SnapshotRound* round = find_or_add_round(message.frame_notice().snapshot_id())) {
     round->add_frame(sender, message.frame_notice());
   }

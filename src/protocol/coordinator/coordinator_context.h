@@ -5,6 +5,8 @@
 // The coordinator is level-triggered. A message or completion only records a fact and schedules `trigger`; each part's
 // idempotent advance method then compares the facts with the time and starts whatever is due.
 
+#include <unordered_map>
+
 #include "protocol/cluster_clock.h"
 #include "protocol/cluster_view.h"
 #include "protocol/coordinator/freshness_tracker.h"
@@ -30,6 +32,8 @@ struct CoordinatorContext {
   std::vector<std::string> twins;
   // The twins and the gateways.
   std::vector<std::string> notice_recipients;
+  // Monotonic, by sender.
+  std::unordered_map<std::string, Duration> last_message_times;
   Trigger trigger;
   BlobClient blobs;
   ClusterClock clock;

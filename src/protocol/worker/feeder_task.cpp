@@ -53,6 +53,11 @@ void FeederTask::request_factor() {
 void FeederTask::add_correction(const std::string& coordinator, const Digest& solve_digest,
                                 const CorrectionBatch::Entry& correction) {
   pending_corrections_[{coordinator, solve_digest}] = correction;
+  // A hedged correction makes a backup's pass the most urgent work of the snapshot.
+  if (is_pass_pending_ &&
+      std::erase_if(queue_.waiting_tasks, [this](const auto& entry) { return entry.second == this; }) > 0) {
+    start_pass();
+  }
   advance_task();
 }
 

@@ -231,6 +231,7 @@ bool PassExecution::apply_correction(const std::string& coordinator, const Diges
     report_shard(solve_digest);
     return false;
   }
+  entry->second.keepalive_token = context_.keepalives.acquire_token();
   store_inputs();
   scope_.run_task(
       [estimator = estimator_, feeder_pass = feeder_pass_, inputs = inputs_blob_.reference(),
@@ -251,6 +252,7 @@ bool PassExecution::apply_correction(const std::string& coordinator, const Diges
 
 void PassExecution::report_shard(const Digest& solve_digest) {
   if (ShardState& shard = shards_.at(solve_digest); shard.report && are_inputs_durable_) {
+    shard.keepalive_token.reset();
     for (const std::string& coordinator : std::exchange(shard.waiting_coordinators, {})) {
       context_.shard_reports.add_item({coordinator, *shard.report});
     }

@@ -44,6 +44,7 @@ class PassExecution {
     // Empty until the shard is durable.
     std::optional<ShardReport> report;
     std::set<std::string> waiting_coordinators;
+    KeepaliveSender::Token keepalive_token;
   };
 
   void isolate_zones();

@@ -8,6 +8,7 @@
 #include "protocol/scheduling.h"
 #include "protocol/store/blob_client.h"
 #include "protocol/worker/cost_meter.h"
+#include "protocol/worker/keepalive_sender.h"
 
 namespace gridse::protocol {
 
@@ -29,6 +30,7 @@ struct WorkerContext {
   std::vector<std::string> coordinators;
   BlobClient blobs;
   CostMeter costs;
+  KeepaliveSender keepalives{environment, cluster};
 
   // Each batch becomes one message per peer.
   Batcher<FactorReport> factor_reports;

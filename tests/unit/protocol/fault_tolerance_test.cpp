@@ -30,6 +30,29 @@ TEST_F(FaultToleranceTest, OneMachineFailingAtAnyPointAddsNoWait) {
   }
 }
 
+TEST_F(FaultToleranceTest, SlowDisksCauseNoHedgedCorrection) {
+  start_cluster();
+  simulation.get_fault_model().get_disk_duration = [](const auto&) { return Duration(60); };
+  int correction_count = 0;
+  drop_messages([&](const std::string& sender, const auto&, const Envelope& message) {
+    correction_count += sender == "coordinator-0" ? message.correction_batch().entries_size() : 0;
+    return false;
+  });
+  const SnapshotOutcome outcome = run_snapshot();
+  expect_complete_estimate(outcome, cluster.cutoffs.frames);
+  EXPECT_EQ(correction_count, std::ssize(outcome.feeders));
+}
+
+TEST_F(FaultToleranceTest, HedgesTheCorrectionsOfALiveWorkerThatCannotWrite) {
+  start_cluster();
+  for (const std::string& worker : cluster.get_node_names(NodeRole::kWorker)) {
+    drop_messages([worker](const std::string& sender, const auto&, const Envelope& message) {
+      return sender == worker && message.has_store();
+    });
+    expect_complete_estimate(run_snapshot(), Duration(70));
+  }
+}
+
 TEST_F(FaultToleranceTest, PausingAnyNodeCostsNoSnapshot) {
   start_cluster();
   for (const NodeDescription& node : cluster.nodes) {
@@ -219,7 +242,7 @@ TEST_F(FaultToleranceTest, ReconnectedCoordinatorWaitsForHeartbeatsBeforeItEvict
     simulation.run_for(Duration(4000 + phase_ms));
     // The stores are heard first.
     simulation.get_fault_model().get_message_delays = [](const auto&, const auto&, const Envelope& message) {
-      return std::vector{Duration(message.has_heartbeat() ? 100 : 1)};
+      return std::vector{Duration(message.has_heartbeat() ? 700 : 1)};
     };
     const auto has_evicted_worker = [this] { return read_placement().workers_size() < 3; };
     ASSERT_FALSE(simulation.run_until(has_evicted_worker, cluster.period)) << "phase_ms " << phase_ms;

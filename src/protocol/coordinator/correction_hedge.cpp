@@ -1,0 +1,49 @@
+#include "protocol/coordinator/correction_hedge.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr Duration kKeepaliveJitter{15};
+constexpr Duration kCheckInterval{3};
+// No worker counts as silent before the corrections can have arrived at this rate.
+constexpr std::size_t kCorrectionBytesPerMillisecond = 32'000;
+
+}  // namespace
+
+CorrectionHedge::CorrectionHedge(CoordinatorContext& context, std::map<Id, std::string> first_workers,
+                                 std::size_t byte_count, HedgeHandler on_hedge)
+    : context_(context),
+      first_workers_(std::move(first_workers)),
+      on_hedge_(std::move(on_hedge)),
+      shards_until_median_(std::ssize(first_workers_) / 2),
+      silence_timeout_(context.cluster.get_keepalive_interval() + kKeepaliveJitter),
+      start_time_(context.environment.get_monotonic_time()) {
+  trigger_.schedule_run(std::max(silence_timeout_, Duration(byte_count / kCorrectionBytesPerMillisecond)));
+}
+
+void CorrectionHedge::record_shard(Id feeder_id) {
+  first_workers_.erase(feeder_id);
+  if (--shards_until_median_ == 0) {
+    const Duration median_duration = context_.environment.get_monotonic_time() - start_time_;
+    straggler_time_ = start_time_ + (2 * median_duration) + silence_timeout_;
+  }
+}
+
+void CorrectionHedge::hedge_overdue_feeders() {
+  const Duration time = context_.environment.get_monotonic_time();
+  std::vector<Id> feeder_ids;
+  for (const auto& [feeder_id, worker] : first_workers_) {
+    if (time >= std::min(straggler_time_, context_.last_message_times[worker] + silence_timeout_)) {
+      feeder_ids.push_back(feeder_id);
+    }
+  }
+  for (const Id feeder_id : feeder_ids) {
+    first_workers_.erase(feeder_id);
+  }
+  on_hedge_(feeder_ids);
+  if (!first_workers_.empty()) {
+    trigger_.schedule_run(kCheckInterval);
+  }
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,38 @@
+#pragma once
+
+// Decides when a feeder's correction also goes to its other worker: once the first worker is silent, or takes twice as
+// long as the median shard. A hedge repeats the downward pass and the writes, so it must not fire only because all
+// workers or stores are slow (journal/twins-or-hedging.md).
+
+#include "protocol/coordinator/coordinator_context.h"
+
+namespace gridse::protocol {
+
+class CorrectionHedge {
+ public:
+  using HedgeHandler = std::function<void(const std::vector<Id>& feeder_ids)>;
+
+  // Call it after sending `byte_count` bytes of corrections to `first_workers`, which is keyed by feeder ID. `on_hedge`
+  // receives each feeder at most once.
+  CorrectionHedge(CoordinatorContext& context, std::map<Id, std::string> first_workers, std::size_t byte_count,
+                  HedgeHandler on_hedge);
+
+  // At most once per feeder.
+  void record_shard(Id feeder_id);
+
+ private:
+  void hedge_overdue_feeders();
+
+  CoordinatorContext& context_;
+  // Of the feeders that have no shard and are not hedged yet.
+  std::map<Id, std::string> first_workers_;
+  HedgeHandler on_hedge_;
+  std::ptrdiff_t shards_until_median_;
+  Duration silence_timeout_;
+  // Monotonic times.
+  Duration start_time_;
+  Duration straggler_time_ = Duration::max();
+  Trigger trigger_{context_.environment, [this] { hedge_overdue_feeders(); }};
+};
+
+}  // namespace gridse::protocol
