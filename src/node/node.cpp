@@ -15,6 +15,7 @@
 #include "node/resources.h"
 #include "protocol/coordinator/coordinator.h"
 #include "protocol/coordinator/report_relay.h"
+#include "protocol/idle_phase.h"
 #include "protocol/membership/membership_follower.h"
 #include "protocol/messages.pb.h"
 #include "protocol/store/store_role.h"
@@ -100,7 +101,8 @@ storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, co
                                     .cluster_id = config.cluster_id,
                                     .data_directory = config.data_directory / name,
                                     .etcd_path = config.etcd_path,
-                                    .tls = config.tls};
+                                    .tls = config.tls,
+                                    .period = config.period};
   for (const NodeConfig& node : config.nodes) {
     if (node.role == NodeRole::kConsensus) {
       options.members.push_back({.name = node.name,
@@ -168,7 +170,7 @@ class Node {
         return protocol::make_coordinator(environment_, cluster_, make_coordinator_options(config, node));
       case NodeRole::kStore:
         return protocol::make_store_role(environment_, node.name, cluster_.get_node_names(NodeRole::kStore),
-                                         open_store_disk(config, node.name));
+                                         open_store_disk(config, node.name), config.period);
       case NodeRole::kConsensus:
         return storage::make_consensus_role(loop, environment_, make_consensus_options(config, node.name));
     }
@@ -182,6 +184,16 @@ class Node {
   std::unique_ptr<protocol::Role> membership_follower_;
 };
 
+// A starting node costs its peers TLS handshakes and reads. A local cluster starts all nodes together, so they do not
+// wait.
+void wait_for_idle_phase(const ClusterConfig& config, const NodeConfig& node) {
+  if (!net::is_loopback_host(node.host)) {
+    const std::int64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / protocol::Duration(1);
+    std::this_thread::sleep_for(
+        protocol::compute_idle_phase_delay(time_ms, config.period, protocol::WorkLength::kLong));
+  }
+}
+
 }  // namespace
 
 void run_node(const std::filesystem::path& config_path, const std::string& name) {
@@ -192,6 +204,7 @@ void run_node(const std::filesystem::path& config_path, const std::string& name)
   const DirectoryLock lock(config.data_directory / name);
   check_data_formats(config.data_directory, {node_config});
   check_ports_available({node_config});
+  wait_for_idle_phase(config, node_config);
 
   net::EventLoop loop;
   loop.handle_termination_signals([&loop] { loop.stop(); });

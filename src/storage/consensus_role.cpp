@@ -7,6 +7,7 @@
 
 #include "common/input_error.h"
 #include "net/tls_loader.h"
+#include "protocol/idle_phase.h"
 #include "protocol/messages.pb.h"
 #include "storage/consensus/member_run.h"
 #include "storage/consensus/recovery.h"
@@ -156,6 +157,9 @@ class ConsensusRole final : public protocol::Role {
   void scrub_for_waiting_peer() {
     const std::optional<std::uint64_t> nonce = recovery_.find_waiting_peer_nonce();
     if (!is_serving() || !nonce || nonce == get_state().admitted_nonce() || admission_scrub_) {
+      return;
+    }
+    if (options_.period && !is_in_idle_phase(environment_, *options_.period, protocol::WorkLength::kLong)) {
       return;
     }
     admission_scrub_.emplace(loop_, options_, [this, nonce = *nonce](bool is_corrupt) {

@@ -33,6 +33,8 @@ struct ConsensusOptions {
   std::optional<std::filesystem::path> etcd_path;
   // Mutual TLS on both ports. The certificate needs the serverAuth and clientAuth usages.
   std::optional<net::TlsFiles> tls;
+  // If set, a member rejoins only in the idle phase of this period.
+  std::optional<protocol::Duration> period;
 
   // Throws InputError if there is no such member.
   [[nodiscard]] const ConsensusMember& get_member(const std::string& member_name) const;

@@ -43,7 +43,8 @@ struct SimulatedCluster {
     node.add_role(make_membership_follower(node, cluster, description.role));
     if (description.role == NodeRole::kStore) {
       const auto disk = disks.try_emplace(description.name, std::make_shared<MemoryBlobDisk>()).first->second;
-      node.add_role(make_store_role(node, description.name, cluster.get_node_names(NodeRole::kStore), disk));
+      node.add_role(
+          make_store_role(node, description.name, cluster.get_node_names(NodeRole::kStore), disk, cluster.period));
     } else if (description.role == NodeRole::kCoordinator) {
       coordinator_options.node_name = description.name;
       node.add_role(make_coordinator(node, cluster, coordinator_options));

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/digest.h"
+#include "protocol/idle_phase.h"
 #include "protocol/store/blob_client.h"
 
 namespace gridse::protocol {
@@ -150,7 +151,8 @@ void BlobReader::scrub_batch(const std::optional<BlobReference>& position) {
       ++completed_scrub_count_;
       delay = kScrubInterval;
     }
-    environment_.set_timer(delay, [this, next_position = next.value] { scrub_batch(next_position); });
+    set_idle_phase_timer(environment_, period_, delay,
+                         [this, next_position = next.value] { scrub_batch(next_position); });
   });
 }
 

@@ -19,8 +19,9 @@ class BlobReader {
  public:
   using CorruptionHandler = std::function<void(std::vector<BlobReference> deleted_blobs)>;
 
-  BlobReader(Environment& environment, BlobDisk& disk, CorruptionHandler on_corruption)
+  BlobReader(Environment& environment, Duration period, BlobDisk& disk, CorruptionHandler on_corruption)
       : environment_(environment),
+        period_(period),
         disk_(disk),
         on_corruption_(std::move(on_corruption)),
         read_trigger_(environment, [this] { start_due_reads(); }) {}
@@ -56,6 +57,7 @@ class BlobReader {
   void scrub_batch(const std::optional<BlobReference>& position);
 
   Environment& environment_;
+  Duration period_;
   BlobDisk& disk_;
   CorruptionHandler on_corruption_;
   Trigger read_trigger_;

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "protocol/idle_phase.h"
 #include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
 
@@ -21,8 +22,8 @@ constexpr Duration kMaxIdleTime{1000};
 
 }  // namespace
 
-Repairer::Repairer(Environment& environment, BlobDisk& disk, BlobWriter& writer)
-    : environment_(environment), disk_(disk), writer_(writer), client_(environment) {}
+Repairer::Repairer(Environment& environment, Duration period, BlobDisk& disk, BlobWriter& writer)
+    : environment_(environment), period_(period), disk_(disk), writer_(writer), client_(environment) {}
 
 Duration Repairer::get_poll_interval() const {
   const auto peer_count = std::ranges::count(peers_ | std::views::values, false, &Peer::is_removed);
@@ -82,7 +83,12 @@ std::vector<std::string> Repairer::get_unsynchronized_peers() const {
 void Repairer::request_page(const std::string& peer_name) {
   const std::uint64_t request_id = environment_.generate_random_number();
   peers_.at(peer_name).unanswered_request_id = request_id;
-  send_request(peer_name, request_id);
+  schedule_request(peer_name, request_id, Duration(0));
+}
+
+void Repairer::schedule_request(const std::string& peer_name, std::uint64_t request_id, Duration delay) {
+  set_idle_phase_timer(environment_, period_, delay,
+                       [this, peer_name, request_id] { send_request(peer_name, request_id); });
 }
 
 void Repairer::send_request(const std::string& peer_name, std::uint64_t request_id) {
@@ -98,7 +104,7 @@ void Repairer::send_request(const std::string& peer_name, std::uint64_t request_
   if (!peer.is_removed) {  // A joining store becomes a peer again.
     environment_.send_message(peer_name, request);
   }
-  environment_.set_timer(get_poll_interval(), [this, peer_name, request_id] { send_request(peer_name, request_id); });
+  schedule_request(peer_name, request_id, get_poll_interval());
 }
 
 void Repairer::handle_page(const std::string& peer_name, const InventoryReply& page) {
@@ -154,7 +160,7 @@ void Repairer::find_missing_blobs() {
 
 void Repairer::schedule_next_batch(Duration start_time) {
   const Duration busy_time = environment_.get_monotonic_time() - start_time;
-  environment_.set_timer(std::min(busy_time, kMaxIdleTime), [this] { fetch_next_batch(); });
+  set_idle_phase_timer(environment_, period_, std::min(busy_time, kMaxIdleTime), [this] { fetch_next_batch(); });
 }
 
 void Repairer::fetch_next_batch() {

@@ -1,8 +1,7 @@
 #pragma once
 
 // Restores this store's copies: follows the inventory of each of its peers, and fetches each listed blob that is
-// missing here. One small batch is in progress at a time, with a delay after each, and the other stores send it between
-// snapshots.
+// missing here. One small batch is in progress at a time, with a delay after each, and only in the idle phase.
 
 #include <cstdint>
 #include <deque>
@@ -20,7 +19,7 @@ namespace gridse::protocol {
 
 class Repairer {
  public:
-  Repairer(Environment& environment, BlobDisk& disk, BlobWriter& writer);
+  Repairer(Environment& environment, Duration period, BlobDisk& disk, BlobWriter& writer);
 
   void handle_message(const std::string& sender, const Envelope& message);
 
@@ -60,6 +59,7 @@ class Repairer {
 
   [[nodiscard]] Duration get_poll_interval() const;
   void request_page(const std::string& peer_name);
+  void schedule_request(const std::string& peer_name, std::uint64_t request_id, Duration delay);
   void send_request(const std::string& peer_name, std::uint64_t request_id);
   void handle_page(const std::string& peer_name, const InventoryReply& page);
   void finish_page(const std::string& peer_name, bool succeeded);
@@ -73,6 +73,7 @@ class Repairer {
   void finish_job();
 
   Environment& environment_;
+  Duration period_;
   BlobDisk& disk_;
   BlobWriter& writer_;
   BlobClient client_;

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/idle_phase.h"
 #include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
 #include "protocol/store/blob_reader.h"
@@ -22,8 +23,8 @@ constexpr std::size_t kMaxActiveRequests = 4096;
 // select_nodes puts the copies of a blob on consecutive stores, unless those share a machine.
 constexpr std::ptrdiff_t kNeighborDistance = 4;
 
-// Maintenance runs as soon as writes have paused for kMaintenanceIdleTime, so that it ends before the next snapshot.
-// The intervals apply without writes, and without a pause.
+// Maintenance runs in the idle phase, once writes have paused for kMaintenanceIdleTime. The intervals apply without
+// writes, and without a pause.
 constexpr Duration kMaintenanceIdleTime{50};
 constexpr Duration kIdleMaintenanceInterval{500};
 constexpr Duration kMaxMaintenanceInterval{3000};
@@ -31,15 +32,17 @@ constexpr Duration kMaxMaintenanceInterval{3000};
 class StoreRole final : public Role {
  public:
   StoreRole(Environment& environment, std::string name, std::vector<std::string> store_names,
-            std::shared_ptr<BlobDisk> disk)
+            std::shared_ptr<BlobDisk> disk, Duration period)
       : environment_(environment),
         name_(std::move(name)),
         store_names_(std::move(store_names)),
+        period_(period),
         disk_(std::move(disk)),
         inventory_(environment, *disk_, std::bind_front(&StoreRole::add_peer, this)),
         writer_(environment, *disk_, [this](const BlobReference& reference) { inventory_.record_write(reference); }),
-        repairer_(environment, *disk_, writer_),
-        reader_(environment, *disk_, [this](auto references) { repairer_.restore_blobs(std::move(references)); }) {}
+        repairer_(environment, period, *disk_, writer_),
+        reader_(environment, period, *disk_,
+                [this](auto references) { repairer_.restore_blobs(std::move(references)); }) {}
 
   void start() override {
     environment_.get_membership().add_observer([this] { apply_membership(); });
@@ -202,7 +205,9 @@ class StoreRole final : public Role {
   void schedule_maintenance(Duration elapsed_time) {
     const Duration idle_time = writer_.get_idle_time();
     const bool is_due = idle_time < elapsed_time || elapsed_time >= kIdleMaintenanceInterval;
-    if ((is_due && idle_time >= kMaintenanceIdleTime) || elapsed_time >= kMaxMaintenanceInterval) {
+    const bool is_idle =
+        idle_time >= kMaintenanceIdleTime && is_in_idle_phase(environment_, period_, WorkLength::kShort);
+    if ((is_due && is_idle) || elapsed_time >= kMaxMaintenanceInterval) {
       run_maintenance();
     } else {
       environment_.set_timer(kMaintenanceIdleTime,
@@ -236,6 +241,7 @@ class StoreRole final : public Role {
   std::vector<std::string> store_names_;
   std::int64_t store_version_ = 0;
   bool accepts_writes_ = false;
+  Duration period_;
   std::shared_ptr<BlobDisk> disk_;
   Inventory inventory_;
   BlobWriter writer_;
@@ -251,8 +257,9 @@ class StoreRole final : public Role {
 }  // namespace
 
 std::unique_ptr<Role> make_store_role(Environment& environment, const std::string& name,
-                                      std::vector<std::string> store_names, std::shared_ptr<BlobDisk> disk) {
-  return std::make_unique<StoreRole>(environment, name, std::move(store_names), std::move(disk));
+                                      std::vector<std::string> store_names, std::shared_ptr<BlobDisk> disk,
+                                      Duration period) {
+  return std::make_unique<StoreRole>(environment, name, std::move(store_names), std::move(disk), period);
 }
 
 }  // namespace gridse::protocol

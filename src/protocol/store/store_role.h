@@ -9,13 +9,14 @@
 #include <string>
 #include <vector>
 
-#include "protocol/environment.h"
+#include "protocol/cluster.h"
 #include "protocol/store/blob_disk.h"
 
 namespace gridse::protocol {
 
 // `store_names` lists every store of the cluster, `name` included.
 std::unique_ptr<Role> make_store_role(Environment& environment, const std::string& name,
-                                      std::vector<std::string> store_names, std::shared_ptr<BlobDisk> disk);
+                                      std::vector<std::string> store_names, std::shared_ptr<BlobDisk> disk,
+                                      Duration period = kDefaultPeriod);
 
 }  // namespace gridse::protocol

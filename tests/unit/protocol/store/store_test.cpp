@@ -337,6 +337,17 @@ TEST_F(StoreTest, SurvivesTheLossOfEveryDiskInTurn) {
   EXPECT_EQ(disks_["d"]->get_blob_count(), 0);
 }
 
+TEST_F(StoreTest, RepairsOnlyInTheIdlePhase) {
+  const auto blobs = make_blobs(10);
+  ASSERT_TRUE(put_blobs(blobs));
+  simulation_.run_for(kDefaultPeriod - call_duration_ - 200ms);
+  start_store("a", {});
+  simulation_.run_for(650ms);
+  EXPECT_EQ(get_status("a").repaired_blob_count(), 0);
+  simulation_.run_for(150ms);
+  EXPECT_TRUE(has_intact_copies("a", blobs));
+}
+
 TEST_F(StoreTest, RepairsAnOldDisk) {
   ASSERT_TRUE(put_blobs(make_blobs(100)));
   const MemoryBlobDisk old_disk = *disks_["a"];
