@@ -89,8 +89,9 @@ struct ClusterDescription {
   [[nodiscard]] Duration get_etcd_poll_interval() const;
   // How long a notice or report may wait for others, so that a coordinator of a large cluster gets fewer messages.
   [[nodiscard]] Duration get_notice_linger() const { return Duration(std::ssize(nodes) / 20); }
-  // Of a worker that owes the coordinators a shard.
-  [[nodiscard]] Duration get_keepalive_interval() const { return Duration(10) + get_notice_linger(); }
+  // Of a worker that owes the coordinators a shard. In a large cluster, most shards precede the first keepalive.
+  [[nodiscard]] Duration get_first_keepalive_delay() const { return 2 * get_notice_linger(); }
+  [[nodiscard]] Duration get_keepalive_interval() const { return Duration(10) + get_first_keepalive_delay(); }
   // The number of heartbeat intervals without a message after which a peer counts as failed. Intervals are counted
   // instead of timed, so that a node that was paused does not suspect its peers.
   [[nodiscard]] int get_missed_heartbeat_limit() const;

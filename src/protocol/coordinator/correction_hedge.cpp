@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kKeepaliveJitter{15};
 constexpr Duration kCheckInterval{3};
 // No worker counts as silent before the corrections can have arrived at this rate.
-constexpr std::size_t kCorrectionBytesPerMillisecond = 32'000;
+constexpr std::size_t kCorrectionBytesPerMillisecond = 64'000;
 
 }  // namespace
 
@@ -18,7 +18,8 @@ CorrectionHedge::CorrectionHedge(CoordinatorContext& context, std::map<Id, std::
       shards_until_median_(std::ssize(first_workers_) / 2),
       silence_timeout_(context.cluster.get_keepalive_interval() + kKeepaliveJitter),
       start_time_(context.environment.get_monotonic_time()) {
-  trigger_.schedule_run(std::max(silence_timeout_, Duration(byte_count / kCorrectionBytesPerMillisecond)));
+  const Duration transfer_duration(byte_count / kCorrectionBytesPerMillisecond);
+  trigger_.schedule_run(std::max(silence_timeout_, transfer_duration + context.cluster.get_keepalive_interval()));
 }
 
 void CorrectionHedge::record_shard(Id feeder_id) {

@@ -13,14 +13,12 @@ class KeepaliveSender {
   using Token = std::shared_ptr<const void>;
 
   KeepaliveSender(Environment& environment, const ClusterDescription& cluster)
-      : environment_(environment),
-        coordinators_(cluster.get_node_names(NodeRole::kCoordinator)),
-        interval_(cluster.get_keepalive_interval()) {}
+      : environment_(environment), cluster_(cluster) {}
 
   // Keepalives are sent as long as any token exists.
   Token acquire_token() {
     if (!has_tokens()) {
-      trigger_.schedule_run();
+      trigger_.schedule_run(cluster_.get_first_keepalive_delay());
     }
     return token_;
   }
@@ -32,14 +30,13 @@ class KeepaliveSender {
     if (has_tokens()) {
       Envelope message;
       message.mutable_shard_batch();
-      broadcast_message(environment_, coordinators_, message);
-      trigger_.schedule_run(interval_);
+      broadcast_message(environment_, cluster_.get_node_names(NodeRole::kCoordinator), message);
+      trigger_.schedule_run(cluster_.get_keepalive_interval());
     }
   }
 
   Environment& environment_;
-  std::vector<std::string> coordinators_;
-  Duration interval_;
+  const ClusterDescription& cluster_;
   Token token_ = std::make_shared<bool>();
   Trigger trigger_{environment_, [this] { send_keepalive(); }};
 };
