@@ -1,5 +1,10 @@
 #include "estimation/level/bad_data.h"
 
+#include <numeric>
+#include <ranges>
+#include <utility>
+
+#include "estimation/level/error_regions.h"
 #include "estimation/level/gross_error_model.h"
 
 namespace gridse::estimation {
@@ -36,12 +41,24 @@ struct Candidate {
   [[nodiscard]] bool is_outweighed() const { return statistics.covariance.diagonal().minCoeff() > kOutweighedVariance; }
 };
 
-// Returns the measurements that could explain the largest inconsistency, the most likely first.
-std::vector<Candidate> find_candidates(const Level& level, const Posterior& posterior) {
-  const MeasurementSet& measurements = level.get_problem().measurements;
+// The active child whose disagreement is furthest above its expected range.
+struct WorstChild {
+  std::size_t index = 0;
+  double excess = 0;
+};
+
+// The possible causes of the largest inconsistency in one region.
+struct Region {
+  std::vector<Candidate> candidates;  // the most likely first
+  WorstChild child;
+};
+
+template <typename Indices>
+std::vector<Candidate> find_candidates(const MeasurementSet& measurements, const Indices& indices,
+                                       const Posterior& posterior) {
   std::vector<Candidate> candidates;
   double largest = 0;
-  for (std::size_t index = 0; index < measurements.items.size(); ++index) {
+  for (const std::size_t index : indices) {
     const Measurement& item = measurements.items[index];
     if (!item.is_active() || item.is_constraint()) continue;
     const ResidualStatistics& statistics = posterior.get_residual_statistics(index);
@@ -61,6 +78,58 @@ std::vector<Candidate> find_candidates(const Level& level, const Posterior& post
   return candidates;
 }
 
+std::vector<double> compute_child_excesses(const Problem& problem, const Posterior& posterior) {
+  std::vector<double> excesses(problem.children.size());
+  for (std::size_t child = 0; child < excesses.size(); ++child) {
+    if (problem.children[child].weight < 1) continue;
+    const ChiSquare disagreement = posterior.compute_child_disagreement(child);
+    excesses[child] = std::max(0.0, disagreement.value - (2 * disagreement.degrees_of_freedom));
+  }
+  return excesses;
+}
+
+auto list_deferred_measurements(const ChildFactor& child) {
+  return std::views::iota(std::size_t{child.first_measurement},
+                          child.first_measurement + child.factor->deferred.items.size());
+}
+
+std::vector<Region> find_separate_regions(const Problem& problem, const Posterior& posterior) {
+  const std::vector<double> excesses = compute_child_excesses(problem, posterior);
+  std::vector<double> scores(excesses.size());
+  for (std::size_t child = 0; child < scores.size(); ++child) {
+    scores[child] = excesses[child] > kDownweightChiSquare ? excesses[child] : 0;
+    for (const std::size_t index : list_deferred_measurements(problem.children[child])) {
+      const Measurement& item = problem.measurements.items[index];
+      const double chi_square = posterior.get_residual_statistics(index).compute_chi_square();
+      if (item.is_active() && !item.is_constraint() && chi_square > get_rejection_threshold(item))
+        scores[child] = std::max(scores[child], chi_square);
+    }
+  }
+  std::vector<Region> regions;
+  for (const std::vector<Index>& children : find_error_regions(problem, scores)) {
+    std::vector<std::size_t> indices;
+    for (const Index child : children)
+      std::ranges::copy(list_deferred_measurements(problem.children[child]), std::back_inserter(indices));
+    const Index worst = std::ranges::max(children, {}, [&](Index child) { return excesses[child]; });
+    regions.push_back({find_candidates(problem.measurements, indices, posterior), {worst, excesses[worst]}});
+  }
+  return regions;
+}
+
+// Returns the regions in which a test fails.
+std::vector<Region> find_regions(const Problem& problem, const Posterior& posterior, RejectionPolicy policy) {
+  if (policy == RejectionPolicy::kMostLikely && !problem.children.empty())
+    return find_separate_regions(problem, posterior);
+  Region region{
+      find_candidates(problem.measurements, std::views::iota(0UL, problem.measurements.items.size()), posterior)};
+  if (region.candidates.empty()) return {};
+  for (std::size_t child = 0; const double excess : compute_child_excesses(problem, posterior)) {
+    if (excess > region.child.excess) region.child = {child, excess};
+    ++child;
+  }
+  return {std::move(region)};
+}
+
 class BadDataSearch {
  public:
   BadDataSearch(Level& level, RejectionPolicy policy)
@@ -71,15 +140,21 @@ class BadDataSearch {
 
   LocalEstimate run_rounds() {
     for (int round = 0;; ++round) {
-      const bool is_plausible = level_->find_linearization_point();
-      if (!is_plausible) level_->eliminate_at_start();
+      const bool is_plausible = update_linearization();
+
       Posterior posterior = Posterior::solve_locally(*level_);
-      const std::vector<Candidate> candidates = find_candidates(*level_, posterior);
-      if (candidates.empty() && is_plausible) {
-        if (round >= kRoundLimit) return {Consistency::kConsistent, std::move(posterior)};
-        if (policy_ == RejectionPolicy::kMostLikely && downweight_worst_child(posterior)) continue;
-        if (!restore_consistent_measurements(posterior)) return {Consistency::kConsistent, std::move(posterior)};
-      } else if (candidates.empty() || round >= kRoundLimit || !remove_cause(posterior, candidates)) {
+      const std::vector<Region> regions = find_regions(level_->get_problem(), posterior, policy_);
+      const bool is_consistent =
+          is_plausible && std::ranges::all_of(regions, [](const Region& region) { return region.candidates.empty(); });
+      bool is_changed = false;
+      if (round < kRoundLimit) {
+        for (const Region& region : regions)
+          is_changed |=
+              region.candidates.empty() ? is_plausible && downweight_child(region.child) : remove_cause(region);
+        if (is_consistent && regions.empty()) is_changed = restore_consistent_measurements(posterior);
+      }
+      if (!is_changed) {
+        if (is_consistent) return {Consistency::kConsistent, std::move(posterior)};
         return {is_plausible ? Consistency::kInconsistent : Consistency::kDiverged, std::move(posterior)};
       }
     }
@@ -92,6 +167,29 @@ class BadDataSearch {
   }
 
  private:
+  // Returns false if no plausible voltages fit.
+  bool update_linearization() {
+    if (!needs_linearization_point_) {
+      level_->eliminate_undamped();
+    } else if (level_->find_linearization_point()) {
+      needs_linearization_point_ = false;
+    } else {
+      level_->eliminate_at_start();
+    }
+    return !needs_linearization_point_;
+  }
+
+  void reject_candidate(const Candidate& candidate, FaultCause cause) {
+    const Measurement& item = level_->get_problem().measurements.items[candidate.index];
+    const double variance = candidate.statistics.covariance(0, 0);
+    const double voltage_change =
+        std::abs(candidate.statistics.residuals[0]) * (1 - variance) / (variance * item.weights[0]);
+    const bool is_small = item.get_row_count() == 1 ? voltage_change < kHarmlessVoltageChange
+                                                    : item.path_impedance > 0 && is_harmless(candidate);
+    if (!is_small) needs_linearization_point_ = true;
+    level_->set_measurement_state(candidate.index, MeasurementState::kRejected, cause);
+  }
+
   // An angle far from the median frame would ruin the first linearization. It is restored if it proves consistent.
   void reject_distant_angles() {
     const Problem& problem = level_->get_problem();
@@ -130,27 +228,16 @@ class BadDataSearch {
       if (chi_square > get_rejection_threshold(items[index]) / 2) continue;
       if (!is_credible(items[index])) continue;
       level_->set_measurement_state(index, MeasurementState::kActive);
-      was_restored_[index] = is_changed = true;
+      was_restored_[index] = is_changed = needs_linearization_point_ = true;
     }
     return is_changed;
   }
 
-  // Returns the active child whose disagreement is furthest above its expected range, and that excess.
-  [[nodiscard]] std::pair<std::size_t, double> find_worst_child(const Posterior& posterior) const {
-    std::pair<std::size_t, double> worst{0, 0};
-    for (std::size_t child = 0; child < level_->get_problem().children.size(); ++child) {
-      if (level_->get_problem().children[child].weight < 1) continue;
-      const ChiSquare disagreement = posterior.compute_child_disagreement(child);
-      const double excess = disagreement.value - (2 * disagreement.degrees_of_freedom);
-      if (excess > worst.second) worst = {child, excess};
-    }
-    return worst;
-  }
-
-  bool downweight_worst_child(const Posterior& posterior) {
-    const auto [child, excess] = find_worst_child(posterior);
-    if (excess <= kDownweightChiSquare) return false;
-    level_->set_child_weight(child, kDownweightFactor / std::sqrt(excess));
+  // The child can then no longer make good measurements fail, or move other feeders' voltages. It ends up suspect.
+  bool downweight_child(WorstChild child) {
+    if (policy_ == RejectionPolicy::kCertain || child.excess == 0) return false;
+    level_->set_child_weight(child.index, kDownweightFactor / std::sqrt(child.excess));
+    needs_linearization_point_ = true;
     return true;
   }
 
@@ -166,6 +253,7 @@ class BadDataSearch {
     std::vector<std::size_t> indices(rivals.size());
     std::ranges::transform(rivals, indices.begin(), &Candidate::index);
     level_->defer_to_parent(indices);
+    needs_linearization_point_ = true;
     return true;
   }
 
@@ -194,31 +282,28 @@ class BadDataSearch {
     const bool is_clear = best.fault.cause != FaultCause::kSensor ||
                           (1 / total_odds > kClearProbability && !may_be_switch) ||
                           std::ranges::all_of(rivals, [&](const Candidate& rival) { return is_harmless(rival); });
-    level_->set_measurement_state(best.index, MeasurementState::kRejected,
-                                  is_clear ? best.fault.cause : FaultCause::kUnclear);
+    reject_candidate(best, is_clear ? best.fault.cause : FaultCause::kUnclear);
     return true;
   }
 
   // Returns false if the policy allows no removal.
-  bool remove_cause(const Posterior& posterior, std::span<const Candidate> candidates) {
+  bool remove_cause(const Region& region) {
+    const std::span candidates = region.candidates;
     const Candidate& best = candidates[0];
     if (best.is_outweighed() && level_->get_problem().children.empty()) return reject_outweighed(candidates);
 
-    const auto [child, child_excess] = find_worst_child(posterior);
+    const auto [child, child_excess] = region.child;
     double explained = 0;
     for (const Candidate& candidate : candidates) {
       explained = best.is_outweighed() && candidate.is_outweighed() ? explained + candidate.chi_square
                                                                     : std::max(explained, candidate.chi_square);
     }
-    // A child without readings has only the model to blame, and loses nothing if it is downweighted wrongly.
+    // A child without readings can fail only through a model error, and loses nothing if it is downweighted wrongly.
     const bool has_readings =
         child_excess == 0 || !level_->get_problem().children[child].factor->is_mostly_constraints();
     if (child_excess >
         (has_readings ? kChildCauseRatio * explained : (kModelCauseRatio * explained) + kDownweightChiSquare)) {
-      if (policy_ == RejectionPolicy::kCertain) return false;
-      // This child can no longer convict good measurements or move other feeders' voltages. It ends up suspect.
-      level_->set_child_weight(child, kDownweightFactor / std::sqrt(child_excess));
-      return true;
+      return downweight_child(region.child);
     }
     if (policy_ == RejectionPolicy::kCertain && child_excess > kChildRivalRatio * explained) {
       // The child that holds a deferred voltage reading's bus always explains it too, but only by an implausible flow.
@@ -234,7 +319,7 @@ class BadDataSearch {
       const Measurement& item = level_->get_problem().measurements.items[candidate.index];
       const bool has_failed = candidate.chi_square > get_rejection_threshold(item);
       if (&candidate == candidates.data() || (candidate.is_outweighed() && has_failed)) {
-        level_->set_measurement_state(candidate.index, MeasurementState::kRejected);
+        reject_candidate(candidate, FaultCause::kSensor);
       }
     }
     return true;
@@ -242,8 +327,8 @@ class BadDataSearch {
 
   Level* level_;
   RejectionPolicy policy_;
+  bool needs_linearization_point_ = true;
   std::vector<bool> was_restored_;
-
   std::vector<std::pair<std::size_t, double>> constraint_weights_;
 };
 

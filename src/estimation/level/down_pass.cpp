@@ -8,6 +8,8 @@ constexpr double kWeakSigma = 0.01;
 // The covariance describes the linear estimate. A magnitude further from it than this many standard deviations has
 // followed the square of a barely determined angle, and its standard deviation grows to match.
 constexpr double kNonlinearitySigmaCount = 3;
+// Further steps would change no magnitude by more than about 2e-5 pu.
+constexpr RefinementOptions kWeakLevelRefinement{.tolerance = 1e-3, .iteration_limit = 4, .relaxes_damping = false};
 
 // Returns the mean ratio of the given border voltages to the linearization point, for each group; 1 without a
 // border.
@@ -54,10 +56,7 @@ std::vector<Complex> substitute_voltages(const Level& level, std::span<const Com
 std::vector<Complex> iterate_voltages(Level level, std::span<const Complex> border_voltages) {
   const Problem& problem = level.get_problem();
   level.scale_fragments(compute_border_ratios(level, problem.bus_fragments, problem.fragments.size(), border_voltages));
-  // Factors are almost linear, so a step on them leaves less to correct.
-  level.refine_voltages(
-      border_voltages,
-      {.tolerance = problem.children.empty() ? 1e-5 : 1e-4, .iteration_limit = 4, .relaxes_damping = false});
+  level.refine_voltages(border_voltages, kWeakLevelRefinement);
   return problem.voltages;
 }
 

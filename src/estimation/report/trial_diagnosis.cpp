@@ -10,6 +10,7 @@ namespace gridse::estimation {
 namespace {
 
 constexpr int kClusterSize = 3;
+constexpr int kRejectionHopCount = 3;
 // Bounds the number of trial solutions times the feeder's buses, to about 30 ms.
 constexpr std::size_t kTrialBusLimit = 10'000;
 constexpr double kExplainedCostFraction = 0.25;
@@ -36,6 +37,39 @@ std::vector<Id> find_loop_branches(const FeederEvidence& evidence) {
     if (!neighbors[entry.from].empty() && !neighbors[entry.to].empty()) ids.push_back(key.first);
   }
   return ids;
+}
+
+std::vector<bool> mark_rejection_clusters(const FeederEvidence& evidence) {
+  DisjointSets clusters(evidence.buses.size());
+  std::vector<int> counts(evidence.buses.size());
+  // A phasor unit's angle and current fail together with its magnitude or its clock, which is one fault.
+  for (const auto& [kind, cause, vertex] : evidence.rejections) {
+    if (kind != MeasurementKind::kAngle && kind != MeasurementKind::kGlobalCurrent) ++counts[vertex];
+  }
+  for (const auto& [branch, from, to] : evidence.closed_branches) {
+    if (counts[from] > 0 && counts[to] > 0) clusters.merge_sets(from, to);
+  }
+  std::vector<int> totals(counts.size());
+  for (Index vertex = 0; vertex < counts.size(); ++vertex) totals[clusters.find_root(vertex)] += counts[vertex];
+  std::vector<bool> is_marked(counts.size());
+  for (Index vertex = 0; vertex < counts.size(); ++vertex)
+    is_marked[vertex] = totals[clusters.find_root(vertex)] >= kClusterSize;
+  return is_marked;
+}
+
+// Marks the vertices within kRejectionHopCount branches of a rejection that no sensor fault explains, or of a cluster.
+std::vector<bool> mark_unexplained_vertices(const FeederEvidence& evidence) {
+  std::vector<bool> is_marked = mark_rejection_clusters(evidence);
+  for (const auto& [kind, cause, vertex] : evidence.rejections) {
+    if (cause != FaultCause::kSensor) is_marked[vertex] = true;
+  }
+  for (int hop = 0; hop < kRejectionHopCount; ++hop) {
+    const std::vector<bool> was_marked = is_marked;
+    for (const auto& [branch, from, to] : evidence.closed_branches) {
+      if (was_marked[from] || was_marked[to]) is_marked[from] = is_marked[to] = true;
+    }
+  }
+  return is_marked;
 }
 
 // Returns the cost of all plausible readings, after `edit_branch` has changed the model.
@@ -95,26 +129,16 @@ Trial try_other_taps(const FeederModel& model, const FeederPass& pass, Id id, do
 
 bool has_rejection_cluster(const FeederEvidence& evidence) {
   if (evidence.rejections.size() < kClusterSize) return false;
-  DisjointSets clusters(evidence.buses.size());
-  std::vector<int> counts(evidence.buses.size());
-  // A phasor unit's angle and current fail together with its magnitude or its clock, which is one fault.
-  for (const auto& [kind, cause, vertex] : evidence.rejections) {
-    if (kind != MeasurementKind::kAngle && kind != MeasurementKind::kGlobalCurrent) ++counts[vertex];
-  }
-  for (const auto& [branch, from, to] : evidence.closed_branches) {
-    if (counts[from] > 0 && counts[to] > 0) clusters.merge_sets(from, to);
-  }
-  std::vector<int> totals(counts.size());
-  for (Index vertex = 0; vertex < counts.size(); ++vertex) totals[clusters.find_root(vertex)] += counts[vertex];
-  return std::ranges::max(totals) >= kClusterSize;
+  return std::ranges::count(mark_rejection_clusters(evidence), true) > 0;
 }
 
 std::optional<Suspicion> find_model_error_by_trial(const FeederModel& model, const FeederPass& pass,
                                                    const FeederEvidence& evidence) {
   const std::vector<Id> loop_ids = find_loop_branches(evidence);
+  const std::vector<bool> is_unexplained = mark_unexplained_vertices(evidence);
   std::set<Id> tap_ids;
   for (const auto& [branch, from, to] : evidence.closed_branches) {
-    if (branch->tap_step != 0) tap_ids.insert(branch->id);
+    if (branch->tap_step != 0 && (is_unexplained[from] || is_unexplained[to])) tap_ids.insert(branch->id);
   }
   const std::size_t trial_count = loop_ids.size() + (2 * tap_ids.size());
   if (trial_count == 0 || trial_count * evidence.buses.size() > kTrialBusLimit) return std::nullopt;
