@@ -70,7 +70,13 @@ class Estimate:
                 for reference in references
             ]
         )
-        return np.asarray(np.all(accepted_statuses != self.statuses, axis=0))
+        is_accepted = np.any(accepted_statuses == self.statuses, axis=0)
+        for reference in references:
+            # If both sigmas are borderline, the angle's alone may exceed the limit.
+            lowest, highest = reference.borderline_statuses
+            spans_all_statuses = (lowest == BusStatus.UNOBSERVABLE) & (highest == BusStatus.ESTIMATED)
+            is_accepted |= spans_all_statuses & (self.statuses == BusStatus.MAGNITUDE_ONLY)
+        return np.asarray(~is_accepted)
 
     def find_undetermined_values(self, reference: ReferenceEstimate) -> BoolArray:
         """Returns whether each node has a published value that a null vector of the Jacobian changes."""

@@ -86,6 +86,7 @@ def _evaluate_voltages(
     dataset: Dataset, frequency_hz: float, problem: Problem, voltages: ComplexArray, is_optimum: bool
 ) -> ReferenceEstimate:
     sigmas = _compute_sigmas(problem, voltages)
+    sigmas[len(voltages) :] /= abs(voltages)
     no_load_problem = Problem(dataset, Network(dataset, frequency_hz, is_idealized=True))
     no_load_sigmas = _compute_sigmas(no_load_problem, no_load_problem.flat_start)
     buses = problem.network.node_buses
@@ -97,7 +98,7 @@ def _evaluate_voltages(
         voltages=np.where(problem.network.is_energized, voltages, 0)[buses],
         bus_voltages=voltages,
         sigmas=sigmas[buses],
-        angle_sigmas=sigmas[len(voltages) + buses] / abs(voltages[buses]),
+        angle_sigmas=sigmas[len(voltages) + buses],
         statuses=classify_nodes(sigmas),
         borderline_statuses=(classify_nodes(sigmas * BORDERLINE_FACTOR), classify_nodes(sigmas / BORDERLINE_FACTOR)),
         no_load_statuses=classify_nodes(np.maximum(sigmas, no_load_sigmas)),

@@ -71,4 +71,14 @@ def find_undetermined_unknowns(problem: Problem) -> BoolArray:
         zero_injections = [row for row in problem.rows if row.quantity == Quantity.GLOBAL_CURRENT and not row.variance]
         real, imaginary = np.split(_draw_null_vector(zero_injections, voltages, rng), 2)
         voltages = np.moveaxis(np.array([[real, -imaginary], [imaginary, real]]), 2, 0)
-    return _draw_null_vector(problem.rows, voltages, rng).astype(np.bool_)
+    is_undetermined = _draw_null_vector(problem.rows, voltages, rng).astype(np.bool_)
+    rows = problem.rows
+    while problem.network.is_idealized:
+        # At no load, a current does not turn with its bus's voltage. Any load makes it depend on that angle.
+        lacks_angle = is_undetermined[len(voltages) :]
+        usable_rows = [row for row in rows if not (row.needs_voltage_phasor and lacks_angle[row.bus])]
+        if len(usable_rows) == len(rows):
+            break
+        rows = usable_rows
+        is_undetermined = _draw_null_vector(rows, voltages, rng).astype(np.bool_)
+    return is_undetermined
