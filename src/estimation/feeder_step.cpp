@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "estimation/level/down_pass.h"
 #include "estimation/level/start_point.h"
 
 namespace gridse::estimation {
@@ -10,6 +9,8 @@ namespace {
 
 // A zone that disagrees by this much may hide a measurement above the rejection threshold.
 constexpr double kJoinSigmaCount = 3.3;
+// A zone's factor is inaccurate this far from its linearization point, in pu.
+constexpr double kJoinDistance = 0.1;
 
 void mark_feeder_border(const FeederModel& model, Problem& problem) {
   for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus) {
@@ -56,9 +57,11 @@ void estimate_feeder_level(const FeederModel& model, FeederPass& pass) {
   const auto [consistency, posterior] = estimate_level(*level, model.select_policy(RejectionPolicy::kCertain));
   bool is_consistent = consistency == Consistency::kConsistent;
   for (const auto& zone : pass.zones) {
-    pass.disagreements.push_back(posterior.compute_child_disagreement(pass.disagreements.size()));
+    const std::size_t child = pass.disagreements.size();
+    pass.disagreements.push_back(posterior.compute_child_disagreement(child));
+    const bool is_distant = level->align_child(child).compute_distance() > kJoinDistance;
     const bool does_disagree = model.options.reject_bad_data && pass.disagreements.back().exceeds(kJoinSigmaCount);
-    if (does_disagree || zone->needs_joining) is_consistent = false;
+    if (does_disagree || is_distant || zone->needs_joining) is_consistent = false;
   }
   if (is_consistent && !may_be_partly_determined(*level)) return;
   std::vector<ZoneMeasurements> measurements;
@@ -107,26 +110,6 @@ FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr
     model.mark_phasors(zone->zone_index, zone->level.get_problem().measurements, pass.factor.islands);
   }
   return pass;
-}
-
-FeederPass repeat_feeder_step(const FeederPass& pass, const Correction& correction, double damping_scale) {
-  const LevelSolution solution = solve_level(*pass.level, correction);
-  FeederPass next = pass;
-  std::vector<const BorderFactor*> factors;
-  for (std::size_t child = 0; child < solution.corrections.size(); ++child) {
-    auto zone = std::make_shared<ZonePass>(*pass.zones[child]);
-    zone->level.relinearize(extract_voltages(solve_level(zone->level, solution.corrections[child]).buses), {},
-                            damping_scale);
-    zone->factor = zone->level.build_factor();
-    factors.push_back(&zone->factor);
-    next.zones[child] = std::move(zone);
-  }
-  const auto level = std::make_shared<Level>(*pass.level);
-  next.level = level;
-  level->relinearize(extract_voltages(solution.buses), factors, damping_scale);
-  next.factor = level->build_factor();
-  next.factor.islands = pass.factor.islands;
-  return next;
 }
 
 }  // namespace gridse::estimation

@@ -37,7 +37,4 @@ struct FeederPass {
 
 FeederPass run_feeder_step(const FeederModel& model, std::vector<std::shared_ptr<const ZonePass>> zones);
 
-// For offline convergence: runs both ways up again, linearized at the corrected voltages and with the same rejections.
-FeederPass repeat_feeder_step(const FeederPass& pass, const Correction& correction, double damping_scale);
-
 }  // namespace gridse::estimation

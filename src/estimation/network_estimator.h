@@ -2,11 +2,11 @@
 
 // The cluster's pass in one process.
 
-#include <functional>
-
 #include "estimation/feeder_estimator.h"
 
 namespace gridse::estimation {
+
+struct NetworkPass;
 
 class NetworkEstimator {
  public:
@@ -24,16 +24,8 @@ class NetworkEstimator {
       std::span<const std::vector<grid::Reading>> readings) const;
 
  private:
-  struct Pass {
-    std::vector<std::shared_ptr<const FeederPass>> feeders;
-    std::vector<Correction> corrections;
-  };
-
-  // Both stop before the way down.
-  [[nodiscard]] Pass run_pass(const std::function<std::shared_ptr<const FeederPass>(std::size_t)>& run_feeder,
-                              std::optional<double> damping_scale = {}) const;
-  [[nodiscard]] Pass run_first_pass(std::span<const std::vector<grid::Reading>> readings) const;
-  [[nodiscard]] std::vector<FeederResult> apply_corrections(Pass pass) const;
+  [[nodiscard]] NetworkPass run_pass(std::span<const std::vector<grid::Reading>> readings) const;
+  [[nodiscard]] std::vector<FeederResult> apply_corrections(NetworkPass pass) const;
 
   std::vector<FeederEstimator> feeders_;
   EstimatorOptions options_;

@@ -49,14 +49,6 @@ std::unordered_set<Id> find_reference_buses(std::span<const BorderFactor* const>
   return references;
 }
 
-std::vector<Complex> collect_child_voltages(const Problem& problem) {
-  std::vector<Complex> voltages(problem.bus_ids.size());
-  for (const ChildFactor& child : problem.children) {
-    for (std::size_t bus = 0; bus < child.buses.size(); ++bus) voltages[child.buses[bus]] = child.factor->voltages[bus];
-  }
-  return voltages;
-}
-
 // Whether a rejection points to the model: an injection's error that no sensor fault explains, or a flow's error that a
 // wrong tap would drive through its branch, which is a voltage in phase with the bus's.
 bool indicates_model_error(const Problem& problem, const Measurement& item) {
@@ -164,15 +156,25 @@ bool is_one_step_from_optimum(const Posterior& posterior) {
 
 }  // namespace
 
-std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors, const EstimatorOptions& options,
-                                         std::optional<double> damping_scale) {
+std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors,
+                                         const EstimatorOptions& options) {
   thread_local StructureCache cache;
   Level level = stack_factors(factors, {}, find_reference_buses(factors), cache);
   const Posterior posterior = estimate_borders(level, options);
-  if (!damping_scale && is_one_step_from_optimum(posterior))
+  if (is_one_step_from_optimum(posterior))
     return mark_suspects(level.get_problem(), solve_level(level, {}, posterior).corrections);
-  if (damping_scale) level.relinearize(collect_child_voltages(level.get_problem()), {}, *damping_scale);
   level.refine_voltages({}, kBorderRefinement);
+  return describe_substation_level(level);
+}
+
+Level estimate_substation_level(std::span<const BorderFactor* const> factors, const EstimatorOptions& options) {
+  StructureCache cache;
+  Level level = stack_factors(factors, {}, find_reference_buses(factors), cache);
+  estimate_borders(level, options);
+  return level;
+}
+
+std::vector<Correction> describe_substation_level(Level& level) {
   level.eliminate_undamped();
   return mark_suspects(level.get_problem(), describe_solved_level(level).corrections);
 }

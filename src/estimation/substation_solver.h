@@ -13,10 +13,13 @@ class Level;
 
 // The substation coordinator's step: solves the buses between feeders from the factors that arrived, given in ascending
 // feeder ID. Returns one correction per factor. A pure function of its arguments.
-// A repeated pass gives its `damping_scale`, and continues from the factors' common linearization point.
 std::vector<Correction> solve_substation(std::span<const BorderFactor* const> factors,
-                                         const EstimatorOptions& options = {},
-                                         std::optional<double> damping_scale = {});
+                                         const EstimatorOptions& options = {});
+
+// The two ends of that step, between which `--converge` iterates: the level with its rejections, and the corrections
+// for its final voltages.
+Level estimate_substation_level(std::span<const BorderFactor* const> factors, const EstimatorOptions& options);
+std::vector<Correction> describe_substation_level(Level& level);
 
 // The part of that step that concerns only one group of feeders. `factor` takes the place of the feeders' factors.
 struct ReducedFactors {

@@ -27,17 +27,13 @@ COMMANDS = [
 ]
 
 
-# Limits that random networks 29 and 55 miss (docs/estimator.md). A second network that misses one fails the test.
-EXPECTED_MISSES = {
-    "ill-conditioned, converged: magnitude, networks",
-    "ill-conditioned, converged: sigma, networks",
-    "repeated noise: withheld magnitude, networks",
-}
+# The limit that random network 55 misses (docs/estimator.md). A second network that misses it fails the test.
+EXPECTED_MISS = "repeated noise: withheld magnitude, networks"
 
 
 def is_expected_miss(line):
     metric, value = line.partition("FAILED")[0].rsplit(maxsplit=1)
-    return metric in EXPECTED_MISSES and value == "1"
+    return metric == EXPECTED_MISS and value == "1"
 
 
 @pytest.mark.parametrize("command", COMMANDS)

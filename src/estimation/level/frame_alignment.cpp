@@ -30,6 +30,12 @@ Complex FrameAlignment::get_offset(std::size_t bus) const {
   return ratios_[bus] + Complex(-1, frames_[factor_->bus_parts[bus]].angle);
 }
 
+double FrameAlignment::compute_distance() const {
+  double square = 0;
+  for (const Complex ratio : ratios_) square = std::max(square, compute_squared_magnitude(ratio - 1.0));
+  return std::sqrt(square);
+}
+
 // For a change x of the receiver's unknowns: d step = w x - j (w - 1) d alpha, and d alpha = Im(sum of w x) / sum of w.
 void FrameAlignment::transform_directions(MatrixView<double> directions) const {
   const std::size_t count = directions.column_count;

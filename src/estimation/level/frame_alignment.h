@@ -32,6 +32,8 @@ class FrameAlignment {
   void transform_directions(MatrixView<double> directions) const;
   // Replaces a step from the receiver's linearization point by the step from the factor's.
   void transform_step(std::span<double> values) const;
+  // Returns the largest distance between the two linearization points, without the rotation.
+  [[nodiscard]] double compute_distance() const;
 
  private:
   struct Frame {

@@ -8,7 +8,7 @@ namespace {
 
 constexpr double kPlausibilitySigma = 0.3;
 // Bounds the size of null vectors, whose rounding errors would otherwise reach determined unknowns.
-constexpr double kUndeterminedSigma = 300;
+constexpr double kUndeterminedSigma = 1000;
 
 // Appends the index that `group` has among the border's groups, and its counts if it is new there.
 void append_border_group(Index group, std::span<const Part> counts, std::vector<Index>& known_groups,
@@ -135,13 +135,9 @@ void Level::eliminate_at_start() {
   elimination_.eliminate_border(1 / kLocalBorderSigma);
 }
 
-void Level::relinearize(std::vector<Complex> voltages, std::span<const BorderFactor* const> factors,
-                        double damping_scale) {
-  damping_scale_ = damping_scale;
+void Level::set_voltages(std::vector<Complex> voltages) {
   start_voltages_ = voltages;
   problem_.voltages = std::move(voltages);
-  for (std::size_t child = 0; child < factors.size(); ++child) problem_.children[child].factor = factors[child];
-  eliminate_undamped();
 }
 
 BorderFactor Level::build_numerical_factor() const {

@@ -83,9 +83,12 @@ class Level {
   // Linearizes at the start point and eliminates with a prior that only excludes impossible voltages.
   void eliminate_at_start();
 
-  // Eliminates again at other voltages, with new factors on the children's same buses.
-  // Later steps have `damping_scale` times the usual damping.
-  void relinearize(std::vector<Complex> voltages, std::span<const BorderFactor* const> factors, double damping_scale);
+  // For steps that all levels take together. The factor must have the buses of the one that it replaces.
+  void set_voltages(std::vector<Complex> voltages);
+  void set_child_factor(std::size_t child, const BorderFactor& factor) { problem_.children[child].factor = &factor; }
+  void eliminate_for_step(double prior_weight, bool damps_branches);
+  // Returns the largest change, or infinity without a change if the voltages would be implausible.
+  double apply_step(std::span<const Complex> border_voltages);
 
   // Both require eliminate_undamped. The first has no damped or generic rows, so it serves only for a comparison.
   [[nodiscard]] BorderFactor build_numerical_factor() const;
@@ -106,11 +109,11 @@ class Level {
   [[nodiscard]] std::vector<double> compute_damped_rows() const;
   // Moves to a better point than the flat start, if there is a plausible one.
   FirstIterate set_first_iterate();
-  // Whether the linearization point carries about the flows that the branches' sensors read.
-  [[nodiscard]] bool are_flows_matched() const;
+  // Returns the largest residual of a branch's sensor at the linearization point, in standard deviations.
+  [[nodiscard]] double compute_flow_mismatch() const;
   void eliminate_blocks(Linearization linearization, double prior_weight, Damping damping);
   // Returns nothing if the new voltages would be implausible.
-  [[nodiscard]] std::optional<Step> compute_step(std::span<const double> border_steps) const;
+  [[nodiscard]] std::optional<Step> compute_step(std::span<const Complex> border_voltages) const;
 
   Problem problem_;
   Structure structure_;
@@ -120,7 +123,6 @@ class Level {
   Elimination elimination_;
   bool has_missing_flows_ = false;  // or injections, also at sources
   bool has_unmeasured_injections_ = false;
-  double damping_scale_ = 1;
 };
 
 }  // namespace gridse::estimation

@@ -23,7 +23,8 @@ constexpr double kLinearizationTolerance = 5e-3;
 // A point is kept if the step from it is below these. The first is also the relative error of standard deviations.
 constexpr double kAcceptedStep = 0.012;
 constexpr double kAcceptedAngleStep = 4e-3;
-constexpr double kMatchedFlowSigmaCount = 20;
+// A flow that is linearized k sigma from its reading acts like a voltage reading with a sigma of 1 / k pu.
+constexpr double kMatchedFlowSigmaCount = 8;
 constexpr int kDampedIterationLimit = 12;
 
 constexpr double kRefinementSigma = 1;
@@ -47,7 +48,12 @@ bool is_plausible(Complex voltage, Complex start) {
 
 }  // namespace
 
-std::optional<Level::Step> Level::compute_step(std::span<const double> border_steps) const {
+std::optional<Level::Step> Level::compute_step(std::span<const Complex> border_voltages) const {
+  std::vector<double> border_steps;
+  for (std::size_t position = 0; position < border_voltages.size(); ++position) {
+    const Complex step = border_voltages[position] / problem_.voltages[get_border()[position]] - 1.0;
+    border_steps.insert(border_steps.end(), {step.real(), step.imag()});
+  }
   const std::vector<double> steps = substitute_back(border_steps).steps;
   std::vector<Complex> voltages = problem_.voltages;
   double squared_distance = 0;
@@ -71,16 +77,17 @@ Level::FirstIterate Level::set_first_iterate() {
   return sweep ? FirstIterate::kRadialSweep : FirstIterate::kMeasuredVoltages;
 }
 
-bool Level::are_flows_matched() const {
+double Level::compute_flow_mismatch() const {
+  double square = 0;
   for (std::size_t index = 0; const TrunkMeasurement& entry : get_partition().trunk_measurements) {
     const Measurement& item = problem_.measurements.items[entry.measurement];
     const std::size_t block = get_partition().get_measurement_block(index++);
     if (item.path_impedance > 0 || item.get_row_count() == 1 || item.is_constraint() || !item.is_active()) continue;
     const auto rows = blocks_.rows[block];
-    const Complex residual(rows[0][rows.column_count - 1], rows[1][rows.column_count - 1]);
-    if (compute_magnitude(residual) > kMatchedFlowSigmaCount) return false;
+    square =
+        std::max(square, compute_squared_magnitude({rows[0][rows.column_count - 1], rows[1][rows.column_count - 1]}));
   }
-  return true;
+  return std::sqrt(square);
 }
 
 bool Level::find_linearization_point() {
@@ -103,7 +110,7 @@ bool Level::find_linearization_point() {
     std::optional<Step> step = compute_step({});
     if (!step) break;
     if (damps_border_only && linearization_ == Linearization::kExact && step->angle < kAcceptedAngleStep &&
-        step->distance < kAcceptedStep && (iteration > 0 || are_flows_matched())) {
+        step->distance < kAcceptedStep && (iteration > 0 || compute_flow_mismatch() < kMatchedFlowSigmaCount)) {
       elimination_.eliminate_border(1 / kLocalBorderSigma);
       return true;
     }
@@ -119,19 +126,14 @@ bool Level::find_linearization_point() {
 }
 
 void Level::refine_voltages(std::span<const Complex> border_voltages, const RefinementOptions& options) {
-  double scale = damping_scale_;
+  double scale = 1;
   // The first step must reach the border's voltages, however far they are.
   double previous_step = border_voltages.empty() ? 0 : std::numeric_limits<double>::infinity();
   double distance = 0;
   bool is_contracting = true;
   for (int iteration = 0; iteration < options.iteration_limit; ++iteration) {
-    std::vector<double> border_steps;
-    for (std::size_t position = 0; position < border_voltages.size(); ++position) {
-      const Complex step = border_voltages[position] / problem_.voltages[get_border()[position]] - 1.0;
-      border_steps.insert(border_steps.end(), {step.real(), step.imag()});
-    }
     eliminate_blocks(Linearization::kExact, scale / kRefinementSigma, {scale / kDifferenceStepSigma});
-    std::optional<Step> step = compute_step(border_steps);
+    std::optional<Step> step = compute_step(border_voltages);
     if (step && step->distance > std::max(previous_step, kSafeStep)) step.reset();
     if (step) {
       problem_.voltages = std::move(step->voltages);
@@ -146,10 +148,20 @@ void Level::refine_voltages(std::span<const Complex> border_voltages, const Refi
   }
 }
 
+void Level::eliminate_for_step(double prior_weight, bool damps_branches) {
+  eliminate_blocks(Linearization::kExact, prior_weight, {damps_branches ? 1 / kDifferenceStepSigma : 0});
+}
+
+double Level::apply_step(std::span<const Complex> border_voltages) {
+  std::optional<Step> step = compute_step(border_voltages);
+  if (!step) return std::numeric_limits<double>::infinity();
+  set_voltages(std::move(step->voltages));
+  return step->distance;
+}
+
 std::vector<double> Level::compute_damped_rows() const {
   Blocks blocks;
-  linearize_problem(problem_, get_partition(), Linearization::kExact, 0, {damping_scale_ / kDifferenceStepSigma},
-                    blocks);
+  linearize_problem(problem_, get_partition(), Linearization::kExact, 0, {1 / kDifferenceStepSigma}, blocks);
   Elimination damped;
   damped.eliminate_interior(get_tree(), blocks.rows, blocks.is_active, 0);
   return damped.get_border_rows();

@@ -24,7 +24,7 @@ BusEstimate classify_bus(const BusSolution& bus, const EstimatorOptions& options
                        bus.magnitude_sigma};
   if (!bus.null_angle.is_zero()) {
     estimate.reason = StatusReason::kNoAngleReference;
-  } else if (bus.angle_sigma > options.sigma_limit_pu) {
+  } else if (!(bus.angle_sigma <= options.sigma_limit_pu)) {
     estimate.reason = StatusReason::kSigmaAboveLimit;
   } else {
     estimate.status = BusStatus::kEstimated;
