@@ -61,7 +61,7 @@ CompiledModel compile_model(std::string_view network_json, const grid::PlannerOp
       model, [&](const std::string& chunk) { compiled.planner_chunks.push_back(compress_content(chunk)); });
 
   NetworkDivision division = divide_network(plan_all_feeders(grid::IncrementalPlanner(std::move(model)), thread_count),
-                                            catalog, options.target_area_size);
+                                            catalog, options.target_area_size, thread_count);
   compiled.directory = std::move(division.directory);
   compiled.catalogs = std::move(division.catalogs);
   return compiled;

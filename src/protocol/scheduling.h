@@ -23,11 +23,28 @@ void run_task(Environment& environment, Task task, Completion completion) {
       [packaged, completion = std::move(completion)]() mutable { completion(packaged->get_future().get()); });
 }
 
-// Runs `callback` now and after every `interval`, until the node stops.
+// Runs `callback` after `delay` and then after every `interval`, until the node stops.
+inline void run_periodically_after(Environment& environment, Duration delay, Duration interval,
+                                   const Callback& callback) {
+  environment.set_timer(delay, [&environment, interval, callback] {
+    callback();
+    run_periodically_after(environment, interval, interval, callback);
+  });
+}
+
+// Returns a delay of up to `interval`. It spreads the periodic requests of nodes that start together.
+inline Duration draw_random_phase(Environment& environment, Duration interval) {
+  return interval - Duration(environment.generate_random_number() % interval.count());
+}
+
+// Runs `callback` now and at least once in every `interval`. A long interval, as in a large cluster, gets a random
+// phase.
 inline void run_periodically(Environment& environment, Duration interval, const Callback& callback) {
+  constexpr Duration kMaxFixedPhaseInterval{500};
   callback();
-  environment.set_timer(interval,
-                        [&environment, interval, callback] { run_periodically(environment, interval, callback); });
+  run_periodically_after(environment,
+                         interval > kMaxFixedPhaseInterval ? draw_random_phase(environment, interval) : interval,
+                         interval, callback);
 }
 
 inline void broadcast_message(Environment& environment, const std::vector<std::string>& node_names,

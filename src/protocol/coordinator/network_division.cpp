@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/parallel_for.h"
 #include "grid/sensor_catalog_codec.h"
 #include "protocol/areas.h"
 
@@ -99,7 +100,8 @@ void add_streams(const grid::NetworkPlan& plan, const grid::SensorCatalog& catal
 
 }  // namespace
 
-NetworkDivision divide_network(const grid::NetworkPlan& plan, const grid::SensorCatalog& catalog, Index area_size) {
+NetworkDivision divide_network(const grid::NetworkPlan& plan, const grid::SensorCatalog& catalog, Index area_size,
+                               unsigned thread_count) {
   NetworkDivision division;
   const Substations substations = collect_substations(plan);
   const auto ids = substations | std::views::keys;
@@ -109,9 +111,10 @@ NetworkDivision divide_network(const grid::NetworkPlan& plan, const grid::Sensor
   for (Index stream = 0; const Index area : division.directory.stream_areas()) {
     streams_by_area[area].push_back(stream++);
   }
-  for (const std::vector<Index>& streams : streams_by_area) {
-    division.catalogs.push_back(grid::encode_sensor_catalog(catalog, streams));
-  }
+  division.catalogs.resize(streams_by_area.size());
+  visit_in_parallel(streams_by_area.size(), thread_count, [&](std::size_t area) {
+    division.catalogs[area] = grid::encode_sensor_catalog(catalog, streams_by_area[area]);
+  });
   return division;
 }
 

@@ -17,6 +17,7 @@ struct NetworkDivision {
 
 // `plan` is that of the network file's states. Areas have nearly equal numbers of buses, as close to `area_size` as
 // whole substations allow. A stream belongs to the area that has most of its sensors.
-NetworkDivision divide_network(const grid::NetworkPlan& plan, const grid::SensorCatalog& catalog, Index area_size);
+NetworkDivision divide_network(const grid::NetworkPlan& plan, const grid::SensorCatalog& catalog, Index area_size,
+                               unsigned thread_count = 1);
 
 }  // namespace gridse::protocol

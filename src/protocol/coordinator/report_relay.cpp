@@ -7,9 +7,9 @@ namespace {
 
 constexpr int kMissedReportLimit = 4;
 
-// A coordinator receives at most 200 reports per second.
+// A coordinator receives at most 100 reports per second.
 Duration get_report_interval(const ClusterDescription& cluster) {
-  return std::max(Duration(1000), Duration(5) * std::ssize(cluster.nodes));
+  return std::max(Duration(1000), Duration(10) * std::ssize(cluster.nodes));
 }
 
 }  // namespace
@@ -23,10 +23,7 @@ void start_node_reports(Environment& environment, const ClusterDescription& clus
     broadcast_message(environment, coordinators, message);
   };
   const Duration interval = get_report_interval(cluster);
-  // The random phase spreads the reports of nodes that start together.
-  environment.set_timer(
-      Duration(environment.generate_random_number() % interval.count()),
-      [&environment, interval, send_report] { run_periodically(environment, interval, send_report); });
+  run_periodically_after(environment, draw_random_phase(environment, interval), interval, send_report);
 }
 
 void ReportRelay::handle_message(const std::string& sender, const Envelope& message) {

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kEtcdPollInterval{500};
 constexpr Duration kFirstRequestInterval{250};
 constexpr Duration kRequestInterval{5000};
+// Both intervals grow with the cluster, which bounds the rate of requests at a coordinator.
+constexpr std::ptrdiff_t kNodesPerInterval = 150;
 
 class MembershipFollower final : public Role {
  public:
@@ -77,7 +79,9 @@ class MembershipFollower final : public Role {
       request.set_known_version(record->version());
     }
     environment_.send_message(coordinators_[request_count_++ % coordinators_.size()], message);
-    environment_.set_timer(record ? kRequestInterval : kFirstRequestInterval, [this] { request_record(); });
+    const Duration interval =
+        (record ? kRequestInterval : kFirstRequestInterval) * (1 + (std::ssize(configured_nodes_) / kNodesPerInterval));
+    environment_.set_timer(interval - draw_random_phase(environment_, interval / 2), [this] { request_record(); });
   }
 
   Environment& environment_;
