@@ -23,7 +23,7 @@ def sample_cluster(directory: Path) -> list[float]:
         pids[node["role"]].append(node["pid"])
     children = subprocess.check_output(["pgrep", "--parent", ",".join(map(str, pids["consensus"]))])
     pids["etcd"] = list(map(int, children.split()))
-    patterns = ("data/consensus-*/etcd-v*/member/snap/db", "data/store-*/blobs-v*/0.sqlite")
+    patterns = ("data/consensus-*/etcd-v*/member/snap/db", "data/store-*/blobs-v*/0.blobs")
     file_sizes = [max(path.stat().st_size for path in directory.glob(pattern)) / 1e6 for pattern in patterns]
     return [max(map(read_resident_mb, pids[role])) for role in ROLES] + file_sizes
 

@@ -48,7 +48,7 @@ def measure_histories(cluster: Cluster, snapshot_count: int) -> None:
 
 
 def evict_page_cache(directory: Path) -> None:
-    for path in directory.rglob("*.sqlite"):
+    for path in directory.rglob("*.blobs*"):
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 

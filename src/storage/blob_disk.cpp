@@ -6,7 +6,6 @@
 #include <limits>
 #include <map>
 #include <mutex>
-#include <set>
 #include <stdexcept>
 
 #include "protocol/store/blob_client.h"
@@ -23,8 +22,6 @@ constexpr std::int64_t kSegmentSpanMs = 600'000;
 // Left free for checkpoints, and for an etcd member on the same file system.
 constexpr std::uintmax_t kMaxReservedBytes = std::uintmax_t{512} << 20;
 constexpr std::uintmax_t kMaxReservedPercent = 10;
-// Limits the memory of compression, and the time for which a write can wait behind it.
-constexpr std::size_t kCompressionBatchBytes = std::size_t{2} << 20;
 
 constexpr SegmentId get_segment_id(std::int64_t snapshot_id) { return snapshot_id - snapshot_id % kSegmentSpanMs; }
 
@@ -47,7 +44,6 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     }
     const std::scoped_lock lock(write_mutex_);
     for (const auto& batch : batches) {
-      written_segment_ids_.insert(batch.first);
       pool_.create_and_use_segment(batch.first, [&](Segment& segment) { segment.write_blobs(batch.second); });
     }
   }
@@ -88,9 +84,8 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
   }
 
   protocol::DiskHealth run_maintenance() override {
-    for (const SegmentId id : take_active_segments()) {
-      compress_segment(id);
-      pool_.use_segment(id, &Segment::run_checkpoint);
+    for (const SegmentId id : pool_.get_open_segments()) {
+      pool_.use_segment(id, &Segment::run_maintenance);
     }
     return {.available_bytes = get_available_bytes(),
             .lost_file_count = pool_.get_lost_segment_count(),
@@ -98,34 +93,6 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
   }
 
  private:
-  // Open segments are included for the blobs that an earlier process left uncompressed.
-  std::set<SegmentId> take_active_segments() {
-    const std::scoped_lock lock(write_mutex_);
-    written_segment_ids_.merge(pool_.get_open_segments());
-    return std::exchange(written_segment_ids_, {});
-  }
-
-  void compress_segment(SegmentId id) {
-    // Frames are written before the space of their blobs is free, so a full disk postpones compression.
-    while (get_available_bytes() > 0 && compress_batch(id) >= kCompressionBatchBytes) {
-    }
-    // The newest segment reuses its free pages for the next snapshot.
-    if (get_available_bytes() > 0 && id != pool_.find_previous_segment(std::numeric_limits<SegmentId>::max())) {
-      const std::scoped_lock lock(write_mutex_);
-      pool_.use_segment(id, &Segment::release_free_pages);
-    }
-  }
-
-  // Returns the uncompressed size of the batch.
-  std::size_t compress_batch(SegmentId id) {
-    std::vector<CompressedBlob> blobs;
-    pool_.use_segment(id, [&](Segment& segment) { blobs = segment.compress_blobs(kCompressionBatchBytes); });
-    std::size_t byte_count = 0;
-    const std::scoped_lock lock(write_mutex_);
-    pool_.use_segment(id, [&](Segment& segment) { byte_count = segment.pack_blobs(blobs); });
-    return byte_count;
-  }
-
   void use_segment_of(const BlobReference& reference, const SegmentPool::Action& action) {
     pool_.use_segment(get_segment_id(reference.snapshot_id()), action);
   }
@@ -144,8 +111,7 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
 
   std::filesystem::path directory_;
   SegmentPool pool_;
-  std::mutex write_mutex_;                   // SQLite would serialize writers by polling.
-  std::set<SegmentId> written_segment_ids_;  // Since the last maintenance. Guarded by `write_mutex_`.
+  std::mutex write_mutex_;  // SQLite would serialize writers by polling.
 };
 
 }  // namespace

@@ -1,7 +1,6 @@
 #pragma once
 
-// The BlobDisk of a real store: one SQLite file, a segment, per ten minutes of snapshots, and one for permanent blobs.
-// Blobs are compressed by run_maintenance, not by write_blobs.
+// The BlobDisk of a real store: one Segment per ten minutes of snapshots, and one for permanent blobs.
 // Memory use and the cost of a write do not depend on the amount stored. See journal/blob-engine.md.
 
 #include <filesystem>

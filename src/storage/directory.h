@@ -9,7 +9,7 @@ namespace gridse::storage {
 
 // The version covers the files and the records in them. It is part of a directory name, where corruption of a file
 // cannot alter it.
-inline constexpr const char* kBlobDirectoryName = "blobs-v2";
+inline constexpr const char* kBlobDirectoryName = "blobs-v3";
 inline constexpr const char* kEtcdDirectoryName = "etcd-v2";
 
 // Throws InputError if `node_directory` holds blobs or an etcd log of another format version. It need not exist.

@@ -1,12 +1,13 @@
 #pragma once
 
-// One connection to one segment file, for one thread at a time. Methods throw SQLite::Exception.
+// One connection to one segment, for one thread at a time. Methods throw SQLite::Exception or std::system_error.
 //
-// A blob is written uncompressed. Later, one transaction replaces it with a compressed frame in a *pack*: a row of
-// concatenated frames, which fills its pages better than one row per frame would.
+// A segment is a BlobLog and an SQLite index of it. A write syncs only the log. The index stores how much of the log it
+// covers, and is extended from there if a crash has lost its newest transactions.
 
 #include <SQLiteCpp/SQLiteCpp.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -16,29 +17,19 @@
 #include <string>
 #include <vector>
 
-#include "protocol/store/store.pb.h"
+#include "storage/blob/blob_log.h"
 
 namespace gridse::storage {
 
-struct FrameLocation {
-  std::int64_t pack_id = 0;
-  std::int64_t offset = 0;
-};
-
-struct CompressedBlob {
-  std::int64_t row_id = 0;
-  std::string content;
-  std::string frame;
-  // Set if a pack already holds `frame`.
-  std::optional<FrameLocation> location;
-};
+// Appended to the log's path.
+inline constexpr std::array kSegmentFileSuffixes{"-index-wal", "-index", ""};
 
 class Segment {
  public:
-  // Creates the file if it is absent.
+  // `path` is that of the log. Creates the files if they are absent.
   explicit Segment(const std::filesystem::path& path);
 
-  // One transaction and one fsync.
+  // One fsync, or none if all blobs are stored already.
   void write_blobs(const std::vector<const protocol::Blob*>& blobs);
   // A digest has one row per replica set. Returns the content of an intact one, if there is any.
   std::optional<std::string> read_blob(const protocol::BlobReference& reference);
@@ -48,17 +39,8 @@ class Segment {
   void list_blobs(const std::optional<protocol::BlobReference>& position, std::size_t limit,
                   std::vector<protocol::BlobReference>& references);
 
-  // Compresses the oldest uncompressed blobs, until their size reaches `byte_limit`. Does not write.
-  std::vector<CompressedBlob> compress_blobs(std::size_t byte_limit);
-  // Replaces those of `blobs` that are unchanged with their frames, and returns their uncompressed size.
-  std::size_t pack_blobs(const std::vector<CompressedBlob>& blobs);
-  // Returns unused pages to the file system.
-  void release_free_pages();
-
-  // Copies the write-ahead log into the file. Does not block other connections.
-  void run_checkpoint();
-  // True if the file was deleted or replaced after it was opened.
-  bool has_moved();
+  // Checkpoints the index, and throws if a file was truncated or deleted. Does not block other connections.
+  void run_maintenance();
 
  private:
   // Resets the statement when it is destroyed, which ends its read transaction.
@@ -67,6 +49,17 @@ class Segment {
   // `text` is a string literal, and is compiled once.
   ActiveStatement prepare_statement(const char* text);
 
+  // Throws if a file was deleted or replaced after it was opened.
+  void check_files();
+  // Throws if the log is shorter.
+  std::int64_t read_indexed_size();
+  // These three require a write transaction.
+  void write_indexed_size();
+  void index_log_tail();
+  void insert_entry(const protocol::BlobReference& reference, Extent extent);
+  std::optional<Extent> find_entry(const protocol::BlobReference& reference);
+
+  BlobLog log_;
   SQLite::Database database_;
   std::map<const char*, SQLite::Statement> statements_;
 };

@@ -15,7 +15,6 @@ namespace {
 
 // Each has a page cache of 2 MB.
 constexpr std::size_t kMaxIdleConnections = 8;
-constexpr const char* kLogSuffix = "-wal";
 
 bool indicates_lost_segment(const SQLite::Exception& error) {
   // The statements are constant, so SQLITE_ERROR means a corrupt schema, and SQLITE_CONSTRAINT a corrupt key.
@@ -25,7 +24,11 @@ bool indicates_lost_segment(const SQLite::Exception& error) {
          extended_code == SQLITE_IOERR_READ || extended_code == SQLITE_IOERR_SHORT_READ;
 }
 
-[[noreturn]] void throw_missing_file() { throw SQLite::Exception("the file was deleted or replaced", SQLITE_CORRUPT); }
+void remove_segment_files(const std::string& path) {
+  for (const char* suffix : kSegmentFileSuffixes) {
+    std::filesystem::remove(path + suffix);
+  }
+}
 
 }  // namespace
 
@@ -37,10 +40,6 @@ SegmentPool::SegmentPool(std::filesystem::path directory) : directory_(std::move
     std::from_chars(name.data(), name.data() + name.size(), id);
     if (entry.path() == get_path(id)) {
       segment_ids_.insert(id);
-    } else if (name.ends_with(kLogSuffix)) {
-      // A killed process can leave a complete transaction that is not synced. A repeated write of its blobs would be
-      // acknowledged without an fsync.
-      sync_path(entry.path());
     }
   }
   sync_path(directory_);
@@ -59,9 +58,7 @@ void SegmentPool::create_and_use_segment(SegmentId id, const Action& action) {
     const std::shared_lock lock(removal_mutex_);
     Connections connection = acquire_connection(id);
     action(connection.front().segment);
-    if (connection.front().segment.has_moved()) {
-      throw_missing_file();
-    }
+
     release_connection(std::move(connection));
   } catch (const SQLite::Exception& error) {
     if (indicates_lost_segment(error)) {
@@ -78,8 +75,7 @@ void SegmentPool::delete_segment(SegmentId id) {
     const std::scoped_lock lock(removal_mutex_, mutex_);
     move_segment_files(id, expired_path);
   }
-  std::filesystem::remove(expired_path + kLogSuffix);
-  std::filesystem::remove(expired_path);
+  remove_segment_files(expired_path);
 }
 
 std::optional<SegmentId> SegmentPool::find_previous_segment(SegmentId id) const {
@@ -97,7 +93,7 @@ std::set<SegmentId> SegmentPool::get_open_segments() const {
   return ids;
 }
 
-std::filesystem::path SegmentPool::get_path(SegmentId id) const { return directory_ / fmt::format("{}.sqlite", id); }
+std::filesystem::path SegmentPool::get_path(SegmentId id) const { return directory_ / fmt::format("{}.blobs", id); }
 
 SegmentPool::Connections SegmentPool::acquire_connection(SegmentId id) {
   Connections connection;
@@ -112,7 +108,10 @@ SegmentPool::Connections SegmentPool::acquire_connection(SegmentId id) {
   const std::scoped_lock open_lock(open_mutex_);
   create_durable_directory(directory_);
   if (is_expected_to_exist && !std::filesystem::exists(get_path(id))) {
-    throw_missing_file();
+    throw SQLite::Exception("the file was deleted", SQLITE_CORRUPT);
+  }
+  if (!std::filesystem::exists(get_path(id))) {
+    remove_segment_files(get_path(id));  // The index of a log that was deleted while the store was stopped.
   }
   connection.emplace_back(id, get_path(id));
   lock.lock();
@@ -144,7 +143,7 @@ void SegmentPool::quarantine_segment(SegmentId id, std::uint64_t observed_loss_c
 void SegmentPool::move_segment_files(SegmentId id, const std::string& new_path) {
   idle_connections_.remove_if([id](const Connection& connection) { return connection.id == id; });
   const std::string path = get_path(id);
-  for (const char* suffix : {kLogSuffix, ""}) {
+  for (const char* suffix : kSegmentFileSuffixes) {
     if (std::filesystem::exists(path + suffix)) {
       std::filesystem::rename(path + suffix, new_path + suffix);
     }

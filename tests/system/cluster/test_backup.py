@@ -25,7 +25,7 @@ def test_restored_cluster_reads_back_identically_and_continues(start_cluster, ru
         estimates = read_next_hits(original, replay, 2)
         command = [original.binary, "backup", "create", backup, "--cluster", original.cluster_file]
         with subprocess.Popen(command) as interrupted:
-            wait_until(lambda: list(backup.rglob("*.sqlite")), "the backup has a segment")
+            wait_until(lambda: list(backup.rglob("*.blobs")), "the backup has a segment")
             interrupted.kill()
         for _ in range(2):
             estimates |= read_next_hits(original, replay, 1)

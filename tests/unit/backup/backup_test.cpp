@@ -170,7 +170,7 @@ TEST_F(BackupTest, FailsIfTheSourceLacksARetainedBlob) {
 
 TEST_F(BackupTest, DetectsAndReplacesALostSegmentAndACorruptBlob) {
   update_backup();
-  std::filesystem::remove(directory_.get_path() / "store/blobs-v2/3600000.sqlite");
+  std::filesystem::remove(directory_.get_path() / "store/blobs-v3/3600000.blobs");
   EXPECT_THROW(verify_backup(), MissingBlobError);
   EXPECT_EQ(update_backup(), kBlobsPerSnapshot);
 

@@ -67,7 +67,8 @@ class BlobDiskTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
-  fs::path segment_path_ = directory_.get_path() / "blobs-v2/1800000000000.sqlite";
+  fs::path segment_path_ = directory_.get_path() / "blobs-v3/1800000000000.blobs";
+  fs::path index_path_ = segment_path_.string() + "-index";
   std::shared_ptr<BlobDisk> disk_ = open_blob_disk(directory_.get_path());
 };
 
@@ -83,16 +84,11 @@ TEST_F(BlobDiskTest, ReadsAfterReopening) {
 TEST_F(BlobDiskTest, DeletesOnlyCorruptBlobs) {
   auto blobs = make_blobs(kSnapshotId, 2);
   blobs[0].set_content("corrupt");
-  for (const bool is_compressed : {false, true}) {
-    write_blobs(*disk_, blobs);
-    if (is_compressed) {
-      disk_->run_maintenance();
-    }
-    disk_->delete_blob_if_corrupt(blobs[0].reference());
-    disk_->delete_blob_if_corrupt(blobs[1].reference());
-    EXPECT_EQ(disk_->read_blob(blobs[0].reference()), std::nullopt);
-    EXPECT_TRUE(has_blobs({blobs[1]}));
-  }
+  write_blobs(*disk_, blobs);
+  disk_->delete_blob_if_corrupt(blobs[0].reference());
+  disk_->delete_blob_if_corrupt(blobs[1].reference());
+  EXPECT_EQ(disk_->read_blob(blobs[0].reference()), std::nullopt);
+  EXPECT_TRUE(has_blobs({blobs[1]}));
 }
 
 TEST_F(BlobDiskTest, TornWriteWithOtherStoresDoesNotHideAnAcknowledgedWrite) {
@@ -116,36 +112,60 @@ TEST_F(BlobDiskTest, RepeatedWriteReplacesCorruptContent) {
   const auto blobs = make_blobs(kSnapshotId, 1);
   auto corrupt_blobs = blobs;
   corrupt_blobs[0].set_content("corrupt");
-  for (const bool is_compressed : {false, true}) {
-    write_blobs(*disk_, corrupt_blobs);
-    if (is_compressed) {
-      disk_->run_maintenance();
-    }
-    write_blobs(*disk_, blobs);
-    EXPECT_TRUE(has_blobs(blobs));
-    disk_->run_maintenance();
-    EXPECT_TRUE(has_blobs(blobs));
-    EXPECT_EQ(disk_->list_blobs(std::nullopt, 10).size(), 1);
+  write_blobs(*disk_, corrupt_blobs);
+  write_blobs(*disk_, blobs);
+  EXPECT_TRUE(has_blobs(blobs));
+  EXPECT_EQ(disk_->list_blobs(std::nullopt, 10).size(), 1);
+}
+
+TEST_F(BlobDiskTest, RepeatedWriteAppendsNothing) {
+  write_blobs(*disk_, make_blobs(kSnapshotId, 3));
+  const auto file_size = fs::file_size(segment_path_);
+  write_blobs(*disk_, make_blobs(kSnapshotId, 3));
+  EXPECT_EQ(fs::file_size(segment_path_), file_size);
+}
+
+TEST_F(BlobDiskTest, RecoversWritesThatTheIndexLostInAPowerLoss) {
+  const auto blobs = make_blobs(kSnapshotId, 4, 10'000);
+  write_blobs(*disk_, {blobs[0]});
+  disk_.reset();
+  const std::string old_index = read_file(index_path_);
+  reopen_disk();
+  write_blobs(*disk_, {blobs[1]});
+  const auto acknowledged_size = fs::file_size(segment_path_);
+  write_blobs(*disk_, {blobs[2]});
+  const std::string log = read_file(segment_path_);
+  const auto restore_old_index = [&] {
+    disk_.reset();
+    write_file_atomically(index_path_, old_index);
+    reopen_disk();
+  };
+  for (const std::size_t torn_bytes : {0, 2, 10, 30, 5000}) {
+    write_file_atomically(segment_path_, log.substr(0, acknowledged_size + torn_bytes));
+    restore_old_index();
+    EXPECT_TRUE(has_blobs({blobs[0], blobs[1]}));
+    EXPECT_FALSE(disk_->contains_blob(blobs[2].reference()));
+    write_blobs(*disk_, {blobs[3], blobs[2]});
+    restore_old_index();
+    EXPECT_TRUE(has_blobs(blobs)) << torn_bytes;
+    EXPECT_EQ(disk_->run_maintenance().lost_file_count, 0);
   }
 }
 
-TEST_F(BlobDiskTest, CompressesEachBlobOnceAndReleasesItsSpace) {
-  std::mt19937 random_generator(0);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-  std::vector<Blob> blobs{protocol::make_blob("", kSnapshotId, {"a"})};
-  for (int index = 0; index < 500; ++index) {
-    std::string content(10'000, '\0');
-    std::ranges::generate(content, [&] { return static_cast<char>(random_generator() % 16); });
-    blobs.push_back(protocol::make_blob(content, kSnapshotId, {"a"}));
-  }
-  write_blobs(*disk_, make_blobs(kSnapshotId + kHourMs, 1));
-  for (int write_count = 0; write_count < 2; ++write_count) {
-    write_blobs(*disk_, blobs);
-    EXPECT_EQ(disk_->list_blobs(std::nullopt, 2000).size(), blobs.size() + 1);
-    disk_->run_maintenance();
-    reopen_disk();
-    EXPECT_TRUE(has_blobs(blobs));
-    EXPECT_LT(fs::file_size(segment_path_), 3'000'000);  // The entropy is 2.5 MB.
-  }
+TEST_F(BlobDiskTest, RebuildsADeletedIndex) {
+  write_blobs(*disk_, make_blobs(kSnapshotId, 20));
+  disk_.reset();
+  fs::remove(index_path_);
+  reopen_disk();
+  EXPECT_TRUE(has_blobs(make_blobs(kSnapshotId, 20)));
+}
+
+TEST_F(BlobDiskTest, ReportsATruncatedLogAsLost) {
+  write_blobs(*disk_, make_blobs(kSnapshotId, 20));
+  fs::resize_file(segment_path_, 1000);
+  EXPECT_ANY_THROW(disk_->run_maintenance());
+  EXPECT_EQ(disk_->run_maintenance().lost_file_count, 1);
+  EXPECT_TRUE(disk_->list_blobs(std::nullopt, 10).empty());
 }
 
 TEST_F(BlobDiskTest, ListsPermanentBlobsFirstAndThenFromNewestToOldest) {
@@ -178,7 +198,7 @@ TEST_F(BlobDiskTest, DeletesOnlySegmentsThatHaveExpiredEntirely) {
 }
 
 TEST_F(BlobDiskTest, RefusesANewerFormat) {
-  fs::create_directory(directory_.get_path() / "blobs-v3");
+  fs::create_directory(directory_.get_path() / "blobs-v4");
   EXPECT_THROW(reopen_disk(), InputError);
 }
 
@@ -234,14 +254,19 @@ TEST_F(BlobDiskTest, RepairRestoresARandomlyCorruptedFile) {
   disk_->run_maintenance();
   write_blobs(*disk_, {blobs.begin() + 200, blobs.end()});
   disk_.reset();
-  const std::string intact_bytes = read_file(segment_path_);
-  for (unsigned seed = 0; seed < 60; ++seed) {
+  const std::map<fs::path, std::string> intact_files{{segment_path_, read_file(segment_path_)},
+                                                     {index_path_, read_file(index_path_)}};
+  for (unsigned seed = 0; seed < 120; ++seed) {
+    for (const auto& [path, content] : intact_files) {
+      write_file_atomically(path, content);
+    }
     std::mt19937 random_generator(seed);
-    std::string bytes = intact_bytes;
+    const fs::path& corrupt_path = seed < 60 ? segment_path_ : index_path_;
+    std::string bytes = intact_files.at(corrupt_path);
     for (unsigned count = 0; count < 1U << seed % 10; ++count) {
       bytes[random_generator() % bytes.size()] = static_cast<char>(random_generator());
     }
-    write_file_atomically(segment_path_, seed == 0 ? bytes.substr(0, bytes.size() / 2) : bytes);
+    write_file_atomically(corrupt_path, seed % 60 == 0 ? bytes.substr(0, bytes.size() / 2) : bytes);
     reopen_disk();
     run_repair(blobs);
     EXPECT_TRUE(has_blobs(blobs)) << "seed " << seed;
