@@ -5,19 +5,19 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/ssl.hpp>
+#include <boost/asio/ssl/context.hpp>
 #include <boost/asio/write.hpp>
 #include <deque>
 #include <ranges>
 #include <vector>
 
 #include "common/input_error.h"
+#include "net/tls_stream.h"
 
 namespace gridse::net {
 namespace {
 
 namespace asio = boost::asio;
-namespace ssl = asio::ssl;
 using asio::ip::tcp;
 using boost::system::error_code;
 
@@ -47,8 +47,7 @@ struct Connection::Socket {
   tcp::resolver resolver;
   Timer attempt_timer;
   std::optional<Duration> acknowledgement_timeout;
-  std::shared_ptr<ssl::context> tls_context;
-  std::unique_ptr<ssl::stream<tcp::socket&>> tls_stream;
+  std::optional<TlsStream> tls_stream;
   std::unique_ptr<ReadBuffer> read_buffer = std::make_unique_for_overwrite<ReadBuffer>();
   std::deque<SharedBytes> write_queue;
   std::size_t front_offset = 0;  // The number of bytes of write_queue.front() that are already sent.
@@ -104,15 +103,12 @@ struct Connection::Socket {
         make_completion([] {}));
   }
 
-  void visit_stream(const auto& visitor) { tls_stream ? visitor(*tls_stream) : visitor(tcp_socket); }
-
   void set_option(int level, int name, int value) {
     setsockopt(tcp_socket.native_handle(), level, name, &value, sizeof(value));
   }
 
   void enable_tls(const TlsContext& context) {
-    tls_context = context->load_files().context;
-    tls_stream = std::make_unique<ssl::stream<tcp::socket&>>(tcp_socket, *tls_context);
+    tls_stream.emplace(tcp_socket, context->load_files().context->native_handle());
   }
 
   void connect_next_endpoint(std::deque<tcp::endpoint> endpoints, Duration timeout) {
@@ -126,7 +122,7 @@ struct Connection::Socket {
     // Without it, the ephemeral port of this socket could keep a restarting node from listening on its own port.
     set_option(SOL_SOCKET, SO_REUSEADDR, 1);
     attempt_timer.start(timeout, [this] { tcp_socket.cancel(); });
-    const auto complete = make_completion([this] { start_handshake(ssl::stream_base::client); });
+    const auto complete = make_completion([this] { start_handshake(TlsSide::kClient); });
     tcp_socket.async_connect(endpoint, [this, endpoints = std::move(endpoints), timeout, complete](error_code error) {
       attempt_timer.cancel();
       if (error && !is_closed && !endpoints.empty()) {
@@ -137,7 +133,7 @@ struct Connection::Socket {
     });
   }
 
-  void start_handshake(ssl::stream_base::handshake_type side) {
+  void start_handshake(TlsSide side) {
     set_option(IPPROTO_TCP, TCP_NODELAY, 1);
     if (acknowledgement_timeout) {
       set_option(IPPROTO_TCP, TCP_USER_TIMEOUT,
@@ -146,17 +142,18 @@ struct Connection::Socket {
       set_option(IPPROTO_TCP, TCP_KEEPIDLE, kIdleSecondsBeforeProbe);
       set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
     }
-    auto complete = make_completion([this] {
+    auto complete = make_completion<std::size_t>([this](std::size_t /*byte_count*/) {
       is_open = true;
       connection.handle_open();
       start_write();
       start_read();
     });
     if (tls_stream) {
-      start_operation([this, side](auto handler) { tls_stream->async_handshake(side, std::move(handler)); },
-                      std::move(complete));
+      start_operation(
+          [this, side](auto handler) { tls_stream->start_handshake(side, *read_buffer, std::move(handler)); },
+          std::move(complete));
     } else {
-      complete({});
+      complete({}, 0);
     }
   }
 
@@ -171,7 +168,11 @@ struct Connection::Socket {
       start_read();
     });
     const auto read = [this](auto handler) {
-      visit_stream([&](auto& stream) { stream.async_read_some(asio::buffer(*read_buffer), std::move(handler)); });
+      if (tls_stream) {
+        tls_stream->start_read(*read_buffer, std::move(handler));
+      } else {
+        tcp_socket.async_read_some(asio::buffer(*read_buffer), std::move(handler));
+      }
     };
     start_operation(read, std::move(complete));
   }
@@ -194,15 +195,17 @@ struct Connection::Socket {
     }
     is_writing = true;
     std::vector<asio::const_buffer> buffers;
+    std::size_t byte_count = 0;
     for (const SharedBytes& part : write_queue | std::views::take(kMaxBuffersPerWrite)) {
-      buffers.emplace_back(part->data(), part->size());
+      const asio::const_buffer unsent = asio::buffer(*part) + (buffers.empty() ? front_offset : 0);
+      byte_count += buffers.emplace_back(asio::buffer(unsent, kMaxBytesPerWrite - byte_count)).size();
     }
-    buffers.front() += front_offset;
     auto write = [this, buffers = std::move(buffers)](auto handler) {
-      const auto get_next_size = [](error_code error, std::size_t sent_bytes) {
-        return error ? 0 : kMaxBytesPerWrite - sent_bytes;
-      };
-      visit_stream([&](auto& stream) { asio::async_write(stream, buffers, get_next_size, std::move(handler)); });
+      if (tls_stream) {
+        tls_stream->start_write(buffers, std::move(handler));
+      } else {
+        tcp_socket.async_write_some(buffers, std::move(handler));
+      }
     };
     start_operation(std::move(write),
                     make_completion<std::size_t>([this](std::size_t byte_count) { finish_write(byte_count); }));
@@ -229,9 +232,9 @@ void Connection::connect(const Address& address, const TlsContext& tls_context, 
   const bool is_numeric = is_ip_address(address.host);
   if (tls_context) {
     socket_->enable_tls(tls_context);
-    SSL_set1_host(socket_->tls_stream->native_handle(), address.host.c_str());
+    SSL_set1_host(socket_->tls_stream->get_session(), address.host.c_str());
     if (!is_numeric) {
-      SSL_set_tlsext_host_name(socket_->tls_stream->native_handle(), address.host.c_str());
+      SSL_set_tlsext_host_name(socket_->tls_stream->get_session(), address.host.c_str());
     }
   }
   using Endpoints = tcp::resolver::results_type;
@@ -347,7 +350,7 @@ struct Listener::State : std::enable_shared_from_this<State> {
         }
         connection->socket_->enable_tls(tls_context);
       }
-      connection->socket_->start_handshake(ssl::stream_base::server);
+      connection->socket_->start_handshake(TlsSide::kServer);
     }
   }
 };
