@@ -295,6 +295,15 @@ void Connection::set_reading_paused(bool is_paused) {
   socket_->start_read();
 }
 
+void Connection::move_to_loop_thread() {
+  if (socket_->io_context == &socket_->loop_context || socket_->is_writing || is_closed()) {
+    return;
+  }
+  const tcp protocol = socket_->tcp_socket.local_endpoint().protocol();
+  socket_->tcp_socket = tcp::socket(socket_->loop_context, protocol, socket_->tcp_socket.release());
+  socket_->io_context = &socket_->loop_context;
+}
+
 void Connection::shut_down_sending() {
   socket_->run_synchronous_operation([](tcp::socket& socket) { shutdown(socket.native_handle(), SHUT_WR); });
 }

@@ -13,20 +13,25 @@ namespace {
 
 namespace http = boost::beast::http;
 
+constexpr std::size_t kTypicalHeadBytes = 256;
+
 std::string get_reason_phrase(int status) { return http::obsolete_reason(http::int_to_status(status)); }
 
 SharedBytes format_head(const std::string& start_line, const HttpHeaders& headers) {
   std::string head;
-  const auto append_line = [&head](const std::string& line) {
+  head.reserve(kTypicalHeadBytes);
+  const auto append_line = [&head](const auto&... parts) {
     const auto is_forbidden = [](char character) { return character == '\r' || character == '\n' || character == 0; };
-    std::ranges::replace_copy_if(line, std::back_inserter(head), is_forbidden, ' ');
+    const std::ptrdiff_t line_offset = std::ssize(head);
+    (head.append(parts), ...);
+    std::replace_if(head.begin() + line_offset, head.end(), is_forbidden, ' ');
     head += "\r\n";
   };
   append_line(start_line);
   for (const auto& [name, value] : headers) {
-    append_line(fmt::format("{}: {}", name, value));
+    append_line(name, ": ", value);
   }
-  append_line("");
+  append_line();
   return share_bytes(std::move(head));
 }
 

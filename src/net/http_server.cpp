@@ -143,6 +143,10 @@ class Session : public Connection {
     if (phase_ == Phase::kClosing) {
       return;
     }
+    // A small exchange takes less time than the four thread switches of an I/O thread.
+    if (has_priority_ && !data.empty()) {
+      move_to_loop_thread();
+    }
     parser_.append_input(data);
     if (phase_ == Phase::kIdle && !is_throttled_ && parser_.get_unparsed_bytes() > 0) {
       phase_ = Phase::kReadingHeaders;

@@ -42,7 +42,8 @@ using HttpHandler = std::function<void(HttpRequest, std::shared_ptr<HttpResponde
 struct HttpAdmission {
   std::size_t max_body_bytes = 0;  // 413 above it.
   RequestQuota* quota = nullptr;   // 429 above it. The request is in progress until its response is sent.
-  bool has_priority = false;       // Its connection is among the last to be closed at `max_connections`.
+  // Its connection is among the last to be closed at `max_connections`, and moves from its I/O thread to the loop's.
+  bool has_priority = false;
 };
 using HttpAdmissionOrRefusal = std::variant<HttpAdmission, HttpResponse>;
 

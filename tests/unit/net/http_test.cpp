@@ -260,6 +260,18 @@ TEST_P(HttpTest, MutualTlsVerifiesBothEnds) {
   }
 }
 
+TEST_P(HttpTest, PriorityConnectionKeepsItsTlsSessionWhenItChangesThreads) {
+  const TlsFiles tls = create_tls_files("trusted");
+  start_server({.tls = tls});
+  use_https_client(tls);
+  admission_ = HttpAdmission{.max_body_bytes = 1'000'000, .has_priority = true};
+  std::string body(1'000'000, '\0');
+  std::ranges::generate(body, [index = 0]() mutable { return static_cast<char>(++index % 251); });
+  for (const std::size_t size : {body.size(), std::size_t{1}, std::size_t{16'384}}) {
+    EXPECT_EQ(*post_body(body.substr(0, size)).response.value().body, body.substr(0, size));
+  }
+}
+
 TEST_P(HttpTest, ClientVerifiesHostName) {
   const TlsFiles tls = create_tls_files("trusted", "127.0.0.2");
   start_server({.tls = tls});
