@@ -48,9 +48,9 @@ from the reference:
 That is a real trade-off: agreement with the optimum against error to the truth. The injection prior is in commit ec7dbc2, and
 the commit "Damp the voltage across branches instead of unmeasured injections" removes it.
 
-`--converge` halves the damping with each pass. Down to 1/20 it gave errors over 7 σ in 24 networks: at an optimum with absurd
-flows the nonlinear terms "determine" voltages, and sigma shrinks a hundredfold. It now stops at 1/10, and discards a pass that
-fits worse or moves a magnitude by 4 σ from the first.
+`--converge` at first halved the damping with each pass. Down to 1/20 it gave errors over 7 σ in 24 networks: at an optimum with absurd
+flows the nonlinear terms "determine" voltages, and sigma shrinks a hundredfold. It then stopped at 1/10, and discarded a pass that
+fitted worse or moved a magnitude by 4 σ from the first.
 
 ## Standard deviations next to undetermined flows
 
@@ -108,8 +108,47 @@ A wider angle prior failed twice. In the factor, 0.1 instead of 0.05 gave errors
 larger in squares, and 090e664 took it back. One more step of the feeder's linearization point fixed 1 network in 1,467 and let
 others drift by 10%.
 
-`--converge` stops when a pass changes a status. Going on instead cut the ill-conditioned networks with a different magnitude from 23
-to 10 of 2,000, but raised those with a different status from 8 to 32 and gave one error over 7 σ. It still stops.
+That `--converge` stopped when a pass changed a status. Going on instead cut the ill-conditioned networks with a different magnitude from 23
+to 10 of 2,000, but raised those with a different status from 8 to 32 and gave one error over 7 σ.
+
+## A flow that is linearized wrongly measures the voltage
+
+Four well-conditioned networks missed the optimum by 4e-4 to 9e-4, each at one zone size. They looked like the unavoidable error
+of one linearization, and that guess was wrong. For speed, a zone kept its first point if its flow readings were within 20 σ. But
+`S = V conj(I)`, linearized at a current that is `k` σ wrong, acts as a reading of `V = V0` with a sigma of `1 / k` pu. It pulled the
+estimate toward the flat start.
+
+| Change | Effect | Eliminated buses on the preset |
+|---|---|---|
+| Keep the first point only within 8 σ | All four agree. So they do at 4, 6 and 10 σ | +3% before the final eliminations, of which there are 57% more |
+| Iterate until the flows match | None of the 17 other misses changes. Dropped | |
+| A feeder joins its zones if one is 0.025 pu from the feeder's point | Fixes seed 763, where a zone had linearized at 0.85 and 1.12 pu | The pass took about 55% longer, in one run |
+| The same at 0.05 pu | The same | +0%, but +19% with sparse metering |
+| **The same at 0.1 pu** | The same | Not counted |
+| A prior of 1,000 instead of 300 pu on undetermined unknowns | Seed 1234 no longer publishes a value with a sigma of 0.6. No more false rejections with drop-outs | |
+
+## Convergence
+
+Repeating the ordinary pass nested three damped iterations, and judged them by the published values. It stopped short on 18 of
+1,500 networks. Now all levels share one linearization point and one prior, so a pass is exactly a centralized Gauss-Newton step.
+That reaches the reference's optimum to 1e-10, and leaves the question of when to believe it.
+
+In about 1% of the networks, noise puts a reading outside the range that the model can produce. The optimum is then a fold, where
+the Jacobian is singular. Gauss-Newton oscillates there or converges slowly, and a sigma of 0.001 becomes infinite or ten times
+smaller. Networks that miss a limit at zone size 7:
+
+| Accepted optimum | Misses |
+|---|---|
+| Any that is within 4 σ of the first pass | 18 of 1,500 |
+| Any, with a prior that narrows while steps do not contract | 24 to 31 of 1,504, mostly buses that lose their status |
+| One that takes at most 20 steps, or keeps all statuses; after the reference's corrections | 7 of 3,000 |
+| The same with a prior of 1.4, 2 or 3.3 instead of 1 pu | 12, 16, 18 of 3,000 |
+| The same from the flat start, as the reference does | 11 of 3,000 |
+| The same, but a bus may lose its status | 34 of 3,000 |
+
+The rate of convergence is the right test, because it is the weight of the second-order terms that a sigma leaves out. Measuring the
+step only at determined buses fixed seed 1248, but broke 1468 and 20468: the last way down still moved their undetermined
+neighbors. Giving the reference 100 iterations instead of 30 made it find folds too, where no two solvers agree on a sigma.
 
 ## Open
 
@@ -121,5 +160,6 @@ no longer test what large ones run. Small known cases, by seed:
 | Seed | Difference |
 |---|---|
 | 548 | Only losses determine the scale: 0.009 pu off with noise-free readings, and a sigma of 0.015 against 0.030 |
-| 119 | Five buses behind a global current sensor are withheld, though determined with a sigma of 0.03 |
-| 10259 | An angle with a sigma of 0.53 rad is published |
+| 379, 960 | With noise-free readings, the branch prior holds an angle with a sigma of 0.02 to 0.04 rad back by up to 0.4 σ |
+| 737 | The optimum is a fold, which `--converge` reaches and declines. It is 0.1 σ from the published values |
+| 20945 | Angles are published whose sigma is 0.5 rad at the true flows. The feeder linearizes at other unmetered flows |
