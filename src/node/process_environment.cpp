@@ -27,6 +27,8 @@ constexpr int kRoleNicenessIncrement = 5;
 constexpr int kEstimationNicenessIncrement = 14;
 // Above this size, opening every connection that might be used would take a quadratic number of handshakes.
 constexpr std::size_t kMaxFullyConnectedNodeCount = 64;
+constexpr Duration kEtcdHedgeDelayPerGateway{4};
+constexpr Duration kEtcdTimeoutPerGateway{20};
 
 net::TransportOptions make_transport_options(const ClusterConfig& config, const NodeConfig& node) {
   net::TransportOptions options{.node_name = node.name,
@@ -36,6 +38,19 @@ net::TransportOptions make_transport_options(const ClusterConfig& config, const 
                                 .tls = config.tls};
   for (const NodeConfig& peer : config.nodes) {
     options.addresses[peer.name] = {peer.host, peer.port};
+  }
+  return options;
+}
+
+// Each hedge or timeout costs etcd a TLS handshake. If hundreds of gateways caused them as readily as two, one burst of
+// requests would keep etcd overloaded (journal/scaling.md).
+storage::EtcdClientOptions make_etcd_options(const ClusterConfig& config, const NodeConfig& node) {
+  storage::EtcdClientOptions options{.urls = config.get_urls(NodeRole::kConsensus, &NodeConfig::etcd_client_port),
+                                     .tls = config.tls.value_or(net::TlsFiles{})};
+  if (node.role == NodeRole::kGateway) {
+    const auto gateway_count = std::ranges::count(config.nodes, NodeRole::kGateway, &NodeConfig::role);
+    options.hedge_delay = std::max<net::Duration>(options.hedge_delay, kEtcdHedgeDelayPerGateway * gateway_count);
+    options.timeout = std::max<net::Duration>(options.timeout, kEtcdTimeoutPerGateway * gateway_count);
   }
   return options;
 }
@@ -99,8 +114,7 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
     : loop_(loop),
       core_count_(static_cast<int>(count_available_cores(config, node))),
       transport_(loop, make_transport_options(config, node), make_message_decoder(std::move(on_message))),
-      etcd_client_(loop, {.urls = config.get_urls(NodeRole::kConsensus, &NodeConfig::etcd_client_port),
-                          .tls = config.tls.value_or(net::TlsFiles{})}),
+      etcd_client_(loop, make_etcd_options(config, node)),
       random_engine_(generate_seed()),
       compute_pool_(make_compute_pool(config, node)),
       disk_pool_(std::make_unique<ThreadPool>(kDiskThreadCount)) {
