@@ -18,10 +18,10 @@ using BlobContents = std::vector<std::optional<std::string>>;
 // Returns decode(contents), which runs as one of `tasks`. A blob that no store returned has no content.
 template <typename Decode, typename Result = std::invoke_result_t<Decode, const BlobContents&>>
 Future<Result> read_and_decode_blobs(BlobClient& blobs, TaskQueue& tasks, std::vector<BlobReference> references,
-                                     const Decode& decode) {
+                                     const Decode& decode, const std::optional<ElementFilter>& filter = std::nullopt) {
   constexpr Duration kReadTimeout{3000};
   Future<Result> result;
-  blobs.get_blobs(std::move(references), kReadTimeout, [&tasks, result, decode](BlobContents contents) {
+  const auto decode_contents = [&tasks, result, decode](BlobContents contents) {
     result.set_result(tasks.run_task([decode, contents = std::move(contents)] {
       try {
         return decode(contents);
@@ -30,7 +30,12 @@ Future<Result> read_and_decode_blobs(BlobClient& blobs, TaskQueue& tasks, std::v
         throw std::runtime_error(fmt::format("cannot decode a stored blob: {}", error.what()));
       }
     }));
-  });
+  };
+  if (filter) {
+    blobs.get_filtered_blobs(std::move(references), *filter, kReadTimeout, decode_contents);
+  } else {
+    blobs.get_blobs(std::move(references), kReadTimeout, decode_contents);
+  }
   return result;
 }
 

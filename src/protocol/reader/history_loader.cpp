@@ -1,12 +1,20 @@
 #include "protocol/reader/history_loader.h"
 
-#include <ranges>
-
-#include "protocol/reader/split_message.h"
 #include "protocol/record_codec.h"
+#include "results/feeder_result.pb.h"
 #include "results/shard_codec.h"
 
 namespace gridse::protocol {
+namespace {
+
+ElementFilter make_filter(std::initializer_list<int> field_numbers, Id element_id) {
+  ElementFilter filter;
+  filter.mutable_field_numbers()->Assign(field_numbers.begin(), field_numbers.end());
+  filter.set_element_id(element_id);
+  return filter;
+}
+
+}  // namespace
 
 struct HistoryLoader::BusLocation {
   BusLocation(Id bus_id, Digest digest, const SelectedPlan& selected)
@@ -14,13 +22,13 @@ struct HistoryLoader::BusLocation {
     const EstimateFilter filter{.bus_ids = {bus_id}};
     const auto& zones = selected.plan->zones;
     const auto zone = std::ranges::find_if(zones, std::bind_front(&EstimateFilter::matches_zone, &filter));
-    zone_index = zone - zones.begin();
+    zone_id = (*zone).id;
     bus_index = std::ranges::find((*zone).nodes, bus_id, &grid::PlanNode::id)->bus;
   }
 
   Digest layout_digest;
   FeederLayout feeder;
-  std::size_t zone_index = 0;
+  Id zone_id = 0;
   Index bus_index = 0;
 };
 
@@ -34,17 +42,11 @@ struct HistoryLoader::Lookup {
   }
 
   void visit_area_manifest(std::string_view content) {
-    const SplitMessage manifest(content);
-    const auto parse_entry = [&manifest](Index index) {
-      return decode_record<AreaManifest>(manifest.select_element(index)).feeders().at(0);
-    };
-    const auto entries = std::ranges::equal_range(
-        std::views::iota(Index{0}, static_cast<Index>(manifest.get_element_count())), location->feeder.feeder_id(), {},
-        [&](Index index) { return parse_entry(index).feeder_id(); });
-    if (entries.empty()) {
+    const auto manifest = decode_record<AreaManifest>(content);
+    if (manifest.feeders().empty()) {
       return;
     }
-    if (const FeederManifest feeder = parse_entry(entries.front()); feeder.has_shard()) {
+    if (const FeederManifest& feeder = manifest.feeders(0); feeder.has_shard()) {
       next_blob = feeder.shard();
     } else if (has_same_layout()) {
       bus = {.status = estimation::BusStatus::kStale};
@@ -54,8 +56,7 @@ struct HistoryLoader::Lookup {
   void visit_shard(std::string_view content) {
     const auto shard = decode_record<Shard>(content);
     if (has_same_layout() || shard.plan_digest() == location->feeder.plan().digest()) {
-      const estimation::FeederResult result =
-          results::decode_feeder_result(SplitMessage(shard.result()).select_element(location->zone_index));
+      const estimation::FeederResult result = results::decode_feeder_result(shard.result());
       const estimation::ZoneResult& zone = result.zones.at(0);
       bus = zone.status == estimation::ZoneStatus::kStale
                 ? estimation::BusEstimate{.status = estimation::BusStatus::kStale}
@@ -63,12 +64,14 @@ struct HistoryLoader::Lookup {
     }
   }
 
-  [[nodiscard]] bool needs_read() const { return next_blob && !contents.contains(next_blob->digest()); }
+  [[nodiscard]] bool needs_read(Id element_id) const {
+    return next_blob && !contents.contains({next_blob->digest(), element_id});
+  }
   [[nodiscard]] bool has_same_layout() const { return publication.layout().digest() == location->layout_digest; }
 
   Publication publication;
-  // The blobs that were read so far. A repeated lookup usually needs the same ones.
-  std::map<Digest, std::string> contents;
+  // By digest and filtered element ID. A repeated lookup usually needs the same ones.
+  std::map<std::pair<Digest, Id>, std::string> contents;
   std::shared_ptr<const BusLocation> location;
   std::optional<BlobReference> next_blob;
   std::optional<estimation::BusEstimate> bus;
@@ -88,45 +91,50 @@ Future<HistoryLoader::BusEstimates> HistoryLoader::run_lookups(Id bus_id, const 
     return Future(BusEstimates());
   }
   const BlobReference& layout = lookups->back().publication.layout();
-  const auto start_lookups = [bus_id, lookups, layout_digest = layout.digest()](const PlanList& plans) {
+  const auto start_lookups = [this, bus_id, lookups, layout_digest = layout.digest()](const PlanList& plans) {
     const auto location = std::make_shared<const BusLocation>(bus_id, layout_digest, plans.at(0));
     for (Lookup& lookup : *lookups) {
       lookup.location = location;
       lookup.next_blob = lookup.publication.manifest();
     }
-    return lookups;
+    const ElementFilter feeder_filter = make_filter({AreaManifest::kFeedersFieldNumber}, location->feeder.feeder_id());
+    const ElementFilter zone_filter =
+        make_filter({Shard::kResultFieldNumber, results::stored::FeederResult::kZonesFieldNumber}, location->zone_id);
+    return advance_lookups(&Lookup::visit_manifest, std::nullopt, lookups)
+        .then(std::bind_front(&HistoryLoader::advance_lookups, this, &Lookup::visit_area_manifest, feeder_filter))
+        .then(std::bind_front(&HistoryLoader::advance_lookups, this, &Lookup::visit_shard, zone_filter));
   };
   return plans_.load_plans(layout, {.bus_ids = {bus_id}})
       .then(start_lookups)
-      .then(std::bind_front(&HistoryLoader::advance_lookups, this, &Lookup::visit_manifest))
-      .then(std::bind_front(&HistoryLoader::advance_lookups, this, &Lookup::visit_area_manifest))
-      .then(std::bind_front(&HistoryLoader::advance_lookups, this, &Lookup::visit_shard))
       .then(std::bind_front(&HistoryLoader::complete_lookups, this, bus_id));
 }
 
-Future<HistoryLoader::Lookups> HistoryLoader::advance_lookups(Step step, const Lookups& lookups) {
+Future<HistoryLoader::Lookups> HistoryLoader::advance_lookups(Step step, const std::optional<ElementFilter>& filter,
+                                                              const Lookups& lookups) {
+  const Id element_id = filter ? filter->element_id() : 0;
   std::vector<BlobReference> references;
   for (const Lookup& lookup : *lookups) {
-    if (lookup.needs_read()) {
+    if (lookup.needs_read(element_id)) {
       references.push_back(lookup.next_blob.value());
     }
   }
-  return read_and_decode_blobs(blobs_, tasks_, std::move(references), [step, lookups](const BlobContents& contents) {
+  const auto visit_contents = [step, element_id, lookups](const BlobContents& contents) {
     auto next_content = contents.begin();
     for (Lookup& lookup : *lookups) {
-      if (lookup.needs_read()) {
+      if (lookup.needs_read(element_id)) {
         const std::optional<std::string>& content = *next_content++;
         if (!content) {
           throw_missing_blob(lookup.next_blob.value());
         }
-        lookup.contents[lookup.next_blob.value().digest()] = *content;
+        lookup.contents[{lookup.next_blob.value().digest(), element_id}] = *content;
       }
       if (const std::optional<BlobReference> reference = std::exchange(lookup.next_blob, std::nullopt)) {
-        (lookup.*step)(lookup.contents.at(reference->digest()));
+        (lookup.*step)(lookup.contents.at({reference->digest(), element_id}));
       }
     }
     return lookups;
-  });
+  };
+  return read_and_decode_blobs(blobs_, tasks_, std::move(references), visit_contents, filter);
 }
 
 Future<HistoryLoader::BusEstimates> HistoryLoader::complete_lookups(Id bus_id, const Lookups& lookups) {

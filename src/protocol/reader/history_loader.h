@@ -1,6 +1,6 @@
 #pragma once
 
-// Loads one bus from many estimates. Of each area manifest and shard it decodes only the entry with the bus.
+// Loads one bus from many estimates. Of each area manifest and shard the stores return only the entry with the bus.
 //
 // Each switch creates a new layout, which is far larger than the other blobs of a row. So the bus is located in one
 // layout, and that location is used for every estimate whose shard names the same plan (journal/history.md).
@@ -29,7 +29,7 @@ class HistoryLoader {
   // Locates the bus in the last lookup's layout, and tries that location in all.
   Future<BusEstimates> run_lookups(Id bus_id, const Lookups& lookups);
   // Reads the next blob of each lookup that has one, and passes it to `step` on a compute thread.
-  Future<Lookups> advance_lookups(Step step, const Lookups& lookups);
+  Future<Lookups> advance_lookups(Step step, const std::optional<ElementFilter>& filter, const Lookups& lookups);
   // Repeats the lookups in which the bus had another location.
   Future<BusEstimates> complete_lookups(Id bus_id, const Lookups& lookups);
 

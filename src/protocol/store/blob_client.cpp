@@ -151,11 +151,12 @@ class PutBlobsOperation final : public StoreOperation {
 class GetBlobsOperation final : public StoreOperation {
  public:
   GetBlobsOperation(StoreChannel& channel, std::vector<BlobReference> references, Duration timeout, ReadPurpose purpose,
-                    BlobClient::GetCallback callback)
+                    BlobClient::GetCallback callback, std::optional<ElementFilter> filter = std::nullopt)
       : StoreOperation(channel),
         contents_(references.size()),
         timeout_(timeout),
         purpose_(purpose),
+        filter_(std::move(filter)),
         callback_(std::move(callback)),
         is_background_(purpose == ReadPurpose::kCopy) {
     for (BlobReference& reference : references) {
@@ -261,6 +262,9 @@ class GetBlobsOperation final : public StoreOperation {
     const auto request_id = register_request([this, indices](const auto& reply) { handle_reply(indices, reply); });
     Envelope request;
     request.mutable_store()->mutable_get_request()->set_is_background(is_background_);
+    if (filter_) {
+      *request.mutable_store()->mutable_get_request()->mutable_filter() = *filter_;
+    }
     request.mutable_store()->set_request_id(request_id);
     for (const std::size_t index : indices) {
       reads_[index].unanswered_request_id = request_id;
@@ -326,7 +330,8 @@ class GetBlobsOperation final : public StoreOperation {
     }
     for (const std::size_t index : indices) {
       const auto entry = received_contents.find(reads_[index].reference.digest());
-      if (!contents_[index] && entry != received_contents.end() && compute_digest(entry->second) == entry->first) {
+      if (!contents_[index] && entry != received_contents.end() &&
+          (filter_ || compute_digest(entry->second) == entry->first)) {
         contents_[index] = entry->second;
         reads_[index].is_finished = true;
         has_new_blob = true;
@@ -343,6 +348,7 @@ class GetBlobsOperation final : public StoreOperation {
   std::vector<std::optional<std::string>> contents_;
   Duration timeout_;
   ReadPurpose purpose_;
+  std::optional<ElementFilter> filter_;
   BlobClient::GetCallback callback_;
   bool is_background_;
   Duration retry_delay_ = get_initial_delay();
@@ -412,6 +418,13 @@ void BlobClient::get_blobs(std::vector<BlobReference> references, Duration timeo
     return;
   }
   std::make_shared<GetBlobsOperation>(channel_, std::move(references), timeout, purpose, std::move(callback))
+      ->start(timeout);
+}
+
+void BlobClient::get_filtered_blobs(std::vector<BlobReference> references, ElementFilter filter, Duration timeout,
+                                    GetCallback callback) {
+  std::make_shared<GetBlobsOperation>(channel_, std::move(references), timeout, ReadPurpose::kDefault,
+                                      std::move(callback), std::move(filter))
       ->start(timeout);
 }
 

@@ -49,6 +49,9 @@ class BlobClient {
   // several megabytes of permanent blobs, as by a starting node, continues in the background.
   void get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback,
                  ReadPurpose purpose = ReadPurpose::kDefault);
+  // The same for the parts of the blobs that pass `filter`. Only the stores check the digests.
+  void get_filtered_blobs(std::vector<BlobReference> references, ElementFilter filter, Duration timeout,
+                          GetCallback callback);
 
   // Receives the status of each of `stores` that answered within `timeout`, by name.
   void get_store_statuses(const std::vector<std::string>& stores, Duration timeout, StatusCallback callback);

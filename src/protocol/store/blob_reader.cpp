@@ -8,6 +8,7 @@
 #include "common/digest.h"
 #include "protocol/idle_phase.h"
 #include "protocol/store/blob_client.h"
+#include "protocol/store/element_filter.h"
 
 namespace gridse::protocol {
 namespace {
@@ -97,7 +98,7 @@ GetReply BlobReader::build_reply(const GetRequest& request, ReadSummary& summary
       }
       Blob& blob = *reply.add_blobs();
       *blob.mutable_reference() = reference;
-      blob.set_content(std::move(*content));
+      blob.set_content(request.has_filter() ? apply_element_filter(request.filter(), *content) : std::move(*content));
     }
   }
   return reply;
