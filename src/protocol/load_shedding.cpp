@@ -29,7 +29,8 @@ auto extrapolate_work(const ProgressTimes& progress, Duration fixed_time, double
 // The delivery wait is that of an earlier snapshot, so only this snapshot's work shows that an overload has just ended.
 bool are_gateways_overloaded(const ProgressTimes& progress, double admitted_fraction, const Cutoffs& cutoffs) {
   return (admitted_fraction < 1 || progress.delivery_wait > cutoffs.commit) &&
-         progress.delivery_wait > progress.last_work + cutoffs.get_stage_timeout() &&
+         progress.delivery_wait >
+             std::max(progress.last_work, progress.previous_manifest) + cutoffs.get_stage_timeout() &&
          extrapolate_work(progress, cutoffs.get_stage_timeout(), admitted_fraction) > cutoffs.feeders;
 }
 

@@ -15,8 +15,9 @@ namespace gridse::protocol {
 struct ProgressTimes {
   Duration last_frame{0};
   Duration last_work{0};
-  // Of the previous estimate.
+  // Both are of the previous estimate.
   Duration delivery_wait{0};
+  Duration previous_manifest{0};
 };
 
 // FrameNotice.delivery_wait_ms by gateway.

@@ -109,6 +109,9 @@ LoadShedding Committer::compute_load_shedding(const CommitRecord& record) const 
   if (const auto round = rounds_.find(record.snapshot_id()); round != rounds_.end()) {
     progress = round->second.get_progress_times();
   }
+  if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit) {
+    progress.previous_manifest = Duration(head->record.last_publication().statistics().manifest_ms());
+  }
   return update_load_shedding(context_.view.get_load_shedding(), is_published(record), progress,
                               context_.cluster.cutoffs);
 }

@@ -48,6 +48,12 @@ TEST(LoadSheddingTest, OneLateGatewayCountsOnlyIfThereIsNoOther) {
   EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}, {"b", Duration(90)}}, cluster), Duration(90));
 }
 
+TEST(LoadSheddingTest, DoesNotStartAfterThePromptDeliveryOfALateEstimate) {
+  const ProgressTimes progress{
+      .last_work = Duration(720), .delivery_wait = Duration(1420), .previous_manifest = Duration(1390)};
+  EXPECT_EQ(update_load_shedding({}, /*is_published=*/true, progress, {}).shed_fraction(), 0);
+}
+
 TEST(LoadSheddingTest, ConvergesToTimelyDeliveriesAndEndsWithTheFirstFastSnapshot) {
   double shed_fraction = 0;
   int wait_ms = 0;
