@@ -176,10 +176,12 @@ LevelSolution solve_level(const Level& level, const Correction& correction) {
 LevelSolution solve_level(const Level& level, const Correction& correction, const Posterior& posterior) {
   const std::vector<Complex> border_voltages = extract_voltages(correction.buses);
   const bool is_weak = has_weak_buses(posterior);
-  const std::vector<Complex> voltages = is_weak || level.has_unmeasured_injections()
+  const bool has_children = !level.get_problem().children.empty();
+  const bool is_root = has_children && border_voltages.empty();
+  // No correction moves the root's solution away from the linearization point.
+  const std::vector<Complex> voltages = is_weak || (level.has_unmeasured_injections() && !is_root)
                                             ? iterate_voltages(level, border_voltages)
                                             : substitute_voltages(level, border_voltages);
-  const bool has_children = !level.get_problem().children.empty();
   if (correction.polar == correction.exact && !(is_weak && has_children))
     return build_solution(level, correction, posterior, voltages, posterior);
   if (!has_children) return build_solution(level, correction, posterior, voltages, Posterior(level, correction.polar));

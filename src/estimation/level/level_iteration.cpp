@@ -101,9 +101,7 @@ bool Level::find_linearization_point() {
   Linearization linearization =
       first == FirstIterate::kRadialSweep ? Linearization::kExact : Linearization::kWithoutCurrents;
   // Factors in their own angle frames are linear.
-  double tolerance = first == FirstIterate::kMeasuredVoltages && problem_.measurements.items.empty()
-                         ? kSafeStep
-                         : kLinearizationTolerance;
+  double tolerance = first == FirstIterate::kMeasuredVoltages ? kSafeStep : kLinearizationTolerance;
   for (int iteration = 0; iteration < kDampedIterationLimit; ++iteration) {
     eliminate_blocks(std::exchange(linearization, Linearization::kExact), damps_border_only ? 0 : weight, damping);
     elimination_.eliminate_border(weight);

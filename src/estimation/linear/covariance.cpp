@@ -26,22 +26,25 @@ struct Workspace {
   return workspace;
 }
 
-// Modified Gram-Schmidt. Writes a lower triangular root with the covariance of `root` to the zeroed `target`.
-// Destroys `root`.
+// Modified Gram-Schmidt. Writes a triangular root with the covariance of `root` to the zeroed `target`, and destroys
+// `root`. It starts with the last row, which has the most trailing zeros, and skips those.
 template <std::size_t kLaneCount>
 void reduce_root(MatrixView<double> root, MatrixView<double> target) {
   using Row = Panel<kLaneCount, kRootPanelSize>;
-  const auto multiply_rows = [&](std::size_t left, std::size_t right) {
-    return multiply_vectors<Row>(root[left], root[right], root.column_count);
+  const auto is_zero_panel = [](const double* panel) {
+    return multiply_vectors<Row>(panel, panel, kRootPanelSize) == 0;
   };
-  for (std::size_t pivot = 0; pivot < root.row_count; ++pivot) {
-    const double variance = multiply_rows(pivot, pivot);
+  for (std::size_t column = 0; column < root.row_count; ++column) {
+    const std::size_t pivot = root.row_count - 1 - column;
+    std::size_t length = root.column_count;
+    while (length > kRootPanelSize && is_zero_panel(root[pivot] + length - kRootPanelSize)) length -= kRootPanelSize;
+    const double variance = multiply_vectors<Row>(root[pivot], root[pivot], length);
     if (variance < std::numeric_limits<double>::min()) continue;
-    const double sigma = target[pivot][pivot] = std::sqrt(variance);
-    for (std::size_t row = pivot + 1; row < root.row_count; ++row) {
-      const double share = multiply_rows(pivot, row) / variance;
-      target[row][pivot] = share * sigma;
-      for (std::size_t first = 0; first < root.column_count; first += kRootPanelSize) {
+    const double sigma = target[pivot][column] = std::sqrt(variance);
+    for (std::size_t row = 0; row < pivot; ++row) {
+      const double share = multiply_vectors<Row>(root[pivot], root[row], length) / variance;
+      target[row][column] = share * sigma;
+      for (std::size_t first = 0; first < length; first += kRootPanelSize) {
         (Row::load(root[row] + first) - Row::load(root[pivot] + first) * share).store(root[row] + first);
       }
     }
@@ -84,14 +87,16 @@ class FrontRoot {
 
   void substitute_pivot(std::size_t pivot, BusConditional<const double> conditional) const {
     const FrontMember& member = members_[pivot];
-    const std::size_t error =
-        front_->pivot_count == 0 ? member.column : front_->first_pivot_error + (kUnknownsPerBus * pivot);
+    // The later pivots have the earlier columns, so the row ends with its own errors.
+    const std::size_t error = front_->pivot_count == 0
+                                  ? kUnknownsPerBus * (members_.size() - 1 - pivot)
+                                  : front_->first_pivot_error + (kUnknownsPerBus * (front_->pivot_count - 1 - pivot));
     Row magnitude_squares;
     Row angle_squares;
     for (std::size_t first = 0; first < length_; first += kRootPanelSize) {
       RowPair sums{load_unit_row(error, first) * -conditional.get_error_sigmas()[0],
                    load_unit_row(error + 1, first) * -conditional.get_error_sigmas()[1]};
-      for (std::size_t index = members_.size() - pivot - 1; index-- > 0;) {
+      for (std::size_t index = first <= error ? members_.size() - pivot - 1 : 0; index-- > 0;) {
         const double* const entries = conditional.get_coefficients(index);
         add_bus_terms(members_[pivot + 1 + index], first, std::array{entries[0], entries[2]}.data(),
                       std::array{entries[1], entries[3]}.data(), sums);

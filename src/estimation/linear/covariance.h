@@ -53,7 +53,7 @@ class Covariance {
   std::vector<std::vector<double>> block_roots_;
 };
 
-// Replaces a square root by a lower triangular one with the same covariance.
+// Replaces a square root by a triangular one with the same covariance, whose last row has one entry.
 void triangularize_root(MatrixView<double> root);
 
 }  // namespace gridse::estimation

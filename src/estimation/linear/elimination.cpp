@@ -22,7 +22,7 @@ using Pair = Panel<kUnknownsPerBus, kUnknownsPerBus>;
 struct Workspace {
   Buffer<double> stack;  // the rows of the fronts whose parent is still to come, in that parent's columns
   Buffer<double> triangle;
-  Buffer<ColumnEntry> column;
+  ReflectionLog reflections;
   Buffer<std::size_t> stack_offsets;  // where the rows of each of those fronts begin
 };
 
@@ -52,7 +52,6 @@ class FrontMatrix {
         matrix_{nullptr, 0, kIsNarrow ? kRowPanelSize : front.row_length} {
     matrix_.row_count = (storage.end_offset - offset_) / matrix_.column_count;
     const std::size_t row_limit = matrix_.row_count + storage.new_row_count;
-    if constexpr (!kIsNarrow) reserve_entries(workspace_->column, row_limit);
     matrix_.data = reserve_entries(workspace_->stack, offset_ + (row_limit * matrix_.column_count)) + offset_;
   }
 
@@ -64,24 +63,28 @@ class FrontMatrix {
 
   // Moves two rows for each of the first `bus_count` members to its conditional.
   void eliminate_buses(std::size_t bus_count, double prior_weight, std::span<double> conditionals) {
-    const MatrixView<double> rows{reserve_entries(workspace_->triangle, kUnknownsPerBus * matrix_.column_count),
-                                  kUnknownsPerBus, matrix_.column_count};
-    Reflection reflection(workspace_->column.data());
+    const std::size_t row_count = kUnknownsPerBus * bus_count;
+    const MatrixView<double> rows{reserve_entries(workspace_->triangle, row_count * matrix_.column_count), row_count,
+                                  matrix_.column_count};
+    Reflection reflection(workspace_->reflections);
     reflection.select_column(matrix_, get_column(0));
     for (std::size_t pivot = 0; pivot < bus_count; ++pivot) {
       const BusConditional<double> conditional{&conditionals[members_[pivot].conditional_offset]};
       for (std::size_t part = 0; part < kUnknownsPerBus; ++part) {
         const bool is_weak = reflection.get_squared_norm() < kWeakPivot * kWeakPivot;
         if (prior_weight > 0 || is_weak) {
-          append_zero_row()[members_[pivot].column + part] =
-              std::max(prior_weight, is_weak ? kRegularizationWeight : 0);
-          reflection.add_row(matrix_, matrix_.row_count - 1);
+          reflection.add_row(matrix_, std::max(prior_weight, is_weak ? kRegularizationWeight : 0));
         }
         const double variance = 1 / reflection.get_squared_norm();
         conditional.get_error_sigmas()[part] = std::sqrt(reflection.get_squared_norm()) * variance;
-        reflection.extract_row(matrix_, variance, rows[part], get_column((kUnknownsPerBus * pivot) + part + 1));
+        const std::size_t unknown = (kUnknownsPerBus * pivot) + part;
+        reflection.extract_row(matrix_, variance, rows[unknown], get_column(unknown + 1));
       }
-      write_conditional(rows, pivot, conditional);
+    }
+    reflection.apply_pending_reflections(matrix_);
+    for (std::size_t pivot = 0; pivot < bus_count; ++pivot) {
+      write_conditional({rows[kUnknownsPerBus * pivot], kUnknownsPerBus, rows.column_count}, pivot,
+                        {&conditionals[members_[pivot].conditional_offset]});
     }
   }
 
@@ -90,7 +93,7 @@ class FrontMatrix {
     const std::size_t unknown_count = kUnknownsPerBus * front_->member_count;
     MatrixView<double> triangle{reserve_entries(workspace_->triangle, unknown_count * matrix_.column_count), 0,
                                 matrix_.column_count};
-    Reflection reflection(workspace_->column.data());
+    Reflection reflection(workspace_->reflections);
     reflection.select_column(matrix_, get_column(kUnknownsPerBus * front_->pivot_count));
     for (std::size_t unknown = kUnknownsPerBus * front_->pivot_count; unknown < unknown_count; ++unknown) {
       if (reflection.get_squared_norm() < kNegligibleSquaredNorm) {
@@ -100,6 +103,7 @@ class FrontMatrix {
                                get_column(unknown + 1));
       }
     }
+    reflection.apply_pending_reflections(matrix_);
     matrix_.row_count = triangle.row_count;
     std::ranges::copy(triangle.get_entries(), matrix_.data);
   }

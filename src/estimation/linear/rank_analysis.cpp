@@ -13,54 +13,96 @@ void swap_rows(MatrixView<Residue> matrix, std::size_t first, std::size_t second
   if (first != second) std::swap_ranges(matrix[first], matrix[first] + matrix.column_count, matrix[second]);
 }
 
-// Zeroes `column` below `pivot_row` without division. Returns false if it is zero from `pivot_row` down.
+std::size_t find_nonzero_column(MatrixView<const Residue> matrix, std::size_t row, std::size_t first_column = 0) {
+  return std::ranges::find_if_not(matrix[row] + first_column, matrix[row + 1], &Residue::is_zero) - matrix[row];
+}
+
+// Zeroes `column` in `target` without division. Both rows are zero before `first_column`.
+void eliminate_entry(std::span<const Residue> pivot, std::size_t column, std::size_t first_column, Residue* target) {
+  const Residue factor = target[column];
+  if (factor.is_zero()) return;
+  for (std::size_t next = first_column; next < pivot.size(); ++next) {
+    target[next] = target[next] * pivot[column] - pivot[next] * factor;
+  }
+}
+
+// Zeroes `column` below `pivot_row`. Returns false if it is zero from `pivot_row` down.
 bool eliminate_column(MatrixView<Residue> matrix, std::size_t pivot_row, std::size_t column) {
   std::size_t row = pivot_row;
   while (row < matrix.row_count && matrix[row][column].is_zero()) ++row;
   if (row >= matrix.row_count) return false;
   swap_rows(matrix, pivot_row, row);
-  const Residue* pivot = matrix[pivot_row];
   for (++row; row < matrix.row_count; ++row) {
-    Residue* target = matrix[row];
-    if (target[column].is_zero()) continue;
-    for (std::size_t next = column + 1; next < matrix.column_count; ++next) {
-      target[next] = target[next] * pivot[column] - pivot[next] * target[column];
-    }
-    target[column] = {};
+    eliminate_entry({matrix[pivot_row], matrix.column_count}, column, column, matrix[row]);
   }
   return true;
 }
 
-// Appends the rows of `source`, whose bus i is the front's member get_position(i).
-template <typename Function>
-void scatter_rows(MatrixView<const Residue> source, const Function& get_position, MatrixView<Residue>& matrix) {
-  for (std::size_t row = 0; row < source.row_count; ++row, ++matrix.row_count) {
-    for (std::size_t column = 0; column < source.column_count; column += kUnknownsPerBus) {
-      std::copy_n(source[row] + column, kUnknownsPerBus,
-                  matrix[matrix.row_count] + (kUnknownsPerBus * get_position(column / kUnknownsPerBus)));
+// Zeroes the entries above the pivots of an echelon form. Each unknown that it determines then has a row of its own.
+void reduce_echelon_form(MatrixView<Residue> matrix) {
+  for (std::size_t pivot_row = matrix.row_count; pivot_row-- > 0;) {
+    const std::size_t column = find_nonzero_column({matrix.data, matrix.row_count, matrix.column_count}, pivot_row);
+    for (std::size_t row = 0; row < pivot_row; ++row) {
+      eliminate_entry({matrix[pivot_row], matrix.column_count}, column, row, matrix[row]);
     }
   }
 }
 
-// Stacks the rows that `children` left and the front's blocks, with a zeroed spare row per pivot unknown.
-MatrixView<Residue> assemble_front(const EliminationTree& tree, Index front, std::span<const Index> children,
-                                   const MatrixList<Residue>& remainders, const MatrixList<Residue>& blocks,
-                                   std::vector<Residue>& storage) {
-  std::size_t row_limit = kUnknownsPerBus * tree.fronts[front].pivot_count;
-  for (const Index child : children) row_limit += remainders[child].row_count;
-  for (const Index block : tree.front_blocks[front]) row_limit += blocks[block].row_count;
-  const std::size_t column_count = kUnknownsPerBus * tree.fronts[front].member_count;
-  storage.assign(row_limit * column_count, {});
-  MatrixView<Residue> matrix{storage.data(), 0, column_count};
-  for (const Index child : children) {
-    const auto members = tree.get_members(tree.fronts[child]).subspan(tree.fronts[child].pivot_count);
-    scatter_rows(remainders[child], [&](std::size_t bus) { return members[bus].position_in_parent; }, matrix);
+// Returns which eliminated unknowns have a row of their own. Leaving out their columns keeps the null space.
+std::vector<bool> find_determined_unknowns(const SparsityPattern& pattern, const MatrixList<Residue>& blocks) {
+  std::vector<bool> is_determined(kUnknownsPerBus * pattern.bus_count);
+  for (Index block = 0; block < pattern.block_buses.size(); ++block) {
+    const MatrixView<const Residue> rows = blocks[block];
+    for (std::size_t row = 0; row < rows.row_count; ++row) {
+      const std::size_t column = find_nonzero_column(rows, row);
+      if (column < rows.column_count && find_nonzero_column(rows, row, column + 1) == rows.column_count) {
+        is_determined[get_unknown(pattern.block_buses[block], column)] = true;
+      }
+    }
   }
-  for (const Index block : tree.front_blocks[front]) {
-    scatter_rows(blocks[block], [&](std::size_t bus) { return tree.positions_in_front[block][bus]; }, matrix);
+  for (std::size_t column = 0; column < kUnknownsPerBus * pattern.border.size(); ++column) {
+    is_determined[get_unknown(pattern.border, column)] = false;
   }
-  return matrix;
+  return is_determined;
 }
+
+// The nonzero rows of one front, without the entries of determined unknowns.
+struct FrontRows {
+  // Bus i of `source` is the front's member get_position(i).
+  template <typename Function>
+  void append_rows(MatrixView<const Residue> source, const Function& get_position) {
+    for (std::size_t row = 0; row < source.row_count; ++row) {
+      const std::size_t offset = entries.size();
+      for (std::size_t column = 0; column < source.column_count; ++column) {
+        const std::size_t target =
+            (kUnknownsPerBus * get_position(column / kUnknownsPerBus)) + (column % kUnknownsPerBus);
+        if (source[row][column].is_zero() || is_determined[get_member_unknown(members, target)]) continue;
+        entries.resize(offset + (kUnknownsPerBus * members.size()));
+        entries[offset + target] = source[row][column];
+      }
+    }
+  }
+
+  // Stacks the rows that `children` left and the front's blocks.
+  MatrixView<Residue> assemble_front(const EliminationTree& tree, Index front, std::span<const Index> children,
+                                     const MatrixList<Residue>& remainders, const MatrixList<Residue>& blocks) {
+    members = tree.get_members(tree.fronts[front]);
+    entries.clear();
+    for (const Index child : children) {
+      const auto buses = tree.get_members(tree.fronts[child]).subspan(tree.fronts[child].pivot_count);
+      append_rows(remainders[child], [&](std::size_t bus) { return buses[bus].position_in_parent; });
+    }
+    for (const Index block : tree.front_blocks[front]) {
+      append_rows(blocks[block], [&](std::size_t bus) { return tree.positions_in_front[block][bus]; });
+    }
+    const std::size_t column_count = kUnknownsPerBus * members.size();
+    return {entries.data(), members.empty() ? 0 : entries.size() / column_count, column_count};
+  }
+
+  std::vector<bool> is_determined;
+  std::span<const FrontMember> members;
+  std::vector<Residue> entries;
+};
 
 }  // namespace
 
@@ -69,26 +111,32 @@ void RankAnalysis::eliminate_interior(const EliminationTree& tree, const MatrixL
   conditionals_.clear();
   free_unknowns_.clear();
   MatrixList<Residue> remainders;
-  std::vector<Residue> storage;
+  FrontRows rows{find_determined_unknowns(tree.pattern, blocks)};
   std::vector<Index> unassembled_fronts;
   for (Index front = 0; front <= tree.get_border_front(); ++front) {
     const auto children = std::span(unassembled_fronts).last(tree.fronts[front].child_count);
-    MatrixView<Residue> matrix = assemble_front(tree, front, children, remainders, blocks, storage);
+    const MatrixView<Residue> matrix = rows.assemble_front(tree, front, children, remainders, blocks);
     unassembled_fronts.resize(unassembled_fronts.size() - children.size());
     unassembled_fronts.push_back(front);
     const std::size_t pivot_count = kUnknownsPerBus * tree.fronts[front].pivot_count;
+    std::size_t conditional_count = 0;
     for (std::size_t column = 0; column < pivot_count; ++column) {
-      if (eliminate_column(matrix, column, column)) continue;
-      free_unknowns_.push_back(get_member_unknown(tree.get_members(tree.fronts[front]), column));
-      ++matrix.row_count;
-      swap_rows(matrix, column, matrix.row_count - 1);
+      if (eliminate_column(matrix, conditional_count, column)) {
+        ++conditional_count;
+      } else if (const std::size_t unknown = get_member_unknown(rows.members, column); !rows.is_determined[unknown]) {
+        free_unknowns_.push_back(unknown);
+      }
     }
-    std::size_t end_row = pivot_count;
+    std::size_t end_row = conditional_count;
     for (std::size_t column = pivot_count; column < matrix.column_count; ++column) {
       if (eliminate_column(matrix, end_row, column)) ++end_row;
     }
-    conditionals_.append_submatrix(matrix, 0, front == tree.get_border_front() ? end_row : pivot_count, 0);
-    remainders.append_submatrix(matrix, pivot_count, end_row, pivot_count);
+    conditionals_.append_submatrix(matrix, 0, front == tree.get_border_front() ? end_row : conditional_count, 0);
+    remainders.append_submatrix(matrix, conditional_count, end_row, pivot_count);
+  }
+  if (const auto border_rows = conditionals_[tree.get_border_front()];
+      border_rows.row_count < border_rows.column_count) {
+    reduce_echelon_form(border_rows);
   }
 }
 
@@ -107,11 +155,12 @@ std::vector<Residue> RankAnalysis::extend_null_vector(std::span<const Residue> b
     const auto rows = conditionals_[front];
     const auto members = tree_->get_members(tree_->fronts[front]);
     for (std::size_t row = rows.row_count; row-- > 0;) {
+      const std::size_t pivot = find_nonzero_column(rows, row);
       Residue sum;
-      for (std::size_t column = row + 1; column < rows.column_count; ++column) {
+      for (std::size_t column = pivot + 1; column < rows.column_count; ++column) {
         sum = sum - rows[row][column] * values[get_member_unknown(members, column)];
       }
-      if (!sum.is_zero()) values[get_member_unknown(members, row)] = sum * rows[row][row].compute_inverse();
+      if (!sum.is_zero()) values[get_member_unknown(members, pivot)] = sum * rows[row][pivot].compute_inverse();
     }
   }
   return values;

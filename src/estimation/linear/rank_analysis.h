@@ -22,7 +22,7 @@ class RankAnalysis {
 
  private:
   const EliminationTree* tree_ = nullptr;
-  MatrixList<Residue> conditionals_;  // a free unknown has a zero row
+  MatrixList<Residue> conditionals_;  // in echelon form
   std::vector<std::size_t> free_unknowns_;
 };
 
