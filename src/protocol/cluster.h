@@ -69,6 +69,8 @@ struct ClusterDescription {
   Cutoffs cutoffs;  // set to scale_cutoffs(period) unless configured
   // How far before the newest published snapshot estimates are kept. Empty: for ever.
   std::optional<Duration> retention;
+  // A coordinator's message to more nodes than this passes through relays.
+  std::size_t direct_broadcast_limit = 32;
 
   // In the order of `nodes`.
   [[nodiscard]] std::vector<NodeDescription> get_nodes(NodeRole role) const;

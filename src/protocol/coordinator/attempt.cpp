@@ -7,17 +7,7 @@
 #include "protocol/areas.h"
 
 namespace gridse::protocol {
-namespace {
-
-void collect_missing_streams(const FeederLayout& feeder, const FactorReport& report, std::set<Index>& missing_streams) {
-  for (const Index stream : feeder.streams()) {
-    if (std::ranges::find(report.frames(), stream, &FrameIdentity::stream) == report.frames().end()) {
-      missing_streams.insert(stream);
-    }
-  }
-}
-
-}  // namespace
+namespace {}  // namespace
 
 Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
                  std::size_t missing_count)
@@ -173,7 +163,8 @@ Manifest Attempt::build_manifest(const FactorSlots& slots) const {
   std::set<Index> missing_streams;
   for (const FeederLayout& feeder : topology_.layout->feeders()) {
     if (const auto factor = factors_.find(feeder.feeder_id()); factor != factors_.end()) {
-      collect_missing_streams(feeder, factor->second->report, missing_streams);
+      std::ranges::set_difference(feeder.streams(), factor->second->report.frames().streams(),
+                                  std::inserter(missing_streams, missing_streams.end()));
     }
   }
   const Directory& directory = *topology_.network->directory;
@@ -241,16 +232,13 @@ void Attempt::send_proposals(const Publication& publication, std::span<const Blo
   Envelope proposal;
   *proposal.mutable_proposed_publication()->mutable_publication() = publication;
   proposal.mutable_proposed_publication()->add_manifests(manifests.back().content());
-  const std::vector<std::string> gateways = context_.cluster.get_node_names(NodeRole::kGateway);
-  std::vector proposals(gateways.size(), proposal);
+  std::vector<Envelope> additions(context_.cluster.get_nodes(NodeRole::kGateway).size());
   for (Index area = 0; area + 1 < manifests.size(); ++area) {
-    for (const std::size_t gateway : select_area_gateways(gateways.size(), area)) {
-      proposals[gateway].mutable_proposed_publication()->add_manifests(manifests[area].content());
+    for (const std::size_t gateway : select_area_gateways(additions.size(), area)) {
+      additions[gateway].mutable_proposed_publication()->add_manifests(manifests[area].content());
     }
   }
-  for (std::size_t gateway = 0; gateway < gateways.size(); ++gateway) {
-    context_.environment.send_message(gateways[gateway], proposals[gateway]);
-  }
+  context_.broadcaster.send_to_role(NodeRole::kGateway, proposal, additions);
 }
 
 SkipReason Attempt::describe_failure() const {

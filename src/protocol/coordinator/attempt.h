@@ -35,6 +35,10 @@ class Attempt {
 
   [[nodiscard]] bool has_shard(Id feeder_id) const { return shards_.contains(feeder_id); }
   [[nodiscard]] std::size_t get_missing_count() const { return missing_count_; }
+  // Zero until the solve has ended.
+  [[nodiscard]] Duration get_solve_duration() const {
+    return Duration(solution_.digest.empty() ? 0 : statistics_.solve_ms() - statistics_.factors_ms());
+  }
   [[nodiscard]] SkipReason describe_failure() const;
 
  private:

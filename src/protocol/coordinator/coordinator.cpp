@@ -46,6 +46,7 @@ class Coordinator final : public Role {
     if (message.has_store()) {
       context_.clock.add_reply(message.store().request_id(), sender, message.store().store_time_ms());
     } else if (message.has_heartbeat()) {
+      context_.broadcaster.record_heartbeat(sender);
       worker_pool_.record_heartbeat(sender, message.heartbeat());
       if (message.heartbeat().has_write_progress()) {
         committer_.record_write_progress();
@@ -100,8 +101,7 @@ class Coordinator final : public Role {
     // machine.
     if (const SnapshotId expired_id = committer_.get_expired_snapshot_id(); expired_id > announced_expired_id_) {
       announced_expired_id_ = expired_id;
-      broadcast_message(context_.environment, context_.cluster.get_node_names(NodeRole::kWorker),
-                        make_heartbeat_reply({}));
+      context_.broadcaster.send_to_role(NodeRole::kWorker, make_heartbeat_reply({}));
     }
   }
 

@@ -14,7 +14,6 @@ CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescript
     : environment(environment),
       cluster(std::move(description)),
       twins(cluster.get_node_names(NodeRole::kCoordinator)),
-      notice_recipients(cluster.get_node_names(NodeRole::kGateway)),
       trigger(environment, std::move(advance)),
       blobs(environment),
       clock(environment, 1),
@@ -29,7 +28,11 @@ CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescript
   environment.get_membership().track_nodes(cluster);
   environment.get_membership().add_observer(update_stores);
   std::erase(twins, node_name);
-  notice_recipients.insert(notice_recipients.end(), twins.begin(), twins.end());
+}
+
+void CoordinatorContext::broadcast_notice(const Envelope& notice) const {
+  broadcaster.send_to_role(NodeRole::kGateway, notice);
+  broadcast_message(environment, twins, notice);
 }
 
 bool CoordinatorContext::check_time_reached(std::int64_t time_ms) {

@@ -7,6 +7,7 @@
 
 #include <unordered_map>
 
+#include "protocol/broadcaster.h"
 #include "protocol/cluster_clock.h"
 #include "protocol/cluster_view.h"
 #include "protocol/coordinator/freshness_tracker.h"
@@ -22,6 +23,8 @@ struct CoordinatorContext {
   [[nodiscard]] std::int64_t get_time_ms() const { return clock.get_time_ms().value_or(0); }
   // If the cluster time is earlier than `time_ms`, returns false and schedules `trigger` for that time.
   bool check_time_reached(std::int64_t time_ms);
+  // To the twins and the gateways.
+  void broadcast_notice(const Envelope& notice) const;
 
   Environment& environment;
   ClusterDescription cluster;
@@ -30,8 +33,7 @@ struct CoordinatorContext {
   std::vector<std::string> clock_stores;
   // The other coordinators.
   std::vector<std::string> twins;
-  // The twins and the gateways.
-  std::vector<std::string> notice_recipients;
+  Broadcaster broadcaster{environment, cluster};
   // Monotonic, by sender.
   std::unordered_map<std::string, Duration> last_message_times;
   Trigger trigger;

@@ -9,15 +9,25 @@ std::size_t count_missing_parts(const FeederLayout& feeder, const Factor* factor
     return (kStaleZoneWeight * feeder.zone_ids_size()) + feeder.streams_size();
   }
   return (kStaleZoneWeight * factor->report.stale_zone_ids_size()) + feeder.streams_size() -
-         factor->report.frames_size();
+         factor->report.frames().streams_size();
 }
 
-bool FactorSlots::add_frame(const std::string& gateway, const FrameIdentity& frame) {
-  const bool is_first = !streams_.contains(frame.stream());
-  Stream& stream = streams_[frame.stream()];
-  stream.gateways.insert(gateway);
-  stream.known_digests.insert(frame.digest());
-  return is_first;
+FactorSlots::Stream& FactorSlots::record_frame(Index stream, std::uint64_t fingerprint) {
+  streams_.resize(std::max<std::size_t>(streams_.size(), stream + 1));
+  Stream& entry = streams_[stream];
+  entry.first_fingerprint = entry.first_fingerprint.value_or(fingerprint);
+  entry.has_conflict |= entry.first_fingerprint != fingerprint;
+  return entry;
+}
+
+bool FactorSlots::add_frames(const std::string& gateway, const FrameList& frames) {
+  bool has_first_frame = false;
+  for (int index = 0; const Index stream : frames.streams()) {
+    has_first_frame |= !has_frame(stream);
+    record_frame(stream, frames.fingerprints().at(index++)).notices.push_back(notice_senders_.size());
+  }
+  notice_senders_.push_back(gateway);
+  return has_first_frame;
 }
 
 bool FactorSlots::add_factor(const std::string& worker, const FactorReport& report) {
@@ -25,10 +35,10 @@ bool FactorSlots::add_factor(const std::string& worker, const FactorReport& repo
   std::shared_ptr<Factor>& factor = slots_[report.plan_digest()][report.pass_digest()];
   if (!factor) {
     factor = std::make_shared<Factor>(Factor{.report = report});
-    for (const FrameIdentity& frame : report.frames()) {
-      Stream& stream = streams_[frame.stream()];
-      stream.known_digests.insert(frame.digest());
-      stream.used_digests.insert(frame.digest());
+    for (int index = 0; const Index stream : report.frames().streams()) {
+      const std::uint64_t fingerprint = report.frames().fingerprints().at(index++);
+      Stream& entry = record_frame(stream, fingerprint);
+      entry.eligible_fingerprint = std::min(entry.eligible_fingerprint, fingerprint);
     }
   }
   factor->workers.insert(worker);
@@ -40,12 +50,10 @@ std::shared_ptr<const Factor> FactorSlots::select_factor(const FeederLayout& fee
   if (slot == slots_.end()) {
     return nullptr;
   }
-  const auto get_rank = [](const Factor& factor) {
-    return std::pair(factor.report.frames_size(), -factor.report.stale_zone_ids_size());
-  };
   std::shared_ptr<const Factor> best;
   for (const auto& [pass_digest, factor] : slot->second) {
-    if (is_eligible(factor->report) && (!best || get_rank(*factor) > get_rank(*best))) {
+    if (is_eligible(factor->report) &&
+        (!best || count_missing_parts(feeder, factor.get()) < count_missing_parts(feeder, best.get()))) {
       best = factor;
     }
   }
@@ -53,19 +61,25 @@ std::shared_ptr<const Factor> FactorSlots::select_factor(const FeederLayout& fee
 }
 
 bool FactorSlots::has_all_known_frames(const FeederLayout& feeder, const Factor& factor) const {
-  return factor.report.frames_size() ==
-         std::ranges::count_if(feeder.streams(), [this](Index stream) { return streams_.contains(stream); });
+  return factor.report.frames().streams_size() ==
+         std::ranges::count_if(feeder.streams(), std::bind_front(&FactorSlots::has_frame, this));
 }
 
 std::set<std::string> FactorSlots::get_gateways(Index stream) const {
-  return streams_.contains(stream) ? streams_.at(stream).gateways : std::set<std::string>();
+  std::set<std::string> gateways;
+  if (has_frame(stream)) {
+    for (const Index notice : streams_[stream].notices) {
+      gateways.insert(notice_senders_[notice]);
+    }
+  }
+  return gateways;
 }
 
 std::vector<Index> FactorSlots::get_conflicting_streams() const {
   std::vector<Index> conflicting_streams;
-  for (const auto& [index, stream] : streams_) {
-    if (stream.known_digests.size() > 1) {
-      conflicting_streams.push_back(index);
+  for (Index stream = 0; stream < streams_.size(); ++stream) {
+    if (streams_[stream].has_conflict) {
+      conflicting_streams.push_back(stream);
     }
   }
   return conflicting_streams;
@@ -73,9 +87,8 @@ std::vector<Index> FactorSlots::get_conflicting_streams() const {
 
 bool FactorSlots::is_eligible(const FactorReport& report) const {
   return !excluded_passes_.contains(report.pass_digest()) &&
-         std::ranges::all_of(report.frames(), [this](const FrameIdentity& frame) {
-           return frame.digest() == *streams_.at(frame.stream()).used_digests.begin();
-         });
+         std::ranges::equal(report.frames().streams(), report.frames().fingerprints(), {},
+                            [this](Index stream) { return streams_[stream].eligible_fingerprint; });
 }
 
 }  // namespace gridse::protocol

@@ -3,8 +3,10 @@
 // The frames and border factors that a coordinator knows for one snapshot. Each feeder plan has one slot, from which
 // exactly one factor is selected. Nothing is accumulated, so duplicates and their order have no effect.
 
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -32,13 +34,13 @@ std::size_t count_missing_parts(const FeederLayout& feeder, const Factor* factor
 
 class FactorSlots {
  public:
-  // Both return whether this is the first frame of the stream, or the first factor of the plan.
-  bool add_frame(const std::string& gateway, const FrameIdentity& frame);
+  // Both return whether they added the first frame of a stream, or the first factor of the plan.
+  bool add_frames(const std::string& gateway, const FrameList& frames);
   bool add_factor(const std::string& worker, const FactorReport& report);
   // For a pass whose workers did not deliver its shard.
   void exclude_pass(const Digest& pass_digest) { excluded_passes_.insert(pass_digest); }
 
-  // Prefers more frames, then fewer stale zones. Of conflicting frames only the one with the smallest digest is
+  // Prefers the fewest missing parts. Of conflicting frames only the one with the smallest digest is
   // eligible, so the factors of one selection never mix two frames of a stream.
   [[nodiscard]] std::shared_ptr<const Factor> select_factor(const FeederLayout& feeder) const;
   // Whether `factor` includes every stream of `feeder` for which any gateway has announced a frame.
@@ -49,15 +51,22 @@ class FactorSlots {
 
  private:
   struct Stream {
-    std::set<std::string> gateways;
-    std::set<Digest> known_digests;
-    // Those that occur in a factor.
-    std::set<Digest> used_digests;
+    // Indices into `notice_senders_`.
+    boost::container::small_vector<Index, 2> notices;
+    std::optional<std::uint64_t> first_fingerprint;
+    // The smallest that occurs in a factor.
+    std::uint64_t eligible_fingerprint = std::numeric_limits<std::uint64_t>::max();
+    bool has_conflict = false;
   };
 
+  Stream& record_frame(Index stream, std::uint64_t fingerprint);
+  [[nodiscard]] bool has_frame(Index stream) const {
+    return stream < streams_.size() && streams_[stream].first_fingerprint;
+  }
   [[nodiscard]] bool is_eligible(const FactorReport& report) const;
 
-  std::map<Index, Stream> streams_;
+  std::vector<Stream> streams_;
+  std::vector<std::string> notice_senders_;
   // By plan digest and pass digest.
   std::map<Digest, std::map<Digest, std::shared_ptr<Factor>>> slots_;
   std::set<Digest> excluded_passes_;

@@ -55,7 +55,7 @@ void append_record(CoordinatorContext& context, const Log<Record>& log, Record r
                 message.mutable_topology_notice()->set_root_blob(*index);
               }
             }
-            broadcast_message(context.environment, context.notice_recipients, message);
+            context.broadcast_notice(message);
           }
           context.view.apply_heads(heads);
         }

@@ -6,8 +6,7 @@ namespace gridse::protocol {
 
 void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& notice) {
   delivery_waits_[gateway] = Duration(notice.delivery_wait_ms());
-  const auto add_frame = std::bind_front(&FactorSlots::add_frame, &slots_, std::cref(gateway));
-  if (admit_model(notice.model_version()) && std::ranges::count_if(notice.frames(), add_frame) > 0) {
+  if (admit_model(notice.model_version()) && slots_.add_frames(gateway, notice.frames())) {
     record_progress();
     if (attempts_.empty()) {
       frame_time_ = busy_time_;
@@ -201,7 +200,8 @@ void SnapshotRound::start_attempt() {
     missing_count += count_missing_parts(feeder, factor);
     lacks_announced_frame_ |= factor != nullptr && !slots_.has_all_known_frames(feeder, *factor);
   }
-  if (std::ranges::all_of(selection, [](const auto& factor) { return !factor || factor->report.frames().empty(); })) {
+  if (std::ranges::all_of(selection,
+                          [](const auto& factor) { return !factor || factor->report.frames().streams().empty(); })) {
     admits_no_sensor_ = missing_count == 0;
     return;
   }
@@ -242,6 +242,16 @@ Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
     return cutoffs.commit - cutoffs.get_stage_timeout();
   }
   return is_outranked || lacks_announced_frame_ ? cutoffs.skip - (2 * cutoffs.get_stage_timeout()) : cutoffs.shards;
+}
+
+ProgressTimes SnapshotRound::get_progress_times() const {
+  if (admits_no_sensor_ && !has_attempts_) {
+    return {};
+  }
+  // Shedding makes the solve longer, because undetermined buses take more iterations.
+  const Duration solve_duration = attempts_.empty() ? Duration(0) : attempts_.front().get_solve_duration();
+  return {frame_time_, std::max(busy_time_ - solve_duration, frame_time_),
+          find_delivery_wait(delivery_waits_, context_.cluster)};
 }
 
 SkipReason SnapshotRound::describe_failure() const {

@@ -35,11 +35,7 @@ class SnapshotRound {
   // Whether this coordinator or its twin has started an attempt.
   [[nodiscard]] bool has_attempts() const { return has_attempts_; }
   // Reports no progress if only feeders without sensors were admitted, which ends load shedding.
-  [[nodiscard]] ProgressTimes get_progress_times() const {
-    return admits_no_sensor_ && !has_attempts_
-               ? ProgressTimes()
-               : ProgressTimes{frame_time_, busy_time_, find_delivery_wait(delivery_waits_, context_.cluster)};
-  }
+  [[nodiscard]] ProgressTimes get_progress_times() const;
   [[nodiscard]] SkipReason describe_failure() const;
 
  private:

@@ -238,7 +238,7 @@ void WorkerPool::write_placement(Placement placement) {
                                          Envelope message;
                                          message.mutable_placement_notice()->set_record(bytes);
                                          message.mutable_placement_notice()->set_revision(result->revision);
-                                         broadcast_message(context_.environment, context_.notice_recipients, message);
+                                         context_.broadcast_notice(message);
                                          context_.view.apply_notice(message);
                                        });
 }

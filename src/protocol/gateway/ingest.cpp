@@ -6,7 +6,9 @@
 #include <variant>
 
 #include "protocol/areas.h"
+#include "protocol/broadcaster.h"
 #include "protocol/cluster_clock.h"
+#include "protocol/frame_list.h"
 #include "protocol/gateway/router_pool.h"
 #include "protocol/gateway/topology_client.h"
 
@@ -93,6 +95,8 @@ class GatewayIngest final : public Ingest {
     view_.apply_notice(message);
     if (message.has_heartbeat_reply()) {
       handle_heartbeat_reply(sender, message.heartbeat_reply());
+    } else if (message.has_relay_request()) {
+      relay_message(environment_, message.relay_request());
     } else if (message.has_topology_reply()) {
       topology_client_.handle_reply(message.topology_reply());
     } else if (message.has_proposed_publication()) {
@@ -334,9 +338,7 @@ class GatewayIngest final : public Ingest {
     FrameNotice& notice = *unsent_notices_[{frame->snapshot_id, model.version}].mutable_frame_notice();
     notice.set_snapshot_id(frame->snapshot_id);
     notice.set_model_version(model.version);
-    FrameIdentity& identity = *notice.add_frames();
-    identity.set_stream(frame->stream);
-    identity.set_digest(frame->digest);
+    append_frame(frame->stream, frame->digest, *notice.mutable_frames());
     notice_trigger_.schedule_run(std::max(cluster_.get_notice_linger(), Duration(1)));
     if (model.router->add_frame(frame)->digest == frame->digest) {
       return {};

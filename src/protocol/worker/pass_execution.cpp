@@ -2,6 +2,7 @@
 
 #include "estimation/factor_codec.h"
 #include "protocol/border_check.h"
+#include "protocol/frame_list.h"
 #include "protocol/placement.h"
 #include "protocol/record_codec.h"
 #include "protocol/slices.h"
@@ -17,9 +18,7 @@ FactorReport describe_inputs(Id feeder_id, const FeederInputs& inputs) {
   report.set_model_version(inputs.model_version());
   report.set_plan_digest(inputs.plan_digest());
   for (const Slice& slice : inputs.slices()) {
-    FrameIdentity& frame = *report.add_frames();
-    frame.set_stream(slice.stream());
-    frame.set_digest(slice.frame_digest());
+    append_frame(slice.stream(), slice.frame_digest(), *report.mutable_frames());
   }
   return report;
 }

@@ -1,5 +1,6 @@
 #include "protocol/worker/worker.h"
 
+#include "protocol/broadcaster.h"
 #include "protocol/worker/feeder_task.h"
 
 namespace gridse::protocol {
@@ -45,6 +46,9 @@ class Worker final : public Role {
         break;
       case Envelope::kHeartbeatReply:
         handle_heartbeat_reply(message.heartbeat_reply());
+        break;
+      case Envelope::kRelayRequest:
+        relay_message(context_.environment, message.relay_request());
         break;
       case Envelope::kAssignment:
         assignment_ = message.assignment();
