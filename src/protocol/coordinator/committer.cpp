@@ -109,8 +109,10 @@ LoadShedding Committer::compute_load_shedding(const CommitRecord& record) const 
   if (const auto round = rounds_.find(record.snapshot_id()); round != rounds_.end()) {
     progress = round->second.get_progress_times();
   }
-  if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit) {
+  if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit; head && is_published(head->record)) {
     progress.previous_manifest = Duration(head->record.last_publication().statistics().manifest_ms());
+  } else {
+    progress.delivery_wait = Duration(0);  // It may be that of a proposal that was too late for its commit.
   }
   return update_load_shedding(context_.view.get_load_shedding(), is_published(record), progress,
                               context_.cluster.cutoffs);
