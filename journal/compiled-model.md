@@ -27,8 +27,8 @@ The file has 1.27 GB at that size. A streaming parser would have reduced the mem
 drawing. Loading parts of the model on demand would have put a store read into each switch. Neither was built.
 
 `gridse init` now does all that needs the parsed network, at 83 s of CPU time and 9.7 GB (7.0 s at a tenth of the size).
-Coordinators load a graph with dense indices and the finished base layout. They still build the first plans, in 6.7 s,
-because those would add 816 MB to the file; they stream them to the stores and keep none.
+Coordinators load a graph with dense indices and the finished base layout. At first they still built the first plans, in 6.7 s,
+and streamed them to the stores.
 
 With three stores and two coordinators as processes, each pinned to one shared core, with TLS and disks in memory, the first
 topology version existed after 47 s. A coordinator used 25 s of CPU time and 2.3 GB, and a store 29 s. A killed coordinator
@@ -73,8 +73,34 @@ serving, and had no quorum at the end.
 A viewer could still make a gateway parse the whole file, by downloading the network, and an open console repeats that
 request. It is now refused above 256 MiB.
 
+## Decision 3: no upload
+
+On separate machines, a one-core coordinator needed 176 s for the first version, and a four-core one 55 s. Each sent
+1.03 GB of model and 0.82 GB of plans to three stores: 5.5 GB, at about 35 MB/s on one core.
+
+| Option | Sent by one coordinator | Result |
+|---|---|---|
+| Stop when the other has committed | 5.5 GB | Not built. It does nothing when both have one core |
+| Compress the plans, and let each coordinator send half | 1.8 GB | Not built. About 50 s by that rate, and it depends on both being up |
+| The same, with stores forwarding the copies | 0.6 GB | Not built. A second write path, used once per cluster |
+| **`init` plans version 1 and puts each store's blobs into its machine's directory** | Nothing | Chosen |
+
+The operator copies those directories anyway. With 358 stores each gets about 10 MB. A store imports the files that its
+disk lacks at every start, so an interrupted import needs no marker. A coordinator only appends the record, and then loads its
+planner from the stores as after any restart. That deleted the streaming upload, and with one file per blob the limit of
+2.1 GB is gone. The cost is that the coordinator no longer sees the first version's blobs become durable: if no store has
+its files, the cluster has a version but never becomes ready.
+
+The planner's integer columns are now stored as differences. Model and compressed plans together take 1,209 MiB, where
+the model alone took 980 MiB. The first cluster of 902 nodes, with one-core coordinators, had placed its groups after 9 s
+and was ready after 41 s. The other 30 s were the planner's load. A gateway used to report readiness before that, when a
+switch would have come too late for its snapshot.
+
+I expected threads to make `init` several times faster, and they did not: 70 s instead of 85 s, each one run on a loaded
+machine. Most of the rest is sequential: the JSON parse, two hash indices, the base layout and the plans. On a virtual
+machine 58 s of its CPU time were in the kernel. Transparent huge pages made it slower (8.1 against 5.6 s at a tenth of the size).
+
 ## Left
 
-- The compiled file is one Protobuf message, 937 MB at 4 million buses, so it ends near 9 million.
+- `init` needs 2.4 GB per million buses, and a coordinator 0.45 GB. Both would have to work per area for 40 million.
 - A gateway compiles an activated model, so activation needs the memory of `gridse init` there, and a file under 1 GiB.
-- Both coordinators upload the same blobs, and plans travel uncompressed.

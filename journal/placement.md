@@ -48,6 +48,26 @@ largest feeders and received 59 slice batches, against 120 on each other one. A 
 A deadband in each coordinator's memory was rejected on paper: two coordinators would hold values up to 20% apart and undo
 each other's moves. So the values that a placement was computed from are stored in it, and the deadband is relative to those.
 
+## Areas
+
+Slices and reports are batched per pair of nodes, but the balancer scattered an area's 14 groups over up to 28 workers. A fixed
+range of workers per area was rejected on paper, because the ranges shift whenever a worker fails. Instead a worker without
+a group of the area is rated as if it had 30% of an area's cost more. In the unit test, with 100 areas:
+
+| Workers | Workers per area | Peak load over perfect balance |
+|---|---|---|
+| 32 | 7.2 | 1.01 |
+| 200 | 7.1 | 1.07 |
+| 335 | 7.1 | 1.15 |
+| 600 | 6.9 | 1.28 |
+
+## Noise among hundreds of workers
+
+With 150 workers on virtual machines, the placement was rewritten after more than half of the snapshots. The deadband is per
+estimate, and the gain is that of the peak, so the chance that nothing seems worth moving vanishes as the cluster grows.
+A wider deadband would only move that threshold. Now the delay until the next check grows fourfold with each such rewrite,
+and halves with each check that finds none. Meanwhile a failure is handled with the stored costs, so it moves little else.
+
 ## The record
 
 Deltas or pages for the record were designed and not built. At 4 million buses the unit of placement is a substation, so

@@ -214,9 +214,21 @@ void WorkerPool::update_placement(const Layout& layout) {
     return;
   }
   intervals_since_placement_ = 0;
-  const PlacementProblem problem = costs_.make_problem(layout, live_workers, current);
+  const Duration time = context_.environment.get_monotonic_time();
+  const bool is_required = is_outdated || has_draining_worker(current, live_workers);
+  const bool may_rebalance = rebalance_backoff_.is_due(time);
+  if (!is_required && !may_rebalance) {
+    return;
+  }
+  // A model without reports yields the stored costs, so only what must move does.
+  const CostModel stored_costs;
+  const PlacementProblem problem = (may_rebalance ? costs_ : stored_costs).make_problem(layout, live_workers, current);
   Placement proposal = compute_placement(problem, current);
-  if (is_outdated || has_draining_worker(current, live_workers) || is_worth_moving(problem, current, proposal)) {
+  const bool should_write = is_required || is_worth_moving(problem, current, proposal);
+  if (!is_required) {
+    rebalance_backoff_.record_check(time, should_write);
+  }
+  if (should_write) {
     write_placement(std::move(proposal));
   }
 }

@@ -8,6 +8,7 @@
 
 #include "protocol/coordinator/coordinator_context.h"
 #include "protocol/coordinator/cost_model.h"
+#include "protocol/coordinator/rebalance_backoff.h"
 
 namespace gridse::protocol {
 
@@ -52,6 +53,7 @@ class WorkerPool {
   // Consecutive intervals at whose start a majority of the stores was reachable.
   int intervals_with_quorum_ = 0;
   CostModel costs_;
+  RebalanceBackoff rebalance_backoff_{context_.cluster.period};
   // The placement revision and the layout of the assignments.
   std::int64_t assigned_revision_ = 0;
   std::shared_ptr<const Layout> assigned_layout_;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "protocol/coordinator/cost_model.h"
+#include "protocol/coordinator/rebalance_backoff.h"
 
 namespace gridse::protocol {
 namespace {
@@ -201,6 +202,24 @@ TEST(PlacementTest, KeepsEachAreaOnFewWorkers) {
     EXPECT_LE(area_workers.size(), 8 * kAreaCount) << worker_count;
     EXPECT_LE(compute_imbalance(problem, placement).total, 1.5) << worker_count;
   }
+}
+
+TEST(PlacementTest, RebalancingBacksOffWhileEveryCheckMovesFeeders) {
+  RebalanceBackoff backoff(kDefaultPeriod);
+  Duration time{};
+  const auto count_checks = [&](int period_count, bool has_moved_feeders) {
+    int check_count = 0;
+    for (; period_count-- > 0; time += kDefaultPeriod) {
+      if (backoff.is_due(time)) {
+        backoff.record_check(time, has_moved_feeders);
+        ++check_count;
+      }
+    }
+    return check_count;
+  };
+  EXPECT_EQ(count_checks(400, true), 4);
+  count_checks(400, false);
+  EXPECT_EQ(count_checks(10, false), 10);
 }
 
 TEST(PlacementTest, LosingOneOfManyWorkersMovesLittle) {
