@@ -219,3 +219,13 @@ It cannot be lowered for every degraded estimate. Of 386 offline estimates at 80
 were more than 1 sigma from the reference. One was 8 sigma away, where the reference was 10 of its own sigmas from the truth and
 gridse was right, so even 3 sigma can raise a false alarm. Every estimate beyond 0.1 sigma had a published bus with a reference
 sigma above 0.01. The others are now held to 0.5 sigma. On new seeds that class had 155 of 235 estimates, and at most 0.11 sigma.
+
+### Review of three changed statuses
+
+The estimator's author changed three rules after seeds had failed. A model that did not write them reviewed each.
+
+| Change | Result |
+|---|---|
+| The angle limit is 0.2 rad, not 0.2 pu of arc (seeds 892, 20345) | Correct. It is what the manual says, and is stricter below 1 pu |
+| A bus with a borderline magnitude may be `magnitude_only` (20886) | **Too loose; replaced.** It accepted a missing angle however small that angle's sigma was. Now the angle must be borderline too, as it is on that seed |
+| At no load, a global current is ignored where its bus's angle is undetermined (119, 20268) | Kept. It changes 4 of 782 networks. On seed 169, the old rule called a magnitude determined that is in the exact null space. On the other three, 12 magnitudes with sigmas from 0.003 to 2.3 pu may now be withheld. Each depends on an angle that only losses determine, which was already an allowance. So this accepts more than before, but within the stated rule |

@@ -10,6 +10,8 @@ from gridse_check.noise_samples import NoiseSamples
 from gridse_check.random_network import generate_random_network
 from gridse_check.reference.cost import minimize_cost
 from gridse_check.reference.dataset import apply_update
+from gridse_check.reference.estimator import evaluate_true_voltages
+from gridse_check.reference.network import Network
 from gridse_check.reference.null_space import find_undetermined_unknowns
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.solver import STEP_DAMPING, AugmentedSystem
@@ -160,3 +162,53 @@ def test_repeated_noise_accepts_one_step_from_the_truth_only_without_an_error(co
         estimate.output["node"][index] |= compute_changes(estimate.output["node"][index])
 
     assert NoiseSamples(estimates, bound).find_violations().keys() == expected
+
+
+def list_accepted_statuses(feeder):
+    """Returns those of the last node, at the true voltages."""
+    reference = evaluate_true_voltages(feeder.simulate_network(), PowerFlow(feeder.dataset).node_voltages)
+    estimates = {
+        status: Estimate({"node": [{"id": node, "status": status} for node in feeder.nodes]}, {})
+        for status in ("estimated", "magnitude_only", "unobservable")
+    }
+    return [status for status, estimate in estimates.items() if not estimate.find_status_mismatches(reference)[-1]]
+
+
+@pytest.mark.parametrize(
+    ("has_angle", "expected"),
+    [(True, ["estimated", "magnitude_only", "unobservable"]), (False, ["estimated", "unobservable"])],
+)
+def test_borderline_magnitude_may_lack_its_angle_only_if_that_is_borderline_too(has_angle, expected):
+    feeder = Feeder(node_count=2)
+    feeder.add_power_sensor(feeder.lines[0])
+    feeder.add_voltage_sensor(feeder.nodes[0], sigma_pu=0.2, has_angle=has_angle)
+
+    assert list_accepted_statuses(feeder) == expected
+
+
+def test_angle_limit_is_in_radians():
+    feeder = Feeder(node_count=2)
+    feeder.elements[feeder.source]["u_ref"] = 1.1
+    feeder.add_power_sensor(feeder.lines[0])
+    feeder.add_voltage_sensor(feeder.nodes[0], sigma_pu=0.19, has_angle=True)
+
+    reference = evaluate_true_voltages(feeder.simulate_network(), PowerFlow(feeder.dataset).node_voltages)
+
+    assert reference.statuses[0] == "estimated"
+
+
+@pytest.mark.parametrize(("has_angle", "expected"), [(True, ["estimated"]), (False, ["unobservable"])])
+def test_global_current_determines_the_far_end_only_with_a_phasor(has_angle, expected):
+    feeder = Feeder(node_count=2)
+    feeder.add_current_sensor(feeder.lines[0], is_global=True)
+    feeder.add_voltage_sensor(feeder.nodes[0], has_angle=has_angle)
+
+    assert list_accepted_statuses(feeder) == expected
+
+
+def test_global_current_at_an_undetermined_angle_determines_no_more_without_load_than_with_it():
+    network = generate_random_network(169)
+    is_unobservable = NetworkComparison(network).reference.null_space_statuses == "unobservable"
+    problem = Problem(network, Network(network, 50, is_idealized=True))
+
+    assert find_undetermined_unknowns(problem)[problem.network.node_buses][is_unobservable].all()

@@ -66,17 +66,16 @@ class Estimate:
         """Returns whether each node's status is none of those that `references` give it."""
         accepted_statuses = np.vstack(
             [
-                [reference.statuses, *reference.borderline_statuses, reference.no_load_statuses]
+                [
+                    reference.statuses,
+                    *reference.borderline_statuses,
+                    reference.borderline_angle_statuses,
+                    reference.no_load_statuses,
+                ]
                 for reference in references
             ]
         )
-        is_accepted = np.any(accepted_statuses == self.statuses, axis=0)
-        for reference in references:
-            # If both sigmas are borderline, the angle's alone may exceed the limit.
-            lowest, highest = reference.borderline_statuses
-            spans_all_statuses = (lowest == BusStatus.UNOBSERVABLE) & (highest == BusStatus.ESTIMATED)
-            is_accepted |= spans_all_statuses & (self.statuses == BusStatus.MAGNITUDE_ONLY)
-        return np.asarray(~is_accepted)
+        return np.asarray(np.all(accepted_statuses != self.statuses, axis=0))
 
     def find_undetermined_values(self, reference: ReferenceEstimate) -> BoolArray:
         """Returns whether each node has a published value that a null vector of the Jacobian changes."""

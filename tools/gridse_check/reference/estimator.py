@@ -26,6 +26,7 @@ class ReferenceEstimate:
         bus_voltages: The solution by bus instead of by node, as Problem takes it.
         sigmas: Standard deviations of the magnitudes.
         borderline_statuses: The statuses with the sigma limit divided, and multiplied, by BORDERLINE_FACTOR.
+        borderline_angle_statuses: The statuses with the limit multiplied for magnitudes and divided for angles.
         no_load_statuses: The statuses without the unknowns that only losses or shunt currents determine.
         null_space_statuses: The statuses without the sigma limit.
         no_load_null_space_statuses: no_load_statuses without the sigma limit.
@@ -38,6 +39,7 @@ class ReferenceEstimate:
     angle_sigmas: FloatArray
     statuses: StringArray
     borderline_statuses: tuple[StringArray, StringArray]
+    borderline_angle_statuses: StringArray
     no_load_statuses: StringArray
     null_space_statuses: StringArray
     no_load_null_space_statuses: StringArray
@@ -101,6 +103,9 @@ def _evaluate_voltages(
         angle_sigmas=sigmas[len(voltages) + buses],
         statuses=classify_nodes(sigmas),
         borderline_statuses=(classify_nodes(sigmas * BORDERLINE_FACTOR), classify_nodes(sigmas / BORDERLINE_FACTOR)),
+        borderline_angle_statuses=classify_nodes(
+            sigmas * np.repeat([1 / BORDERLINE_FACTOR, BORDERLINE_FACTOR], len(voltages))
+        ),
         no_load_statuses=classify_nodes(np.maximum(sigmas, no_load_sigmas)),
         null_space_statuses=classify_nodes(np.where(np.isinf(sigmas), np.inf, 0)),
         no_load_null_space_statuses=classify_nodes(np.where(np.isinf(sigmas + no_load_sigmas), np.inf, 0)),
