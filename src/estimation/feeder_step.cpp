@@ -72,6 +72,7 @@ void estimate_feeder_level(const FeederModel& model, FeederPass& pass) {
   *level = Level(std::move(joined.problem), model.joined_structure);
   pass.joined_zones = std::move(joined.zones);
   estimate_level(*level, model.select_policy(RejectionPolicy::kMostLikely));
+  level->remove_injection_priors();
 }
 
 }  // namespace

@@ -90,11 +90,23 @@ struct Measurement {
   [[nodiscard]] bool has_missing_row() const {
     return is_active() ? weights[0] == 0 || weights[get_row_count() - 1] == 0 : state != MeasurementState::kDeferred;
   }
+  // Except that of a source.
+  [[nodiscard]] bool is_injection() const { return path_impedance > 0 || kind == MeasurementKind::kZeroInjection; }
   [[nodiscard]] bool is_unmeasured_injection() const { return has_missing_row() && path_impedance > 0; }
   [[nodiscard]] bool is_constraint() const {
     return kind == MeasurementKind::kReferenceAngle || kind == MeasurementKind::kZeroInjection;
   }
 };
+
+// Returns `item` with each absent or inactive row reading zero. If it is an unmeasured injection, such a row has the
+// weight `voltage_weight` on the voltage that it drops, else none.
+inline Measurement replace_unmeasured_rows(Measurement item, double voltage_weight) {
+  const double weight = item.is_unmeasured_injection() ? voltage_weight * item.path_impedance : 0;
+  const std::array is_measured{item.is_active() && item.weights[0] > 0, item.is_active() && item.weights[1] > 0};
+  item.value = {is_measured[0] ? item.value.real() : 0, is_measured[1] ? item.value.imag() : 0};
+  item.weights = {is_measured[0] ? item.weights[0] : weight, is_measured[1] ? item.weights[1] : weight};
+  return item;
+}
 
 struct MeasurementSet {
   std::vector<Measurement> items;

@@ -40,6 +40,7 @@ ZonePass run_zone_step(const FeederModel& model, Index zone_index, std::span<con
                                                                                           : RejectionPolicy::kCertain))
                                       .consistency;
   if (is_final) {
+    pass.level.remove_injection_priors();
     pass.level.refine_voltages({}, kIslandRefinement);
     pass.level.eliminate_undamped();
   }

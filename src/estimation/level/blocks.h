@@ -10,7 +10,12 @@ namespace gridse::estimation {
 struct Damping {
   double difference_weight = 0;  // between the buses of one block of the trunk
   double injection_weight = 0;   // of the voltage that an unmeasured injection drops, rather than of its step
+
+  [[nodiscard]] bool is_enabled() const { return difference_weight > 0 || injection_weight > 0; }
 };
+
+// Without damping, an unmeasured injection in a lateral drops a voltage with this standard deviation, in pu.
+inline constexpr double kLateralInjectionSigma = 0.3;
 
 struct Blocks {
   LateralElimination laterals;
@@ -18,7 +23,7 @@ struct Blocks {
   std::vector<std::uint8_t> is_active;
 };
 
-// Overwrites `blocks`. `prior_weight` is that of the elimination.
+// Overwrites `blocks`. Adds the row prior_weight * x = 0 for each unknown x that is not on the border.
 void linearize_problem(const Problem& problem, const Partition& partition, Linearization linearization,
                        double prior_weight, Damping damping, Blocks& blocks);
 

@@ -56,10 +56,8 @@ void Level::set_measurement_state(std::size_t index, MeasurementState state, Fau
   Measurement& item = problem_.measurements.items[index];
   item.state = state;
   item.cause = cause;
-  if (std::ranges::count(get_partition().lateral_buses, index, &LateralBus::injection) > 0) {
-    structure_.symbolic = std::make_shared<SymbolicAnalysis>(problem_);
-  }
-  structure_.rank_analysis = std::make_shared<LazyRankAnalysis>();
+
+  structure_.lazy = std::make_shared<LazyAnalysis>();
   find_missing_rows();
 }
 
@@ -79,6 +77,15 @@ void Level::defer_to_parent(std::span<const std::size_t> indices) {
   *this = Level(std::move(problem_), cache);
 }
 
+void Level::remove_injection_priors() {
+  const auto has_prior = [&](const LateralBus& lateral) {
+    return problem_.measurements.items[lateral.injection].has_missing_row();
+  };
+  if (!has_unmeasured_injections_ || std::ranges::none_of(get_partition().lateral_buses, has_prior)) return;
+  structure_.symbolic = structure_.lazy->get_exact_analysis(problem_, *structure_.symbolic);
+  eliminate_undamped();
+}
+
 FrameAlignment Level::align_child(std::size_t child) const {
   return {*problem_.children[child].factor, problem_.children[child].buses, problem_.voltages, linearization_};
 }
@@ -86,7 +93,7 @@ FrameAlignment Level::align_child(std::size_t child) const {
 void Level::eliminate_blocks(Linearization linearization, double prior_weight, Damping damping) {
   linearization_ = linearization;
   linearize_problem(problem_, get_partition(), linearization, prior_weight, damping, blocks_);
-  elimination_.eliminate_interior(get_tree(), blocks_.rows, blocks_.is_active, prior_weight);
+  elimination_.eliminate_interior(get_tree(), blocks_.rows, blocks_.is_active, 0);
 }
 
 LinearSteps Level::substitute_back(std::span<const double> border_steps) const {

@@ -45,7 +45,7 @@ class Level {
   [[nodiscard]] const EliminationTree& get_tree() const { return *structure_.symbolic->tree; }
   [[nodiscard]] const Elimination& get_elimination() const { return elimination_; }
   [[nodiscard]] const RankAnalysis& get_rank_analysis() const {
-    return structure_.rank_analysis->get_analysis(problem_, *structure_.symbolic);
+    return structure_.lazy->get_rank_analysis(problem_, *structure_.symbolic);
   }
   [[nodiscard]] const Blocks& get_blocks() const { return blocks_; }
 
@@ -64,6 +64,11 @@ class Level {
   void set_child_weight(std::size_t child, double weight);
   // Defers more measurements, which adds border buses, and returns to the start point.
   void defer_to_parent(std::span<const std::size_t> indices);
+
+  // Until this call, an unmeasured injection in a lateral has a wide prior, which serves for the linearization point
+  // and
+  // the bad-data search. Factors, ranks and refinement require it. Requires and keeps the effect of eliminate_undamped.
+  void remove_injection_priors();
 
   // Selects the linearization point by damped Gauss-Newton steps from the start point.
   // Ends with the effect of eliminate_undamped.

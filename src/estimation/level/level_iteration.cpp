@@ -79,10 +79,14 @@ Level::FirstIterate Level::set_first_iterate() {
 
 double Level::compute_flow_mismatch() const {
   double square = 0;
+  for (auto flow = get_partition().lateral_flows.begin(); const FlowRows& rows : blocks_.laterals.get_flows()) {
+    if (!problem_.measurements.items[(flow++)->measurement].is_active()) continue;
+    square = std::max(square, compute_squared_magnitude({rows.right_side[0], rows.right_side[1]}));
+  }
   for (std::size_t index = 0; const TrunkMeasurement& entry : get_partition().trunk_measurements) {
     const Measurement& item = problem_.measurements.items[entry.measurement];
     const std::size_t block = get_partition().get_measurement_block(index++);
-    if (item.path_impedance > 0 || item.get_row_count() == 1 || item.is_constraint() || !item.is_active()) continue;
+    if (item.is_injection() || !item.is_active()) continue;
     const auto rows = blocks_.rows[block];
     square =
         std::max(square, compute_squared_magnitude({rows[0][rows.column_count - 1], rows[1][rows.column_count - 1]}));

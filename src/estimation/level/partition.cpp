@@ -15,8 +15,11 @@ class PartitionBuilder {
         buses_(problem.bus_ids.size()),
         measurements_(items_.size()) {}
 
-  void build_partition() {
-    if (problem_->children.empty()) find_laterals();
+  void build_partition(UnmeasuredInjections unmeasured) {
+    if (problem_->children.empty()) {
+      count_measurements(unmeasured);
+      find_laterals();
+    }
     list_trunk_buses();
     list_measurements();
     for (LateralBus& lateral : partition_->lateral_buses) {
@@ -26,7 +29,7 @@ class PartitionBuilder {
 
  private:
   struct BusState {
-    // Of the remaining two-row measurements at this bus, and of those at other buses that depend on it. A sum of
+    // Of the remaining injections at this bus, and of those at other buses that depend on it. A sum of
     // indices names the measurement if the count is 1.
     Index own_count = 0;
     Index own_sum = 0;
@@ -40,12 +43,14 @@ class PartitionBuilder {
     Index node = 0;
   };
 
-  void find_laterals() {
+  void count_measurements(UnmeasuredInjections unmeasured) {
     for (Index index = 0; index < items_.size(); ++index) {
       const auto terms = problem_->measurements.get_terms(items_[index]);
       BusState& own = buses_[terms[0].bus];
-      own.stays_in_trunk = own.stays_in_trunk || !is_lateral_measurement(items_[index]);
-      if (items_[index].get_row_count() == 1) continue;
+      const bool fits = is_lateral_measurement(items_[index]) &&
+                        (unmeasured == UnmeasuredInjections::kInLaterals || !items_[index].is_unmeasured_injection());
+      own.stays_in_trunk = own.stays_in_trunk || !fits;
+      if (fits && !items_[index].is_injection()) continue;
       ++own.own_count;
       own.own_sum += index;
       for (const Term& term : terms.subspan(1)) {
@@ -53,6 +58,9 @@ class PartitionBuilder {
         buses_[term.bus].foreign_sum += index;
       }
     }
+  }
+
+  void find_laterals() {
     std::vector<LateralBus>& laterals = partition_->lateral_buses;
     laterals.reserve(buses_.size());
     // Breadth first, so that consecutive buses are independent and the CPU overlaps their arithmetic.
@@ -72,7 +80,7 @@ class PartitionBuilder {
     const auto terms = problem_->measurements.get_terms(items_[state.own_sum]);
     if (terms.size() != measurements_[state.own_sum].lateral_term_count + 2) return;
     const Measurement& parent_item = items_[state.foreign_sum];
-    if (parent_item.kind != MeasurementKind::kPower && parent_item.kind != MeasurementKind::kZeroInjection) return;
+    if (!parent_item.is_injection()) return;
     const auto parent_terms = problem_->measurements.get_terms(parent_item);
     const auto parent = std::ranges::find(terms, parent_terms[0].bus, &Term::bus);
     if (parent == terms.end() || buses_[parent->bus].is_lateral || parent->admittance == Complex()) return;
@@ -114,17 +122,13 @@ class PartitionBuilder {
       const Index bus = problem_->measurements.get_bus(items_[index]);
       if (items_[index].get_row_count() == 1) {
         const Index unknown = (kUnknownsPerBus * bus) + (items_[index].kind == MeasurementKind::kMagnitude ? 0 : 1);
-        voltages.push_back({index, unknown, measurements_[buses_[bus].own_sum].node});
-        if (!buses_[bus].is_lateral) std::swap(voltages.back(), voltages[partition_->trunk_voltage_count++]);
-      } else if (!buses_[bus].is_lateral) {
+        voltages.push_back({index, unknown});
+      } else if (items_[index].is_injection() ? !buses_[bus].is_lateral : !append_if_lateral_flow(index)) {
         flows.push_back(index);
       }
     }
-    partition_->trunk_measurements.reserve(partition_->trunk_voltage_count + flows.size());
-    partition_->trunk_terms.reserve(partition_->trunk_voltage_count + (3 * flows.size()));
-    for (const VoltageReading& reading : std::span(voltages).first(partition_->trunk_voltage_count)) {
-      append_trunk_measurement(reading.measurement);
-    }
+    partition_->trunk_measurements.reserve(flows.size());
+    partition_->trunk_terms.reserve(3 * flows.size());
     for (const Index index : flows) {
       if (measurements_[index].lateral_term_count == 0) append_trunk_measurement(index);
     }
@@ -133,6 +137,18 @@ class PartitionBuilder {
       measurements_[index].node = partition_->lateral_buses.size() + partition_->junction_count++;
       append_trunk_measurement(index);
     }
+  }
+
+  bool append_if_lateral_flow(Index index) {
+    const auto terms = problem_->measurements.get_terms(items_[index]);
+    std::optional<Index> child;
+    for (const Term& term : terms) {
+      if (!buses_[term.bus].is_lateral) continue;
+      const Index node = measurements_[buses_[term.bus].own_sum].node;
+      child = std::min(node, child.value_or(node));
+    }
+    if (child) partition_->lateral_flows.push_back({index, *child, {terms[0], terms[1]}});
+    return child.has_value();
   }
 
   void append_trunk_measurement(Index index) {
@@ -157,7 +173,9 @@ class PartitionBuilder {
 
 }  // namespace
 
-Partition::Partition(const Problem& problem) { PartitionBuilder(problem, *this).build_partition(); }
+Partition::Partition(const Problem& problem, UnmeasuredInjections unmeasured) {
+  PartitionBuilder(problem, *this).build_partition(unmeasured);
+}
 
 SparsityPattern Partition::build_pattern(const Problem& problem) const {
   SparsityPattern pattern{.bus_count = static_cast<Index>(trunk_buses.size())};
@@ -165,7 +183,7 @@ SparsityPattern Partition::build_pattern(const Problem& problem) const {
     for (const auto& entry : entries) pattern.block_buses.append_index(trunk_indices[std::invoke(get_bus, entry)]);
     pattern.block_buses.finish_list();
   };
-  for (const TrunkMeasurement& junction : get_junctions()) append_block(get_terms(junction).first(1), &Term::bus);
+  for (const Index bus : trunk_buses) append_block(std::array{bus}, std::identity());
   for (const TrunkMeasurement& entry : trunk_measurements) append_block(get_terms(entry), &Term::bus);
   for (const ChildFactor& child : problem.children) append_block(child.buses, std::identity());
   for (const Index bus : border) pattern.border.push_back(trunk_indices[bus]);

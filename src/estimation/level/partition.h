@@ -1,22 +1,25 @@
 #pragma once
 
-// Divides a problem into laterals and a trunk. A lateral is a radial subtree without a border bus or a flow sensor, in
-// which every injection is measured. Laterals are eliminated by level/lateral_elimination.h, and the trunk by QR.
+// Divides a problem into laterals and a trunk. A lateral is a radial subtree without a border bus. Laterals are
+// eliminated by level/lateral_elimination.h, and the trunk by QR.
 
 #include "estimation/level/problem.h"
 
 namespace gridse::estimation {
 
-// Whether the state and the weights of `item` keep a lateral well conditioned.
+// Whether the weights of `item` keep a lateral well conditioned.
 inline bool is_lateral_measurement(const Measurement& item) {
-  constexpr double kLargestVoltageWeight = 1e6;
-  constexpr double kLargestVoltageDropSigma = 0.1;
-  if (item.get_row_count() == 1) return item.weights[0] < kLargestVoltageWeight;
-  const bool is_injection =
-      item.kind == MeasurementKind::kZeroInjection || (item.kind == MeasurementKind::kPower && item.path_impedance > 0);
-  return is_injection && item.is_active() &&
-         item.path_impedance < kLargestVoltageDropSigma * std::min(item.weights[0], item.weights[1]);
+  constexpr double kLargestWeight = 1e6;
+  constexpr double kLargestVoltageDropSigma = 0.3;
+  if (!item.is_injection())
+    return std::max(item.weights[0], item.weights[1]) < kLargestWeight && item.term_count == item.get_row_count();
+  return std::ranges::all_of(item.weights, [&](double weight) {
+    return item.path_impedance < kLargestVoltageDropSigma * weight || weight == 0;
+  });
 }
+
+// An unmeasured injection in a lateral needs a prior, but the partition then does not depend on which are unmeasured.
+enum class UnmeasuredInjections : std::uint8_t { kInLaterals, kInTrunk };
 
 struct LateralBus {
   Index bus = 0;
@@ -33,9 +36,15 @@ struct LateralBus {
 struct VoltageReading {
   Index measurement = 0;
   Index unknown = 0;
-  Index node = 0;  // if its bus is in a lateral
 
   [[nodiscard]] Index get_bus() const { return unknown / kUnknownsPerBus; }
+};
+
+// A reading on the branch from a lateral bus to its parent.
+struct LateralFlow {
+  Index measurement = 0;
+  Index node = 0;
+  std::array<Term, 2> terms;
 };
 
 struct TrunkMeasurement {
@@ -46,11 +55,11 @@ struct TrunkMeasurement {
 
 // A junction is a measurement of the trunk that includes the current into one or more laterals. The nodes are the
 // lateral buses, then the junctions. The trunk's blocks are, in this order:
-//   for each junction, what the voltage readings of its laterals say about its bus
-//   the trunk's measurements: voltage readings, other measurements, junctions
+//   for each trunk bus, what its voltage readings and its laterals' readings say about it
+//   the trunk's measurements with two rows, ending with the junctions
 //   the children's factors
 struct Partition {
-  explicit Partition(const Problem& problem);
+  Partition(const Problem& problem, UnmeasuredInjections unmeasured);
 
   [[nodiscard]] std::span<const Term> get_terms(const TrunkMeasurement& entry) const {
     return {trunk_terms.data() + entry.first_term, entry.term_count};
@@ -58,25 +67,24 @@ struct Partition {
   [[nodiscard]] std::span<const TrunkMeasurement> get_junctions() const {
     return std::span(trunk_measurements).last(junction_count);
   }
-  [[nodiscard]] std::span<const VoltageReading> get_lateral_voltages() const {
-    return std::span(voltages).subspan(trunk_voltage_count);
-  }
+
   // `index` refers to trunk_measurements.
-  [[nodiscard]] std::size_t get_measurement_block(std::size_t index) const { return junction_count + index; }
+  [[nodiscard]] std::size_t get_measurement_block(std::size_t index) const { return trunk_buses.size() + index; }
   [[nodiscard]] std::size_t get_junction_block(std::size_t junction) const {
-    return trunk_measurements.size() + junction;
+    return get_child_block(junction) - junction_count;
   }
   [[nodiscard]] std::size_t get_child_block(std::size_t child) const {
-    return junction_count + trunk_measurements.size() + child;
+    return get_measurement_block(trunk_measurements.size() + child);
   }
   // Returns the pattern of the trunk's blocks, whose buses are indices into trunk_buses.
   [[nodiscard]] SparsityPattern build_pattern(const Problem& problem) const;
   void prefetch_data() const {
-    prefetch_arrays(lateral_buses, voltages, trunk_measurements, trunk_terms, trunk_buses, border);
+    prefetch_arrays(lateral_buses, lateral_flows, voltages, trunk_measurements, trunk_terms, trunk_buses, border);
   }
 
   std::vector<LateralBus> lateral_buses;  // children before parents
-  std::vector<VoltageReading> voltages;   // the trunk's first
+  std::vector<LateralFlow> lateral_flows;
+  std::vector<VoltageReading> voltages;
   std::vector<TrunkMeasurement> trunk_measurements;
   // A junction's terms are those without current into its laterals.
   std::vector<Term> trunk_terms;
@@ -84,7 +92,7 @@ struct Partition {
   std::vector<Index> border;
   // By bus: its index into trunk_buses, or that of the bus where its lateral is attached.
   std::vector<Index> trunk_indices;
-  std::size_t trunk_voltage_count = 0;
+
   std::size_t junction_count = 0;
 };
 

@@ -25,6 +25,24 @@ void write_statistics(Vector2 residuals, const Matrix2& covariance, ResidualStat
   statistics.covariance << first + floor, product, product, second + floor;
 }
 
+void test_injection(const Measurement& item, Vector2 multiplier, const Matrix2& covariance,
+                    ResidualStatistics& statistics) {
+  const Vector2 weights{item.weights[0], item.weights[1]};
+  if (item.is_active()) [[likely]] {
+    const Vector2 sigmas = weights > 0 ? 1 / weights : weights;
+    write_statistics(sigmas * multiplier, covariance.scale_symmetrically(sigmas), statistics);
+    return;
+  }
+  // The multiplier is that of the prior which replaced the reading.
+  const double sigma = kLateralInjectionSigma / item.path_impedance;
+  const Matrix2 identity = Matrix2::create_identity();
+  write_statistics(
+      weights * (to_vector(item.value) + (sigma * sigma * multiplier)),
+      identity +
+          (identity - covariance.scale_symmetrically(Vector2{sigma, sigma})).scale_symmetrically(sigma * weights),
+      statistics);
+}
+
 }  // namespace
 
 void Posterior::solve_trunk(Covariance& covariance) {
@@ -34,8 +52,7 @@ void Posterior::solve_trunk(Covariance& covariance) {
   for (std::size_t unknown = 0; unknown < variances.size(); ++unknown) {
     variances_[get_unknown(partition.trunk_buses, unknown)] = variances[unknown];
   }
-  for (std::size_t index = partition.trunk_voltage_count;
-       index + partition.junction_count < partition.trunk_measurements.size(); ++index) {
+  for (std::size_t index = 0; index + partition.junction_count < partition.trunk_measurements.size(); ++index) {
     const TrunkMeasurement& entry = partition.trunk_measurements[index];
     const std::size_t block = partition.get_measurement_block(index);
     const Matrix2 leverage = to_matrix(covariance.get_row_covariance(block));
@@ -72,16 +89,24 @@ void Posterior::solve_laterals(const Covariance& covariance, std::span<const Nod
   for (std::size_t junction = 0; junction < partition.junction_count; ++junction) {
     covariances[partition.lateral_buses.size() + junction] = solve_junction(covariance, junction);
   }
-  level_->get_blocks().laterals.propagate_covariances(partition, covariances);
+  const LateralElimination& laterals = level_->get_blocks().laterals;
+  const std::vector<Measurement>& items = level_->get_problem().measurements.items;
+  laterals.propagate_covariances(partition, covariances);
   for (std::size_t node = 0; node < partition.lateral_buses.size(); ++node) {
     const LateralBus& lateral = partition.lateral_buses[node];
     variances_[kUnknownsPerBus * lateral.bus] = std::abs(covariances[node].step(0, 0));
     variances_[(kUnknownsPerBus * lateral.bus) + 1] = std::abs(covariances[node].step(1, 1));
-    const auto [first_weight, second_weight] = level_->get_problem().measurements.items[lateral.injection].weights;
-    const Vector2 sigmas = 1 / Vector2{first_weight, second_weight};
-    const Matrix2 scale = Matrix2::create_diagonal(sigmas[0], sigmas[1]);
-    write_statistics(sigmas * nodes[node].multiplier, scale * covariances[node].multiplier * scale,
-                     statistics_[lateral.injection]);
+    test_injection(items[lateral.injection], nodes[node].multiplier, covariances[node].multiplier,
+                   statistics_[lateral.injection]);
+  }
+  for (auto rows = laterals.get_flows().begin(); const auto& [index, node, terms] : partition.lateral_flows) {
+    const Index parent = partition.lateral_buses[node].parent_node;
+    const Matrix2 leverage = laterals.compute_flow_covariance(*rows, node, covariances[parent]);
+    write_statistics(rows->right_side - (rows->difference * (nodes[node].step - nodes[parent].step)) -
+                         (rows->common * nodes[parent].step),
+                     Matrix2::create_identity() + (items[index].is_active() ? -leverage : leverage),
+                     statistics_[index]);
+    ++rows;
   }
 }
 
@@ -106,8 +131,7 @@ Posterior::Posterior(const Level& level, const LinearSolution& border)
   LinearSteps solution = level.substitute_back(border.steps);
   steps_ = std::move(solution.steps);
   Covariance covariance(level.get_elimination(), border.covariance_root, level.get_blocks().rows,
-                        {partition.get_measurement_block(partition.trunk_voltage_count), partition.get_child_block(0),
-                         partition.junction_count});
+                        {partition.get_measurement_block(0), partition.get_child_block(0), partition.junction_count});
   run_vectorized([&]<std::size_t>() {
     solve_trunk(covariance);
     solve_laterals(covariance, solution.nodes);

@@ -6,7 +6,7 @@ namespace gridse::estimation {
 namespace {
 
 // The low bits of a word in a signature hold what a reading can change.
-constexpr unsigned kStateBitCount = 7;
+constexpr unsigned kStateBitCount = 6;
 
 // Returns all that defer_measurements, Partition and analyze_rank read, except the terms.
 std::vector<std::uint64_t> compute_signature(const Problem& problem) {
@@ -18,11 +18,12 @@ std::vector<std::uint64_t> compute_signature(const Problem& problem) {
   for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus)
     append_pair(problem.bus_fragments[bus], problem.is_border[bus] ? 1 : 0);
   for (const Measurement& item : items) {
-    const unsigned flags = (is_lateral_measurement(item) ? 8U : 0U) | (item.needs_substation ? 4U : 0U) |
-                           (item.weights[0] > 0 ? 2U : 0U) | (item.weights[1] > 0 ? 1U : 0U);
-    append_pair(item.first_term, (item.term_count << (kStateBitCount + 3U)) |
-                                     (static_cast<unsigned>(item.kind) << kStateBitCount) |
-                                     (static_cast<unsigned>(item.state) << 4U) | flags);
+    const unsigned flags = (is_lateral_measurement(item) ? 1U << kStateBitCount : 0U) |
+                           (item.needs_substation ? 4U : 0U) | (item.weights[0] > 0 ? 2U : 0U) |
+                           (item.weights[1] > 0 ? 1U : 0U);
+    append_pair(item.first_term, (item.term_count << (kStateBitCount + 4U)) |
+                                     (static_cast<unsigned>(item.kind) << (kStateBitCount + 1U)) |
+                                     (static_cast<unsigned>(item.state) << 3U) | flags);
   }
   for (const ChildFactor& child : problem.children) {
     const BorderFactor& factor = *child.factor;
@@ -63,22 +64,29 @@ void append_generic_block(const ChildFactor& child, const std::vector<bool>& is_
 }
 
 // Without load, a lateral has the voltage of its junction's bus.
-void append_lateral_blocks(const Problem& problem, const Partition& partition, MatrixList<Residue>& blocks) {
-  std::vector<std::array<Residue, kUnknownsPerBus * kUnknownsPerBus>> matrices(partition.trunk_buses.size());
-  for (const VoltageReading& reading : partition.get_lateral_voltages()) {
-    if (!problem.measurements.items[reading.measurement].is_active()) continue;
-    matrices[partition.trunk_indices[reading.get_bus()]][3 * (reading.unknown % kUnknownsPerBus)] = {1};
+void append_bus_blocks(const Problem& problem, const Partition& partition, MatrixList<Residue>& blocks) {
+  const std::vector<Measurement>& items = problem.measurements.items;
+  std::vector<std::array<bool, kUnknownsPerBus>> is_measured(partition.trunk_buses.size());
+  for (const VoltageReading& reading : partition.voltages) {
+    is_measured[partition.trunk_indices[reading.get_bus()]][reading.unknown % kUnknownsPerBus] |=
+        items[reading.measurement].is_active();
   }
-  for (const TrunkMeasurement& junction : partition.get_junctions()) {
-    std::ranges::copy(std::exchange(matrices[partition.trunk_indices[partition.get_terms(junction)[0].bus]], {}),
-                      blocks.append_matrix(kUnknownsPerBus, kUnknownsPerBus).data);
+  for (const auto& [index, node, terms] : partition.lateral_flows) {
+    is_measured[partition.trunk_indices[terms[0].bus]][1] |=
+        items[index].kind == MeasurementKind::kGlobalCurrent && items[index].is_active();
+  }
+  for (const auto& unknowns : is_measured) {
+    blocks.append_matrix(0, kUnknownsPerBus);
+    for (std::size_t part = 0; part < kUnknownsPerBus; ++part) {
+      if (unknowns[part]) blocks.append_zero_rows(1)[0][part] = {1};
+    }
   }
 }
 
 RankAnalysis analyze_rank(const Problem& problem, const Partition& partition, const EliminationTree& tree) {
   thread_local MatrixList<Residue> blocks;
   blocks.clear();
-  append_lateral_blocks(problem, partition, blocks);
+  append_bus_blocks(problem, partition, blocks);
   for (const TrunkMeasurement& entry : partition.trunk_measurements) {
     const Measurement& item = problem.measurements.items[entry.measurement];
     const bool has_rows = item.is_active() && (entry.term_count > 1 || item.term_count == 1);
@@ -97,19 +105,31 @@ RankAnalysis analyze_rank(const Problem& problem, const Partition& partition, co
 
 }  // namespace
 
-SymbolicAnalysis::SymbolicAnalysis(const Problem& problem, const SymbolicAnalysis* previous) : partition(problem) {
+SymbolicAnalysis::SymbolicAnalysis(const Problem& problem, UnmeasuredInjections unmeasured,
+                                   const SymbolicAnalysis* previous)
+    : partition(problem, unmeasured) {
   SparsityPattern pattern = partition.build_pattern(problem);
   const bool has_same_pattern = previous != nullptr && previous->tree->pattern == pattern;
   tree = has_same_pattern ? previous->tree : std::make_shared<EliminationTree>(std::move(pattern));
 }
 
-const RankAnalysis& LazyRankAnalysis::get_analysis(const Problem& problem, const SymbolicAnalysis& symbolic) {
-  std::call_once(once_, [&] { analysis_ = analyze_rank(problem, symbolic.partition, *symbolic.tree); });
-  return analysis_;
+std::shared_ptr<const SymbolicAnalysis> LazyAnalysis::get_exact_analysis(const Problem& problem,
+                                                                         const SymbolicAnalysis& symbolic) {
+  std::call_once(exact_once_, [&] {
+    exact_ = std::make_shared<SymbolicAnalysis>(problem, UnmeasuredInjections::kInTrunk, &symbolic);
+  });
+  return exact_;
+}
+
+const RankAnalysis& LazyAnalysis::get_rank_analysis(const Problem& problem, const SymbolicAnalysis& symbolic) {
+  std::call_once(rank_once_, [&] { rank_ = analyze_rank(problem, symbolic.partition, *symbolic.tree); });
+  return rank_;
 }
 
 void StructureCache::update_entry(Problem& problem, bool has_same_measurements) {
   defer_measurements(problem);
+  const bool has_same_partition =
+      has_same_measurements && problem.children.empty() && problem.is_border == layout_.is_border;
   copy_layout(problem, layout_);
   inactive_measurements_.clear();
   for (Index index = 0; const Measurement& item : problem.measurements.items) {
@@ -118,8 +138,10 @@ void StructureCache::update_entry(Problem& problem, bool has_same_measurements) 
   }
   if (!has_same_measurements)
     structure_.sweep = std::make_shared<std::optional<RadialSweep>>(RadialSweep::create_sweep(problem));
-  structure_.symbolic = std::make_shared<SymbolicAnalysis>(problem, structure_.symbolic.get());
-  structure_.rank_analysis = std::make_shared<LazyRankAnalysis>();
+  if (!has_same_partition)
+    structure_.symbolic =
+        std::make_shared<SymbolicAnalysis>(problem, UnmeasuredInjections::kInLaterals, structure_.symbolic.get());
+  structure_.lazy = std::make_shared<LazyAnalysis>();
 }
 
 Structure StructureCache::analyze_problem(Problem& problem) {

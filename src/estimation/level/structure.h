@@ -11,26 +11,31 @@
 namespace gridse::estimation {
 
 struct SymbolicAnalysis {
-  explicit SymbolicAnalysis(const Problem& problem, const SymbolicAnalysis* previous = nullptr);
+  SymbolicAnalysis(const Problem& problem, UnmeasuredInjections unmeasured, const SymbolicAnalysis* previous);
 
   Partition partition;
   std::shared_ptr<const EliminationTree> tree;  // of the trunk; that of `previous` if the pattern is the same
 };
 
-// Computed at its first use, since a level with bad data changes its rows before that.
-class LazyRankAnalysis {
+// What depends on the active rows. Computed at its first use, since a level with bad data changes its rows before that.
+// All calls must have the same active rows. Thread-safe.
+class LazyAnalysis {
  public:
-  // All calls must have the same active rows. Thread-safe.
-  const RankAnalysis& get_analysis(const Problem& problem, const SymbolicAnalysis& symbolic);
+  // Returns `symbolic` with the unmeasured injections moved to the trunk.
+  std::shared_ptr<const SymbolicAnalysis> get_exact_analysis(const Problem& problem, const SymbolicAnalysis& symbolic);
+  // `symbolic` must have no unmeasured injection in a lateral.
+  const RankAnalysis& get_rank_analysis(const Problem& problem, const SymbolicAnalysis& symbolic);
 
  private:
-  std::once_flag once_;
-  RankAnalysis analysis_;
+  std::once_flag exact_once_;
+  std::shared_ptr<const SymbolicAnalysis> exact_;
+  std::once_flag rank_once_;
+  RankAnalysis rank_;
 };
 
 struct Structure {
   std::shared_ptr<const SymbolicAnalysis> symbolic;
-  std::shared_ptr<LazyRankAnalysis> rank_analysis;
+  std::shared_ptr<LazyAnalysis> lazy;
   std::shared_ptr<const std::optional<RadialSweep>> sweep;
 };
 

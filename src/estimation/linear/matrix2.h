@@ -41,6 +41,11 @@ struct alignas(4 * sizeof(double)) Matrix2 {
   }
 
   [[nodiscard]] Matrix2 transpose() const { return select_entries<0, 2, 1, 3>(); }
+  // Multiplies both the rows and the columns by `factors`.
+  [[nodiscard]] Matrix2 scale_symmetrically(Vector2 factors) const {
+    return {entries * __builtin_shufflevector(factors, factors, 0, 1, 0, 1) *
+            __builtin_shufflevector(factors, factors, 0, 0, 1, 1)};
+  }
   [[nodiscard]] Matrix2 invert() const {
     const Matrix2 products{entries * select_entries<3, 2, 1, 0>().entries};
     const Matrix2 signed_determinants = products - products.select_entries<1, 0, 3, 2>();

@@ -63,9 +63,16 @@ class MatrixList {
     shapes_.push_back(
         {static_cast<Index>(entry_count_), static_cast<Index>(row_count), static_cast<Index>(column_count)});
     largest_row_count_ = std::max(largest_row_count_, row_count);
-    entry_count_ += row_count * column_count;
-    if (entry_count_ > entries_.size()) entries_.resize(entry_count_ + (entry_count_ / 2) + kMinimumGrowth);
-    return {entries_.data() + entry_count_ - (row_count * column_count), row_count, column_count};
+    return append_entries(row_count, column_count);
+  }
+
+  // Extends the last matrix, and returns the new rows.
+  MatrixView<Scalar> append_zero_rows(std::size_t row_count) {
+    shapes_.back().row_count += row_count;
+    largest_row_count_ = std::max<std::size_t>(largest_row_count_, shapes_.back().row_count);
+    const MatrixView<Scalar> rows = append_entries(row_count, shapes_.back().column_count);
+    std::ranges::fill(rows.get_entries(), Scalar{});
+    return rows;
   }
 
   // Appends rows [first_row, end_row) of `source` from `first_column` on.
@@ -85,6 +92,12 @@ class MatrixList {
   }
 
  private:
+  MatrixView<Scalar> append_entries(std::size_t row_count, std::size_t column_count) {
+    entry_count_ += row_count * column_count;
+    if (entry_count_ > entries_.size()) entries_.resize(entry_count_ + (entry_count_ / 2) + kMinimumGrowth);
+    return {entries_.data() + entry_count_ - (row_count * column_count), row_count, column_count};
+  }
+
   static constexpr std::size_t kMinimumGrowth = 256;
   struct Shape {
     Index offset;
