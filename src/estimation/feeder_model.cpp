@@ -14,7 +14,7 @@ void FeederModel::mark_phasors(Index zone, const MeasurementSet& measurements,
                                std::vector<IslandFragment>& fragments) const {
   for (const Measurement& item : measurements.items) {
     if (item.kind == MeasurementKind::kAngle && item.state <= MeasurementState::kDeferred) {
-      fragments[layout.zones[zone].bus_fragments[measurements.get_bus(item)]].has_phasor = true;
+      fragments[layout.zones[zone].bus_fragments[item.bus]].has_phasor = true;
     }
   }
 }

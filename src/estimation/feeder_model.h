@@ -8,6 +8,23 @@
 
 namespace gridse::estimation {
 
+struct JoinedZone {
+  std::vector<Index> buses;  // the coordinator's index of each of the zone's buses
+  Index first_measurement = 0;
+};
+
+struct JoinedProblem {
+  Problem problem;
+  std::vector<JoinedZone> zones;
+};
+
+// The buses and terms of the most recent JoinedProblem, keyed by its zones' indices and terms.
+struct JoinCache {
+  std::mutex mutex;
+  std::vector<std::pair<Index, std::shared_ptr<std::vector<Term>>>> key;
+  JoinedProblem joined;
+};
+
 // All that the steps of one feeder derive from its plan, once per topology version.
 struct FeederModel {
   FeederModel(std::shared_ptr<const grid::FeederPlan> feeder_plan, const EstimatorOptions& estimator_options);
@@ -27,6 +44,7 @@ struct FeederModel {
   mutable std::deque<StructureCache> zone_structures;
   mutable StructureCache border_structure;
   mutable StructureCache joined_structure;
+  mutable JoinCache join_cache;
 };
 
 }  // namespace gridse::estimation

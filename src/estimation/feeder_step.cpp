@@ -68,25 +68,24 @@ void estimate_feeder_level(const FeederModel& model, FeederPass& pass) {
   measurements.reserve(pass.zones.size());
   for (const auto& zone : pass.zones)
     measurements.push_back({zone->zone_index, &zone->level.get_problem().measurements});
-  JoinedProblem joined = join_measurements(model, measurements);
+  JoinedProblem joined = join_measurements(model, measurements, model.join_cache);
   *level = Level(std::move(joined.problem), model.joined_structure);
   pass.joined_zones = std::move(joined.zones);
   estimate_level(*level, model.select_policy(RejectionPolicy::kMostLikely));
   level->remove_injection_priors();
 }
 
-}  // namespace
-
-JoinedProblem join_measurements(const FeederModel& model, std::span<const ZoneMeasurements> zones) {
+// Returns the problem without measurements, but with their terms.
+JoinedProblem join_terms(const FeederModel& model, std::span<const ZoneMeasurements> zones) {
   ProblemBuilder builder;
   JoinedProblem joined;
-  Index measurement_count = 0;
+  const auto terms = std::make_shared<std::vector<Term>>();
   for (const auto [zone_index, measurements] : zones) {
-    joined.zones.push_back(
-        {builder.add_measurements(model.layout.zones[zone_index].bus_ids, *measurements), measurement_count});
-    measurement_count += measurements->items.size();
+    joined.zones.push_back({builder.add_measurements(model.layout.zones[zone_index].bus_ids, {})});
+    for (const Term& term : *measurements->terms) terms->emplace_back(term).bus = joined.zones.back().buses[term.bus];
   }
   joined.problem = builder.take_problem();
+  joined.problem.measurements.terms = terms;
   for (std::size_t zone = 0; zone < zones.size(); ++zone) {
     const FeederLayout::Zone& layout = model.layout.zones[zones[zone].zone_index];
     for (std::size_t bus = 0; bus < layout.bus_ids.size(); ++bus) {
@@ -95,6 +94,42 @@ JoinedProblem join_measurements(const FeederModel& model, std::span<const ZoneMe
     }
   }
   mark_feeder_border(model, joined.problem);
+  return joined;
+}
+
+JoinedProblem get_joined_terms(const FeederModel& model, std::span<const ZoneMeasurements> zones, JoinCache& cache) {
+  decltype(cache.key) key;
+  for (const auto [zone_index, measurements] : zones) key.emplace_back(zone_index, measurements->terms);
+  const std::scoped_lock lock(cache.mutex);
+  if (key != cache.key) cache.joined = join_terms(model, zones);
+  cache.key = std::move(key);
+  return cache.joined;
+}
+
+}  // namespace
+
+JoinedProblem join_measurements(const FeederModel& model, std::span<const ZoneMeasurements> zones, JoinCache& cache) {
+  JoinedProblem joined = get_joined_terms(model, zones, cache);
+  MeasurementSet& target = joined.problem.measurements;
+  std::size_t item_count = 0;
+  for (const ZoneMeasurements& zone : zones)
+    item_count += std::max(zone.measurements->items.size(), zone.measurements->contributions.size());
+  target.items.reserve(item_count);
+  target.contributions.reserve(item_count);
+  Index first_term = 0;
+  for (auto zone = joined.zones.begin(); const auto [zone_index, source] : zones) {
+    zone->first_measurement = target.items.size();
+    for (const Measurement& item : source->items) {
+      Measurement& copy = target.items.emplace_back(item);
+      copy.bus = zone->buses[item.bus];
+      copy.first_term += first_term;
+      copy.first_contribution += target.contributions.size();
+      if (copy.state == MeasurementState::kDeferred) copy.state = MeasurementState::kActive;
+    }
+    target.contributions.insert(target.contributions.end(), source->contributions.begin(), source->contributions.end());
+    first_term += source->terms->size();
+    ++zone;
+  }
   return joined;
 }
 

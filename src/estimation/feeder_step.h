@@ -9,23 +9,13 @@
 
 namespace gridse::estimation {
 
-struct JoinedZone {
-  std::vector<Index> buses;  // the coordinator's index of each of the zone's buses
-  Index first_measurement = 0;
-};
-
 struct ZoneMeasurements {
   Index zone_index = 0;
   const MeasurementSet* measurements = nullptr;
 };
 
-struct JoinedProblem {
-  Problem problem;
-  std::vector<JoinedZone> zones;
-};
-
 // Returns the feeder's problem over all these measurements, with flat voltages.
-JoinedProblem join_measurements(const FeederModel& model, std::span<const ZoneMeasurements> zones);
+JoinedProblem join_measurements(const FeederModel& model, std::span<const ZoneMeasurements> zones, JoinCache& cache);
 
 struct FeederPass {
   std::vector<std::shared_ptr<const ZonePass>> zones;  // those that arrived

@@ -73,6 +73,7 @@ Measurement& MeasurementSet::append_measurement(Measurement item, std::span<cons
     terms->reserve(2 * kInitialCapacity);
     contributions.reserve(kInitialCapacity);
   }
+  item.bus = item_terms[0].bus;
   item.first_term = static_cast<Index>(terms->size());
   item.term_count = static_cast<Index>(item_terms.size());
   item.first_contribution = static_cast<Index>(contributions.size());
@@ -86,6 +87,7 @@ Measurement& MeasurementSet::append_copy(const MeasurementSet& source, const Mea
                                          std::span<const Index> bus_map) {
   Measurement& copy = append_measurement(item, source.get_terms(item), source.get_contributions(item));
   for (Term& term : std::span(*terms).subspan(copy.first_term)) term.bus = bus_map[term.bus];
+  copy.bus = bus_map[item.bus];
   return copy;
 }
 

@@ -68,12 +68,13 @@ struct Measurement {
   MeasurementKind kind = MeasurementKind::kMagnitude;
   MeasurementState state = MeasurementState::kActive;
   // Only the substation coordinator sees the readings that check it.
-  bool needs_substation = false;
+  bool needs_substation : 1 = false;
   // So unlike its neighbors that it is left out until the substation coordinator has found it consistent.
-  bool is_outsized = false;
+  bool is_outsized : 1 = false;
   // An injection at a bus where a branch with an open end is attached.
-  bool is_at_open_branch = false;
+  bool is_at_open_branch : 1 = false;
   FaultCause cause = FaultCause::kSensor;
+  Index bus = 0;  // of the first term
   Complex value;
   std::array<double, 2> weights{};  // 1 / sigma of the real and imaginary part; 0 where absent
   // For an injection: the impedance, in pu, between its bus and the feeder's root. It scales the step control that
@@ -120,7 +121,6 @@ struct MeasurementSet {
   [[nodiscard]] std::span<const Contribution> get_contributions(const Measurement& item) const {
     return std::span(contributions).subspan(item.first_contribution, item.contribution_count);
   }
-  [[nodiscard]] Index get_bus(const Measurement& item) const { return (*terms)[item.first_term].bus; }
 
   Measurement& append_measurement(Measurement item, std::span<const Term> item_terms,
                                   std::span<const Contribution> item_contributions);

@@ -34,6 +34,12 @@ void add_branch_current(Terms& terms, const grid::PlanBranch& branch, std::size_
   }
 }
 
+double compute_constraint_weight(std::span<const Term> terms) {
+  double largest_square = 0;
+  for (const Term& term : terms) largest_square = std::max(largest_square, compute_squared_magnitude(term.admittance));
+  return kConstraintWeight / std::sqrt(largest_square);
+}
+
 class SourceBuilder {
  public:
   SourceBuilder(const grid::ZonePlan& plan, const FeederLayout& layout)
@@ -57,6 +63,11 @@ class SourceBuilder {
     std::ranges::stable_sort(sources_.currents, {}, [](const MeasurementSource& source) {
       return std::tuple(source.kind, source.term_count, source.group_count);
     });
+    for (const MeasurementSource& source : sources_.currents) {
+      if (source.kind != MeasurementKind::kZeroInjection) continue;
+      sources_.constraint_weights.push_back(
+          compute_constraint_weight(std::span(*sources_.terms).subspan(source.first_term, source.term_count)));
+    }
     return std::move(sources_);
   }
 
@@ -121,6 +132,7 @@ class SourceBuilder {
     return {.kind = kind,
             .needs_substation = kind != MeasurementKind::kZeroInjection && is_shared(terms[0]) &&
                                 (is_busbar_zone_ || is_voltage || (has_tie_ && std::ranges::all_of(terms, is_shared))),
+            .bus = terms[0].bus,
             .first_term = static_cast<Index>(sources_.terms->size() - terms.size()),
             .term_count = static_cast<Index>(is_voltage ? 1 : terms.size())};
   }

@@ -11,6 +11,7 @@ struct MeasurementSource {
   MeasurementKind kind = MeasurementKind::kMagnitude;
   bool needs_substation = false;
   bool is_at_open_branch = false;
+  Index bus = 0;
   Index first_term = 0;
   Index term_count = 0;
   // Its value is the signed sum, over these groups of sensors, of each group's weighted mean.
@@ -25,6 +26,7 @@ struct MeasurementSources {
   std::vector<MeasurementSource> voltages;
   // Injections, and flows of closed branches and connected shunts.
   std::vector<MeasurementSource> currents;
+  std::vector<double> constraint_weights;  // one per zero injection
   IndexLists group_sensors;
   std::vector<std::int8_t> group_signs;
 };

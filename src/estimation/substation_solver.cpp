@@ -64,7 +64,7 @@ bool indicates_model_error(const Problem& problem, const Measurement& item) {
 std::vector<bool> find_suspect_buses(const Problem& problem, std::span<const Correction> corrections) {
   std::vector<bool> is_suspect(problem.bus_ids.size());
   for (const Measurement& item : problem.measurements.items) {
-    if (item.cause == FaultCause::kClosedSwitch) is_suspect[problem.measurements.get_bus(item)] = true;
+    if (item.cause == FaultCause::kClosedSwitch) is_suspect[item.bus] = true;
   }
   for (std::size_t index = 0; index < corrections.size(); ++index) {
     const ChildFactor& child = problem.children[index];

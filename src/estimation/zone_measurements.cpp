@@ -32,6 +32,7 @@ Measurement& append_item(const MeasurementSource& source, MeasurementSet& set) {
   item.needs_substation = source.needs_substation;
   item.is_at_open_branch = source.is_at_open_branch;
   item.path_impedance = source.path_impedance;
+  item.bus = source.bus;
   item.first_term = source.first_term;
   item.term_count = source.term_count;
   item.first_contribution = set.contributions.size();
@@ -68,6 +69,10 @@ void append_voltage(const MeasurementSource& source, Index sensor, const Reading
 // that in second order, and is used when bad data is kept.
 void append_voltages(const MeasurementSource& source, std::span<const Index> sensors, std::span<const Reading> readings,
                      const EstimatorOptions& options, MeasurementSet& set) {
+  if (sensors.size() == 1) {
+    append_voltage(source, sensors[0], readings[sensors[0]], readings[sensors[0]].is_usable(1), options, set);
+    return;
+  }
   const auto has_magnitude = [&](Index sensor) { return readings[sensor].is_usable(0); };
   const bool has_angles = std::ranges::all_of(
       sensors, [&](Index sensor) { return readings[sensor].is_usable(1) || !has_magnitude(sensor); });
@@ -111,13 +116,7 @@ std::array<double, 2> add_group(std::span<const Index> sensors, double sign, std
 void append_current(const MeasurementSources& sources, const MeasurementSource& source,
                     std::span<const Reading> readings, MeasurementSet& set) {
   Measurement& item = append_item(source, set);
-  if (item.kind == MeasurementKind::kZeroInjection) {
-    double largest_square = 0;
-    for (const Term& term : set.get_terms(item))
-      largest_square = std::max(largest_square, compute_squared_magnitude(term.admittance));
-    item.weights.fill(kConstraintWeight / std::sqrt(largest_square));
-    return;
-  }
+
   std::array<double, 2> total{};
   for (Index group = source.first_group; group < source.first_group + source.group_count; ++group) {
     const auto variances = add_group(sources.group_sensors[group], sources.group_signs[group], readings, set);
@@ -158,16 +157,22 @@ void mark_outsized_injections(MeasurementSet& set) {
 
 [[gnu::flatten]] MeasurementSet build_measurements(const MeasurementSources& sources, std::span<const Reading> readings,
                                                    const EstimatorOptions& options) {
-  prefetch_arrays(readings, sources.voltages, sources.currents, sources.group_signs);
+  prefetch_arrays(readings, sources.voltages, sources.currents, sources.group_signs, sources.constraint_weights);
   sources.group_sensors.prefetch_data();
-  prefetch_arrays(*sources.terms);
+
   MeasurementSet set{.terms = sources.terms};
   set.items.reserve(sources.voltages.size() + sources.currents.size() + kExpectedAngleCount);
   set.contributions.reserve(readings.size() + kExpectedAngleCount);
   for (const MeasurementSource& source : sources.voltages) {
     append_voltages(source, sources.group_sensors[source.first_group], readings, options, set);
   }
-  for (const MeasurementSource& source : sources.currents) append_current(sources, source, readings, set);
+  for (auto weight = sources.constraint_weights.begin(); const MeasurementSource& source : sources.currents) {
+    if (source.kind == MeasurementKind::kZeroInjection) {
+      append_item(source, set).weights.fill(*weight++);
+    } else {
+      append_current(sources, source, readings, set);
+    }
+  }
   if (options.reject_bad_data) mark_outsized_injections(set);
   return set;
 }

@@ -45,7 +45,7 @@ std::vector<Complex> substitute_voltages(const Level& level, std::span<const Com
     const Complex step = border_voltages[position] / voltages[bus] - offsets[problem.bus_parts[bus]];
     border_steps.insert(border_steps.end(), {step.real(), step.imag()});
   }
-  const std::vector<double> steps = level.substitute_back(border_steps).steps;
+  const ScratchVector<double> steps = level.substitute_back(border_steps).steps;
   for (std::size_t bus = 0; bus < voltages.size(); ++bus) {
     voltages[bus] *= offsets[problem.bus_parts[bus]] + get_bus_step(steps, bus);
   }
@@ -122,7 +122,7 @@ std::vector<Verdict> test_measurements(const Level& level, const Correction& cor
                          .chi_square = statistics.compute_chi_square()};
       // Differences between linearization points make it seem that flows check a part's only voltage reading.
       const Problem& problem = level.get_problem();
-      const Part& part = problem.parts[problem.bus_parts[problem.measurements.get_bus(item)]];
+      const Part& part = problem.parts[problem.bus_parts[item.bus]];
       if (item.kind == MeasurementKind::kMagnitude && part.magnitude_count == 1)
         verdicts[index].residual_variances = {};
     }

@@ -98,11 +98,11 @@ void Level::eliminate_blocks(Linearization linearization, double prior_weight, D
 
 LinearSteps Level::substitute_back(std::span<const double> border_steps) const {
   const Partition& partition = get_partition();
-  std::vector<double> trunk_steps = elimination_.substitute_back(border_steps);
+  const std::vector<double> trunk_steps = elimination_.substitute_back(border_steps);
   const std::size_t lateral_count = partition.lateral_buses.size();
-  if (lateral_count == 0) return {std::move(trunk_steps)};
-  LinearSteps result{std::vector<double>(kUnknownsPerBus * problem_.bus_ids.size()),
-                     UninitializedVector<NodeSolution>(lateral_count + partition.junction_count)};
+
+  LinearSteps result{ScratchVector<double>(kUnknownsPerBus * problem_.bus_ids.size()),
+                     ScratchVector<NodeSolution>(lateral_count + partition.junction_count)};
   const auto set_step = [&](Index bus, Vector2 step) {
     result.steps[kUnknownsPerBus * bus] = step[0];
     result.steps[(kUnknownsPerBus * bus) + 1] = step[1];

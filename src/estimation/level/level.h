@@ -16,8 +16,8 @@ struct RefinementOptions {
 };
 
 struct LinearSteps {
-  std::vector<double> steps;
-  UninitializedVector<NodeSolution> nodes;
+  ScratchVector<double> steps;
+  ScratchVector<NodeSolution> nodes;
 };
 
 // Returns the residuals of a block with two rows over the buses of `terms`.

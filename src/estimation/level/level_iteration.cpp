@@ -54,7 +54,7 @@ std::optional<Level::Step> Level::compute_step(std::span<const Complex> border_v
     const Complex step = border_voltages[position] / problem_.voltages[get_border()[position]] - 1.0;
     border_steps.insert(border_steps.end(), {step.real(), step.imag()});
   }
-  const std::vector<double> steps = substitute_back(border_steps).steps;
+  const ScratchVector<double> steps = substitute_back(border_steps).steps;
   std::vector<Complex> voltages = problem_.voltages;
   double squared_distance = 0;
   double angle = 0;

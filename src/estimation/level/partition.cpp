@@ -119,7 +119,7 @@ class PartitionBuilder {
     flows.reserve(items_.size());
     voltages.reserve(std::ranges::count(items_, 1, &Measurement::get_row_count));
     for (Index index = 0; index < items_.size(); ++index) {
-      const Index bus = problem_->measurements.get_bus(items_[index]);
+      const Index bus = items_[index].bus;
       if (items_[index].get_row_count() == 1) {
         const Index unknown = (kUnknownsPerBus * bus) + (items_[index].kind == MeasurementKind::kMagnitude ? 0 : 1);
         voltages.push_back({index, unknown});

@@ -85,7 +85,7 @@ NodeCovariance Posterior::solve_junction(const Covariance& covariance, std::size
 
 void Posterior::solve_laterals(const Covariance& covariance, std::span<const NodeSolution> nodes) {
   const Partition& partition = level_->get_partition();
-  UninitializedVector<NodeCovariance> covariances(nodes.size());
+  ScratchVector<NodeCovariance> covariances(nodes.size());
   for (std::size_t junction = 0; junction < partition.junction_count; ++junction) {
     covariances[partition.lateral_buses.size() + junction] = solve_junction(covariance, junction);
   }

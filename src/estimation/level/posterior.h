@@ -32,7 +32,7 @@ class Posterior {
   // Given only that the border voltages are physically possible.
   static Posterior solve_locally(const Level& level);
 
-  [[nodiscard]] const std::vector<double>& get_steps() const { return steps_; }
+  [[nodiscard]] std::span<const double> get_steps() const { return steps_; }
   [[nodiscard]] std::span<const double> get_variances() const { return variances_; }
   [[nodiscard]] const ResidualStatistics& get_residual_statistics(std::size_t measurement) const {
     return statistics_[measurement];
@@ -50,9 +50,9 @@ class Posterior {
   void test_voltage_readings();
 
   const Level* level_;
-  std::vector<double> steps_;
-  UninitializedVector<double> variances_;
-  UninitializedVector<ResidualStatistics> statistics_;
+  ScratchVector<double> steps_;
+  ScratchVector<double> variances_;
+  ScratchVector<ResidualStatistics> statistics_;
   std::vector<LinearSolution> child_solutions_;  // in this level's unknowns
 };
 

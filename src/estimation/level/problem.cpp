@@ -40,7 +40,7 @@ void count_measurements(Problem& problem) {
     if (!item.is_active() || item.is_constraint()) continue;
     const Part counts{item.kind == MeasurementKind::kMagnitude ? 1U : 0U,
                       item.kind == MeasurementKind::kAngle ? 1U : 0U, 1};
-    const Index bus = problem.measurements.get_bus(item);
+    const Index bus = item.bus;
     problem.parts[problem.bus_parts[bus]].add_counts(counts);
     problem.fragments[problem.bus_fragments[bus]].add_counts(counts);
   }
@@ -118,7 +118,7 @@ void defer_measurements(Problem& problem) {
   }
   bool is_changed = false;
   for (Measurement& item : problem.measurements.items) {
-    const Index part = problem.bus_parts[problem.measurements.get_bus(item)];
+    const Index part = problem.bus_parts[item.bus];
     if (!item.is_active() || is_checkable(item, problem.parts[part])) continue;
     if (part_has_border[part]) {
       defer_measurement(problem, item);

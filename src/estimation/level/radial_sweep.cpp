@@ -12,7 +12,7 @@ std::optional<RadialSweep> RadialSweep::create_sweep(const Problem& problem) {
   for (Index index = 0; index < measurements.items.size(); ++index) {
     const Measurement& item = measurements.items[index];
     if (item.path_impedance == 0 && item.kind != MeasurementKind::kZeroInjection) continue;
-    injections[measurements.get_bus(item)] = index;
+    injections[item.bus] = index;
     upstream_first.push_back(index);
   }
   std::ranges::stable_sort(upstream_first, {}, [&](Index index) { return measurements.items[index].path_impedance; });
@@ -26,9 +26,7 @@ std::optional<RadialSweep> RadialSweep::create_sweep(const Problem& problem) {
     if (is_visited[terms[0].bus] || root == terms.end()) continue;
     if (!sweep.add_subtree(problem, injections, {terms[0].bus, root->bus, index}, is_visited)) return std::nullopt;
   }
-  const auto is_reached = [&](Index index) {
-    return static_cast<bool>(is_visited[measurements.get_bus(measurements.items[index])]);
-  };
+  const auto is_reached = [&](Index index) { return static_cast<bool>(is_visited[measurements.items[index].bus]); };
   if (!std::ranges::all_of(upstream_first, is_reached)) return std::nullopt;
   sweep.factorize_admittances(problem);
   return sweep;

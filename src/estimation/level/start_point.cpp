@@ -107,7 +107,7 @@ void fit_voltages_to_readings(Problem& problem) {
   std::vector<Evidence> evidence(problem.fragments.size());
   for (const Measurement& item : problem.measurements.items) {
     if (item.term_count != 1 || item.state > MeasurementState::kDeferred) continue;
-    const Index bus = problem.measurements.get_bus(item);
+    const Index bus = item.bus;
     Evidence& part = evidence[problem.bus_fragments[bus]];
     if (item.kind == MeasurementKind::kMagnitude) {
       (item.is_active() ? part.scales : part.unchecked_scales)

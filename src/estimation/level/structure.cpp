@@ -9,9 +9,9 @@ namespace {
 constexpr unsigned kStateBitCount = 6;
 
 // Returns all that defer_measurements, Partition and analyze_rank read, except the terms.
-std::vector<std::uint64_t> compute_signature(const Problem& problem) {
+ScratchVector<std::uint64_t> compute_signature(const Problem& problem) {
   const std::vector<Measurement>& items = problem.measurements.items;
-  std::vector<std::uint64_t> words;
+  ScratchVector<std::uint64_t> words;
   words.reserve(1 + problem.bus_ids.size() + items.size() + (128 * problem.children.size()));
   const auto append_pair = [&](std::uint64_t first, std::uint64_t second) { words.push_back((first << 32U) | second); };
   append_pair(problem.bus_ids.size(), items.size());
@@ -145,17 +145,17 @@ void StructureCache::update_entry(Problem& problem, bool has_same_measurements) 
 }
 
 Structure StructureCache::analyze_problem(Problem& problem) {
-  std::vector<std::uint64_t> signature = compute_signature(problem);
+  ScratchVector<std::uint64_t> signature = compute_signature(problem);
   const auto& terms = problem.measurements.terms;
   const std::scoped_lock lock(mutex_);
   const bool has_same_terms = terms == terms_ || (terms && terms_ && *terms == *terms_);
-  if (signature == signature_ && has_same_terms) {
+  if (std::ranges::equal(signature, signature_) && has_same_terms) {
     copy_layout(layout_, problem);
     for (const auto& [index, state] : inactive_measurements_) problem.measurements.items[index].state = state;
   } else {
     const auto remove_state = [](std::uint64_t word) { return word >> kStateBitCount; };
     update_entry(problem, has_same_terms && std::ranges::equal(signature, signature_, {}, remove_state, remove_state));
-    signature_ = std::move(signature);
+    signature_.assign(signature.begin(), signature.end());
     terms_ = terms;
   }
   return structure_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "estimation/linear/elimination_tree.h"
+#include "estimation/linear/scratch_vector.h"
 
 namespace gridse::estimation {
 

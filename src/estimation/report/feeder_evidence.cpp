@@ -29,7 +29,7 @@ void FeederEvidence::add_zone(const ZoneSolution& solution, std::span<const Inde
   const std::vector<Complex> zone_voltages = extract_voltages(solution.buses);
   for (std::size_t index = 0; index < solution.verdicts.size(); ++index) {
     const Measurement& item = solution.measurements->items[index];
-    const Index vertex = vertices[solution.measurements->get_bus(item)];
+    const Index vertex = vertices[item.bus];
     if (item.path_impedance > 0 && compute_magnitude(item.value) * item.weights[0] > kSuspectSigmaCount)
       loaded_vertices.push_back(vertex);
     if (solution.verdicts[index].state != MeasurementState::kRejected) continue;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "common/disjoint_sets.h"
@@ -72,19 +73,37 @@ std::vector<bool> mark_unexplained_vertices(const FeederEvidence& evidence) {
   return is_marked;
 }
 
-// Returns the cost of all plausible readings, after `edit_branch` has changed the model.
-double compute_trial_cost(const FeederModel& model, const FeederPass& pass,
-                          const std::function<void(grid::PlanBranch&)>& edit_branch) {
+// Solves the feeder with all plausible readings, under changed models.
+class TrialSolver {
+ public:
+  TrialSolver(const FeederModel& model, const FeederPass& pass) : model_(&model), pass_(&pass) {}
+
+  // Returns the cost after `edit_branch` has changed the branch `id`.
+  double compute_cost(std::optional<Id> id = {}, const std::function<void(grid::PlanBranch&)>& edit_branch = {});
+
+ private:
+  const FeederModel* model_;
+  const FeederPass* pass_;
+  JoinCache join_cache_;
+  StructureCache structure_cache_;
+};
+
+double TrialSolver::compute_cost(std::optional<Id> id, const std::function<void(grid::PlanBranch&)>& edit_branch) {
+  const auto is_edited = [&](const grid::PlanBranch& branch) { return branch.id == id; };
   std::deque<MeasurementSet> sets;
   std::vector<ZoneMeasurements> zones;
-  for (const auto& zone : pass.zones) {
-    grid::ZonePlan plan = model.plan->zones[zone->zone_index];
-    std::ranges::for_each(plan.branches, edit_branch);
-    sets.push_back(build_measurements(list_measurement_sources(plan, model.layout, zone->zone_index), zone->readings,
-                                      model.options));
+  for (const auto& zone : pass_->zones) {
+    std::optional<MeasurementSources> edited;
+    if (std::ranges::any_of(model_->plan->zones[zone->zone_index].branches, is_edited)) {
+      grid::ZonePlan plan = model_->plan->zones[zone->zone_index];
+      std::ranges::for_each(std::views::filter(plan.branches, is_edited), edit_branch);
+      edited = list_measurement_sources(plan, model_->layout, zone->zone_index);
+    }
+    sets.push_back(
+        build_measurements(edited ? *edited : model_->zones[zone->zone_index], zone->readings, model_->options));
     zones.push_back({zone->zone_index, &sets.back()});
   }
-  Level level(join_measurements(model, zones).problem, model.joined_structure);
+  Level level(join_measurements(*model_, zones, join_cache_).problem, structure_cache_);
   const Posterior posterior = estimate_level(level, RejectionPolicy::kNone).posterior;
   double cost = 0;
   for (std::size_t index = 0; index < level.get_problem().measurements.items.size(); ++index) {
@@ -99,19 +118,17 @@ struct Trial {
   std::optional<Suspicion> suspicion;
 };
 
-Trial try_open_branch(const FeederModel& model, const FeederPass& pass, Id id) {
-  const auto open_branch = [&](grid::PlanBranch& branch) {
-    // Unlike open ends, this keeps the sparsity pattern.
-    if (branch.id == id) branch.admittance = {};
-  };
-  return {compute_trial_cost(model, pass, open_branch), Suspicion{SuspectReason::kSwitchState, id}};
+Trial try_open_branch(TrialSolver& solver, Id id) {
+  // Unlike open ends, this keeps the sparsity pattern.
+  const auto open_branch = [](grid::PlanBranch& branch) { branch.admittance = {}; };
+  return {solver.compute_cost(id, open_branch), Suspicion{SuspectReason::kSwitchState, id}};
 }
 
 // The cost is a parabola in the tap position, so two more points give its minimum.
-Trial try_other_taps(const FeederModel& model, const FeederPass& pass, Id id, double reported_cost) {
+Trial try_other_taps(TrialSolver& solver, Id id, double reported_cost) {
   const auto compute_cost = [&](int steps) {
-    return compute_trial_cost(model, pass, [&](grid::PlanBranch& branch) {
-      const double scale = branch.id == id ? 1 + (steps * branch.tap_step) : 1;
+    return solver.compute_cost(id, [&](grid::PlanBranch& branch) {
+      const double scale = 1 + (steps * branch.tap_step);
       branch.admittance[0][0] /= scale * scale;
       branch.admittance[0][1] /= scale;
       branch.admittance[1][0] /= scale;
@@ -143,10 +160,11 @@ std::optional<Suspicion> find_model_error_by_trial(const FeederModel& model, con
   const std::size_t trial_count = loop_ids.size() + (2 * tap_ids.size());
   if (trial_count == 0 || trial_count * evidence.buses.size() > kTrialBusLimit) return std::nullopt;
 
-  const double reported_cost = compute_trial_cost(model, pass, [](grid::PlanBranch&) {});
+  TrialSolver solver(model, pass);
+  const double reported_cost = solver.compute_cost();
   std::vector<Trial> trials{{kExplainedCostFraction * reported_cost}};
-  for (const Id id : loop_ids) trials.push_back(try_open_branch(model, pass, id));
-  for (const Id id : tap_ids) trials.push_back(try_other_taps(model, pass, id, reported_cost));
+  for (const Id id : loop_ids) trials.push_back(try_open_branch(solver, id));
+  for (const Id id : tap_ids) trials.push_back(try_other_taps(solver, id, reported_cost));
   return std::ranges::min(trials, {}, &Trial::cost).suspicion;
 }
 
