@@ -39,6 +39,25 @@ RMS error in pu with 2% gross errors, preset, four snapshots. Each row adds to t
 - With 2% gross errors the 95% interval covers 77% of buses, since most wrong small loads cannot be detected. About 100 good load
   sensors per snapshot are rejected in place of a bad neighbor, and half of the zones are suspect. The pass takes three to five times as long.
 
+## A load of 10 MW that nothing rejected
+
+The published ratio came from 30 snapshots. In 135 more, five had two to nine times the usual RMS error, and up to 0.055 pu in
+a feeder that was suspect but had no large error of its own. The substation coordinator had weakened that feeder, and then pushed
+a whole busbar's imbalance through it.
+
+| Attempt | RMS error of the three bad snapshots among the first 60, 1e-4 pu |
+|---|---|
+| Before | 25, 7.5, 6.8 |
+| Weaken the feeder's deferred flows with it | The same |
+| Test weakened feeders again at the end | The same; 25, 5.9, 6.9 if a restored head flow counts against its feeder |
+| Among equal feeders, weaken the one with the least precise flow | The same, and a fourth at 23 |
+| **The two changes below** | 4.1, 2.6, 2.6 |
+
+The first three treated the symptom. Listing the injected errors that were kept showed the cause at once: a load read a thousand
+times too large, in another feeder. Next to a busbar it dropped too little voltage to count as outsized; now 3,000 σ also count. And
+an outsized load was restored whenever it passed the test, which anything does beside a weakened feeder; now the other readings
+must imply its value. The other two bad snapshots, from new seeds, fell from 7.4 and 18 to 2.8 and 3.1.
+
 ## Bad-data removal hides model errors
 
 The independent tests showed that removal explains away a wrong tie with twelve rejections, and a wrong tap with two, leaving

@@ -18,6 +18,8 @@ constexpr double kFlowLimit = 1e7;
 // An outsized injection is this many times the zone's median, counted in sigmas, and drops this voltage by itself.
 constexpr double kOutsizedRatio = 100;
 constexpr double kOutsizedVoltageDrop = 0.003;
+// Next to a busbar, even 10 MW drop less voltage than that.
+constexpr double kOutsizedSigmaCount = 3000;
 constexpr std::size_t kExpectedAngleCount = 8;
 
 double compute_weight(double variance) { return std::min(1 / std::sqrt(variance), kConstraintWeight); }
@@ -137,8 +139,9 @@ void mark_outsized_injections(MeasurementSet& set) {
     return item.is_active() && item.kind == MeasurementKind::kPower && item.path_impedance > 0;
   };
   const auto is_large = [&](const Measurement& item) {
-    return compute_squared_magnitude(item.value * item.path_impedance) > kOutsizedVoltageDrop * kOutsizedVoltageDrop &&
-           is_injection(item) && count_sigmas(item) > kOutsizedRatio;
+    const double scale = std::max(item.path_impedance / kOutsizedVoltageDrop, item.weights[0] / kOutsizedSigmaCount);
+    return compute_squared_magnitude(item.value * scale) > 1 && is_injection(item) &&
+           count_sigmas(item) > kOutsizedRatio;
   };
   if (std::ranges::none_of(set.items, is_large)) return;
   std::vector<double> sizes;

@@ -1,5 +1,6 @@
 """Each kind of gross error, on a feeder whose redundancy identifies any one wrong sensor."""
 
+import json
 import math
 
 import pytest
@@ -101,6 +102,17 @@ def test_several_simultaneous_errors_are_all_rejected(case, zone_option):
         scale_reading(network, sensor, factor)
 
     assert_rejects_exactly(case.estimate_network(network, zone_option), network, set(factors))
+
+
+@pytest.mark.parametrize("seed", [33, 72])
+def test_no_thousandfold_load_beside_a_busbar_or_a_tie_is_kept(case, seed):
+    case.generate_files(f"--seed={seed}", "--snapshots=3", "--gross-errors=0.02")
+    snapshots = json.loads((case.directory / "errors.json").read_bytes())["snapshots"]
+
+    for estimate, snapshot in zip(case.estimate_files(), snapshots, strict=True):
+        sensors = {error["sensor_id"] for error in snapshot["gross_errors"] if error["normalized_error"] > 30_000}
+        assert len(sensors) > 50
+        assert sensors - estimate.rejected_sensor_ids == set()
 
 
 def test_report_gives_the_reading_the_expected_value_and_the_normalized_residual(case, zone_option):

@@ -214,7 +214,7 @@ class BadDataSearch {
   [[nodiscard]] bool is_credible(const Measurement& item) const {
     const Problem& problem = level_->get_problem();
     const double size = compute_magnitude(item.value);
-    return size * item.path_impedance < kCredibleVoltageDrop ||
+    return (!item.is_outsized && size * item.path_impedance < kCredibleVoltageDrop) ||
            compute_magnitude(compute_residual(item, problem.measurements.get_terms(item), problem.voltages)) < size / 2;
   }
 
