@@ -1,12 +1,12 @@
 #include "net/http_message.h"
 
-#include <boost/algorithm/string/predicate.hpp>
+#include <boost/beast/core/string.hpp>
 
 namespace gridse::net {
 
 std::optional<std::string_view> find_header(const HttpHeaders& headers, std::string_view name) {
   for (const auto& [header_name, value] : headers) {
-    if (header_name.size() == name.size() && boost::algorithm::iequals(header_name, name)) {
+    if (boost::beast::iequals(header_name, name)) {
       return value;
     }
   }

@@ -2,7 +2,8 @@
 
 #include <openssl/crypto.h>
 
-#include <boost/algorithm/string.hpp>
+#include <algorithm>
+#include <boost/beast/core/string.hpp>
 
 #include "api/http/response.h"
 
@@ -50,10 +51,11 @@ void AccessControl::set_tokens(const std::vector<AccessToken>& tokens) {
 
 std::string AccessControl::authorize_client(const net::HttpHeaders& headers, AccessRole required) const {
   const std::string_view credentials = net::find_header(headers, "Authorization").value_or("");
-  if (!boost::istarts_with(credentials, kScheme)) {
+  if (!boost::beast::iequals(credentials.substr(0, kScheme.size()), kScheme)) {
     throw_unauthorized("the request has no header \"Authorization: Bearer TOKEN\"");
   }
-  const Digest presented = compute_digest(boost::trim_copy(std::string(credentials.substr(kScheme.size()))));
+  const Digest presented = compute_digest(
+      credentials.substr(std::min(credentials.find_first_not_of(' ', kScheme.size()), credentials.size())));
   const AccessToken* granted = nullptr;
   for (const auto& [digest, token] : tokens_by_digest_) {
     if (CRYPTO_memcmp(digest.data(), presented.data(), digest.size()) == 0) {

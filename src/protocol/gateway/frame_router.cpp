@@ -15,10 +15,6 @@ constexpr std::ptrdiff_t kFramesPerSlicingTask = 16;
 // By snapshot ID and worker.
 using SliceMessages = std::map<std::pair<SnapshotId, std::string>, Envelope>;
 
-bool has_stream(const FeederLayout& feeder, Index stream) {
-  return std::binary_search(feeder.streams().begin(), feeder.streams().end(), stream);
-}
-
 std::size_t count_bytes(const Frame& frame) {
   return sizeof(Frame) + frame.body->size() + (frame.readings.capacity() * sizeof(grid::SensorReading));
 }
@@ -29,12 +25,14 @@ void add_slices(const SlicingJob& job, TopologyVersion model_version, SliceMessa
     Slice slice = delivery.routes->extract_slice(frame.catalog_stream, frame.readings);
     slice.set_stream(frame.stream);
     slice.set_frame_digest(frame.digest);
+    FeederLayout feeder = *delivery.feeder;
+    feeder.clear_zone_ids();
     for (const std::string& worker : delivery.workers) {
       SliceBatch& batch = *messages[{frame.snapshot_id, worker}].mutable_slice_batch();
       batch.set_snapshot_id(frame.snapshot_id);
       batch.set_model_version(model_version);
       SliceBatch::Entry& entry = *batch.add_entries();
-      *entry.mutable_feeder() = *delivery.feeder;
+      *entry.mutable_feeder() = feeder;
       *entry.mutable_slice() = slice;
       entry.set_is_backup(worker != delivery.primary_worker);
     }
@@ -73,7 +71,7 @@ std::shared_ptr<const Frame> FrameRouter::add_frame(std::shared_ptr<const Frame>
 void FrameRouter::resend_slices(SnapshotId snapshot_id, Index stream, const std::string& worker) {
   if (const auto entry = frames_.find({snapshot_id, stream});
       entry != frames_.end() && entry->second.newest_job.expired()) {
-    entry->second.sent_plan_digests.erase(worker);
+    std::erase_if(entry->second.sent_slices, [&worker](const auto& slice) { return slice.first == worker; });
     entry->second.routed_basis = {};
     route_frame(entry->second);
   }
@@ -124,7 +122,17 @@ const FrameRouter::Receivers* FrameRouter::find_receivers(SnapshotId undecided_s
   for (const Index area : list_receiving_areas(*index, area_)) {
     receivers.areas.push_back(view_.get_layouts().find_area(*index, area));
   }
-  return std::ranges::count(receivers.areas, nullptr) > 0 ? nullptr : &(last_receivers_ = std::move(receivers));
+  if (std::ranges::count(receivers.areas, nullptr) > 0) {
+    return nullptr;
+  }
+  for (std::size_t area = 0; area < receivers.areas.size(); ++area) {
+    for (int index = 0; index < receivers.areas[area]->feeders_size(); ++index) {
+      for (const Index stream : receivers.areas[area]->feeders(index).streams()) {
+        receivers.feeder_indices.emplace(stream, std::pair(area, index));
+      }
+    }
+  }
+  return &(last_receivers_ = std::move(receivers));
 }
 
 void FrameRouter::load_routes(const Receivers& receivers) {
@@ -147,12 +155,10 @@ void FrameRouter::load_routes(const Receivers& receivers) {
 std::vector<const FeederLayout*> FrameRouter::Receivers::list_feeders(SnapshotId snapshot_id, Index stream,
                                                                       const LoadShedding& shedding) const {
   std::vector<const FeederLayout*> feeders;
-  for (const std::shared_ptr<const Layout>& area : areas) {
-    const AdmittedFeeders admitted = select_admitted_feeders(shedding, snapshot_id, *area);
-    for (int index = 0; index < area->feeders_size(); ++index) {
-      if (has_stream(area->feeders(index), stream) && !admitted.is_shed(index)) {
-        feeders.push_back(&area->feeders(index));
-      }
+  for (auto [entry, end] = feeder_indices.equal_range(stream); entry != end; ++entry) {
+    const auto [area, index] = entry->second;
+    if (!select_admitted_feeders(shedding, snapshot_id, *areas[area]).is_shed(index)) {
+      feeders.push_back(&areas[area]->feeders(index));
     }
   }
   return feeders;
@@ -185,12 +191,16 @@ void FrameRouter::route_frame(FrameState& state) {
       state.routed_basis = {};
       continue;
     }
-    std::vector<std::string> workers = view_.get_workers(feeder.feeder_id());
-    std::erase_if(workers, [&](const std::string& worker) {
-      return !state.sent_plan_digests[worker].insert(feeder.plan().digest()).second;
-    });
+    const std::vector<std::string> twins = view_.get_workers(feeder.feeder_id());
+    std::vector<std::string> workers;
+    for (const std::string& worker : twins) {
+      if (std::pair slice(worker, feeder.plan().digest()); std::ranges::count(state.sent_slices, slice) == 0) {
+        state.sent_slices.push_back(std::move(slice));
+        workers.push_back(worker);
+      }
+    }
     if (!workers.empty()) {
-      deliveries.push_back({&feeder, routes, view_.get_workers(feeder.feeder_id()).front(), std::move(workers)});
+      deliveries.push_back({&feeder, routes, twins.front(), std::move(workers)});
     }
   }
   if (deliveries.empty()) {

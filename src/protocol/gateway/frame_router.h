@@ -5,7 +5,6 @@
 // the streams of one area of one network model.
 
 #include <map>
-#include <set>
 
 #include "protocol/cluster_view.h"
 #include "protocol/plan_cache.h"
@@ -65,8 +64,8 @@ class FrameRouter {
     std::shared_ptr<const Frame> frame;
     // The topology version, placement revision and shed fraction under which every slice has been sent.
     std::tuple<TopologyVersion, std::int64_t, double> routed_basis;
-    // By worker.
-    std::map<std::string, std::set<Digest>> sent_plan_digests;
+    // The worker and the plan digest of each.
+    std::vector<std::pair<std::string, Digest>> sent_slices;
     // Expires when its slices have been sent.
     std::weak_ptr<const SlicingJob> newest_job;
   };
@@ -76,7 +75,10 @@ class FrameRouter {
     TopologyVersion version = 0;
     std::vector<std::shared_ptr<const Layout>> areas;
 
-    // Returns those with a sensor of `stream` that `shedding` admits.
+    // By stream: indices into `areas` and into the feeders of that area.
+    std::multimap<Index, std::pair<std::size_t, int>> feeder_indices;
+
+    // Returns the feeders with a sensor of `stream` that `shedding` admits.
     [[nodiscard]] std::vector<const FeederLayout*> list_feeders(SnapshotId snapshot_id, Index stream,
                                                                 const LoadShedding& shedding) const;
   };
