@@ -25,7 +25,6 @@ class GroupEstimator {
 
   // These have the contracts of FeederEstimator's methods.
   [[nodiscard]] const grid::FeederPlan& get_plan() const { return *plan_; }
-  [[nodiscard]] std::size_t get_sensor_count() const { return sensor_count_; }
   [[nodiscard]] std::shared_ptr<const ZonePass> estimate_zone(Index zone_index,
                                                               std::span<const grid::Reading> readings) const;
   [[nodiscard]] std::shared_ptr<const GroupPass> combine_zones(

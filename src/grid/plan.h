@@ -104,6 +104,8 @@ struct PlanSensor {
   SensorKind kind = SensorKind::kVoltage;
   Index object = 0;
   std::uint8_t end = 0;  // index into PlanBranch::ends for a branch sensor
+  // Reading::variance[0] if a frame gives no sigma. Only the packing of readings uses it, as a prediction.
+  double default_variance = 0;
 
   bool operator==(const PlanSensor&) const = default;
 };

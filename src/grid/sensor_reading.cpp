@@ -191,6 +191,13 @@ Reading compute_reading(const Sensor& sensor, double u_rated) {
       [&](const auto& phases) { return convert_values(sensor, phases, u_rated); });
 }
 
+double compute_default_variance(Sensor sensor, double u_rated) {
+  for (SensorValues& phase : sensor.phases) {
+    phase.measured = {1, 1};
+  }
+  return get_quantity(sensor.component) == Quantity::kCurrent ? 0 : compute_reading(sensor, u_rated).variance[0];
+}
+
 [[gnu::flatten]] Reading convert_update(const SensorCatalog::Entry& entry, const SensorUpdate& update,
                                         UnlistedValues unlisted_values, ViolationList& violations) {
   const auto get_values = [&](std::size_t phase) {

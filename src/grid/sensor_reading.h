@@ -14,7 +14,11 @@ void validate_sensor_values(const Sensor& sensor, ViolationList& violations);
 // voltage of the node at the measured terminal. A sensor without measured values yields Reading{}.
 Reading compute_reading(const Sensor& sensor, double u_rated);
 
-// Does both for the sensor of `entry` with the values of `update`, which has the same component, in place of its own.
+// Returns Reading::variance[0] of a voltage or power sensor for any measured value, and 0 for a current sensor.
+double compute_default_variance(Sensor sensor, double u_rated);
+
+// Validates and converts the sensor of `entry` with the values of `update`, which has the same component, in place of
+// its own.
 Reading convert_update(const SensorCatalog::Entry& entry, const SensorUpdate& update, UnlistedValues unlisted_values,
                        ViolationList& violations);
 

@@ -27,7 +27,7 @@ struct StoredEstimate {
 
 std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::GroupEstimator& estimator,
                                                          const FeederManifest& feeder, const FeederInputs& inputs) {
-  const std::vector<grid::Reading> readings = assemble_readings(inputs, estimator.get_sensor_count());
+  const std::vector<grid::Reading> readings = assemble_readings(inputs, estimator.get_plan().zones);
   const std::vector<grid::ZonePlan>& zones = estimator.get_plan().zones;
   std::vector<std::shared_ptr<const estimation::ZonePass>> zone_passes(zones.size());
   for (Index zone = 0; zone < zones.size(); ++zone) {

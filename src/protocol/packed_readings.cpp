@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "common/input_error.h"
 
@@ -19,12 +20,21 @@ constexpr std::size_t kMaxReadingBytes = 1 + sizeof(Index) + (4 * sizeof(double)
 
 template <typename Number>
 bool have_equal_bits(Number left, Number right) {
-  using Bytes = std::array<std::byte, sizeof(Number)>;
-  return std::bit_cast<Bytes>(left) == std::bit_cast<Bytes>(right);
+  using Bits = std::conditional_t<std::is_floating_point_v<Number>, std::uint64_t, Number>;
+  return std::bit_cast<Bits>(left) == std::bit_cast<Bits>(right);
 }
 
 template <typename Number>
-void read_field_if(unsigned is_present, std::string_view& bytes, Number& number) {
+unsigned append_if_different(char*& end, Number number, Number predicted, unsigned flag) {
+  if (have_equal_bits(number, predicted)) {
+    return 0;
+  }
+  std::memcpy(std::exchange(end, end + sizeof(Number)), &number, sizeof(Number));
+  return flag;
+}
+
+template <typename Number>
+[[gnu::always_inline]] inline void read_field_if(unsigned is_present, std::string_view& bytes, Number& number) {
   if (is_present == 0) {
     return;
   }
@@ -37,46 +47,45 @@ void read_field_if(unsigned is_present, std::string_view& bytes, Number& number)
 
 }  // namespace
 
-ReadingPacker::ReadingPacker(std::size_t max_reading_count) : bytes_(max_reading_count * kMaxReadingBytes, '\0') {}
+ReadingPacker::ReadingPacker(std::size_t max_reading_count)
+    // NOLINTNEXTLINE(modernize-avoid-c-arrays)
+    : buffer_(std::make_unique_for_overwrite<char[]>(max_reading_count * kMaxReadingBytes)) {}
 
-template <typename Number>
-unsigned ReadingPacker::append_if_different(Number number, Number predicted, unsigned flag) {
-  if (have_equal_bits(number, predicted)) {
-    return 0;
+void ReadingPacker::append_reading(Index index, const grid::Reading& reading, double default_variance) {
+  const auto [value, variance, origin] = reading;
+  grid::Reading predicted = std::exchange(previous_, reading);
+  if (std::exchange(default_variance_, default_variance) != default_variance) {
+    predicted.variance[0] = default_variance;
   }
-  std::memcpy(&bytes_[size_], &number, sizeof(Number));
-  size_ += sizeof(Number);
-  return flag;
-}
-
-void ReadingPacker::append_reading(Index index, const grid::Reading& reading) {
-  const auto& [value, variance, origin] = reading;
-  const std::size_t flags_offset = size_++;
+  char* end = end_ + 1;
   unsigned flags = static_cast<unsigned>(origin) << kOriginShift;
-  flags |= append_if_different(index, index_ + 1, kHasIndex);
-  flags |= append_if_different(value[0], previous_.value[0], kHasValue[0]);
-  flags |= append_if_different(value[1], previous_.value[1], kHasValue[1]);
-  flags |= append_if_different(variance[0], previous_.variance[0], kHasVariance[0]);
+  flags |= append_if_different(end, index, std::exchange(index_, index) + 1, kHasIndex);
+  flags |= append_if_different(end, value[0], predicted.value[0], kHasValue[0]);
+  flags |= append_if_different(end, value[1], predicted.value[1], kHasValue[1]);
+  flags |= append_if_different(end, variance[0], predicted.variance[0], kHasVariance[0]);
   flags |= have_equal_bits(variance[1], variance[0])
                ? kHasEqualVariances
-               : append_if_different(variance[1], previous_.variance[1], kHasVariance[1]);
-  bytes_[flags_offset] = static_cast<char>(flags);
-  index_ = index;
-  previous_ = reading;
+               : append_if_different(end, variance[1], predicted.variance[1], kHasVariance[1]);
+  *std::exchange(end_, end) = static_cast<char>(flags);
 }
 
-std::string ReadingPacker::take_bytes() {
-  bytes_.resize(size_);
-  return std::move(bytes_);
-}
-
-void unpack_readings(std::string_view bytes, std::span<grid::Reading> readings) {
+void unpack_readings(std::string_view bytes, std::span<const double> default_variances,
+                     std::span<grid::Reading> readings) {
   Index index = 0;
+  double default_variance = 0;
   grid::Reading reading;
   while (!bytes.empty()) {
     const unsigned flags = static_cast<unsigned char>(bytes.front());
     bytes.remove_prefix(1);
     read_field_if(flags & kHasIndex, bytes, ++index);
+    const unsigned origin = flags >> kOriginShift;
+    if (index >= readings.size() || origin >= grid::kOriginNames.size()) {
+      throw InputError("packed readings: index {} of {} with origin {} is out of range", index, readings.size(),
+                       origin);
+    }
+    if (std::exchange(default_variance, default_variances[index]) != default_variances[index]) {
+      reading.variance[0] = default_variance;
+    }
     read_field_if(flags & kHasValue[0], bytes, reading.value[0]);
     read_field_if(flags & kHasValue[1], bytes, reading.value[1]);
     read_field_if(flags & kHasVariance[0], bytes, reading.variance[0]);
@@ -84,11 +93,7 @@ void unpack_readings(std::string_view bytes, std::span<grid::Reading> readings) 
     if ((flags & kHasEqualVariances) != 0) {
       reading.variance[1] = reading.variance[0];
     }
-    const unsigned origin = flags >> kOriginShift;
-    if (index >= readings.size() || origin >= grid::kOriginNames.size()) {
-      throw InputError("packed readings: index {} of {} with origin {} is out of range", index, readings.size(),
-                       origin);
-    }
+
     reading.origin = static_cast<grid::Origin>(origin);
     readings[index] = reading;
   }

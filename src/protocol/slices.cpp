@@ -1,9 +1,5 @@
 #include "protocol/slices.h"
 
-#include <algorithm>
-
-#include "protocol/packed_readings.h"
-
 namespace gridse::protocol {
 
 Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const grid::SensorReading> frame) {
@@ -11,14 +7,15 @@ Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const 
   for (const auto& [sensor, reading] : frame) {
     packer.append_reading(catalog.get_entries()[sensor].sensor.id, reading);
   }
-  return compute_digest(packer.take_bytes());
+  return compute_digest(packer.get_bytes());
 }
 
 FeederRoutes::FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatalog& catalog) {
   for (const grid::ZonePlan& zone : plan.zones) {
     for (const grid::PlanSensor& plan_sensor : zone.sensors) {
       if (const std::optional<Index> sensor = catalog.find_sensor(plan_sensor.id)) {
-        routes_by_stream_[catalog.get_entries()[*sensor].stream].push_back({*sensor, sensor_count_});
+        routes_by_stream_[catalog.get_entries()[*sensor].stream].push_back(
+            {*sensor, sensor_count_, plan_sensor.default_variance});
       }
       ++sensor_count_;
     }
@@ -33,7 +30,7 @@ FeederRoutes::FeederRoutes(std::span<const std::shared_ptr<const FeederRoutes>> 
     for (const auto& [stream, member_routes] : member->routes_by_stream_) {
       std::vector<Route>& routes = routes_by_stream_[stream];
       for (const Route& route : member_routes) {
-        routes.push_back({route.sensor, sensor_count_ + route.position});
+        routes.push_back({route.sensor, sensor_count_ + route.position, route.default_variance});
       }
       std::ranges::inplace_merge(routes, routes.end() - std::ssize(member_routes), {}, &Route::sensor);
     }
@@ -51,20 +48,12 @@ Slice FeederRoutes::extract_slice(Index stream, std::span<const grid::SensorRead
       entry = std::ranges::lower_bound(entry, frame.end(), route.sensor, {}, &grid::SensorReading::sensor);
     }
     if (entry != frame.end() && entry->sensor == route.sensor) {
-      packer.append_reading(route.position, (entry++)->reading);
+      packer.append_reading(route.position, (entry++)->reading, route.default_variance);
       slice.set_reading_count(slice.reading_count() + 1);
     }
   }
-  slice.set_readings(packer.take_bytes());
+  slice.set_readings(std::string(packer.get_bytes()));
   return slice;
-}
-
-std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, std::size_t sensor_count) {
-  std::vector<grid::Reading> readings(sensor_count);
-  for (const Slice& slice : inputs.slices()) {
-    unpack_readings(slice.readings(), readings);
-  }
-  return readings;
 }
 
 }  // namespace gridse::protocol

@@ -2,6 +2,7 @@
 
 // Converts between frames, the slices that carry them to a feeder, and the feeder's reading vector.
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <span>
@@ -10,6 +11,7 @@
 #include "common/digest.h"
 #include "grid/frame.h"
 #include "grid/plan.h"
+#include "protocol/packed_readings.h"
 #include "protocol/records.pb.h"
 
 namespace gridse::protocol {
@@ -31,6 +33,7 @@ class FeederRoutes {
   struct Route {
     Index sensor = 0;
     Index position = 0;
+    double default_variance = 0;
   };
 
   Index sensor_count_ = 0;
@@ -38,7 +41,18 @@ class FeederRoutes {
   std::map<Index, std::vector<Route>> routes_by_stream_;
 };
 
-// A sensor that no slice lists delivered nothing. Throws InputError if a slice does not fit `sensor_count`.
-std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, std::size_t sensor_count);
+// Returns the reading vector of a range of grid::ZonePlan. A sensor that no slice lists delivered nothing. Throws
+// InputError if a slice does not fit.
+std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, const auto& zones) {
+  std::vector<double> default_variances;
+  for (const grid::ZonePlan& zone : zones) {
+    std::ranges::transform(zone.sensors, std::back_inserter(default_variances), &grid::PlanSensor::default_variance);
+  }
+  std::vector<grid::Reading> readings(default_variances.size());
+  for (const Slice& slice : inputs.slices()) {
+    unpack_readings(slice.readings(), default_variances, readings);
+  }
+  return readings;
+}
 
 }  // namespace gridse::protocol

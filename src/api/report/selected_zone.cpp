@@ -5,12 +5,7 @@
 namespace gridse::api {
 namespace {
 
-void attach_readings(const protocol::FeederInputs& inputs, std::span<SelectedZone> feeder_zones) {
-  std::size_t sensor_count = 0;
-  for (const SelectedZone& zone : feeder_zones) {
-    sensor_count += zone.plan->sensors.size();
-  }
-  const std::vector<grid::Reading> readings = protocol::assemble_readings(inputs, sensor_count);
+void attach_readings(const std::vector<grid::Reading>& readings, std::span<SelectedZone> feeder_zones) {
   auto first = readings.begin();
   for (SelectedZone& zone : feeder_zones) {
     const auto last = first + std::ssize(zone.plan->sensors);
@@ -30,7 +25,8 @@ std::vector<SelectedZone> select_zones(const protocol::Estimate& estimate, const
       zones.push_back({&estimate, &feeder, &plan, &feeder.shard->result.zones.at(index++)});
     }
     if (feeder.inputs) {
-      attach_readings(*feeder.inputs, std::span(zones).last(feeder.plan->zones.size()));
+      attach_readings(protocol::assemble_readings(*feeder.inputs, feeder.plan->zones),
+                      std::span(zones).last(feeder.plan->zones.size()));
     }
   }
   std::erase_if(zones, [&filter](const SelectedZone& zone) { return !filter.matches_zone(*zone.plan); });

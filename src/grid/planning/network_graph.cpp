@@ -1,5 +1,7 @@
 #include "grid/planning/network_graph.h"
 
+#include "grid/sensor_reading.h"
+
 namespace gridse::grid {
 namespace {
 
@@ -216,7 +218,9 @@ NetworkGraph::NetworkGraph(const Network& network)
   }
   sensors.reserve(network.sensors.size());
   for (const Sensor& sensor : network.sensors) {
-    sensors.push_back(convert_sensor(sensor, element_index, *this));
+    PlanSensor& converted = sensors.emplace_back(convert_sensor(sensor, element_index, *this));
+    const bool is_voltage = converted.kind == SensorKind::kVoltage;
+    converted.default_variance = compute_default_variance(sensor, is_voltage ? vertices[converted.object].u_rated : 0);
   }
   is_sensor_excluded.resize(sensors.size());
   index_elements();

@@ -54,7 +54,8 @@ void map_tables(MaybeConstZone& zone, stored::ZonePlan& message) {
       .map_column(message.mutable_sensor_id(), &PlanSensor::id)
       .map_column(message.mutable_sensor_kind(), &PlanSensor::kind)
       .map_column(message.mutable_sensor_object(), &PlanSensor::object)
-      .map_column(message.mutable_sensor_end(), &PlanSensor::end);
+      .map_column(message.mutable_sensor_end(), &PlanSensor::end)
+      .map_column(message.mutable_sensor_default_variance(), &PlanSensor::default_variance);
 }
 
 std::size_t count_measurable_objects(const ZonePlan& zone, SensorKind kind) {

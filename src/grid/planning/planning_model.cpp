@@ -28,7 +28,8 @@ void visit_tables(MaybeConstModel& model, Visitor visit) {
   visit("lines", model.graph.lines, &LineModel::series_admittance, &LineModel::shunt_admittance, &LineModel::rating);
   visit("appliances", model.graph.appliances, &PlanAppliance::id, &PlanAppliance::kind, &PlanAppliance::node,
         &PlanAppliance::is_connected, &PlanAppliance::admittance);
-  visit("sensors", model.graph.sensors, &PlanSensor::id, &PlanSensor::kind, &PlanSensor::object, &PlanSensor::end);
+  visit("sensors", model.graph.sensors, &PlanSensor::id, &PlanSensor::kind, &PlanSensor::object, &PlanSensor::end,
+        &PlanSensor::default_variance);
   visit("layout", model.layout.vertices, select_label(&FeederLabel::id), select_label(&FeederLabel::kind),
         select_label(&FeederLabel::substation_id), &BaseAssignment::zone_id, &BaseAssignment::is_feeder_head,
         &BaseAssignment::is_pinned);

@@ -86,11 +86,11 @@ PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estim
       zone_scope_(context.environment),
       factor_report_(describe_inputs(estimator_->get_plan().id, inputs)) {
   inputs.set_format_version(kRecordFormatVersion);
-  prepare_inputs_ = [inputs = std::make_shared<const FeederInputs>(std::move(inputs)),
-                     sensor_count = estimator_->get_sensor_count(),
+  prepare_inputs_ = [inputs = std::make_shared<const FeederInputs>(std::move(inputs)), estimator = estimator_,
                      stores = select_nodes(context.stores, estimator_->get_plan().id, kCopyCount)] {
-    return std::pair(std::make_shared<const std::vector<grid::Reading>>(assemble_readings(*inputs, sensor_count)),
-                     make_blob(inputs->SerializeAsString(), inputs->snapshot_id(), stores));
+    return std::pair(
+        std::make_shared<const std::vector<grid::Reading>>(assemble_readings(*inputs, estimator->get_plan().zones)),
+        make_blob(inputs->SerializeAsString(), inputs->snapshot_id(), stores));
   };
 }
 
