@@ -51,6 +51,7 @@ class FeederTask {
   void add_slice(const std::string& gateway, const Slice& slice, bool is_backup);
   [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
   [[nodiscard]] TaskPriority get_priority() const;
+  [[nodiscard]] std::int64_t get_cost() const { return static_cast<std::int64_t>(feeder_.cost()); }
   // Stops waiting for slices and starts the zone timeout. Repeats the newest factor, if there is one.
   void request_factor();
   void add_correction(const std::string& coordinator, const Digest& solve_digest,

@@ -143,7 +143,7 @@ void PassExecution::store_inputs() {
       report_shard(solve_digest);
     }
   });
-  context_.blob_writes.add_item({std::move(blob), on_durable});
+  context_.input_writes.add_item({std::move(blob), on_durable});
 }
 
 void PassExecution::start_zones(const Readings& readings) {
@@ -232,6 +232,7 @@ bool PassExecution::apply_correction(const std::string& coordinator, const Diges
   }
   entry->second.keepalive_token = context_.keepalives.acquire_token();
   store_inputs();
+  context_.input_writes.flush_items();
   scope_.run_task(
       [estimator = estimator_, feeder_pass = feeder_pass_, inputs = inputs_blob_.reference(),
        plan_digest = factor_report_.plan_digest(), solve_digest, correction] {
@@ -244,7 +245,7 @@ bool PassExecution::apply_correction(const std::string& coordinator, const Diges
           report_shard(report.solve_digest());
           on_shard();
         });
-        context_.blob_writes.add_item({std::move(shard.first), on_durable, gateways});
+        context_.shard_writes.add_item({std::move(shard.first), on_durable, gateways});
       });
   return true;
 }

@@ -145,10 +145,13 @@ class Worker final : public Role {
       return;
     }
     snapshot->second.has_corrections = true;
-    std::multimap<TaskPriority, std::pair<FeederTask*, const CorrectionBatch::Entry*>> corrections;
+    // The longest tasks start first, so that all threads finish together.
+    std::multimap<std::pair<TaskPriority, std::int64_t>, std::pair<FeederTask*, const CorrectionBatch::Entry*>>
+        corrections;
     for (const CorrectionBatch::Entry& entry : batch.entries()) {
       if (const auto task = snapshot->second.tasks.find(entry.plan_digest()); task != snapshot->second.tasks.end()) {
-        corrections.emplace(task->second.get_priority(), std::pair(&task->second, &entry));
+        corrections.emplace(std::pair(task->second.get_priority(), -task->second.get_cost()),
+                            std::pair(&task->second, &entry));
       }
     }
     for (const auto& [priority, correction] : corrections) {

@@ -6,6 +6,8 @@ namespace gridse::protocol {
 namespace {
 
 constexpr Duration kBatchLinger{1};
+// Saves fsyncs. The solve takes longer, so the last inputs are still written before the shards.
+constexpr Duration kInputLinger{4};
 
 void send_factor_reports(WorkerContext& context, std::vector<FactorReport> reports) {
   Envelope message;
@@ -62,7 +64,9 @@ WorkerContext::WorkerContext(Environment& environment, const ClusterDescription&
                      [this](auto reports) { send_factor_reports(*this, std::move(reports)); }),
       shard_reports(environment, cluster.get_notice_linger(),
                     [this](auto reports) { send_shard_reports(*this, std::move(reports)); }),
-      blob_writes(environment, kBatchLinger, [this](auto writes) { write_blobs(*this, std::move(writes)); }) {
+      input_writes(environment, kInputLinger + cluster.get_notice_linger(),
+                   std::bind_front(write_blobs, std::ref(*this))),
+      shard_writes(environment, kBatchLinger, std::bind_front(write_blobs, std::ref(*this))) {
   Membership& membership = environment.get_membership();
   membership.add_observer([this, &membership] { stores = membership.get_stores(); });
 }

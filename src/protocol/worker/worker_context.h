@@ -36,7 +36,8 @@ struct WorkerContext {
   Batcher<FactorReport> factor_reports;
   // Each with the coordinator that it answers.
   Batcher<std::pair<std::string, ShardReport>> shard_reports;
-  Batcher<BlobWrite> blob_writes;
+  Batcher<BlobWrite> input_writes;
+  Batcher<BlobWrite> shard_writes;
 
   // The zone ID and monotonic submission time of every zone task that has not returned, even if its pass has ended.
   std::multiset<std::pair<Id, Duration>> zone_tasks;
