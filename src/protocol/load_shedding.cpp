@@ -76,8 +76,10 @@ LoadShedding update_load_shedding(LoadShedding state, bool is_published, const P
     admitted_fraction *= compute_delivery_growth(progress.delivery_wait, cutoffs);
     state.set_is_overloaded(true);
   } else if (is_published) {
-    // The sources' delay does not grow with the admitted fraction.
-    const Duration fixed_time = std::max(cutoffs.get_stage_timeout(), std::min(progress.last_frame, cutoffs.frames));
+    // The sources' delay does not grow with the admitted fraction. Assuming a longer one ends the shedding sooner, but
+    // is wrong if the first recovery has failed.
+    const Duration fixed_time = std::clamp(
+        progress.last_frame, state.has_tried_recovery() ? Duration(0) : cutoffs.get_stage_timeout(), cutoffs.frames);
     const std::chrono::duration<double> target_time = cutoffs.shards;
     admitted_fraction =
         extrapolate_work(progress, fixed_time, admitted_fraction) <= cutoffs.commit
@@ -85,6 +87,7 @@ LoadShedding update_load_shedding(LoadShedding state, bool is_published, const P
             : admitted_fraction * std::clamp(target_time / busy_time, compute_minimum_growth(state.publication_count()),
                                              kMaximumGrowth);
     state.set_is_overloaded(state.shed_fraction() > 0);
+    state.set_has_tried_recovery(state.is_overloaded() && (state.has_tried_recovery() || admitted_fraction >= 1));
   } else if (state.is_overloaded()) {
     admitted_fraction /= state.publication_count() > 0 ? 2 : 4;
   } else {
