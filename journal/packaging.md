@@ -24,3 +24,15 @@ the package restarts nothing. `/var/lib/gridse` is created by systemd and is not
 page, and Debian's etcd is not position-independent.
 
 **Not checked.** The units have never run under systemd, so their sandbox options are only syntax-checked, and the logrotate file has never run.
+
+## Under systemd
+
+The package was installed in a `debootstrap --variant=minbase` image under QEMU's emulator. Both units started with all
+their restrictions, published estimates, and survived a restart; the standalone one also a reboot and a SIGKILL of the
+supervisor. Nodes still restarted after `dpkg -i` had replaced their executable. logrotate worked.
+
+One defect: `apt purge` left the link that enables the service, so a later installation would have started it at the next
+boot. `prerm` now disables both units. An unconfigured service restarts every 2 s with exit code 2. That stays, because a
+busy port has the same code.
+
+With three emulated cores on a loaded host, one etcd member did not become a voter in 120 s. With eight it took 45 s.
