@@ -23,8 +23,6 @@ the package restarts nothing. `/var/lib/gridse` is created by systemd and is not
 `nobody`, with an empty environment, after the clone was deleted. lintian reports no error and two warnings: there is no manual
 page, and Debian's etcd is not position-independent.
 
-**Not checked.** The units have never run under systemd, so their sandbox options are only syntax-checked, and the logrotate file has never run.
-
 ## Under systemd
 
 The package was installed in a `debootstrap --variant=minbase` image under QEMU's emulator. Both units started with all

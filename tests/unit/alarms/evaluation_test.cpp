@@ -26,7 +26,8 @@ struct Bus {
 
 protocol::FeederEstimate make_feeder(Id feeder_id, grid::ZonePlan plan, const estimation::ZoneResult& result) {
   plan.feeder_id = feeder_id;
-  return {.plan = std::make_shared<grid::FeederPlan>(grid::FeederPlan{feeder_id, {plan}}),
+  const auto member = std::make_shared<grid::FeederPlan>(grid::FeederPlan{feeder_id, {plan}});
+  return {.plan = std::make_shared<protocol::GroupPlan>(protocol::MemberPlans{member}),
           .shard = std::make_shared<protocol::DecodedShard>(protocol::DecodedShard{{feeder_id, {result}}})};
 }
 
