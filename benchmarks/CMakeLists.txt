@@ -3,3 +3,5 @@ add_executable(planning_benchmark EXCLUDE_FROM_ALL planning/planning_benchmark.c
 target_link_libraries(planning_benchmark PRIVATE gridse_synthetic CLI11::CLI11)
 add_executable(coordinator_benchmark EXCLUDE_FROM_ALL planning/coordinator_benchmark.cpp)
 target_link_libraries(coordinator_benchmark PRIVATE gridse_protocol CLI11::CLI11 jemalloc)
+add_executable(border_benchmark EXCLUDE_FROM_ALL planning/border_benchmark.cpp)
+target_link_libraries(border_benchmark PRIVATE gridse_estimation gridse_synthetic CLI11::CLI11 jemalloc)

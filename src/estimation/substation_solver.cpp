@@ -1,5 +1,7 @@
 #include "estimation/substation_solver.h"
 
+#include <map>
+#include <ranges>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -19,9 +21,10 @@ constexpr double kSmallestRatioError = 0.002;
 constexpr double kFinalStepLimit = 1e-3;
 constexpr RefinementOptions kBorderRefinement{.tolerance = 1e-5, .iteration_limit = 12};
 
-// Returns the reference buses of the islands without a phasor. Fragments that end at a missing feeder may be joined
-// through it, so they count as one island: its angles are never published in two frames.
-std::unordered_set<Id> find_reference_buses(std::span<const BorderFactor* const> factors) {
+// Joins the fragments that closed branches connect. The result keeps the owned buses that are in `border_ids`, and the
+// overlap buses that no factor owns.
+std::vector<IslandFragment> join_fragments(std::span<const BorderFactor* const> factors,
+                                           const std::unordered_set<Id>& border_ids) {
   std::vector<const IslandFragment*> fragments;
   std::unordered_map<Id, std::size_t> owners;
   for (const BorderFactor* factor : factors) {
@@ -30,21 +33,36 @@ std::unordered_set<Id> find_reference_buses(std::span<const BorderFactor* const>
       fragments.push_back(&fragment);
     }
   }
-  const std::size_t missing_feeder = fragments.size();
-  DisjointSets islands(missing_feeder + 1);
+  DisjointSets sets(fragments.size());
   for (std::size_t index = 0; index < fragments.size(); ++index) {
     for (const Id bus : fragments[index]->overlap_buses) {
-      islands.merge_sets(index, owners.try_emplace(bus, missing_feeder).first->second);
+      if (const auto owner = owners.find(bus); owner != owners.end()) sets.merge_sets(index, owner->second);
     }
   }
-  std::vector<bool> has_phasor(missing_feeder + 1);
-  for (std::size_t index = 0; index < fragments.size(); ++index) {
-    if (fragments[index]->has_phasor) has_phasor[islands.find_root(index)] = true;
+  std::map<std::size_t, IslandFragment> joined;
+  for (std::size_t index = 0; const IslandFragment* fragment : fragments) {
+    IslandFragment& target = joined[sets.find_root(index++)];
+    std::ranges::copy_if(fragment->owned_border_buses, std::back_inserter(target.owned_border_buses),
+                         [&](Id bus) { return border_ids.contains(bus); });
+    std::ranges::copy_if(fragment->overlap_buses, std::back_inserter(target.overlap_buses),
+                         [&](Id bus) { return !owners.contains(bus); });
+    if (fragment->reference_bus) target.reference_bus = fragment->reference_bus;
+    target.has_phasor |= fragment->has_phasor;
   }
+  const auto values = joined | std::views::values;
+  return {values.begin(), values.end()};
+}
+
+// Returns the reference buses of the islands without a phasor. Fragments that end at a missing feeder may be joined
+// through it, so they count as one island: its angles are never published in two frames.
+std::unordered_set<Id> find_reference_buses(std::span<const BorderFactor* const> factors) {
+  const std::vector<IslandFragment> fragments = join_fragments(factors, {});
+  const bool has_phasor_at_missing_feeder = std::ranges::any_of(
+      fragments, [](const IslandFragment& fragment) { return fragment.has_phasor && !fragment.overlap_buses.empty(); });
   std::unordered_set<Id> references;
-  for (std::size_t index = 0; index < fragments.size(); ++index) {
-    const std::optional<Id> bus = fragments[index]->reference_bus;
-    if (bus && !has_phasor[islands.find_root(index)]) references.insert(*bus);
+  for (const IslandFragment& fragment : fragments) {
+    const bool has_phasor = fragment.overlap_buses.empty() ? fragment.has_phasor : has_phasor_at_missing_feeder;
+    if (fragment.reference_bus && !has_phasor) references.insert(*fragment.reference_bus);
   }
   return references;
 }
@@ -185,10 +203,10 @@ ReducedFactors reduce_factors(std::span<const BorderFactor* const> factors, cons
   const Posterior posterior = estimate_borders(*level, options);
   BorderFactor factor = level->build_factor();
   std::vector<Correction> local_corrections;
-  for (const BorderFactor* child : factors) {
-    local_corrections.push_back({.exact = posterior.select_child_solution(local_corrections.size())});
-    factor.islands.insert(factor.islands.end(), child->islands.begin(), child->islands.end());
-  }
+  local_corrections.reserve(factors.size());
+  for (std::size_t child = 0; child < factors.size(); ++child)
+    local_corrections.push_back({.exact = posterior.select_child_solution(child)});
+  factor.islands = join_fragments(factors, border_ids);
   const std::vector<bool> is_suspect = find_suspect_buses(level->get_problem(), local_corrections);
   for (const Index bus : level->get_border()) factor.is_bus_suspect.push_back(is_suspect[bus]);
   factor.has_model_error = false;

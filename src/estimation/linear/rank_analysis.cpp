@@ -22,6 +22,7 @@ void eliminate_entry(std::span<const Residue> pivot, std::size_t column, std::si
   const Residue factor = target[column];
   if (factor.is_zero()) return;
   for (std::size_t next = first_column; next < pivot.size(); ++next) {
+    if (target[next].is_zero() && pivot[next].is_zero()) continue;
     target[next] = target[next] * pivot[column] - pivot[next] * factor;
   }
 }
