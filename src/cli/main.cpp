@@ -1,10 +1,26 @@
 #include <fmt/format.h>
 
+#include <string_view>
+
 #include "cli/subcommand.h"
 #include "common/input_error.h"
 
+// jemalloc reads its options from this variable at the first allocation.
+const char* malloc_conf =
+    nullptr;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables, misc-use-internal-linkage)
+
 namespace gridse::cli {
 namespace {
+
+// Huge pages speed up `gridse estimate` by a tenth. Nodes go without, because each allocator arena would hold
+// megabytes.
+void configure_allocator(int argument_count, char** arguments, char** /*environment*/) {
+  if (argument_count > 1 && std::string_view(arguments[1]) == "estimate")
+    malloc_conf = "thp:always,metadata_thp:always";
+}
+
+// Runs before the constructors of the shared libraries, which allocate.
+[[gnu::used, gnu::section(".preinit_array")]] constexpr auto kConfigureAllocator = &configure_allocator;
 
 CLI::App& get_application() {
   static CLI::App application("Fault-tolerant state estimator for distribution grids", "gridse");

@@ -81,6 +81,8 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
   std::ranges::transform(partition.trunk_buses, trunk_ids.begin(), [&](Index bus) { return problem.bus_ids[bus]; });
   const auto null_vector = level.get_rank_analysis().extend_null_vector(border_null_vector, trunk_ids);
 
+  const bool is_linear =
+      &posterior == &polar_posterior && !level.has_unmeasured_injections() && !has_weak_buses(posterior);
   const auto variances = polar_posterior.get_variances();
   std::vector<BusSolution> buses;
   buses.reserve(voltages.size());
@@ -89,8 +91,9 @@ std::vector<BusSolution> solve_buses(const Level& level, const Correction& corre
     const double scale = compute_magnitude(problem.voltages[bus]);
     const double change = compute_magnitude(voltages[bus]) - scale;
     // Either linear estimate alone can be displaced by the alignment of the factors.
-    const double nonlinearity = std::min(std::abs(change - (scale * posterior.get_steps()[first])),
-                                         std::abs(change - (scale * polar_posterior.get_steps()[first])));
+    const double nonlinearity = is_linear ? 0
+                                          : std::min(std::abs(change - (scale * posterior.get_steps()[first])),
+                                                     std::abs(change - (scale * polar_posterior.get_steps()[first])));
     buses.emplace_back() = {.voltage = voltages[bus],
                             .magnitude_sigma = std::max(std::sqrt(variances[first]) * scale,
                                                         std::abs(nonlinearity) / kNonlinearitySigmaCount),

@@ -93,7 +93,7 @@ FrameAlignment Level::align_child(std::size_t child) const {
 void Level::eliminate_blocks(Linearization linearization, double prior_weight, Damping damping) {
   linearization_ = linearization;
   linearize_problem(problem_, get_partition(), linearization, prior_weight, damping, blocks_);
-  elimination_.eliminate_interior(get_tree(), blocks_.rows, blocks_.is_active, 0);
+  elimination_.eliminate_interior(get_tree(), blocks_.rows, blocks_.is_active, prior_weight > 0);
 }
 
 LinearSteps Level::substitute_back(std::span<const double> border_steps) const {

@@ -23,6 +23,7 @@ constexpr double kLinearizationTolerance = 5e-3;
 // A point is kept if the step from it is below these. The first is also the relative error of standard deviations.
 constexpr double kAcceptedStep = 0.012;
 constexpr double kAcceptedAngleStep = 4e-3;
+constexpr double kAcceptedRootStep = 8e-4;
 // A flow that is linearized k sigma from its reading acts like a voltage reading with a sigma of 1 / k pu.
 constexpr double kMatchedFlowSigmaCount = 8;
 constexpr int kDampedIterationLimit = 12;
@@ -122,6 +123,12 @@ bool Level::find_linearization_point() {
       eliminate_undamped();
       return true;
     }
+    if (iteration == 0 && border_count == 0 && !has_missing_flows_ && !problem_.children.empty()) {
+      // The factors are almost linear, so one step usually suffices however long it is.
+      eliminate_undamped();
+      step = compute_step({});
+      if (step && step->distance < kAcceptedRootStep) return true;
+    }
   }
   problem_.voltages = start_voltages_;
   return false;
@@ -165,7 +172,7 @@ std::vector<double> Level::compute_damped_rows() const {
   Blocks blocks;
   linearize_problem(problem_, get_partition(), Linearization::kExact, 0, {1 / kDifferenceStepSigma}, blocks);
   Elimination damped;
-  damped.eliminate_interior(get_tree(), blocks.rows, blocks.is_active, 0);
+  damped.eliminate_interior(get_tree(), blocks.rows, blocks.is_active);
   return damped.get_border_rows();
 }
 

@@ -4,6 +4,15 @@
 
 namespace gridse::estimation {
 
+namespace {
+
+Complex compute_measured_power(const Measurement& item, Complex voltage) {
+  if (item.kind == MeasurementKind::kGlobalCurrent) return voltage * std::conj(item.value);
+  return item.kind == MeasurementKind::kPower ? item.value : item.value * compute_magnitude(voltage);
+}
+
+}  // namespace
+
 std::optional<RadialSweep> RadialSweep::create_sweep(const Problem& problem) {
   if (!problem.children.empty()) return std::nullopt;
   const MeasurementSet& measurements = problem.measurements;
@@ -29,6 +38,7 @@ std::optional<RadialSweep> RadialSweep::create_sweep(const Problem& problem) {
   const auto is_reached = [&](Index index) { return static_cast<bool>(is_visited[measurements.items[index].bus]); };
   if (!std::ranges::all_of(upstream_first, is_reached)) return std::nullopt;
   sweep.factorize_admittances(problem);
+  sweep.find_through_flows(problem);
   return sweep;
 }
 
@@ -67,16 +77,60 @@ void RadialSweep::factorize_admittances(const Problem& problem) {
       node.voltage_ratio *= -node.impedance;
     } else {
       node.voltage_ratio = problem.voltages[node.bus] / problem.voltages[node.parent];
+      if (node.current_ratio != Complex()) node.impedance = -1.0 / node.current_ratio;
     }
     subtree_admittances[node.parent] += node.current_ratio * node.voltage_ratio;
     node.current_ratio *= -node.impedance;
   }
 }
 
+void RadialSweep::find_through_flows(const Problem& problem) {
+  std::vector<std::optional<Index>> bus_nodes(problem.bus_ids.size());
+  for (Index node = 0; node < nodes_.size(); ++node) bus_nodes[nodes_[node].bus] = node;
+  std::vector<std::optional<Index>> flows(nodes_.size());
+  for (Index index = 0; const Measurement& item : problem.measurements.items) {
+    if (!item.is_injection() && item.term_count == 2) {
+      const auto node = std::max(bus_nodes[item.bus], bus_nodes[problem.measurements.get_terms(item)[1].bus]);
+      if (node && !flows[*node]) flows[*node] = index;
+    }
+    ++index;
+  }
+  std::vector<std::optional<Index>> sinks(problem.bus_ids.size());
+  for (Index node = nodes_.size(); node-- > 0;) {
+    const std::optional<Index> sink = nodes_[node].injection ? sinks[nodes_[node].bus] : node;
+    const std::optional<Index> flow = flows[node];
+    if (sink && flow) through_flows_.push_back({node, *flow, *sink});
+    if (sink && !flow) sinks[nodes_[node].parent] = sink;
+  }
+}
+
+ScratchVector<Complex> RadialSweep::compute_sink_currents(const Problem& problem) const {
+  const std::vector<Measurement>& items = problem.measurements.items;
+  ScratchVector<Complex> currents(problem.voltages.size());
+  if (through_flows_.empty()) return currents;
+  ScratchVector<Complex> subtree_powers(currents.size());
+  for (auto flow = through_flows_.begin(); const Node& node : std::views::reverse(nodes_)) {
+    Complex& power = subtree_powers[node.bus];
+    if (node.injection && items[*node.injection].is_active()) power += items[*node.injection].value;
+    if (&node == &nodes_[flow->node]) {
+      if (const Measurement& item = items[flow->measurement]; item.is_active() && !item.has_missing_row()) {
+        const Complex measured =
+            compute_measured_power(item, problem.voltages[item.bus]) * (item.bus == node.bus ? 1.0 : -1.0);
+        const Node& sink = nodes_[flow->sink_node];
+        currents[sink.bus] = std::conj((measured - power) / problem.voltages[sink.parent]);
+        power = measured;
+      }
+      if (++flow == through_flows_.end()) break;
+    }
+    subtree_powers[node.parent] += power;
+  }
+  return currents;
+}
+
 std::vector<Complex> RadialSweep::compute_voltages(const Problem& problem) const {
   prefetch_arrays(nodes_);
   std::vector<Complex> voltages = problem.voltages;
-  std::vector<Complex> currents(voltages.size());
+  ScratchVector<Complex> currents = compute_sink_currents(problem);
   for (const Node& node : std::views::reverse(nodes_)) {
     if (node.injection && problem.measurements.items[*node.injection].is_active()) {
       currents[node.bus] += std::conj(problem.measurements.items[*node.injection].value / voltages[node.bus]);

@@ -1,7 +1,8 @@
 #pragma once
 
 // One backward and forward sweep of a power flow. It gives voltages that carry the measured injections, for a tenth of
-// the cost of a Gauss-Newton step. No current leaves through the buses of other zones.
+// the cost of a Gauss-Newton step. The flow that a sensor reads beyond those injections leaves through a bus of another
+// zone.
 
 #include "estimation/level/problem.h"
 
@@ -27,12 +28,23 @@ class RadialSweep {
     Complex impedance;
   };
 
+  // A flow reading on the branch above nodes_[node], and a bus without an injection that no deeper reading covers.
+  struct ThroughFlow {
+    Index node = 0;
+    Index measurement = 0;
+    Index sink_node = 0;
+  };
+
   // Appends the nodes below `root`. Returns false at a loop.
   bool add_subtree(const Problem& problem, std::span<const std::optional<Index>> injections, Node root,
                    std::vector<bool>& is_visited);
   void factorize_admittances(const Problem& problem);
+  void find_through_flows(const Problem& problem);
+  // Returns the current of each bus that a through flow leaves by, and zero for the others.
+  [[nodiscard]] ScratchVector<Complex> compute_sink_currents(const Problem& problem) const;
 
-  std::vector<Node> nodes_;  // parents first
+  std::vector<Node> nodes_;                 // parents first
+  std::vector<ThroughFlow> through_flows_;  // children first
 };
 
 }  // namespace gridse::estimation

@@ -12,6 +12,7 @@ namespace {
 // it says nothing about the determined unknowns, and no undetermined one consumes a row through rounding errors.
 constexpr double kWeakPivot = 10;
 constexpr double kRegularizationWeight = 1e-2;
+constexpr double kNegligibleWeight = 1e-5;
 // A smaller column counts as zero, since its products underflow.
 constexpr double kNegligibleSquaredNorm = 1e-200;
 // A small front leaves up to this many more rows than unknowns. Carrying them costs less than reducing them each time.
@@ -61,8 +62,9 @@ class FrontMatrix {
     if (row < block.row_count) append_rows<1>(block[row], positions);
   }
 
-  // Moves two rows for each of the first `bus_count` members to its conditional.
-  void eliminate_buses(std::size_t bus_count, double prior_weight, std::span<double> conditionals) {
+  // Moves two rows for each of the first `bus_count` members to its conditional. A weak pivot's prior has at least
+  // `weak_weight`.
+  void eliminate_buses(std::size_t bus_count, double prior_weight, double weak_weight, std::span<double> conditionals) {
     const std::size_t row_count = kUnknownsPerBus * bus_count;
     const MatrixView<double> rows{reserve_entries(workspace_->triangle, row_count * matrix_.column_count), row_count,
                                   matrix_.column_count};
@@ -73,7 +75,7 @@ class FrontMatrix {
       for (std::size_t part = 0; part < kUnknownsPerBus; ++part) {
         const bool is_weak = reflection.get_squared_norm() < kWeakPivot * kWeakPivot;
         if (prior_weight > 0 || is_weak) {
-          reflection.add_row(matrix_, std::max(prior_weight, is_weak ? kRegularizationWeight : 0));
+          reflection.add_row(matrix_, std::max(prior_weight, is_weak ? weak_weight : 0));
         }
         const double variance = 1 / reflection.get_squared_norm();
         conditional.get_error_sigmas()[part] = std::sqrt(reflection.get_squared_norm()) * variance;
@@ -210,7 +212,7 @@ void visit_front_matrix(const EliminationTree& tree, const Front& front, const F
 }  // namespace
 
 void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks,
-                                     std::span<const std::uint8_t> is_block_active, double prior_weight) {
+                                     std::span<const std::uint8_t> is_block_active, bool has_priors) {
   Workspace& workspace = get_workspace();
   tree_ = &tree;
   if (conditionals_.size() != tree.conditional_size) {
@@ -224,7 +226,8 @@ void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixLi
       if (is_block_active[block] != 0) matrix.append_block(blocks[block], tree.positions_in_front[block]);
     }
     if (index != tree.get_border_front()) {
-      matrix.eliminate_buses(front.pivot_count, prior_weight, conditionals_);
+      matrix.eliminate_buses(front.pivot_count, 0, has_priors ? kNegligibleWeight : kRegularizationWeight,
+                             conditionals_);
       return matrix.pass_to_parent();
     }
     matrix.triangularize();
@@ -255,7 +258,7 @@ void Elimination::eliminate_border(double prior_weight) {
   run_vectorized([&]<std::size_t kLaneCount>() {
     visit_front_matrix<kLaneCount>(*tree_, front, storage, [&](auto matrix) {
       matrix.append_block(rows, positions);
-      matrix.eliminate_buses(front.member_count, prior_weight, conditionals_);
+      matrix.eliminate_buses(front.member_count, prior_weight, kRegularizationWeight, conditionals_);
     });
   });
 }

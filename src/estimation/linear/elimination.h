@@ -29,10 +29,11 @@ struct BusConditional {
 
 class Elimination {
  public:
-  // Adds the row prior_weight * x = 0 for each eliminated unknown x.
+  // Regularizes weak pivots, and almost not at all if `has_priors` says that the blocks bound every unknown.
   void eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks,
-                          std::span<const std::uint8_t> is_block_active, double prior_weight);
-  // Prepares the local solution: that of the border rows alone, with such a prior. It can be repeated.
+                          std::span<const std::uint8_t> is_block_active, bool has_priors = false);
+  // Prepares the local solution: that of the border rows alone, with the row prior_weight * x = 0 for each unknown x.
+  // It can be repeated.
   void eliminate_border(double prior_weight);
 
   void prefetch_data() const { prefetch_arrays(conditionals_); }

@@ -63,7 +63,7 @@ struct Solution {
 Solution solve_system(const RandomSystem& system) {
   const EliminationTree tree(system.pattern);
   Elimination elimination;
-  elimination.eliminate_interior(tree, system.blocks, system.is_active, 0);
+  elimination.eliminate_interior(tree, system.blocks, system.is_active);
   elimination.eliminate_border(1e-2);
   Covariance covariance(elimination, {}, system.blocks, {0, system.is_active.size()});
   const auto variances = covariance.take_variances();
@@ -117,7 +117,7 @@ TEST(Elimination, HoldsAConstraintBesideLightRows) {
                     blocks.append_matrix(3, 3).data);
   const EliminationTree tree(pattern);
   Elimination elimination;
-  elimination.eliminate_interior(tree, blocks, std::array<std::uint8_t, 1>{1}, 0);
+  elimination.eliminate_interior(tree, blocks, std::array<std::uint8_t, 1>{1});
   for (const double value : elimination.substitute_back({})) EXPECT_NEAR(value, 2, 1e-14);
 }
 
