@@ -41,6 +41,12 @@ struct PreparedSnapshot {
   std::vector<Complex> true_voltages;
 };
 
+struct Reception {
+  std::optional<ReceivedEstimate> estimate;
+  double wait_ms = 0;
+  std::string error;  // if there is no estimate
+};
+
 class Replayer {
  public:
   Replayer(SnapshotSource& source, const client::ClusterAccess& cluster, const ReplayOptions& options,
@@ -245,30 +251,35 @@ class Replayer {
 
   void read_estimate(std::uint64_t index, std::vector<Complex> true_voltages) {
     const milliseconds deadline(static_cast<std::int64_t>(options_.hit_criteria.deadline_ms));
-    const auto records = std::make_shared<std::vector<SnapshotRecord>>();
+    const auto receptions = std::make_shared<std::vector<Reception>>();
     const auto truth = std::make_shared<std::vector<Complex>>(std::move(true_voltages));
     const auto add_result = [=, this](const CallResult& result) {
-      records->push_back(assess_result(index, result, *truth));
-      if (records->size() < routed_client_->get_read_count()) return;
+      receptions->push_back(decode_result(index, result));
+      // Comparing one response with the truth would delay the reception of the others.
+      if (receptions->size() < routed_client_->get_read_count()) return;
+      std::vector<SnapshotRecord> records;
+      for (const auto& [estimate, wait_ms, error] : std::exchange(*receptions, {})) {
+        records.push_back(estimate ? assess_estimate(*estimate, wait_ms, options_.hit_criteria, index_, *truth)
+                                   : SnapshotRecord{.snapshot_id = get_snapshot_id(index), .reason = error});
+      }
       // A transfer moves buses between parts, so only the sum over all parts is known.
       const auto bus_count = scope_ ? std::nullopt : std::optional<Index>(source_.get_network().nodes.size());
-      finish_snapshot(index, combine_records(*records, bus_count));
+      finish_snapshot(index, combine_records(records, bus_count));
     };
     routed_client_->read_estimate(get_snapshot_id(index), options_.estimate_format, deadline + kOutcomeTimeout,
                                   add_result);
   }
 
-  [[nodiscard]] SnapshotRecord assess_result(std::uint64_t index, const CallResult& result,
-                                             std::span<const Complex> true_voltages) const {
+  [[nodiscard]] Reception decode_result(std::uint64_t index, const CallResult& result) const {
     const std::int64_t snapshot_id = get_snapshot_id(index);
-    if (!result.body) return {.snapshot_id = snapshot_id, .reason = result.error};
-    const ReceivedEstimate estimate = decode_estimate(*result.body, options_.estimate_format);
+    if (!result.body) return {.error = result.error};
+    ReceivedEstimate estimate = decode_estimate(*result.body, options_.estimate_format);
     const double wait_ms = measure_elapsed_ms(get_snapshot_time(index));
     if (estimate.snapshot_id != snapshot_id) {
       throw std::runtime_error(
           fmt::format("requested snapshot {}, but received {}", snapshot_id, estimate.snapshot_id));
     }
-    return assess_estimate(estimate, wait_ms, options_.hit_criteria, index_, true_voltages);
+    return {std::move(estimate), wait_ms};
   }
 
   void finish_snapshot(std::uint64_t index, SnapshotRecord record) {
