@@ -29,6 +29,9 @@ class LoadTable {
       worker_indices.emplace(worker.node.name, worker_indices.size());
     }
     for (Index feeder = 0; feeder < twins_.size(); ++feeder) {
+      while (area_feeder_counts_.size() <= problem.feeders[feeder].area) {
+        area_feeder_counts_.emplace_back(loads_.size());
+      }
       Twins survivors;
       for (const std::string& name : find_placed_workers(placement, problem.feeders[feeder].id)) {
         if (const auto entry = worker_indices.find(name); entry != worker_indices.end()) {
@@ -45,10 +48,7 @@ class LoadTable {
     twins_[feeder] = twins;
     add_load(feeder, 1);
   }
-  [[nodiscard]] bool has_area(Index worker, Index area) const {
-    const auto entry = area_feeder_counts_.find({worker, area});
-    return entry != area_feeder_counts_.end() && entry->second > 0;
-  }
+  [[nodiscard]] bool has_area(Index worker, Index area) const { return area_feeder_counts_[area][worker] > 0; }
 
   [[nodiscard]] double get_time(Index worker, double extra_load = 0) const {
     return (loads_[worker] + extra_load) / problem_.workers[worker].capacity;
@@ -70,7 +70,7 @@ class LoadTable {
     const Twins& twins = twins_[feeder];
     const double cost = sign * problem_.feeders[feeder].get_cost();
     for (const Index worker : twins) {
-      area_feeder_counts_[{worker, problem_.feeders[feeder].area}] += sign;
+      area_feeder_counts_[problem_.feeders[feeder].area][worker] += sign;
       loads_[worker] += cost;
       (worker == twins.front() ? primary_loads_[worker] : pair_loads_[{twins.front(), worker}]) += cost;
     }
@@ -82,8 +82,8 @@ class LoadTable {
   std::vector<double> primary_loads_;
   // By primary and backup.
   boost::unordered_flat_map<std::pair<Index, Index>, double> pair_loads_;
-  // By worker and area.
-  boost::unordered_flat_map<std::pair<Index, Index>, int> area_feeder_counts_;
+  // By area and worker.
+  std::vector<std::vector<int>> area_feeder_counts_;
 };
 
 class LoadBalancer {
@@ -130,6 +130,10 @@ class LoadBalancer {
   [[nodiscard]] const std::string& get_machine(Index worker) const { return problem_.workers[worker].node.machine; }
   [[nodiscard]] bool is_draining(Index worker) const { return problem_.workers[worker].node.is_draining(); }
 
+  [[nodiscard]] double get_area_penalty(Index worker, Index area) const {
+    return table_.has_area(worker, area) ? 0 : foreign_area_load_;
+  }
+
   // Relieving a worker below the mean time, or below the time of the largest feeder, cannot lower the peak.
   [[nodiscard]] double compute_time_floor() const {
     double load = 0;
@@ -146,7 +150,7 @@ class LoadBalancer {
   // Returns the time of `worker` with one more feeder. The load that it shares with that feeder's other twin counts
   // twice, so that a failed worker's feeders are spread over many survivors.
   [[nodiscard]] double rate_worker(Index worker, const Twins& other_twins, Index area, double cost) const {
-    double extra_load = cost + (table_.has_area(worker, area) ? 0 : foreign_area_load_);
+    double extra_load = cost + get_area_penalty(worker, area);
     for (const Index twin : other_twins) {
       if (has_several_machines_ ? get_machine(twin) == get_machine(worker) : twin == worker) {
         return kInfinity;
@@ -156,12 +160,13 @@ class LoadBalancer {
     return table_.get_time(worker, extra_load);
   }
 
-  // Returns the lowest rating, and its worker.
-  [[nodiscard]] std::pair<double, Index> find_best_worker(const Twins& other_twins, Index feeder) const {
+  // Returns the lowest rating and its worker, or `rating_limit` if none is lower.
+  [[nodiscard]] std::pair<double, Index> find_best_worker(const Twins& other_twins, Index feeder,
+                                                          double rating_limit = kInfinity) const {
     const double cost = get_cost(feeder);
-    std::pair<double, Index> best{kInfinity, 0};
+    std::pair<double, Index> best{rating_limit, 0};
     for (const Index worker : targets_) {
-      if (table_.get_time(worker, cost) < best.first) {
+      if (table_.get_time(worker, cost + get_area_penalty(worker, get_area(feeder))) < best.first) {
         best = std::min(best, {rate_worker(worker, other_twins, get_area(feeder), cost), worker});
       }
     }
@@ -199,7 +204,7 @@ class LoadBalancer {
     for (const auto& [kept, source] : {std::pair(twins[0], twins[1]), std::pair(twins[1], twins[0])}) {
       const double source_rating = rate_worker(source, {kept}, get_area(feeder), 0);
       if (table_.get_time(source) > time_floor || source_rating == kInfinity) {
-        const auto [rating, target] = find_best_worker({kept}, feeder);
+        const auto [rating, target] = find_best_worker({kept}, feeder, source_rating);
         if (const double gain = 1 - (rating / source_rating); gain > required_gain) {
           required_gain = gain;
           best_twins = {kept, target};

@@ -101,12 +101,14 @@ void WorkerPool::advance_pool() {
   }
 }
 
-// A move makes gateways route again and workers compile plans, so it waits until no snapshot is normally in flight.
+// A move makes gateways route again and workers compile plans, so it waits until no snapshot is normally in flight,
+// and beyond that for a slow one.
 bool WorkerPool::check_idle_phase() {
   const ClusterDescription& cluster = context_.cluster;
   const std::int64_t busy_time_ms = std::min(cluster.period, kDefaultPeriod).count() / 2;
-  return context_.check_time_reached(cluster.round_down_to_snapshot(context_.get_time_ms() + (busy_time_ms / 2)) +
-                                     busy_time_ms);
+  const SnapshotId snapshot_id = cluster.round_down_to_snapshot(context_.get_time_ms() + (busy_time_ms / 4));
+  const bool is_decided = context_.view.get_decided_snapshot_id() >= snapshot_id;
+  return context_.check_time_reached(snapshot_id + (is_decided ? busy_time_ms : busy_time_ms * 3 / 2));
 }
 
 // A switch updates only the assignments that contain a changed plan.
