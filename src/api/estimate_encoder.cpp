@@ -11,6 +11,8 @@ std::string format_query(const EstimateQuery& query) {
                      query.table_name.has_value(), query.table_name.value_or(""));
 }
 
+bool is_unfiltered(const EstimateQuery& query) { return format_filter(query.filter) == format_filter({}); }
+
 Report make_report(const protocol::Publication& publication, const protocol::Estimate& estimate,
                    const EstimateQuery& query) {
   Report report{describe_publication(publication),
@@ -31,10 +33,9 @@ auto load_body(protocol::EstimateLoader& loader, protocol::TaskQueue& tasks, con
   }
   return loaded.then([&tasks, publication, query](const protocol::Estimate& estimate) {
     // An unfiltered estimate is loaded last, and its encoding is the longest.
-    const bool is_unfiltered = format_filter(query.filter) == format_filter({});
     return tasks.run_task(
         [=] { return make_cached_body(query.format.encode_report(make_report(publication, estimate, query))); },
-        is_unfiltered ? protocol::TaskPriority::kHigh : protocol::TaskPriority::kNormal);
+        is_unfiltered(query) ? protocol::TaskPriority::kHigh : protocol::TaskPriority::kNormal);
   });
 }
 
@@ -67,8 +68,7 @@ protocol::SizedValue<net::SharedBytes> make_cached_body(std::string body) {
 
 Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Publication& publication,
                                                           const EstimateQuery& query) {
-  if (publication.snapshot_id() >= newest_snapshot_id_ && live_queries_.size() < kPrefetchedQueryLimit) {
-    newest_snapshot_id_ = publication.snapshot_id();
+  if (is_live(publication) && live_queries_.size() < kPrefetchedQueryLimit) {
     live_queries_.try_emplace(format_query(query), query);
   }
   return find_or_encode(publication, query);
@@ -79,21 +79,26 @@ Future<std::vector<net::SharedBytes>> EstimateEncoder::prefetch_estimate(const p
     newest_snapshot_id_ = publication.snapshot_id();
     std::vector<Future<net::SharedBytes>> bodies;
     for (const auto& [key, query] : std::exchange(live_queries_, {})) {
-      bodies.push_back(find_or_encode(publication, query));
+      const auto slot = is_unfiltered(query) ? Future(std::monostate()) : prefetch_limiter_.wait_for_slot();
+      bodies.push_back(
+          slot.then([this, publication, query = query](std::monostate) { return find_or_encode(publication, query); }));
     }
     prefetched_bodies_ = join_futures(bodies);
   }
   return prefetched_bodies_;
 }
 
+bool EstimateEncoder::is_live(const protocol::Publication& publication) const {
+  return reader_.log.get_followed_id() - publication.snapshot_id() < kBulkReadAgeMs;
+}
+
 Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publication& publication,
                                                          const EstimateQuery& query) {
   return bodies_.find_or_load(publication.manifest().digest() + format_query(query), [&] {
-    return reader_.log.get_followed_id() - publication.snapshot_id() < kBulkReadAgeMs
-               ? load_body(reader_.estimates, reader_.tasks, publication, query)
-               : reader_.bulk_reads.run_read([&reader = reader_, publication, query] {
-                   return load_body(reader.bulk_estimates, reader.bulk_tasks, publication, query);
-                 });
+    return is_live(publication) ? load_body(reader_.estimates, reader_.tasks, publication, query)
+                                : reader_.bulk_reads.run_read([&reader = reader_, publication, query] {
+                                    return load_body(reader.bulk_estimates, reader.bulk_tasks, publication, query);
+                                  });
   });
 }
 

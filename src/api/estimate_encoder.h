@@ -3,6 +3,7 @@
 // Encodes published estimates off the main thread. Readers with equal queries share one encoding and one buffer. The
 // bytes are a pure function of the publication and the query.
 
+#include "api/burst_limiter.h"
 #include "api/http/report_format.h"
 #include "api/http/router.h"
 #include "api/report/voltage_tables.h"
@@ -50,12 +51,15 @@ class EstimateEncoder {
 
  private:
   static constexpr std::size_t kPrefetchedQueryLimit = 256;
+  static constexpr int kPrefetchesPerIteration = 8;
 
+  [[nodiscard]] bool is_live(const protocol::Publication& publication) const;
   Future<net::SharedBytes> find_or_encode(const protocol::Publication& publication, const EstimateQuery& query);
 
   protocol::Reader& reader_;
   BodyCache& bodies_;
-  // The newest requested or proposed snapshot, and the queries that readers have made of it.
+  BurstLimiter prefetch_limiter_{reader_.environment, kPrefetchesPerIteration};
+  // The newest proposed snapshot, and the queries that readers have made of live estimates since its proposal.
   protocol::SnapshotId newest_snapshot_id_ = 0;
   std::map<std::string, EstimateQuery> live_queries_;
   Future<std::vector<net::SharedBytes>> prefetched_bodies_{std::vector<net::SharedBytes>()};

@@ -11,6 +11,7 @@ using protocol::SnapshotId;
 
 constexpr protocol::Duration kKeepAliveInterval{3000};
 constexpr int kSkipsPerWrite = 256;
+constexpr int kWritesPerIteration = 32;
 
 std::string format_event(SnapshotId snapshot_id, const Json& data) {
   return fmt::format("id: {}\ndata: {}\n\n", snapshot_id, format_json(data));
@@ -36,7 +37,9 @@ class EventReader {
       events.set_result(services_.reader.log.read_commits(next_id, 1, kKeepAliveInterval)
                             .then(std::bind_front(&EventReader::encode_events, this, next_id, query)));
     }
-    return events;
+    return events.then([this](const Events& ready) {
+      return write_limiter_.wait_for_slot().then([ready](std::monostate) { return ready; });
+    });
   }
 
  private:
@@ -75,6 +78,7 @@ class EventReader {
   }
 
   Services& services_;
+  BurstLimiter write_limiter_{services_.reader.environment, kWritesPerIteration};
   std::map<std::pair<SnapshotId, std::string>, Future<Events>> pending_reads_;
 };
 
@@ -143,6 +147,8 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
 };
 
 struct Subscriptions {
+  explicit Subscriptions(Services& services) : reader(services) {}
+
   EventReader reader;
   std::set<std::shared_ptr<Subscription>> active;
 };
@@ -183,7 +189,7 @@ void subscribe_to_events(Services& services, Subscriptions& subscriptions, const
 }  // namespace
 
 void add_event_routes(Router& router, Services& services) {
-  const auto subscriptions = std::make_shared<Subscriptions>(Subscriptions{EventReader(services)});
+  const auto subscriptions = std::make_shared<Subscriptions>(services);
   router.add_route({"GET",
                     "/v1/events",
                     AccessRole::kViewer,

@@ -43,7 +43,10 @@ const char* get_status_name(const protocol::FrameResult& result) {
 Future<net::HttpResponse> post_frame(Services& services, const Request& request) {
   const protocol::SnapshotId snapshot_id = request.find_integer("snapshot_id").value();
   const std::string stream = request.find_text("stream").value();
-  return submit_frame(services, snapshot_id, {stream, *request.message.body})
+  return services.frame_limiter.wait_for_slot()
+      .then([&services, snapshot_id, stream, body = request.message.body](std::monostate) {
+        return submit_frame(services, snapshot_id, {stream, *body});
+      })
       .then([=](const protocol::FrameResult& result) {
         throw_if_refused(result);
         return make_json_response(

@@ -13,6 +13,7 @@ namespace gridse::api {
 // The state that the routes share. It outlives the router and every pending callback.
 struct Services {
   static constexpr std::size_t kBodyCacheBytes = std::size_t{32} << 20;
+  static constexpr int kFramesPerIteration = 12;
 
   Services(protocol::Environment& environment, protocol::ClusterDescription description)
       : cluster(std::move(description)),
@@ -25,6 +26,7 @@ struct Services {
   std::unique_ptr<protocol::Ingest> ingest;
   protocol::Reader reader;
   protocol::BlobClient backup_blobs{reader.environment};
+  BurstLimiter frame_limiter{reader.environment, kFramesPerIteration};
   OutcomeRecorder outcomes{*ingest, cluster.period};
   BodyCache bodies{reader.environment, kBodyCacheBytes};
   EstimateEncoder encoder{reader, bodies};
