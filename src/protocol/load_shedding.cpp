@@ -34,10 +34,13 @@ bool are_gateways_overloaded(const ProgressTimes& progress, double admitted_frac
          extrapolate_work(progress, cutoffs.get_stage_timeout(), admitted_fraction) > cutoffs.feeders;
 }
 
-// Aims at a wait that leaves time to send the responses.
-double compute_delivery_growth(Duration delivery_wait, const Cutoffs& cutoffs) {
-  const std::chrono::duration<double> target_wait = cutoffs.commit - (2 * cutoffs.get_stage_timeout());
-  return delivery_wait > cutoffs.commit ? 0.5 : std::min(target_wait / delivery_wait, kMaximumGrowth);
+// Aims at a range of waits that leaves time to send the responses. Shedding cannot reduce much of the wait, so a single
+// target would shed ever more for a small excess.
+double compute_delivery_growth(std::chrono::duration<double> delivery_wait, const Cutoffs& cutoffs) {
+  const Duration longest_wait = cutoffs.commit - cutoffs.get_stage_timeout();
+  const Duration shortest_wait = longest_wait - cutoffs.get_stage_timeout();
+  const double growth = std::clamp(1.0, shortest_wait / delivery_wait, longest_wait / delivery_wait);
+  return delivery_wait > cutoffs.commit ? 0.5 : std::min(growth, kMaximumGrowth);
 }
 
 struct CandidateRange {

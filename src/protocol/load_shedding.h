@@ -20,7 +20,7 @@ struct ProgressTimes {
   Duration previous_manifest{0};
 };
 
-// FrameNotice.delivery_wait_ms by gateway.
+// Heartbeat.delivery_wait_ms by gateway.
 using DeliveryWaits = std::map<std::string, Duration>;
 
 // Returns the shortest, because a reader can use two gateways at once. One faulty gateway must not cause shedding, so

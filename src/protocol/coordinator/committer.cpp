@@ -55,6 +55,12 @@ void Committer::record_write_progress() {
   }
 }
 
+void Committer::record_delivery_wait(const std::string& gateway, Duration wait) {
+  for (auto& [snapshot_id, round] : rounds_) {
+    round.add_delivery_wait(gateway, wait);
+  }
+}
+
 SnapshotRound* Committer::find_or_add_round(SnapshotId snapshot_id) {
   if (snapshot_id <= get_expired_snapshot_id()) {
     return nullptr;

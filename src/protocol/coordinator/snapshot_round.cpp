@@ -5,7 +5,6 @@
 namespace gridse::protocol {
 
 void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& notice) {
-  delivery_waits_[gateway] = Duration(notice.delivery_wait_ms());
   if (admit_model(notice.model_version()) && slots_.add_frames(gateway, notice.frames())) {
     record_progress();
     if (attempts_.empty()) {

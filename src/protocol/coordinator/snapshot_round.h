@@ -24,6 +24,7 @@ class SnapshotRound {
   void add_factor(const std::string& worker, const FactorReport& report);
   void add_shard(const ShardReport& report);
   void add_twin_attempt(const std::string& twin, const AttemptNotice& notice);
+  void add_delivery_wait(const std::string& gateway, Duration wait) { delivery_waits_[gateway] = wait; }
 
   // Records that work on this snapshot is still going on.
   void record_progress() { busy_time_ = Duration(context_.get_time_ms() - snapshot_id_); }

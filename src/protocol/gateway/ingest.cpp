@@ -86,6 +86,7 @@ class GatewayIngest final : public Ingest {
     run_periodically(environment_, cluster_.get_heartbeat_interval(), [this] {
       Envelope message;
       message.mutable_heartbeat()->set_probe_id(clock_.start_probe());
+      message.mutable_heartbeat()->set_delivery_wait_ms(get_delivery_wait().count());
       broadcast_message(environment_, coordinators_, message);
     });
   }
@@ -188,6 +189,11 @@ class GatewayIngest final : public Ingest {
 
   [[nodiscard]] Duration get_snapshot_age(SnapshotId snapshot_id) const {
     return Duration(clock_.get_time_ms().value_or(snapshot_id) - snapshot_id);
+  }
+
+  [[nodiscard]] Duration get_delivery_wait() const {
+    const bool is_pending = proposed_snapshot_id_ > delivered_snapshot_id_;
+    return std::max(delivery_wait_, is_pending ? get_snapshot_age(proposed_snapshot_id_) : Duration(0));
   }
 
   [[nodiscard]] SnapshotId get_next_snapshot_id() const {
@@ -351,10 +357,7 @@ class GatewayIngest final : public Ingest {
   }
 
   void send_frame_notices() {
-    const Duration pending_wait =
-        proposed_snapshot_id_ > delivered_snapshot_id_ ? get_snapshot_age(proposed_snapshot_id_) : Duration(0);
-    for (auto& [key, message] : std::exchange(unsent_notices_, {})) {
-      message.mutable_frame_notice()->set_delivery_wait_ms(std::max(delivery_wait_, pending_wait).count());
+    for (const auto& [key, message] : std::exchange(unsent_notices_, {})) {
       broadcast_message(environment_, coordinators_, message);
     }
   }

@@ -62,7 +62,7 @@ TEST(LoadSheddingTest, ConvergesToTimelyDeliveriesAndEndsWithTheFirstFastSnapsho
     shed_fraction = compute_next_shed_fraction(shed_fraction, work_ms, std::exchange(wait_ms, 2 * work_ms));
     EXPECT_TRUE(index < 3 || wait_ms < 1400) << index;
   }
-  EXPECT_NEAR(wait_ms, 1100, 10);
+  EXPECT_NEAR(wait_ms, 1175, 75);
   EXPECT_EQ(compute_next_shed_fraction(shed_fraction, 100, wait_ms), 0);
 }
 
