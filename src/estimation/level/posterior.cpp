@@ -110,7 +110,7 @@ void Posterior::solve_laterals(const Covariance& covariance, std::span<const Nod
   }
 }
 
-void Posterior::test_voltage_readings() {
+[[gnu::flatten]] void Posterior::test_voltage_readings() {
   const Problem& problem = level_->get_problem();
   for (const VoltageReading& reading : level_->get_partition().voltages) {
     const Measurement& item = problem.measurements.items[reading.measurement];

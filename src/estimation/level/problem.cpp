@@ -36,6 +36,8 @@ void add_child_counts(std::vector<Part> child_groups, std::span<const Index> chi
 }
 
 void count_measurements(Problem& problem) {
+  std::ranges::fill(problem.parts, Part{});
+  std::ranges::fill(problem.fragments, Part{});
   for (const Measurement& item : problem.measurements.items) {
     if (!item.is_active() || item.is_constraint()) continue;
     const Part counts{item.kind == MeasurementKind::kMagnitude ? 1U : 0U,
@@ -84,7 +86,7 @@ void find_parts(Problem& problem) {
   const std::size_t bus_count = problem.bus_ids.size();
   DisjointSets sets(bus_count);
   for (const Measurement& item : problem.measurements.items) {
-    if (!item.is_active()) continue;
+    if (!item.is_active() || item.term_count == 1) continue;
     const auto terms = problem.measurements.get_terms(item);
     for (const Term& term : terms.subspan(1)) sets.merge_sets(terms[0].bus, term.bus);
   }
@@ -101,8 +103,8 @@ void find_parts(Problem& problem) {
     if (sets.find_root(bus) == bus) problem.bus_parts[bus] = part_count++;
   }
   for (Index bus = 0; bus < bus_count; ++bus) problem.bus_parts[bus] = problem.bus_parts[sets.find_root(bus)];
-  problem.parts.assign(part_count, {});
-  problem.fragments.assign(bus_count == 0 ? 0 : std::ranges::max(problem.bus_fragments) + 1, {});
+  problem.parts.resize(part_count);
+  problem.fragments.resize(bus_count == 0 ? 0 : std::ranges::max(problem.bus_fragments) + 1);
   count_measurements(problem);
 }
 
@@ -117,6 +119,7 @@ void defer_measurements(Problem& problem) {
     if (problem.is_border[bus]) part_has_border[problem.bus_parts[bus]] = true;
   }
   bool is_changed = false;
+  bool has_lost_connection = false;
   for (Measurement& item : problem.measurements.items) {
     const Index part = problem.bus_parts[item.bus];
     if (!item.is_active() || is_checkable(item, problem.parts[part])) continue;
@@ -126,8 +129,13 @@ void defer_measurements(Problem& problem) {
       item.state = MeasurementState::kUnused;  // no voltage phasor relates its frame to the voltages
     }
     is_changed = is_changed || !item.is_active();
+    has_lost_connection = has_lost_connection || (!item.is_active() && item.term_count > 1);
   }
-  if (is_changed) find_parts(problem);
+  if (has_lost_connection) {
+    find_parts(problem);
+  } else if (is_changed) {
+    count_measurements(problem);
+  }
 }
 
 void add_reference_angle(Problem& problem, Index bus) {

@@ -107,7 +107,7 @@ void RadialSweep::find_through_flows(const Problem& problem) {
 ScratchVector<Complex> RadialSweep::compute_sink_currents(const Problem& problem) const {
   const std::vector<Measurement>& items = problem.measurements.items;
   ScratchVector<Complex> currents(problem.voltages.size());
-  if (through_flows_.empty()) return currents;
+  if (through_flows_.empty() || std::ranges::any_of(items, &Measurement::is_unmeasured_injection)) return currents;
   ScratchVector<Complex> subtree_powers(currents.size());
   for (auto flow = through_flows_.begin(); const Node& node : std::views::reverse(nodes_)) {
     Complex& power = subtree_powers[node.bus];

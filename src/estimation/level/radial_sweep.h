@@ -1,8 +1,8 @@
 #pragma once
 
 // One backward and forward sweep of a power flow. It gives voltages that carry the measured injections, for a tenth of
-// the cost of a Gauss-Newton step. The flow that a sensor reads beyond those injections leaves through a bus of another
-// zone.
+// the cost of a Gauss-Newton step. If all are measured, the flow that a sensor reads beyond them leaves through a bus
+// of another zone.
 
 #include "estimation/level/problem.h"
 

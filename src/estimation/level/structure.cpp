@@ -9,7 +9,7 @@ namespace {
 constexpr unsigned kStateBitCount = 6;
 
 // Returns all that defer_measurements, Partition and analyze_rank read, except the terms.
-ScratchVector<std::uint64_t> compute_signature(const Problem& problem) {
+[[gnu::flatten]] ScratchVector<std::uint64_t> compute_signature(const Problem& problem) {
   const std::vector<Measurement>& items = problem.measurements.items;
   ScratchVector<std::uint64_t> words;
   words.reserve(1 + problem.bus_ids.size() + items.size() + (128 * problem.children.size()));

@@ -9,10 +9,10 @@
 namespace gridse::estimation {
 namespace {
 
-// A window of kRootPanelSize entries holds a 1 at any position, or none.
+// A window of kRowPanelSize entries holds a 1 at any position, or none.
 constexpr auto kUnitWindow = [] {
-  std::array<double, (2 * kRootPanelSize) + 1> entries{};
-  entries[kRootPanelSize] = 1;
+  std::array<double, (2 * kRowPanelSize) + 1> entries{};
+  entries[kRowPanelSize] = 1;
   return entries;
 }();
 
@@ -51,7 +51,7 @@ void reduce_root(MatrixView<double> root, MatrixView<double> target) {
   }
 }
 
-// The root of one front. If kIsNarrow, its rows are one panel long, which removes the loops over panels.
+// The root of one front. If kIsNarrow, its rows have the smallest length, which unrolls the loops over panels.
 template <std::size_t kLaneCount, bool kIsNarrow>
 class FrontRoot {
  public:
@@ -93,7 +93,7 @@ class FrontRoot {
                                   : front_->first_pivot_error + (kUnknownsPerBus * (front_->pivot_count - 1 - pivot));
     Row magnitude_squares;
     Row angle_squares;
-    for (std::size_t first = 0; first < length_; first += kRootPanelSize) {
+    for (std::size_t first = 0; first < length_; first += kRowPanelSize) {
       RowPair sums{load_unit_row(error, first) * -conditional.get_error_sigmas()[0],
                    load_unit_row(error + 1, first) * -conditional.get_error_sigmas()[1]};
       for (std::size_t index = first <= error ? members_.size() - pivot - 1 : 0; index-- > 0;) {
@@ -116,7 +116,8 @@ class FrontRoot {
   [[nodiscard]] RowCovariance compute_row_covariance(MatrixView<const double> rows, std::span<const Index> positions,
                                                      CrossCovariance* cross) const {
     RowCovariance result{};
-    for (std::size_t first = 0; first < length_; first += kRootPanelSize) {
+    const std::size_t error_count = front_->first_pivot_error + (kUnknownsPerBus * front_->pivot_count);
+    for (std::size_t first = 0; first < error_count; first += kRowPanelSize) {
       RowPair sums;
       for (std::size_t bus = 0; bus < positions.size(); ++bus) {
         add_bus_terms(members_[positions[bus]], first, rows[0] + (kUnknownsPerBus * bus),
@@ -147,7 +148,7 @@ class FrontRoot {
   }
 
  private:
-  using Row = Panel<kLaneCount, kRootPanelSize>;
+  using Row = Panel<kLaneCount, kRowPanelSize>;
   struct RowPair {
     Row first;
     Row second;
@@ -163,7 +164,7 @@ class FrontRoot {
     for (double* target = selected.data; const Item& item : items) {
       const double* const source = roots_ + tree.get_members(front)[std::invoke(get_position, item)].root_offset;
       for (std::size_t first = 0; first < kUnknownsPerBus * front.root_length;
-           first += kRootPanelSize, target += kRootPanelSize) {
+           first += kRowPanelSize, target += kRowPanelSize) {
         Row::load(source + first).store(target);
       }
     }
@@ -172,15 +173,16 @@ class FrontRoot {
 
   // Returns the panel from column `first` of the row that has a 1 at `column`.
   static Row load_unit_row(std::size_t column, std::size_t first) {
-    return Row::load(&kUnitWindow[kRootPanelSize - std::min(column - first, kRootPanelSize)]);
+    return Row::load(&kUnitWindow[kRowPanelSize - std::min(column - first, kRowPanelSize)]);
   }
 
   void add_bus_terms(const FrontMember& member, std::size_t first, const double* first_coefficients,
                      const double* second_coefficients, RowPair& sums) const {
-    const Row magnitude = Row::load(roots_ + member.root_offset + first);
-    const Row angle = Row::load(roots_ + member.root_offset + length_ + first);
-    sums.first = sums.first + (magnitude * first_coefficients[0] + angle * first_coefficients[1]);
-    sums.second = sums.second + (magnitude * second_coefficients[0] + angle * second_coefficients[1]);
+    for (std::size_t part = 0; part < kUnknownsPerBus; ++part) {
+      const Row row = Row::load(roots_ + member.root_offset + (part * length_) + first);
+      sums.first = sums.first + row * first_coefficients[part];
+      sums.second = sums.second + row * second_coefficients[part];
+    }
   }
 
   const Front* front_;

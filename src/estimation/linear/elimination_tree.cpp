@@ -3,6 +3,7 @@
 #include <suitesparse/camd.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <new>
 #include <numeric>
 #include <ranges>
@@ -13,8 +14,10 @@
 namespace gridse::estimation {
 namespace {
 
-template <typename Value>
-void sort_unique(std::vector<Value>& values, std::ptrdiff_t first = 0) {
+using Indices = boost::container::small_vector<Index, 6>;
+
+template <typename Values>
+void sort_unique(Values& values, std::ptrdiff_t first = 0) {
   std::sort(values.begin() + first, values.end());
   values.erase(std::unique(values.begin() + first, values.end()), values.end());
 }
@@ -22,8 +25,9 @@ void sort_unique(std::vector<Value>& values, std::ptrdiff_t first = 0) {
 // Returns the buses in a fill-reducing order that ends with pattern.border.
 std::vector<Index> order_buses(const SparsityPattern& pattern) {
   if (pattern.border.size() == pattern.bus_count) return pattern.border;
-  std::vector<std::vector<Index>> bus_blocks(pattern.bus_count);
+  std::vector<Indices> bus_blocks(pattern.bus_count);
   for (Index block = 0; block < pattern.block_buses.size(); ++block) {
+    if (pattern.block_buses[block].size() < 2) continue;
     for (const Index bus : pattern.block_buses[block]) bus_blocks[bus].push_back(block);
   }
   std::vector<int> offsets{0};
@@ -51,10 +55,10 @@ std::vector<Index> order_buses(const SparsityPattern& pattern) {
 
 // A front under construction. Buses are named by their rank in the elimination order.
 struct Supernode {
-  std::vector<Index> pivots;
-  std::vector<Index> separator;
-  std::vector<Index> blocks;
-  std::vector<Index> children;
+  Indices pivots;
+  boost::container::small_vector<Index, 18> separator;
+  Indices blocks;
+  Indices children;
 };
 
 // Returns one entry per eliminated rank and one for the border. An entry that was merged into its parent has no pivots.
@@ -70,7 +74,7 @@ std::vector<Supernode> find_supernodes(const SparsityPattern& pattern, std::span
   for (Index rank = 0; rank < interior_count; ++rank) {
     Supernode& node = nodes[rank];
     sort_unique(node.separator);
-    std::erase(node.separator, rank);
+    if (!node.separator.empty() && node.separator[0] == rank) node.separator.erase(node.separator.begin());
     const auto same_buses = std::ranges::find_if(
         node.children, [&](Index child) { return nodes[child].separator.size() == node.separator.size() + 1; });
     if (same_buses != node.children.end()) {

@@ -82,6 +82,8 @@ void report_measurements(const ZoneSolution& solution, ZoneResult& result) {
     const StatusReason reason = result.buses[term.bus].reason;
     return reason == StatusReason::kNone || reason == StatusReason::kNoAngleReference;
   };
+  const bool are_all_estimated =
+      std::ranges::all_of(result.buses, [](const BusEstimate& bus) { return bus.status == BusStatus::kEstimated; });
   double linear_cost = 0;
   double linearization_cost = 0;
   bool has_failed_measurement = false;
@@ -98,13 +100,15 @@ void report_measurements(const ZoneSolution& solution, ZoneResult& result) {
       continue;
     }
     // The voltages of unpublished buses are arbitrary, so only the linear residuals next to them have a meaning.
-    const bool is_evaluable = std::ranges::all_of(terms, is_published) && is_determined(item, solution);
-    const double distance = compute_magnitude({item.weights[0] * residual.real(), item.weights[1] * residual.imag()});
-    result.cost += is_evaluable ? distance * distance : verdict.linear_cost;
+    const bool is_evaluable =
+        are_all_estimated || (std::ranges::all_of(terms, is_published) && is_determined(item, solution));
+    const double cost =
+        compute_squared_magnitude({item.weights[0] * residual.real(), item.weights[1] * residual.imag()});
+    result.cost += is_evaluable ? cost : verdict.linear_cost;
     linear_cost += verdict.linear_cost;
-    const bool is_close =
-        item.get_row_count() == 2 && compute_magnitude(residual) < kFlowTolerance * compute_magnitude(item.value);
-    if (is_evaluable && !is_close) linearization_cost += distance * distance;
+    const bool is_close = item.get_row_count() == 2 &&
+                          compute_squared_magnitude(residual) < compute_squared_magnitude(kFlowTolerance * item.value);
+    if (is_evaluable && !is_close) linearization_cost += cost;
     const double variance = verdict.sum_residual_variances(item);
     result.degrees_of_freedom += variance;
     if (variance < kUncheckedVariance) {
