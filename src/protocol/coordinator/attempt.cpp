@@ -7,7 +7,6 @@
 #include "protocol/areas.h"
 
 namespace gridse::protocol {
-namespace {}  // namespace
 
 Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
                  std::size_t missing_count)

@@ -4,18 +4,22 @@
 
 #include <algorithm>
 
+#include "protocol/idle_phase.h"
+
 namespace gridse::synthetic {
 namespace {
 
 constexpr std::size_t kCopyCount = 2;
-// After a failure the connections are reopened gradually, because 64 TLS handshakes at once would delay the requests to
-// the other gateway by 200 ms.
-constexpr double kInFlightLimitAfterFailure = 8;
-constexpr double kInFlightLimitIncrement = 1.0 / 64;
+constexpr std::size_t kMaxInFlightPerGateway = 64;
+// Until the connections are open again, because each TLS handshake delays the requests to the other gateway by 3 ms.
+constexpr std::size_t kMaxInFlightAfterFailure = 4;
 constexpr auto kRetryDelay = std::chrono::milliseconds(50);
+constexpr const char* kProbeTarget = "/readyz";
 
 // 404 is the answer for a snapshot that is not yet decided.
 bool is_permanent_error(int status) { return status < 500 && status != 404 && status != 408 && status != 429; }
+
+std::int64_t read_unix_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / protocol::Duration(1); }
 
 }  // namespace
 
@@ -24,7 +28,7 @@ void HedgedClient::Call::report_result(CallStatus status, net::SharedBytes body)
 }
 
 HedgedClient::HedgedClient(net::EventLoop& loop, const client::ClusterAccess& access, net::Duration attempt_timeout)
-    : loop_(loop), authorization_("Bearer " + access.token), attempt_timeout_(attempt_timeout) {
+    : loop_(loop), authorization_("Bearer " + access.token), period_(access.period), attempt_timeout_(attempt_timeout) {
   const net::HttpClientOptions options{.tls = {.authority = access.certificate_authority},
                                        .max_idle_connections = kMaxInFlightPerGateway};
   for (const std::string& url : access.gateway_urls) {
@@ -39,16 +43,42 @@ HedgedClient::HedgedClient(net::EventLoop& loop, const client::ClusterAccess& ac
 
 void HedgedClient::open_connections(std::size_t request_count, net::Duration timeout,
                                     const std::function<void()>& on_finished) {
-  const std::size_t connection_count = std::clamp<std::size_t>(request_count, 1, kMaxInFlightPerGateway);
-  const auto pending_count = std::make_shared<std::size_t>(active_gateways_.size() * connection_count);
+  connection_count_ = std::clamp<std::size_t>(request_count, 1, kMaxInFlightPerGateway);
+  const auto pending_count = std::make_shared<std::size_t>(active_gateways_.size());
   for (const std::size_t gateway_index : active_gateways_) {
-    net::HttpClient& client = *gateways_[gateway_index].client;
-    for (std::size_t index = 0; index < connection_count; ++index) {
-      client.send_request({.target = "/readyz"}, timeout, [pending_count, on_finished](const net::HttpResult&) {
-        if (--*pending_count == 0) on_finished();
-      });
-    }
+    fill_connection_pool(gateways_[gateway_index], timeout, [pending_count, on_finished] {
+      if (--*pending_count == 0) on_finished();
+    });
   }
+}
+
+void HedgedClient::fill_connection_pool(Gateway& gateway, net::Duration timeout,
+                                        const std::function<void()>& on_finished) const {
+  const auto pending_count = std::make_shared<std::size_t>(connection_count_);
+  for (std::size_t index = 0; index < connection_count_; ++index) {
+    gateway.client->send_request({.target = kProbeTarget}, timeout,
+                                 [pending_count, on_finished](const net::HttpResult&) {
+                                   if (--*pending_count == 0) on_finished();
+                                 });
+  }
+}
+
+void HedgedClient::reconnect_gateway(std::size_t gateway_index) {
+  const auto reopen_connections = [this, gateway_index] {
+    fill_connection_pool(gateways_[gateway_index], attempt_timeout_, [this, gateway_index] {
+      gateways_[gateway_index].is_reconnecting = false;
+      send_queued_attempts(gateway_index);
+    });
+  };
+  const auto handle_probe = [=, this](const net::HttpResult& result) {
+    if (result.response) {
+      loop_.post_after(protocol::compute_idle_phase_delay(read_unix_time_ms(), period_, protocol::WorkLength::kShort),
+                       reopen_connections);
+    } else {
+      loop_.post_after(kRetryDelay, [this, gateway_index] { reconnect_gateway(gateway_index); });
+    }
+  };
+  gateways_[gateway_index].client->send_request({.target = kProbeTarget}, attempt_timeout_, handle_probe);
 }
 
 void HedgedClient::send_request(net::HttpRequest request, net::Duration timeout, Callback callback) {
@@ -69,8 +99,8 @@ void HedgedClient::enqueue_attempt(const Attempt& attempt) {
 
 void HedgedClient::send_queued_attempts(std::size_t gateway_index) {
   Gateway& gateway = gateways_[gateway_index];
-  for (; !gateway.queue.empty() && gateway.in_flight_count < static_cast<std::size_t>(gateway.in_flight_limit);
-       gateway.queue.pop_front()) {
+  const std::size_t limit = gateway.is_reconnecting ? kMaxInFlightAfterFailure : kMaxInFlightPerGateway;
+  for (; !gateway.queue.empty() && gateway.in_flight_count < limit; gateway.queue.pop_front()) {
     const Attempt& attempt = gateway.queue.front();
     if (std::chrono::steady_clock::now() >= attempt.call->deadline) continue;
     ++gateway.in_flight_count;
@@ -86,9 +116,9 @@ void HedgedClient::send_queued_attempts(std::size_t gateway_index) {
 void HedgedClient::handle_result(const Attempt& attempt, std::size_t gateway_index, const net::HttpResult& result) {
   Call& call = *attempt.call;
   const std::optional<net::HttpResponse>& response = result.response;
-  double& limit = gateways_[gateway_index].in_flight_limit;
-  limit =
-      response ? std::min<double>(limit + kInFlightLimitIncrement, kMaxInFlightPerGateway) : kInFlightLimitAfterFailure;
+  if (!response && !std::exchange(gateways_[gateway_index].is_reconnecting, true)) {
+    reconnect_gateway(gateway_index);
+  }
   if (response && response->status / 100 == 2) {
     call.report_result(CallStatus::kSucceeded, response->body);
     return;

@@ -4,6 +4,7 @@
 //
 // A copy that fails is repeated until the call has a result. If the cluster has more than two gateways, one that is
 // unreachable or unavailable is replaced by the next. Both copies are sent even if the first succeeds at once.
+// The connections to a gateway that returns are opened between snapshots.
 //
 // First copies alternate between the gateways, and a burst of calls sends all of them before any second copy. So each
 // gateway starts with a different half of a snapshot.
@@ -42,8 +43,6 @@ class HedgedClient {
   void send_request(net::HttpRequest request, net::Duration timeout, Callback callback);
 
  private:
-  static constexpr std::size_t kMaxInFlightPerGateway = 64;
-
   struct Call {
     net::HttpRequest request;
     std::chrono::steady_clock::time_point deadline;
@@ -64,9 +63,11 @@ class HedgedClient {
     std::unique_ptr<net::HttpClient> client;
     std::deque<Attempt> queue;
     std::size_t in_flight_count = 0;
-    double in_flight_limit = kMaxInFlightPerGateway;
+    bool is_reconnecting = false;
   };
 
+  void fill_connection_pool(Gateway& gateway, net::Duration timeout, const std::function<void()>& on_finished) const;
+  void reconnect_gateway(std::size_t gateway_index);
   void enqueue_attempt(const Attempt& attempt);
   void send_queued_attempts(std::size_t gateway_index);
   void handle_result(const Attempt& attempt, std::size_t gateway_index, const net::HttpResult& result);
@@ -74,7 +75,9 @@ class HedgedClient {
 
   net::EventLoop& loop_;
   std::string authorization_;
+  std::chrono::milliseconds period_;
   net::Duration attempt_timeout_;
+  std::size_t connection_count_ = 1;  // per gateway
   std::deque<Gateway> gateways_;
   // Both index gateways_.
   std::vector<std::size_t> active_gateways_;
