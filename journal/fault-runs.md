@@ -134,4 +134,5 @@ goal of 750 ms is met on both deployments.
 The noise of these VMs exceeds 50 ms, so a limit per snapshot could not be shown on them. But the three longest waits on
 twelve machines (526, 572 and 656 ms) all directly follow the restart of a machine with a store and an etcd member. In the
 trace at 432e5b8, etcd calls took up to 134 ms then, and the two other stores received writes late. The likely cause is that
-the member's rejoin competes with them for their one core. Starting the rejoin between snapshots has not been tried.
+the member's rejoin competes with them for their one core. [A later round](machine-failure.md#second-round) moved
+the rejoin between snapshots.

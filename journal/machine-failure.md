@@ -36,3 +36,72 @@ The leader's machine was paused for 1.5 s at eight offsets from 300 to 520 ms af
 before the commit on twelve machines. Those snapshots took 576 to 800 ms, against a median of 620 ms. On three servers, with
 offsets from 100 to 230 ms, they took 220 to 511 ms against 252 ms. An election therefore adds up to about 260 ms, and the
 goal of 750 ms needs a wait below about 490 ms without a fault.
+
+## Second round
+
+The medians still grew by up to 66 ms after a return, and single snapshots by 283 ms.
+
+### Method
+
+Faults at random times rarely hit the 15% of a period in which a snapshot is in flight. Each machine now followed a fixed
+schedule, with two thirds of the failures 0 to 200 ms after a snapshot's time, and two thirds of the returns from 500 ms
+before it to 100 ms after it. A run has 24 slots of 10 s, four of them without a fault. A machine is killed, paused,
+partitioned, or killed behind a partition, for about 4 s. The last kind stands for a power loss, but keeps the page cache. A
+temporary patch logged every message.
+
+The first such run had waits of 874 and 1,129 ms, so the earlier maximum of 656 ms had come from the timing of its faults.
+
+### Causes
+
+| Symptom in the trace | Cause | Change | Before | After |
+|---|---|---|---|---|
+| One worker computed the whole network | A coordinator that returned from a partition heard the stores 200 ms before most workers, and evicted four of five | Evict only after 1 s with the stores' quorum (`e1f72d9`). The two intervals of `0da6c18` are less than the 700 ms that a reconnection can take | 874 ms | 252 and 201 ms in the same slot |
+| The healthy stores and etcd were slow after a stateful machine's restart | Handshakes, the voters' scrub, etcd's snapshot transfer, inventory scans and model reads ran during the snapshot | Start them in the [idle phase](../docs/architecture.md#the-idle-phase) (`271d82a`) | 329, 493 and 1,129 ms on twelve machines | 255, 242, 262 and 238, 330, 198 ms in the same slots |
+| | | Mean reads and inventory pages during a snapshot after a return, twelve / three | 139 / 564 kB | 2 / 91 and 20 / 66 kB |
+| A returning store received twice the writes of the others | Its peers had queued 2 s of messages for it | Drop the queue when a connection attempt fails (`35a59dd`) | 10.1 against 5.7 MB | Not isolated: restarts no longer fall into a snapshot |
+| Twins repeated the downward pass without a fault | Fixed hedge timeouts | [Keepalives](twins-or-hedging.md#when-to-hedge-the-downward-pass) (`1cf2c98`) | p90 of that pass 92 ms | 65 and 63 ms |
+| Frames reached the healthy gateway up to 50 ms late after the other's restart | The replayer made about 12 TLS handshakes while it sent them | Probe the gateway, and reopen all connections in the idle phase (`18fc569`) | Longest wait in seven restarts on three servers: 256 ms; median 159 ms | 201 ms; median 169 ms |
+
+A store already postponed bulk reads while it received a snapshot's writes. That reacts only after the snapshot has begun,
+and cannot stop a transfer that started just before. The clock predicts the snapshot. The price is that a restarted node
+waits up to 1.5 s, and that repair runs in only 62% of the time. A lower CPU priority for recovery was not built: most of
+the cost is inside etcd and the kernel of the healthy machines.
+
+### Result
+
+Waits in ms, as median / maximum (snapshots more than 50 ms above the median without a fault). Failures of the etcd leader are in
+the last column only. All 732 snapshots were hits.
+
+| Code | Deployment | Without a fault | Machine down | 4 s after its return | Leader, maximum |
+|---|---|---|---|---|---|
+| Before | Three | 146 / 196 (1 of 41) | 149 / 198 (1 of 12) | 161 / 202 (2 of 12) | 510 |
+| All but the replayer's change | Three | 142 / 176 (0 of 41) | 158 / 309 (1 of 28) | 159 / 256 (3 of 28) | 322 |
+| All | Three | 143 / 181 (0 of 41) | 166 / 269 (3 of 24) | 158 / 195 (1 of 24) | 305 |
+| Before | Twelve | 284 / 363 (2 of 41) | 293 / 392 (6 of 30) | 301 / 1,129 (6 of 30) | 515 |
+| All but the replayer's change | Twelve | 253 / 298 (0 of 41) | 265 / 350 (1 of 30) | 264 / 344 (3 of 30) | 434 |
+| All | Twelve | 208 / 257 (0 of 41) | 211 / 299 (6 of 28) | 200 / 333 (2 of 28) | 517 |
+
+Each code version ran once, on other VMs, and the later ones also have a faster estimator and write path. The order of the
+three servers' failures changed after the first run, in which 14 of 20 had hit the leader. So the rows compare fault
+effects within a run, not waits between runs. In the last run, one worker also crashed with SIGSEGV and restarted. That build
+had a known out-of-bounds read in the estimator, in code that `c9e4e67` replaced.
+
+The last run also had 120 of 120 hits with a switch in every snapshot, half of them mid-flight (at most 470 ms). Then each of the
+three stateful machines in turn lost its disk: 90 of 90 hits, three copies again after 10 to 16 s, and the 120 earlier
+estimates read back byte for byte.
+
+### Left
+
+The 750 ms limit and a limit of 50 ms on the medians hold. **A limit of 50 ms on every snapshot does not**: 12 of 104 exceed it,
+by at most 76 ms. The traces of the longest ones show two causes.
+
+- **Redundancy also hides noise.** These VMs' disks stall for 50 to 200 ms in about one snapshot of ten. With three stores
+  the other two answer; with one down, the snapshot waits. Likewise one VM stopped for 25 to 35 ms in every 100 ms
+  under load, presumably at its host's CPU quota, and delayed the feeders whose twin was down. A fourth store would not
+  help, since each blob still has three copies.
+- **Lost capacity.** Each of two gateways decodes a different half of the frames first. One gateway on one core needs 60 to 130 ms
+  for all of them, and its partner's failure raised the median by 13 and 41 ms in the last two runs. Giving both the
+  same order would remove the increase by making every snapshot as slow.
+
+Two suspects were wrong. A returning worker's first pass is slow, but it rejoins as a backup and hardly any result waits for it. And a
+restarted coordinator delayed nothing that the traces show.

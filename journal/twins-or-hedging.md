@@ -9,7 +9,7 @@ The alternative is to start the second copy only when the first is late.
 | Design | Upward pass | Downward pass and writes | Code |
 |---|---|---|---|
 | Always | both twins | both twins | before `24c1b85` |
-| Mixed | both twins | the primary; the backup too if no shard arrives within 30 ms of the solve or 10 ms of the last shard | `24c1b85`, current |
+| Mixed | both twins | the primary; the backup too if no shard arrives within 30 ms of the solve or 10 ms of the last shard | `24c1b85`; current, with the trigger described at the end |
 | Hedged | the primary; the backup 30 ms after its slices, unless the primary has reported | as in mixed | added in `8938cc9`, removed in `f02d1be` |
 
 ## Measurements
@@ -40,3 +40,26 @@ from progress. A backup cannot tell a slow primary from a dead one, so on slower
 nearly every backup and save nothing. A coordinator that waits for shards sees them arrive, and hedges when they stop.
 
 Not measured: the designs on one-core machines, where CPU time and wait are nearly the same thing.
+
+## When to hedge the downward pass
+
+On [VMs](machine-failure.md#second-round), the timeouts of 30 and 10 ms expired without any fault. One large feeder or one slow
+fsync is a gap of 10 ms, and the hedge then doubled the work of the workers and stores that were already late.
+
+| Trigger | Verdict |
+|---|---|
+| Longer fixed timeouts | Not built: each millisecond is added to a real failure, which may cost 50 |
+| Timeouts that grow with the unanswered corrections' bytes (`a7c35ff`) | Meant for large networks. At Cuvara's 676 kB it gives at most 21 ms |
+| **Per worker: keepalives every 10 ms, a hedge after 25 ms of silence or after twice the median shard's time plus 25 ms** (`1cf2c98`) | Chosen: it tells a dead worker from a slow cluster |
+
+| 41 snapshots without a fault per run | Fixed timeouts | Keepalives, two runs |
+|---|---|---|
+| Shards computed per snapshot on twelve machines; 1,145 kB are needed | 1,554 kB | 1,185 and 1,164 kB |
+| The same on three servers | 1,318 kB | 1,144 and 1,180 kB |
+| From the corrections to the last shard on twelve machines, p50 / p90 | 53 / 92 ms | 49 / 65 and 50 / 63 ms |
+| The same on three servers | 32 / 39 ms | 34 / 45 and 29 / 40 ms |
+
+The expected gain was 40 ms of the median. It is only in the tail, and only on one-core machines.
+
+The first version sent a keepalive at once at every size. One more message from each of 300 workers costs a one-core
+coordinator about 60 ms, so at 1,000 nodes the first keepalive waits 100 ms.
