@@ -3,11 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "node/cpu_affinity.h"
+
 namespace gridse::node {
 
-ThreadPool::ThreadPool(std::size_t thread_count) : wakeups_(thread_count) {
-  for (std::condition_variable& wakeup : wakeups_) {
-    threads_.emplace_back([this, &wakeup] { run_tasks(wakeup); });
+ThreadPool::ThreadPool(std::size_t thread_count, std::size_t core_count, std::size_t first_cpu_index)
+    : core_count_(core_count), sleepers_(thread_count) {
+  for (Sleeper& sleeper : sleepers_) {
+    if (core_count > 1) {
+      sleeper.cpu_index = first_cpu_index + (threads_.size() % core_count);
+    }
+    threads_.emplace_back([this, &sleeper] { run_tasks(sleeper); });
   }
 }
 
@@ -22,17 +28,17 @@ void ThreadPool::stop_threads() {
     const std::scoped_lock lock(mutex_);
     is_stopped_ = true;
   }
-  std::ranges::for_each(wakeups_, &std::condition_variable::notify_one);
+  std::ranges::for_each(sleepers_, &std::condition_variable::notify_one, &Sleeper::wakeup);
   threads_.clear();
 }
 
-void ThreadPool::run_tasks(std::condition_variable& wakeup) {
+void ThreadPool::run_tasks(Sleeper& sleeper) {
   std::unique_lock lock(mutex_);
   while (!is_stopped_) {
     if (tasks_.empty()) {
-      idle_threads_.push_back(&wakeup);
-      wakeup.wait(lock, [&] { return waking_thread_ == &wakeup || is_stopped_; });
-      waking_thread_ = nullptr;
+      lock.unlock();
+      wait_for_task(sleeper);
+      lock.lock();
       continue;
     }
     std::function<void()> task = std::move(tasks_.front());
@@ -43,15 +49,27 @@ void ThreadPool::run_tasks(std::condition_variable& wakeup) {
   }
 }
 
+void ThreadPool::wait_for_task(Sleeper& sleeper) {
+  const std::optional<ScopedCpuAffinity> affinity(sleeper.cpu_index);
+  std::unique_lock lock(mutex_);
+  if (tasks_.empty()) {
+    idle_threads_.push_back(&sleeper);
+    sleeper.wakeup.wait(lock, [&] { return std::exchange(sleeper.is_woken, false) || is_stopped_; });
+    --waking_count_;
+  }
+}
+
 void ThreadPool::wake_next_thread(std::unique_lock<std::mutex>& lock) {
-  std::condition_variable* wakeup = nullptr;
-  if (!tasks_.empty() && !idle_threads_.empty() && waking_thread_ == nullptr) {
-    wakeup = waking_thread_ = idle_threads_.back();
+  Sleeper* sleeper = nullptr;
+  if (!idle_threads_.empty() && waking_count_ < std::min(tasks_.size(), core_count_)) {
+    sleeper = idle_threads_.back();
     idle_threads_.pop_back();
+    sleeper->is_woken = true;
+    ++waking_count_;
   }
   lock.unlock();
-  if (wakeup != nullptr) {
-    wakeup->notify_one();
+  if (sleeper != nullptr) {
+    sleeper->wakeup.notify_one();
   }
 }
 

@@ -1,14 +1,15 @@
 #pragma once
 
-// Starts tasks in submission order. It differs from boost::asio::thread_pool in two ways (journal/latency.md):
+// Starts tasks in submission order. It differs from boost::asio::thread_pool in three ways (journal/latency.md):
 // - The thread that became idle last runs the next task, because its caches and its allocator arena are warm.
-// - One wakeup is in flight at a time, and each woken thread wakes the next. So a burst of tasks costs the submitting
-//   thread one system call, and on a single core one thread runs all of them.
+// - Only one wakeup per core is in flight, so on a single core one thread runs all tasks of a burst.
+// - Each thread sleeps on a CPU of its own. Otherwise a VM's scheduler may wake all of them on the same few CPUs.
 
 #include <condition_variable>
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -16,7 +17,8 @@ namespace gridse::node {
 
 class ThreadPool {
  public:
-  explicit ThreadPool(std::size_t thread_count);
+  // The threads sleep on `core_count` CPUs, from `first_cpu_index` on.
+  explicit ThreadPool(std::size_t thread_count, std::size_t core_count = 1, std::size_t first_cpu_index = 0);
   ThreadPool(const ThreadPool&) = delete;
   ThreadPool& operator=(const ThreadPool&) = delete;
   ~ThreadPool() { stop_threads(); }
@@ -27,16 +29,23 @@ class ThreadPool {
   void stop_threads();
 
  private:
-  void run_tasks(std::condition_variable& wakeup);
+  struct Sleeper {
+    std::condition_variable wakeup;
+    bool is_woken = false;
+    std::optional<std::size_t> cpu_index;
+  };
+
+  void run_tasks(Sleeper& sleeper);
+  void wait_for_task(Sleeper& sleeper);
   // Releases `lock` first, so that the woken thread does not block on it.
   void wake_next_thread(std::unique_lock<std::mutex>& lock);
 
   std::mutex mutex_;
   std::deque<std::function<void()>> tasks_;
-  // One per thread, which it identifies in the next two members.
-  std::vector<std::condition_variable> wakeups_;
-  std::vector<std::condition_variable*> idle_threads_;
-  std::condition_variable* waking_thread_ = nullptr;
+  std::size_t core_count_;
+  std::vector<Sleeper> sleepers_;
+  std::vector<Sleeper*> idle_threads_;
+  std::size_t waking_count_ = 0;
   bool is_stopped_ = false;
   std::vector<std::jthread> threads_;
 };
