@@ -53,7 +53,8 @@ ReadingPacker::ReadingPacker(std::size_t max_reading_count)
 
 void ReadingPacker::append_reading(Index index, const grid::Reading& reading, double default_variance) {
   const auto [value, variance, origin] = reading;
-  grid::Reading predicted = std::exchange(previous_, reading);
+  grid::Reading predicted;
+  predicted.variance[0] = std::exchange(variance_, variance[0]);
   if (std::exchange(default_variance_, default_variance) != default_variance) {
     predicted.variance[0] = default_variance;
   }
@@ -73,7 +74,7 @@ void unpack_readings(std::string_view bytes, std::span<const double> default_var
                      std::span<grid::Reading> readings) {
   Index index = 0;
   double default_variance = 0;
-  grid::Reading reading;
+  double variance = grid::Reading().variance[0];
   while (!bytes.empty()) {
     const unsigned flags = static_cast<unsigned char>(bytes.front());
     bytes.remove_prefix(1);
@@ -84,11 +85,13 @@ void unpack_readings(std::string_view bytes, std::span<const double> default_var
                        origin);
     }
     if (std::exchange(default_variance, default_variances[index]) != default_variances[index]) {
-      reading.variance[0] = default_variance;
+      variance = default_variance;
     }
+    grid::Reading reading;
     read_field_if(flags & kHasValue[0], bytes, reading.value[0]);
     read_field_if(flags & kHasValue[1], bytes, reading.value[1]);
-    read_field_if(flags & kHasVariance[0], bytes, reading.variance[0]);
+    read_field_if(flags & kHasVariance[0], bytes, variance);
+    reading.variance[0] = variance;
     read_field_if(flags & kHasVariance[1], bytes, reading.variance[1]);
     if ((flags & kHasEqualVariances) != 0) {
       reading.variance[1] = reading.variance[0];

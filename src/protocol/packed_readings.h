@@ -5,12 +5,12 @@
 // announce, little-endian:
 //
 //   bit 0       uint32 index; otherwise the previous index plus one
-//   bits 1 - 4  float64 value[0], value[1], variance[0], variance[1]; otherwise the previous reading's
+//   bits 1 - 4  float64 value[0], value[1], variance[0], variance[1]; otherwise as in a default-constructed Reading
 //   bit 5       no field; variance[1] equals variance[0]
 //   bits 6 - 7  no field; the grid::Origin
 //
-// The first reading follows a default-constructed one of index 0. Each index has a default variance. If that differs
-// from the previous reading's, it is what an omitted variance[0] means.
+// The exception is an omitted variance[0]. It is the default variance of the index, unless that equals the previous
+// index's: then it is the previous variance[0]. The first reading follows a default-constructed one of index 0.
 
 #include <memory>
 #include <span>
@@ -33,7 +33,7 @@ class ReadingPacker {
   std::unique_ptr<char[]> buffer_;  // NOLINT(modernize-avoid-c-arrays)
   char* end_ = buffer_.get();
   Index index_ = 0;
-  grid::Reading previous_;
+  double variance_ = grid::Reading().variance[0];
   double default_variance_ = 0;
 };
 

@@ -14,14 +14,14 @@ FeederRoutes::FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatal
   for (const grid::ZonePlan& zone : plan.zones) {
     for (const grid::PlanSensor& plan_sensor : zone.sensors) {
       if (const std::optional<Index> sensor = catalog.find_sensor(plan_sensor.id)) {
-        routes_by_stream_[catalog.get_entries()[*sensor].stream].push_back(
-            {*sensor, sensor_count_, plan_sensor.default_variance});
+        const Index stream = catalog.get_entries()[*sensor].stream;
+        const std::vector<Index>& stream_sensors = catalog.get_stream_sensors(stream);
+        const auto frame_index =
+            static_cast<Index>(std::ranges::lower_bound(stream_sensors, *sensor) - stream_sensors.begin());
+        routes_by_stream_[stream].push_back({*sensor, frame_index, sensor_count_, plan_sensor.default_variance});
       }
       ++sensor_count_;
     }
-  }
-  for (auto& [stream, routes] : routes_by_stream_) {
-    std::ranges::sort(routes, {}, &Route::sensor);
   }
 }
 
@@ -30,9 +30,8 @@ FeederRoutes::FeederRoutes(std::span<const std::shared_ptr<const FeederRoutes>> 
     for (const auto& [stream, member_routes] : member->routes_by_stream_) {
       std::vector<Route>& routes = routes_by_stream_[stream];
       for (const Route& route : member_routes) {
-        routes.push_back({route.sensor, sensor_count_ + route.position, route.default_variance});
+        routes.push_back({route.sensor, route.frame_index, sensor_count_ + route.position, route.default_variance});
       }
-      std::ranges::inplace_merge(routes, routes.end() - std::ssize(member_routes), {}, &Route::sensor);
     }
     sensor_count_ += member->sensor_count_;
   }
@@ -42,13 +41,12 @@ Slice FeederRoutes::extract_slice(Index stream, std::span<const grid::SensorRead
   const std::vector<Route>& routes = routes_by_stream_.at(stream);
   Slice slice;
   ReadingPacker packer(routes.size());
-  auto entry = frame.begin();
   for (const Route& route : routes) {
-    if (entry != frame.end() && entry->sensor < route.sensor) {
-      entry = std::ranges::lower_bound(entry, frame.end(), route.sensor, {}, &grid::SensorReading::sensor);
-    }
+    const bool is_at_index = route.frame_index < frame.size() && frame[route.frame_index].sensor == route.sensor;
+    const auto entry = is_at_index ? frame.begin() + route.frame_index
+                                   : std::ranges::lower_bound(frame, route.sensor, {}, &grid::SensorReading::sensor);
     if (entry != frame.end() && entry->sensor == route.sensor) {
-      packer.append_reading(route.position, (entry++)->reading, route.default_variance);
+      packer.append_reading(route.position, entry->reading, route.default_variance);
       slice.set_reading_count(slice.reading_count() + 1);
     }
   }

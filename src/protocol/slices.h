@@ -32,12 +32,14 @@ class FeederRoutes {
  private:
   struct Route {
     Index sensor = 0;
+    // In a frame that lists all sensors of the stream.
+    Index frame_index = 0;
     Index position = 0;
     double default_variance = 0;
   };
 
   Index sensor_count_ = 0;
-  // Ascending by sensor.
+  // Ascending by position, so that the packing can omit it.
   std::map<Index, std::vector<Route>> routes_by_stream_;
 };
 
