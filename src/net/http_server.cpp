@@ -58,6 +58,8 @@ class Session : public Connection {
     return phase_ == Phase::kIdle || phase_ == Phase::kReadingHeaders || phase_ == Phase::kClosing;
   }
 
+  // A response that an I/O thread has already sent can still count as flushing.
+  [[nodiscard]] bool yields_to_priority() const { return !has_priority_ && phase_ == Phase::kFlushing; }
   [[nodiscard]] bool has_priority() const { return has_priority_; }
 
   void send_response(HttpResponse response) {
@@ -440,6 +442,10 @@ std::shared_ptr<Connection> admit_connection(const std::shared_ptr<ServerContext
     }
     if (evicted == server->sessions.end()) {
       return nullptr;
+    }
+    if (const auto flushing = std::ranges::find_if(server->sessions, &Session::yields_to_priority);
+        (*evicted)->has_priority() && flushing != server->sessions.end()) {
+      evicted = flushing;
     }
     (*evicted)->abort("max_connections reached");
   }
