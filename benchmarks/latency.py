@@ -129,6 +129,7 @@ def main() -> None:
     parser.add_argument("--pause-worker", action="store_true", help="pause one worker during each snapshot")
     for name in ("--period-ms", "--workers", "--base-port"):
         parser.add_argument(name, action="append", dest="up_options", type=f"{name}={{}}".format, metavar="N")
+    parser.add_argument("--pin-threads", action="append_const", dest="up_options", const="--pin-threads")
     options, replay_options = parser.parse_known_args()
     preset = ["--preset", "cuvara", "--scale", options.scale]
     with tempfile.TemporaryDirectory(prefix="gridse-latency.") as directory:

@@ -39,6 +39,8 @@ void configure_up(CLI::App& command) {
                   std::string("How long estimates are kept, such as 12h or 90d. Default: forever, or with --demo ") +
                       node::kDemoRetention)
       ->each(node::parse_retention);
+  command.add_flag("--pin-threads", options->should_pin_threads,
+                   "Give each node of a new cluster its own CPU, if there are two per node");
   command
       .add_flag("--await-restore", options->should_await_restore,
                 "Create a cluster that stays empty until `gridse backup restore`")

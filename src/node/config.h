@@ -78,6 +78,9 @@ struct ClusterConfig {
   Index area_size = grid::PlannerOptions().target_area_size;
   // The logs come from a backup, so the coordinators do not create them from `network_path`.
   bool should_await_restore = false;
+  // Shortens the wait by about 9 ms on a large VM whose scheduler packs threads onto few CPUs (journal/latency.md). It
+  // is off because two pinned clusters on one machine would use the same CPUs. Turn it on if the cluster is alone.
+  bool should_pin_threads = false;
   std::filesystem::path network_path = kNetworkFileName;
   std::filesystem::path data_directory = "data";  // Each node uses the subdirectory with its name.
   std::optional<std::filesystem::path> etcd_path;

@@ -119,6 +119,8 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
   }
   config.should_await_restore =
       root.contains("await_restore") && take_value<bool>(root, "await_restore", "true or false").get();
+  config.should_pin_threads =
+      root.contains("pin_threads") && take_value<bool>(root, "pin_threads", "true or false").get();
   if (root.contains("etcd_path")) {
     config.etcd_path = take_path(root, "etcd_path");
   }
@@ -182,6 +184,9 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
         .first->second.as_array()
         ->push_back(
             toml::table{{"name", token.name}, {"role", api::get_role_name(token.role)}, {"secret", token.secret}});
+  }
+  if (config.should_pin_threads) {
+    root.insert("pin_threads", true);
   }
   if (config.should_await_restore) {
     root.insert("await_restore", true);

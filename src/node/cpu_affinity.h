@@ -1,19 +1,31 @@
 #pragma once
 
+// The division of a machine's CPUs among its nodes.
+
 #include <cstddef>
+#include <span>
+#include <vector>
+
+#include "node/config.h"
 
 namespace gridse::node {
 
-// Confines the calling thread to one of the main thread's CPUs, until it is destroyed. `cpu_index` wraps around.
-class ScopedCpuAffinity {
- public:
-  explicit ScopedCpuAffinity(std::size_t cpu_index);
-  ~ScopedCpuAffinity();
-  ScopedCpuAffinity(const ScopedCpuAffinity&) = delete;
-  ScopedCpuAffinity& operator=(const ScopedCpuAffinity&) = delete;
+// Both are empty if threads are not pinned.
+struct CpuAssignment {
+  std::vector<int> main_cpu_ids;
+  // All nodes share these. Those with the same role start at different ones.
+  std::vector<int> compute_cpu_ids;
 };
 
-// Returns the number of CPUs on which the main thread may run.
-int count_usable_cpus();
+// Returns the CPUs on which the calling thread may run.
+std::vector<int> read_thread_affinity();
+// Does nothing if `cpu_ids` is empty.
+void set_thread_affinity(std::span<const int> cpu_ids);
+
+// Divides the usable cores among the nodes that have the same role and host, since they are busy at the same time.
+std::ptrdiff_t count_available_cores(const ClusterConfig& config, const NodeConfig& node);
+
+// Pins nothing without ClusterConfig::should_pin_threads, or with fewer than two of `cpu_ids` per node of the host.
+CpuAssignment assign_cpus(const ClusterConfig& config, const NodeConfig& node, std::span<const int> cpu_ids);
 
 }  // namespace gridse::node

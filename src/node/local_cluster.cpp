@@ -139,6 +139,7 @@ void create_cluster(const LocalClusterOptions& options, const std::string& netwo
   config.retention = options.retention.value_or(options.demo ? kDemoRetention : kUnlimitedRetention);
   config.area_size = options.area_size.value_or(config.area_size);
   config.should_await_restore = options.should_await_restore;
+  config.should_pin_threads = options.should_pin_threads;
   config.nodes = lay_out_local_nodes(options.worker_count.value_or(kDefaultLocalWorkerCount),
                                      options.base_port.value_or(kDefaultBasePort));
   check_local_ports(config.nodes);

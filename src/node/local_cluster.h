@@ -30,7 +30,8 @@ struct LocalClusterOptions {
   std::optional<std::int64_t> period_ms;
   std::optional<std::string> retention;
   std::optional<std::uint32_t> area_size;
-  bool should_await_restore = false;  // Applies only to a new cluster.
+  bool should_await_restore = false;  // This and the next apply only to a new cluster.
+  bool should_pin_threads = false;
 };
 
 // Creates or resumes the cluster. Returns after a termination signal, or when the demo's replayer has finished.

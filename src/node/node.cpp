@@ -9,6 +9,7 @@
 #include "net/file_descriptors.h"
 #include "net/tls_loader.h"
 #include "node/config_watcher.h"
+#include "node/cpu_affinity.h"
 #include "node/logging.h"
 #include "node/model_directory.h"
 #include "node/process_environment.h"
@@ -211,6 +212,7 @@ void run_node(const std::filesystem::path& config_path, const std::string& name)
   Node node(loop, config, node_config);
   spdlog::info("starting {} of cluster {}", name, config.cluster_id);
   node.start_role();
+  set_thread_affinity(assign_cpus(config, node_config, read_thread_affinity()).main_cpu_ids);
   loop.run();
   spdlog::info("stopping on a signal");
 }

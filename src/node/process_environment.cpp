@@ -83,19 +83,14 @@ void increase_niceness(const NodeConfig& node, int increment) {
   }
 }
 
-bool are_siblings(const NodeConfig& node, const NodeConfig& other) {
-  return other.host == node.host && other.role == node.role;
-}
-
 std::unique_ptr<ThreadPool> make_compute_pool(const ClusterConfig& config, const NodeConfig& node) {
   const std::ptrdiff_t core_count = std::max<std::ptrdiff_t>(count_available_cores(config, node), 1);
-  const auto sibling_index = std::ranges::count_if(
-      config.nodes, [&](const NodeConfig& other) { return are_siblings(node, other) && other.name < node.name; });
+
   const auto make_pool = [&] {
     increase_niceness(node, node.role == NodeRole::kWorker ? kEstimationNicenessIncrement : 0);
     return std::make_unique<ThreadPool>(
         std::max(node.role == NodeRole::kWorker ? kMinWorkerThreadCount : kMinComputeThreadCount, core_count),
-        core_count, sibling_index * core_count);
+        core_count, assign_cpus(config, node, read_thread_affinity()).compute_cpu_ids);
   };
   increase_niceness(node, kRoleNicenessIncrement);
   return std::async(std::launch::async, make_pool).get();
@@ -107,10 +102,6 @@ std::uint64_t generate_seed() {
 }
 
 }  // namespace
-
-std::ptrdiff_t count_available_cores(const ClusterConfig& config, const NodeConfig& node) {
-  return count_usable_cpus() / std::ranges::count_if(config.nodes, std::bind_front(are_siblings, node));
-}
 
 ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node,
                                        MessageHandler on_message)

@@ -16,9 +16,6 @@
 
 namespace gridse::node {
 
-// Divides the usable cores among the nodes that have the same role and host, since they are busy at the same time.
-std::ptrdiff_t count_available_cores(const ClusterConfig& config, const NodeConfig& node);
-
 class ProcessEnvironment : public protocol::Environment {
  public:
   using MessageHandler = std::function<void(const std::string& sender, const protocol::Envelope& message)>;

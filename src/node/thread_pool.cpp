@@ -7,11 +7,11 @@
 
 namespace gridse::node {
 
-ThreadPool::ThreadPool(std::size_t thread_count, std::size_t core_count, std::size_t first_cpu_index)
-    : core_count_(core_count), sleepers_(thread_count) {
+ThreadPool::ThreadPool(std::size_t thread_count, std::size_t core_count, std::vector<int> cpu_ids)
+    : core_count_(core_count), cpu_ids_(std::move(cpu_ids)), sleepers_(thread_count) {
   for (Sleeper& sleeper : sleepers_) {
-    if (core_count > 1) {
-      sleeper.cpu_index = first_cpu_index + (threads_.size() % core_count);
+    if (!cpu_ids_.empty()) {
+      sleeper.cpu_ids = {cpu_ids_[threads_.size() % cpu_ids_.size()]};
     }
     threads_.emplace_back([this, &sleeper] { run_tasks(sleeper); });
   }
@@ -37,7 +37,9 @@ void ThreadPool::run_tasks(Sleeper& sleeper) {
   while (!is_stopped_) {
     if (tasks_.empty()) {
       lock.unlock();
+      set_thread_affinity(sleeper.cpu_ids);
       wait_for_task(sleeper);
+      set_thread_affinity(cpu_ids_);
       lock.lock();
       continue;
     }
@@ -50,7 +52,6 @@ void ThreadPool::run_tasks(Sleeper& sleeper) {
 }
 
 void ThreadPool::wait_for_task(Sleeper& sleeper) {
-  const std::optional<ScopedCpuAffinity> affinity(sleeper.cpu_index);
   std::unique_lock lock(mutex_);
   if (tasks_.empty()) {
     idle_threads_.push_back(&sleeper);

@@ -1,15 +1,13 @@
 #pragma once
 
-// Starts tasks in submission order. It differs from boost::asio::thread_pool in three ways (journal/latency.md):
+// Starts tasks in submission order. It differs from boost::asio::thread_pool in two ways (journal/latency.md):
 // - The thread that became idle last runs the next task, because its caches and its allocator arena are warm.
 // - Only one wakeup per core is in flight, so on a single core one thread runs all tasks of a burst.
-// - Each thread sleeps on a CPU of its own. Otherwise a VM's scheduler may wake all of them on the same few CPUs.
 
 #include <condition_variable>
 #include <deque>
 #include <functional>
 #include <mutex>
-#include <optional>
 #include <thread>
 #include <vector>
 
@@ -17,8 +15,8 @@ namespace gridse::node {
 
 class ThreadPool {
  public:
-  // The threads sleep on `core_count` CPUs, from `first_cpu_index` on.
-  explicit ThreadPool(std::size_t thread_count, std::size_t core_count = 1, std::size_t first_cpu_index = 0);
+  // With `cpu_ids`, each thread sleeps on one of them, so that it wakes there, and runs on any.
+  explicit ThreadPool(std::size_t thread_count, std::size_t core_count = 1, std::vector<int> cpu_ids = {});
   ThreadPool(const ThreadPool&) = delete;
   ThreadPool& operator=(const ThreadPool&) = delete;
   ~ThreadPool() { stop_threads(); }
@@ -32,7 +30,7 @@ class ThreadPool {
   struct Sleeper {
     std::condition_variable wakeup;
     bool is_woken = false;
-    std::optional<std::size_t> cpu_index;
+    std::vector<int> cpu_ids;
   };
 
   void run_tasks(Sleeper& sleeper);
@@ -43,6 +41,7 @@ class ThreadPool {
   std::mutex mutex_;
   std::deque<std::function<void()>> tasks_;
   std::size_t core_count_;
+  std::vector<int> cpu_ids_;
   std::vector<Sleeper> sleepers_;
   std::vector<Sleeper*> idle_threads_;
   std::size_t waking_count_ = 0;

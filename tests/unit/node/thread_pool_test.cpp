@@ -5,6 +5,8 @@
 #include <atomic>
 #include <latch>
 
+#include "node/cpu_affinity.h"
+
 namespace gridse::node {
 namespace {
 
@@ -23,12 +25,12 @@ TEST(ThreadPoolTest, StartsTasksInSubmissionOrder) {
 }
 
 // Each task blocks until all tasks of its round run, so a lost wakeup is a deadlock.
-TEST(ThreadPoolTest, BlockedTasksDelayNoOtherTask) {
+void run_blocking_rounds(std::size_t core_count, std::vector<int> cpu_ids) {
   constexpr int kThreadCount = 8;
   constexpr int kRoundCount = 100;
   std::atomic<int> task_count = 0;
   std::deque<std::latch> rounds;
-  ThreadPool pool(kThreadCount);
+  ThreadPool pool(kThreadCount, core_count, std::move(cpu_ids));
   for (int round = 0; round < kRoundCount; ++round) {
     std::latch& latch = rounds.emplace_back(kThreadCount);
     for (int index = 0; index < kThreadCount; ++index) {
@@ -41,6 +43,11 @@ TEST(ThreadPoolTest, BlockedTasksDelayNoOtherTask) {
   }
   pool.stop_threads();
   EXPECT_EQ(task_count, kThreadCount * kRoundCount);
+}
+
+TEST(ThreadPoolTest, BlockedTasksDelayNoOtherTask) {
+  run_blocking_rounds(1, {});
+  run_blocking_rounds(3, read_thread_affinity());
 }
 
 }  // namespace
