@@ -56,9 +56,9 @@ The first such run had waits of 874 and 1,129 ms, so the earlier maximum of 656 
 | Symptom in the trace | Cause | Change | Before | After |
 |---|---|---|---|---|
 | One worker computed the whole network | A coordinator that returned from a partition heard the stores 200 ms before most workers, and evicted four of five | Evict only after 1 s with the stores' quorum (`e1f72d9`). The two intervals of `0da6c18` are less than the 700 ms that a reconnection can take | 874 ms | 252 and 201 ms in the same slot |
-| The healthy stores and etcd were slow after a stateful machine's restart | Handshakes, the voters' scrub, etcd's snapshot transfer, inventory scans and model reads ran during the snapshot | Start them in the [idle phase](../docs/architecture.md#the-idle-phase) (`271d82a`) | 329, 493 and 1,129 ms on twelve machines | 255, 242, 262 and 238, 330, 198 ms in the same slots |
+| The healthy stores and etcd were slow after a stateful machine's restart | Handshakes, the voters' scrub, etcd's snapshot transfer, inventory scans and model reads ran during the snapshot | Start them in the [idle phase](../docs/architecture.md#the-idle-phase) (`271d82a`) | 329, 493 and 1,129 ms on twelve machines; in the last, one healthy disk also stalled | 255, 242, 262 and 238, 330, 198 ms in the same slots |
 | | | Mean reads and inventory pages during a snapshot after a return, twelve / three | 139 / 564 kB | 2 / 91 and 20 / 66 kB |
-| A returning store received twice the writes of the others | Its peers had queued 2 s of messages for it | Drop the queue when a connection attempt fails (`35a59dd`) | 10.1 against 5.7 MB | Not isolated: restarts no longer fall into a snapshot |
+| A returning store received twice the writes of the others | Its peers had queued 2 s of messages for it | Drop the queue when a connection attempt fails (`35a59dd`) | 10.0 against 5.7 MB | Not isolated: restarts no longer fall into a snapshot |
 | Twins repeated the downward pass without a fault | Fixed hedge timeouts | [Keepalives](twins-or-hedging.md#when-to-hedge-the-downward-pass) (`1cf2c98`) | p90 of that pass 92 ms | 65 and 63 ms |
 | Frames reached the healthy gateway up to 50 ms late after the other's restart | The replayer made about 12 TLS handshakes while it sent them | Probe the gateway, and reopen all connections in the idle phase (`18fc569`) | Longest wait in seven restarts on three servers: 256 ms; median 159 ms | 201 ms; median 169 ms |
 
@@ -95,13 +95,14 @@ estimates read back byte for byte.
 The 750 ms limit and a limit of 50 ms on the medians hold. **A limit of 50 ms on every snapshot does not**: 12 of 104 exceed it,
 by at most 76 ms. The traces of the longest ones show two causes.
 
-- **Redundancy also hides noise.** These VMs' disks stall for 50 to 200 ms in about one snapshot of ten. With three stores
+- **Redundancy also hides noise.** These VMs' disks stall for 50 to 200 ms in up to one snapshot of ten. With three stores
   the other two answer; with one down, the snapshot waits. Likewise one VM stopped for 25 to 35 ms in every 100 ms
   under load, presumably at its host's CPU quota, and delayed the feeders whose twin was down. A fourth store would not
   help, since each blob still has three copies.
 - **Lost capacity.** Each of two gateways decodes a different half of the frames first. One gateway on one core needs 60 to 130 ms
   for all of them, and its partner's failure raised the median by 13 and 41 ms in the last two runs. Giving both the
-  same order would remove the increase by making every snapshot as slow.
+  same order would remove the increase by making every snapshot as slow. While a gateway was silent, the reader also
+  received some estimates 50 to 70 ms after the commit instead of 20 to 30. That is unexplained; the replayer was not traced.
 
 Two suspects were wrong. A returning worker's first pass is slow, but it rejoins as a backup and hardly any result waits for it. And a
 restarted coordinator delayed nothing that the traces show.
