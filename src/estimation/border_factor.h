@@ -55,6 +55,8 @@ struct BorderFactor {
   bool has_missing_flows = false;       // a flow sensor or an injection, also of a source, is absent or rejected
   // In the factor of a group of feeders, which has no model error as a whole: whether each bus is suspect. Else empty.
   std::vector<bool> is_bus_suspect;
+  // Also only there: the positions of the buses whose `voltages` the group's own readings confirm.
+  std::vector<Index> precise_buses;
 
   [[nodiscard]] bool is_group() const { return !is_bus_suspect.empty(); }
   // Whether its rows are mostly zero injections, as a substation's are.

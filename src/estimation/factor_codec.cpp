@@ -137,6 +137,7 @@ std::string encode_factor(const BorderFactor& factor) {
   message.set_has_model_error(factor.has_model_error);
   message.set_has_missing_flows(factor.has_missing_flows);
   message.mutable_is_bus_suspect()->Assign(factor.is_bus_suspect.begin(), factor.is_bus_suspect.end());
+  message.mutable_precise_buses()->Assign(factor.precise_buses.begin(), factor.precise_buses.end());
   message.mutable_bus_ids()->Assign(factor.bus_ids.begin(), factor.bus_ids.end());
   for (const Complex voltage : factor.voltages) append_complex(message.mutable_voltages(), voltage);
   for (const Complex voltage : factor.start_voltages) append_complex(message.mutable_start_voltages(), voltage);
@@ -185,6 +186,10 @@ BorderFactor decode_factor(std::string_view bytes) {
     require_consistent(factor.bus_fragments[bus] < factor.fragments.size(), "bus_fragments");
     factor.voltages.push_back(get_complex(message.voltages(), bus));
     factor.start_voltages.push_back(get_complex(message.start_voltages(), bus));
+  }
+  for (const Index position : message.precise_buses()) {
+    require_consistent(position < factor.bus_ids.size(), "precise_buses");
+    factor.precise_buses.push_back(position);
   }
   for (const wire::Measurement& item : message.deferred()) decode_measurement(item, factor);
   for (const wire::IslandFragment& entry : message.islands()) {

@@ -9,6 +9,7 @@
 #include "estimation/level/bad_data.h"
 #include "estimation/level/down_pass.h"
 #include "estimation/level/gross_error_model.h"
+#include "estimation/level/group_start.h"
 #include "estimation/level/start_point.h"
 
 namespace gridse::estimation {
@@ -19,6 +20,7 @@ constexpr double kSpreadSigmaCount = 5.5;
 constexpr double kSmallestRatioError = 0.002;
 // Its square is far below the error that the zones' linearization leaves.
 constexpr double kFinalStepLimit = 1e-3;
+constexpr double kPreciseVoltageError = 1.5e-3;
 constexpr RefinementOptions kBorderRefinement{.tolerance = 1e-5, .iteration_limit = 12};
 
 // Joins the fragments that closed branches connect. The result keeps the owned buses that are in `border_ids`, and the
@@ -167,9 +169,22 @@ Posterior estimate_borders(Level& level, const EstimatorOptions& options) {
       .posterior;
 }
 
-bool is_one_step_from_optimum(const Posterior& posterior) {
+std::vector<Index> find_precise_buses(const Level& level, const Posterior& posterior) {
+  std::vector<Index> positions;
+  for (Index position = 0; position < level.get_border().size(); ++position) {
+    const Index bus = level.get_border()[position];
+    const auto variances = posterior.get_variances().subspan(kUnknownsPerBus * bus);
+    const double error =
+        compute_magnitude(get_bus_step(posterior.get_steps(), bus)) + std::sqrt(variances[0] + variances[1]);
+    if (error < kPreciseVoltageError) positions.push_back(position);
+  }
+  return positions;
+}
+
+bool is_one_step_from_optimum(const Level& level, const Posterior& posterior) {
+  const double step_limit = has_groups(level.get_problem()) ? kGroupStepLimit : kFinalStepLimit;
   return !has_weak_buses(posterior) &&
-         std::ranges::all_of(posterior.get_steps(), [](double step) { return std::abs(step) < kFinalStepLimit; });
+         std::ranges::all_of(posterior.get_steps(), [&](double step) { return std::abs(step) < step_limit; });
 }
 
 }  // namespace
@@ -179,7 +194,7 @@ std::vector<Correction> solve_substation(std::span<const BorderFactor* const> fa
   thread_local StructureCache cache;
   Level level = stack_factors(factors, {}, find_reference_buses(factors), cache);
   const Posterior posterior = estimate_borders(level, options);
-  if (is_one_step_from_optimum(posterior))
+  if (is_one_step_from_optimum(level, posterior))
     return mark_suspects(level.get_problem(), solve_level(level, {}, posterior).corrections);
   level.refine_voltages({}, kBorderRefinement);
   return describe_substation_level(level);
@@ -210,6 +225,7 @@ ReducedFactors reduce_factors(std::span<const BorderFactor* const> factors, cons
   const std::vector<bool> is_suspect = find_suspect_buses(level->get_problem(), local_corrections);
   for (const Index bus : level->get_border()) factor.is_bus_suspect.push_back(is_suspect[bus]);
   factor.has_model_error = false;
+  factor.precise_buses = find_precise_buses(*level, posterior);
   if (factor.has_missing_flows) factor.polar_rows = eliminate_polar_factors(*level).get_elimination().get_border_rows();
   return {level, std::move(factor)};
 }

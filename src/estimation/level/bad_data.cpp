@@ -6,11 +6,15 @@
 
 #include "estimation/level/error_regions.h"
 #include "estimation/level/gross_error_model.h"
+#include "estimation/level/group_start.h"
 
 namespace gridse::estimation {
 namespace {
 
 constexpr int kRoundLimit = 48;
+// With more measurements, the threshold between groups rises so that a false rejection, which repeats the whole
+// network's solve, stays as rare as with this many.
+constexpr double kUnadjustedTestCount = 200;
 constexpr double kDistantAngle = 0.5;
 // A rejected injection that would drop more voltage than this is not restored merely because nothing contradicts it.
 constexpr double kCredibleVoltageDrop = 0.1;
@@ -95,13 +99,15 @@ auto list_deferred_measurements(const ChildFactor& child) {
 
 std::vector<Region> find_separate_regions(const Problem& problem, const Posterior& posterior) {
   const std::vector<double> excesses = compute_child_excesses(problem, posterior);
+  const double test_count = has_groups(problem) ? static_cast<double>(problem.measurements.items.size()) : 0;
+  const double margin = 2 * std::log(std::max(1.0, test_count / kUnadjustedTestCount));
   std::vector<double> scores(excesses.size());
   for (std::size_t child = 0; child < scores.size(); ++child) {
     scores[child] = excesses[child] > kDownweightChiSquare ? excesses[child] : 0;
     for (const std::size_t index : list_deferred_measurements(problem.children[child])) {
       const Measurement& item = problem.measurements.items[index];
       const double chi_square = posterior.get_residual_statistics(index).compute_chi_square();
-      if (item.is_active() && !item.is_constraint() && chi_square > get_rejection_threshold(item))
+      if (item.is_active() && !item.is_constraint() && chi_square > get_rejection_threshold(item) + margin)
         scores[child] = std::max(scores[child], chi_square);
     }
   }

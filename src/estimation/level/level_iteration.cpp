@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "estimation/level/group_start.h"
 #include "estimation/level/level.h"
 #include "estimation/level/start_point.h"
 
@@ -95,6 +96,22 @@ double Level::compute_flow_mismatch() const {
   return std::sqrt(square);
 }
 
+bool Level::start_from_groups() {
+  std::vector<Complex> first_voltages = problem_.voltages;
+  estimate_from_groups(get_partition(), get_tree().pattern, problem_, blocks_);
+  eliminate_undamped();
+  std::optional<Step> step = compute_step({});
+  if (!step || step->distance > kAcceptedStep) {
+    problem_.voltages = std::move(first_voltages);
+    return false;
+  }
+  if (step->distance > kGroupStepLimit) {
+    problem_.voltages = std::move(step->voltages);
+    eliminate_undamped();
+  }
+  return true;
+}
+
 bool Level::find_linearization_point() {
   const std::size_t border_count = get_border().size();
   // Then the elimination itself is undamped, so that the last one serves as the final one.
@@ -103,6 +120,7 @@ bool Level::find_linearization_point() {
                                           : compute_damping_weight(kDampingSigma, problem_.bus_ids.size());
   const Damping damping{.injection_weight = has_unmeasured_injections_ ? 1 / kStartInjectionSigma : 0};
   const FirstIterate first = set_first_iterate();
+  if (first == FirstIterate::kMeasuredVoltages && has_groups(problem_) && start_from_groups()) return true;
   Linearization linearization =
       first == FirstIterate::kRadialSweep ? Linearization::kExact : Linearization::kWithoutCurrents;
   // Factors in their own angle frames are linear.
