@@ -24,7 +24,7 @@ void Broadcaster::send_to_role(NodeRole role, const Envelope& message, std::span
       *recipients[index].mutable_addition() = additions[index];
     }
   }
-  const std::size_t set_size = names.size() <= cluster_.direct_broadcast_limit
+  const std::size_t set_size = names.size() <= cluster_.small_role_limit
                                    ? 1
                                    : static_cast<std::size_t>(std::ceil(std::sqrt(kRelayCount * names.size())));
   for (std::size_t first = 0; first < names.size(); first += set_size) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Sends a coordinator's message to many nodes of one role. Above ClusterDescription::direct_broadcast_limit, n
+// Sends a coordinator's message to many nodes of one role. Above ClusterDescription::small_role_limit, n
 // recipients form sets of about sqrt(2 n), and two live members of each set relay the message to the others. So no node
 // sends more than O(sqrt(n)) copies, and the failure of one relay loses none.
 

@@ -69,8 +69,9 @@ struct ClusterDescription {
   Cutoffs cutoffs;  // set to scale_cutoffs(period) unless configured
   // How far before the newest published snapshot estimates are kept. Empty: for ever.
   std::optional<Duration> retention;
-  // A coordinator's message to more nodes than this passes through relays.
-  std::size_t direct_broadcast_limit = 32;
+  // With more gateways or workers than this, a coordinator's traffic matters more than a round trip: its broadcasts
+  // pass through relays, and backup workers send a factor only on request.
+  std::size_t small_role_limit = 32;
 
   // In the order of `nodes`.
   [[nodiscard]] std::vector<NodeDescription> get_nodes(NodeRole role) const;

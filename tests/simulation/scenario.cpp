@@ -109,7 +109,7 @@ Scenario draw_scenario(Random random) {
   scenario.late_frame_probability = random.draw_choice({0.0, 0.0, 0.1, 0.3});
   draw_timeline(random, scenario);
   scenario.area_size = random.draw_choice({1, 1000});
-  cluster.direct_broadcast_limit = random.draw_choice({0, 32});
+  cluster.small_role_limit = random.draw_choice({0, 32});
   return scenario;
 }
 

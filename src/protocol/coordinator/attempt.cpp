@@ -34,11 +34,10 @@ Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology t
 
 Attempt::Solution Attempt::solve_borders(SnapshotId snapshot_id, TopologyVersion version,
                                          const std::map<Id, std::shared_ptr<const Factor>>& factors) {
-  std::deque<estimation::BorderFactor> decoded_factors;
   std::vector<const estimation::BorderFactor*> pointers;
   pointers.reserve(factors.size());
   for (const auto& [feeder_id, factor] : factors) {
-    pointers.push_back(&decoded_factors.emplace_back(estimation::decode_factor(factor->report.factor())));
+    pointers.push_back(&factor->content.value());
   }
   const std::vector<estimation::Correction> corrections = estimation::solve_substation(pointers);
 

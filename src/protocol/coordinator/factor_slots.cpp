@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "estimation/factor_codec.h"
+
 namespace gridse::protocol {
 
 std::size_t count_missing_parts(const FeederLayout& feeder, const Factor* factor) {
@@ -41,6 +43,12 @@ bool FactorSlots::add_factor(const std::string& worker, const FactorReport& repo
       entry.eligible_fingerprint = std::min(entry.eligible_fingerprint, fingerprint);
     }
   }
+  if (!factor->content && report.has_factor()) {
+    factor->content = estimation::decode_factor(report.factor());
+    omitted_factors_.erase(report.plan_digest());
+  } else if (!factor->content) {
+    omitted_factors_[report.plan_digest()] = worker;
+  }
   factor->workers.insert(worker);
   return is_first;
 }
@@ -52,7 +60,7 @@ std::shared_ptr<const Factor> FactorSlots::select_factor(const FeederLayout& fee
   }
   std::shared_ptr<const Factor> best;
   for (const auto& [pass_digest, factor] : slot->second) {
-    if (is_eligible(factor->report) &&
+    if (factor->content && is_eligible(factor->report) &&
         (!best || count_missing_parts(feeder, factor.get()) < count_missing_parts(feeder, best.get()))) {
       best = factor;
     }

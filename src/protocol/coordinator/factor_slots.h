@@ -11,14 +11,16 @@
 #include <vector>
 
 #include "common/digest.h"
-#include "grid/types.h"
+#include "estimation/border_factor.h"
 #include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
 
 struct Factor {
-  // Never modified, so compute tasks may read it.
+  // Neither is modified once the factor is eligible, so compute tasks may read them.
   FactorReport report;
+  // Empty while only backups have reported the pass, and omitted this.
+  std::optional<estimation::BorderFactor> content;
   // The workers that reported this pass.
   std::set<std::string> workers;
 };
@@ -37,6 +39,8 @@ class FactorSlots {
   // Both return whether they added the first frame of a stream, or the first factor of the plan.
   bool add_frames(const std::string& gateway, const FrameList& frames);
   bool add_factor(const std::string& worker, const FactorReport& report);
+  // Returns the workers whose reports since the last call omitted a factor that is still missing, by plan digest.
+  std::map<Digest, std::string> take_omitted_factors() { return std::exchange(omitted_factors_, {}); }
   // For a pass whose workers did not deliver its shard.
   void exclude_pass(const Digest& pass_digest) { excluded_passes_.insert(pass_digest); }
 
@@ -70,6 +74,7 @@ class FactorSlots {
   // By plan digest and pass digest.
   std::map<Digest, std::map<Digest, std::shared_ptr<Factor>>> slots_;
   std::set<Digest> excluded_passes_;
+  std::map<Digest, std::string> omitted_factors_;
 };
 
 }  // namespace gridse::protocol

@@ -74,6 +74,7 @@ void SnapshotRound::advance_round() {
   for (const std::shared_ptr<const Layout>& area : topology_.network->areas) {
     admitted_feeders_.push_back(select_admitted_feeders(context_.view.get_load_shedding(), snapshot_id_, *area));
   }
+  request_omitted_factors();
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
   // While reports keep arriving, the missing ones may be in this coordinator's own sockets.
   const std::int64_t idle_time_ms = snapshot_id_ + (busy_time_ + context_.cluster.get_notice_linger()).count();
@@ -148,6 +149,28 @@ void SnapshotRound::request_factors() {
       *messages[worker].mutable_factor_request()->add_entries() = entry;
     }
   }
+  send_factor_requests(std::move(messages));
+}
+
+// Until every feeder has a report, a late primary delays nothing.
+void SnapshotRound::request_omitted_factors() {
+  if (slots_.get_slot_count() < topology_.layout->feeders_size()) {
+    return;
+  }
+  const std::map<Digest, std::string> backups = slots_.take_omitted_factors();
+  if (backups.empty()) {
+    return;
+  }
+  std::map<std::string, Envelope> messages;
+  for (const FeederLayout& feeder : topology_.layout->feeders()) {
+    if (const auto backup = backups.find(feeder.plan().digest()); backup != backups.end()) {
+      *messages[backup->second].mutable_factor_request()->add_entries()->mutable_feeder() = feeder;
+    }
+  }
+  send_factor_requests(std::move(messages));
+}
+
+void SnapshotRound::send_factor_requests(std::map<std::string, Envelope> messages) {
   for (auto& [worker, message] : messages) {
     message.mutable_factor_request()->set_snapshot_id(snapshot_id_);
     message.mutable_factor_request()->set_model_version(model_version_);

@@ -48,6 +48,9 @@ class SnapshotRound {
   [[nodiscard]] bool is_shed(int feeder_index) const;
   [[nodiscard]] bool needs_factor_request(const FeederLayout& feeder) const;
   void request_factors();
+  void request_omitted_factors();
+  // `messages` are by worker.
+  void send_factor_requests(std::map<std::string, Envelope> messages);
   [[nodiscard]] bool is_settled(const FeederLayout& feeder) const;
   bool are_all_feeders_settled();
   bool exclude_overdue_factors();

@@ -46,6 +46,7 @@ void FeederTask::request_factor() {
   if (!passes_.empty()) {
     passes_.back().start_zone_timeout();
     passes_.back().report_factor();
+    context_.factor_reports.flush_items();
   }
   advance_task();
 }
@@ -104,6 +105,7 @@ void FeederTask::start_pass() {
     *inputs.add_slices() = slice;
   }
   PassExecution& pass = passes_.emplace_back(context_, estimator_, std::move(inputs), [this] {
+    passes_.back().report_factor(is_backup_ && !is_factor_requested_ && context_.has_many_workers);
     context_.costs.add_pass(feeder_, passes_.back().get_cpu_timer());
     if (!is_backup_) {
       passes_.back().store_inputs();

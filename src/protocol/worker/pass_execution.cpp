@@ -211,13 +211,16 @@ void PassExecution::combine_zones_if_due() {
 void PassExecution::finish_upward_pass(std::shared_ptr<const estimation::GroupPass> feeder_pass, FactorReport report) {
   feeder_pass_ = std::move(feeder_pass);
   factor_report_ = std::move(report);
-  report_factor();
   on_factor_();
 }
 
-void PassExecution::report_factor() {
+void PassExecution::report_factor(bool omits_content) {
   if (has_factor() && factor_report_.stale_zone_ids_size() < std::ssize(estimator_->get_plan().zones)) {
-    context_.factor_reports.add_item(factor_report_);
+    FactorReport report = factor_report_;
+    if (omits_content) {
+      report.clear_factor();
+    }
+    context_.factor_reports.add_item(std::move(report));
   }
 }
 

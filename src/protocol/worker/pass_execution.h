@@ -25,7 +25,7 @@ class PassExecution {
   // Requires has_factor(). Idempotent, and implied by a correction.
   void store_inputs();
   // Does nothing before the upward pass has ended, or if every zone is stale.
-  void report_factor();
+  void report_factor(bool omits_content = false);
   // Writes the shard, copies it to `gateways`, reports it to `coordinator`, and then calls `on_shard`. For a repeated
   // correction it only repeats the report, and returns false.
   bool apply_correction(const std::string& coordinator, const Digest& solve_digest, const std::string& correction,

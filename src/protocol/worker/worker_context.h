@@ -28,6 +28,7 @@ struct WorkerContext {
   WorkerOptions options;
   std::vector<NodeDescription> stores;
   std::vector<std::string> coordinators;
+  bool has_many_workers = cluster.get_nodes(NodeRole::kWorker).size() > cluster.small_role_limit;
   BlobClient blobs;
   CostMeter costs;
   KeepaliveSender keepalives{environment, cluster};
