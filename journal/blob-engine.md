@@ -39,11 +39,44 @@ Wrong guesses:
 - Real blobs average 9 KB, not 25. They occupy 1.22 times their size with 16 KB pages, 1.16 with 8 KB and 1.09 with 4 KB
   (the last two after `VACUUM`). 16 KB stays for its latency; the page size can change without a format change.
 
+## A log with an SQLite index
+
+"Within noise of the roofline" was true of the wait on a busy machine, and hid the CPU time. In the running cluster the three
+stores took 212 ms per snapshot, 28% of the total, and each byte was written four times: to the WAL, to the file, and
+both again after [compression](compression.md). Commit `8107e72` appends the blobs to a log, and keeps only their positions
+in SQLite. On an idle VM:
+
+| | SQLite alone, three runs | Log and index, one run per frame format |
+|---|---|---|
+| Three stores' CPU ms per snapshot | 206, 214, 214 | 81, 77, 82 |
+| Mean `shards` stage, ms | 13.6, 14.4, 14.4 | 13.6, 13.2, 13.1 |
+
+About 50 ms of the gain is zstd itself. I expected the stage to shrink by 5 ms, and it lost less than 1: the workers' threads
+were [the limit](latency.md#round-3).
+
+A write syncs only the log. The index records how much of the log it covers, and whoever opens or writes the segment first
+indexes the rest. Recovery verifies each record and searches for the next marker after a bad one. It never truncates, because
+a bad record can be followed by acknowledged ones. Only a failed write truncates, since Linux reports the fsync after a
+failed one as successful.
+
+Ways to write and sync 400 KB, median of 100 on the idle VM, whose ext4 has no journal:
+
+| | Append | Append, `O_DIRECT` | After `fallocate` | Overwrite |
+|---|---|---|---|---|
+| ms | 0.71 | 0.44 | 0.50 | 0.34 |
+
+The plain append stays, because 0.3 ms does not pay for alignment or a preallocated end. A file system with a journal must also
+commit the file's size in each fsync, which was not measured.
+
+The test that corrupts random bytes failed for 2 of 60 index files. A key that is out of order hides its neighbors from
+lookups, and the scan compared each key only with its starting position. It now compares each with the previous one. The old
+file was mostly content, so the same test had rarely hit a key.
+
 ## Details that durability depends on
 
-- Both twins write the same blobs. The second write changes no page and needs no fsync. After SIGKILL, though, a
-  transaction can be complete in the page cache and not on the disk, so a store syncs leftover logs when it starts.
-- SQLite goes on committing to a deleted file. The store checks that the file is still linked before it acknowledges.
+- Both twins may write the same blobs. The second write appends nothing and needs no fsync. After SIGKILL, though, a
+  record can be complete in the page cache and not on the disk, so recovery syncs the log before it indexes anything.
+- Writes to a deleted file go on succeeding. The store checks that the file is still linked before it acknowledges.
 - Opening a WAL database normally creates a shared-memory file, which needs space. The `unix-excl` VFS does not. On a
   64 MB tmpfs filled to the last byte, a reopened store returned every blob.
 

@@ -3,6 +3,8 @@
 A store took 4.68 MB per snapshot of the preset, 202 GB per day. The goal for the whole wait is 50 ms, so the codec must not
 run before the acknowledgement. All times here are from a shared machine at a load average of 25 to 95.
 
+The stores first compressed every blob with zstd, as the next sections describe. They [no longer do](#prediction-replaces-zstd).
+
 ## Codecs
 
 The 1,227 blobs of three snapshots, 3.84 MB per snapshot, 30% of it shards. Sizes are relative to the raw blobs. CPU is per
@@ -56,3 +58,24 @@ An earlier simultaneous pair of runs, at a load average of 95, gave the sizes, m
 compression. The other load dominates these waits, so an effect of a few milliseconds would need an idle machine to show.
 Compression about doubles a store's CPU, and zstd is only 20% of the total in a profile: SQLite and the kernel
 write everything a second time.
+
+## Prediction replaces zstd
+
+Once readings were packed at the gateway, zstd saved only 2.9 MB to 2.46, for 50 ms of CPU time per snapshot over the three stores
+and about as much for rewriting the rows. What it removed was redundancy that had already crossed the network seven times. So
+`8107e72` removed it from the stores, and the packing now predicts more:
+
+| Inputs of one snapshot | MB |
+|---|---|
+| Four numbers and an origin per sensor | 2.60 |
+| Without fields that repeat the previous reading's | 1.72 |
+| `9f6d48b` Without the variances of the network model, which the plan now holds | 1.41 |
+| `9515c0c` In the plan's order, so without indices | 1.10 |
+| The same with zstd 1 | 1.03 |
+| The 120,000 measured values alone | 0.96 |
+
+I expected the variances alone to give 1.1 MB. I had assumed that the catalog and the plan list sensors in the same order.
+
+A snapshot now takes 2.33 MB with its index, against 2.46. zstd 1 would save 6% of the inputs and 13% of the other blobs, 10% in
+all. The cost is in permanent blobs: plans are no longer compressed, so the preset's model and plans take 18 MB, where zstd
+would leave 13.
