@@ -150,7 +150,8 @@ def test_invalid_requests_cost_no_snapshot(cluster, open_connection):
         for endpoint in (endpoint for endpoint in ENDPOINTS if endpoint.has_body):
             target = endpoint.get_target(stream=stream)
             for body, detail in [('{"a":' * 200, "deep"), ('{"data": {"line": [', "invalid")]:
-                response = cluster.send_request(endpoint.method, target, data=body)
+                prefix = f"{len(body)} {stream}\n" if endpoint.path.endswith("/streams") else ""
+                response = cluster.send_request(endpoint.method, target, data=prefix + body)
                 assert (response.status_code, detail in response.text) == (400, True), (endpoint, response.text)
 
             chunked_request = format_head(endpoint.method, target, "Transfer-Encoding: chunked") + "80000000\r\n"
