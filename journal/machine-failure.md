@@ -102,7 +102,8 @@ by at most 76 ms. The traces of the longest ones show two causes.
 - **Lost capacity.** Each of two gateways decodes a different half of the frames first. One gateway on one core needs 60 to 130 ms
   for all of them, and its partner's failure raised the median by 13 and 41 ms in the last two runs. Giving both the
   same order would remove the increase by making every snapshot as slow. While a gateway was silent, the reader also
-  received some estimates 50 to 70 ms after the commit instead of 20 to 30. That is unexplained; the replayer was not traced.
+  received some estimates 50 to 70 ms after the commit instead of 20 to 30. That is unexplained, and did not occur
+  in network namespaces on one machine.
 
 Two suspects were wrong. A returning worker's first pass is slow, but it rejoins as a backup and hardly any result waits for it. And a
 restarted coordinator delayed nothing that the traces show.
