@@ -18,7 +18,7 @@ Future<Outcome> read_outcome(Services& services, const Request& request) {
   const std::optional<protocol::SnapshotId> snapshot_id = request.get_integer_or_latest("snapshot_id");
   const protocol::Duration wait(request.find_integer("wait_ms", kWaitRangeMs).value_or(0));
   if (!snapshot_id) {
-    return services.reader.latest.read_publication().then([](const auto& latest) { return Outcome(latest); });
+    return services.reader.log.read_latest_publication().then([](const auto& latest) { return Outcome(latest); });
   }
   if (*snapshot_id % services.cluster.period.count() != 0) {
     throw InputError("snapshot_id: expected a multiple of the period of {} ms, got {}", services.cluster.period.count(),

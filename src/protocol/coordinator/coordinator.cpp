@@ -61,8 +61,6 @@ class Coordinator final : public Role {
     } else if (message.has_topology_request()) {
       topology_writer_.add_request(sender, message.topology_request());
       context_.trigger.schedule_run();
-    } else if (message.has_head_probe_id() && has_started_) {
-      answer_head_probe(sender, message.head_probe_id());
     } else if (has_started_) {
       committer_.record_message(sender, message);
       progress_relay_.relay_reports(sender, message);
@@ -91,22 +89,11 @@ class Coordinator final : public Role {
     }
   }
 
-  void answer_head_probe(const std::string& gateway, std::uint64_t probe_id) {
-    Envelope message;
-    message.mutable_head_reply()->set_probe_id(probe_id);
-    message.mutable_head_reply()->set_compared_snapshot_id(context_.compared_snapshot_id);
-    context_.environment.send_message(gateway, message);
-  }
-
   void advance_parts() {
+    has_started_ |= context_.environment.get_membership().get_record() && context_.clock.get_time_ms() &&
+                    context_.view.has_contact(kEtcdContactTimeout);
     if (!has_started_) {
-      if (!context_.environment.get_membership().get_record() || !context_.clock.get_time_ms() ||
-          !context_.view.has_contact(kEtcdContactTimeout)) {
-        return;
-      }
-      has_started_ = true;
-      // etcd may still apply an append of an earlier run, which compared at most the head that this run's barrier read.
-      context_.compared_snapshot_id = context_.view.get_decided_snapshot_id();
+      return;
     }
     if (context_.view.get_heads().topology) {
       committer_.advance_committer();

@@ -41,8 +41,6 @@ struct CoordinatorContext {
   ClusterClock clock;
   ClusterView view;
   FreshnessTracker freshness;
-  // As in HeadReply. It never decreases.
-  SnapshotId compared_snapshot_id = 0;
 };
 
 }  // namespace gridse::protocol

@@ -96,7 +96,6 @@ std::optional<TopologyVersion> decode_existing_version(const TransactionResult& 
 }  // namespace
 
 void append_commit(CoordinatorContext& context, CommitRecord record, Callback callback) {
-  context.compared_snapshot_id = context.view.get_decided_snapshot_id();
   record.set_first_retained_snapshot_id(compute_first_retained_id(context, record));
   append_record<CommitRecord>(context, {kCommitLog, &LogHeads::commit, &Envelope::mutable_commit_notice},
                               std::move(record), make_guarded_transaction(context.view.get_heads()),

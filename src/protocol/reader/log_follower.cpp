@@ -91,6 +91,15 @@ Future<LogHeads> LogFollower::read_heads() {
   return future;
 }
 
+Future<Publication> LogFollower::read_latest_publication() {
+  return read_heads().then([](const LogHeads& heads) {
+    if (!heads.commit || !heads.commit->record.has_last_publication()) {
+      throw NotFoundError("no estimate has been published yet");
+    }
+    return heads.commit->record.last_publication();
+  });
+}
+
 Future<std::vector<CommitRecord>> LogFollower::read_commits(SnapshotId first_id, std::size_t limit, Duration wait) {
   return wait_for_commit(first_id, wait).then([=, this](std::monostate) {
     if (!recent_.empty() && first_id <= observed_id_) {

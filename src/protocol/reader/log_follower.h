@@ -27,16 +27,18 @@ class LogFollower {
 
   // A barrier through etcd's log.
   Future<LogHeads> read_heads();
+  // Fails with NotFoundError before the first publication.
+  Future<Publication> read_latest_publication();
   // Returns up to `limit` consecutive records, starting with the first whose snapshot_id is at least `first_id`. The
   // result is empty only if no such record exists after `wait`.
   Future<std::vector<CommitRecord>> read_commits(SnapshotId first_id, std::size_t limit, Duration wait = Duration(0));
   // Estimates before this snapshot have expired, according to the newest record seen.
   [[nodiscard]] SnapshotId get_first_retained_id() const { return first_retained_id_; }
 
+  // Returns the last snapshot of the followed records, or 0 before the first.
+
   // The end of the verified hash chain; 0 before the first record.
   [[nodiscard]] SnapshotId get_followed_id() const { return recent_.empty() ? 0 : recent_.rbegin()->first; }
-  // Requires get_followed_id() > 0.
-  [[nodiscard]] const CommitRecord& get_followed_record() const { return recent_.rbegin()->second.record; }
 
   // Ready when the followed records reach `snapshot_id`, or after `timeout`.
   Future<std::monostate> wait_for_commit(SnapshotId snapshot_id, Duration timeout);

@@ -16,7 +16,6 @@ void Reader::start() {
 void Reader::handle_message(const std::string& sender, const Envelope& message) {
   blobs.handle_message(sender, message);
   log.handle_message(message);
-  latest.handle_message(sender, message);
   status.handle_message(sender, message);
   if (message.has_proposed_publication()) {
     for (const std::string& manifest : message.proposed_publication().manifests()) {

@@ -6,7 +6,6 @@
 
 #include "protocol/reader/estimate_loader.h"
 #include "protocol/reader/history_loader.h"
-#include "protocol/reader/latest_reader.h"
 #include "protocol/reader/network_loader.h"
 #include "protocol/reader/read_queue.h"
 #include "protocol/reader/status_probe.h"
@@ -30,7 +29,6 @@ struct Reader final : Role {
   const ClusterDescription& cluster;
   BlobClient blobs{environment};
   LogFollower log{environment, blobs};
-  LatestReader latest{environment, cluster, log};
   StatusProbe status{environment, blobs, log};
   TaskQueue tasks{environment, std::max(environment.get_core_count() / 2, 2)};
   TaskQueue bulk_tasks{environment, std::max(environment.get_core_count() / 4, 1)};

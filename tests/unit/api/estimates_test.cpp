@@ -54,31 +54,9 @@ TEST_F(EstimatesTest, LatestIsCurrentOnGatewayThatMissedNotice) {
 TEST_F(EstimatesTest, GatewayWithoutEtcdServesOnlyOutcomesThatItKnows) {
   const SnapshotId snapshot_id = publish_snapshot();
   disconnect_etcd("gateway-0");
-  lose_messages([](const auto& receiver, const auto& message) {
-    return receiver == "coordinator-1" && message.has_head_probe_id();
-  });
   EXPECT_EQ(send_request({.target = "/v1/estimates/latest"}).status, 503);
   EXPECT_EQ(send_request({.target = make_target(snapshot_id + (10 * cluster.period.count()))}).status, 503);
   EXPECT_EQ(send_request({.target = make_target(snapshot_id)}).status, 200);
-}
-
-TEST_F(EstimatesTest, CoordinatorsConfirmLatestOnlyIfTheGatewayHasTheNewestRecord) {
-  disconnect_etcd("gateway-1");
-  const SnapshotId snapshot_id = publish_snapshot();
-  EXPECT_EQ(send_request({.target = "/v1/estimates/latest"}, 1).parse_body()["snapshot_id"], snapshot_id);
-  lose_messages(
-      [](const auto& receiver, const auto& message) { return receiver == "gateway-1" && message.has_commit_notice(); });
-  publish_snapshot();
-  EXPECT_EQ(send_request({.target = "/v1/estimates/latest"}, 1).status, 503);
-}
-
-// Its previous run may have sent an append that etcd has yet to apply.
-TEST_F(EstimatesTest, RestartedCoordinatorDoesNotConfirmTheHeadThatItFinds) {
-  publish_snapshot();
-  disconnect_etcd("gateway-1");
-  start_node(cluster.get_nodes(protocol::NodeRole::kCoordinator).front());
-  simulation.run_for(Duration(200));
-  EXPECT_EQ(send_request({.target = "/v1/estimates/latest"}, 1).status, 503);
 }
 
 TEST_F(EstimatesTest, ShardCopiesReplaceStoreReadsAndGiveTheSameBytes) {
