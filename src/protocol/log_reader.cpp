@@ -10,6 +10,8 @@ namespace gridse::protocol {
 namespace {
 
 constexpr Duration kArchiveReadTimeout{2000};
+// With one, a read would often wait for two barriers in a row.
+constexpr int kPendingBarrierLimit = 3;
 
 template <typename Record>
 std::optional<LogEntry<Record>> decode_head(const std::vector<KeyValue>& range) {
@@ -103,26 +105,30 @@ void LogReader::read_heads(HeadsCallback callback) {
 }
 
 void LogReader::start_barrier() {
-  if (is_barrier_in_flight_ || queued_callbacks_.empty()) {
+  if (pending_barrier_count_ == kPendingBarrierLimit || queued_callbacks_.empty()) {
     return;
   }
-  is_barrier_in_flight_ = true;
+  ++pending_barrier_count_;
   Transaction transaction{.on_success = make_head_reads()};
   transaction.on_success.emplace_back(PutOperation{kBarrierKey});
-  environment_.run_transaction(std::move(transaction), [this, callbacks = std::exchange(queued_callbacks_, {})](
-                                                           const std::optional<TransactionResult>& result) {
-    std::optional<LogHeads> heads;
-    if (result) {
-      heads = decode_heads(*result);
-      check_no_record_lost(last_heads_, *heads);
-      last_heads_ = *heads;
-    }
-    is_barrier_in_flight_ = false;
-    start_barrier();
-    for (const HeadsCallback& callback : callbacks) {
-      callback(heads);
-    }
-  });
+  environment_.run_transaction(std::move(transaction),
+                               [this, earlier_heads = last_heads_, callbacks = std::exchange(queued_callbacks_, {})](
+                                   const std::optional<TransactionResult>& result) {
+                                 std::optional<LogHeads> heads;
+                                 if (result) {
+                                   heads = decode_heads(*result);
+                                   check_no_record_lost(earlier_heads, *heads);
+                                   if (result->revision >= last_revision_) {
+                                     last_revision_ = result->revision;
+                                     last_heads_ = *heads;
+                                   }
+                                 }
+                                 --pending_barrier_count_;
+                                 start_barrier();
+                                 for (const HeadsCallback& callback : callbacks) {
+                                   callback(heads);
+                                 }
+                               });
 }
 
 void LogReader::read_commits(SnapshotId first_snapshot_id, std::size_t limit,

@@ -51,8 +51,8 @@ class LogReader {
 
   LogReader(Environment& environment, BlobClient& blobs) : environment_(environment), blobs_(blobs) {}
 
-  // A barrier: the result includes every record that was acknowledged before this call. Calls that arrive while a
-  // barrier is in flight share the next one. If etcd has lost a record that an earlier barrier returned, the
+  // A barrier: the result includes every record that was acknowledged before this call. Calls that arrive while several
+  // barriers are in flight share the next one. If etcd has lost a record that an earlier barrier returned, the
   // completion throws std::runtime_error, which stops the node.
   void read_heads(HeadsCallback callback);
 
@@ -67,9 +67,11 @@ class LogReader {
 
   Environment& environment_;
   BlobClient& blobs_;
-  bool is_barrier_in_flight_ = false;
+  int pending_barrier_count_ = 0;
   std::vector<HeadsCallback> queued_callbacks_;
+  // Of the barrier with the highest revision.
   LogHeads last_heads_;
+  std::int64_t last_revision_ = 0;
 };
 
 }  // namespace gridse::protocol
