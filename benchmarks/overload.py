@@ -197,6 +197,7 @@ def main() -> None:
     print(f"capacity: scale {capacity:.2f}; offered: scale {capacity * arguments.factor:.2f}")
     print("before:", format_summary(snapshots[:NORMAL_SNAPSHOT_COUNT]))
     print("overload:", format_summary(snapshots[NORMAL_SNAPSHOT_COUNT:-NORMAL_SNAPSHOT_COUNT]))
+    print("its second half:", format_summary(snapshots[len(snapshots) // 2 : -NORMAL_SNAPSHOT_COUNT]))
     print("from the second snapshot after it:", format_summary(snapshots[1 - NORMAL_SNAPSHOT_COUNT :]))
 
 

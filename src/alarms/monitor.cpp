@@ -45,9 +45,9 @@ Monitor::Monitor(protocol::Reader& reader, AlarmStore& store, Duration period)
     : reader_(reader), store_(store), period_(period), evaluator_id_(reader.environment.generate_random_number()) {}
 
 void Monitor::schedule_poll() {
-  // Halfway between two snapshots, readers normally have the last estimate and the next frames are not due.
+  // After three quarters of the period, the readers' deadline has passed and the next frames are not due.
   const Duration interval = period_ * ((kMinPollInterval + period_ - Duration(1)) / period_);
-  const Duration phase = (Duration(reader_.environment.get_wall_time_ms()) + period_ / 2) % interval;
+  const Duration phase = (Duration(reader_.environment.get_wall_time_ms()) + period_ / 4) % interval;
   reader_.environment.set_timer(interval - phase, [this] {
     for (const Id area : reader_.plans.get_own_areas()) {
       poll_area(area);

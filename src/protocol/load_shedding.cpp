@@ -40,7 +40,7 @@ double compute_delivery_growth(std::chrono::duration<double> delivery_wait, cons
   const Duration longest_wait = cutoffs.commit - cutoffs.get_stage_timeout();
   const Duration shortest_wait = longest_wait - cutoffs.get_stage_timeout();
   const double growth = std::clamp(1.0, shortest_wait / delivery_wait, longest_wait / delivery_wait);
-  return delivery_wait > cutoffs.commit ? 0.5 : std::min(growth, kMaximumGrowth);
+  return delivery_wait > cutoffs.commit ? std::min(0.5, growth * growth) : std::min(growth, kMaximumGrowth);
 }
 
 struct CandidateRange {
