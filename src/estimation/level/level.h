@@ -116,6 +116,7 @@ class Level {
   FirstIterate set_first_iterate();
   // Tries the point of group_start.h in place of the damped steps. Returns false if it is too far from the solution.
   bool start_from_groups();
+  bool take_damped_steps(FirstIterate first);
   // Returns the largest residual of a branch's sensor at the linearization point, in standard deviations.
   [[nodiscard]] double compute_flow_mismatch() const;
   void eliminate_blocks(Linearization linearization, double prior_weight, Damping damping);

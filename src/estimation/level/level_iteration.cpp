@@ -113,14 +113,18 @@ bool Level::start_from_groups() {
 }
 
 bool Level::find_linearization_point() {
+  const FirstIterate first = set_first_iterate();
+  return (first == FirstIterate::kMeasuredVoltages && has_groups(problem_) && start_from_groups()) ||
+         take_damped_steps(first);
+}
+
+bool Level::take_damped_steps(FirstIterate first) {
   const std::size_t border_count = get_border().size();
   // Then the elimination itself is undamped, so that the last one serves as the final one.
   const bool damps_border_only = !has_missing_flows_ && border_count > 0;
   const double weight = damps_border_only ? compute_damping_weight(kBorderDampingSigma, border_count)
                                           : compute_damping_weight(kDampingSigma, problem_.bus_ids.size());
   const Damping damping{.injection_weight = has_unmeasured_injections_ ? 1 / kStartInjectionSigma : 0};
-  const FirstIterate first = set_first_iterate();
-  if (first == FirstIterate::kMeasuredVoltages && has_groups(problem_) && start_from_groups()) return true;
   Linearization linearization =
       first == FirstIterate::kRadialSweep ? Linearization::kExact : Linearization::kWithoutCurrents;
   // Factors in their own angle frames are linear.
@@ -141,12 +145,11 @@ bool Level::find_linearization_point() {
       eliminate_undamped();
       return true;
     }
-    if (iteration == 0 && border_count == 0 && !has_missing_flows_ && !problem_.children.empty()) {
-      // The factors are almost linear, so one step usually suffices however long it is.
-      eliminate_undamped();
-      step = compute_step({});
-      if (step && step->distance < kAcceptedRootStep) return true;
-    }
+    if (iteration > 0 || border_count > 0 || has_missing_flows_ || problem_.children.empty()) continue;
+    // The factors are almost linear, so one step usually suffices however long it is.
+    eliminate_undamped();
+    step = compute_step({});
+    if (step && step->distance < kAcceptedRootStep) return true;
   }
   problem_.voltages = start_voltages_;
   return false;

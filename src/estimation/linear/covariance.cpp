@@ -62,6 +62,21 @@ class FrontRoot {
         roots_(roots.data()),
         variances_(variances.data()) {}
 
+  // Requires the rows of the parent's root.
+  void compute_rows(const Elimination& elimination, std::span<const double> border_root) const {
+    const EliminationTree& tree = elimination.get_tree();
+    std::size_t pivot_count = front_->pivot_count;
+    if (front_ != &tree.fronts.back()) {
+      if (!front_->shares_parent_root) reduce_parent_root(tree);
+    } else if (border_root.empty()) {
+      pivot_count = front_->member_count;
+    } else {
+      copy_border(border_root);
+    }
+    for (std::size_t pivot = pivot_count; pivot-- > 0;)
+      substitute_pivot(pivot, elimination.get_conditional(members_[pivot]));
+  }
+
   void copy_border(std::span<const double> border_root) const {
     const std::size_t size = kUnknownsPerBus * members_.size();
     for (std::size_t unknown = 0; unknown < size; ++unknown) {
@@ -203,17 +218,7 @@ Covariance::Covariance(const Elimination& elimination, std::span<const double> b
   const EliminationTree& tree = elimination.get_tree();
   const std::span roots(reserve_entries(get_workspace().roots, tree.root_size), tree.root_size);
   const auto propagate_to_front = [&](Index index, auto root) {
-    const Front& front = tree.fronts[index];
-    std::size_t pivot_count = front.pivot_count;
-    if (index != tree.get_border_front()) {
-      if (!front.shares_parent_root) root.reduce_parent_root(tree);
-    } else if (border_root.empty()) {
-      pivot_count = front.member_count;
-    } else {
-      root.copy_border(border_root);
-    }
-    for (std::size_t pivot = pivot_count; pivot-- > 0;)
-      root.substitute_pivot(pivot, elimination.get_conditional(tree.get_members(front)[pivot]));
+    root.compute_rows(elimination, border_root);
     for (const Index block : tree.front_blocks[index]) {
       if (block < ranges.first_measurement) continue;
       const auto positions = tree.positions_in_front[block];

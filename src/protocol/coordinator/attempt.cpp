@@ -201,13 +201,13 @@ void Attempt::store_manifest(Manifest manifest, std::vector<AreaManifest> areas)
   const auto add_blob = [&, stores = select_nodes(context_.stores, kManifestKey, kCopyCount)](std::string content) {
     return blobs.emplace_back(make_blob(std::move(content), snapshot_id_, stores)).reference();
   };
-  for (Index area = 0; area < areas.size(); ++area) {
+  for (AreaManifest& area : areas) {
     Manifest::Entry& entry = *manifest.add_areas();
-    for (const FeederManifest& feeder : areas[area].feeders()) {
+    for (const FeederManifest& feeder : area.feeders()) {
       statistics_.set_stale_zone_count(statistics_.stale_zone_count() + feeder.stale_zones_size());
       entry.set_lists_zones(entry.lists_zones() || feeder.stale_zones_size() + feeder.unestimated_zones_size() > 0);
     }
-    *entry.mutable_manifest() = add_blob(encode_record(std::move(areas[area])));
+    *entry.mutable_manifest() = add_blob(encode_record(std::move(area)));
   }
   Publication publication;
   publication.set_snapshot_id(snapshot_id_);
