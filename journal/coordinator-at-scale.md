@@ -1,8 +1,8 @@
 # The coordinator at 4 million buses
 
 [Scaling](scaling.md) ended with a coordinator that used 1.6 s of CPU time per snapshot for 1,400 groups. The aim was
-0.2 s. **That is missed.** A one-core coordinator of 902 nodes used 0.5 to 0.6 s, before the last two changes below. The
-border solve is the largest part, and it is much slower on degraded input.
+0.2 s. **That is missed.** A one-core coordinator of 902 nodes used 0.5 to 0.6 s, still with two eliminations and
+both twins' factors. The border solve is the largest part, and it is much slower on degraded input.
 
 Local times are from a shared machine, where one binary's time varies by up to a factor of two. Only the rows of one table
 are comparable.
@@ -76,7 +76,7 @@ a factor of two left.
 | Nested dissection by METIS instead of CAMD | 19.3 million panel operations instead of 17.4 |
 | Merging fronts with similar separators | 17.5 to 26 million, by the threshold |
 | Conjugate gradients with limited row weights for the first step | 19 to 41 iterations left errors of 0.008 to 0.02 pu, at half the cost of an elimination or more |
-| Fixing the buses that a group determines *structurally* | Worked on two networks, but on a third some were 0.02 pu off, which cost a third elimination. Hence the numerical test |
+| Fixing the buses that a group determines *structurally* | Worked at scale 12, but at scale 100 some were 0.02 pu off, which cost a third elimination. Hence the numerical test |
 | Keeping freed memory, since a solve faults in about 30 MB | 555 against 609 ms per snapshot on two different machines, which proves nothing. Not adopted |
 
 ## What remains
