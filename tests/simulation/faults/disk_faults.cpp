@@ -17,11 +17,12 @@ bool can_lose_data(Context& context, const std::string& store) {
   if (context.cluster.disks.size() >= 3 && context.destroyed_disks.size() == context.destroyed_disks.count(store)) {
     return true;
   }
-  // No node reads from a removed store.
+  // No node reads from a removed store, and repair restores only the references that some store lists.
   const std::vector<protocol::NodeDescription> members = context.read_membership().get_stores();
   return std::ranges::all_of(list_all_blobs(*context.cluster.disks.at(store)), [&](const BlobReference& reference) {
     return std::ranges::any_of(reference.stores(), [&](const std::string& other_store) {
       return other_store != store && std::ranges::count(members, other_store, &protocol::NodeDescription::name) > 0 &&
+             context.cluster.disks.at(other_store)->contains_blob(reference) &&
              read_intact_blob(*context.cluster.disks.at(other_store), reference);
     });
   });
