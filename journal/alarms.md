@@ -19,7 +19,8 @@ Delays count snapshot time, so a gateway that takes over computes what the faile
 disconnects each gateway in turn and expects the same `raised_snapshot_id`. The record names its last evaluator only so
 that the other gateways do not also fetch every estimate; no lease is involved.
 
-Evaluation runs halfway between two snapshots, on the bulk thread, from the shard cache that readers have usually filled.
+Evaluation runs after three quarters of the period, on the bulk thread, from the shard cache that readers have usually filled.
+At half of the period it delayed the readers of an [overloaded gateway](overload.md#late-deliveries).
 
 ## What clears an alarm
 

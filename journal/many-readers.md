@@ -1,7 +1,7 @@
 # 1,000 readers
 
 The goals: 1,000 readers add at most 25 ms to the p99 wait, and `latest` of one feeder takes 10 ms at p99. The first is met
-in one of two runs and missed by 1 ms in the other. The second is missed.
+and the second is missed. [docs/performance.md](../docs/performance.md#reads) has the final figures.
 
 ## Roofline
 
@@ -12,7 +12,7 @@ gateway's half takes 31 ms on its main thread, and 5 ms on six. Over a real netw
 The first load generator read all sockets on one Python thread, and checked nothing. The current one has a thread per reader
 in 16 processes, receives into reused buffers, and computes checksums half a period later. Its own delay was not measured.
 
-## Changes
+## First changes
 
 1. **I/O threads.** HTTP sockets are read, written and encrypted on up to six threads. Queues, parsers and limits stay on the
    main thread, so there is no lock. A gateway with one core has no I/O thread. Passing only large plain writes to a pool
@@ -24,8 +24,6 @@ in 16 processes, receives into reused buffers, and computes checksums half a per
    shards arrive last, so it had been queued last.
 4. **Stores** answer reads of one snapshot before those of histories.
 5. The cache of encoded bodies has 32 MB instead of 64.
-
-## Result
 
 Commit f0804b7 against the same commit with these changes and those of [history.md](history.md) reverted, alternately on an
 idle VM with 32 cores. Each figure covers 30 snapshots, so the replayer's p99 is its maximum. The changes were not timed
@@ -48,11 +46,45 @@ separately.
 The gateways need a quarter more CPU time even without readers, presumably because each frame now crosses threads. Short
 histories of different buses are slower, since they no longer share cached manifests.
 
-## Not resolved
+The stalled run is analysed in [ten-second-stall.md](ten-second-stall.md).
 
-- **The stalled run.** Without readers it had 9 hits of 30; 15 snapshots were not received, 5 were skipped, and one was mostly
-  stale. No node exited, and only one snapshot had an unanswered frame, which suggests a stall of the VM or its disk more than
-  of the sockets. The logs were lost with the VM. The HTTP tests pass under ThreadSanitizer with I/O threads.
-- **`latest`** takes 3 to 4 ms at p50. It needs a write transaction, because etcd 3.4 before 3.4.42 can return a stale
-  linearizable read after a pause. The suspects for its p99 are that fsync, on the disk that three stores are writing a
-  snapshot to, and the main thread's queue while frames arrive. They have not been separated.
+## `latest`
+
+`latest` must be as new as anything that any gateway has returned. It reads the head in an etcd write transaction, because
+etcd 3.4 before 3.4.42 can return a stale linearizable read after a pause. That takes 3.4 ms at p50 and 6 ms at p99 even on
+idle members, which is this design's roofline. At a period of 500 ms, a p99 of 10 ms also requires that longer delays cover
+less than 5 ms of each period.
+
+Each pair is three alternating runs of 24 snapshots, about 1,150 requests, on an otherwise idle VM. Other work landed between
+the pairs.
+
+| Change | p50 before and after, ms | p99 before, ms | p99 after, ms | Increase of the replayer's p99 before; after, ms |
+|---|---|---|---|---|
+| The load generator times `latest` in a process without subscribers (`6e1783a`) | 3.9, 5.0 | 21.0, 21.7 | 14.2, 23.1, 21.6 | 6, 15; 8, 43, 22 |
+| Coordinators confirm the head (`54b9ef0`) | 4.0, 1.0 | 15.3, 18.7, 17.1 | 12.5, 14.5, 15.5 | 11, 18, 7; 15, 22, 8 |
+| Bursts are spread over iterations (`51ff9d4`), with the coordinators' confirmation | 0.9, 0.9 | 10.7, 13.9, 15.1 | 10.8, 11.3, 12.0 | 25, 24, 23; 12, 18, 15 |
+
+The third runs of the first pair were profiled, and one of them printed no times. That change shows no gain.
+
+**Coordinators confirm the head: removed in `0689bff`.** Only coordinators append, and each append compares the head. So if
+both report that they have based no append on the gateway's newest record, that record was the head when the gateway asked.
+This needs one round trip and no clock, with the barrier as the fallback. It passed 600 simulator seeds.
+
+It is wrong if a coordinator's machine is suspended, replaced and then resumed: the old process confirms a head that the new
+one has appended to. Naming the permitted runs in each record does not help, because a new run must be able to append
+although both old ones are silent. Only a quorum that every append intersects excludes that. The promise outranks 3 ms.
+
+**Wrong guess: the fsync causes the p99.** Without etcd the median fell by 3 ms, and so did the p99. All but one of the requests
+over 7 ms arrived in two windows: the 35 ms in which a gateway receives 218 frames, and the 30 ms around the commit. The main
+thread was 75% busy then. A request needs about four iterations of the event loop, and each could serve up to 64 frames or 455
+events. An iteration now starts at most 12 frames, 8 prefetches and 32 events. Both windows remained, with 29 to 44 slow
+requests per run instead of 46 to 92.
+
+**Three barriers at once** (`0bab91d`), so that a request does not wait for another's barrier, was not timed separately.
+
+## Not tried
+
+- A quorum read without an fsync: etcd 3.4.42's linearizable read, or an intent that coordinators register in the memory of
+  two consensus nodes while the manifest is written. By the figures above either would still leave about 11 ms.
+- A thread of its own for `latest`, with its own connection to etcd. The gateway would no longer be one state machine that
+  the simulator can drive.

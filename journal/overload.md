@@ -142,11 +142,48 @@ gain cannot be attributed to decoding frames in batches.
 At `3ebcd74`, scales 0.40, 0.50, 0.62 and 0.78 had 10, 10, 9 and 8 hits of 10, and the overload had none of 30. From the
 second snapshot after it, 4 of 4 were hits, with a median wait of 143 ms (153 ms before it) and a peak of 2,544 MB.
 
+### Late deliveries
+
+In that run 29 of 30 estimates were late, but none was skipped, so nothing was shed. A gateway now reports when it had the
+previous estimate encoded for its readers, and the admitted fraction follows the fastest gateway.
+
+A profile showed what shedding cannot reduce. Alarms took 27% of the two gateways' CPU time, a third of it to search every
+zone for the elements of open alarms. Stopping and continuing 27 threads per gateway took about 20%, which is the
+benchmark's own cost. The rest is mostly receiving all frames, shed or not, and encoding a row for every bus, stale or not.
+
+One run each, with a duty cycle of 0.1, at a load average of 20 to 45. Each step includes the earlier ones, and other work
+on the write path landed between them.
+
+| Scale | Step | Late | Bus values | Median wait, ms |
+|---|---|---|---|---|
+| 3.1 | None | 20 of 20 | 39% | 3,106 |
+| 3.1 | Shedding by delivery wait, and backpressure once the manifest is proposed | 9 of 25 | 11% | 1,416 |
+| 3.1 | Alarms without injections and with a shorter search, fewer copies in the encoding, no busy time | 3 of 25; 37 of 200 | 9%; 5% | 1,256; 1,342 |
+| 3.1 | Guards against false starts (`54b9ef0`, on an idle VM) | 8 of 15 | 26% | 1,591 |
+| 3.1 | The wait is in heartbeats, and includes the queries of readers that lag | 1 of 16 | 28% | 1,249 |
+| 3.9 | The same; the capacity had grown to 0.78 | 9 of 15 | 6% | 1,546 |
+| 3.9 | Alarms after the deadline, a smaller sort, a larger first step (`6d3b192`) | 6 of 14; 15 of 100 | 8%; 4% | 1,285; 1,284 |
+
+Timeliness costs most of the values: at the minimum fraction, the costs that shedding cannot reduce take nearly all of the
+1.5 s. [docs/performance.md](../docs/performance.md#overload) has the final runs.
+
+**Memory** is bounded. In the run of 200 snapshots it was 2,216 MB before the overload, peaked at 2,403 MB in its first
+snapshot, and stayed between 1,855 and 1,998 MB from the 15th on.
+
+**Wrong guesses.**
+
+| Attempt | Result |
+|---|---|
+| The time for which a gateway has frames to decode shows whether it is still overloaded | It was 100 to 140 ms on an unthrottled gateway and 41 to 584 ms on a throttled one that shed. Removed: the duration of the current snapshot's work shows the end of an overload |
+| Any gateway's report suffices | One paused gateway shed two of three feeders (simulator seed 2108035). Two must report |
+| A late delivery means a slow gateway | A late frame makes the proposal itself late (seed 2601027). The wait is now compared with that estimate's manifest time, and ignored after a skip |
+| Frame notices can carry the wait | With the two guards above, shedding started late and ended early. Probably a gateway with a backlog sent no notice in time, or had no query to prefetch; both were changed together |
+
 ## Left
 
-- Overloaded gateways deliver after the deadline: a median of 2.0 s in the final run, and 3.5 s in pair 2. Missing frames
-  cause few skips, so little is shed, and the reader fetches every shard for half of the values.
-- Memory grew by 32% in that run's 30 snapshots. Whether it keeps growing in a longer overload was not measured.
+- The first two or three estimates of a gateway overload are late, because the signal is a late delivery.
+- One overloaded gateway whose twin is down sheds nothing. Neither does the pair of one area among several.
+- A response has a row for each stale bus, so a reader of the whole network costs the same under any shedding.
 - With workers or coordinators overloaded, a quarter of the first 30 snapshots is skipped.
 - Stores write the blobs of expired snapshots. They were the only bottleneck at a known factor only in simulation.
 - A feeder needs several streams, so shedding relieves a gateway less than in proportion. Admitting feeders that share
