@@ -1,7 +1,7 @@
 # The history of a bus
 
-The goal is one hour, 1,800 snapshots, in 200 ms on a gateway that has just started. **It is not shown.** The only measurement
-at that size is 599 to 631 ms, on 32 cores at a load average of 48. The first version loaded each row as a filtered estimate:
+The goal is one hour, 1,800 snapshots, in 200 ms on a gateway that has just started. It is met
+([docs/performance.md](../docs/performance.md#reads)). The first version loaded each row as a filtered estimate:
 57 ms for 124 snapshots with few switches, before compression. It was never timed on the data below.
 
 ## Roofline
@@ -36,8 +36,28 @@ one bus's rows were stale, and each row without a shard needs its own layout.
 A comparison with the first version on an idle VM failed: the cluster did not sustain the period of 125 ms with which it was
 to be filled while a compiler ran. Reads from disk instead of memory (`--from-disk`) are not measured.
 
+## Filtering at the stores
+
+The gateway's main thread still took two thirds of its CPU time, for receiving, hashing and copying those 42 MB. Over a link
+of 1 Gbit/s they alone would take 340 ms, and a large network's shards hold whole substations.
+
+A store now checks a blob's digest and returns it with only one element of one repeated field: the feeder's entry or the zone
+(`92ce009`). It knows the field numbers, not the schema. The gateway cannot check that part against the digest, so a history
+trusts the store's check and the transport. Estimates are still checked at both ends.
+
+Commit `6d3b192` with and without that change, on the same 1,800 estimates in tmpfs. Three alternating runs, each after a restart
+of the cluster, at a load average of about 22.
+
+| | First history, ms | Other buses, median | Gateways' CPU, ms | Stores' CPU, ms |
+|---|---|---|---|---|
+| Without the filter | 162, 155, 177 | 170, 183, 185 | 227, 237, 230 | 226, 233, 232 |
+| With it | 138, 122, 126 | 126, 120, 117 | 115, 121, 120 | 180, 191, 190 |
+
+So the filter is not the main reason for the fall from 600 ms. The old code took 334 and 555 ms on other data at a load average
+of about 35, with 534 and 730 ms of the stores' CPU time, half of it in SQLite and its reads of whole pages. The stores' append-only
+log ([blob-engine.md](blob-engine.md)) came in between, and its effect on histories was not timed alone.
+
 ## Not tried
 
-Area manifests are three quarters of the bytes. Splitting them into pages of 16 feeders would halve a row, at the cost of more
-blobs per snapshot. The gateway's main thread took two thirds of its CPU time, so digests could be checked in the decoding task.
+Smaller area manifests, or digest checks on other threads, would help only the bytes of one blob or only the main thread.
 A transposed copy per feeder and hour would need few reads, but doubles the stored results and needs a writer and its repair.
