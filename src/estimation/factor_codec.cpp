@@ -126,6 +126,7 @@ LinearSolution decode_linear_solution(const wire::LinearSolution& message, std::
   LinearSolution solution{{message.steps().begin(), message.steps().end()},
                           decode_matrix<double>(message.covariance_root(), unknown_count)};
   require_consistent(solution.steps.size() == unknown_count, "steps");
+  require_consistent(solution.covariance_root.size() == unknown_count * unknown_count, "covariance_root");
   return solution;
 }
 
@@ -179,6 +180,7 @@ BorderFactor decode_factor(std::string_view bytes) {
                       .is_bus_suspect = {message.is_bus_suspect().begin(), message.is_bus_suspect().end()}};
   std::ranges::transform(message.parts(), std::back_inserter(factor.parts), decode_part);
   std::ranges::transform(message.fragments(), std::back_inserter(factor.fragments), decode_part);
+  require_consistent(!factor.is_group() || factor.is_bus_suspect.size() == factor.bus_ids.size(), "is_bus_suspect");
   require_consistent(factor.bus_parts.size() == factor.bus_ids.size(), "bus_parts");
   require_consistent(factor.bus_fragments.size() == factor.bus_ids.size(), "bus_fragments");
   for (int bus = 0; bus < message.bus_ids_size(); ++bus) {

@@ -145,7 +145,7 @@ bool Level::take_damped_steps(FirstIterate first) {
       eliminate_undamped();
       return true;
     }
-    if (iteration > 0 || border_count > 0 || has_missing_flows_ || problem_.children.empty()) continue;
+    if (iteration > 0 || border_count > 0 || has_unmeasured_injections_ || problem_.children.empty()) continue;
     // The factors are almost linear, so one step usually suffices however long it is.
     eliminate_undamped();
     step = compute_step({});

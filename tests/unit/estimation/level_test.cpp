@@ -4,6 +4,8 @@
 #include <numeric>
 #include <random>
 
+#include "common/input_error.h"
+#include "estimation/factor_codec.h"
 #include "estimation/level/error_regions.h"
 #include "estimation/level/posterior.h"
 #include "estimation/median.h"
@@ -166,6 +168,16 @@ TEST(ErrorRegions, SeparatesOnlyDistantMaxima) {
   const std::vector<std::vector<Index>> expected{{0, 1, 2, 3}, {4, 5, 6, 7, 8, 9, 10, 11, 12}};
   EXPECT_EQ(find_error_regions(chain, scores), expected);
   EXPECT_TRUE(find_error_regions(chain, std::vector<double>(scores.size())).empty());
+}
+
+TEST(FactorCodec, RefusesSizesThatDoNotMatchTheBuses) {
+  const auto decode_root = [](std::vector<double> root) {
+    const LinearSolution solution{{0, 0}, std::move(root)};
+    return decode_correction(encode_correction({{BusSolution{}}, solution, solution})).exact.covariance_root;
+  };
+  EXPECT_EQ(decode_root({1, 2, 0, 0}), (std::vector<double>{1, 2, 0, 0}));
+  EXPECT_THROW(decode_root({1, 2}), InputError);
+  EXPECT_THROW(decode_factor(encode_factor({.is_bus_suspect = {true}})), InputError);
 }
 
 TEST(Median, MatchesSortingWithAndWithoutTies) {
