@@ -60,18 +60,21 @@ size stayed below 0.2% on well-determined estimates.
 
 ## Planted bugs
 
-The patches in `planted-bugs/` apply to commit e07d381. Build one and run the named test with `--gridse`.
+`planted-bugs.patch` applies to commit b559192, and the environment variable `PLANTED_BUGS` selects bugs in the resulting
+executable. Run the named test with `--gridse`. With no bug selected it passes. There were eight patches at first, which took
+eight builds, and half of them had stopped applying. One still applied, but to a path that no longer runs normally.
 
-| Patch | Run | Violated checks |
+| Bug | Run | Violated checks |
 |---|---|---|
-| `1-torn-snapshot` | `test_sigkill_of_each_node` | `voltages` (13 times the tolerance), `standard_deviations`, `audit` |
-| `1-torn-topology` | `test_pause_of_each_node` | `topology_version` and `voltages` in one run of two. In the other no check failed; the bug needs a commit to land during a topology append |
-| `2-border-value` | `test_sigkill_of_each_node` | `borders` (17 zone reports, rounding differences), `audit` |
-| `3-acknowledged-before-durable` | `test_sigkill_of_every_process` | `durability` (9) |
-| `3-no-fsync` | Power loss of three VMs | `durability` (12), `topology_log`. So the power losses of the fault runs do discard unsynced writes |
-| `4-latest-from-cache` | One VM cut off for 3 s | `latest_order` (60 of 772 reads) |
-| `5-filled-in` | `test_sigkill_of_each_node` | `observability`, `voltages`, `standard_deviations` |
-| `6-double-count` | `test_sigkill_of_each_node` | `standard_deviations` (5 times the tolerance), `audit`. **Not** `voltages` |
+| `torn-snapshot` | `test_sigkill_of_each_node` | `voltages` in 3 runs of 3 (at least 33 times the tolerance) |
+| `torn-topology` | `test_pause_of_each_node` | `voltages` (at least 57 times) and `standard_deviations`, in 3 of 3 |
+| `unguarded-topology` | `test_pause_of_each_node` | `topology_version` and `voltages` in 1 run of 3; the bug needs a commit to land during a topology append. The simulator finds it in 2 of 300 seeds |
+| `border-value` | `test_sigkill_of_each_node` | `borders` (rounding differences) and `audit`, in 3 of 3 |
+| `write-behind` | `test_sigkill_of_every_process` | `durability`, in 2 of 2 |
+| `no-fsync` | Power loss of three VMs, at e07d381 | `durability` (12), `topology_log`. So the power losses of the fault runs do discard unsynced writes |
+| `latest-from-cache` | One VM cut off for 3 s, at e07d381 | `latest_order` (60 of 772 reads) |
+| `filled-in` | `test_sigkill_of_each_node` | `observability` and `voltages`, in 3 of 3 |
+| `double-count` | `test_sigkill_of_each_node` | `standard_deviations` (5 times the tolerance) and `audit`, in 3 of 3. **Not** `voltages` |
 
-The two VM rows ran in one executable. Pauses and slow processors did not expose `4-latest-from-cache`; it takes a
+The two VM rows ran in one executable. Pauses and slow processors did not expose `latest-from-cache`; it takes a
 partition that clients can cross. The test for loss of quorum therefore asserts the 503 directly, and fails on this patch.

@@ -6,8 +6,8 @@ logic once, no dead code, no fallback around a library call, and technical vocab
 It read most of the C++ for metrics, rotation, backup, compression, model activation and the distributed replay, the
 package, and of the older code the JSON readers, the offline and client commands, the configuration, the blob disk and the
 HTTP client and server. All other C++ and Python was only searched, for repeated lines, repeated function and constant
-names, unused declarations, long functions and function names without a verb. The coordinator, workers, consensus, alarms,
-telemetry, estimator and console were not read.
+names, unused declarations, long functions and function names without a verb. Alarms, telemetry and the console were not read.
+A [later review](#coordinator-workers-consensus-and-estimator) covers the coordinator, workers, consensus and estimator.
 
 ## Changed
 
@@ -56,3 +56,41 @@ exact chunk bytes, which is stricter, and the other test covered only the remove
 - Single-statement `if` bodies have braces in most modules, but often not in `synthetic`, `ingest` and `estimation`.
 - The estimator has everyday words for statistical terms: `Verdict`, `judge_measurements`, "rivals".
 - `gridse rotate token` and `gridse add` rewrite `cluster.toml`, which drops an operator's comments.
+
+## Coordinator, workers, consensus and estimator
+
+Another model that wrote none of them read all C++ of `protocol/coordinator`, `protocol/worker`, `storage/consensus` and
+`estimation`, shortly after f0a21ed. It reproduced nothing itself; the owners measured and decided. What they added afterwards,
+such as the elimination of laterals and the blob log, was tested from outside but not read.
+
+The structure follows the conventions: the state machines have no I/O, and headers open with their contracts. No finding
+breaks a promise.
+
+| Finding | Outcome |
+|---|---|
+| A group decided on readings at its borders, which only the coordinator can check | Fixed: it defers them |
+| A false rejection anywhere cost the coordinator of a large network a second solve. The review estimated 18% of the snapshots | Measured as 2 of 8, at twice the time. Fixed in 2403d65 |
+| Independent gross errors counted as alternative explanations of each other, and each took a round | Fixed in 3901282 |
+| An angle whose sigma was NaN was published | Fixed |
+| Trial solves evicted the feeder's cached structure | Fixed |
+| A factor was selected by frames before stale zones, and an attempt in the opposite order | One rule now |
+| A scrub of etcd's values that timed out counted as intact for 10 minutes | Fixed in 8838161 |
+| A switch rewrote whole group plans of up to 1.1 MB, and one store sent each up to 8 times | Plans are stored per feeder since 4b1668b |
+| The manual said that a zone without plausible voltages is `diverged`. The code publishes its values unless they are not finite | The manual was corrected; the behavior stays |
+| A late pass is cancelled and started again zone by zone, and one with a stale zone is never repeated | Left |
+| All manifests are on the same three stores, so two of them stop a cluster of any size | Left, and now stated among the conditions |
+| The coordinator hashes all corrections before it sends the first | Left |
+| `path_impedance > 0` stands for "is an injection", but is 0 at a fragment's root | Left |
+| The factor decoder does not check two sizes and the enumerators | Left; nodes trust each other |
+| `--converge` does not report that it stopped short | Left |
+| Everyday words for statistical terms | Left |
+
+### Changed tests and checks
+
+| Change | As strict as before? |
+|---|---|
+| `TrafficPerNodeDoesNotGrowWithTheNetwork` compared the mean bytes instead of the peak | **No; restored.** A mean cannot show one node that grows with the network. The peaks pass with the same limit of 2: 1.35 for gateways, 1.08 for workers and 0.66 for stores. The busiest store was sending the plans of a switch |
+| The simulator destroys a further disk only if a copy remains on a member, under the same reference | Yes. No property changed, and it still destroys disks faster than the conditions allow |
+| The capacity tests' gateways record deliveries | Yes. The limits are unchanged, and the fixture now does what the service does |
+| Three statuses of the reference | [One was too loose](reference-estimator.md#review-of-three-changed-statuses) |
+| `latest` was confirmed by the coordinators instead of etcd | The argument held only if no two runs of a coordinator overlap. That would have been a new condition of promise 4, and the change was reverted |
