@@ -58,6 +58,32 @@ times too large, in another feeder. Next to a busbar it dropped too little volta
 an outsized load was restored whenever it passed the test, which anything does beside a weakened feeder; now the other readings
 must imply its value. The other two bad snapshots, from new seeds, fell from 7.4 and 18 to 2.8 and 3.1.
 
+## Coverage under gross errors
+
+The intervals cover only 78% with 2% gross errors, while the RMS error equals that of WLS given only the good sensors. That suggested
+a wrong sigma. Ten snapshots of the preset (seed 32) show that it is right for the readings' stated sigmas:
+
+| Readings | RMS error, pu | Geometric mean sigma, pu | Coverage | Good sensors rejected |
+|---|---|---|---|---|
+| About 1,585 gross errors per snapshot, of which 610 go undetected | 2.9e-4 | 8.3e-5 | 78.7% | 114 |
+| The undetected ones replaced by their clean readings | 1.3e-4 | 8.1e-5 | 93.3% | 23 |
+| All wrong sensors removed | 3.3e-4 | 1.6e-4 | 95.7% | 0.7 |
+
+An unmetered load costs as much accuracy as a small wrong one, which explains the RMS ratio. Widening sigmas by an estimated fault rate
+was not built: they would no longer be those of WLS.
+
+One zero voltage reading at a leaf without a clear load counts as a dead section. That rule is the likely reason why 95 zones per snapshot name a
+switch here, although none is wrong.
+
+## Rounds
+
+Each round removed one cause. At 4 million buses with 2% gross errors, the root reached its limit of 48 rounds after 9 s. Now each local
+maximum of the chi-squares within three hops gets a region, and a round removes one cause per region. The same factors take 17 rounds and 3.8 to 5.5 s
+on a busy machine. That is still beyond the deadline. The preset's rejections changed by 0.1 per snapshot.
+
+Trying other taps only within three branches of an unexplained rejection cut the trials from 27% of the pass to 11%, together with reusing unchanged zones. Of 70 wrong states, 59
+are named before and after.
+
 ## Bad-data removal hides model errors
 
 The independent tests showed that removal explains away a wrong tie with twelve rejections, and a wrong tap with two, leaving

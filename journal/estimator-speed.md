@@ -85,3 +85,5 @@ The largest zones save a tenth. The default stays, because a stalled or suspect 
 The kernels are now 43% of the pass and the allocator 9%. The rest is some 25 loops over the measurements, none above 5%. A missing
 injection makes its feeder join its measurements and iterate, so 2% of drop-outs cost five to six times a clean pass. That is the
 largest gap for real data.
+
+[laterals.md](laterals.md) continues from here, and derives the roofline again.

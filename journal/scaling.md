@@ -33,7 +33,8 @@ The extra level changes the estimate slightly:
 | 2% gross errors, RMS error | 3.6e-4 pu | 3.0e-4 pu |
 | 100 wrong switch states: unflagged; mean suspect zones | 1; 24.0 | 1; 18.6 |
 
-One comparison at scale 10 showed a published sigma that differed by 14%. It has not been explained.
+One comparison at scale 10 showed a published sigma that differed by 14%. Both differences were
+[bugs, since fixed](groups-and-accuracy.md).
 
 ## 2. The simulator
 
