@@ -24,6 +24,13 @@ The transport's rules, and the reasoning behind each:
 | `TCP_USER_TIMEOUT` of 2 s; 500 ms per connection attempt | Heartbeat messages | TCP's exponential backoff would otherwise outlast a partition. The kernel needs no traffic of ours for this |
 | Connect in advance to coordinators always, to stores and gateways only up to 64 nodes | Always | 895 workers times 100 stores and gateways are 89,500 connections, most of them never used |
 
+## TLS records
+
+Asio's TLS stream makes one system call per record of 16 KB in each direction. `3db966b` replaces it with `TlsStream`, which
+drives OpenSSL through memory buffers, encrypts up to 256 KB per send, and decrypts all that one read returns. 5,000 HTTPS requests of
+200 KB over loopback took 2.82, 2.85 and 2.72 s of CPU time before, and 2.25, 2.33 and 2.29 s after, alternately on a busy
+machine. The stream has no executor of its own, so a connection can also move between threads.
+
 ## What was checked
 
 The unit tests pass under ASan and UBSan. At Cuvara's size, 20 faults in a row cost none of 53 snapshots (longest wait

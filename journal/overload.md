@@ -190,3 +190,11 @@ snapshot, and stayed between 1,855 and 1,998 MB from the 15th on.
   streams would do better.
 - With overlapping snapshots (a period of 250 ms), overloaded workers published very uneven fractions, from 2 to 106
   zones at a slowdown of 10. Shedding was measured only at 2 s.
+
+## A recovery that kept failing
+
+When the stored inputs shrank, the stores' capacity test published 2 of 10 snapshots instead of 7. The test was right. A sixteenth of
+the feeders now took 200 ms. The controller assumed that 150 ms of that was fixed, extrapolated 950 ms for all feeders, and
+admitted them, although they needed several seconds. Four skips followed each publication, indefinitely. At a heavier overload the
+sixteenth had been slow enough to hide this. After one failed recovery, the controller now subtracts only the measured delay of
+the frames.
