@@ -152,6 +152,9 @@ neighbors. Giving the reference 100 iterations instead of 30 made it find folds 
 
 ## Open
 
+On unused seeds, these changes and three corrections of the reference took the misses from 25 of 1,500 to 5 of 1,000. The seeds that
+the changes were tried on went from 64 to 22 of 3,000.
+
 docs/estimator.md has the current counts, and [the reference's entry](reference-estimator.md) the criteria. Where a direction has a
 sigma above about 0.02, the optimum depends on second-order terms that one linearization does not have. Sending such a feeder's
 measurements to the substation coordinator would match it, but only small networks could afford that, so the random networks would
