@@ -50,8 +50,8 @@ Every gateway held the whole model, and the layout and the manifest were single 
 | coordinator | 788 → 2,006 | all | 3.9 → 6.2 |
 
 Its first run found that a store's peers grew from 28 to 103. Every gateway read each root manifest from the same three
-stores, so that blob now travels in the commit notice. The test also compared peak bytes at first, and now compares the
-mean. That is weaker: the busiest store moves 11.2 and 7.7 MB, over four times the mean, and the cause is unknown.
+stores, so that blob now travels in the commit notice. The busiest store moved 11.2 and 7.7 MB, over four times the
+mean, because it sent the plans of the switch. The test compares those peaks.
 
 ## 3. 1,000 nodes on one machine
 

@@ -81,7 +81,7 @@ breaks a promise.
 | All manifests are on the same three stores, so two of them stop a cluster of any size | Left, and now stated among the conditions |
 | The coordinator hashes all corrections before it sends the first | Left |
 | `path_impedance > 0` stands for "is an injection", but is 0 at a fragment's root | Left |
-| The factor decoder does not check two sizes and the enumerators | Left; nodes trust each other |
+| The factor decoder does not check two sizes and the enumerators | The sizes are checked since b559192 |
 | `--converge` does not report that it stopped short | Left |
 | Everyday words for statistical terms | Left |
 
