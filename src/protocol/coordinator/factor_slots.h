@@ -47,6 +47,9 @@ class FactorSlots {
   // Prefers the fewest missing parts. Of conflicting frames only the one with the smallest digest is
   // eligible, so the factors of one selection never mix two frames of a stream.
   [[nodiscard]] std::shared_ptr<const Factor> select_factor(const FeederLayout& feeder) const;
+  [[nodiscard]] bool has_frame(Index stream) const {
+    return stream < streams_.size() && streams_[stream].first_fingerprint;
+  }
   // Whether `factor` includes every stream of `feeder` for which any gateway has announced a frame.
   [[nodiscard]] bool has_all_known_frames(const FeederLayout& feeder, const Factor& factor) const;
   [[nodiscard]] std::set<std::string> get_gateways(Index stream) const;
@@ -64,9 +67,6 @@ class FactorSlots {
   };
 
   Stream& record_frame(Index stream, std::uint64_t fingerprint);
-  [[nodiscard]] bool has_frame(Index stream) const {
-    return stream < streams_.size() && streams_[stream].first_fingerprint;
-  }
   [[nodiscard]] bool is_eligible(const FactorReport& report) const;
 
   std::vector<Stream> streams_;

@@ -5,7 +5,13 @@
 namespace gridse::protocol {
 
 void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& notice) {
-  if (admit_model(notice.model_version()) && slots_.add_frames(gateway, notice.frames())) {
+  if (!admit_model(notice.model_version())) {
+    return;
+  }
+  if (!std::ranges::all_of(notice.pending_streams(), std::bind_front(&FactorSlots::has_frame, &slots_))) {
+    postpone_cutoff(context_.cluster.cutoffs.frames);
+  }
+  if (slots_.add_frames(gateway, notice.frames())) {
     record_progress();
     if (attempts_.empty()) {
       frame_time_ = busy_time_;

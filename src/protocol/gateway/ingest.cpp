@@ -331,6 +331,9 @@ class GatewayIngest final : public Ingest {
   void wait_for_model(const Submission& submission) {
     const std::optional<std::int64_t> time_ms = clock_.get_time_ms();
     if (time_ms && *time_ms < submission.snapshot_id + cluster_.cutoffs.commit.count()) {
+      if (const auto stream = routers_.find_stream_index(submission.snapshot_id, submission.stream)) {
+        schedule_notice(submission.snapshot_id, stream->first).add_pending_streams(stream->second);
+      }
       environment_.set_timer(kModelPollInterval, [this, submission] { decode_submission(submission); });
     } else {
       finish_submission(submission, make_late_result(submission.snapshot_id));
@@ -341,11 +344,7 @@ class GatewayIngest final : public Ingest {
     if (frame->snapshot_id <= expired_snapshot_id_) {
       return make_late_result(frame->snapshot_id);
     }
-    FrameNotice& notice = *unsent_notices_[{frame->snapshot_id, model.version}].mutable_frame_notice();
-    notice.set_snapshot_id(frame->snapshot_id);
-    notice.set_model_version(model.version);
-    append_frame(frame->stream, frame->digest, *notice.mutable_frames());
-    notice_trigger_.schedule_run(std::max(cluster_.get_notice_linger(), Duration(1)));
+    append_frame(frame->stream, frame->digest, *schedule_notice(frame->snapshot_id, model.version).mutable_frames());
     if (model.router->add_frame(frame)->digest == frame->digest) {
       return {};
     }
@@ -354,6 +353,14 @@ class GatewayIngest final : public Ingest {
                     model.catalog->get_stream_names()[frame->catalog_stream], frame->snapshot_id);
     spdlog::warn("{}", conflict);
     return {IngestStatus::kConflict, conflict};
+  }
+
+  FrameNotice& schedule_notice(SnapshotId snapshot_id, TopologyVersion model_version) {
+    FrameNotice& notice = *unsent_notices_[{snapshot_id, model_version}].mutable_frame_notice();
+    notice.set_snapshot_id(snapshot_id);
+    notice.set_model_version(model_version);
+    notice_trigger_.schedule_run(std::max(cluster_.get_notice_linger(), Duration(1)));
+    return notice;
   }
 
   void send_frame_notices() {

@@ -275,6 +275,25 @@ TEST_F(FaultToleranceTest, ReconnectedCoordinatorWaitsForHeartbeatsBeforeItEvict
   }
 }
 
+TEST_F(FaultToleranceTest, FrameThatWaitsForItsCatalogPostponesTheFrameCutoff) {
+  start_cluster();
+  const auto index = decode_record<LayoutIndex>(read_blob(run_snapshot().manifest.layout()));
+  const Digest catalog_digest = decode_record<Directory>(read_blob(index.directory())).areas(0).catalog().digest();
+  const SnapshotId snapshot_id = cluster.round_up_to_snapshot(simulation.get_time_ms());
+  const Duration load_time = cluster.cutoffs.frames + Duration(100);
+  simulation.get_fault_model().get_message_delays = [&](const auto&, const auto&, const Envelope& message) {
+    const auto& blobs = message.store().get_reply().blobs();
+    const bool has_catalog = !blobs.empty() && blobs[0].reference().digest() == catalog_digest;
+    return std::vector{has_catalog ? Duration(snapshot_id - simulation.get_time_ms()) + load_time : Duration(1)};
+  };
+  start_node({"gateway-1", NodeRole::kGateway});
+  ASSERT_EQ(begin_snapshot(), snapshot_id);
+  send_frames(snapshot_id, 2);
+  const std::string stream = ThreeFeederNetwork::get_stream_name(2);
+  send_frame("gateway-1", snapshot_id, stream, grid::encode_binary_frame(network.make_frame(stream, snapshot_id)));
+  expect_complete_estimate(wait_for_outcome(snapshot_id), load_time + kPromptWait);
+}
+
 TEST_F(FaultToleranceTest, SkipsUnlessAMajorityOfStoresHasTheShards) {
   start_cluster();
   disks.at("store-0")->set_full(true);
