@@ -47,6 +47,23 @@ at the same time on one core, once. The rows therefore do not chain.
 
 Ending a weak level's steps at 1e-3 pu instead of 1e-5 moves no magnitude by more than 2e-5 pu. It was not timed alone.
 
+## Result
+
+Five alternating runs on an otherwise idle VM with AVX2, whose host was not idle. `solve_ms` is the median of three warm snapshots.
+
+| Figure | f0a21ed | bc63c56 |
+|---|---|---|
+| Preset, ms | 66, 68, 62, 63, 64 | 50, 70, 74, 53, 50 |
+| Dense meshing, ms | 86, 110, 84, 88, 86 | 74, 98, 71, 76, 78 |
+| 2% drop-outs, ms | 297, 321, 288, 290, 306 | 160, 228, 167, 167, 167 |
+| 2% gross errors, ms | 543, 793, 547, 556, 601 | 233, 308, 236, 240, 233 |
+| Preset, first snapshot, ms | 177, 235, 176, 178, 187 | 86, 125, 128, 113, 104 |
+| Preset from file to file, one thread, s | 0.54, 0.77, 0.54, 0.54, 0.57 | 0.39, 0.44, 0.36, 0.36, 0.43 |
+| Ratio to power-grid-model, preset | | 8.4, 9.2, 10.5, 10.0, 10.3 |
+
+So ten times the peer holds in the median, without a margin. An earlier session at 3c75add was noisier still: the preset took 83, 62 and 119 ms
+before, and 92, 49 and 73 ms after.
+
 ## What failed
 
 | Attempt | Result |
