@@ -16,41 +16,41 @@ namespace {
 class ModelDirectoryTest : public testing::Test {
  protected:
   ModelDirectoryTest() {
-    version.record.set_network_digest("digest");
+    version_.record.set_network_digest("digest");
     for (const char* last_store : {"store-2", "store-2", "store-3"}) {
-      version.blobs.push_back(
-          protocol::make_blob(std::string(version.blobs.size() + 1, 'x'), 0, {"store-0", "store-1", last_store}));
+      version_.blobs.push_back(
+          protocol::make_blob(std::string(version_.blobs.size() + 1, 'x'), 0, {"store-0", "store-1", last_store}));
     }
     const ClusterConfig config{.nodes = lay_out_nodes({.hosts = {"a", "b", "c", "d"}, .store_count = 4})};
-    write_model_directories(site.get_path(), config, version, 2);
+    write_model_directories(site_.get_path(), config, version_, 2);
   }
 
-  TemporaryDirectory site;
-  std::filesystem::path directory = get_machine_directory(site.get_path(), "c") / kModelDirectoryName;
-  protocol::InitialVersion version;
-  protocol::MemoryBlobDisk disk;
+  TemporaryDirectory site_;
+  std::filesystem::path directory_ = get_machine_directory(site_.get_path(), "c") / kModelDirectoryName;
+  protocol::InitialVersion version_;
+  protocol::MemoryBlobDisk disk_;
 };
 
 TEST_F(ModelDirectoryTest, StoreImportsOnlyItsOwnBlobs) {
-  import_initial_blobs(directory, "store-2", disk);
-  EXPECT_EQ(disk.list_blobs(std::nullopt, 10).size(), 2);
-  EXPECT_EQ(disk.read_blob(version.blobs[1].reference()), "xx");
-  EXPECT_FALSE(std::filesystem::exists(directory / "2"));
+  import_initial_blobs(directory_, "store-2", disk_);
+  EXPECT_EQ(disk_.list_blobs(std::nullopt, 10).size(), 2);
+  EXPECT_EQ(disk_.read_blob(version_.blobs[1].reference()), "xx");
+  EXPECT_FALSE(std::filesystem::exists(directory_ / "2"));
 }
 
 TEST_F(ModelDirectoryTest, ImportSkipsAFileWithAnotherDigest) {
-  write_file_atomically(directory / "0", read_file(directory / "1"));
-  import_initial_blobs(directory, "store-2", disk);
-  EXPECT_FALSE(disk.contains_blob(version.blobs[0].reference()));
-  EXPECT_TRUE(disk.contains_blob(version.blobs[1].reference()));
+  write_file_atomically(directory_ / "0", read_file(directory_ / "1"));
+  import_initial_blobs(directory_, "store-2", disk_);
+  EXPECT_FALSE(disk_.contains_blob(version_.blobs[0].reference()));
+  EXPECT_TRUE(disk_.contains_blob(version_.blobs[1].reference()));
 }
 
 TEST_F(ModelDirectoryTest, RefusesACorruptIndex) {
-  EXPECT_EQ(read_initial_record(directory).network_digest(), "digest");
-  std::string bytes = read_file(directory / "index");
+  EXPECT_EQ(read_initial_record(directory_).network_digest(), "digest");
+  std::string bytes = read_file(directory_ / "index");
   ++bytes.back();
-  write_file_atomically(directory / "index", bytes);
-  EXPECT_THROW(read_initial_record(directory), InputError);
+  write_file_atomically(directory_ / "index", bytes);
+  EXPECT_THROW(read_initial_record(directory_), InputError);
 }
 
 }  // namespace
