@@ -34,3 +34,10 @@ boot. `prerm` now disables both units. An unconfigured service restarts every 2 
 busy port has the same code.
 
 With three emulated cores on a loaded host, one etcd member did not become a voter in 120 s. With eight it took 45 s.
+
+## On a new Debian
+
+In a `debootstrap --variant=minbase` chroot, `./run.sh` installed its dependencies, built in 10 minutes on five cores and hit
+5 of 5 snapshots, and `scripts/package.sh` built the package. `./test.sh` passed there at f7e41c8. Its earlier attempts found
+no missing dependency, but two unit tests that no longer compiled, a system test that a new route had broken, and a race in
+the eviction of idle connections.
