@@ -69,6 +69,44 @@ publication. It was not built. The unopposed skip also leaves a narrow race at s
 | `3dc6f80` | 70,000 | 0 | The time for the run ended; 100,000 seeds take about 19 minutes on 10 cores |
 | `77b14ed`, whose sources equal those of `3dc6f80` | 31,000, from seed 69,000 | 0 | Complete |
 
+Every later run was completed. The protocol kept changing between them.
+
+| Commit | First seed | Modes | Seeds | Violations |
+|---|---|---|---|---|
+| `3ebcd74` | 1000000 | all | 100,000 | [8](#the-eight-violations-at-3ebcd74) |
+| `b3b37e9`, before a rebase | 2000000 | all | 40,000 | 0 |
+| `ad28b9c` | 2100000 | all | 10,000 | 1 |
+| `7d69463` | 2200000 | all | 10,000 | 0 |
+| `7d69463` | 2300000 | `single` | 10,000 | 2 |
+| `1ccf963` | 2400000 | all | 10,000 | 0 |
+| `4b1668b` | 2500000 | `single` | 10,000 | 1 |
+| `f43f0c7` | 2600000 | all | 15,000 | 1 |
+| `dcf961a` | 2700000 | `single` | 15,000 | 0 |
+| `72c6672` | 2800000 | all | 15,000 | 0 |
+| `a88375f` | 2900000 | `single` | 15,000 | 0 |
+| `c9e4e67` | 3000000 | all | 15,000 | 0 |
+| `1a25ee6` | 3100000 | `single` | 15,000 | 0 |
+| `f47f81d` | 3200000 | all | 15,000 | 0 |
+| `63d90d2` | 3300000 | `single` | 15,000 | 0 |
+| `eb59853` | 3400000 | all | 15,000 | 0 |
+| `eb59853` | 3500000 | `single` | 15,000 | 0 |
+| `7efddce` | 3600000 | all | 15,000 | 0 |
+| `447edfe` | 3700000 | `single` | 15,000 | 0 |
+| `29b6285` | 3800000 | all | 15,000 | 0 |
+| `2e9f95f` | 3900000 | `single` | 15,000 | 0 |
+| `ce937bc` | 4000000 | all | 15,000 | 1 |
+| `c241985` | 4100000 | `single` | 15,000 | 0 |
+| `6cd0a9e` | 4200000 | all | 15,000 | 0 |
+| `c751072` | 4300000 | `single` | 15,000 | 0 |
+| `c751072` | 4400000 | all | 15,000 | 0 |
+| `b559192` | 4500000 | `single` | 15,000 | 0 |
+| `eec12b1` | 4600000 | all | 10,000 | 0 |
+| `bc63c56` | 4700000 | `single` | 10,000 | 0 |
+| `732bb69` | 4800000 | all | 10,000 | 0 |
+| `732bb69` | 1000000 | all | 100,000 | 2 |
+| `0fd039a` | 1000000 | all | 100,000 | 0 |
+| `0fd039a` | 5000000 | `single` | 20,000 | 0 |
+
 ## Mistakes in the simulator
 
 - It expected a zone view to repeat that zone's shard. So it accepted a border bus that was `stale` in its owner and
@@ -147,3 +185,16 @@ been removed. It now waits for the membership.
 
 The check and the deletion of a corrupt blob are now one step under the disk's write lock. Before, a read could delete the
 intact copy that a concurrent write had just stored. The simulator cannot find that race, because its disk tasks are atomic.
+
+## Later violations
+
+| Seeds | Symptom | Root cause | Fix |
+|---|---|---|---|
+| 2108035, 2305835, 2320721, 2505114 | Stale zones or a skip, with one faulty machine | Load shedding had begun to follow the gateways' shortest delivery wait, and only the faulty gateway had reported one | It needs reports from two gateways |
+| 2601027 | Stale zones after a very late frame | The frame delayed the proposal, and that wait was attributed to the gateways | The prompt delivery of a late estimate starts no shedding |
+| 4005482 | A blob lacked a copy on a substitute store | The injector erased all three disks of a reference within 1.3 s, because one had since received the same content under other stores. The content stayed readable, but no store listed the reference | The bound counts only copies under the same reference. A second model reviewed and accepted this; no property changed |
+| 1061549, 1093882 | A punctual frame was missing, at a period of 500 ms | Its only copy reached a gateway of another area 25 ms before the cutoff. That gateway requested the area's catalog from the faulty store first, and announced the frame only after decoding it | A gateway announces a frame that waits for its catalog, which postpones the cutoff while no other gateway has that frame |
+
+For the last row, checking again for announced frames just before the commit would only
+have moved the race by a few milliseconds. It was not built. That bug appeared twice in 100,000 seeds after 420,000 without
+it, so a clean run of this length does not exclude others as rare.
