@@ -1,7 +1,7 @@
 # Scaling to 4 million buses
 
-The target was 100 times the preset on 1,000 one-core machines at a period of 2 s, or on 64 cores in all. **Neither is
-met.** That network runs at a period of 4 s on 308 cores, and no cluster of 1,000 nodes has become ready.
+The target was 100 times the preset at a period of 2 s, on 1,000 one-core machines and on 64 cores in all. The first is met
+on 899 machines, with the coordinators on the fastest two. **The second is missed:** 64 cores hold 2.8 million buses.
 [Sizing](../docs/sizing.md) has the results. This page has the bottleneck of each step.
 
 ## 1. The border solve
@@ -86,7 +86,7 @@ The bottleneck is the coordinator. It receives 1.7 MB of frame notices, 12.6 MB 
 sends 12.3 MB of corrections, and uses 1.6 s of CPU time. More workers cannot shorten that. In the snapshot that was
 examined, the one-core coordinator had sent no correction when the four-core one committed at 1.5 s. It was never run alone.
 
-Also observed, and not fixed:
+Also observed:
 
 - The first replay lost two snapshots and shed groups in the next seven. Its replayers were overloaded, with frames up to
   1.2 s late, so this does not isolate the cold start. But the first snapshot was also the slowest at 800,000 buses, and
@@ -95,10 +95,74 @@ Also observed, and not fixed:
   after 176 s.
 - The placement was rewritten after more than half of the snapshots.
 
+## 7. 902 nodes on 41 machines
+
+A minute of 1,000 machines costs as much as a whole small test. So the exact configuration for 899 hosts ran first on 36
+machines of 8 cores, with the coordinators and etcd on one core each. They see the same peers and messages as in the real cluster.
+
+| Run | Ready after | Result | Bottleneck |
+|---|---|---|---|
+| 1 | 41 s | No hit | My script: 8 replayers instead of 100 sent frames up to 1.8 s late. And etcd |
+| 2 | 33 s | 13 of 16, median 1,317 ms | The solve, 456 ms. And the placement |
+| 3 | 31 s | 16 of 18, median 1,066 ms | The solve, 410 ms, and 12 MB of factors from both twins |
+
+- **The start** had taken 176 s on one core. `init` now [distributes the model](compiled-model.md#decision-3-no-upload).
+- **etcd** stopped answering for over 4 s in run 1. The nodes had started together, so all 200 gateways sent their heartbeats
+  within 400 ms. My reading of the traces is that they all learned of a version before its notice and asked etcd, and that their
+  hedges after 30 ms and timeouts after 1 s then kept it busy with TLS handshakes. Periodic requests now have a random phase, and
+  both delays grow with the number of gateways. It did not recur; the two changes were not tested separately.
+- **The placement** was computed on the main thread one second after a snapshot's time, on the assumption that the snapshot is
+  done by then. It blocked the shard reports for 250 ms and cost a snapshot. It now waits for the decision, and a tighter
+  bound made it four times faster.
+- The rest is in [the coordinator at 4 million buses](coordinator-at-scale.md).
+
+## 8. 899 one-core machines
+
+The limit of 1,000 machines included 100 replayers and one for `init`. Medians of the stages in ms:
+
+| Coordinators' cores | frames | factors | solve | shards | manifest | commit | Wait at the last reader |
+|---|---|---|---|---|---|---|---|
+| Arbitrary (run 3 above) | 261 | 18 | 410 | 177 | 20 | 18 | 1,066 |
+| The fastest two of 899 | 114 | 6 | 146 | 82 | 11 | 14 | 480 |
+
+I had expected about 900 ms and a missed p99. Three things differ between the rows, and I cannot separate them: backups no
+longer send factors, the other nodes have their own machines, and the coordinators are faster. A benchmark took 645 and 768 ms on
+them, and about 1,500 ms on a typical machine. Since the solve is serial, **the p99 of 663 ms probably depends on that choice.**
+
+Five replays ran on that cluster, in this order:
+
+| Replay | Hits | Notes |
+|---|---|---|
+| From the start | 10 of 10 | The first took 999 ms, the others at most 533 |
+| With faults | 52 of 52, at most 615 ms | Stopped, because the test bed needed 40 s to apply one partition. Later replays drop a machine's outgoing packets instead |
+| With faults | 98 of 104 | Stopped. The misses were its first six snapshots |
+| To restore the switches | 1 of 5 | The misses were its first four |
+| With 30 faults | 150 of 150, p99 663 ms | The promise checker passed. It did not evaluate the stopped replays |
+
+A replay begins by restoring the switches that the previous one left changed. After 52 and 104 snapshots, that was about 50 and
+100 topology requests for one snapshot. The coordinators append one version per request, and each restarts the snapshot in flight.
+The skips then started load shedding. That is outside the target's one switch per snapshot, which is why I repeated the run,
+but it is a real weakness. Restoring nine switches cost nothing.
+
+## 9. Few machines
+
+| Buses | Machines × cores | CPU time per 40,000 buses | Sent per machine | frames | factors | solve | shards | Hits |
+|---|---|---|---|---|---|---|---|---|
+| 1,600,000 | 8 × 8 | 0.94 s | 155 MB | 190 | 96 | 119 | 345 | 13 of 14 |
+| 2,800,000 | 8 × 8 | 0.80 s | 211 MB | 262 | 145 | 300 | 435 | 13 of 14 |
+| 4,000,000 | 12 × 8 | 0.77 s | 189 MB | 334 | 44 | 428 | 407 | 5 of 16 |
+| 4,000,000 | 14 × 8 | 0.76 s | 189 MB | 291 | 62 | 302 | 446 | 15 of 20 |
+| 4,000,000 | 24 × 4 | | | 277 | 149 | 292 | 348 | 5 of 16 |
+
+The rows are from four builds, all before that of section 8. 4 million buses need 76 s of CPU time per snapshot, over a quarter
+of it outside the nodes, mostly in the network tunnel. 64 cores have 90 s until the commit cutoff, and are mostly idle during
+the solve, so I did not run that case. The shard stage seemed to follow the bytes per machine, so I guessed that more and smaller
+machines would help. They did not. The fewest cores that hold every snapshot were not found; it is more than 112.
+
 ## The next bottlenecks
 
-1. The coordinator. Reducing each area's 14 factors on a pair of workers would leave it 100 factors. Frame notices, shard
-   reports and area manifests would have to move to that level too.
-2. The 420 ms until the last frame. It includes the replayers' own time, and one area has only two gateways.
-3. The fixed 30 ms after which the second twin gets its correction. In all 10 snapshots without faults, both twins' had
-   been sent before the first shard arrived. That doubles the corrections, and can double the shard writes.
+1. The serial border solve: 146 ms on the fastest core, 300 to 430 ms on others, and seconds on degraded input.
+2. One topology version per request. Pending requests should be planned and stored together, with one restart of the snapshot.
+3. On few machines, the bytes: 18 to 26 MB are sent per 40,000 buses, mostly as slices to two twins, and inputs and shards to three stores.
+4. The first snapshot. A worker takes 250 ms for it instead of 90. I suspect page faults, which are slow on these machines.
+5. For 40 million buses, memory: a coordinator would need about 18 GB and `init` 100 GB. Nothing above 4 million has run.
