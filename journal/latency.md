@@ -1,8 +1,8 @@
 # From snapshot to reader
 
 The goal is a p99 of 50 ms on the preset, and 100 ms with JSON or a switch in every snapshot. The
-[baseline](baseline.md) had a median of 156 ms. In [runs of 1,000 snapshots](#runs-of-1000-snapshots) the median is
-61 ms, and p99 is 137 ms with binary frames, 173 ms with JSON and 87 ms with switching. So **the binary and JSON goals are
+[baseline](baseline.md) had a median of 156 ms. In the [final runs](#final-runs) the median is
+55 ms, and p99 is 77 ms with binary frames, 118 ms with JSON and 78 ms with switching. So **the binary and JSON goals are
 missed**. Profiles showed that estimation was a small part of the CPU time: thread wakeups, small messages and redundant
 bytes were larger, and several stages ran in sequence without need.
 
@@ -52,7 +52,7 @@ Not measured separately: packed readings (`8ce5675`), sensor prediction (`b15a12
 triggers without timers (`6dfc942`), the radix sort (`849b202`), parallel JSON columns (`5e7937d`), the phase of store
 maintenance (`9177a68`), and proposing before the manifest is durable.
 
-## Runs of 1,000 snapshots
+## Runs of 1,000 snapshots after round 2
 
 One contiguous run each, in this order on one VM, at `3ebcd74` with a period of 250 ms. A wrapper passed as `--gridse`
 saved the replayer's output and the nodes' logs.
@@ -72,14 +72,92 @@ saved the replayer's output and the nodes' logs.
   p99. The vCPU wait is known only per run, so this is not proven.
 - Contention does not explain the missed 50 ms: none of the 3,000 snapshots was that fast.
 - The JSON misses are the snapshots with indices 0, 1, 14, 15 and 16, at 287, 239, 198, 223 and 189 ms.
-- The [cluster-wide stall](many-readers.md) of an earlier run did not recur, and remains unexplained. All 3,000 snapshots
+- The [stall](ten-second-stall.md) of an earlier run did not recur. All 3,000 snapshots
   were published, and no node logged a warning.
+
+## Round 3
+
+A temporary trace of every message and task showed where the time went. Three results contradicted the list that round 2
+had left:
+
+- Cutting the stores' CPU time to a third ([the log](blob-engine.md#a-log-with-an-sqlite-index)) did not change the wait:
+  62.0 ms, against 58.7, 59.7 and 61.5.
+- Sending 16 frames per request halved `frames`, from 18 to 9 ms, but `factors` grew from 11 to 16.
+- The workers' upward passes took 154 ms of thread time within 26 ms, a parallelism of 6 on 32 threads. The downward
+  passes reached 5.
+
+So the threads were not running in parallel. This VM's kernel is started with `sched_vcpu_pack=15`, and it behaves as if it
+kept woken threads on few vCPUs while the machine is lightly loaded. Round 1's chained wakeups made that worse, because a
+woken thread that waits for a CPU also delays all later ones. A test program with 50 tasks of 0.18 ms on 8 threads, three runs:
+
+| Wakeups | Placement | Median, ms | 90th percentile, ms |
+|---|---|---|---|
+| Chained | The kernel's | 3.1, 3.2, 3.4 | 4.9, 4.2, 4.2 |
+| Parallel | The kernel's | 1.8, 1.8, 1.8 | 2.8, 3.0, 2.9 |
+| Chained | A CPU per thread | 1.7, 1.6, 1.7 | 1.7, 1.7, 1.7 |
+| Parallel | A CPU per thread | 1.4, 1.4, 1.4 | 1.4, 1.5, 1.4 |
+
+The cluster at `84a1d9e`, with one change switched at a time. Period 250 ms, 30 snapshots per run, with the trace compiled in.
+The stages are means that include the cold first snapshot.
+
+| Runs 1, 2, 3 | Median wait, ms | Affected figure | In this row | By default |
+|---|---|---|---|---|
+| `baseline`, 20 snapshots at 500 ms | 145.4, 158.7, 151.1 | Cluster's CPU ms | 1,571, 1,712, 1,612 | 520, 560, 542 |
+| **Default** | 50.7, 54.9, 54.7 | | | |
+| Without `04f962b`, parallel wakeups | 60.8, 58.5, 57.4 | `factors`, ms | 10.2, 9.1, 10.3 | 6.6, 7.7, 7.0 |
+| Without `2596e37`, frames on the main thread | 54.4, 50.3, 51.4 | Gateways' CPU ms | 140, 130, 132 | 106, 116, 111 |
+| Without `057fc0d`, input batches and largest shards first | 56.5, 51.2, 54.7 | Stores' CPU ms | 78, 73, 76 | 70, 75, 73 |
+| With `--frames-per-request 16` (`72a64ff`) | 51.7, 51.4, 49.2 | Gateways' CPU ms | 94, 92, 90 | 106, 116, 111 |
+| With `--pin-threads` (`2a11d65`) | 48.4, 45.3, 46.0 | `factors`, ms | 4.7, 4.9, 4.5 | 6.6, 7.7, 7.0 |
+| With 128 requests in flight instead of 64 | 57.0, 52.9, 54.5 | `frames`, ms | 18.3, 17.1, 17.5 | 15.9, 15.9, 16.8 |
+| With jemalloc's background thread and a decay of 30 s | 55.3, 50.7, 51.8 | Memory, MB | 1,116, 1,110, 1,114 | 866, 870, 878 |
+
+- **Over `baseline`** the median is 2.8 times shorter and the CPU time is a third. That includes all earlier rounds and the
+  estimator's own gains. About 75 ms of the baseline's CPU time is the idle load of its longer period.
+- `2596e37` is a trade: it saves 23 ms of CPU time and costs 1.3 ms of `frames`. It stays, because large networks are limited by CPU.
+- **No gain is shown for `057fc0d`.** It halves the input writes, from 96 to 39 messages and from 27 to 18 fsyncs.
+- The last two rows were not adopted. Never purging gained 2 to 4 ms in two runs but took 1.55 GB, and huge pages as well
+  gained 5 ms for 2.3 GB.
+- `04f962b` first pinned each sleeping compute thread by default. In the cluster that gained nothing over parallel wakeups:
+  55.4 and 53.3 ms against 53.9 and 55.5. The main threads were queuing behind each other too, and with a CPU for each
+  the wait was 47.7 and 43.3 ms. That is now `--pin-threads`. It is off by default, because two clusters on one machine
+  would choose the same CPUs. Its gain on other kernels is unknown.
+- Allowing 16 passes at a time instead of 8 gained nothing: 55.5 and 53.3 ms.
+- Not timed by themselves: the index of feeders by stream (`fa97198`), and the
+  [smaller readings](compression.md#prediction-replaces-zstd), which save 4.3 MB of traffic per snapshot.
+  [TLS](network-layer.md#tls-records) has its own measurement.
+
+## Final runs
+
+1,000 snapshots each at `732bb69`, the three kinds in turn. The period was 150 ms instead of 250, to fit nine runs into the time
+available. That alone removes about 35 ms of idle load from each snapshot's CPU time. The vCPUs waited 17, 5 and 2 s for the
+host in the three rounds, far less than after round 2, so **the lower p99 is not all a gain**: on a quiet host, the code before round
+3 had medians of 58.7, 59.7 and 61.5 ms and p99 of 67, 80 and 79 ms over 150 snapshots.
+
+| Runs 1, 2, 3 | Binary | JSON both ways | A switch per snapshot |
+|---|---|---|---|
+| Hits within 187 ms | 999, 999, 999 | 999, 993, 999 | 999, 999, 999 |
+| p50, ms | 59.6, 54.6, 51.7 | 91.0, 88.4, 82.9 | 59.7, 56.5, 55.0 |
+| p99, ms | 81.0, 76.5, 68.0 | 117.8, 172.9, 108.2 | 81.9, 78.4, 76.8 |
+| First snapshot, ms | 235, 224, 227 | 281, 286, 289 | 223, 241, 231 |
+| Cluster's CPU ms | 557, 506, 476 | 638, 626, 586 | 597, 577, 562 |
+| Memory, MB | 1,076, 1,075, 1,083 | 1,178, 1,191, 1,201 | 1,571, 1,591, 1,562 |
+
+- With switching the memory exceeds the goal of 1.5 GB. The gateways hold 735 MB instead of 412. I did not find out why;
+  plans that stay cached for a fixed time, at nearly seven switches per second, are the suspect.
+- The first snapshot takes about 100 ms longer than at a period of 250 ms. That fits a wait for the skip cutoff of its predecessor.
+- The second JSON run's slowest snapshots spent 79 ms in `frames`, for an unknown reason.
+- One run with `--pin-threads`, at `84a1d9e` and 250 ms, had 1,000 hits, p50 51.0 ms and p99 64.6 ms.
 
 ## What remains
 
-- `frames` and `factors`: the replayer's thread and the gateways' main threads are 70 to 90% busy, while a worker uses two
-  of its eight threads. No function dominates, so the next step is fewer requests and messages: several streams per
-  request, or slices that bypass the main thread.
-- `shards`: a store hashes, inserts and fsyncs one group at a time. Hashing on receipt would overlap them.
-- CPU time: compression and checkpoints are 45% of a store's. Idle etcd takes 0.29 cores; `GOMAXPROCS` of 2 and 1 gave
-  0.25 and 0.20 in one run each, which was not worth serializing etcd.
+- `frames`, 16 ms: one replayer thread makes 436 requests at about 49 µs each, and the gateways' main threads are as busy. With
+  batches the workers become the limit.
+- The upward passes take 158 ms of thread time for both twins, several times what the estimator needs offline. Cold caches
+  and the allocator are the suspects; this VM has no hardware counters to tell.
+- `solve`, 7 ms, is one thread with a flat profile. Decoding and aligning each factor on arrival would overlap it with `factors`.
+- `shards`: with pinned threads the workers finish in 3 ms, and a store then needs 7 ms for two groups. It hashes, looks up,
+  appends, syncs and indexes in sequence, and the three stores share one disk.
+- Each slice is sent four times, from two gateways to two twins. Sending it twice would make a feeder wait for the second
+  copies of its frames, so I did not build it.
+- Idle etcd takes 0.3 cores. `GOMAXPROCS=2` saves about 10 ms per snapshot, which is not worth serializing etcd.
