@@ -108,8 +108,7 @@ estimate. 021ed09 lowered that to 1.2%, and the limit is unchanged. Every other 
 
 ## The run at 3ebcd74
 
-The same six deployments, in one run of an unmodified binary. [promises.md](../docs/promises.md#results-on-separate-machines)
-has the tables.
+The same six deployments, in one run of an unmodified binary.
 
 **Promises: no violation in 662 faults.** There were 55 machine faults and 607 node faults (216 kills, 188 pauses and 203
 throttles). They include three power losses of every machine, one of them with an emptied disk, and the old-disk history
@@ -136,3 +135,30 @@ twelve machines (526, 572 and 656 ms) all directly follow the restart of a machi
 trace at 432e5b8, etcd calls took up to 134 ms then, and the two other stores received writes late. The likely cause is that
 the member's rejoin competes with them for their one core. [A later round](machine-failure.md#second-round) moved
 the rejoin between snapshots.
+
+## The run at 9708f97
+
+A model that wrote none of `src/` checked the nine promises of [promises.md](../docs/promises.md#results-on-separate-machines),
+which has the tables. Earlier runs had one area and few workers, so they never reached groups, relayed broadcasts or factors
+on request. This one added two deployments with several areas and one with 34 workers. A fifth, with two planted bugs,
+had the same machine faults as a control, and failed as it should.
+
+There were 1,082 faults: 121 of machines, and 293 kills, 329 pauses and 339 throttles of nodes. Of these, 315 hit the 34 workers,
+most of which had no feeder. They include two power losses of every machine, one with an emptied disk, and the old-disk
+history. All four clusters were healthy afterwards.
+
+**Two of 2,661 estimates failed a check.** No limit was changed, and the run was not repeated. The checks of labels, borders,
+read-back, order, flags and the topology log found nothing, in 175,737 border values, 116,227 repeated reads and 56,270 reads
+of `latest`. All 667 audits confirmed their estimate. 353 estimates were not solved, because a change was too late for them.
+
+| Failure | What is known |
+|---|---|
+| With 11 of 15 zones stale, the median sigma was 0.0024 pu where the reference has 0.0003 | The voltages are within 6% of their tolerance. `gridse estimate` on the checker's dataset, which has unmetered loads in place of the stale zones, agrees with the reference. So either the estimator loses information next to stale zones, or that dataset keeps some that the cluster lacks. **Open** |
+| With 39 streams missing and no angle determined, one 110 kV magnitude was 1.9e-3 pu from the reference; the limit was 1.57e-3 | The truth is 1.02582, the cluster published 1.02520 and the reference has 1.02330, with a sigma of 4.6e-4. That is the [known false alarm](reference-estimator.md#the-promise-checkers-3-sigma) of the regularized reference. Without groups, `gridse estimate` gives 1.02594 |
+
+Six local rehearsals with node and disk faults had passed. They had no ill-conditioned estimate, and this run had 16, both
+failures among them: it takes partitions to lose most of a snapshot's inputs and still publish.
+
+**One machine failing:** 304 of 304 hits, and at most 619 ms. The limit of 50 ms more held on three servers, and was
+missed by 3 of 72 snapshots on twelve machines, by up to 15 ms. On twelve machines, a switch reported 120 ms late now
+sometimes arrives after the commit, which cost one hit.

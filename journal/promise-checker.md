@@ -71,8 +71,8 @@ eight builds, and half of them had stopped applying. One still applied, but to a
 | `unguarded-topology` | `test_pause_of_each_node` | `topology_version` and `voltages` in 1 run of 3; the bug needs a commit to land during a topology append. The simulator finds it in 2 of 300 seeds |
 | `border-value` | `test_sigkill_of_each_node` | `borders` (rounding differences) and `audit`, in 3 of 3 |
 | `write-behind` | `test_sigkill_of_every_process` | `durability`, in 2 of 2 |
-| `no-fsync` | Power loss of three VMs, at e07d381 | `durability` (12), `topology_log`. So the power losses of the fault runs do discard unsynced writes |
-| `latest-from-cache` | One VM cut off for 3 s, at e07d381 | `latest_order` (60 of 772 reads) |
+| `no-fsync` | Three VMs under the machine faults of [the last run](fault-runs.md#the-run-at-9708f97) | `durability` (745 reads, before the final read was interrupted). So its power losses do discard unsynced writes |
+| `latest-from-cache` | The same | `latest_order` (192 of 12,787 reads) |
 | `filled-in` | `test_sigkill_of_each_node` | `observability` and `voltages`, in 3 of 3 |
 | `double-count` | `test_sigkill_of_each_node` | `standard_deviations` (5 times the tolerance) and `audit`, in 3 of 3. **Not** `voltages` |
 
