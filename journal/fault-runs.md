@@ -153,12 +153,12 @@ of `latest`. All 667 audits confirmed their estimate. 353 estimates were not sol
 
 | Failure | What is known |
 |---|---|
-| With 11 of 15 zones stale, the median sigma was 0.0024 pu where the reference has 0.0003 | The voltages are within 6% of their tolerance. `gridse estimate` on the checker's dataset, which has unmetered loads in place of the stale zones, agrees with the reference. So either the estimator loses information next to stale zones, or that dataset keeps some that the cluster lacks. **Open** |
+| With 11 of 15 zones stale, the median sigma was 0.0024 pu where the reference has 0.0003 | The voltages are within 6% of their tolerance. `gridse estimate` on the checker's dataset, which has unmetered loads in place of the stale zones, agrees with the reference. Within the one fresh feeder the ratio ranges from 0.87 to 34. The likely cause is the term of `solve_buses` that widens a sigma by the distance from the linear estimate, but that is not confirmed. **Open** |
 | With 39 streams missing and no angle determined, one 110 kV magnitude was 1.9e-3 pu from the reference; the limit was 1.57e-3 | The truth is 1.02582, the cluster published 1.02520 and the reference has 1.02330, with a sigma of 4.6e-4. That is the [known false alarm](reference-estimator.md#the-promise-checkers-3-sigma) of the regularized reference. Without groups, `gridse estimate` gives 1.02594 |
 
 Six local rehearsals with node and disk faults had passed. They had no ill-conditioned estimate, and this run had 16, both
 failures among them: it takes partitions to lose most of a snapshot's inputs and still publish.
 
 **One machine failing:** 304 of 304 hits, and at most 619 ms. The limit of 50 ms more held on three servers, and was
-missed by 3 of 72 snapshots on twelve machines, by up to 15 ms. On twelve machines, a switch reported 120 ms late now
+missed by 3 of 72 snapshots on twelve machines, by up to 14 ms. On twelve machines, a switch reported 120 ms late now
 sometimes arrives after the commit, which cost one hit.
