@@ -182,6 +182,7 @@ snapshot, and stayed between 1,855 and 1,998 MB from the 15th on.
 ## Left
 
 - The first two or three estimates of a gateway overload are late, because the signal is a late delivery.
+- Coordinators at five times their capacity with groups (scale 12.5) skipped 26 of 30 snapshots. The cause was not profiled.
 - One overloaded gateway whose twin is down sheds nothing. Neither does the pair of one area among several.
 - A response has a row for each stale bus, so a reader of the whole network costs the same under any shedding.
 - With workers or coordinators overloaded, a quarter of the first 30 snapshots is skipped.
