@@ -1,7 +1,8 @@
 # 1,000 readers
 
 The goals: 1,000 readers add at most 25 ms to the p99 wait, and `latest` of one feeder takes 10 ms at p99. The first is met
-and the second is missed. [docs/performance.md](../docs/performance.md#reads) has the final figures.
+in two of the three final runs; the third, on a shared machine, had an unexplained delay of over 100 ms. The second is missed.
+[docs/performance.md](../docs/performance.md#reads) has the final figures.
 
 ## Roofline
 
