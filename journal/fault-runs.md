@@ -156,6 +156,11 @@ of `latest`. All 667 audits confirmed their estimate. 353 estimates were not sol
 | With 11 of 15 zones stale, the median sigma was 0.0024 pu where the reference has 0.0003 | The voltages are within 6% of their tolerance. `gridse estimate` on the checker's dataset, which has unmetered loads in place of the stale zones, agrees with the reference. Within the one fresh feeder the ratio ranges from 0.87 to 34. The likely cause is the term of `solve_buses` that widens a sigma by the distance from the linear estimate, but that is not confirmed. **Open** |
 | With 39 streams missing and no angle determined, one 110 kV magnitude was 1.9e-3 pu from the reference; the limit was 1.57e-3 | The truth is 1.02582, the cluster published 1.02520 and the reference has 1.02330, with a sigma of 4.6e-4. That is the [known false alarm](reference-estimator.md#the-promise-checkers-3-sigma) of the regularized reference. Without groups, `gridse estimate` gives 1.02594 |
 
+A pass over that dataset with the same 11 zones left out does not reproduce the first failure either: the feeder joins its zones,
+and its nonlinearity term is 3e-7 pu. In the cluster, the feeder's border buses had 1.1 times those sigmas, and only interior ones
+were far wider. Forcing the feeder to keep its zones' factors gives that 1.1, but not the interior. The border disagreements
+differ too: 2.8, 4.2 and 2.1 against 3.1. So the next step is a pass over the stored plans and inputs, not the dataset.
+
 Six local rehearsals with node and disk faults had passed. They had no ill-conditioned estimate, and this run had 16, both
 failures among them: it takes partitions to lose most of a snapshot's inputs and still publish.
 

@@ -144,7 +144,8 @@ host in the three rounds, far less than after round 2, so **the lower p99 is not
 | Memory, MB | 1,076, 1,075, 1,083 | 1,178, 1,191, 1,201 | 1,571, 1,591, 1,562 |
 
 - With switching the memory exceeds the goal of 1.5 GB. The gateways hold 735 MB instead of 412. I did not find out why;
-  plans that stay cached for a fixed time, at nearly seven switches per second, are the suspect.
+  plans that stay cached for a fixed time, at nearly seven switches per second, are the suspect. In one run a gateway had 360 MB
+  after 400 snapshots and 379 MB after 2,200. It is not the readers' plan cache: 48 instead of 256 MB changed nothing.
 - The first snapshot takes about 100 ms longer than at a period of 250 ms. That fits a wait for the skip cutoff of its predecessor.
 - The second JSON run's slowest snapshots spent 79 ms in `frames`, for an unknown reason.
 - One run with `--pin-threads`, at `84a1d9e` and 250 ms, had 1,000 hits, p50 51.0 ms and p99 64.6 ms.
