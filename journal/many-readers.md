@@ -81,7 +81,16 @@ thread was 75% busy then. A request needs about four iterations of the event loo
 events. An iteration now starts at most 12 frames, 8 prefetches and 32 events. Both windows remained, with 29 to 44 slow
 requests per run instead of 46 to 92.
 
-**Three barriers at once** (`0bab91d`), so that a request does not wait for another's barrier, was not timed separately.
+**Three barriers at once** (`0bab91d`), so that a request does not wait for another's barrier, was timed alternately with
+its revert on the idle VM:
+
+| | `latest` p50, ms | `latest` p99, ms | Increase of the replayer's p99, ms |
+|---|---|---|---|
+| One barrier | 4.1, 4.2, 4.2 | 9.7, 12.5, 9.9 | 15, 24, 10 |
+| **Three** | 3.7, 3.6, 3.7 | 9.5, 8.6, 9.1 | 9, 21, 18 |
+| Three, earlier, at load averages of 65, 20 and 10 | 5.3, 3.7, 4.1 | 23.9, 12.3, 129 | 20, 15, 135 |
+
+The cause of that last run's delay is unknown.
 
 ## Not tried
 
