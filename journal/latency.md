@@ -162,3 +162,6 @@ host in the three rounds, far less than after round 2, so **the lower p99 is not
 - Each slice is sent four times, from two gateways to two twins. Sending it twice would make a feeder wait for the second
   copies of its frames, so I did not build it.
 - Idle etcd takes 0.3 cores. `GOMAXPROCS=2` saves about 10 ms per snapshot, which is not worth serializing etcd.
+
+Three more binary runs of 1,000 snapshots, at `5c303a3` on another idle VM, gave a p50 of 53, 38 and 46 ms and a p99 of 85, 56
+and 60 ms. They miss the goal too.
