@@ -150,6 +150,9 @@ The rate of convergence is the right test, because it is the weight of the secon
 step only at determined buses fixed seed 1248, but broke 1468 and 20468: the last way down still moved their undetermined
 neighbors. Giving the reference 100 iterations instead of 30 made it find folds too, where no two solvers agree on a sigma.
 
+Eight steps instead of four in a weak level, together with a refinement distance of 0.04 instead of 0.1 pu, fixed seeds 330 and 1273
+and broke 750 and 1190. Both changes were dropped.
+
 ## Open
 
 On unused seeds, these changes and three corrections of the reference took the misses from 25 of 1,500 to 5 of 1,000. The seeds that
