@@ -138,8 +138,8 @@ the rejoin between snapshots.
 
 ## The run at 9708f97
 
-A model that wrote none of `src/` checked the nine promises of [promises.md](../docs/promises.md#results-on-separate-machines),
-which has the tables. Earlier runs had one area and few workers, so they never reached groups, relayed broadcasts or factors
+A model that wrote none of `src/` checked the nine promises of [promises.md](../docs/promises.md).
+The tables follow below. Earlier runs had one area and few workers, so they never reached groups, relayed broadcasts or factors
 on request. This one added two deployments with several areas and one with 34 workers. A fifth, with two planted bugs,
 had the same machine faults as a control, and failed as it should.
 
@@ -167,3 +167,46 @@ failures among them: it takes partitions to lose most of a snapshot's inputs and
 **One machine failing:** 304 of 304 hits, and at most 619 ms. The limit of 50 ms more held on three servers, and was
 missed by 3 of 72 snapshots on twelve machines, by up to 14 ms. On twelve machines, a switch reported 120 ms late now
 sometimes arrives after the commit, which cost one hit.
+
+### Tables: the checker
+
+AMD EPYC VMs with TLS, whose network tunnels use their own cores; speeds differ by up to a factor of 2 between VMs.
+
+| Checker, for 500 s | 3 machines | 44 machines | 14 machines, 2 areas | 6 machines, 4 substations in several areas |
+|---|---|---|---|---|
+| Buses and period | 800, 500 ms | 800, 500 ms | 800, 500 ms | 10,400, 2 s |
+| Overlapping faults: of machines, and of single nodes | 23 and 191 | 34 and 413 | 34 and 223 | 30 and 134 |
+| Snapshots published; the workload itself causes one skip in 14 | 805 of 1,000 | 846 of 1,000 | 796 of 1,000 | 214 of 250 |
+| Estimates that failed a check | **1** | 0 | 0 | **1** |
+
+The machine faults were power loss, partitions, packet loss, pauses, clock steps, and slow, full, empty, old and corrupt
+disks. Single nodes were killed, paused or throttled. Most workers of the 44 machines have no feeder.
+
+| Failed check | Estimate | Error |
+|---|---|---|
+| `standard_deviations` | 11 of 15 zones are stale | The median σ is 7.7 times the reference's. The voltages agree. The cause is unknown; a double count would lower σ |
+| `voltages` | 39 streams are missing, and no bus has an angle | One magnitude differs by 1.2 times the tolerance. It is 1.3 σ from the truth, and the reference's is 5.5 σ from it |
+
+### Tables: one machine failing
+
+`gridse replay --cluster cluster.json --preset cuvara --switch-every 7`, while one machine at a time is killed, paused, cut
+off, or both killed and cut off, for about 4 s and at varying points in the cycle. Waits are in ms, as median and maximum.
+
+| | Three four-core servers | Twelve one-core machines |
+|---|---|---|
+| Faults, and those of the etcd leader among them | 25, 7 | 25, 7 |
+| Hits | 152 of 152 | 152 of 152 |
+| Wait in 20 control snapshots without a fault | 117, 134 | 179, 226 |
+| While the etcd leader is down | 154, 619 | 190, 348 |
+| While another machine is down, and in the 4 s after its return; worst role | 122, 167 | 205, 243 |
+| Of those 72 snapshots, over 50 ms above the control's median | 0 | 3 |
+
+| Further replays on the same clusters | Three | Twelve |
+|---|---|---|
+| Hits with a switch in every snapshot, reported 1 s ahead | 30 of 30 | 30 of 30 |
+| The same, reported 40 ms (three) or 120 ms (twelve) after the snapshot's time | 30 of 30 | 29 of 30 |
+| Hits while three disks are erased, 26 s apart | 45 of 45 | 45 of 45 |
+| Healthy again after an erased disk | 9 to 17 s | 15 to 16 s |
+
+In the one miss the estimate was committed before the switch, and flagged 3 zones as suspect. After the disks were erased,
+all 60 earlier estimates read back identically.
