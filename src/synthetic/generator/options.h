@@ -8,7 +8,7 @@ inline constexpr double kMinScale = 0.005;
 inline constexpr double kMaxScale = 1000;
 
 enum class Metering : std::uint8_t { kDense, kSparse };
-enum class Meshing : std::uint8_t { kNormal, kDense };
+enum class Meshing : std::uint8_t { kNormal, kDense, kUrban };
 enum class Loading : std::uint8_t { kNormal, kExtreme };
 
 // Everything that the generator produces is a pure function of these options (docs/simulation.md).

@@ -20,7 +20,8 @@ struct TiePattern {
 };
 
 inline TiePattern get_tie_pattern(Meshing meshing) {
-  return meshing == Meshing::kDense ? TiePattern{3, 4} : TiePattern{1, 1};
+  constexpr std::array<TiePattern, 3> kPatterns{{{1, 1}, {3, 4}, {4, 5}}};  // by Meshing
+  return kPatterns.at(static_cast<std::size_t>(meshing));
 }
 
 // Returns a point that is equally far from two substations, to the left of the line between them if `side` is 1, and to

@@ -85,6 +85,11 @@ TEST(GridGenerator, ClosesHundredsOfTiesWithDenseMeshing) {
   EXPECT_GT(ties[0][1] + ties[1][1], 400);
 }
 
+TEST(GridGenerator, ClosesAboutFourTiesPerFeederWithUrbanMeshing) {
+  const TieCounts ties = count_ties(generate_grid({.meshing = Meshing::kUrban}).network);
+  EXPECT_NEAR((ties[0][1] + ties[1][1]) / 190.0, 4, 0.4);
+}
+
 TEST(GridGenerator, ProducesAValidNetworkOfTheExactSizeAtEachScale) {
   for (const double scale : {kMinScale, 0.013, 0.2, 1.5}) {
     const grid::Network network = generate_grid({.scale = scale}).network;
