@@ -58,8 +58,8 @@ GroupEstimator::GroupEstimator(std::span<const std::shared_ptr<const GroupEstima
   plan_ = std::make_shared<const grid::FeederPlan>(std::move(plan));
 }
 
-std::shared_ptr<const ZonePass> GroupEstimator::estimate_zone(Index zone_index,
-                                                              std::span<const grid::Reading> readings) const {
+std::shared_ptr<const ZonePass> GroupEstimator::estimate_zone(Index zone_index, std::span<const grid::Reading> readings,
+                                                              const grid::Tolerances& /*tolerances*/) const {
   const Feeder& feeder = *std::prev(std::ranges::upper_bound(feeders_, zone_index, {}, &Feeder::first_zone));
   return feeder.estimator.estimate_zone(zone_index - feeder.first_zone,
                                         readings.subspan(feeder.first_sensor, feeder.estimator.get_sensor_count()));

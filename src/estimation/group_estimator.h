@@ -25,8 +25,8 @@ class GroupEstimator {
 
   // These have the contracts of FeederEstimator's methods.
   [[nodiscard]] const grid::FeederPlan& get_plan() const { return *plan_; }
-  [[nodiscard]] std::shared_ptr<const ZonePass> estimate_zone(Index zone_index,
-                                                              std::span<const grid::Reading> readings) const;
+  [[nodiscard]] std::shared_ptr<const ZonePass> estimate_zone(Index zone_index, std::span<const grid::Reading> readings,
+                                                              const grid::Tolerances& tolerances = {}) const;
   [[nodiscard]] std::shared_ptr<const GroupPass> combine_zones(
       const std::vector<std::shared_ptr<const ZonePass>>& zones) const;
   [[nodiscard]] FeederResult apply_correction(const GroupPass& pass, const Correction& correction) const;

@@ -53,12 +53,13 @@ std::vector<FeederResult> NetworkEstimator::apply_corrections(NetworkPass pass) 
   return results;
 }
 
-std::vector<FeederResult> NetworkEstimator::estimate(std::span<const std::vector<grid::Reading>> readings) const {
+std::vector<FeederResult> NetworkEstimator::estimate(std::span<const std::vector<grid::Reading>> readings,
+                                                     const grid::Tolerances& /*tolerances*/) const {
   return apply_corrections(run_pass(readings));
 }
 
 std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
-    std::span<const std::vector<grid::Reading>> readings) const {
+    std::span<const std::vector<grid::Reading>> readings, const grid::Tolerances& /*tolerances*/) const {
   return apply_corrections(repeat_until_converged(run_pass(readings), options_, thread_count_));
 }
 

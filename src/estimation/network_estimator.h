@@ -17,11 +17,12 @@ class NetworkEstimator {
   void update_plans(const std::vector<std::shared_ptr<const grid::FeederPlan>>& plans);
 
   // readings[i] belongs to plans[i]. The result does not depend on thread_count.
-  [[nodiscard]] std::vector<FeederResult> estimate(std::span<const std::vector<grid::Reading>> readings) const;
+  [[nodiscard]] std::vector<FeederResult> estimate(std::span<const std::vector<grid::Reading>> readings,
+                                                   const grid::Tolerances& tolerances = {}) const;
 
   // Repeats the pass, without the readings that the first one rejected, until it reaches the centralized optimum.
-  [[nodiscard]] std::vector<FeederResult> estimate_until_converged(
-      std::span<const std::vector<grid::Reading>> readings) const;
+  [[nodiscard]] std::vector<FeederResult> estimate_until_converged(std::span<const std::vector<grid::Reading>> readings,
+                                                                   const grid::Tolerances& tolerances = {}) const;
 
  private:
   [[nodiscard]] NetworkPass run_pass(std::span<const std::vector<grid::Reading>> readings) const;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "estimation/error_model/learning.h"
 #include "grid/types.h"
 
 namespace gridse::estimation {
@@ -60,6 +61,17 @@ struct Suspicion {
   bool operator==(const Suspicion&) const = default;
 };
 
+// A branch's impedance and ratio are uncertain, so its current does not follow from its voltages alone. Per unit.
+struct BranchError {
+  // Adds to the current of PlanBranch::admittance into the to end, and -current_correction / conj(ratio) to that into
+  // the from end. It is in the angle frame of the voltages, and zero for a branch that is not closed.
+  std::complex<float> current_correction;
+  // Of the magnitude of the current through the series impedance, at the to end.
+  float current_sigma = 0;
+
+  bool operator==(const BranchError&) const = default;
+};
+
 // A stale zone has only `id` and `status`; its vectors are empty. A bus is published from the zone that owns it.
 struct ZoneResult {
   Id id = 0;
@@ -80,6 +92,8 @@ struct ZoneResult {
   std::vector<Index> unchecked_sensors;
   // Indices into ZonePlan::branches of closed branches whose ends have magnitudes but unrelated angles.
   std::vector<Index> undetermined_branches;
+  // One per ZonePlan::branches, or none if the model was taken as exact.
+  std::vector<BranchError> branch_errors;
 
   bool operator==(const ZoneResult&) const = default;
 };
@@ -87,6 +101,7 @@ struct ZoneResult {
 struct FeederResult {
   Id id = 0;
   std::vector<ZoneResult> zones;  // one per FeederPlan::zones
+  Evidence evidence;              // not part of the stored estimate
 
   bool operator==(const FeederResult&) const = default;
 };
