@@ -678,7 +678,7 @@ components:
           required: [id, status, u_pu, u_angle, u_sigma_pu, reason]
           properties:
             id: *ids
-            status: {items: {enum: [estimated, magnitude_only, stale, unobservable, deenergized]}}
+            status: {items: {enum: [estimated, magnitude_only, inferred, stale, unobservable, deenergized]}}
             u_pu: &numbers {$ref: "#/components/schemas/Numbers"}
             u_angle: *numbers
             u_sigma_pu: *numbers

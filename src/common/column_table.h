@@ -40,9 +40,13 @@ class ColumnTable {
     return check_column_end(*column, offset);
   }
 
-  // `presence` has one value per row. `column` has values only for the rows whose optional member is set.
+  // `presence` has one value per row. `column` has values only for the rows whose optional member is set. Data that
+  // was stored before the member existed has neither column, and reads as unset.
   template <typename Stored, typename Projection>
   ColumnTable& map_optional_column(Column<bool>* presence, Column<Stored>* column, Projection member) {
+    if (kIsReading && presence->empty()) {
+      return check_column_end(*column, 0);
+    }
     int presence_offset = 0;
     int offset = 0;
     for (auto& row : rows_) {

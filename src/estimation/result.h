@@ -10,7 +10,7 @@ namespace gridse::estimation {
 
 // The numeric values of these enumerations are stored. Append only.
 enum class ZoneStatus : std::uint8_t { kFresh, kStale, kUnobservable, kDeenergized };
-enum class BusStatus : std::uint8_t { kEstimated, kMagnitudeOnly, kStale, kUnobservable, kDeenergized };
+enum class BusStatus : std::uint8_t { kEstimated, kMagnitudeOnly, kStale, kUnobservable, kDeenergized, kInferred };
 
 // Why a bus is unobservable or has no angle.
 enum class StatusReason : std::uint8_t {

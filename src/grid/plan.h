@@ -86,6 +86,9 @@ struct PlanAppliance {
   Index node = 0;
   bool is_connected = false;
   Complex admittance;  // shunts only
+  // p_specified + j q_specified, summed over the phases: consumed by a load, produced by a generator. Empty if the file
+  // has no finite p_specified, and in a plan of release 0.1.0.
+  std::optional<Complex> specified_power;
 
   bool operator==(const PlanAppliance&) const = default;
 };

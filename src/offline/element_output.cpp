@@ -1,11 +1,11 @@
 #include "offline/element_output.h"
 
+#include "results/bus_values.h"
 #include "results/status_names.h"
 
 namespace gridse::offline {
 namespace {
 
-using estimation::BusStatus;
 using results::TerminalFlow;
 using FlowNames = std::array<std::string_view, 4>;
 
@@ -21,11 +21,10 @@ void write_flow(const FlowNames& names, const std::optional<TerminalFlow>& flow,
 }
 
 void write_attributes(const NodeOutput& node, JsonWriter& writer) {
-  const bool has_angle = node.bus.status == BusStatus::kEstimated || node.bus.status == BusStatus::kDeenergized;
-  const bool has_magnitude = has_angle || node.bus.status == BusStatus::kMagnitudeOnly;
+  const bool has_magnitude = results::has_magnitude(node.bus);
   write_if_known("u_pu", has_magnitude, node.bus.u_pu, writer);
   write_if_known("u", has_magnitude, node.bus.u_pu * node.u_rated, writer);
-  write_if_known("u_angle", has_angle, node.bus.u_angle, writer);
+  write_if_known("u_angle", results::has_angle(node.bus), node.bus.u_angle, writer);
   write_if_known("p", node.injection.has_value(), node.injection.value_or(0).real(), writer);
   write_if_known("q", node.injection.has_value(), node.injection.value_or(0).imag(), writer);
   writer.write_member("status", results::get_status_name(node.bus.status));

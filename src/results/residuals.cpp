@@ -2,6 +2,7 @@
 
 #include "common/input_error.h"
 #include "grid/planning/branch_model.h"
+#include "results/bus_values.h"
 #include "results/zone_state.h"
 
 namespace gridse::results {
@@ -89,7 +90,7 @@ bool requires_missing_angle(const grid::ZonePlan& plan, const estimation::ZoneRe
   }
   const Index bus = sensor.kind == SensorKind::kVoltage ? plan.nodes[sensor.object].bus
                                                         : *plan.branches[sensor.object].ends[sensor.end].bus;
-  return result.buses[bus].status != estimation::BusStatus::kEstimated;
+  return !has_angle(result.buses[bus]);
 }
 
 ValuePair compute_residual(const grid::ZonePlan& plan, const estimation::ZoneResult& result, const ZoneState& state,

@@ -68,7 +68,7 @@ estimation::ZoneResult decode_zone(stored::ZoneResult& message) {
       .pseudo_share = message.pseudo_share()};
   map_tables(zone, message);
   for (const BusEstimate& bus : zone.buses) {
-    check_stored_enumerator("bus_status", bus.status, estimation::BusStatus::kDeenergized);
+    check_stored_enumerator("bus_status", bus.status, estimation::BusStatus::kInferred);
     check_stored_enumerator("bus_reason", bus.reason, estimation::StatusReason::kDiverged);
   }
   for (const RejectedValue& value : zone.rejected_values) {

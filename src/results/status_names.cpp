@@ -31,6 +31,8 @@ std::string_view get_status_name(estimation::BusStatus status) {
       return "estimated";
     case kMagnitudeOnly:
       return "magnitude_only";
+    case kInferred:
+      return "inferred";
     case kStale:
       return "stale";
     case kUnobservable:

@@ -3,18 +3,17 @@
 #include <algorithm>
 
 #include "common/versioned_message.h"
+#include "results/bus_values.h"
 #include "results/injection_allocation.h"
 
 namespace gridse::results {
 namespace {
 
-using estimation::BusStatus;
-
 std::vector<OptionalComplex> convert_voltages(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
   std::vector<OptionalComplex> voltages(plan.buses.size());
   for (Index bus = 0; bus < result.buses.size(); ++bus) {
     const estimation::BusEstimate& estimate = result.buses[bus];
-    if (estimate.status != BusStatus::kStale && estimate.status != BusStatus::kUnobservable) {
+    if (has_magnitude(estimate)) {
       voltages[bus] = estimate.u_pu * std::polar(1.0, estimate.u_angle);
     }
   }
@@ -42,8 +41,9 @@ OptionalComplex compute_end_power(const grid::PlanBranch& branch, std::size_t en
 void compute_branch_powers(const grid::ZonePlan& plan, const estimation::ZoneResult& result, ZoneState& state) {
   for (Index index = 0; index < plan.branches.size(); ++index) {
     const grid::PlanBranch& branch = plan.branches[index];
-    // The angles of an estimated bus and of a magnitude-only bus are in different frames.
-    if (!branch.is_closed() || result.buses[*branch.ends[0].bus].status == result.buses[*branch.ends[1].bus].status) {
+    // A published angle and an unpublished one are in different frames.
+    if (!branch.is_closed() ||
+        has_angle(result.buses[*branch.ends[0].bus]) == has_angle(result.buses[*branch.ends[1].bus])) {
       state.branch_powers[index] = {compute_end_power(branch, 0, state.voltages),
                                     compute_end_power(branch, 1, state.voltages)};
     }

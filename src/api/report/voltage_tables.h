@@ -2,6 +2,7 @@
 
 #include "api/report/report.h"
 #include "api/report/selected_zone.h"
+#include "results/bus_values.h"
 #include "results/status_names.h"
 
 namespace gridse::api {
@@ -18,12 +19,10 @@ std::vector<Table> make_overlap_tables(const std::vector<SelectedZone>& zones, c
 // Adds the published values of the estimation::BusEstimate that `get_bus` projects from a row.
 template <typename Row, typename Projection>
 void add_voltage_columns(TableBuilder<Row>& table, Projection get_bus) {
-  using Status = estimation::BusStatus;
   const auto add_value = [&](std::string name, double estimation::BusEstimate::* member, bool needs_angle) {
     table.add_column(std::move(name), [=](const Row& row) {
       const estimation::BusEstimate& bus = std::invoke(get_bus, row);
-      const bool is_known = bus.status == Status::kEstimated || bus.status == Status::kDeenergized ||
-                            (bus.status == Status::kMagnitudeOnly && !needs_angle);
+      const bool is_known = needs_angle ? results::has_angle(bus) : results::has_magnitude(bus);
       return is_known ? std::optional(bus.*member) : std::nullopt;
     });
   };

@@ -45,6 +45,30 @@ Index get_graph_index(const NetworkGraph& graph, ElementLocation location) {
   return graph.component_offsets.at(static_cast<std::size_t>(location.component)) + (stride * location.index);
 }
 
+std::optional<double> sum_phases(std::optional<double> total) {
+  return total && std::isfinite(*total) ? total : std::nullopt;
+}
+
+std::optional<double> sum_phases(const std::array<std::optional<double>, kPhaseCount>& phases) {
+  std::optional<double> total;
+  for (const std::optional<double>& phase : phases) {
+    if (phase) {
+      total = total.value_or(0) + *phase;
+    }
+  }
+  return sum_phases(total);
+}
+
+template <typename Element>
+std::optional<Complex> compute_specified_power(const Element& appliance) {
+  if constexpr (requires { appliance.p_specified; }) {
+    if (const std::optional<double> active_power = sum_phases(appliance.p_specified)) {
+      return Complex(*active_power, sum_phases(appliance.q_specified).value_or(0)) / kBasePower;
+    }
+  }
+  return std::nullopt;
+}
+
 template <typename Element>
 void add_element(const Element& element, ElementLocation location, const ElementIndex& index, NetworkGraph& graph) {
   [[maybe_unused]] const auto get_vertex = [&](Id node_id) { return index.get_element(node_id).index; };
@@ -54,7 +78,10 @@ void add_element(const Element& element, ElementLocation location, const Element
                            .vertices = {get_vertex(element.from_node), get_vertex(element.to_node)},
                            .kind = get_branch_kind(location.component)});
   } else if constexpr (Appliance<Element>) {
-    graph.appliances.push_back({element.id, get_appliance_kind(location.component), get_vertex(element.node)});
+    graph.appliances.push_back({.id = element.id,
+                                .kind = get_appliance_kind(location.component),
+                                .node = get_vertex(element.node),
+                                .specified_power = compute_specified_power(element)});
   } else if constexpr (std::is_same_v<Element, ThreeWindingTransformer>) {
     const Index star = graph.get_vertex_count();
     graph.vertices.push_back({element.id, graph.vertices[get_vertex(element.sides[0].node)].u_rated});

@@ -49,7 +49,9 @@ void map_tables(MaybeConstZone& zone, stored::ZonePlan& message) {
       .map_column(message.mutable_appliance_kind(), &PlanAppliance::kind)
       .map_column(message.mutable_appliance_node(), &PlanAppliance::node)
       .map_column(message.mutable_appliance_is_connected(), &PlanAppliance::is_connected)
-      .map_column(message.mutable_appliance_admittance(), &PlanAppliance::admittance);
+      .map_column(message.mutable_appliance_admittance(), &PlanAppliance::admittance)
+      .map_optional_column(message.mutable_appliance_has_specified_power(), message.mutable_appliance_specified_power(),
+                           &PlanAppliance::specified_power);
   ColumnTable("sensors", zone.sensors, message.sensor_id_size())
       .map_column(message.mutable_sensor_id(), &PlanSensor::id)
       .map_column(message.mutable_sensor_kind(), &PlanSensor::kind)

@@ -11,7 +11,7 @@
 namespace gridse::grid {
 namespace {
 
-// Covers the members and the order of visit_tables, and kRowsPerChunk.
+// Covers the members and the order of visit_tables, and kRowsPerChunk. An optional member may be appended to a table.
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kRowsPerChunk = 1 << 16;
 
@@ -27,7 +27,7 @@ void visit_tables(MaybeConstModel& model, Visitor visit) {
         &Edge::statuses);
   visit("lines", model.graph.lines, &LineModel::series_admittance, &LineModel::shunt_admittance, &LineModel::rating);
   visit("appliances", model.graph.appliances, &PlanAppliance::id, &PlanAppliance::kind, &PlanAppliance::node,
-        &PlanAppliance::is_connected, &PlanAppliance::admittance);
+        &PlanAppliance::is_connected, &PlanAppliance::admittance, &PlanAppliance::specified_power);
   visit("sensors", model.graph.sensors, &PlanSensor::id, &PlanSensor::kind, &PlanSensor::object, &PlanSensor::end,
         &PlanSensor::default_variance);
   visit("layout", model.layout.vertices, select_label(&FeederLabel::id), select_label(&FeederLabel::kind),
@@ -40,7 +40,7 @@ void visit_tables(MaybeConstModel& model, Visitor visit) {
 template <typename Row, typename Rows, typename Member>
 void map_member(ColumnTable<Rows>& table, Member member, stored::TableChunk::Column& column) {
   using Value = std::remove_cvref_t<std::invoke_result_t<Member, Row&>>;
-  if constexpr (std::is_same_v<Value, std::optional<double>>) {
+  if constexpr (std::is_same_v<Value, std::optional<double>> || std::is_same_v<Value, std::optional<Complex>>) {
     table.map_optional_column(column.mutable_is_present(), column.mutable_reals(), member);
   } else if constexpr (std::is_same_v<Value, double> || std::is_same_v<Value, Complex>) {
     table.map_column(column.mutable_reals(), member);
@@ -138,7 +138,9 @@ PlanningModel decode_planning_model(const std::function<std::string()>& read_chu
     rows.reserve(row_count);
     while (rows.size() < row_count) {
       auto chunk = parse_versioned_message<stored::TableChunk>(read_chunk(), kFormatVersion);
-      check_stored_index("column index", sizeof...(members) - 1, chunk.columns().size());
+      while (std::cmp_less(chunk.columns_size(), sizeof...(members))) {
+        chunk.add_columns();
+      }
       decode_differences(chunk);
       std::vector<Row> chunk_rows;
       ColumnTable table(name, chunk_rows, static_cast<int>(std::min(kRowsPerChunk, row_count - rows.size())));

@@ -16,8 +16,9 @@ using Rows = std::map<Id, Json>;
 constexpr estimation::BusEstimate kStaleBus{BusStatus::kStale};
 
 Json make_bus_row(const estimation::BusEstimate& bus) {
-  const bool has_angle = bus.status == BusStatus::kEstimated || bus.status == BusStatus::kDeenergized;
-  const bool has_magnitude = has_angle || bus.status == BusStatus::kMagnitudeOnly;
+  const bool has_angle = bus.status == BusStatus::kEstimated || bus.status == BusStatus::kDeenergized ||
+                         (bus.status == BusStatus::kInferred && bus.reason == estimation::StatusReason::kNone);
+  const bool has_magnitude = has_angle || bus.status == BusStatus::kMagnitudeOnly || bus.status == BusStatus::kInferred;
   return Json::array({results::get_status_name(bus.status), has_magnitude ? Json(bus.u_pu) : Json(),
                       has_angle ? Json(bus.u_angle) : Json(), has_magnitude ? Json(bus.u_sigma_pu) : Json()});
 }

@@ -3,6 +3,7 @@
 #include "api/http/report_format.h"
 #include "api/report/binary_report.h"
 #include "api/report/sort_by_id.h"
+#include "api/report/voltage_tables.h"
 
 namespace gridse::api {
 namespace {
@@ -56,6 +57,17 @@ TEST(ReportTest, EncodesCsv) {
   EXPECT_EQ(encode_csv_report(make_report()),
             "snapshot_id,id,value,flag,label\r\n4000,-7,0.30000000000000004,true,a\r\n4000,8,,false,\r\n"
             "4000,9,1800000000000,true,a\r\n");
+}
+
+TEST(ReportTest, InferredBusHasAnAngleOnlyWithoutAReason) {
+  using estimation::StatusReason;
+  const std::vector<estimation::BusEstimate> buses = {
+      {estimation::BusStatus::kInferred, StatusReason::kNone, 1.5, 0.25, 0.125},
+      {estimation::BusStatus::kInferred, StatusReason::kNoAngleReference, 1.5, 0.25, 0.125}};
+  TableBuilder table("buses", buses);
+  add_voltage_columns(table, std::identity());
+  EXPECT_EQ(encode_csv_report({.tables = list_tables(table.take_table())}),
+            "u_pu,u_angle,u_sigma_pu,reason\r\n1.5,0.25,0.125,\r\n1.5,,0.125,no_angle_reference\r\n");
 }
 
 TEST(ReportTest, CsvKeepsFormulaAsText) {

@@ -148,6 +148,15 @@ TEST_F(LineFlowTest, UndeterminedVoltagesLeaveFlowsUnknown) {
   }
 }
 
+TEST_F(LineFlowTest, InferredBusHasFlowsWithinItsAngleFrame) {
+  result.buses[1].status = BusStatus::kInferred;
+  EXPECT_NEAR(derive_flows().branches.at(0).loading.value(), 0.5, 1e-9);
+  result.buses[1].reason = estimation::StatusReason::kNoAngleReference;
+  EXPECT_FALSE(derive_flows().branches.at(0).loading);
+  result.buses[0].status = BusStatus::kMagnitudeOnly;
+  EXPECT_NEAR(derive_flows().branches.at(0).loading.value(), 0.5, 1e-9);
+}
+
 TEST_F(LineFlowTest, VoltageResidualWrapsAngleAndRequiresReference) {
   const Id phasor = add_reading({{1, -3}, {1, 1}}, Component::kSymVoltageSensor, load_node);
   const Id silent_sensor = add_reading({}, Component::kSymVoltageSensor, load_node);
