@@ -12,7 +12,7 @@ namespace {
 constexpr double kUncheckedScaleLimit = 0.08;
 constexpr double kPreciseSigmaCount = 15;
 
-struct Evidence {
+struct ScaleEvidence {
   using Scales = boost::container::small_vector<double, 128>;
   Scales scales;
   Scales unchecked_scales;
@@ -27,7 +27,7 @@ double compute_circular_median(std::vector<double>& angles) {
   return mean + compute_median(angles);
 }
 
-Complex compute_multiplier(Evidence& evidence) {
+Complex compute_multiplier(ScaleEvidence& evidence) {
   double scale = 1;
   if (!evidence.scales.empty()) {
     scale = compute_median({evidence.scales.data(), evidence.scales.size()});
@@ -104,11 +104,11 @@ std::vector<Complex> collect_measured_voltages(const Problem& problem) {
 }
 
 void fit_voltages_to_readings(Problem& problem) {
-  std::vector<Evidence> evidence(problem.fragments.size());
+  std::vector<ScaleEvidence> evidence(problem.fragments.size());
   for (const Measurement& item : problem.measurements.items) {
     if (item.term_count != 1 || item.state > MeasurementState::kDeferred) continue;
     const Index bus = item.bus;
-    Evidence& part = evidence[problem.bus_fragments[bus]];
+    ScaleEvidence& part = evidence[problem.bus_fragments[bus]];
     if (item.kind == MeasurementKind::kMagnitude) {
       (item.is_active() ? part.scales : part.unchecked_scales)
           .push_back(item.value.real() / compute_magnitude(problem.voltages[bus]));
@@ -123,7 +123,7 @@ void fit_voltages_to_readings(Problem& problem) {
       const Index bus = child.buses[position];
       const Part& counts = child.factor->fragments[child.factor->bus_fragments[position]];
       const Complex ratio = child.factor->voltages[position] / problem.voltages[bus];
-      Evidence& part = evidence[problem.bus_fragments[bus]];
+      ScaleEvidence& part = evidence[problem.bus_fragments[bus]];
       if (counts.magnitude_count > 0) part.scales.push_back(compute_magnitude(ratio));
       if (counts.angle_count > 0) part.rotations.push_back(compute_angle(ratio));
     }
