@@ -41,7 +41,7 @@ while (($#)); do
     --telemetry) telemetry_port=${1?$option requires a value} && shift ;;
     --kill-gateway-every) kill_interval_s=${1?$option requires a value} && shift ;;
     --period-ms | --workers | --base-port) cluster_options+=("$option" "${1?$option requires a value}") && shift ;;
-    --seed | --scale | --metering | --meshing | --loading)
+    --seed | --scale | --metering | --meshing | --loading | --conditions | --severity)
       network_options+=("$option" "${1?$option requires a value}") && shift
       ;;
     *) replay_options+=("$option") ;;

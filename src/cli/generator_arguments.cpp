@@ -15,6 +15,19 @@ CLI::Validator make_range_validator(double minimum, double maximum) {
   return {validate_text, range};
 }
 
+CLI::Option* add_conditions_option(CLI::App& command, synthetic::Conditions& conditions) {
+  const std::map<std::string, synthetic::EffectMask> masks = synthetic::list_named_effects();
+  return command
+      .add_option("--conditions",
+                  "Errors of the model and the sensors: clean, field, harsh, or a comma-separated list of effects")
+      ->type_name("TEXT")
+      ->delimiter(',')
+      ->take_all()
+      ->check(CLI::IsMember(masks))
+      ->each([&conditions, masks](const std::string& name) { conditions.effects |= masks.at(name); })
+      ->default_str("clean");
+}
+
 }  // namespace
 
 CLI::Option* add_generator_options(CLI::App& command, synthetic::GeneratorOptions& options) {
@@ -43,6 +56,13 @@ CLI::Option* add_generator_options(CLI::App& command, synthetic::GeneratorOption
            add_choice_option(command, "--loading", options.loading,
                              {{"normal", Loading::kNormal}, {"extreme", Loading::kExtreme}},
                              "extreme: voltages span 0.85 to 1.1 pu"),
+           add_conditions_option(command, options.conditions),
+           command
+               .add_option("--severity", options.conditions.severity,
+                           "Multiplies the tolerances and rates of --conditions")
+               ->check(make_range_validator(0, synthetic::kMaxSeverity))
+               ->needs("--conditions")
+               ->capture_default_str(),
            add_fraction_option("--gross-errors", options.gross_error_fraction,
                                "Fraction of sensors with a gross error in each snapshot"),
            add_fraction_option("--sensor-dropout", options.sensor_dropout_fraction,

@@ -6,13 +6,13 @@
 #include "grid/binary_frame.h"
 #include "grid/json/dataset_reader.h"
 #include "grid/json/dataset_writer.h"
+#include "grid/json/origin_labels.h"
 #include "grid/sensor_reading.h"
 #include "grid/validation.h"
 
 namespace gridse::grid {
 namespace {
 
-constexpr std::array kLabelledOrigins = {Origin::kHeld, Origin::kPseudo};
 constexpr std::string_view kUnknownSensorMessage = "unknown; the network has no sensor with this ID";
 
 // Validates and converts the updates of one stream's frame.
@@ -101,26 +101,6 @@ std::vector<Id> list_sensor_ids(const SensorCatalog& catalog, Index stream, Comp
   return ids;
 }
 
-// Reads `gridse.held` and `gridse.pseudo`, which are lists of sensor IDs.
-std::map<Id, Origin> read_origins(JsonValue root) {
-  std::map<Id, Origin> origins;
-  const std::optional<JsonValue> extension = find_member(root, "gridse");
-  for (const Origin origin : kLabelledOrigins) {
-    const std::optional<JsonValue> list = extension ? find_member(*extension, get_origin_name(origin)) : std::nullopt;
-    if (!list) {
-      continue;
-    }
-    const std::string path = fmt::format("gridse.{}", get_origin_name(origin));
-    for (const JsonValue element : require_type<JsonArray>(*list, path, "an array of sensor IDs")) {
-      const std::optional<std::int64_t> id = get_as<std::int64_t>(element);
-      if (!id || !std::in_range<Id>(*id) || !origins.emplace(*id, origin).second) {
-        throw InputError("{}: {}", path, describe_mismatch("a sensor ID that is listed once", element));
-      }
-    }
-  }
-  return origins;
-}
-
 void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index stream, bool requires_ids,
                      ReadingCollector& collector) {
   const JsonDocument document(body);
@@ -129,7 +109,7 @@ void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index 
     throw InputError("is_batch: expected false for a frame, got true");
   }
   ViolationList& violations = collector.get_violations();
-  std::map<Id, Origin> origins = read_origins(document.get_root());
+  OriginLabels origins = read_origin_labels(document.get_root());
   read_components(dataset.scenarios.front(), dataset.columns, UnknownKeys::kIgnore, violations,
                   [&](ElementReader& reader) {
                     if (!is_sensor(reader.get_component())) {
@@ -157,32 +137,15 @@ void read_json_frame(std::string_view body, const SensorCatalog& catalog, Index 
   }
 }
 
-void write_origins(std::span<const SensorUpdate> updates, JsonWriter& writer) {
-  if (std::ranges::count(updates, Origin::kMeasured, &SensorUpdate::origin) == std::ssize(updates)) {
-    return;
-  }
-  writer.write_key("gridse");
-  writer.begin_object();
-  for (const Origin origin : kLabelledOrigins) {
-    writer.write_key(get_origin_name(origin));
-    writer.begin_array();
-    for (const SensorUpdate& update : updates) {
-      if (update.origin == origin) {
-        writer.write_value(update.id);
-      }
-    }
-    writer.end_array();
-  }
-  writer.end_object();
-}
-
 }  // namespace
 
 std::string encode_json_frame(std::span<const SensorUpdate> updates) {
   JsonWriter writer;
   writer.begin_object();
   write_dataset("update", /*is_batch=*/false, {[&](const ElementSink& sink) { emit_elements(updates, sink); }}, writer);
-  write_origins(updates, writer);
+  OriginLabels labels;
+  collect_origin_labels(updates, labels);
+  write_origin_labels(labels, writer);
   writer.end_object();
   return writer.take_text();
 }

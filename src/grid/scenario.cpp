@@ -7,6 +7,7 @@
 #include "common/parallel_for.h"
 #include "grid/json/dataset_reader.h"
 #include "grid/json/dataset_writer.h"
+#include "grid/json/origin_labels.h"
 #include "grid/validation.h"
 
 namespace gridse::grid {
@@ -74,15 +75,37 @@ Scenario read_scenario(JsonValue json, const CompactColumns& columns, const Netw
   return scenario;
 }
 
+void validate_origin_labels(const OriginLabels& labels, const ElementIndex& index) {
+  ViolationList violations;
+  for (const auto& [id, origin] : labels) {
+    if (const std::optional<ElementLocation> location = index.find_element(id);
+        !location || !is_sensor(location->component)) {
+      violations.add("gridse", get_origin_name(origin), fmt::format("the network has no sensor {}", id));
+    }
+  }
+  violations.throw_if_any();
+}
+
+Scenario apply_origin_labels(const OriginLabels& labels, Scenario scenario) {
+  for (SensorUpdate& update : scenario.sensors) {
+    if (const auto label = labels.find(update.id); label != labels.end()) {
+      update.origin = label->second;
+    }
+  }
+  return scenario;
+}
+
 std::vector<Scenario> read_scenarios(const JsonDocument& document, const Network& network, unsigned thread_count) {
   const Dataset dataset = read_dataset(document.get_root(), "update");
   const ElementIndex index(network);
+  const OriginLabels labels = read_origin_labels(document.get_root());
+  validate_origin_labels(labels, index);
   // The futures keep the errors, so that the first invalid scenario is reported whatever the thread count.
   std::vector<std::future<Scenario>> tasks(dataset.scenarios.size());
   visit_in_parallel(tasks.size(), thread_count, [&](std::size_t scenario) {
     std::packaged_task task([&] {
       return call_with_error_context(fmt::format("scenario {}", scenario), [&] {
-        return read_scenario(dataset.scenarios[scenario], dataset.columns, network, index);
+        return apply_origin_labels(labels, read_scenario(dataset.scenarios[scenario], dataset.columns, network, index));
       });
     });
     tasks[scenario] = task.get_future();
@@ -107,7 +130,9 @@ std::vector<Scenario> load_scenarios(const std::filesystem::path& path, const Ne
 
 std::string format_scenarios(std::span<const Scenario> scenarios) {
   std::vector<ElementSource> sources;
+  OriginLabels labels;
   for (const Scenario& scenario : scenarios) {
+    collect_origin_labels(scenario.sensors, labels);
     sources.emplace_back([&scenario](const ElementSink& sink) {
       emit_elements(scenario.topology_change, sink);
       emit_elements(scenario.sensors, sink);
@@ -116,6 +141,7 @@ std::string format_scenarios(std::span<const Scenario> scenarios) {
   JsonWriter writer;
   writer.begin_object();
   write_dataset("update", /*is_batch=*/true, sources, writer);
+  write_origin_labels(labels, writer);
   writer.end_object();
   return writer.take_text() + '\n';
 }

@@ -23,7 +23,7 @@ std::vector<Scenario> parse_scenarios(std::string_view json, const Network& netw
 std::vector<Scenario> load_scenarios(const std::filesystem::path& path, const Network& network,
                                      unsigned thread_count = 1);
 
-// Returns a batch update dataset.
+// Returns a batch update dataset. Requires that each sensor has one origin in all scenarios.
 std::string format_scenarios(std::span<const Scenario> scenarios);
 
 }  // namespace gridse::grid

@@ -23,8 +23,8 @@ def generate_files(run_gridse, tmp_path):
     return run_generator
 
 
-def compute_reference_power_flow(directory, *, is_batch=True):
-    model = PowerGridModel(json_deserialize_from_file(directory / "input.json"))
+def compute_reference_power_flow(directory, *, is_batch=True, network_name="input.json"):
+    model = PowerGridModel(json_deserialize_from_file(directory / network_name))
     return model.calculate_power_flow(
         update_data=json_deserialize_from_file(directory / "power_flow_updates.json") if is_batch else None,
         error_tolerance=1e-9,
@@ -62,6 +62,37 @@ def test_truth_equals_reference_power_flow(generate_files, arguments):
 
     without_updates = compute_reference_power_flow(directory, is_batch=False)["node"]
     np.testing.assert_allclose(get_phasors(truth[0]), get_phasors(without_updates), rtol=0, atol=1e-8)
+
+
+@pytest.mark.parametrize("arguments", ["--scale 0.1 --meshing urban --severity 3", "--scale 1.7 --threads 2"])
+def test_truth_under_harsh_conditions_is_the_power_flow_of_the_true_network(generate_files, arguments):
+    directory = generate_files(f"--snapshots 2 --switch-every 1 --conditions harsh {arguments}")
+    truth = get_phasors(json_deserialize_from_file(directory / "truth.json")["node"])
+    expected = compute_reference_power_flow(directory, network_name="true_network.json")["node"]
+    np.testing.assert_allclose(truth, get_phasors(expected), rtol=0, atol=1e-8)
+    assert np.abs(truth - get_phasors(compute_reference_power_flow(directory)["node"])).max() > 0.015
+
+    model, actual = (json_deserialize_from_file(directory / name) for name in ("input.json", "true_network.json"))
+    wrong_ids = [
+        model[component]["id"][model[component][attribute] != actual[component][attribute]].tolist()
+        for component, attribute in [("transformer", "tap_nom"), ("shunt", "status")]
+    ]
+    assert all(wrong_ids)
+    listed_ids = json.loads((directory / "errors.json").read_text())["wrong_element_ids"]
+    assert sorted(listed_ids) == sorted(wrong_ids[0] + wrong_ids[1])
+
+    labels = json.loads((directory / "updates.json").read_text())["gridse"]
+    is_appliance = np.isin(model["sym_power_sensor"]["measured_terminal_type"], (4, 5))
+    for origin in ("held", "pseudo"):
+        share = np.isin(model["sym_power_sensor"]["id"][is_appliance], labels[origin]).mean()
+        assert share == pytest.approx(0.5, abs=0.04)
+
+
+def test_conditions_are_the_union_of_their_effects(generate_files):
+    def read_updates(conditions):
+        return (generate_files(f"--scale 0.02 --conditions {conditions}") / "updates.json").read_bytes()
+
+    assert read_updates("harsh") == read_updates("field,forecast,held,capacitors") != read_updates("field,forecast")
 
 
 def compute_terminal_powers(result, sensors):
@@ -147,7 +178,7 @@ def test_bytes_are_equal_on_every_machine(generate_files):
     directory = generate_files(f"--snapshots 6 --scale 0.02 --seed 3 --loading extreme {ALL_ERRORS}")
     content = b"".join(path.read_bytes() for path in sorted(directory.iterdir()))
     # An intended change to the generator or to the file layout changes this digest.
-    assert hashlib.sha256(content).hexdigest()[:16] == "267bffcda191ae16"
+    assert hashlib.sha256(content).hexdigest()[:16] == "34dd0bf8f423eb6d"
 
 
 def test_error_list_describes_each_snapshot(generate_files):
@@ -168,6 +199,8 @@ def test_error_list_describes_each_snapshot(generate_files):
         "--switch-every=-1",
         "--snapshots=-1",
         "--metering=x",
+        "--conditions=field,x",
+        "--severity=2",
         "--part=2/2",
         "--part=0/15",
     ],

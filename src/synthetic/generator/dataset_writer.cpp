@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/range/algorithm_ext/push_back.hpp>
 #include <nlohmann/json.hpp>
 
 #include "common/file_io.h"
@@ -17,11 +18,15 @@ using Json = nlohmann::ordered_json;
 
 constexpr int kErrorListVersion = 1;
 
-grid::Network make_input_network(grid::Network network, const GeneratedSnapshot& snapshot) {
-  store_operating_point(snapshot.truth.operating_point, network);
+// A network file cannot label a reading, so it has only the measured ones.
+grid::Network make_input_network(grid::Network network, const Conditions& conditions,
+                                 const GeneratedSnapshot& snapshot) {
+  // The estimator takes priors from the specified powers, so an inexact model must not hold the true ones.
+  if (conditions.effects == 0) store_operating_point(snapshot.truth.operating_point, network);
   for (grid::Sensor& sensor : network.sensors) sensor.phases[0].measured = {};
   const grid::ElementIndex index(network);
   for (const grid::SensorUpdate& update : snapshot.scenario.sensors) {
+    if (update.origin != grid::Origin::kMeasured) continue;
     network.sensors[index.get_element(update.id).index].phases[0].measured = update.phases[0].measured;
   }
   return network;
@@ -78,7 +83,8 @@ Json describe_errors(const InjectedErrors& errors) {
   for (const GrossError& error : errors.gross_errors) {
     description["gross_errors"].push_back({{"sensor_id", error.sensor_id},
                                            {"kind", get_gross_error_name(error.kind)},
-                                           {"normalized_error", quantize_value(error.normalized_error, 100)}});
+                                           {"normalized_error", quantize_value(error.normalized_error, 100)},
+                                           {"persistent", error.is_persistent}});
   }
   if (const auto& switching = errors.unreported_switching) {
     description["unreported_switching"] = {{"id", switching->id},
@@ -98,6 +104,14 @@ Json describe_scope(const PartScope& scope) {
   return description;
 }
 
+void remove_duplicate_nodes(const Region& region, grid::Network& network) {
+  network.nodes.resize(network.nodes.size() - region.duplicate_node_count);
+  for (const BorderNode& duplicate : std::span(region.border_nodes).last(region.duplicate_node_count)) {
+    network.names.erase(duplicate.node.id);
+    network.coordinates.erase(duplicate.node.id);
+  }
+}
+
 struct RegionOutput {
   std::optional<RegionGenerator> generator;
   std::map<std::string_view, std::string> datasets;  // by file name
@@ -107,12 +121,10 @@ struct RegionOutput {
 void generate_region_output(const GeneratorOptions& generator_options, const Region& region,
                             const DatasetOptions& options, RegionOutput& output) {
   RegionGenerator& generator = output.generator.emplace(generator_options, region);
-  grid::Network network = make_input_network(generator.get_grid().network, generator.generate_snapshot(0));
-  network.nodes.resize(network.nodes.size() - region.duplicate_node_count);
-  for (const BorderNode& duplicate : std::span(region.border_nodes).last(region.duplicate_node_count)) {
-    network.names.erase(duplicate.node.id);
-    network.coordinates.erase(duplicate.node.id);
-  }
+  const GeneratedSnapshot first_snapshot = generator.generate_snapshot(0);
+  grid::Network network =
+      make_input_network(generator.get_grid().network, generator_options.conditions, first_snapshot);
+  remove_duplicate_nodes(region, network);
   output.datasets["input.json"] = grid::format_network(network);
   if (options.snapshot_count == 0) return;
 
@@ -132,6 +144,10 @@ void generate_region_output(const GeneratorOptions& generator_options, const Reg
   output.datasets["truth.json"] = format_batch("sym_output", kTruthAttributes, truths);
   if (options.include_power_flow_updates) {
     output.datasets["power_flow_updates.json"] = format_batch("update", kPowerFlowAttributes, power_flow_updates);
+    grid::Network true_network = generator.get_true_equipment().network;
+    store_operating_point(first_snapshot.truth.operating_point, true_network);
+    remove_duplicate_nodes(region, true_network);
+    output.datasets["true_network.json"] = grid::format_network(true_network);
   }
 }
 
@@ -147,6 +163,7 @@ class DatasetWriter {
     size_.sensor_count += grid.network.sensors.size();
     size_.stream_count += grid.network.streams.size();
     scope_.add_region(grid);
+    boost::push_back(wrong_element_ids_, output.generator.value().get_true_equipment().wrong_element_ids);
     for (auto& [name, json] : output.datasets) {
       files_.try_emplace(name, options_.output_directory / name).first->second.add_dataset(std::move(json));
     }
@@ -156,7 +173,7 @@ class DatasetWriter {
   NetworkSize write_files() {
     for (auto& [name, file] : files_) file.write_file();
     if (options_.part) write_document("scope.json", describe_scope(scope_));
-    Json error_list{{"version", kErrorListVersion}};
+    Json error_list{{"version", kErrorListVersion}, {"wrong_element_ids", wrong_element_ids_}};
     for (const InjectedErrors& errors : errors_) error_list["snapshots"].push_back(describe_errors(errors));
     if (!errors_.empty()) write_document("errors.json", error_list);
     return size_;
@@ -170,6 +187,7 @@ class DatasetWriter {
   const DatasetOptions& options_;
   std::map<std::string_view, DatasetUnion> files_;
   std::vector<InjectedErrors> errors_;  // by snapshot index
+  std::vector<Id> wrong_element_ids_;
   PartScope scope_;
   NetworkSize size_;
 };

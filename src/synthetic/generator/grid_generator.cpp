@@ -4,6 +4,7 @@
 #include <boost/range/algorithm_ext/push_back.hpp>
 
 #include "synthetic/generator/metering.h"
+#include "synthetic/generator/model_errors.h"
 #include "synthetic/generator/region_layout.h"
 #include "synthetic/numerics/portable_math.h"
 
@@ -72,6 +73,7 @@ RegionGrid generate_region_grid(GeneratorOptions options, const Region& region) 
   grid.border_generators = connect_border_nodes(region.border_nodes, builder);
   if (options.loading == Loading::kExtreme) calibrate_extreme_loading(grid.border_generators, builder.get_network());
   add_sensors(options, builder);
+  if (options.conditions.has_effect(Effect::kCapacitors)) add_feeder_capacitors(options.seed, builder);
   grid.network = std::move(builder.get_network());
   grid.substations = std::move(builder.get_substations());
   add_border_operations(region, grid);

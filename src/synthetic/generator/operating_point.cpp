@@ -10,7 +10,7 @@ struct Oscillation {
   double amplitude;
   double period;  // in snapshots
 
-  [[nodiscard]] Complex compute_phasor(std::uint64_t snapshot_index) const {
+  [[nodiscard]] Complex compute_phasor(std::int64_t snapshot_index) const {
     return amplitude * make_unit_phasor(2 * std::numbers::pi * static_cast<double>(snapshot_index) / period);
   }
 };
@@ -49,7 +49,7 @@ OperatingPoint scale_specified_powers(const grid::Network& network, double load_
           .generator_powers = scale_powers(network.sym_generators, [&](Id) { return generation_factor; })};
 }
 
-OperatingPoint draw_operating_point(const grid::Network& network, std::uint64_t seed, std::uint64_t snapshot_index) {
+OperatingPoint draw_operating_point(const grid::Network& network, std::uint64_t seed, std::int64_t snapshot_index) {
   const Complex individual_phasor = kIndividualOscillation.compute_phasor(snapshot_index);
   const auto draw_powers = [&](const std::vector<grid::SymLoadOrGenerator>& appliances, const Oscillation& common) {
     const double common_factor = 1 + common.compute_phasor(snapshot_index).imag();

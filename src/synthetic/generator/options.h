@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "synthetic/generator/conditions.h"
+
 namespace gridse::synthetic {
 
 inline constexpr double kMinScale = 0.005;
@@ -19,6 +21,9 @@ struct GeneratorOptions {
   Metering metering = Metering::kDense;
   Meshing meshing = Meshing::kNormal;
   Loading loading = Loading::kNormal;
+
+  // Affects the network only through Effect::kCapacitors.
+  Conditions conditions;
 
   // These affect only the snapshots. Each fraction is a probability per snapshot.
   double gross_error_fraction = 0;

@@ -8,6 +8,9 @@ namespace {
 
 // Frozen sensors repeat their values of a night with this load factor and no generation.
 constexpr double kNightLoadFactor = 0.3;
+// Probabilities per sensor and snapshot at severity 1.
+constexpr double kSpikeProbability = 0.0005;
+constexpr double kDropoutProbability = 0.02;
 
 Index get_branch_end(const grid::Sensor& sensor) {
   return sensor.measured_terminal_type == grid::TerminalType::kBranchTo ? 1 : 0;
@@ -29,33 +32,38 @@ RegionGenerator::RegionGenerator(const GeneratorOptions& options, const Region& 
       region_count_(region.region_count),
       grid_(generate_region_grid(options, region)),
       index_(grid_.network),
-      power_flow_(grid_.network, index_, grid_.border_generators) {
+      true_equipment_(draw_true_equipment(grid_.network, options.conditions, seed_)),
+      power_flow_(true_equipment_.network, index_, grid_.border_generators) {
   for (const Substation& substation : grid_.substations) {
     if (substation.is_in_part) part_streams_.insert(substation.streams.begin(), substation.streams.end());
   }
   const TrueState night = solve_state({}, scale_specified_powers(grid_.network, kNightLoadFactor, 0));
-  for (Index sensor = 0; sensor < grid_.network.sensors.size(); ++sensor) {
-    measured_objects_.push_back(locate_measured_object(grid_.network.sensors[sensor]));
-    frozen_values_.push_back(compute_true_value(sensor, night));
+  sensors_.reserve(grid_.network.sensors.size());
+  for (const grid::Sensor& sensor : grid_.network.sensors) {
+    sensors_.push_back({.element = index_.get_element(sensor.measured_object),
+                        .instrument = draw_instrument(sensor, locate_sensor(sensor), options.conditions, seed_)});
+    sensors_.back().frozen_value = compute_true_value(sensors_.size() - 1, night);
   }
 }
 
 GeneratedSnapshot RegionGenerator::generate_snapshot(std::uint64_t snapshot_index,
                                                      const grid::TopologyChange& overrides) {
+  const auto signed_index = static_cast<std::int64_t>(snapshot_index);
+  if (options_.conditions.has_effect(Effect::kHeld)) poll_held_meters(signed_index, overrides);
   GeneratedSnapshot snapshot;
-  grid::TopologyChange& topology = snapshot.scenario.topology_change;
-  topology = compute_switching_state(snapshot_index);
-  apply_overrides(overrides, topology);
-  std::erase_if(topology, [this](const grid::ElementChange& change) { return !index_.find_element(change.id); });
-  snapshot.truth = solve_state(topology, draw_operating_point(grid_.network, seed_, snapshot_index));
+  snapshot.scenario.topology_change = compute_reported_topology(snapshot_index, overrides);
+  snapshot.truth =
+      solve_state(snapshot.scenario.topology_change, draw_operating_point(grid_.network, seed_, signed_index));
   if (has_unreported_switching(snapshot_index)) add_unreported_switching(snapshot_index, snapshot);
 
   snapshot.scenario.sensors.reserve(grid_.network.sensors.size());
-  Index stream_index = 0;
+  Index stream_count = 0;
   for (const auto& [name, sensor_ids] : grid_.network.streams) {
-    Random random(seed_, RandomPurpose::kStreamDropout, snapshot_index, stream_index++);
+    const Index stream_index = stream_count++;
     if (!part_streams_.contains(name)) continue;
-    if (random.draw_bernoulli(options_.stream_dropout_fraction)) {
+    Random random(seed_, RandomPurpose::kStreamDropout, snapshot_index, stream_index);
+    if (random.draw_bernoulli(options_.stream_dropout_fraction) ||
+        is_stream_down(options_.conditions, seed_, stream_index, snapshot_index)) {
       snapshot.errors.dropped_streams.push_back(name);
       continue;
     }
@@ -64,18 +72,25 @@ GeneratedSnapshot RegionGenerator::generate_snapshot(std::uint64_t snapshot_inde
   return snapshot;
 }
 
-RegionGenerator::MeasuredObject RegionGenerator::locate_measured_object(const grid::Sensor& sensor) const {
+const grid::SymLoadOrGenerator& RegionGenerator::get_appliance(grid::ElementLocation element) const {
+  const bool is_load = element.component == grid::Component::kSymLoad;
+  return (is_load ? grid_.network.sym_loads : grid_.network.sym_generators)[element.index];
+}
+
+SensorSite RegionGenerator::locate_sensor(const grid::Sensor& sensor) const {
   const grid::ElementLocation element = index_.get_element(sensor.measured_object);
-  switch (element.component) {
-    case grid::Component::kNode:
-      return {element, element.index};
-    case grid::Component::kSymLoad:
-      return {element, index_.get_element(grid_.network.sym_loads[element.index].node).index};
-    case grid::Component::kSymGenerator:
-      return {element, index_.get_element(grid_.network.sym_generators[element.index].node).index};
-    default:
-      return {element, power_flow_.get_branch(element).nodes[get_branch_end(sensor)]};
+  const std::vector<grid::Node>& nodes = grid_.network.nodes;
+  if (element.component == grid::Component::kNode) {
+    const double u_rated = nodes[element.index].u_rated;
+    return {.node = element.index, .u_rated = u_rated, .is_customer = u_rated == kLowVoltage};
   }
+  if (element.component == grid::Component::kSymLoad || element.component == grid::Component::kSymGenerator) {
+    const Index node = index_.get_element(get_appliance(element).node).index;
+    const bool is_border = node >= nodes.size() - grid_.border_generators.size();
+    return {.node = node, .u_rated = nodes[node].u_rated, .is_customer = !is_border};
+  }
+  const Index node = power_flow_.get_branch(element).nodes[get_branch_end(sensor)];
+  return {.node = node, .u_rated = nodes[node].u_rated};
 }
 
 TrueState RegionGenerator::solve_state(grid::TopologyChange topology, OperatingPoint point) {
@@ -87,9 +102,9 @@ TrueState RegionGenerator::solve_state(grid::TopologyChange topology, OperatingP
 
 Complex RegionGenerator::compute_true_value(Index sensor_index, const TrueState& state) const {
   const grid::Sensor& sensor = grid_.network.sensors[sensor_index];
-  const auto [element, node] = measured_objects_[sensor_index];
+  const grid::ElementLocation element = sensors_[sensor_index].element;
+  const auto [node, u_rated, is_customer] = sensors_[sensor_index].instrument.site;
   const Complex voltage = state.voltages[node];
-  const double u_rated = grid_.network.nodes[node].u_rated;
   if (voltage == 0.0) return 0;
   if (element.component == grid::Component::kNode) return voltage * u_rated;
   if (element.component == grid::Component::kSymLoad) return state.operating_point.load_powers[element.index];
@@ -108,6 +123,29 @@ grid::TopologyChange RegionGenerator::compute_switching_state(std::uint64_t snap
   const std::uint64_t event_count = snapshot_index / options_.switching_interval;
   return get_switching_state(grid_.switching_operations,
                              (event_count + region_count_ - 1 - region_index_) / region_count_);
+}
+
+grid::TopologyChange RegionGenerator::compute_reported_topology(std::uint64_t snapshot_index,
+                                                                const grid::TopologyChange& overrides) const {
+  grid::TopologyChange topology = compute_switching_state(snapshot_index);
+  apply_overrides(overrides, topology);
+  std::erase_if(topology, [this](const grid::ElementChange& change) { return !index_.find_element(change.id); });
+  return topology;
+}
+
+// Consecutive snapshots share most polled values, so only one group in 30 snapshots needs a power flow.
+void RegionGenerator::poll_held_meters(std::int64_t snapshot_index, const grid::TopologyChange& overrides) {
+  for (Index group = 0; group < kPollingGroupCount; ++group) {
+    const std::int64_t polling_index = compute_polling_index(group, snapshot_index);
+    if (std::exchange(polling_indices_[group], polling_index) == polling_index) continue;
+    const TrueState state = solve_state(compute_reported_topology(std::max<std::int64_t>(polling_index, 0), overrides),
+                                        draw_operating_point(grid_.network, seed_, polling_index));
+    for (Index index = 0; index < sensors_.size(); ++index) {
+      const Instrument& instrument = sensors_[index].instrument;
+      if (instrument.origin != grid::Origin::kHeld || instrument.polling_group != group) continue;
+      sensors_[index].polled_value = compute_true_value(index, state);
+    }
+  }
 }
 
 bool RegionGenerator::has_unreported_switching(std::uint64_t snapshot_index) const {
@@ -136,24 +174,61 @@ void RegionGenerator::add_unreported_switching(std::uint64_t snapshot_index, Gen
 }
 
 void RegionGenerator::add_reading(std::uint64_t snapshot_index, Index sensor_index, GeneratedSnapshot& snapshot) const {
+  const grid::Sensor& sensor = grid_.network.sensors[sensor_index];
+  const auto& [element, instrument, frozen_value, polled_value] = sensors_[sensor_index];
+  const auto signed_index = static_cast<std::int64_t>(snapshot_index);
+  const auto add_values = [&, origin = instrument.origin](const grid::SensorValues& values) {
+    snapshot.scenario.sensors.push_back({sensor.id, sensor.component, {values}, origin});
+  };
+  const double dropout_probability =
+      options_.sensor_dropout_fraction + kDropoutProbability * options_.conditions.get_severity(Effect::kDropout);
+  std::vector<GrossError>& gross_errors = snapshot.errors.gross_errors;
+
+  if (!instrument.is_installed) return;
+  if (instrument.origin == grid::Origin::kPseudo) {
+    add_values(make_forecast(sensor, get_specified_power(get_appliance(element)), seed_, signed_index));
+  } else if (Random(seed_, RandomPurpose::kSensorDropout, snapshot_index, sensor_index)
+                 .draw_bernoulli(dropout_probability)) {
+    snapshot.errors.dropped_sensor_ids.push_back(sensor.id);
+  } else if (instrument.origin == grid::Origin::kHeld) {
+    const std::int64_t polling_index = compute_polling_index(instrument.polling_group, signed_index);
+    grid::SensorValues values = measure_value(polling_index, sensor_index, polled_value, gross_errors);
+    set_held_sigmas(sensor, signed_index - polling_index, values);
+    add_values(values);
+  } else {
+    add_values(
+        measure_value(signed_index, sensor_index, compute_true_value(sensor_index, snapshot.truth), gross_errors));
+  }
+}
+
+grid::SensorValues RegionGenerator::measure_value(std::int64_t snapshot_index, Index sensor_index, Complex true_value,
+                                                  std::vector<GrossError>& gross_errors) const {
   const auto make_random = [&](RandomPurpose purpose) { return Random(seed_, purpose, snapshot_index, sensor_index); };
   const grid::Sensor& sensor = grid_.network.sensors[sensor_index];
-  if (make_random(RandomPurpose::kSensorDropout).draw_bernoulli(options_.sensor_dropout_fraction)) {
-    snapshot.errors.dropped_sensor_ids.push_back(sensor.id);
-    return;
+  const Instrument& instrument = sensors_[sensor_index].instrument;
+  const double u_rated = instrument.site.u_rated;
+
+  Random noise_random = make_random(RandomPurpose::kNoise);
+  Complex value = add_noise(sensor, u_rated, true_value * instrument.gain, noise_random);
+  const auto inject_error = [&](GrossErrorKind kind, Random random) {
+    value = add_gross_error(kind, sensor, u_rated, value, sensors_[sensor_index].frozen_value, random);
+    gross_errors.push_back({sensor.id, kind, compute_normalized_error(sensor, u_rated, true_value, value),
+                            instrument.persistent_fault.has_value()});
+  };
+  const double spike_probability = kSpikeProbability * options_.conditions.get_severity(Effect::kFaulty);
+  if (instrument.persistent_fault) {
+    inject_error(*instrument.persistent_fault, Random(seed_, RandomPurpose::kPersistentFaultSize, 0, sensor_index));
+  } else if (Random random = make_random(RandomPurpose::kGrossError);
+             random.draw_bernoulli(options_.gross_error_fraction)) {
+    const GrossErrorKind kind = draw_gross_error_kind(sensor, random);
+    inject_error(kind, random);
+  } else if (random = make_random(RandomPurpose::kSpike); random.draw_bernoulli(spike_probability)) {
+    inject_error(GrossErrorKind::kSpike, random);
   }
 
-  const double u_rated = grid_.network.nodes[measured_objects_[sensor_index].node].u_rated;
-  const Complex true_value = compute_true_value(sensor_index, snapshot.truth);
-  Random noise_random = make_random(RandomPurpose::kNoise);
-  Complex value = add_noise(sensor, u_rated, true_value, noise_random);
-  if (Random random = make_random(RandomPurpose::kGrossError); random.draw_bernoulli(options_.gross_error_fraction)) {
-    const GrossErrorKind kind = draw_gross_error_kind(sensor, random);
-    value = add_gross_error(kind, sensor, u_rated, value, frozen_values_[sensor_index], random);
-    snapshot.errors.gross_errors.push_back(
-        {sensor.id, kind, compute_normalized_error(sensor, u_rated, true_value, value)});
-  }
-  snapshot.scenario.sensors.push_back({sensor.id, sensor.component, {convert_to_attributes(sensor, value)}});
+  grid::SensorValues values = convert_to_attributes(sensor, value);
+  if (options_.conditions.has_effect(Effect::kResolution)) round_to_meter_resolution(sensor, u_rated, values);
+  return values;
 }
 
 }  // namespace gridse::synthetic

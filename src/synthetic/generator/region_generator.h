@@ -3,8 +3,9 @@
 // Generates one region and its snapshots, each a pure function of (options, region, snapshot index).
 
 #include "grid/scenario.h"
+#include "synthetic/generator/instruments.h"
+#include "synthetic/generator/model_errors.h"
 #include "synthetic/generator/part_scope.h"
-#include "synthetic/generator/sensor_errors.h"
 
 namespace gridse::synthetic {
 
@@ -12,6 +13,7 @@ struct GrossError {
   Id sensor_id = 0;
   GrossErrorKind kind = GrossErrorKind::kSpike;
   double normalized_error = 0;  // in standard deviations; a frozen or zero value may be close to the truth
+  bool is_persistent = false;
 };
 
 // A line or transformer whose true state differs from the reported one.
@@ -51,25 +53,35 @@ class RegionGenerator {
   RegionGenerator& operator=(const RegionGenerator&) = delete;
 
   [[nodiscard]] const RegionGrid& get_grid() const { return grid_; }
+  [[nodiscard]] const TrueEquipment& get_true_equipment() const { return true_equipment_; }
 
   // Has the readings of the substations that are in the part. `overrides` are states of lines and transformers, of any
   // region, that replace the generator's own.
   GeneratedSnapshot generate_snapshot(std::uint64_t snapshot_index, const grid::TopologyChange& overrides = {});
 
  private:
-  struct MeasuredObject {
-    grid::ElementLocation element;
-    Index node = 0;  // at the measured terminal
+  struct SimulatedSensor {
+    grid::ElementLocation element;  // that it measures
+    Instrument instrument;
+    Complex frozen_value;
+    Complex polled_value;  // if held: the true value when its group last reported
   };
 
-  [[nodiscard]] MeasuredObject locate_measured_object(const grid::Sensor& sensor) const;
+  [[nodiscard]] const grid::SymLoadOrGenerator& get_appliance(grid::ElementLocation element) const;
+  [[nodiscard]] SensorSite locate_sensor(const grid::Sensor& sensor) const;
   TrueState solve_state(grid::TopologyChange topology, OperatingPoint point);
   // Requires that `state` is the result of the last call to solve_state.
   [[nodiscard]] Complex compute_true_value(Index sensor_index, const TrueState& state) const;
   [[nodiscard]] grid::TopologyChange compute_switching_state(std::uint64_t snapshot_index) const;
+  [[nodiscard]] grid::TopologyChange compute_reported_topology(std::uint64_t snapshot_index,
+                                                               const grid::TopologyChange& overrides) const;
+  void poll_held_meters(std::int64_t snapshot_index, const grid::TopologyChange& overrides);
   [[nodiscard]] bool has_unreported_switching(std::uint64_t snapshot_index) const;
   void add_unreported_switching(std::uint64_t snapshot_index, GeneratedSnapshot& snapshot);
   void add_reading(std::uint64_t snapshot_index, Index sensor_index, GeneratedSnapshot& snapshot) const;
+  // Returns what the sensor reads at `snapshot_index`, and appends its gross error, if any, to `gross_errors`.
+  grid::SensorValues measure_value(std::int64_t snapshot_index, Index sensor_index, Complex true_value,
+                                   std::vector<GrossError>& gross_errors) const;
 
   GeneratorOptions options_;
   std::uint64_t seed_;
@@ -78,9 +90,11 @@ class RegionGenerator {
   RegionGrid grid_;
   std::set<std::string> part_streams_;
   grid::ElementIndex index_;
+  TrueEquipment true_equipment_;
   PowerFlow power_flow_;
-  std::vector<MeasuredObject> measured_objects_;  // by sensor index
-  std::vector<Complex> frozen_values_;            // by sensor index
+  std::vector<SimulatedSensor> sensors_;  // by sensor index
+  // By polling group: the snapshot index of its polled values.
+  std::array<std::optional<std::int64_t>, kPollingGroupCount> polling_indices_;
 };
 
 }  // namespace gridse::synthetic

@@ -67,6 +67,32 @@ Complex add_normalized_errors(const grid::Sensor& sensor, double u_rated, Comple
   return has_two_values(sensor) ? magnitude * make_unit_phasor(compute_angle(value) + errors.imag()) : magnitude;
 }
 
+// Returns the steps per SI unit of the sensor's two values, or std::nullopt for a phasor unit.
+std::optional<std::array<double, 2>> get_meter_steps(const grid::Sensor& sensor, double u_rated) {
+  const bool is_low_voltage = u_rated < 1e3;
+  if (get_quantity(sensor) == Quantity::kVoltage) {
+    if (has_two_values(sensor)) return std::nullopt;
+    return std::array{is_low_voltage ? 10 : 0.1, 1.0};
+  }
+  if (get_quantity(sensor) == Quantity::kCurrent) {
+    if (sensor.angle_measurement_type == grid::AngleType::kGlobal) return std::nullopt;
+    return std::array{10.0, 1e3};
+  }
+  const bool is_flow = sensor.measured_terminal_type == grid::TerminalType::kBranchFrom ||
+                       sensor.measured_terminal_type == grid::TerminalType::kBranchTo;
+  const double resolution = (is_flow ? 100 : 1) * (is_low_voltage ? 1 : 10);
+  return std::array{1 / resolution, 1 / resolution};
+}
+
+// Adds the kinds that need a sign or an angle to `kinds`, and draws one.
+GrossErrorKind draw_applicable_kind(const grid::Sensor& sensor, std::vector<GrossErrorKind> kinds, Random& random) {
+  if (has_two_values(sensor)) {
+    kinds.push_back(GrossErrorKind::kReversedSign);
+    if (get_quantity(sensor) != Quantity::kPower) kinds.push_back(GrossErrorKind::kClockOffset);
+  }
+  return random.draw_element(kinds);
+}
+
 }  // namespace
 
 Complex add_noise(const grid::Sensor& sensor, double u_rated, Complex true_value, Random& random) {
@@ -92,19 +118,29 @@ grid::SensorValues convert_to_attributes(const grid::Sensor& sensor, Complex val
   return values;
 }
 
+void round_to_meter_resolution(const grid::Sensor& sensor, double u_rated, grid::SensorValues& values) {
+  const std::optional<std::array<double, 2>> steps = get_meter_steps(sensor, u_rated);
+  for (std::size_t part = 0; steps && part < values.measured.size(); ++part) {
+    std::optional<double>& value = values.measured[part];
+    // The second rounding removes the error of dividing by an inexact step count such as 0.1.
+    if (value) value = quantize_value(quantize_value(*value, (*steps)[part]), 1e3);
+  }
+}
+
 std::string_view get_gross_error_name(GrossErrorKind kind) {
-  constexpr std::array kNames{"spike", "reversed_sign", "ratio_sqrt3", "ratio_1000", "zero", "frozen", "clock_offset"};
+  constexpr std::array kNames{"spike",  "reversed_sign", "ratio_sqrt3", "ratio_1000", "zero",
+                              "frozen", "clock_offset",  "gain",        "scale"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
 GrossErrorKind draw_gross_error_kind(const grid::Sensor& sensor, Random& random) {
   using enum GrossErrorKind;
-  std::vector kinds{kSpike, kRatioSqrt3, kRatio1000, kZero, kFrozen};
-  if (has_two_values(sensor)) {
-    kinds.push_back(kReversedSign);
-    if (get_quantity(sensor) != Quantity::kPower) kinds.push_back(kClockOffset);
-  }
-  return random.draw_element(kinds);
+  return draw_applicable_kind(sensor, {kSpike, kRatioSqrt3, kRatio1000, kZero, kFrozen}, random);
+}
+
+GrossErrorKind draw_persistent_fault_kind(const grid::Sensor& sensor, Random& random) {
+  using enum GrossErrorKind;
+  return draw_applicable_kind(sensor, {kGain, kRatioSqrt3, kScale, kZero, kFrozen}, random);
 }
 
 Complex add_gross_error(GrossErrorKind kind, const grid::Sensor& sensor, double u_rated, Complex value,
@@ -125,6 +161,11 @@ Complex add_gross_error(GrossErrorKind kind, const grid::Sensor& sensor, double 
       return frozen_value;
     case GrossErrorKind::kClockOffset:  // 0.1 to 3 ms at 50 Hz
       return value * make_unit_phasor(sign * random.draw_uniform(0.03, 1));
+    case GrossErrorKind::kGain:
+      return value *
+             compute_exp(sign * random.draw_uniform(0.03, get_quantity(sensor) == Quantity::kVoltage ? 0.08 : 1));
+    case GrossErrorKind::kScale:
+      return value * compute_exp(sign * random.draw_uniform(0, 3 * std::numbers::ln10));
     case GrossErrorKind::kZero:
       break;
   }

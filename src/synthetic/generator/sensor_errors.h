@@ -20,6 +20,10 @@ double compute_normalized_error(const grid::Sensor& sensor, double u_rated, Comp
 // Returns the sensor's measured attributes, rounded to well below its sigmas.
 grid::SensorValues convert_to_attributes(const grid::Sensor& sensor, Complex value);
 
+// Rounds the result of convert_to_attributes to the resolution of a meter or an RTU. That of a phasor unit is
+// unchanged.
+void round_to_meter_resolution(const grid::Sensor& sensor, double u_rated, grid::SensorValues& values);
+
 enum class GrossErrorKind : std::uint8_t {
   kSpike,
   kReversedSign,
@@ -28,12 +32,15 @@ enum class GrossErrorKind : std::uint8_t {
   kZero,
   kFrozen,
   kClockOffset,
+  kGain,
+  kScale,
 };
 
 std::string_view get_gross_error_name(GrossErrorKind kind);
 
-// Draws uniformly from the kinds that can affect `sensor`.
+// Both draw uniformly from the kinds that can affect `sensor`.
 GrossErrorKind draw_gross_error_kind(const grid::Sensor& sensor, Random& random);
+GrossErrorKind draw_persistent_fault_kind(const grid::Sensor& sensor, Random& random);
 
 // `frozen_value` is what the sensor read at another operating point.
 Complex add_gross_error(GrossErrorKind kind, const grid::Sensor& sensor, double u_rated, Complex value,

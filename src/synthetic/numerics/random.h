@@ -30,6 +30,16 @@ enum class RandomPurpose : std::uint8_t {
   kStreamDropout,
   kRegionSeed,
   kBorderNodes,
+  kTolerances,
+  kWrongTap,
+  kCapacitors,
+  kCustomerMeter,
+  kForecastError,
+  kPersistentFault,
+  kPersistentFaultSize,
+  kSpike,
+  kOutageLength,
+  kOutage,
 };
 
 class Random {

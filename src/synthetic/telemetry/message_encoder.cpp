@@ -50,7 +50,13 @@ c37118::Configuration MessageEncoder::make_configuration(Index source) const {
 
 std::vector<DeviceMessage> MessageEncoder::encode_measurements(std::span<const grid::SensorUpdate> updates) const {
   boost::unordered_flat_map<Id, const grid::SensorUpdate*> updates_by_id(updates.size());
-  for (const grid::SensorUpdate& update : updates) updates_by_id.emplace(update.id, &update);
+  for (const grid::SensorUpdate& update : updates) {
+    if (update.origin != grid::Origin::kMeasured) {
+      throw InputError("--telemetry: sensor {} has a {} reading, which only an HTTP frame can label", update.id,
+                       grid::get_origin_name(update.origin));
+    }
+    updates_by_id.emplace(update.id, &update);
+  }
   Samples samples(model_.map.points.size());
   for (Index index = 0; index < samples.size(); ++index) {
     const Point& point = model_.map.points[index];

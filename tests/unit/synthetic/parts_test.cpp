@@ -8,11 +8,13 @@ namespace gridse::synthetic {
 namespace {
 
 // Four regions of 15, 3, 5 and 1 substations.
-constexpr GeneratorOptions kOptions{.scale = 1.7,
-                                    .gross_error_fraction = 0.01,
-                                    .stream_dropout_fraction = 0.05,
-                                    .switching_interval = 1,
-                                    .unreported_switching_interval = 2};
+constexpr GeneratorOptions kOptions{
+    .scale = 1.7,
+    .conditions = {kFieldEffects | make_effect_mask({Effect::kForecast, Effect::kCapacitors})},
+    .gross_error_fraction = 0.01,
+    .stream_dropout_fraction = 0.05,
+    .switching_interval = 1,
+    .unreported_switching_interval = 2};
 constexpr std::uint64_t kSnapshotIndex = 51;
 
 // What the parts of one division send and expect for one snapshot.

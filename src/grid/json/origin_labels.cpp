@@ -1,0 +1,56 @@
+#include "grid/json/origin_labels.h"
+
+namespace gridse::grid {
+namespace {
+
+constexpr std::array kLabelledOrigins = {Origin::kHeld, Origin::kPseudo};
+
+}  // namespace
+
+OriginLabels read_origin_labels(JsonValue root) {
+  OriginLabels labels;
+  const std::optional<JsonValue> extension = find_member(root, "gridse");
+  for (const Origin origin : kLabelledOrigins) {
+    const std::optional<JsonValue> list = extension ? find_member(*extension, get_origin_name(origin)) : std::nullopt;
+    if (!list) {
+      continue;
+    }
+    const std::string path = fmt::format("gridse.{}", get_origin_name(origin));
+    for (const JsonValue element : require_type<JsonArray>(*list, path, "an array of sensor IDs")) {
+      const std::optional<std::int64_t> id = get_as<std::int64_t>(element);
+      if (!id || !std::in_range<Id>(*id) || !labels.emplace(*id, origin).second) {
+        throw InputError("{}: {}", path, describe_mismatch("a sensor ID that is listed once", element));
+      }
+    }
+  }
+  return labels;
+}
+
+void collect_origin_labels(std::span<const SensorUpdate> updates, OriginLabels& labels) {
+  for (const SensorUpdate& update : updates) {
+    if (update.origin != Origin::kMeasured) {
+      labels.try_emplace(update.id, update.origin);
+    }
+  }
+}
+
+void write_origin_labels(const OriginLabels& labels, JsonWriter& writer) {
+  if (labels.empty()) {
+    return;
+  }
+  writer.write_key("gridse");
+  writer.begin_object();
+  for (const Origin origin : kLabelledOrigins) {
+    writer.write_key(get_origin_name(origin));
+    writer.begin_array();
+    for (const auto& [id, label] : labels) {
+      if (label == origin) {
+        writer.write_value(id);
+      }
+    }
+    writer.end_array();
+  }
+  writer.end_object();
+}
+
+}  // namespace gridse::grid
