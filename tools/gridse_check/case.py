@@ -64,12 +64,16 @@ class Case:
             bad_sensor_ids = {error["sensor_id"] for error in errors["gross_errors"]}
             yield GeneratedSnapshot(apply_snapshot(network, update), get_node_voltages(truth), bad_sensor_ids)
 
-    def estimate_files(self, *options: str) -> list[Estimate]:
+    def estimate_files(self, *options: str, thread_count: int = 2) -> list[Estimate]:
         updates_options = ["--updates=updates.json"] if (self.directory / "updates.json").exists() else []
-        self._run_command("estimate", "input.json", *updates_options, "--output=output.json", "--threads=2", *options)
+        self._run_command(
+            "estimate", "input.json", *updates_options, "--output=output.json", f"--threads={thread_count}", *options
+        )
         document = json.loads((self.directory / "output.json").read_bytes())
-        scenarios = zip(parse_scenarios(document), document["gridse"]["snapshots"], strict=True)
-        return [Estimate(output, report) for output, report in scenarios]
+        scenarios = zip(
+            parse_scenarios(document), document["gridse"]["snapshots"], document["gridse"]["solve_ms"], strict=True
+        )
+        return [Estimate(*scenario) for scenario in scenarios]
 
     def estimate_network(self, network: Dataset, *options: str) -> Estimate:
         self.write_files(network)

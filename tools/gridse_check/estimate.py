@@ -26,6 +26,7 @@ class Estimate:
 
     output: Dataset
     report: Element
+    solve_ms: float = np.nan
 
     @cached_property
     def elements(self) -> dict[int, Element]:
