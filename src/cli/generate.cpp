@@ -4,8 +4,8 @@
 
 #include "cli/generator_arguments.h"
 #include "cli/subcommand.h"
+#include "replay/telemetry/telemetry_files.h"
 #include "synthetic/generator/dataset_writer.h"
-#include "synthetic/telemetry/telemetry_files.h"
 
 namespace gridse::cli {
 namespace {
@@ -28,15 +28,15 @@ void configure_generate(CLI::App& command) {
   const CLI::Option* telemetry_port =
       command.add_option("--telemetry-port", "The broker's port; the concentrators get the next ones")
           ->check(CLI::Range(1, 65535))
-          ->default_val(synthetic::kDefaultTelemetryPort)
+          ->default_val(replay::kDefaultTelemetryPort)
           ->needs(telemetry);
   add_generator_options(command, *generator_options)->required();
   add_part_option(command, options->part)->excludes(telemetry);
   command.callback([=] {
     const synthetic::NetworkSize size = synthetic::write_dataset(*generator_options, *options);
     if (*telemetry) {
-      synthetic::write_telemetry_files(synthetic::generate_grid(*generator_options), telemetry_port->as<int>(),
-                                       options->output_directory);
+      replay::write_telemetry_files(synthetic::generate_grid(*generator_options), telemetry_port->as<int>(),
+                                    options->output_directory);
     }
     fmt::print(stderr, "Wrote a network of {} buses, {} sensors and {} streams to {}\n", size.node_count,
                size.sensor_count, size.stream_count, options->output_directory.string());

@@ -5,9 +5,9 @@
 #include "cli/subcommand.h"
 #include "common/input_error.h"
 #include "net/file_descriptors.h"
-#include "synthetic/replay/record_file.h"
-#include "synthetic/replay/replayer.h"
-#include "synthetic/replay/report.h"
+#include "replay/record_file.h"
+#include "replay/replayer.h"
+#include "replay/report.h"
 
 namespace gridse::cli {
 namespace {
@@ -23,17 +23,17 @@ struct ReplayArguments {
   std::filesystem::path summary_file;
   std::filesystem::path record_file;
   std::optional<synthetic::Part> part;
-  synthetic::ReplayFiles files;
+  replay::ReplayFiles files;
   synthetic::GeneratorOptions generator;
-  synthetic::ReplayOptions options;
+  replay::ReplayOptions options;
   std::optional<int> period_ms;
   std::optional<int> deadline_ms;
   std::optional<int> switching_lead_ms;
   int startup_timeout_ms = 120'000;
 };
 
-synthetic::ReplayOptions resolve_options(const ReplayArguments& arguments, milliseconds period) {
-  synthetic::ReplayOptions options = arguments.options;
+replay::ReplayOptions resolve_options(const ReplayArguments& arguments, milliseconds period) {
+  replay::ReplayOptions options = arguments.options;
   options.startup_timeout = milliseconds(arguments.startup_timeout_ms);
   options.hit_criteria.deadline_ms =
       arguments.deadline_ms ? *arguments.deadline_ms : kDefaultDeadlineInPeriods * static_cast<double>(period.count());
@@ -65,19 +65,19 @@ void run_replay(const ReplayArguments& arguments) {
   client::ClusterAccess cluster = client::load_cluster_access(arguments.cluster_file);
   if (arguments.period_ms) cluster.period = milliseconds(*arguments.period_ms);
   if (arguments.part) select_control_gateways(*arguments.part, cluster.gateway_urls);
-  synthetic::ReplayOptions options = resolve_options(arguments, cluster.period);
+  replay::ReplayOptions options = resolve_options(arguments, cluster.period);
   const auto source = arguments.files.network.empty()
-                          ? synthetic::make_generated_source(arguments.generator, arguments.part)
-                          : synthetic::make_file_source(arguments.files);
+                          ? replay::make_generated_source(arguments.generator, arguments.part)
+                          : replay::make_file_source(arguments.files);
   if (!options.snapshot_count) options.snapshot_count = source->get_cycle_length();
 
-  std::optional<synthetic::RecordFileWriter> record_file;
+  std::optional<replay::RecordFileWriter> record_file;
   if (!arguments.record_file.empty()) {
     record_file.emplace(arguments.record_file, arguments.part.value(),
                         synthetic::count_network_nodes(arguments.generator));
   }
-  synthetic::ReportPrinter printer;
-  synthetic::replay_snapshots(*source, cluster, options, [&](const synthetic::SnapshotRecord& record) {
+  replay::ReportPrinter printer;
+  replay::replay_snapshots(*source, cluster, options, [&](const replay::SnapshotRecord& record) {
     if (record_file) record_file->append_record(record);
     printer.print_record(record);
   });
@@ -102,7 +102,7 @@ void add_timing_options(CLI::App& command, ReplayArguments& arguments) {
 
 void configure_replay(CLI::App& command) {
   const auto arguments = std::make_shared<ReplayArguments>();
-  synthetic::ReplayOptions& options = arguments->options;
+  replay::ReplayOptions& options = arguments->options;
   command.add_option("--cluster", arguments->cluster_file, "The cluster's cluster.json")->required();
   CLI::Option* network = command.add_option("network", arguments->files.network, "The cluster's network file");
   network->needs(command.add_option("--updates", arguments->files.updates, "PGM update dataset")->needs(network));

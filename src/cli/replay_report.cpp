@@ -1,6 +1,6 @@
 #include "cli/subcommand.h"
-#include "synthetic/replay/record_file.h"
-#include "synthetic/replay/report.h"
+#include "replay/record_file.h"
+#include "replay/report.h"
 
 namespace gridse::cli {
 namespace {
@@ -11,8 +11,8 @@ void configure_replay_report(CLI::App& command) {
   command.add_option("records", *record_files, "The --record file of every part")->required();
   command.add_option("--summary", *summary_file, "Also write the summary to this JSON file");
   command.callback([=] {
-    synthetic::ReportPrinter printer;
-    for (const synthetic::SnapshotRecord& record : synthetic::merge_record_files(*record_files)) {
+    replay::ReportPrinter printer;
+    for (const replay::SnapshotRecord& record : replay::merge_record_files(*record_files)) {
       printer.print_record(record);
     }
     printer.print_summary(*summary_file);

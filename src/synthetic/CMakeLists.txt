@@ -1,2 +1,5 @@
 find_package(nlohmann_json REQUIRED GLOBAL)
-gridse_add_module(synthetic gridse_api gridse_client gridse_grid gridse_ingest gridse_net nlohmann_json::nlohmann_json)
+gridse_add_module(synthetic gridse_grid nlohmann_json::nlohmann_json)
+if(BUILD_TESTING)
+  target_link_libraries(synthetic_test PRIVATE gridse_estimation)
+endif()

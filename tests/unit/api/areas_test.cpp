@@ -3,8 +3,8 @@
 #include <cstring>
 
 #include "grid/network_json.h"
+#include "synthetic/frame_encoder.h"
 #include "synthetic/generator/snapshot_generator.h"
-#include "synthetic/replay/frame_encoder.h"
 #include "unit/api/service_fixture.h"
 
 namespace gridse::api {

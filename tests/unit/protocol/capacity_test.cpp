@@ -3,8 +3,8 @@
 #include <cmath>
 
 #include "grid/network_json.h"
-#include "synthetic/replay/frame_encoder.h"
-#include "synthetic/replay/snapshot_source.h"
+#include "synthetic/frame_encoder.h"
+#include "synthetic/generator/snapshot_generator.h"
 #include "unit/protocol/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -18,11 +18,10 @@ bool is_complete(const SnapshotOutcome& outcome) {
 class CapacityTest : public ClusterTest {
  public:
   CapacityTest() {
-    const auto source = synthetic::make_generated_source({.scale = 0.25}, std::nullopt);
-    frames_ =
-        synthetic::encode_frames(grid::SensorCatalog(source->get_network()),
-                                 source->produce_snapshot(0, {}).scenario.sensors, synthetic::WireFormat::kBinary);
-    set_network(grid::format_network(source->get_network()));
+    synthetic::SnapshotGenerator generator({.scale = 0.25});
+    frames_ = synthetic::encode_frames(grid::SensorCatalog(generator.get_network()),
+                                       generator.generate_snapshot(0).scenario.sensors, synthetic::WireFormat::kBinary);
+    set_network(grid::format_network(generator.get_network()));
     cluster = describe_test_cluster(kDefaultPeriod, kWorkerCount);
     simulation.get_fault_model().get_compute_duration = [this](const std::string& name) {
       return reserve_node(name, name.starts_with("worker")    ? worker_task_ms

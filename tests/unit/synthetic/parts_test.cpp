@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "grid/planning/planner.h"
+#include "synthetic/frame_encoder.h"
 #include "synthetic/generator/snapshot_generator.h"
-#include "synthetic/replay/frame_encoder.h"
 
 namespace gridse::synthetic {
 namespace {

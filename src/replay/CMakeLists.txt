@@ -1,0 +1,1 @@
+gridse_add_module(replay gridse_api gridse_client gridse_ingest gridse_net gridse_synthetic)

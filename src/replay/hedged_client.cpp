@@ -1,0 +1,147 @@
+#include "replay/hedged_client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/idle_phase.h"
+
+namespace gridse::replay {
+namespace {
+
+constexpr std::size_t kCopyCount = 2;
+constexpr std::size_t kMaxInFlightPerGateway = 64;
+// Until the connections are open again, because each TLS handshake delays the requests to the other gateway by 3 ms.
+constexpr std::size_t kMaxInFlightAfterFailure = 4;
+constexpr auto kRetryDelay = std::chrono::milliseconds(50);
+constexpr const char* kProbeTarget = "/readyz";
+
+// 404 is the answer for a snapshot that is not yet decided.
+bool is_permanent_error(int status) { return status < 500 && status != 404 && status != 408 && status != 429; }
+
+std::int64_t read_unix_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / protocol::Duration(1); }
+
+}  // namespace
+
+void HedgedClient::Call::report_result(CallStatus status, net::SharedBytes body) {
+  if (callback) std::exchange(callback, nullptr)({status, std::move(body), error});
+}
+
+HedgedClient::HedgedClient(net::EventLoop& loop, const client::ClusterAccess& access, net::Duration attempt_timeout)
+    : loop_(loop), authorization_("Bearer " + access.token), period_(access.period), attempt_timeout_(attempt_timeout) {
+  const net::HttpClientOptions options{.tls = {.authority = access.certificate_authority},
+                                       .max_idle_connections = kMaxInFlightPerGateway};
+  for (const std::string& url : access.gateway_urls) {
+    if (gateways_.size() < kCopyCount) {
+      active_gateways_.push_back(gateways_.size());
+    } else {
+      spare_gateways_.push_back(gateways_.size());
+    }
+    gateways_.emplace_back(url, std::make_unique<net::HttpClient>(loop, url, options));
+  }
+}
+
+void HedgedClient::open_connections(std::size_t request_count, net::Duration timeout,
+                                    const std::function<void()>& on_finished) {
+  connection_count_ = std::clamp<std::size_t>(request_count, 1, kMaxInFlightPerGateway);
+  const auto pending_count = std::make_shared<std::size_t>(active_gateways_.size());
+  for (const std::size_t gateway_index : active_gateways_) {
+    fill_connection_pool(gateways_[gateway_index], timeout, [pending_count, on_finished] {
+      if (--*pending_count == 0) on_finished();
+    });
+  }
+}
+
+void HedgedClient::fill_connection_pool(Gateway& gateway, net::Duration timeout,
+                                        const std::function<void()>& on_finished) const {
+  const auto pending_count = std::make_shared<std::size_t>(connection_count_);
+  for (std::size_t index = 0; index < connection_count_; ++index) {
+    gateway.client->send_request({.target = kProbeTarget}, timeout,
+                                 [pending_count, on_finished](const net::HttpResult&) {
+                                   if (--*pending_count == 0) on_finished();
+                                 });
+  }
+}
+
+void HedgedClient::reconnect_gateway(std::size_t gateway_index) {
+  const auto reopen_connections = [this, gateway_index] {
+    fill_connection_pool(gateways_[gateway_index], attempt_timeout_, [this, gateway_index] {
+      gateways_[gateway_index].is_reconnecting = false;
+      send_queued_attempts(gateway_index);
+    });
+  };
+  const auto handle_probe = [=, this](const net::HttpResult& result) {
+    if (result.response) {
+      loop_.post_after(protocol::compute_idle_phase_delay(read_unix_time_ms(), period_, protocol::WorkLength::kShort),
+                       reopen_connections);
+    } else {
+      loop_.post_after(kRetryDelay, [this, gateway_index] { reconnect_gateway(gateway_index); });
+    }
+  };
+  gateways_[gateway_index].client->send_request({.target = kProbeTarget}, attempt_timeout_, handle_probe);
+}
+
+void HedgedClient::send_request(net::HttpRequest request, net::Duration timeout, Callback callback) {
+  request.headers.emplace_back("Authorization", authorization_);
+  const auto call =
+      std::make_shared<Call>(Call{std::move(request), std::chrono::steady_clock::now() + timeout, std::move(callback)});
+  loop_.post_after(timeout, [call] { call->report_result(CallStatus::kTimedOut); });
+  const std::size_t first_copy = call_count_++ % active_gateways_.size();
+  enqueue_attempt({call, first_copy});
+  if (active_gateways_.size() == kCopyCount) loop_.post([=, this] { enqueue_attempt({call, 1 - first_copy}); });
+}
+
+void HedgedClient::enqueue_attempt(const Attempt& attempt) {
+  const std::size_t gateway_index = active_gateways_[attempt.copy];
+  gateways_[gateway_index].queue.push_back(attempt);
+  send_queued_attempts(gateway_index);
+}
+
+void HedgedClient::send_queued_attempts(std::size_t gateway_index) {
+  Gateway& gateway = gateways_[gateway_index];
+  const std::size_t limit = gateway.is_reconnecting ? kMaxInFlightAfterFailure : kMaxInFlightPerGateway;
+  for (; !gateway.queue.empty() && gateway.in_flight_count < limit; gateway.queue.pop_front()) {
+    const Attempt& attempt = gateway.queue.front();
+    if (std::chrono::steady_clock::now() >= attempt.call->deadline) continue;
+    ++gateway.in_flight_count;
+    gateway.client->send_request(attempt.call->request, attempt_timeout_,
+                                 [this, attempt, gateway_index](const net::HttpResult& result) {
+                                   --gateways_[gateway_index].in_flight_count;
+                                   send_queued_attempts(gateway_index);
+                                   handle_result(attempt, gateway_index, result);
+                                 });
+  }
+}
+
+void HedgedClient::handle_result(const Attempt& attempt, std::size_t gateway_index, const net::HttpResult& result) {
+  Call& call = *attempt.call;
+  const std::optional<net::HttpResponse>& response = result.response;
+  if (!response && !std::exchange(gateways_[gateway_index].is_reconnecting, true)) {
+    reconnect_gateway(gateway_index);
+  }
+  if (response && response->status / 100 == 2) {
+    call.report_result(CallStatus::kSucceeded, response->body);
+    return;
+  }
+  const std::string& url = gateways_[gateway_index].url;
+  call.error = response ? fmt::format("{}: HTTP {}: {:.500}", url, response->status, *response->body)
+                        : fmt::format("{}: {}", url, result.error);
+  if (response && is_permanent_error(response->status)) {
+    if (++call.refusal_count == active_gateways_.size()) call.report_result(CallStatus::kRefused);
+    return;
+  }
+  if (!response || response->status >= 500) replace_gateway(gateway_index);
+  loop_.post_after(kRetryDelay, [this, attempt] {
+    if (attempt.call->callback) enqueue_attempt(attempt);
+  });
+}
+
+void HedgedClient::replace_gateway(std::size_t gateway_index) {
+  const auto active = std::ranges::find(active_gateways_, gateway_index);
+  if (active == active_gateways_.end()) return;
+  spare_gateways_.push_back(gateway_index);
+  *active = spare_gateways_.front();
+  spare_gateways_.pop_front();
+}
+
+}  // namespace gridse::replay

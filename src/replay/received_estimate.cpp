@@ -1,0 +1,92 @@
+#include "replay/received_estimate.h"
+
+#include <cmath>
+
+#include "api/report/binary_report.h"
+#include "replay/json_members.h"
+
+namespace gridse::replay {
+namespace {
+
+void count_zone(std::string_view status, bool is_suspect, ReceivedEstimate& estimate) {
+  ++estimate.zone_count;
+  if (status == "stale") ++estimate.stale_zone_count;
+  if (is_suspect) ++estimate.suspect_zone_count;
+}
+
+std::vector<ReceivedBus> decode_json_buses(grid::JsonValue columns) {
+  std::vector<ReceivedBus> buses;
+  for (const grid::JsonValue value : read_member<grid::JsonArray>(columns, "id")) {
+    buses.push_back({.id = static_cast<Id>(grid::require_type<std::int64_t>(value, "buses.id", "an integer"))});
+  }
+  const auto read_column = [&](std::string_view name, std::optional<double> ReceivedBus::* member) {
+    const auto values = read_member<grid::JsonArray>(columns, name);
+    auto bus = buses.begin();
+    for (auto value = values.begin(); value != values.end() && bus != buses.end(); ++value, ++bus) {
+      (*bus).*member = grid::get_as<double>(*value);
+    }
+  };
+  read_column("u_pu", &ReceivedBus::u_pu);
+  read_column("u_angle", &ReceivedBus::u_angle);
+  read_column("u_sigma_pu", &ReceivedBus::u_sigma_pu);
+  return buses;
+}
+
+ReceivedEstimate decode_json_estimate(std::string_view body) {
+  const grid::JsonDocument document(body);
+  const grid::JsonValue root = document.get_root();
+  ReceivedEstimate estimate{.snapshot_id = read_member<std::int64_t>(root, "snapshot_id")};
+  if (read_member<std::string_view>(root, "status") == "skipped") {
+    estimate.skip_reason = read_member<std::string_view>(root, "reason");
+    return estimate;
+  }
+  estimate.topology_version = read_member<std::int64_t>(root, "topology_version");
+  for (const grid::JsonValue zone : read_member<grid::JsonArray>(root, "zones")) {
+    count_zone(read_member<std::string_view>(zone, "status"), read_member<bool>(zone, "suspect"), estimate);
+  }
+  estimate.buses = decode_json_buses(read_member<grid::JsonValue>(root, "buses"));
+  return estimate;
+}
+
+std::vector<ReceivedBus> decode_binary_buses(const api::Table& table) {
+  const auto& ids = table.get_column<api::IdColumn>("id");
+  const auto& magnitudes = table.get_column<api::NumberColumn>("u_pu");
+  const auto& angles = table.get_column<api::NumberColumn>("u_angle");
+  const auto& sigmas = table.get_column<api::NumberColumn>("u_sigma_pu");
+  const auto decode_number = [](double value) { return std::isnan(value) ? std::nullopt : std::optional(value); };
+  std::vector<ReceivedBus> buses(table.row_count);
+  for (std::size_t row = 0; row < buses.size(); ++row) {
+    buses[row] = {ids[row], decode_number(magnitudes[row]), decode_number(angles[row]), decode_number(sigmas[row])};
+  }
+  return buses;
+}
+
+ReceivedEstimate decode_binary_estimate(std::string_view body) {
+  const api::Report report = api::decode_binary_report(body);
+  ReceivedEstimate estimate{.snapshot_id = report.metadata.at("snapshot_id")};
+  if (report.metadata.at("status") == "skipped") {
+    estimate.skip_reason = report.metadata.at("reason").get<std::string>();
+    return estimate;
+  }
+  estimate.topology_version = report.metadata.at("topology_version");
+  const api::Table& zones = report.get_table("zones");
+  const auto& statuses = zones.get_column<api::LabelColumn>("status");
+  const auto& suspect_flags = zones.get_column<api::FlagColumn>("suspect");
+  for (std::size_t row = 0; row < zones.row_count; ++row) {
+    count_zone(statuses[row].value_or(""), suspect_flags[row], estimate);
+  }
+  estimate.buses = decode_binary_buses(report.get_table("buses"));
+  return estimate;
+}
+
+}  // namespace
+
+std::string_view get_estimate_media_type(WireFormat format) {
+  return format == WireFormat::kJson ? "application/json" : api::kBinaryMediaType;
+}
+
+ReceivedEstimate decode_estimate(std::string_view body, WireFormat format) {
+  return format == WireFormat::kJson ? decode_json_estimate(body) : decode_binary_estimate(body);
+}
+
+}  // namespace gridse::replay

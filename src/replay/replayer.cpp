@@ -1,0 +1,355 @@
+#include "replay/replayer.h"
+
+#include <future>
+#include <thread>
+
+#include "api/frame_batch.h"
+#include "common/input_error.h"
+#include "replay/routed_client.h"
+#include "replay/telemetry/devices.h"
+#include "replay/topology_sender.h"
+#include "synthetic/frame_encoder.h"
+#include "synthetic/generator/switching.h"
+
+namespace gridse::replay {
+namespace {
+
+using std::chrono::milliseconds;
+using Clock = std::chrono::system_clock;
+using SnapshotTime = std::chrono::time_point<Clock, milliseconds>;
+
+// How long after its deadline a snapshot counts as not received.
+constexpr milliseconds kOutcomeTimeout{8000};
+constexpr milliseconds kPollInterval{200};
+// Exceeds the interval between a gateway's connection attempts, so that the second gateway is connected too.
+constexpr milliseconds kDeviceSettlingTime{1500};
+
+double measure_elapsed_ms(SnapshotTime time) {
+  return std::chrono::duration<double, std::milli>(Clock::now() - time).count();
+}
+
+struct FrameRequest {
+  HedgedClient* client = nullptr;
+  std::string path;  // relative to the snapshot
+  net::SharedBytes body;
+};
+
+struct PreparedSnapshot {
+  grid::TopologyChange topology;
+  std::vector<FrameRequest> requests;
+  std::vector<DeviceMessage> device_messages;
+  std::vector<Complex> true_voltages;
+};
+
+struct Reception {
+  std::optional<ReceivedEstimate> estimate;
+  double wait_ms = 0;
+  std::string error;  // if there is no estimate
+};
+
+class Replayer {
+ public:
+  Replayer(SnapshotSource& source, const client::ClusterAccess& cluster, const ReplayOptions& options,
+           const std::function<void(const SnapshotRecord&)>& on_record)
+      : source_(source),
+        options_(options),
+        on_record_(on_record),
+        cluster_(cluster),
+        period_(cluster.period),
+        scope_(source.get_scope()),
+        index_(source.get_network()),
+        catalog_(source.get_network()),
+
+        control_client_(loop_, cluster, kAttemptTimeout),
+        topology_sender_(control_client_, source.get_network(), index_,
+                         scope_ ? std::optional(scope_->switched_ids) : std::nullopt) {
+    if (options.telemetry_path) devices_.emplace(loop_, *options.telemetry_path, source.get_network(), period_);
+  }
+
+  void run_replay() {
+    loop_.handle_termination_signals([this] { stop_replay(); });
+    fetch_at_startup("/readyz", [this](std::string_view) { discover_gateways(); });
+    loop_.run();
+  }
+
+ private:
+  void fetch_at_startup(const std::string& target, std::function<void(std::string_view)> on_body) {
+    control_client_.send_request({.target = target}, options_.startup_timeout,
+                                 [target, on_body = std::move(on_body)](const CallResult& result) {
+                                   if (!result.body)
+                                     throw std::runtime_error(fmt::format("GET {} failed: {}", target, result.error));
+                                   on_body(*result.body);
+                                 });
+  }
+
+  void discover_gateways() {
+    const auto open_routes = [this](const std::vector<Route>& routes) {
+      routed_client_.emplace(loop_, cluster_, routes).open_connections([this] { read_topology_log(); });
+    };
+    if (scope_) {
+      fetch_at_startup("/v1/areas", [=, this](std::string_view areas) { open_routes(plan_routes(areas, *scope_)); });
+    } else {
+      const auto& streams = catalog_.get_stream_names();
+      open_routes(
+          {{.gateway_urls = cluster_.gateway_urls, .streams = {streams.begin(), streams.end()}, .read_queries = {""}}});
+    }
+  }
+
+  // Reads the cluster's topology log page by page, then starts the first snapshot.
+  void read_topology_log() {
+    fetch_at_startup(topology_sender_.get_next_log_target(), [this](std::string_view page) {
+      if (topology_sender_.record_log_page(page)) {
+        read_topology_log();
+      } else {
+        wait_for_devices(Clock::now() + options_.startup_timeout);
+        if (source_.accepts_overrides() && !scope_) poll_operator_changes();
+      }
+    });
+  }
+
+  void wait_for_devices(Clock::time_point deadline) {
+    const std::optional<std::string> reason = devices_ ? devices_->find_unready_reason() : std::nullopt;
+    if (reason && Clock::now() > deadline) throw std::runtime_error(*reason);
+    if (reason) {
+      loop_.post_after(kPollInterval, [this, deadline] { wait_for_devices(deadline); });
+    } else {
+      loop_.post_after(devices_ ? kDeviceSettlingTime : milliseconds(0), [this] { start_snapshots(); });
+    }
+  }
+
+  void start_snapshots() {
+    if (options_.start_time_ms) {
+      first_time_ = round_up_to_period(SnapshotTime(milliseconds(*options_.start_time_ms)));
+      schedule_preparation(0);
+    } else {
+      prepare_snapshot(0);
+    }
+  }
+
+  // The simulated grid follows an operator's switching, so the snapshots that are not yet sent are prepared again.
+  void poll_operator_changes() {
+    control_client_.send_request({.target = topology_sender_.get_next_log_target()}, kAttemptTimeout,
+                                 [this](const CallResult& result) {
+                                   if (result.body && topology_sender_.record_operator_changes(*result.body)) {
+                                     for (const auto& [index, snapshot] : unsent_snapshots_) prepare_snapshot(index);
+                                   }
+                                   loop_.post_after(kPollInterval, [this] { poll_operator_changes(); });
+                                 });
+  }
+
+  void prepare_snapshot(std::uint64_t index) {
+    preparation_queue_.push_back(index);
+    if (preparation_queue_.size() == 1) start_preparation();
+  }
+
+  // Produces and encodes a snapshot on another thread, so that it delays no request and no measurement of a wait.
+  void start_preparation() {
+    const grid::TopologyChange& overrides = topology_sender_.get_overrides();
+    const auto task =
+        std::make_shared<std::packaged_task<PreparedSnapshot()>>([this, index = preparation_queue_.front(), overrides] {
+          auto [scenario, true_voltages] = source_.produce_snapshot(index, overrides);
+          PreparedSnapshot snapshot{.topology = std::move(scenario.topology_change),
+                                    .true_voltages = std::move(true_voltages)};
+          if (devices_) {
+            snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
+          } else {
+            snapshot.requests = make_frame_requests(
+                synthetic::encode_frames(catalog_, std::move(scenario.sensors), options_.frame_format));
+          }
+          return snapshot;
+        });
+    preparation_thread_ = std::jthread([this, task, overrides] {
+      (*task)();
+      loop_.post([this, task, overrides] { finish_preparation(task->get_future().get(), overrides); });
+    });
+  }
+
+  std::vector<FrameRequest> make_frame_requests(const std::vector<synthetic::EncodedFrame>& frames) {
+    std::vector<FrameRequest> requests;
+    for (auto frame = frames.begin(); frame != frames.end();) {
+      HedgedClient* client = &routed_client_->get_frame_client(frame->stream);
+      if (options_.frames_per_request == 1) {
+        requests.push_back({client, "streams/" + frame->stream, frame->body});
+        ++frame;
+        continue;
+      }
+      std::string batch;
+      for (const auto end =
+               std::ranges::next(frame, static_cast<std::ptrdiff_t>(options_.frames_per_request), frames.end());
+           frame != end && &routed_client_->get_frame_client(frame->stream) == client; ++frame) {
+        api::append_batched_frame(batch, {frame->stream, *frame->body});
+      }
+      requests.push_back({client, "streams", net::share_bytes(std::move(batch))});
+    }
+    return requests;
+  }
+
+  void finish_preparation(PreparedSnapshot snapshot, const grid::TopologyChange& used_overrides) {
+    const std::uint64_t index = preparation_queue_.front();
+    preparation_queue_.pop_front();
+    const bool is_new = index >= first_unscheduled_index_;
+    if (is_new || unsent_snapshots_.contains(index)) {
+      unsent_snapshots_[index] = std::move(snapshot);
+      if (used_overrides != topology_sender_.get_overrides()) preparation_queue_.push_back(index);
+    }
+    if (!preparation_queue_.empty()) start_preparation();
+    if (is_new) schedule_snapshot(index);
+  }
+
+  void schedule_snapshot(std::uint64_t index) {
+    first_unscheduled_index_ = index + 1;
+    if (!first_time_) first_time_ = round_up_to_period(Clock::now() + std::max(options_.switching_lead, period_ / 2));
+    const SnapshotTime time = get_snapshot_time(index);
+    post_at(time - options_.switching_lead,
+            [this, index, topology = unsent_snapshots_.at(index).topology] { send_topology(index, topology); });
+    post_at(time, [this, index] { send_snapshot(index); });
+    schedule_preparation(index + 1);
+  }
+
+  void send_topology(std::uint64_t index, grid::TopologyChange topology) {
+    synthetic::apply_overrides(topology_sender_.get_overrides(), topology);
+    if (devices_) {
+      devices_->send_switch_states(get_snapshot_id(index), topology);
+    } else {
+      topology_sender_.send_state(get_snapshot_id(index), topology);
+    }
+  }
+
+  void send_snapshot(std::uint64_t index) {
+    PreparedSnapshot snapshot = std::move(unsent_snapshots_.extract(index).mapped());
+    for (const FrameRequest& request : snapshot.requests) send_frames(index, request, snapshot.requests.size());
+    if (devices_) devices_->send_measurements(get_snapshot_id(index), snapshot.device_messages);
+    read_estimate(index, std::move(snapshot.true_voltages));
+  }
+
+  // A snapshot is prepared 1.4 periods early: the cluster is then normally idle, and a whole period is available.
+  void schedule_preparation(std::uint64_t index) {
+    for (; index != options_.snapshot_count && is_overdue(index); ++index) {
+      finish_snapshot(index, {.snapshot_id = get_snapshot_id(index), .reason = "the replayer was too late to send it"});
+    }
+    if (index == options_.snapshot_count) return;
+    post_at(get_snapshot_time(index) - period_ * 7 / 5, [this, index] { prepare_snapshot(index); });
+  }
+
+  void send_frames(std::uint64_t index, const FrameRequest& request, std::size_t request_count) {
+    const bool is_json = options_.frame_format == WireFormat::kJson && options_.frames_per_request == 1;
+    request.client->send_request(
+        {.method = "POST",
+         .target = fmt::format("/v1/snapshots/{}/{}", get_snapshot_id(index), request.path),
+         .headers = {{"Content-Type", is_json ? "application/json" : "application/octet-stream"}},
+         .body = request.body},
+        period_, [this, index, request_count](const CallResult& result) {
+          if (result.status == CallStatus::kSucceeded) return;
+          if (index == 0 && result.status == CallStatus::kRefused && ++first_refusal_count_ == request_count) {
+            throw InputError("the cluster refused every frame; check its network and period: {}", result.error);
+          }
+          if (std::exchange(last_warning_index_, index) == index) return;
+          fmt::print(stderr, "warning: a frame of snapshot {} was not delivered: {}\n", get_snapshot_id(index),
+                     result.error);
+        });
+  }
+
+  void read_estimate(std::uint64_t index, std::vector<Complex> true_voltages) {
+    const milliseconds deadline(static_cast<std::int64_t>(options_.hit_criteria.deadline_ms));
+    const auto receptions = std::make_shared<std::vector<Reception>>();
+    const auto truth = std::make_shared<std::vector<Complex>>(std::move(true_voltages));
+    const auto add_result = [=, this](const CallResult& result) {
+      receptions->push_back(decode_result(index, result));
+      // Comparing one response with the truth would delay the reception of the others.
+      if (receptions->size() < routed_client_->get_read_count()) return;
+      std::vector<SnapshotRecord> records;
+      for (const auto& [estimate, wait_ms, error] : std::exchange(*receptions, {})) {
+        records.push_back(estimate ? assess_estimate(*estimate, wait_ms, options_.hit_criteria, index_, *truth)
+                                   : SnapshotRecord{.snapshot_id = get_snapshot_id(index), .reason = error});
+      }
+      // A transfer moves buses between parts, so only the sum over all parts is known.
+      const auto bus_count = scope_ ? std::nullopt : std::optional<Index>(source_.get_network().nodes.size());
+      finish_snapshot(index, combine_records(records, bus_count));
+    };
+    routed_client_->read_estimate(get_snapshot_id(index), options_.estimate_format, deadline + kOutcomeTimeout,
+                                  add_result);
+  }
+
+  [[nodiscard]] Reception decode_result(std::uint64_t index, const CallResult& result) const {
+    const std::int64_t snapshot_id = get_snapshot_id(index);
+    if (!result.body) return {.error = result.error};
+    ReceivedEstimate estimate = decode_estimate(*result.body, options_.estimate_format);
+    const double wait_ms = measure_elapsed_ms(get_snapshot_time(index));
+    if (estimate.snapshot_id != snapshot_id) {
+      throw std::runtime_error(
+          fmt::format("requested snapshot {}, but received {}", snapshot_id, estimate.snapshot_id));
+    }
+    return {std::move(estimate), wait_ms};
+  }
+
+  void finish_snapshot(std::uint64_t index, SnapshotRecord record) {
+    unreported_records_.emplace(index, std::move(record));
+    for (; const auto entry = unreported_records_.extract(reported_count_); ++reported_count_) {
+      on_record_(entry.mapped());
+    }
+    if (reported_count_ == options_.snapshot_count) loop_.stop();
+  }
+
+  // Snapshots that have already missed the deadline still count.
+  void stop_replay() {
+    while (first_time_ && reported_count_ != options_.snapshot_count && is_overdue(reported_count_)) {
+      finish_snapshot(reported_count_,
+                      {.snapshot_id = get_snapshot_id(reported_count_), .reason = "the replay was stopped"});
+    }
+    loop_.stop();
+  }
+
+  void post_at(SnapshotTime time, std::function<void()> callback) {
+    loop_.post_after(time - Clock::now(), std::move(callback));
+  }
+
+  [[nodiscard]] SnapshotTime round_up_to_period(Clock::time_point time) const {
+    return SnapshotTime((time.time_since_epoch() + period_ - Clock::duration(1)) / period_ * period_);
+  }
+
+  [[nodiscard]] SnapshotTime get_snapshot_time(std::uint64_t index) const {
+    return first_time_.value() + static_cast<std::int64_t>(index) * period_;
+  }
+
+  [[nodiscard]] std::int64_t get_snapshot_id(std::uint64_t index) const {
+    return get_snapshot_time(index).time_since_epoch().count();
+  }
+
+  [[nodiscard]] bool is_overdue(std::uint64_t index) const {
+    return measure_elapsed_ms(get_snapshot_time(index)) > options_.hit_criteria.deadline_ms;
+  }
+
+  SnapshotSource& source_;
+  const ReplayOptions& options_;
+  const std::function<void(const SnapshotRecord&)>& on_record_;
+  const client::ClusterAccess& cluster_;
+  const milliseconds period_;
+  const std::optional<synthetic::PartScope> scope_;
+  const grid::ElementIndex index_;
+  const grid::SensorCatalog catalog_;
+
+  net::EventLoop loop_;
+  HedgedClient control_client_;
+  std::optional<RoutedClient> routed_client_;
+  TopologySender topology_sender_;
+  std::optional<Devices> devices_;
+
+  std::optional<SnapshotTime> first_time_;
+  std::map<std::uint64_t, PreparedSnapshot> unsent_snapshots_;
+  std::deque<std::uint64_t> preparation_queue_;  // the first is being prepared
+  std::uint64_t first_unscheduled_index_ = 0;
+  std::size_t first_refusal_count_ = 0;  // of the first snapshot's frames
+  std::optional<std::uint64_t> last_warning_index_;
+  std::uint64_t reported_count_ = 0;
+  std::map<std::uint64_t, SnapshotRecord> unreported_records_;
+  std::jthread preparation_thread_;  // last, so that it is joined before the members that it uses are destroyed
+};
+
+}  // namespace
+
+void replay_snapshots(SnapshotSource& source, const client::ClusterAccess& cluster, const ReplayOptions& options,
+                      const std::function<void(const SnapshotRecord&)>& on_record) {
+  Replayer(source, cluster, options, on_record).run_replay();
+}
+
+}  // namespace gridse::replay

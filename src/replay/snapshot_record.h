@@ -1,0 +1,68 @@
+#pragma once
+
+// The replayer's assessment of one snapshot.
+
+#include <limits>
+#include <span>
+
+#include "grid/network.h"
+#include "replay/received_estimate.h"
+
+namespace gridse::replay {
+
+struct ErrorStatistics {
+  std::uint64_t sample_count = 0;
+  double sum_of_squares = 0;
+  double maximum = 0;
+
+  void add_sample(double error);
+  void merge_samples(const ErrorStatistics& other);
+  // Both are empty without samples.
+  [[nodiscard]] std::optional<double> get_rms() const;
+  [[nodiscard]] std::optional<double> get_maximum() const;
+};
+
+enum class Outcome : std::uint8_t {
+  kPublished,
+  kSkipped,
+  kNotReceived,
+  kInconsistent,  // two reads gave different statuses or topology versions
+};
+
+struct SnapshotRecord {
+  std::int64_t snapshot_id = 0;
+  Outcome outcome = Outcome::kNotReceived;
+  std::string reason;  // unless published
+  bool is_hit = false;
+  // From the snapshot's time until the reader holds all decoded values. Infinite unless published.
+  double wait_ms = std::numeric_limits<double>::infinity();
+
+  std::int64_t topology_version = 0;
+  Index zone_count = 0;
+  Index stale_zone_count = 0;
+  Index suspect_zone_count = 0;
+  Index bus_count = 0;
+  Index withheld_bus_count = 0;  // absent, or without a magnitude or an angle
+
+  // Over the energized buses, in per unit.
+  ErrorStatistics magnitude_errors;
+  ErrorStatistics phasor_errors;
+  ErrorStatistics published_sigmas;
+};
+
+struct HitCriteria {
+  double deadline_ms = 1500;
+  // Set when the measurements may not determine every bus.
+  bool allow_unobservable = false;
+};
+
+// Assesses the buses that `estimate` has. `true_voltages` is by node index, or empty. A bus that `index` lacks has no
+// truth.
+SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms, const HitCriteria& criteria,
+                               const grid::ElementIndex& index, std::span<const Complex> true_voltages);
+
+// Combines the records of one snapshot from reads of disjoint sets of buses, of which there must be at least one. The
+// result is a hit if all are and they have `expected_bus_count` buses, and its wait is the longest.
+SnapshotRecord combine_records(std::span<const SnapshotRecord> records, std::optional<Index> expected_bus_count);
+
+}  // namespace gridse::replay

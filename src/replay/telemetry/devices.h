@@ -1,0 +1,44 @@
+#pragma once
+
+// Acts as every phasor unit, concentrator and MQTT publisher of a telemetry configuration. Brokers run separately.
+
+#include <atomic>
+
+#include "ingest/mqtt/connection.h"
+#include "replay/telemetry/message_encoder.h"
+#include "replay/telemetry/pmu_server.h"
+
+namespace gridse::replay {
+
+class Devices {
+ public:
+  // Throws InputError.
+  Devices(net::EventLoop& loop, const std::filesystem::path& config_path, const grid::Network& network,
+          ingest::Milliseconds period);
+
+  [[nodiscard]] const MessageEncoder& get_encoder() const { return encoder_; }
+  // Returns why a message sent now would reach no one, if a device has no client or no broker.
+  [[nodiscard]] std::optional<std::string> find_unready_reason() const;
+
+  void send_measurements(std::int64_t snapshot_id, const std::vector<DeviceMessage>& messages);
+  // Publishes every switch state and tap as a retained message.
+  void send_switch_states(std::int64_t snapshot_id, const grid::TopologyChange& deviation);
+
+ private:
+  struct Publisher {
+    explicit Publisher(ingest::mqtt::ClientOptions options);
+
+    std::atomic<bool> is_connected = false;
+    ingest::mqtt::Connection connection;
+  };
+
+  void publish_message(std::int64_t time_ms, const DeviceMessage& message, bool is_retained);
+
+  ingest::TelemetryModel model_;
+  MessageEncoder encoder_;
+  // Both by source index.
+  std::map<Index, PmuServer> servers_;
+  std::map<Index, Publisher> publishers_;
+};
+
+}  // namespace gridse::replay

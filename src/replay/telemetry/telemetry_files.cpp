@@ -1,0 +1,94 @@
+#include "replay/telemetry/telemetry_files.h"
+
+#include <algorithm>
+#include <set>
+
+#include "common/file_io.h"
+#include "common/input_error.h"
+#include "ingest/config.h"
+
+namespace gridse::replay {
+namespace {
+
+constexpr std::string_view kTopicPrefix = "broker/cuvara/";
+
+void append_row(std::string& csv, std::string_view group, std::string_view key, Id id, std::string_view unit) {
+  fmt::format_to(std::back_inserter(csv), "{}#{},{},{},1,1,\n", group, key, id, unit);
+}
+
+// The generator lists a bus's current phasor directly after its voltage phasor.
+void append_phasor_rows(std::string& csv, const std::string& stream, const std::vector<Id>& ids,
+                        const grid::ElementIndex& index) {
+  for (int pmu_id = 0; const Id id : ids) {
+    const bool is_voltage = index.get_element(id).component == grid::Component::kSymVoltageSensor;
+    if (is_voltage) ++pmu_id;
+    append_row(csv, fmt::format("{}/{}", stream, pmu_id), is_voltage ? "V1" : "I1", id, is_voltage ? "V_LN" : "A");
+  }
+}
+
+void append_meter_rows(std::string& csv, const std::string& stream, const std::vector<Id>& ids,
+                       const grid::ElementIndex& index) {
+  const std::string group = fmt::format("{}{}", kTopicPrefix, stream);
+  for (const Id id : ids) {
+    const auto append_value = [&](std::string_view name, std::string_view unit) {
+      append_row(csv, group, fmt::format("{}{}", name, id), id, unit);
+    };
+    switch (grid::get_quantity(index.get_element(id).component)) {
+      case grid::Quantity::kVoltage:
+        append_value("u", "V");
+        break;
+      case grid::Quantity::kPower:
+        append_value("p", "kW");
+        append_value("q", "kvar");
+        break;
+      case grid::Quantity::kCurrent:
+        append_value("i", "A");
+        append_value("phi", "deg");
+    }
+  }
+}
+
+void append_switch_rows(std::string& csv, const std::vector<synthetic::SwitchingOperation>& operations) {
+  std::set<std::pair<Id, std::string_view>> attributes;
+  for (const synthetic::SwitchingOperation& operation : operations) {
+    for (const grid::ElementChange& change : operation) {
+      if (change.statuses[0].has_value()) attributes.emplace(change.id, "from_status");
+      if (change.statuses[1].has_value()) attributes.emplace(change.id, "to_status");
+      if (change.tap_pos) attributes.emplace(change.id, "tap");
+    }
+  }
+  for (const auto& [id, unit] : attributes) {
+    append_row(csv, fmt::format("{}switches", kTopicPrefix), fmt::format("{}{}", unit, id), id, unit);
+  }
+}
+
+}  // namespace
+
+void write_telemetry_files(const synthetic::SyntheticGrid& grid, int base_port,
+                           const std::filesystem::path& output_directory) {
+  const grid::ElementIndex index(grid.network);
+  std::string csv = "address,sensor,unit,ratio,sign,accuracy\n";
+  std::string toml = fmt::format(
+      "format_version = 1\npoints = \"{}\"\n\n[sources.broker]\nprotocol = \"mqtt\"\n"
+      "address = \"127.0.0.1:{}\"\ntopics = [\"cuvara/#\"]\n",
+      ingest::kPointMapFileName, base_port);
+  int stream_id = 0;
+  for (const auto& [stream, ids] : grid.network.streams) {
+    if (stream.ends_with("-pmu")) {
+      ++stream_id;
+      toml += fmt::format("\n[sources.{}]\nprotocol = \"c37.118\"\naddress = \"127.0.0.1:{}\"\nstream_id = {}\n",
+                          stream, base_port + stream_id, stream_id);
+      append_phasor_rows(csv, stream, ids, index);
+    } else {
+      append_meter_rows(csv, stream, ids, index);
+    }
+  }
+  if (base_port + stream_id > std::numeric_limits<std::uint16_t>::max()) {
+    throw InputError("--telemetry-port: {} leaves no room for {} concentrators", base_port, stream_id);
+  }
+  append_switch_rows(csv, grid.switching_operations);
+  write_file_atomically(output_directory / ingest::kPointMapFileName, csv);
+  write_file_atomically(output_directory / ingest::kTelemetryFileName, toml);
+}
+
+}  // namespace gridse::replay

@@ -1,0 +1,97 @@
+#include "replay/topology_sender.h"
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "common/input_error.h"
+#include "synthetic/generator/switching.h"
+
+namespace gridse::replay {
+namespace {
+
+constexpr auto kCallTimeout = std::chrono::seconds(30);
+
+}  // namespace
+
+TopologySender::TopologySender(HedgedClient& client, const grid::Network& network, const grid::ElementIndex& index,
+                               std::optional<std::set<Id>> switched_ids)
+    : client_(client),
+      network_(network),
+      index_(index),
+      switched_ids_(std::move(switched_ids)),
+      tracker_(network, index),
+      request_id_prefix_(fmt::format("replay-{:08x}", std::random_device()())) {}
+
+std::string TopologySender::get_next_log_target() const {
+  return fmt::format("/v1/topology/changes?after={}", last_recorded_version_);
+}
+
+std::vector<TopologySender::LoggedChange> TopologySender::parse_log_page(std::string_view json) {
+  const auto page = nlohmann::json::parse(json);
+  std::vector<LoggedChange> changes;
+  for (const nlohmann::json& change : page.at("changes")) {
+    const std::string request_id = change.at("request_id");
+    const bool is_by_operator = !request_id.starts_with(request_id_prefix_) && !request_id.starts_with("telemetry-");
+    last_recorded_version_ = change.at("topology_version");
+    nlohmann::json update;
+    for (const auto& [component, elements] : change.at("update").items()) {
+      for (const nlohmann::json& element : elements) {
+        if (!is_foreign(element.at("id"))) update[component].push_back(element);
+      }
+    }
+    LoggedChange& entry = changes.emplace_back(is_by_operator);
+    try {
+      if (!update.empty()) entry.change = grid::parse_topology_change(update.dump(), network_, index_);
+    } catch (const InputError& error) {
+      throw InputError("the cluster's topology version {} does not fit the replayed network: {}",
+                       last_recorded_version_, error.what());
+    }
+  }
+  return changes;
+}
+
+bool TopologySender::record_log_page(std::string_view json) {
+  const std::vector<LoggedChange> entries = parse_log_page(json);
+  for (const LoggedChange& entry : entries) tracker_.record_change(entry.change);
+  return !entries.empty();
+}
+
+bool TopologySender::record_operator_changes(std::string_view json) {
+  const grid::TopologyChange previous_overrides = overrides_;
+  for (const LoggedChange& entry : parse_log_page(json)) {
+    for (const grid::ElementChange& element : entry.change) {
+      const bool is_simulated =
+          element.component == grid::Component::kLine || element.component == grid::Component::kTransformer;
+      if (!entry.is_by_operator || !is_simulated) continue;
+      tracker_.record_change({element});
+      synthetic::apply_overrides({tracker_.get_state(element.id)}, overrides_);
+    }
+  }
+  return overrides_ != previous_overrides;
+}
+
+void TopologySender::send_state(std::int64_t snapshot_id, grid::TopologyChange deviation) {
+  std::erase_if(deviation, [this](const grid::ElementChange& element) { return is_foreign(element.id); });
+  const grid::TopologyChange change = tracker_.advance_to_state(deviation);
+  if (change.empty()) return;
+  request_bodies_.push_back(
+      net::share_bytes(fmt::format(R"({{"request_id":"{0}-{1}","effective_time_ms":{1},"update":{2}}})",
+                                   request_id_prefix_, snapshot_id, grid::format_topology_change(change))));
+  if (request_bodies_.size() == 1) send_first_request();
+}
+
+void TopologySender::send_first_request() {
+  client_.send_request({.method = "POST",
+                        .target = "/v1/topology/changes",
+                        .headers = {{"Content-Type", "application/json"}},
+                        .body = request_bodies_.front()},
+                       kCallTimeout, [this](const CallResult& result) {
+                         if (result.status == CallStatus::kRefused) {
+                           throw InputError("the cluster refused a topology change: {}", result.error);
+                         }
+                         if (result.status == CallStatus::kSucceeded) request_bodies_.pop_front();
+                         if (!request_bodies_.empty()) send_first_request();
+                       });
+}
+
+}  // namespace gridse::replay

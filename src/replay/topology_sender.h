@@ -1,0 +1,51 @@
+#pragma once
+
+// Keeps the cluster's switch state equal to that of the replayed snapshots.
+
+#include "replay/hedged_client.h"
+#include "replay/topology_tracker.h"
+
+namespace gridse::replay {
+
+class TopologySender {
+ public:
+  // The references must outlive this object. With `switched_ids`, it neither reads nor sets any other element's state.
+  TopologySender(HedgedClient& client, const grid::Network& network, const grid::ElementIndex& index,
+                 std::optional<std::set<Id>> switched_ids);
+
+  // Returns the request target of the first page of the cluster's topology log that is not yet recorded.
+  [[nodiscard]] std::string get_next_log_target() const;
+  // Records changes that the cluster already has. Returns false if the page is empty. Throws InputError if a change
+  // does not fit the network.
+  bool record_log_page(std::string_view json);
+  // Reads a page of changes made during the replay. A line or transformer that an operator has changed keeps that state
+  // as an override. Returns whether the overrides have changed.
+  bool record_operator_changes(std::string_view json);
+  [[nodiscard]] const grid::TopologyChange& get_overrides() const { return overrides_; }
+
+  // Sends the change, if any, that gives the cluster the network with `deviation` from `snapshot_id` on. Changes are
+  // sent one at a time, in order, each until it is acknowledged. A refusal throws InputError from the event loop.
+  void send_state(std::int64_t snapshot_id, grid::TopologyChange deviation);
+
+ private:
+  struct LoggedChange {
+    bool is_by_operator = false;
+    grid::TopologyChange change;
+  };
+
+  std::vector<LoggedChange> parse_log_page(std::string_view json);
+  [[nodiscard]] bool is_foreign(Id id) const { return switched_ids_ && !switched_ids_->contains(id); }
+  void send_first_request();
+
+  HedgedClient& client_;
+  const grid::Network& network_;
+  const grid::ElementIndex& index_;
+  std::optional<std::set<Id>> switched_ids_;
+  TopologyTracker tracker_;
+  grid::TopologyChange overrides_;
+  std::int64_t last_recorded_version_ = 0;
+  std::string request_id_prefix_;  // unique to this process
+  std::deque<net::SharedBytes> request_bodies_;
+};
+
+}  // namespace gridse::replay
