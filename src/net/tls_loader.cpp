@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "common/file_io.h"
-#include "common/input_error.h"
 #include "net/certificates.h"
 
 namespace gridse::net {
@@ -19,7 +18,7 @@ const LoadedTlsFiles& TlsLoader::load_files() {
   try {
     update_context();
     last_error_.clear();
-  } catch (const InputError& error) {
+  } catch (const TlsFileError& error) {
     if (std::exchange(last_error_, error.what()) != error.what()) {
       spdlog::warn("keeping the previous certificates: {}", error.what());
     }
@@ -53,9 +52,9 @@ void TlsLoader::update_context() try {
     context->use_private_key_file(files_.private_key, ssl::context::pem);
   }
   loaded_ = {context, authority_digest, certificate_digest, find_earliest_expiry(certificate + '\n' + authority)};
-} catch (const boost::system::system_error& error) {
-  throw InputError(R"(cannot load the TLS files (authority "{}", certificate "{}", private_key "{}"): {})",
-                   files_.authority.string(), files_.certificate.string(), files_.private_key.string(), error.what());
+} catch (const std::runtime_error& error) {
+  throw TlsFileError(R"(cannot load the TLS files (authority "{}", certificate "{}", private_key "{}"): {})",
+                     files_.authority.string(), files_.certificate.string(), files_.private_key.string(), error.what());
 }
 
 }  // namespace gridse::net

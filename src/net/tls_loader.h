@@ -8,6 +8,7 @@
 #include <string>
 
 #include "common/digest.h"
+#include "common/input_error.h"
 #include "net/tls.h"
 
 namespace boost::asio::ssl {
@@ -17,6 +18,12 @@ class context;  // NOLINT(readability-identifier-naming)
 namespace gridse::net {
 
 enum class TlsSide : std::uint8_t { kClient, kServer };
+
+// A file is unreadable or invalid, which is temporary while the files are being copied.
+class TlsFileError : public InputError {
+ public:
+  using InputError::InputError;
+};
 
 struct LoadedTlsFiles {
   std::shared_ptr<boost::asio::ssl::context> context;
@@ -29,7 +36,7 @@ struct LoadedTlsFiles {
 
 class TlsLoader {
  public:
-  // Throws InputError if a file is invalid.
+  // Throws TlsFileError.
   TlsLoader(TlsFiles files, TlsSide side);
 
   // Reads the files again. While they are invalid, as when the certificate is copied but its key is not yet, it logs

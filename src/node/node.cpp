@@ -197,7 +197,7 @@ void wait_for_idle_phase(const ClusterConfig& config, const NodeConfig& node) {
 
 }  // namespace
 
-void run_node(const std::filesystem::path& config_path, const std::string& name) {
+void run_node(const std::filesystem::path& config_path, const std::string& name) try {
   configure_json_logging(name);
   net::reserve_file_descriptors();
   const ClusterConfig config = load_config(config_path);
@@ -215,6 +215,9 @@ void run_node(const std::filesystem::path& config_path, const std::string& name)
   set_thread_affinity(assign_cpus(config, node_config, read_thread_affinity()).main_cpu_ids);
   loop.run();
   spdlog::info("stopping on a signal");
+} catch (const net::TlsFileError& error) {
+  // A supervisor exits on an InputError, but restarts the node after any other, until the files are complete.
+  throw std::runtime_error(error.what());
 }
 
 }  // namespace gridse::node

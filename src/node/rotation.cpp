@@ -8,6 +8,7 @@
 #include "node/config_file.h"
 #include "node/layout.h"
 #include "node/site.h"
+#include "storage/directory.h"
 
 namespace gridse::node {
 namespace {
@@ -68,6 +69,7 @@ AuthorityStep advance_authority_rotation(const fs::path& site, int validity_days
     save_trusted_authorities(site, hosts, read_file(site / kIssuedFileName));
     fs::remove(site / kNextAuthorityFileName);
     fs::remove(site / kIssuedFileName);
+    storage::sync_path(site);
     return AuthorityStep::kDistrustOldAuthority;
   }
   if (fs::exists(site / kTrustedFileName)) {
@@ -75,6 +77,7 @@ AuthorityStep advance_authority_rotation(const fs::path& site, int validity_days
                           {.is_private = true, .is_durable = true});
     write_machine_certificates(site, hosts, validity_days);
     fs::rename(site / kTrustedFileName, site / kIssuedFileName);
+    storage::sync_path(site);
     return AuthorityStep::kIssueCertificates;
   }
   const std::string old_pem = read_file(site / kAuthorityFileName);

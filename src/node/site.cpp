@@ -3,6 +3,7 @@
 #include "common/file_io.h"
 #include "net/random_bytes.h"
 #include "node/config_file.h"
+#include "storage/directory.h"
 
 namespace gridse::node {
 namespace {
@@ -32,6 +33,9 @@ void save_site_config(const fs::path& site, const ClusterConfig& config) {
     fs::remove(directory / kConfigFileName);
     // The file lists every node, so the size of separate copies would be quadratic in the number of hosts.
     fs::create_hard_link(site / kConfigFileName, directory / kConfigFileName);
+    for (const fs::path& changed : {directory, directory.parent_path(), site}) {
+      storage::sync_path(changed);
+    }
   }
 }
 
@@ -46,7 +50,8 @@ std::string create_authority_file(const fs::path& path) {
 void save_trusted_authorities(const fs::path& site, const std::set<std::string>& hosts,
                               const std::string& authorities_pem) {
   for (const std::string& host : hosts) {
-    write_file_atomically(get_machine_directory(site, host) / kAuthorityFileName, authorities_pem);
+    write_file_atomically(get_machine_directory(site, host) / kAuthorityFileName, authorities_pem,
+                          {.is_durable = true});
   }
   write_file_atomically(site / kAuthorityFileName, authorities_pem, {.is_durable = true});
 }
@@ -56,8 +61,9 @@ void write_machine_certificates(const fs::path& site, const std::set<std::string
   for (const std::string& host : hosts) {
     const net::Credentials credentials = net::issue_certificate({signer_pem, signer_pem}, host, validity_days);
     const fs::path directory = get_machine_directory(site, host);
-    write_file_atomically(directory / kPrivateKeyFileName, credentials.private_key_pem, {.is_private = true});
-    write_file_atomically(directory / kCertificateFileName, credentials.certificate_pem);
+    write_file_atomically(directory / kPrivateKeyFileName, credentials.private_key_pem,
+                          {.is_private = true, .is_durable = true});
+    write_file_atomically(directory / kCertificateFileName, credentials.certificate_pem, {.is_durable = true});
   }
   save_trusted_authorities(site, hosts, read_file(site / kAuthorityFileName));
 }

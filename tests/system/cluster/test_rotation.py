@@ -76,6 +76,24 @@ def test_certificates_and_authority_rotate_without_a_miss(deployment, run_gridse
             fetch_server_certificate(address, site, old_credentials)
 
 
+@pytest.mark.parametrize("file_name", ["machine.crt", "machine.key"])
+def test_start_waits_for_a_partially_copied_file(deployment, run_gridse, file_name):
+    client, (machine, *_) = deployment
+    machine.stop_process()
+    path = machine.directory / file_name
+    path.write_bytes(path.read_bytes()[:100])
+    machine.start_process()
+
+    def has_restarted_every_node():
+        assert machine.process.poll() is None
+        logs = [log.read_text() for log in machine.directory.glob("logs/*.log")]
+        return min(log.count("cannot load the TLS files") for log in logs) >= 2
+
+    wait_until(has_restarted_every_node, "every node has reported the file twice")
+    copy_site(client.directory, [machine])
+    run_gridse("status", "--cluster", client.cluster_file, "--wait-s", TIMEOUT_S)
+
+
 def test_verification_ignores_a_drained_node(deployment, run_gridse):
     client, _ = deployment
     run_gridse("drain", "--cluster", client.cluster_file, "worker-0")
