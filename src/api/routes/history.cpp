@@ -1,4 +1,4 @@
-#include <ranges>
+#include <deque>
 
 #include "api/routes/routes.h"
 
@@ -24,36 +24,59 @@ struct HistoryRow {
 // By model version: whether the model has the bus.
 using BusPresence = std::map<protocol::TopologyVersion, bool>;
 
-// Reads the commit log page by page, a few pages ahead of the rows that are loaded, which bounds its memory.
+// Shared, because a Future copies its value into each Future that is chained to it.
+using HistoryRows = std::shared_ptr<const std::vector<HistoryRow>>;
+
+// Reads the commit log page by page, a few pages ahead of the rows that are loaded. Only the rows grow with the range,
+// and the main thread handles one page at a time.
 class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
  public:
-  HistoryScan(Services& services, Id bus_id, BusPresence presence, SnapshotId last_id)
-      : services_(services), bus_id_(bus_id), presence_(std::move(presence)), last_id_(last_id) {}
+  HistoryScan(Services& services, Id bus_id, BusPresence presence, SnapshotId first_id, SnapshotId last_id)
+      : services_(services), bus_id_(bus_id), presence_(std::move(presence)), next_id_(first_id), last_id_(last_id) {}
 
-  Future<std::vector<HistoryRow>> scan_from(SnapshotId first_id) {
-    if (first_id > last_id_) {
-      return join_futures(pages_).then([](const std::vector<std::vector<HistoryRow>>& pages) {
-        const auto rows = std::views::join(pages);
-        return std::vector(rows.begin(), rows.end());
-      });
-    }
-    const std::int64_t limit = std::min(kRecordsPerPage, ((last_id_ - first_id) / get_period_ms()) + 1);
-    return services_.reader.log.read_commits(first_id, limit)
-        .then(std::bind_front(&HistoryScan::scan_page, shared_from_this(), first_id));
+  Future<HistoryRows> start_scan() {
+    rows_->reserve(std::max<std::int64_t>(count_remaining_snapshots(), 0));
+    advance_scan();
+    return result_;
   }
 
  private:
   [[nodiscard]] std::int64_t get_period_ms() const { return services_.cluster.period.count(); }
+  [[nodiscard]] std::int64_t count_remaining_snapshots() const { return ((last_id_ - next_id_) / get_period_ms()) + 1; }
 
-  Future<std::vector<HistoryRow>> scan_page(SnapshotId first_id, const std::vector<CommitRecord>& records) {
-    pages_.push_back(load_rows(first_id, records));
-    const SnapshotId next_id = (records.empty() ? last_id_ : records.back().snapshot_id()) + get_period_ms();
-    if (pages_.size() <= kPendingPageLimit) {
-      return scan_from(next_id);
+  void advance_scan() {
+    if (next_id_ <= last_id_ && pending_pages_.size() <= kPendingPageLimit) {
+      run_step(services_.reader.log.read_commits(next_id_, std::min(kRecordsPerPage, count_remaining_snapshots())),
+               &HistoryScan::start_page);
+    } else if (!pending_pages_.empty()) {
+      const Future<std::vector<HistoryRow>> page = pending_pages_.front();
+      pending_pages_.pop_front();
+      run_step(page, &HistoryScan::append_page);
+    } else {
+      result_.set_result(HistoryRows(rows_));
     }
-    return pages_.rbegin()[kPendingPageLimit].then(
-        [self = shared_from_this(), next_id](const auto&) { return self->scan_from(next_id); });
   }
+
+  // Passes the value of `input` to `step`, and advances the scan. An error ends it.
+  template <typename Value>
+  void run_step(const Future<Value>& input, void (HistoryScan::*step)(const Value&)) {
+    input.on_ready([self = shared_from_this(), step](const Future<Value>& ready) {
+      try {
+        std::invoke(step, self, ready.get_value());
+      } catch (const std::exception&) {
+        self->result_.set_error(std::current_exception());
+        return;
+      }
+      self->advance_scan();
+    });
+  }
+
+  void start_page(const std::vector<CommitRecord>& records) {
+    pending_pages_.push_back(load_rows(next_id_, records));
+    next_id_ = (records.empty() ? last_id_ : records.back().snapshot_id()) + get_period_ms();
+  }
+
+  void append_page(const std::vector<HistoryRow>& page) { rows_->insert(rows_->end(), page.begin(), page.end()); }
 
   Future<std::vector<HistoryRow>> load_rows(SnapshotId first_id, const std::vector<CommitRecord>& records) {
     std::vector<HistoryRow> rows;
@@ -86,8 +109,11 @@ class HistoryScan : public std::enable_shared_from_this<HistoryScan> {
   Services& services_;
   Id bus_id_;
   BusPresence presence_;
+  SnapshotId next_id_;
   SnapshotId last_id_;
-  std::vector<Future<std::vector<HistoryRow>>> pages_;
+  std::deque<Future<std::vector<HistoryRow>>> pending_pages_;
+  std::shared_ptr<std::vector<HistoryRow>> rows_ = std::make_shared<std::vector<HistoryRow>>();
+  Future<HistoryRows> result_;
 };
 
 Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows) {
@@ -134,14 +160,14 @@ Future<BusPresence> load_presence(Services& services, Id bus_id,
   });
 }
 
-Future<std::vector<HistoryRow>> read_history(Services& services, Id bus_id, std::optional<std::int64_t> from_ms,
-                                             std::optional<std::int64_t> to_ms) {
+Future<HistoryRows> read_history(Services& services, Id bus_id, std::optional<std::int64_t> from_ms,
+                                 std::optional<std::int64_t> to_ms) {
   if (from_ms && to_ms && *from_ms > *to_ms) {
     throw InputError("from: expected at most the value of to, {}, got {}", *to_ms, *from_ms);
   }
   return services.reader.log.read_heads().then([=, &services](const protocol::LogHeads& heads) {
     if (!heads.commit || !heads.topology) {
-      return Future(std::vector<HistoryRow>());
+      return Future(std::make_shared<const std::vector<HistoryRow>>());
     }
     const std::int64_t period_ms = services.cluster.period.count();
     const SnapshotId decided_id = heads.commit->record.snapshot_id();
@@ -156,8 +182,8 @@ Future<std::vector<HistoryRow>> read_history(Services& services, Id bus_id, std:
     return services.reader.networks.read_activations(std::numeric_limits<std::size_t>::max(), first_id)
         .then(std::bind_front(load_presence, std::ref(services), bus_id))
         .then([=, &services](const BusPresence& presence) {
-          return std::make_shared<HistoryScan>(services, bus_id, presence, last_id)
-              ->scan_from(std::max(first_id, services.reader.log.get_first_retained_id()));
+          const SnapshotId retained_id = std::max(first_id, services.reader.log.get_first_retained_id());
+          return std::make_shared<HistoryScan>(services, bus_id, presence, retained_id, last_id)->start_scan();
         });
   });
 }
@@ -165,9 +191,9 @@ Future<std::vector<HistoryRow>> read_history(Services& services, Id bus_id, std:
 Future<net::HttpResponse> get_history(Services& services, const Request& request) {
   const auto bus_id = static_cast<Id>(request.find_integer("bus_id", kIdRange).value());
   const ReportFormat format = negotiate_format(request.message.headers);
-  const auto encode_rows = [&services, bus_id, format](const std::vector<HistoryRow>& rows) {
+  const auto encode_rows = [&services, bus_id, format](const HistoryRows& rows) {
     return services.reader.bulk_tasks.run_task(
-        [=] { return net::share_bytes(format.encode_report(make_history_report(bus_id, rows))); });
+        [=] { return net::share_bytes(format.encode_report(make_history_report(bus_id, *rows))); });
   };
   return respond_with_body(
       read_history(services, bus_id, request.find_integer("from"), request.find_integer("to")).then(encode_rows),

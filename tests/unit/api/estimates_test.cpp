@@ -155,6 +155,27 @@ TEST_F(EstimatesTest, HistoryFollowsBusThroughSkipAndTransfer) {
   EXPECT_EQ(history["u_pu"], Json({first["buses"]["u_pu"][0], nullptr, 0, last["buses"]["u_pu"][0]}));
 }
 
+TEST_F(EstimatesTest, HistoryOfMorePagesThanItLoadsAtOnceIsCompleteOrFails) {
+  std::vector<SnapshotId> expected_ids;
+  std::vector<std::string> expected_statuses;
+  for (int index = 0; index <= 800; ++index) {
+    const bool has_frames = index % 100 == 0;
+    expected_ids.push_back(has_frames ? publish_snapshot() : begin_snapshot());
+    expected_statuses.emplace_back(has_frames ? "estimated" : "skipped");
+  }
+  const std::string target =
+      fmt::format("/v1/buses/{}/history?from={}", ThreeFeederNetwork::get_node_id(0, 10), expected_ids.front());
+  const Json history = get_json(target)["history"];
+  EXPECT_EQ(history["snapshot_id"], Json(expected_ids));
+  EXPECT_EQ(history["status"], Json(expected_statuses));
+
+  lose_messages([lost_id = expected_ids[300]](const std::string&, const protocol::Envelope& message) {
+    return std::ranges::count(message.store().get_request().references(), lost_id,
+                              &protocol::BlobReference::snapshot_id) > 0;
+  });
+  EXPECT_EQ(send_request({.target = target}).status, 503);
+}
+
 TEST_F(EstimatesTest, HistoryEqualsTheEstimatesWhileFeedersAreSwitched) {
   std::vector<SnapshotId> snapshot_ids = {publish_snapshot()};
   for (int index = 0; index < 9; ++index) {
