@@ -5,3 +5,5 @@ add_executable(coordinator_benchmark EXCLUDE_FROM_ALL planning/coordinator_bench
 target_link_libraries(coordinator_benchmark PRIVATE gridse_protocol CLI11::CLI11 jemalloc)
 add_executable(border_benchmark EXCLUDE_FROM_ALL planning/border_benchmark.cpp)
 target_link_libraries(border_benchmark PRIVATE gridse_estimation gridse_synthetic CLI11::CLI11 jemalloc)
+add_executable(fill_store EXCLUDE_FROM_ALL reads/fill_store.cpp)
+target_link_libraries(fill_store PRIVATE gridse_storage CLI11::CLI11)

@@ -9,7 +9,6 @@ import json
 import os
 import random
 import statistics
-import time
 from pathlib import Path
 from typing import Any
 
@@ -63,8 +62,7 @@ def main() -> None:
             cluster.replay_snapshots(f"--snapshots={options.snapshots}", "--switch-every=1")
     with run_cluster(options, options.data_directory) as cluster:
         # Restarted stores compare their inventories, which a restart of a gateway does not cause.
-        while cluster.connect_gateway(1).fetch_json("/v1/status")["problems"]:
-            time.sleep(0.5)
+        cluster.wait_until_healthy()
         measure_histories(cluster, options.snapshots)
         if options.from_disk:
             evict_page_cache(options.data_directory)

@@ -14,6 +14,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 TIMEOUT_S = 30
+BUILD_DIRECTORY = Path(__file__).parents[2] / "build/release"
 
 
 class Connection:
@@ -68,6 +69,7 @@ class Cluster:
     executable: Path
     cluster_file: Path
     period_ms: int
+    preset_options: tuple[str, ...]
 
     def connect_gateway(self, index: int = 0) -> Connection:
         description = json.loads(self.cluster_file.read_text())
@@ -87,21 +89,33 @@ class Cluster:
         rollups = "".join(Path(f"/proc/{pid}/smaps_rollup").read_text() for pid in self.list_process_ids(role))
         return sum(map(int, re.findall(r"\nPss: +(\d+)", rollups))) * 1024 / 1e6
 
+    def wait_until_healthy(self) -> None:
+        while self.connect_gateway(1).fetch_json("/v1/status")["problems"]:
+            time.sleep(0.1)
+
+    @contextlib.contextmanager
+    def start_replay(self, *options: str) -> Iterator[subprocess.Popen[bytes]]:
+        command = [f"{self.executable}", "replay", *self.preset_options, f"--cluster={self.cluster_file}", *options]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as replayer:
+            try:
+                yield replayer
+            finally:
+                replayer.terminate()
+
     def replay_snapshots(self, *options: str) -> Any:
         """Return the replayer's summary."""
         summary_file = self.cluster_file.with_name("summary.json")
-        command = [f"{self.executable}", "replay", "--preset=cuvara", f"--cluster={self.cluster_file}", *options]
-        subprocess.run(
-            [*command, "--deadline-ms=1500", f"--summary={summary_file}"], stdout=subprocess.DEVNULL, check=False
-        )
+        with self.start_replay(*options, "--deadline-ms=1500", f"--summary={summary_file}") as replayer:
+            replayer.wait()
         return json.loads(summary_file.read_text())
 
 
 def make_parser(description: str | None, snapshot_count: int, period_ms: int) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("--gridse", type=Path, default=Path(__file__).parents[2] / "build/release/gridse")
+    parser.add_argument("--gridse", type=Path, default=BUILD_DIRECTORY / "gridse")
     parser.add_argument("--snapshots", type=int, default=snapshot_count)
     parser.add_argument("--period-ms", type=int, default=period_ms)
+    parser.add_argument("--scale", type=float, default=1, help="of the preset")
     parser.add_argument("--base-port", type=int, default=7400)
     return parser
 
@@ -109,10 +123,11 @@ def make_parser(description: str | None, snapshot_count: int, period_ms: int) ->
 @contextlib.contextmanager
 def run_cluster(options: argparse.Namespace, directory: Path) -> Iterator[Cluster]:
     """Resumes the cluster in `directory` if there is one."""
-    cluster = Cluster(options.gridse, directory / "cluster/cluster.json", options.period_ms)
+    preset_options = ("--preset=cuvara", f"--scale={options.scale}")
+    cluster = Cluster(options.gridse, directory / "cluster/cluster.json", options.period_ms, preset_options)
     command = [options.gridse, "up", "--data-dir", cluster.cluster_file.parent]
     if not cluster.cluster_file.parent.exists():
-        generate_command = [options.gridse, "generate", "--preset=cuvara", "--snapshots=0", "--output", directory]
+        generate_command = [options.gridse, "generate", *preset_options, "--snapshots=0", "--output", directory]
         subprocess.run(generate_command, check=True, stdout=subprocess.DEVNULL)
         command += [
             f"--network={directory}/input.json",

@@ -16,7 +16,7 @@ using protocol::Callback;
 using protocol::Duration;
 
 // Increment it for any change of protocol/messages.proto that an older node would misread.
-constexpr std::uint32_t kProtocolVersion = 1;
+constexpr std::uint32_t kProtocolVersion = 2;
 constexpr std::ptrdiff_t kMinComputeThreadCount = 4;
 // A stalled zone occupies two threads.
 constexpr std::ptrdiff_t kMinWorkerThreadCount = 8;

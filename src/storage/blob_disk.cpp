@@ -3,13 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <limits>
 #include <map>
 #include <mutex>
 #include <stdexcept>
 
-#include "protocol/store/blob_client.h"
 #include "storage/blob/segment_pool.h"
+#include "storage/blob/summary_cache.h"
 #include "storage/directory.h"
 
 namespace gridse::storage {
@@ -17,19 +18,24 @@ namespace {
 
 using protocol::Blob;
 using protocol::BlobReference;
+using protocol::get_segment_id;
+using protocol::kPermanentSegmentId;
+using protocol::SegmentSummary;
 
-constexpr std::int64_t kSegmentSpanMs = 600'000;
+// Maintenance summarizes a segment once it has run this often without a change to it, which takes about 8 s.
+constexpr int kIdleRunsBeforeSummary = 16;
 // Left free for checkpoints, and for an etcd member on the same file system.
 constexpr std::uintmax_t kMaxReservedBytes = std::uintmax_t{512} << 20;
 constexpr std::uintmax_t kMaxReservedPercent = 10;
 
-constexpr SegmentId get_segment_id(std::int64_t snapshot_id) { return snapshot_id - snapshot_id % kSegmentSpanMs; }
-
-constexpr SegmentId kPermanentSegmentId = get_segment_id(protocol::kPermanentSnapshotId);
-
 class SegmentedBlobDisk final : public protocol::BlobDisk {
  public:
-  explicit SegmentedBlobDisk(const std::filesystem::path& directory) : directory_(directory), pool_(directory) {}
+  explicit SegmentedBlobDisk(const std::filesystem::path& directory)
+      : directory_(directory), pool_(directory), summaries_(directory) {
+    for (const SegmentId id : pool_.list_segments()) {
+      idle_run_counts_[id] = 0;
+    }
+  }
 
   void write_blobs(const std::vector<const Blob*>& blobs) override {
     std::map<SegmentId, std::vector<const Blob*>> batches;
@@ -44,6 +50,7 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     }
     const std::scoped_lock lock(write_mutex_);
     for (const auto& batch : batches) {
+      idle_run_counts_[batch.first] = 0;
       pool_.create_and_use_segment(batch.first, [&](Segment& segment) { segment.write_blobs(batch.second); });
     }
   }
@@ -56,6 +63,7 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
 
   void delete_blob_if_corrupt(const BlobReference& reference) override {
     const std::scoped_lock lock(write_mutex_);
+    idle_run_counts_[get_segment_id(reference.snapshot_id())] = 0;
     use_segment_of(reference, [&](Segment& segment) { segment.delete_blob_if_corrupt(reference); });
   }
 
@@ -70,16 +78,49 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     std::optional<BlobReference> position_in_segment = position;
     std::optional<SegmentId> id = position ? get_segment_id(position->snapshot_id()) : kPermanentSegmentId;
     while (id && references.size() < limit) {
-      pool_.use_segment(*id, [&](Segment& segment) { segment.list_blobs(position_in_segment, limit, references); });
+      visit_blobs(*id, position_in_segment, [&](const BlobReference& reference) {
+        references.push_back(reference);
+        return references.size() < limit;
+      });
       position_in_segment.reset();
       id = find_older_segment(id == kPermanentSegmentId ? std::numeric_limits<SegmentId>::max() : *id);
     }
     return references;
   }
 
+  void visit_blobs(SegmentId id, const std::optional<BlobReference>& position, const BlobVisitor& visitor) override {
+    pool_.use_segment(id, [&](Segment& segment) { segment.visit_blobs(position, visitor); });
+  }
+
+  std::vector<SegmentId> list_segments() override { return pool_.list_segments(); }
+
+  SegmentSummary summarize_segment(SegmentId id) override {
+    // A later checkpoint would change the file version.
+    pool_.use_segment(id, &Segment::run_maintenance);
+    // No write is in progress under the lock, so a write that the summary lacks changes the version afterwards.
+    std::unique_lock lock(write_mutex_);
+    const std::string file_version = pool_.read_file_version(id);
+    lock.unlock();
+    SegmentSummary summary;
+    summary.set_segment_id(id);
+    visit_blobs(id, std::nullopt, [&summary](const BlobReference& reference) {
+      add_to_summary(reference, summary);
+      return true;
+    });
+    if (pool_.read_file_version(id) == file_version) {
+      cache_summary(merge_buckets(summary), file_version);
+    }
+    return summary;
+  }
+
+  std::optional<SegmentSummary> find_cached_summary(SegmentId id) override {
+    return summaries_.find_summary(id, pool_.read_file_version(id));
+  }
+
   void delete_snapshots_before(std::int64_t snapshot_id) override {
     while (const auto id = find_older_segment(get_segment_id(snapshot_id))) {
       pool_.delete_segment(*id);
+      summaries_.erase_summary(*id);
     }
   }
 
@@ -87,14 +128,47 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     for (const SegmentId id : pool_.get_open_segments()) {
       pool_.use_segment(id, &Segment::run_maintenance);
     }
+    summarize_idle_segment();
+    summaries_.save_changes();
     return {.available_bytes = get_available_bytes(),
-            .lost_file_count = pool_.get_lost_segment_count(),
+            .lost_file_count = pool_.get_lost_segment_count() + damaged_index_count_,
             .capacity_bytes = std::filesystem::space(directory_).capacity};
   }
 
  private:
   void use_segment_of(const BlobReference& reference, const SegmentPool::Action& action) {
     pool_.use_segment(get_segment_id(reference.snapshot_id()), action);
+  }
+
+  void cache_summary(const SegmentSummary& summary, const std::string& file_version) {
+    if (const auto previous = summaries_.find_summary(summary.segment_id(), file_version)) {
+      if (previous->SerializeAsString() == summary.SerializeAsString()) {
+        return;
+      }
+      summaries_.set_summary(summary, file_version);
+      ++damaged_index_count_;  // The references have changed without a write.
+    } else if (!summary.replica_sets().empty()) {
+      summaries_.set_summary(summary, file_version);
+    }
+  }
+
+  // Summarizes at most one segment, which bounds the duration of maintenance.
+  void summarize_idle_segment() {
+    std::vector<SegmentId> idle_ids;
+    for (const std::scoped_lock lock(write_mutex_); auto& [id, run_count] : idle_run_counts_) {
+      if (++run_count > kIdleRunsBeforeSummary) {
+        idle_ids.push_back(id);
+      }
+    }
+    for (const SegmentId id : idle_ids) {
+      if (const std::scoped_lock lock(write_mutex_); idle_run_counts_[id] > kIdleRunsBeforeSummary) {
+        idle_run_counts_.erase(id);
+      }
+      if (!find_cached_summary(id)) {
+        summarize_segment(id);
+        return;
+      }
+    }
   }
 
   // Never returns the permanent segment.
@@ -111,7 +185,11 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
 
   std::filesystem::path directory_;
   SegmentPool pool_;
-  std::mutex write_mutex_;  // SQLite would serialize writers by polling.
+  SummaryCache summaries_;
+  std::atomic<std::uint64_t> damaged_index_count_ = 0;
+  std::mutex write_mutex_;  // SQLite would serialize writers by polling. Also guards the next member.
+  // For each segment that may lack a cached summary: the maintenance runs since its last change.
+  std::map<SegmentId, int> idle_run_counts_;
 };
 
 }  // namespace

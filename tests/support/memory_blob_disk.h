@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <set>
 #include <stdexcept>
 #include <utility>
 
@@ -49,6 +50,44 @@ class MemoryBlobDisk final : public BlobDisk {
       page.push_back(entry->second);
     }
     return page;
+  }
+
+  void visit_blobs(SegmentId id, const std::optional<BlobReference>& position, const BlobVisitor& visitor) override {
+    // The permanent segment is at both ends of the listing if there are snapshot IDs below kSegmentSpanMs.
+    const bool is_permanent = id == kPermanentSegmentId;
+    const auto begin =
+        is_permanent ? references_.begin() : references_.lower_bound({{1 - id - kSegmentSpanMs, {}}, {}});
+    const auto end = is_permanent ? references_.end() : references_.lower_bound({{1 - id, {}}, {}});
+    for (auto entry = position ? references_.upper_bound(make_key(*position)) : begin; entry != end; ++entry) {
+      if (get_segment_id(entry->second.snapshot_id()) == id && !visitor(entry->second)) {
+        return;
+      }
+    }
+  }
+
+  std::vector<SegmentId> list_segments() override {
+    std::set<SegmentId> ids;
+    for (const auto& [key, reference] : references_) {
+      ids.insert(get_segment_id(reference.snapshot_id()));
+    }
+    return {ids.begin(), ids.end()};
+  }
+
+  SegmentSummary summarize_segment(SegmentId id) override {
+    SegmentSummary summary;
+    summary.set_segment_id(id);
+    visit_blobs(id, std::nullopt, [&summary](const BlobReference& reference) {
+      add_to_summary(reference, summary);
+      return true;
+    });
+    return summary;
+  }
+
+  // Simulates a miss for the permanent segment while the blob count is odd.
+  std::optional<SegmentSummary> find_cached_summary(SegmentId id) override {
+    return id == kPermanentSegmentId && references_.size() % 2 == 1
+               ? std::nullopt
+               : std::optional(merge_buckets(summarize_segment(id)));
   }
 
   void delete_snapshots_before(std::int64_t snapshot_id) override {

@@ -3,20 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/stable_hash.h"
+
 namespace gridse::protocol {
-namespace {
-
-// Must be equal on every node and in every release, which std::hash does not guarantee.
-std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed) {
-  constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15;
-  for (const char byte : bytes) {
-    seed = (seed ^ static_cast<unsigned char>(byte)) * kMultiplier;
-    seed = (seed ^ (seed >> 32U)) * kMultiplier;
-  }
-  return seed;
-}
-
-}  // namespace
 
 std::vector<NodeDescription> apply_membership(std::vector<NodeDescription> nodes, const MembershipRecord& record) {
   for (const MembershipRecord::Member& member : record.members()) {

@@ -12,13 +12,10 @@
 #include <vector>
 
 #include "protocol/environment.h"
-#include "protocol/store/store.pb.h"
+#include "protocol/store/segment_summary.h"
 #include "protocol/store/store_channel.h"
 
 namespace gridse::protocol {
-
-// The BlobReference.snapshot_id of blobs that never expire.
-inline constexpr std::int64_t kPermanentSnapshotId = 0;
 
 // Computes the digest of `content`. Thread-safe, so a compute task can call it.
 Blob make_blob(std::string content, std::int64_t snapshot_id, const std::vector<std::string>& stores);

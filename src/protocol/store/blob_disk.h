@@ -7,16 +7,12 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <exception>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
-#include "protocol/environment.h"
-#include "protocol/store/store.pb.h"
+#include "protocol/store/segment_summary.h"
 
 namespace gridse::protocol {
 
@@ -29,6 +25,9 @@ struct DiskHealth {
 
 class BlobDisk {
  public:
+  // Returns whether to continue.
+  using BlobVisitor = std::function<bool(const BlobReference&)>;
+
   virtual ~BlobDisk() = default;
 
   // Returns once all `blobs` are durable. After an exception any of them may be stored; earlier blobs are unaffected.
@@ -40,33 +39,19 @@ class BlobDisk {
   // True if the blob was written with exactly this reference.
   virtual bool contains_blob(const BlobReference& reference) = 0;
   // Returns the next blobs after `position`, fewer than `limit` only at the end. Permanent blobs come first, then the
-  // snapshots from newest to oldest: the order of urgency for repair.
+  // snapshots from newest to oldest.
   virtual std::vector<BlobReference> list_blobs(const std::optional<BlobReference>& position, std::size_t limit) = 0;
+  // Visits one segment's blobs after `position`, in the order of list_blobs.
+  virtual void visit_blobs(SegmentId id, const std::optional<BlobReference>& position, const BlobVisitor& visitor) = 0;
+  virtual std::vector<SegmentId> list_segments() = 0;
+  // Reads all references of the segment, which need not exist.
+  virtual SegmentSummary summarize_segment(SegmentId id) = 0;
+  // Returns merge_buckets(summarize_segment(id)) if that is known without reading the segment.
+  virtual std::optional<SegmentSummary> find_cached_summary(SegmentId id) = 0;
   // Deletes the blobs of snapshots before `snapshot_id`, except permanent ones. The newest of them may remain.
   virtual void delete_snapshots_before(std::int64_t snapshot_id) = 0;
   // Does work that write_blobs has deferred. Called between bursts of writes, and at least every few seconds.
   virtual DiskHealth run_maintenance() = 0;
 };
-
-template <typename Value>
-struct DiskResult {
-  Value value{};
-  std::optional<std::string> error;  // The message of the task's exception.
-};
-
-// Runs `task` as a disk task, then passes a DiskResult with its return value or its exception to `completion`.
-template <typename Task, typename Completion>
-void access_disk(Environment& environment, Task task, Completion completion) {
-  const auto result = std::make_shared<DiskResult<std::invoke_result_t<Task>>>();
-  environment.run_disk_task(
-      [result, task = std::move(task)]() mutable {
-        try {
-          result->value = task();
-        } catch (const std::exception& error) {
-          result->error = error.what();
-        }
-      },
-      [result, completion = std::move(completion)] { completion(std::move(*result)); });
-}
 
 }  // namespace gridse::protocol

@@ -8,6 +8,7 @@
 #include "common/digest.h"
 #include "protocol/idle_phase.h"
 #include "protocol/store/blob_client.h"
+#include "protocol/store/disk_access.h"
 #include "protocol/store/element_filter.h"
 
 namespace gridse::protocol {
@@ -137,7 +138,12 @@ void BlobReader::scrub_batch(const std::optional<BlobReference>& position) {
   const auto summary = std::make_shared<ReadSummary>();
   const auto check_blobs = [this, position, summary] {
     const std::vector<BlobReference> references = disk_.list_blobs(position, kScrubBatchSize);
+    auto segment_id = position ? std::optional(get_segment_id(position->snapshot_id())) : std::nullopt;
     for (const BlobReference& reference : references) {
+      // A reference that has disappeared from the index shows only in the segment's summary.
+      if (const SegmentId id = get_segment_id(reference.snapshot_id()); std::exchange(segment_id, id) != id) {
+        disk_.summarize_segment(id);
+      }
       read_intact_blob(reference, *summary);
     }
     return references.empty() ? std::nullopt : std::optional(references.back());

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/digest.h"
+#include "protocol/store/disk_access.h"
 
 namespace gridse::protocol {
 namespace {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/environment.h"
 #include "protocol/store/blob_disk.h"
 
 namespace gridse::protocol {

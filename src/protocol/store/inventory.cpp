@@ -5,11 +5,12 @@
 #include <vector>
 
 #include "protocol/membership/membership.h"
+#include "protocol/store/disk_access.h"
+#include "protocol/store/inventory_scan.h"
 
 namespace gridse::protocol {
 namespace {
 
-constexpr std::size_t kPageSize = 1024;
 constexpr std::size_t kMaxRecentWrites = 16384;
 
 }  // namespace
@@ -24,6 +25,27 @@ void Inventory::add_if_replica(const std::string& requester, const BlobReference
   }
 }
 
+SegmentSummary Inventory::select_shared_sets(const std::string& requester, SegmentSummary summary) const {
+  const Membership& membership = environment_.get_membership();
+  const auto is_active = std::bind_front(&Membership::is_active_store, &membership);
+  const auto excludes_requester = [&](const SegmentSummary::ReplicaSet& set) {
+    if (std::ranges::all_of(set.stores(), is_active)) {
+      std::ranges::for_each(set.stores(), std::cref(on_replica_));
+      return std::ranges::count(set.stores(), requester) == 0;
+    }
+    // The substitute for a drained store depends on each blob's digest.
+    for (const NodeDescription& store : membership.get_stores()) {
+      if (store.is_active()) {
+        on_replica_(store.name);
+      }
+    }
+    return !is_active(requester);
+  };
+  auto& sets = *summary.mutable_replica_sets();
+  sets.erase(std::remove_if(sets.begin(), sets.end(), excludes_requester), sets.end());
+  return summary;
+}
+
 void Inventory::record_write(const BlobReference& reference) {
   ++write_count_;
   recent_writes_.push_back(reference);
@@ -32,45 +54,48 @@ void Inventory::record_write(const BlobReference& reference) {
   }
 }
 
-void Inventory::read_page(const std::string& requester, const InventoryCursor& cursor, const PageCallback& callback) {
+void Inventory::read_page(const std::string& requester, const InventoryRequest& request, const PageCallback& callback) {
   InventoryReply page;
+  page.mutable_next_cursor()->set_run_id(run_id_);
+  page.mutable_next_cursor()->set_write_count(write_count_);
+  const InventoryCursor& cursor = request.cursor();
   if (cursor.run_id() != run_id_ || write_count_ - cursor.write_count() > recent_writes_.size()) {
-    page.mutable_next_cursor()->set_run_id(run_id_);
-    page.mutable_next_cursor()->set_write_count(write_count_);
-    continue_scan(requester, std::move(page), callback);
+    page.set_starts_scan(true);
+    add_scan_result(requester, ScanStep(), std::move(page), callback);
     return;
   }
-  *page.mutable_next_cursor() = cursor;
-  add_recent_writes(requester, page);
-  if (cursor.has_scan_position()) {
-    continue_scan(requester, std::move(page), callback);
+  add_recent_writes(requester, cursor.write_count(), page);
+  if (request.has_scan_step()) {
+    add_scan_result(requester, request.scan_step(), std::move(page), callback);
   } else {
     callback(std::move(page));
   }
 }
 
-void Inventory::add_recent_writes(const std::string& requester, InventoryReply& page) const {
-  const auto new_write_count = static_cast<std::ptrdiff_t>(write_count_ - page.next_cursor().write_count());
+void Inventory::add_recent_writes(const std::string& requester, std::uint64_t listed_write_count,
+                                  InventoryReply& page) const {
+  const auto new_write_count = static_cast<std::ptrdiff_t>(write_count_ - listed_write_count);
   std::for_each(recent_writes_.end() - new_write_count, recent_writes_.end(),
                 [&](const BlobReference& reference) { add_if_replica(requester, reference, page); });
-  page.mutable_next_cursor()->set_write_count(write_count_);
 }
 
-void Inventory::continue_scan(const std::string& requester, InventoryReply page, const PageCallback& callback) {
-  const InventoryCursor& cursor = page.next_cursor();
-  const auto position = cursor.has_scan_position() ? std::optional(cursor.scan_position()) : std::nullopt;
-  page.mutable_next_cursor()->clear_scan_position();
+void Inventory::add_scan_result(const std::string& requester, const ScanStep& step, InventoryReply page,
+                                const PageCallback& callback) {
   access_disk(
-      environment_, [this, position] { return disk_.list_blobs(position, kPageSize); },
-      [this, requester, page = std::move(page), callback](const DiskResult<std::vector<BlobReference>>& listed) {
-        InventoryReply full_page = page;
-        for (const BlobReference& reference : listed.value) {
+      environment_, [this, step] { return run_scan_step(disk_, step); },
+      [this, requester, page = std::move(page), callback](DiskResult<InventoryReply> result) {
+        InventoryReply& full_page = result.value;
+        for (const BlobReference& reference : std::exchange(*full_page.mutable_references(), {})) {
           add_if_replica(requester, reference, full_page);
         }
-        if (listed.value.size() == kPageSize) {
-          *full_page.mutable_next_cursor()->mutable_scan_position() = listed.value.back();
+        for (SegmentSummary& summary : *full_page.mutable_merged_summaries()) {
+          summary = select_shared_sets(requester, std::move(summary));
         }
-        callback(listed.error ? std::nullopt : std::optional(std::move(full_page)));
+        if (full_page.has_summary()) {
+          *full_page.mutable_summary() = select_shared_sets(requester, full_page.summary());
+        }
+        full_page.MergeFrom(page);
+        callback(result.error ? std::nullopt : std::optional(std::move(full_page)));
       });
 }
 

@@ -2,9 +2,9 @@
 
 // Tells other stores which of their blobs this store has.
 //
-// A new cursor scans the whole disk once, and from its creation follows an in-memory log of recent writes, so stores
-// that are in sync exchange each reference once. A cursor from another run, or one that the log has dropped, starts a
-// new scan.
+// From its creation, a cursor follows an in-memory log of recent writes, so stores that are in sync exchange each
+// reference once. For the earlier blobs the requester runs a scan (inventory_scan.h). A cursor from another run, or one
+// that the log has dropped, starts a new scan.
 
 #include <cstdint>
 #include <deque>
@@ -12,6 +12,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/environment.h"
 #include "protocol/store/blob_disk.h"
 
 namespace gridse::protocol {
@@ -21,7 +22,7 @@ class Inventory {
   // Receives std::nullopt if the disk failed.
   using PageCallback = std::function<void(std::optional<InventoryReply>)>;
 
-  // `on_replica` receives every store that must hold a blob that a page has passed.
+  // `on_replica` receives every store that may have to hold a blob that a page has passed.
   Inventory(Environment& environment, BlobDisk& disk, std::function<void(const std::string&)> on_replica)
       : environment_(environment),
         disk_(disk),
@@ -31,12 +32,15 @@ class Inventory {
   // Call after the blob is durable.
   void record_write(const BlobReference& reference);
   // `callback` may run inside this call.
-  void read_page(const std::string& requester, const InventoryCursor& cursor, const PageCallback& callback);
+  void read_page(const std::string& requester, const InventoryRequest& request, const PageCallback& callback);
 
  private:
   void add_if_replica(const std::string& requester, const BlobReference& reference, InventoryReply& page) const;
-  void add_recent_writes(const std::string& requester, InventoryReply& page) const;
-  void continue_scan(const std::string& requester, InventoryReply page, const PageCallback& callback);
+  // Returns `summary` with only the replica sets in which `requester` may have to hold a copy.
+  [[nodiscard]] SegmentSummary select_shared_sets(const std::string& requester, SegmentSummary summary) const;
+  void add_recent_writes(const std::string& requester, std::uint64_t listed_write_count, InventoryReply& page) const;
+  void add_scan_result(const std::string& requester, const ScanStep& step, InventoryReply page,
+                       const PageCallback& callback);
 
   Environment& environment_;
   BlobDisk& disk_;

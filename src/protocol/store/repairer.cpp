@@ -7,6 +7,8 @@
 #include "protocol/idle_phase.h"
 #include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
+#include "protocol/store/disk_access.h"
+#include "protocol/store/inventory_scan.h"
 
 namespace gridse::protocol {
 namespace {
@@ -54,12 +56,14 @@ void Repairer::add_peer(const std::string& name) {
   }
 }
 
-void Repairer::restore_blobs(std::vector<BlobReference> references) {
-  add_job({std::move(references), [this](bool succeeded) {
-             if (!succeeded) {
-               rescan_peers();
-             }
-           }});
+void Repairer::restore_blobs(const std::vector<BlobReference>& references) {
+  Job job{.on_finished = [this](const Job& finished) {
+    if (finished.has_failed) {
+      rescan_peers();
+    }
+  }};
+  job.page.mutable_references()->Assign(references.begin(), references.end());
+  add_job(std::move(job));
 }
 
 void Repairer::rescan_peers() {
@@ -98,9 +102,12 @@ void Repairer::send_request(const std::string& peer_name, std::uint64_t request_
   }
   Envelope request;
   request.mutable_store()->set_request_id(request_id);
-  *request.mutable_store()->mutable_inventory_request()->mutable_cursor() = peer.cursor;
-  request.mutable_store()->mutable_inventory_request()->set_store_version(
-      environment_.get_membership().get_store_version());
+  InventoryRequest& inventory = *request.mutable_store()->mutable_inventory_request();
+  *inventory.mutable_cursor() = peer.cursor;
+  inventory.set_store_version(environment_.get_membership().get_store_version());
+  if (!peer.scan_steps.empty()) {
+    *inventory.mutable_scan_step() = peer.scan_steps.front();
+  }
   if (!peer.is_removed) {  // A joining store becomes a peer again.
     environment_.send_message(peer_name, request);
   }
@@ -111,16 +118,23 @@ void Repairer::handle_page(const std::string& peer_name, const InventoryReply& p
   Peer& peer = peers_.at(peer_name);
   peer.unanswered_request_id.reset();
   peer.cursor = page.next_cursor();
-  add_job({{page.references().begin(), page.references().end()},
-           [this, peer_name](bool succeeded) { finish_page(peer_name, succeeded); },
-           /*verifies_digests=*/!environment_.get_membership().is_active_store(peer_name)});
+  if (page.starts_scan()) {
+    peer.scan_steps.clear();
+    peer.synchronized_time.reset();
+  } else if (!peer.scan_steps.empty()) {
+    peer.scan_steps.pop_front();
+  }
+  add_job({.page = page,
+           .on_finished = std::bind_front(&Repairer::finish_page, this, peer_name),
+           .verifies_digests = !environment_.get_membership().is_active_store(peer_name)});
 }
 
-void Repairer::finish_page(const std::string& peer_name, bool succeeded) {
+void Repairer::finish_page(const std::string& peer_name, const Job& job) {
   Peer& peer = peers_.at(peer_name);
-  peer.needs_rescan = peer.needs_rescan || !succeeded;
+  peer.needs_rescan = peer.needs_rescan || job.has_failed;
   peer.synchronized_time.reset();
-  if (peer.cursor.has_scan_position()) {
+  peer.scan_steps.insert(peer.scan_steps.begin(), job.next_scan_steps.begin(), job.next_scan_steps.end());
+  if (!peer.scan_steps.empty()) {
     request_page(peer_name);
     return;
   }
@@ -143,17 +157,18 @@ void Repairer::find_missing_blobs() {
   const Duration start_time = environment_.get_monotonic_time();
   access_disk(
       environment_,
-      [this, references = std::move(jobs_.front().references),
-       verifies_digests = jobs_.front().verifies_digests]() mutable {
+      [this, page = std::move(jobs_.front().page), verifies_digests = jobs_.front().verifies_digests] {
+        std::vector<BlobReference> references(page.references().begin(), page.references().end());
         if (verifies_digests) {
           std::ranges::for_each(references, std::bind_front(&BlobDisk::delete_blob_if_corrupt, &disk_));
         }
         std::erase_if(references, [this](const BlobReference& reference) { return disk_.contains_blob(reference); });
-        return std::move(references);
+        return std::pair(std::move(references), plan_scan_steps(disk_, page, /*lists_all_blobs=*/verifies_digests));
       },
-      [this, start_time](DiskResult<std::vector<BlobReference>> missing) {
-        jobs_.front().references = std::move(missing.value);
-        jobs_.front().has_failed = missing.error.has_value();
+      [this, start_time](auto result) {
+        Job& job = jobs_.front();
+        std::tie(job.missing_references, job.next_scan_steps) = std::move(result.value);
+        job.has_failed = result.error.has_value();
         schedule_next_batch(start_time);
       });
 }
@@ -164,7 +179,7 @@ void Repairer::schedule_next_batch(Duration start_time) {
 }
 
 void Repairer::fetch_next_batch() {
-  std::vector<BlobReference>& missing = jobs_.front().references;
+  std::vector<BlobReference>& missing = jobs_.front().missing_references;
   std::erase_if(missing, [this](const BlobReference& reference) {
     return reference.snapshot_id() != kPermanentSnapshotId && reference.snapshot_id() < first_retained_id_;
   });
@@ -210,7 +225,7 @@ void Repairer::store_batch(std::vector<Blob> blobs) {
 }
 
 void Repairer::finish_job() {
-  jobs_.front().on_finished(!jobs_.front().has_failed);
+  jobs_.front().on_finished(jobs_.front());
   jobs_.pop_front();
   if (!jobs_.empty()) {
     find_missing_blobs();

@@ -28,7 +28,7 @@ class Repairer {
   // Replaces the peers, and reads all inventories from the beginning.
   void set_peers(const std::vector<std::string>& peer_names);
   // Fetches blobs that this store has lost.
-  void restore_blobs(std::vector<BlobReference> references);
+  void restore_blobs(const std::vector<BlobReference>& references);
   // Reads all inventories from the beginning, after the loss of an unknown set of blobs.
   void rescan_peers();
   // Keeps expired blobs from being copied back from a store that has not deleted them yet.
@@ -42,6 +42,8 @@ class Repairer {
     // The entry stays, because pending callbacks refer to it.
     bool is_removed = false;
     InventoryCursor cursor;
+    // The rest of the scan, most urgent first.
+    std::deque<ScanStep> scan_steps;
     std::optional<std::uint64_t> unanswered_request_id;
     // A blob before `cursor` may be missing here, so another scan must follow the current one.
     bool needs_rescan = false;
@@ -50,11 +52,14 @@ class Repairer {
   };
 
   struct Job {
-    std::vector<BlobReference> references;
-    std::function<void(bool succeeded)> on_finished;
+    InventoryReply page;
+    std::function<void(const Job&)> on_finished;
     // Set for the blobs of a draining store, which may have the last intact copy.
     bool verifies_digests = false;
     bool has_failed = false;
+    // The results of comparing `page` with the disk.
+    std::vector<BlobReference> missing_references;
+    std::vector<ScanStep> next_scan_steps;
   };
 
   [[nodiscard]] Duration get_poll_interval() const;
@@ -62,7 +67,7 @@ class Repairer {
   void schedule_request(const std::string& peer_name, std::uint64_t request_id, Duration delay);
   void send_request(const std::string& peer_name, std::uint64_t request_id);
   void handle_page(const std::string& peer_name, const InventoryReply& page);
-  void finish_page(const std::string& peer_name, bool succeeded);
+  void finish_page(const std::string& peer_name, const Job& job);
 
   void add_job(Job job);
   // These work on the first of `jobs_`.

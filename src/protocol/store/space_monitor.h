@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/environment.h"
 #include "protocol/store/blob_disk.h"
 
 namespace gridse::protocol {

@@ -10,6 +10,7 @@
 #include "protocol/messages.pb.h"
 #include "protocol/store/blob_reader.h"
 #include "protocol/store/blob_writer.h"
+#include "protocol/store/disk_access.h"
 #include "protocol/store/inventory.h"
 #include "protocol/store/repairer.h"
 #include "protocol/store/space_monitor.h"
@@ -41,8 +42,7 @@ class StoreRole final : public Role {
         inventory_(environment, *disk_, std::bind_front(&StoreRole::add_peer, this)),
         writer_(environment, *disk_, [this](const BlobReference& reference) { inventory_.record_write(reference); }),
         repairer_(environment, period, *disk_, writer_),
-        reader_(environment, period, *disk_,
-                [this](auto references) { repairer_.restore_blobs(std::move(references)); }) {}
+        reader_(environment, period, *disk_, std::bind_front(&Repairer::restore_blobs, &repairer_)) {}
 
   void start() override {
     environment_.get_membership().add_observer([this] { apply_membership(); });
@@ -158,7 +158,7 @@ class StoreRole final : public Role {
 
   void handle_inventory(const Request& request, const InventoryRequest& inventory) {
     add_peer(request.sender);
-    inventory_.read_page(request.sender, inventory.cursor(), [this, request](std::optional<InventoryReply> page) {
+    inventory_.read_page(request.sender, inventory, [this, request](std::optional<InventoryReply> page) {
       StoreMessage reply;
       if (page) {
         *reply.mutable_inventory_reply() = std::move(*page);

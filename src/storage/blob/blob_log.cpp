@@ -62,6 +62,8 @@ std::vector<Extent> BlobLog::append_blobs(std::span<const protocol::Blob* const>
   return extents;
 }
 
+void BlobLog::append_padding() { write_durably(" ", get_size()); }
+
 void BlobLog::write_durably(std::string_view bytes, std::int64_t offset) try {
   if (offset == 0) {
     sync_path(path_.parent_path());

@@ -33,6 +33,8 @@ class BlobLog {
 
   // Returns once the blobs are durable. Appends to one file must not be concurrent.
   std::vector<Extent> append_blobs(std::span<const protocol::Blob* const> blobs);
+  // Durably appends one byte that belongs to no record.
+  void append_padding();
   // Omits the bytes that are absent or unreadable, which the caller's digest check detects.
   [[nodiscard]] std::string read_extent(Extent extent) const;
   // Makes the file durable, and calls `visit_blob` for each record from `offset` on that matches its digest.

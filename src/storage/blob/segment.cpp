@@ -36,6 +36,11 @@ void bind_bytes(SQLite::Statement& statement, const char* name, const std::strin
   statement.bind(name, static_cast<const void*>(bytes.data()), static_cast<int>(bytes.size()));
 }
 
+// The result is valid until the statement's next step.
+std::string_view view_bytes(const SQLite::Column& column) {
+  return {static_cast<const char*>(column.getBlob()), static_cast<std::size_t>(column.getBytes())};
+}
+
 void bind_address(SQLite::Statement& statement, const BlobReference& reference) {
   statement.bind(":snapshot_id", reference.snapshot_id());
   bind_bytes(statement, ":digest", reference.digest());
@@ -46,10 +51,6 @@ std::string encode_stores(const BlobReference& reference) {
   BlobReference replica_set;
   *replica_set.mutable_stores() = reference.stores();
   return replica_set.SerializeAsString();
-}
-
-auto make_key(const BlobReference& reference) {
-  return std::tuple(reference.snapshot_id(), reference.digest(), encode_stores(reference));
 }
 
 void bind_reference(SQLite::Statement& statement, const BlobReference& reference) {
@@ -156,32 +157,44 @@ void Segment::delete_blob_if_corrupt(const BlobReference& reference) {
   if (const auto content = read_blob(reference); !content || compute_digest(*content) == reference.digest()) {
     return;
   }
+  SQLite::Transaction transaction(database_, SQLite::TransactionBehavior::IMMEDIATE);
+  index_log_tail();
+  log_.append_padding();
+  write_indexed_size();
   SQLite::Statement statement(database_, "DELETE FROM blobs WHERE snapshot_id = :snapshot_id AND digest = :digest");
   bind_address(statement, reference);
   statement.exec();
+  transaction.commit();
 }
 
 bool Segment::contains_blob(const BlobReference& reference) { return find_entry(reference).has_value(); }
 
-void Segment::list_blobs(const std::optional<BlobReference>& position, std::size_t limit,
-                         std::vector<BlobReference>& references) {
+void Segment::visit_blobs(const std::optional<BlobReference>& position,
+                          const protocol::BlobDisk::BlobVisitor& visitor) {
   BlobReference end_position;
   end_position.set_snapshot_id(std::numeric_limits<std::int64_t>::max());
   SQLite::Statement query(database_, R"(
     SELECT snapshot_id, digest, stores FROM blobs WHERE (snapshot_id, digest, stores) < (:snapshot_id, :digest, :stores)
     ORDER BY snapshot_id DESC, digest DESC, stores DESC)");
   bind_reference(query, position.value_or(end_position));
-  auto previous_key = make_key(position.value_or(end_position));
-  while (references.size() < limit && query.executeStep()) {
-    BlobReference& reference = references.emplace_back();
-    const bool is_well_formed = query.getColumn(0).isInteger() && query.getColumn(1).isBlob() &&
-                                query.getColumn(2).isBlob() &&
-                                reference.ParseFromString(query.getColumn(2).getString());
-    reference.set_snapshot_id(query.getColumn(0).getInt64());
-    reference.set_digest(query.getColumn(1).getString());
+  // The buffers of these three are reused, so that a row costs no allocation.
+  BlobReference reference = position.value_or(end_position);
+  std::tuple key(reference.snapshot_id(), reference.digest(), encode_stores(reference));
+  auto previous_key = key;
+  while (query.executeStep()) {
+    const bool has_valid_types =
+        query.getColumn(0).isInteger() && query.getColumn(1).isBlob() && query.getColumn(2).isBlob();
+    key.swap(previous_key);
+    key = std::tuple(query.getColumn(0).getInt64(), view_bytes(query.getColumn(1)), view_bytes(query.getColumn(2)));
+    const auto& [snapshot_id, digest, stores] = key;
     // Such an entry hides its neighbors from lookups, and can keep a scan from ending.
-    if (auto key = make_key(reference); !is_well_formed || key >= std::exchange(previous_key, key)) {
+    if (!has_valid_types || key >= previous_key || !reference.ParseFromString(stores)) {
       throw SQLite::Exception("an index entry is malformed or out of order", SQLITE_CORRUPT);
+    }
+    reference.set_snapshot_id(snapshot_id);
+    reference.set_digest(digest);
+    if (!visitor(reference)) {
+      return;
     }
   }
 }

@@ -3,7 +3,8 @@
 // One connection to one segment, for one thread at a time. Methods throw SQLite::Exception or std::system_error.
 //
 // A segment is a BlobLog and an SQLite index of it. A write syncs only the log. The index stores how much of the log it
-// covers, and is extended from there if a crash has lost its newest transactions.
+// covers, and is extended from there if a crash has lost its newest transactions. Every write and every deletion
+// extends the log, so its size identifies the set of blobs.
 
 #include <SQLiteCpp/SQLiteCpp.h>
 
@@ -17,6 +18,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/store/blob_disk.h"
 #include "storage/blob/blob_log.h"
 
 namespace gridse::storage {
@@ -35,9 +37,9 @@ class Segment {
   std::optional<std::string> read_blob(const protocol::BlobReference& reference);
   void delete_blob_if_corrupt(const protocol::BlobReference& reference);
   bool contains_blob(const protocol::BlobReference& reference);
-  // Appends the blobs before `position` in descending order, until `references` has `limit` elements.
-  void list_blobs(const std::optional<protocol::BlobReference>& position, std::size_t limit,
-                  std::vector<protocol::BlobReference>& references);
+  // Visits the blobs before `position` in descending order.
+  void visit_blobs(const std::optional<protocol::BlobReference>& position,
+                   const protocol::BlobDisk::BlobVisitor& visitor);
 
   // Checkpoints the index, and throws if a file was truncated or deleted. Does not block other connections.
   void run_maintenance();

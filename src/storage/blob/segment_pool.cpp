@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sqlite3.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <charconv>
@@ -82,6 +83,22 @@ std::optional<SegmentId> SegmentPool::find_previous_segment(SegmentId id) const 
   const std::scoped_lock lock(mutex_);
   const auto next = segment_ids_.lower_bound(id);
   return next == segment_ids_.begin() ? std::nullopt : std::optional(*std::prev(next));
+}
+
+std::vector<SegmentId> SegmentPool::list_segments() const {
+  const std::scoped_lock lock(mutex_);
+  return {segment_ids_.begin(), segment_ids_.end()};
+}
+
+std::string SegmentPool::read_file_version(SegmentId id) const {
+  const std::string log_path = get_path(id);
+  std::string version;
+  for (const std::string& path : {log_path, log_path + "-index"}) {
+    struct stat status{};
+    std::ignore = ::stat(path.c_str(), &status);  // An absent file has zeros.
+    version += fmt::format("{}@{}.{};", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  }
+  return version;
 }
 
 std::set<SegmentId> SegmentPool::get_open_segments() const {

@@ -13,12 +13,14 @@
 #include <optional>
 #include <set>
 #include <shared_mutex>
+#include <string>
+#include <vector>
 
 #include "storage/blob/segment.h"
 
 namespace gridse::storage {
 
-using SegmentId = std::int64_t;
+using protocol::SegmentId;
 
 class SegmentPool {
  public:
@@ -33,6 +35,9 @@ class SegmentPool {
 
   // Returns the highest existing ID below `id`.
   [[nodiscard]] std::optional<SegmentId> find_previous_segment(SegmentId id) const;
+  [[nodiscard]] std::vector<SegmentId> list_segments() const;
+  // The sizes and modification times of the segment's log and index. Does not open them.
+  [[nodiscard]] std::string read_file_version(SegmentId id) const;
   [[nodiscard]] std::set<SegmentId> get_open_segments() const;
   [[nodiscard]] std::uint64_t get_lost_segment_count() const { return lost_segment_count_; }
 

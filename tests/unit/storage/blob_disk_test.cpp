@@ -1,5 +1,6 @@
 #include "storage/blob_disk.h"
 
+#include <SQLiteCpp/SQLiteCpp.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
@@ -52,6 +53,13 @@ class BlobDiskTest : public testing::Test {
     return std::ranges::all_of(blobs, [this](const Blob& blob) {
       return disk_->contains_blob(blob.reference()) && disk_->read_blob(blob.reference()) == blob.content();
     });
+  }
+
+  void run_maintenance_until_summarized() {
+    for (int run_count = 0; !disk_->find_cached_summary(kSnapshotId); ++run_count) {
+      ASSERT_LT(run_count, 100);
+      disk_->run_maintenance();
+    }
   }
 
   // Runs this disk as store a, next to a store b that has `blobs`.
@@ -197,6 +205,64 @@ TEST_F(BlobDiskTest, DeletesOnlySegmentsThatHaveExpiredEntirely) {
   EXPECT_EQ(disk_->run_maintenance().lost_file_count, 0);
 }
 
+TEST_F(BlobDiskTest, SummaryIsCachedAcrossRestartsUntilTheSegmentChanges) {
+  auto blobs = make_blobs(kSnapshotId, 3);
+  blobs[0].set_content("corrupt");
+  write_blobs(*disk_, {blobs[0], blobs[1]});
+  const std::vector<std::pair<std::string, std::function<void()>>> changes{
+      {"write", [&] { write_blobs(*disk_, {blobs[2]}); }},
+      {"deletion", [&] { disk_->delete_blob_if_corrupt(blobs[0].reference()); }},
+      {"deleted index", [&] { fs::remove(index_path_); }},
+      {"truncated summaries", [&] { fs::resize_file(segment_path_.parent_path() / "summaries", 50); }}};
+  for (const auto& [name, apply_change] : changes) {
+    SCOPED_TRACE(name);
+    run_maintenance_until_summarized();
+    reopen_disk();
+    const std::string cached_summary = disk_->find_cached_summary(kSnapshotId).value().SerializeAsString();
+    EXPECT_EQ(cached_summary, merge_buckets(disk_->summarize_segment(kSnapshotId)).SerializeAsString());
+    reopen_disk();
+    apply_change();
+    reopen_disk();
+    EXPECT_FALSE(disk_->find_cached_summary(kSnapshotId));
+  }
+}
+
+TEST_F(BlobDiskTest, DeletionInvalidatesTheSummaryBeforeAnyCheckpoint) {
+  auto blobs = make_blobs(kSnapshotId, 2);
+  blobs[0].set_content("corrupt");
+  write_blobs(*disk_, blobs);
+  run_maintenance_until_summarized();
+  disk_->delete_blob_if_corrupt(blobs[0].reference());
+  EXPECT_FALSE(disk_->find_cached_summary(kSnapshotId));
+}
+
+TEST_F(BlobDiskTest, RepairRestoresASegmentThatWasTruncatedWhileTheStoreWasStopped) {
+  const auto blobs = make_blobs(kSnapshotId, 20);
+  write_blobs(*disk_, blobs);
+  run_maintenance_until_summarized();
+  disk_.reset();
+  fs::resize_file(segment_path_, 1000);
+  reopen_disk();
+  EXPECT_FALSE(disk_->find_cached_summary(kSnapshotId));
+  run_repair(blobs);
+  EXPECT_TRUE(has_blobs(blobs));
+}
+
+TEST_F(BlobDiskTest, ScrubFindsAnIndexEntryThatDisappearedWithoutAChangeOfFileVersion) {
+  const auto blobs = make_blobs(kSnapshotId, 20);
+  write_blobs(*disk_, blobs);
+  run_maintenance_until_summarized();
+  disk_.reset();
+  const auto modification_time = fs::last_write_time(index_path_);
+  SQLite::Database(index_path_.string(), SQLite::OPEN_READWRITE).exec("DELETE FROM blobs WHERE content_offset < 1000");
+  fs::last_write_time(index_path_, modification_time);
+  reopen_disk();
+  ASSERT_TRUE(disk_->find_cached_summary(kSnapshotId));
+  ASSERT_FALSE(has_blobs(blobs));
+  run_repair(blobs);
+  EXPECT_TRUE(has_blobs(blobs));
+}
+
 TEST_F(BlobDiskTest, RefusesANewerFormat) {
   fs::create_directory(directory_.get_path() / "blobs-v4");
   EXPECT_THROW(reopen_disk(), InputError);
@@ -242,6 +308,7 @@ TEST_F(BlobDiskTest, ServesConcurrentThreadsAcrossMoreSegmentsThanConnections) {
         const auto blobs = make_blobs(kSnapshotId + step % 12 * kHourMs + step * 4 + thread_index, 5);
         write_blobs(*disk_, blobs);
         EXPECT_TRUE(has_blobs(blobs));
+        disk_->summarize_segment(protocol::get_segment_id(blobs[0].reference().snapshot_id()));
         EXPECT_EQ(disk_->run_maintenance().lost_file_count, 0);
       }
     });

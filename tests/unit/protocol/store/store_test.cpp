@@ -51,6 +51,25 @@ class StoreTest : public testing::Test {
     return blobs;
   }
 
+  // Writes the blobs of `segment_count` segments directly to the replicas' disks.
+  std::vector<Blob> write_history(int segment_count, int blobs_per_segment) {
+    std::vector<Blob> blobs;
+    for (std::int64_t index = 0; index < std::int64_t{segment_count} * blobs_per_segment; ++index) {
+      blobs.push_back(make_blob("history", kSegmentSpanMs + (index * kSegmentSpanMs / blobs_per_segment), replicas_));
+      for (const std::string& name : replicas_) {
+        disks_[name]->write_blobs({&blobs.back()});
+      }
+    }
+    return blobs;
+  }
+
+  void wait_until_synchronized(const std::string& store) {
+    const std::int64_t deadline_ms = simulation_.get_time_ms() + 10'000;
+    while (!get_status(store).unsynchronized_stores().empty()) {
+      ASSERT_LT(simulation_.get_time_ms(), deadline_ms);
+    }
+  }
+
   // Calls a BlobClient method and runs the simulation until its callback.
   template <typename Result, typename Method, typename Argument>
   Result call_client(Method method, const Argument& argument) {
@@ -358,6 +377,58 @@ TEST_F(StoreTest, RepairsAnOldDisk) {
   simulation_.run_for(1s);
   EXPECT_TRUE(has_intact_copies("a", blobs));
   EXPECT_EQ(get_status("a").repaired_blob_count(), 70);
+}
+
+TEST_F(StoreTest, RestartListsOnlyTheBucketsThatDiffer) {
+  // More segments than fit into one page.
+  write_history(4200, 2);
+  ASSERT_TRUE(put_blobs(make_blobs(2)));
+  simulation_.run_for(3s);
+  simulation_.get_node("a").kill();
+  const std::vector missed{make_blob("oldest", kSegmentSpanMs, replicas_),
+                           make_blob("newest", 4200 * kSegmentSpanMs, replicas_)};
+  ASSERT_TRUE(put_blobs(missed));
+  simulation_.run_for(3s);
+  int step_count = 0;
+  int reference_count = 0;
+  simulation_.get_fault_model().get_message_delays = [&](const auto&, const auto&, const Envelope& message) {
+    step_count += message.store().inventory_request().has_scan_step() ? 1 : 0;
+    reference_count += message.store().inventory_reply().references_size();
+    return std::vector{1ms};
+  };
+  start_store("a", *disks_["a"]);
+  wait_until_synchronized("a");
+  EXPECT_TRUE(has_intact_copies("a", missed));
+  simulation_.run_for(3s);
+  // Store a scans three peers, and they scan it. Each scan has a second page and may summarize the permanent segment.
+  // Four of them also summarize and list the two segments that differ.
+  EXPECT_LE(step_count, (6 * 2) + (4 * 2 * 2));
+  EXPECT_LE(reference_count, 20);
+}
+
+TEST_F(StoreTest, EmptyOrOldDiskIsSynchronizedOnlyOnceItHasEveryBlob) {
+  const MemoryBlobDisk empty_disk;
+  write_history(5, 300);
+  const MemoryBlobDisk old_disk = *disks_["a"];
+  const auto blobs = write_history(6, 1500);
+  for (const MemoryBlobDisk* disk : {&empty_disk, &old_disk}) {
+    start_store("a", *disk);
+    wait_until_synchronized("a");
+    EXPECT_TRUE(has_intact_copies("a", blobs));
+  }
+}
+
+TEST_F(StoreTest, RepairsDisksWithEqualCountsOfDifferentReferences) {
+  const std::vector blobs{make_blob("same", 2000, replicas_), make_blob("same", 2001, replicas_),
+                          make_blob("same", 2000, {"b", "c", "a"})};
+  write_history(1, 1);
+  for (std::size_t index = 0; index < blobs.size(); ++index) {
+    disks_[replicas_[index]]->write_blobs({&blobs[index]});
+  }
+  for (const std::string& name : replicas_) {
+    wait_until_synchronized(name);
+    EXPECT_EQ(disks_[name]->get_blob_count(), 4);
+  }
 }
 
 TEST_F(StoreTest, RepairsWritesMissedDuringAPartition) {

@@ -1,0 +1,102 @@
+#include "protocol/store/inventory_scan.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace gridse::protocol {
+namespace {
+
+constexpr int kReferencesPerPage = 1024;
+// 28 days.
+constexpr int kSegmentsPerPage = 4096;
+
+// Permanent blobs come first, then the snapshots from newest to oldest.
+std::int64_t get_urgency(SegmentId id) {
+  return id == kPermanentSegmentId ? std::numeric_limits<std::int64_t>::max() : id;
+}
+
+InventoryReply list_summaries(BlobDisk& disk, const ScanStep::ListSegments& step) {
+  std::vector<SegmentId> ids = disk.list_segments();
+  std::erase_if(ids, [&step](SegmentId id) {
+    return step.has_previous_segment_id() && get_urgency(id) >= get_urgency(step.previous_segment_id());
+  });
+  std::ranges::sort(ids, std::greater(), get_urgency);
+  InventoryReply page;
+  if (std::ssize(ids) > kSegmentsPerPage) {
+    ids.resize(kSegmentsPerPage);
+    page.mutable_continuation()->mutable_list_segments()->set_previous_segment_id(ids.back());
+  }
+  for (const SegmentId id : ids) {
+    if (std::optional<SegmentSummary> summary = disk.find_cached_summary(id)) {
+      *page.add_merged_summaries() = std::move(*summary);
+    } else {
+      page.add_unsummarized_segment_ids(id);
+    }
+  }
+  return page;
+}
+
+InventoryReply list_references(BlobDisk& disk, const ScanStep::ListBlobs& step) {
+  InventoryReply page;
+  disk.visit_blobs(step.segment_id(), step.has_position() ? std::optional(step.position()) : std::nullopt,
+                   [&](const BlobReference& reference) {
+                     if (std::ranges::binary_search(step.bucket_indices(), get_bucket_index(reference))) {
+                       *page.add_references() = reference;
+                     }
+                     return page.references_size() < kReferencesPerPage;
+                   });
+  if (page.references_size() == kReferencesPerPage) {
+    ScanStep::ListBlobs& continuation = *page.mutable_continuation()->mutable_list_blobs() = step;
+    *continuation.mutable_position() = *page.references().rbegin();
+  }
+  return page;
+}
+
+std::vector<SegmentId> find_uncovered_segments(BlobDisk& disk, const InventoryReply& page, bool lists_all_blobs) {
+  std::vector<SegmentId> ids(page.unsummarized_segment_ids().begin(), page.unsummarized_segment_ids().end());
+  for (const SegmentSummary& summary : page.merged_summaries()) {
+    const auto own_summary = lists_all_blobs ? std::nullopt : disk.find_cached_summary(summary.segment_id());
+    if (!own_summary || !find_uncovered_buckets(summary, *own_summary).empty()) {
+      ids.push_back(summary.segment_id());
+    }
+  }
+  std::ranges::sort(ids, std::greater(), get_urgency);
+  return ids;
+}
+
+}  // namespace
+
+InventoryReply run_scan_step(BlobDisk& disk, const ScanStep& step) {
+  if (step.has_list_blobs()) {
+    return list_references(disk, step.list_blobs());
+  }
+  if (step.has_summarize_segment_id()) {
+    InventoryReply page;
+    *page.mutable_summary() = disk.summarize_segment(step.summarize_segment_id());
+    return page;
+  }
+  return list_summaries(disk, step.list_segments());
+}
+
+std::vector<ScanStep> plan_scan_steps(BlobDisk& disk, const InventoryReply& page, bool lists_all_blobs) {
+  std::vector<ScanStep> steps;
+  for (const SegmentId id : find_uncovered_segments(disk, page, lists_all_blobs)) {
+    steps.emplace_back().set_summarize_segment_id(id);
+  }
+  if (page.has_summary()) {
+    const SegmentId id = page.summary().segment_id();
+    const std::vector<int> bucket_indices =
+        find_uncovered_buckets(page.summary(), lists_all_blobs ? SegmentSummary() : disk.summarize_segment(id));
+    if (!bucket_indices.empty()) {
+      ScanStep::ListBlobs& step = *steps.emplace_back().mutable_list_blobs();
+      step.set_segment_id(id);
+      step.mutable_bucket_indices()->Assign(bucket_indices.begin(), bucket_indices.end());
+    }
+  }
+  if (page.has_continuation()) {
+    steps.push_back(page.continuation());
+  }
+  return steps;
+}
+
+}  // namespace gridse::protocol
