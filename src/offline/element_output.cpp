@@ -38,6 +38,7 @@ void write_attributes(const results::BranchFlow& branch, JsonWriter& writer) {
   write_flow({"p_from", "q_from", "i_from", "s_from"}, branch.ends[0], writer);
   write_flow({"p_to", "q_to", "i_to", "s_to"}, branch.ends[1], writer);
   writer.write_member("loading", branch.loading);
+  writer.write_member("loading_sigma", branch.loading_sigma);
 }
 
 void write_attributes(const results::ThreeWindingFlow& transformer, JsonWriter& writer) {
@@ -48,6 +49,7 @@ void write_attributes(const results::ThreeWindingFlow& transformer, JsonWriter& 
     writer.write_member(name, transformer.side_loadings[side++]);
   }
   writer.write_member("loading", transformer.loading);
+  writer.write_member("loading_sigma", transformer.loading_sigma);
 }
 
 void write_attributes(const results::AppliancePower& appliance, JsonWriter& writer) {

@@ -43,6 +43,19 @@ std::optional<double> compute_end_loading(const grid::PlanBranch& branch, const 
   return branch.rating ? (branch.kind == BranchKind::kLine ? flow->i : flow->s) / *branch.rating : 0;
 }
 
+// Requires a known loading. The series current's error is much larger than that of the voltage or the charging current.
+std::optional<double> compute_loading_sigma(const grid::ZonePlan& plan, const ZoneState& state, Index index) {
+  if (state.branch_errors.empty()) {
+    return std::nullopt;
+  }
+  const grid::PlanBranch& branch = plan.branches[index];
+  if (!branch.is_closed()) {
+    return 0;
+  }
+  const Complex power_sigma = *state.voltages[*branch.ends[1].bus] * double{state.branch_errors[index].current_sigma};
+  return compute_end_loading(branch, convert_end_flow(power_sigma, branch.ends[1], state));
+}
+
 // The maximum is empty if any of the loadings is.
 std::optional<double> find_max_loading(std::span<const std::optional<double>> loadings) {
   const auto [smallest, largest] = std::ranges::minmax(loadings);
@@ -65,6 +78,7 @@ BranchFlow convert_branch(const grid::ZonePlan& plan, const ZoneState& state, In
   }
   if (branch.rating || branch.kind != BranchKind::kLine || !flow.is_energized) {
     flow.loading = find_max_loading(end_loadings);
+    flow.loading_sigma = flow.loading ? compute_loading_sigma(plan, state, index) : std::nullopt;
   }
   return flow;
 }
@@ -81,6 +95,9 @@ void add_leg(const grid::ZonePlan& plan, const ZoneState& state, Index index, st
   flow.sides[side] = convert_end_flow(state.branch_powers[index][0], leg.ends[0], state);
   flow.side_loadings[side] = compute_end_loading(leg, flow.sides[side]);
   flow.loading = find_max_loading(flow.side_loadings);
+  if (flow.side_loadings[side] && flow.side_loadings[side] == std::ranges::max(flow.side_loadings)) {
+    flow.loading_sigma = compute_loading_sigma(plan, state, index);
+  }
 }
 
 BranchFlow convert_merged_link(const grid::ZonePlan& plan, const ZoneState& state, const grid::MergedLink& link,
@@ -106,6 +123,9 @@ ZoneFlows convert_branches(const grid::ZonePlan& plan, const ZoneState& state) {
     } else {
       flows.branches.push_back(convert_branch(plan, state, index));
     }
+  }
+  for (ThreeWindingFlow& flow : flows.three_winding_transformers) {
+    flow.loading_sigma = flow.loading ? flow.loading_sigma : std::nullopt;
   }
   return flows;
 }

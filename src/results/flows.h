@@ -1,6 +1,7 @@
 #pragma once
 
-// Powers and currents derived from one zone's voltages, in SI units and with power-grid-model's sign conventions.
+// Powers and currents derived from one zone's voltages and branch errors, in SI units and with power-grid-model's
+// signs.
 //
 // Over all zones of a network plan, every element is reported exactly once. A value is empty where the estimate does
 // not determine it, and throughout a stale zone. Otherwise it is 0 at an open or de-energized terminal.
@@ -33,6 +34,8 @@ struct BranchFlow {
   std::array<std::optional<TerminalFlow>, 2> ends;  // from, to; positive into the branch
   // The larger end's current or apparent power over the rating. Without a rating: empty for an energized line, else 0.
   std::optional<double> loading;
+  // The standard deviation of `loading`. Empty if that is, or if the result has no branch errors.
+  std::optional<double> loading_sigma;
 };
 
 struct ThreeWindingFlow {
@@ -41,6 +44,7 @@ struct ThreeWindingFlow {
   std::array<std::optional<TerminalFlow>, 3> sides;  // positive into the transformer
   std::array<std::optional<double>, 3> side_loadings;
   std::optional<double> loading;  // the largest of side_loadings
+  std::optional<double> loading_sigma;
 };
 
 // The power of a node's sources and generators minus that of its loads. Shunts do not count.

@@ -32,6 +32,9 @@ void map_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
       .map_column(message.mutable_unchecked_sensors(), std::identity());
   ColumnTable("undetermined_branches", zone.undetermined_branches, message.undetermined_branches_size())
       .map_column(message.mutable_undetermined_branches(), std::identity());
+  ColumnTable("branch_errors", zone.branch_errors, message.branch_current_sigma_size())
+      .map_column(message.mutable_branch_current_correction(), &estimation::BranchError::current_correction)
+      .map_column(message.mutable_branch_current_sigma(), &estimation::BranchError::current_sigma);
 }
 
 void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message) {

@@ -21,7 +21,7 @@ std::vector<OptionalComplex> convert_voltages(const grid::ZonePlan& plan, const 
 }
 
 OptionalComplex compute_end_power(const grid::PlanBranch& branch, std::size_t end,
-                                  std::span<const OptionalComplex> voltages) {
+                                  std::span<const OptionalComplex> voltages, Complex current_correction) {
   if (!branch.ends[end].is_closed) {
     return Complex{};
   }
@@ -34,7 +34,11 @@ OptionalComplex compute_end_power(const grid::PlanBranch& branch, std::size_t en
       end_voltages[side] = *voltages[*terminal.bus];
     }
   }
-  const Complex current = branch.admittance[end][0] * end_voltages[0] + branch.admittance[end][1] * end_voltages[1];
+  Complex current = branch.admittance[end][0] * end_voltages[0] + branch.admittance[end][1] * end_voltages[1];
+  // Adding 0 would change the sign of -0 in the responses for stored estimates.
+  if (current_correction != Complex{}) {
+    current += end == 1 ? current_correction : -current_correction / std::conj(branch.ratio);
+  }
   return end_voltages[end] * std::conj(current);
 }
 
@@ -44,8 +48,9 @@ void compute_branch_powers(const grid::ZonePlan& plan, const estimation::ZoneRes
     // A published angle and an unpublished one are in different frames.
     if (!branch.is_closed() ||
         has_angle(result.buses[*branch.ends[0].bus]) == has_angle(result.buses[*branch.ends[1].bus])) {
-      state.branch_powers[index] = {compute_end_power(branch, 0, state.voltages),
-                                    compute_end_power(branch, 1, state.voltages)};
+      const Complex correction = state.branch_errors.empty() ? 0 : state.branch_errors[index].current_correction;
+      state.branch_powers[index] = {compute_end_power(branch, 0, state.voltages, correction),
+                                    compute_end_power(branch, 1, state.voltages, correction)};
     }
   }
   for (const Index index : result.undetermined_branches) {
@@ -93,6 +98,10 @@ void check_result_matches_plan(const grid::ZonePlan& plan, const estimation::Zon
     throw InputError("result of zone {} has {} buses, but the plan of zone {} requires {}", result.id,
                      result.buses.size(), plan.id, expected_bus_count);
   }
+  if (!result.branch_errors.empty() && result.branch_errors.size() != plan.branches.size()) {
+    throw InputError("result of zone {} has {} branch errors, but its plan has {} branches", result.id,
+                     result.branch_errors.size(), plan.branches.size());
+  }
   for (const estimation::RejectedValue& value : result.rejected_values) {
     check_stored_index("rejected_sensor", value.sensor, plan.sensors.size());
   }
@@ -103,7 +112,7 @@ void check_result_matches_plan(const grid::ZonePlan& plan, const estimation::Zon
 
 ZoneState compute_branch_state(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
   check_result_matches_plan(plan, result);
-  ZoneState state{.voltages = convert_voltages(plan, result)};
+  ZoneState state{.voltages = convert_voltages(plan, result), .branch_errors = result.branch_errors};
   state.branch_powers.resize(plan.branches.size());
   if (result.status != estimation::ZoneStatus::kStale) {
     compute_branch_powers(plan, result, state);

@@ -44,6 +44,7 @@ inline bool is_energized(const grid::ZonePlan& plan, const grid::PlanAppliance& 
 struct ZoneState {
   std::vector<OptionalComplex> voltages;                      // by bus
   std::vector<std::array<OptionalComplex, 2>> branch_powers;  // by branch and end, into the branch
+  std::span<const estimation::BranchError> branch_errors;     // those of the result
   std::vector<OptionalComplex> appliance_powers;              // by appliance, in its own sign
   // The next two cover the nodes of owned buses. Their difference leaves the node through merged links.
   std::vector<OptionalComplex> node_injections;  // of sources, generators and loads
@@ -53,7 +54,7 @@ struct ZoneState {
 // Throws InputError if `result` does not belong to `plan`.
 void check_result_matches_plan(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
 
-// Sets only `voltages` and `branch_powers`.
+// Sets only `voltages`, `branch_powers` and `branch_errors`.
 ZoneState compute_branch_state(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
 // The arguments are as in results/flows.h.
 ZoneState compute_zone_state(const grid::ZonePlan& plan, const estimation::ZoneResult& result,

@@ -73,6 +73,29 @@ TEST_F(LineFlowTest, ReportsPowersCurrentAndLoading) {
   EXPECT_FALSE(derive_flows().branches.at(0).loading);
 }
 
+TEST_F(LineFlowTest, BranchErrorCorrectsFlowsInjectionsAndResiduals) {
+  const Id load = add_metered_load(load_node, 0.7425);
+  EXPECT_FALSE(derive_flows().branches.at(0).loading_sigma);
+  result.buses[0].u_angle = result.buses[1].u_angle = std::numbers::pi / 2;
+  result.branch_errors = {{.current_correction = {0, 0.25}, .current_sigma = 0.125}};
+  const BranchFlow flow = derive_flows().branches.at(0);
+  EXPECT_NEAR(flow.ends[0].value().p, 750e3, kTolerance);
+  EXPECT_NEAR(flow.loading.value(), 0.375, 1e-9);
+  EXPECT_NEAR(flow.loading_sigma.value(), 0.0625, 1e-9);
+  EXPECT_NEAR(derive_power(load), 742'500, kTolerance);
+  EXPECT_NEAR(derive_residual(network.sensors[0].id).residual[0].value(), 0, kTolerance);
+  result.branch_errors.emplace_back();
+  EXPECT_THROW(std::ignore = derive_flows(), InputError);
+}
+
+TEST_F(LineFlowTest, CorrectedCurrentsKeepAComplexRatio) {
+  network.lines.clear();
+  add_generic_branch(source_node, load_node);
+  result.branch_errors = {{.current_correction = {0.5, 0.25}}};
+  const BranchFlow flow = derive_flows().branches.at(0);
+  EXPECT_NEAR(flow.ends[0].value().i * network.generic_branches[0].k, flow.ends[1].value().i, kTolerance);
+}
+
 TEST_F(LineFlowTest, MeasuredAppliancesShareMismatchByVariance) {
   const Id precise_load = add_metered_load(load_node, 0.3, 1);
   const Id imprecise_load = add_metered_load(load_node, 0.6, 2);

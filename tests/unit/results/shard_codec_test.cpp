@@ -27,7 +27,8 @@ TEST(ShardCodecTest, RestoresEveryMember) {
       .degrees_of_freedom = 10.5,
       .rejected_values = {{3, 1, 0.5, std::nullopt, 9}, {4, 0, 0.25, 0.125, -8}},
       .unchecked_sensors = {1, 2},
-      .undetermined_branches = {5}};
+      .undetermined_branches = {5},
+      .branch_errors = {{{0.1F, -0.2F}, 0.3F}, {}}};
   const FeederResult result{-4, {fresh, {.id = 8}, {.id = 9, .suspicion = {{SuspectReason::kResiduals}}}}};
   EXPECT_EQ(decode_feeder_result(encode_feeder_result(result)), result);
 }
