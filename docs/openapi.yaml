@@ -408,9 +408,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [evaluated_snapshot_id, untracked_element_count, alarms]
+                required: [evaluated_snapshot_id, complete_snapshot_id, untracked_element_count, alarms]
                 properties:
                   evaluated_snapshot_id: {type: [integer, "null"]}
+                  complete_snapshot_id: {type: [integer, "null"]}
                   untracked_element_count: {type: integer}
                   alarms: {type: array, items: &alarm {$ref: "#/components/schemas/Alarm"}}
         default: *problem
@@ -740,6 +741,7 @@ components:
         element_id: {type: integer}
         value: {type: number}
         limit: {type: number}
+        sigma: {type: number}
         peak_value: {type: number}
         element_count: {type: integer}
         data_missing: {type: boolean}
@@ -761,6 +763,7 @@ components:
         voltage_deadband_pu: {type: number, default: 0.005}
         loading_limit: {type: number, default: 1}
         loading_deadband: {type: number, default: 0.05}
+        significance_sigmas: {type: number, minimum: 0, maximum: 10, default: 4}
         delay_ms: {type: integer, default: 10000, minimum: 0, maximum: 86400000}
         version: {type: integer, description: "In a request, the version to be replaced"}
 

@@ -6,18 +6,18 @@
 #include <unordered_set>
 
 #include "alarms/settings.h"
+#include "results/bus_values.h"
 #include "results/flows.h"
 
 namespace gridse::alarms {
 namespace {
-
-using estimation::BusStatus;
 
 // One known value of a bus or branch, and the limit of one kind of alarm.
 struct Observation {
   Kind kind = UNDERVOLTAGE;
   Id element_id = 0;
   double value = 0;
+  double sigma = 0;
   double limit = 0;
   bool is_energized = true;
   bool is_suspect = false;
@@ -47,6 +47,7 @@ void record_worst(const Observation& worst, std::int64_t snapshot_id, Alarm& ala
   alarm.set_observed_snapshot_id(snapshot_id);
   alarm.set_element_id(worst.element_id);
   alarm.set_value(worst.value);
+  alarm.set_sigma(worst.sigma);
   alarm.set_limit(worst.limit);
   alarm.set_suspect(worst.is_suspect);
 }
@@ -99,18 +100,19 @@ class Evaluation {
     const bool is_suspect = result.suspicion.has_value();
     for (const grid::PlanNode& node : plan.nodes) {
       const estimation::BusEstimate& bus = result.buses.at(node.bus);
-      if (node.bus < plan.owned_bus_count && bus.status != BusStatus::kStale &&
-          bus.status != BusStatus::kUnobservable) {
-        const bool is_energized = bus.status != BusStatus::kDeenergized;
+      if (node.bus < plan.owned_bus_count && results::has_magnitude(bus)) {
+        const bool is_energized = bus.status != estimation::BusStatus::kDeenergized;
         const VoltageLevel& level = get_voltage_level(settings_, node.u_rated);
-        observe_element(feeder_id, {UNDERVOLTAGE, node.id, bus.u_pu, level.low_pu(), is_energized, is_suspect});
-        observe_element(feeder_id, {OVERVOLTAGE, node.id, bus.u_pu, level.high_pu(), is_energized, is_suspect});
+        observe_element(feeder_id,
+                        {UNDERVOLTAGE, node.id, bus.u_pu, bus.u_sigma_pu, level.low_pu(), is_energized, is_suspect});
+        observe_element(feeder_id,
+                        {OVERVOLTAGE, node.id, bus.u_pu, bus.u_sigma_pu, level.high_pu(), is_energized, is_suspect});
       }
     }
     const auto observe_flow = [&](const auto& flow) {
       if (flow.loading) {
-        observe_element(feeder_id,
-                        {OVERLOAD, flow.id, *flow.loading, settings_.loading_limit(), flow.is_energized, is_suspect});
+        observe_element(feeder_id, {OVERLOAD, flow.id, *flow.loading, flow.loading_sigma.value_or(0),
+                                    settings_.loading_limit(), flow.is_energized, is_suspect});
       }
     };
     const results::ZoneFlows flows = results::compute_branch_flows(plan, result);
@@ -145,7 +147,7 @@ class Evaluation {
     const auto& tracked = trackers_by_element_[observation.kind];
     Tracker* tracker = nullptr;
     if (const auto entry = tracked.find(observation.element_id); entry == tracked.end()) {
-      if (feeder_id && observation.is_energized && observation.get_excess() > 0) {
+      if (feeder_id && observation.is_energized && compute_significant_excess(observation) > 0) {
         tracker = track_element(*feeder_id, observation);
       }
     } else if (has_recovered(entry->second->alarm, observation)) {
@@ -155,17 +157,24 @@ class Evaluation {
     }
     if (tracker != nullptr && observation.is_energized) {
       ++tracker->observed_count;
-      if (!tracker->worst || observation.get_excess() > tracker->worst->get_excess()) {
+      if (!tracker->worst || compute_significant_excess(observation) > compute_significant_excess(*tracker->worst)) {
         tracker->worst = observation;
       }
     }
   }
 
-  // The deadband does not apply to a pending alarm, whose violation must persist for the whole delay.
+  [[nodiscard]] double compute_significant_excess(const Observation& observation) const {
+    return observation.get_excess() - (settings_.significance_sigmas() * observation.sigma);
+  }
+
+  // The violation of a pending alarm must stay significant for the whole delay. An active alarm needs evidence of the
+  // recovery, so that a value which falls back to its prior when its readings are lost does not clear it.
   [[nodiscard]] bool has_recovered(const Alarm& alarm, const Observation& observation) const {
     const double deadband = alarm.kind() == OVERLOAD ? settings_.loading_deadband() : settings_.voltage_deadband_pu();
-    return !observation.is_suspect &&
-           (!observation.is_energized || observation.get_excess() <= (alarm.has_id() ? -deadband : 0));
+    const double margin = std::max(deadband, settings_.significance_sigmas() / 2 * observation.sigma);
+    const bool is_within_limit =
+        alarm.has_id() ? observation.get_excess() <= -margin : compute_significant_excess(observation) <= 0;
+    return !observation.is_suspect && (!observation.is_energized || is_within_limit);
   }
 
   // Returns null at a size limit.
@@ -193,7 +202,7 @@ class Evaluation {
     alarm.set_data_missing(tracker.observed_count < tracker.element_ids.size());
     if (tracker.worst) {
       record_worst(*tracker.worst, snapshot_id_, alarm);
-      if (!alarm.has_id() && tracker.worst->get_excess() > 0 &&
+      if (!alarm.has_id() && compute_significant_excess(*tracker.worst) > 0 &&
           snapshot_id_ - alarm.first_snapshot_id() >= settings_.delay_ms()) {
         state_.set_last_alarm_id(state_.last_alarm_id() + 1);
         alarm.set_id(state_.last_alarm_id());

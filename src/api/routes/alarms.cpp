@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "alarms/settings.h"
 #include "api/routes/routes.h"
 
@@ -27,6 +29,7 @@ Json describe_alarm(const Alarm& alarm) {
           {"observed_snapshot_id", alarm.observed_snapshot_id()},
           {"element_id", alarm.element_id()},
           {"value", alarm.value()},
+          {"sigma", alarm.sigma()},
           {"limit", alarm.limit()},
           {"peak_value", alarm.peak_value()},
           {"element_count", alarm.element_ids_size()},
@@ -72,9 +75,10 @@ net::HttpResponse make_list_response(std::vector<AlarmState> states, int area_co
   for (const auto& [key, alarm] : newest_first) {
     list.push_back(describe_alarm(*alarm));
   }
-  const protocol::SnapshotId evaluated_id =
-      std::ranges::min_element(states, {}, &AlarmState::evaluated_snapshot_id)->evaluated_snapshot_id();
+  const auto [complete_id, evaluated_id] =
+      std::ranges::minmax(std::views::transform(states, &AlarmState::evaluated_snapshot_id));
   return make_json_response({{"evaluated_snapshot_id", make_nullable(evaluated_id != 0, evaluated_id)},
+                             {"complete_snapshot_id", make_nullable(complete_id != 0, complete_id)},
                              {"untracked_element_count", untracked_count},
                              {"alarms", std::move(list)}});
 }

@@ -22,6 +22,7 @@ struct Bus {
   Id feeder_id = 100;
   double u_rated = 10e3;
   bool is_suspect = false;
+  double u_sigma_pu = 0;
 };
 
 protocol::FeederEstimate make_feeder(Id feeder_id, grid::ZonePlan plan, const estimation::ZoneResult& result) {
@@ -35,7 +36,7 @@ protocol::FeederEstimate convert_bus(const Bus& bus) {
   estimation::ZoneResult result{.id = bus.id};
   if (bus.status != BusStatus::kStale) {
     result.status = ZoneStatus::kFresh;
-    result.buses = {{.status = bus.status, .u_pu = bus.u_pu}};
+    result.buses = {{.status = bus.status, .u_pu = bus.u_pu, .u_sigma_pu = bus.u_sigma_pu}};
   }
   if (bus.is_suspect) {
     result.suspicion.emplace();
@@ -121,6 +122,31 @@ TEST_F(EvaluationTest, MissingOrSuspectDataDoesNotClear) {
   EXPECT_EQ(evaluate_buses({{.feeder_id = 200}, {.id = 2, .status = BusStatus::kUnobservable}}), 0);
 }
 
+TEST_F(EvaluationTest, OnlySignificantViolationsAreTrackedAndNamed) {
+  const Bus uncertain{.id = 1, .u_pu = 0.92, .status = BusStatus::kInferred, .u_sigma_pu = 0.01};
+  EXPECT_EQ(evaluate_buses({uncertain}), 0);
+  ASSERT_EQ(evaluate_buses({uncertain, {.id = 2, .u_pu = 0.94, .u_sigma_pu = 0.001}}), 1);
+  EXPECT_THAT(state.open_alarms(0).element_ids(), testing::ElementsAre(2));
+  EXPECT_EQ(state.open_alarms(0).sigma(), 0.001);
+  state.mutable_settings()->set_significance_sigmas(0);
+  evaluate_buses({uncertain, {.id = 2, .u_pu = 0.94}});
+  EXPECT_EQ(state.open_alarms(0).element_id(), 1);
+}
+
+TEST_F(EvaluationTest, InsignificantViolationRestartsTheDelay) {
+  state.mutable_settings()->set_delay_ms(kPeriodMs);
+  for (const double u_pu : {0.94, 0.949, 0.94}) {
+    EXPECT_EQ(evaluate_buses({{.u_pu = u_pu, .u_sigma_pu = 0.001}}), 0);
+  }
+  EXPECT_EQ(evaluate_buses({{.u_pu = 0.94, .u_sigma_pu = 0.001}}), 1);
+}
+
+TEST_F(EvaluationTest, UncertainValueDoesNotClear) {
+  evaluate_buses({{.u_pu = 0.9}});
+  EXPECT_EQ(evaluate_buses({{.u_pu = 0.97, .status = BusStatus::kInferred, .u_sigma_pu = 0.015}}), 1);
+  EXPECT_EQ(evaluate_buses({{.u_pu = 1, .status = BusStatus::kInferred, .u_sigma_pu = 0.015}}), 0);
+}
+
 TEST_F(EvaluationTest, DeenergizedBusHasNoUndervoltage) {
   const Bus deenergized{.u_pu = 0, .status = BusStatus::kDeenergized};
   EXPECT_EQ(evaluate_buses({deenergized}), 0);
@@ -137,10 +163,12 @@ TEST_F(EvaluationTest, RaisesAndClearsAnOverload) {
                                           .ends = {{{0, 1, true, 10e3}, {1, 2, true, 10e3}}},
                                           .admittance = {{{100, -100}, {-100, 100}}},
                                           .rating = kBasePower}}};
-  for (const auto& [loading, alarm_count] : {std::pair(0.99, 0), {1.2, 1}, {0.96, 1}, {0.94, 0}}) {
+  for (const auto& [loading, sigma, alarm_count] :
+       {std::tuple(0.99, 0.F, 0), {1.3, 0.1F, 0}, {1.2, 0.01F, 1}, {0.96, 0, 1}, {0.94, 0, 0}}) {
     const estimation::ZoneResult result{.status = ZoneStatus::kFresh,
                                         .buses = {{.status = BusStatus::kEstimated, .u_pu = 1},
-                                                  {.status = BusStatus::kEstimated, .u_pu = 1 - (loading / 100)}}};
+                                                  {.status = BusStatus::kEstimated, .u_pu = 1 - (loading / 100)}},
+                                        .branch_errors = {{.current_sigma = sigma}}};
     evaluate_feeders({make_feeder(100, plan, result)});
     ASSERT_EQ(state.open_alarms_size(), alarm_count) << loading;
   }

@@ -211,7 +211,14 @@ TEST(AreasTest, EachAreaRaisesItsOwnAlarms) {
   const std::string target = fmt::format("/v1/alarms/{}/acknowledgement", alarms.at(0).at("id").dump());
   EXPECT_EQ(cluster.post_body(target, "").parse_body().at("feeder_id"), alarms.at(0).at("feeder_id"));
   const SnapshotId snapshot_id = cluster.publish_generated_snapshot();
-  cluster.simulation.run_for(4 * cluster.cluster.period);
+  for (int period = 0; period < 4; ++period) {
+    const Json list = cluster.get_json("/v1/alarms");
+    EXPECT_LT(list.at("complete_snapshot_id"), list.at("evaluated_snapshot_id"));
+    for (const Json& alarm : list.at("alarms")) {
+      ASSERT_LE(alarm.at("observed_snapshot_id"), list.at("evaluated_snapshot_id"));
+    }
+    cluster.simulation.run_for(cluster.cluster.period);
+  }
   const Json acknowledged = cluster.get_json("/v1/alarms").at("alarms").at(0);
   EXPECT_EQ(acknowledged.at("acknowledged"), true);
   EXPECT_EQ(acknowledged.at("observed_snapshot_id"), snapshot_id);
