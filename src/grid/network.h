@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "grid/components.h"
+#include "grid/tolerances.h"
 
 namespace gridse::grid {
 
@@ -43,6 +44,7 @@ struct Network {
   std::map<std::string, std::vector<Id>, std::less<>> streams;  // name to sensor IDs
   // No estimate uses their readings.
   std::set<Id> excluded_sensors;
+  FixedTolerances tolerances;
 
   bool operator==(const Network&) const = default;
 };

@@ -21,10 +21,11 @@ std::vector<ZoneEstimate> SnapshotEstimate::list_zones() const {
 
 SnapshotEstimator::SnapshotEstimator(const grid::Network& network, const SolverOptions& options)
     : loaded_network_(&network),
-
       options_(options),
       planner_(network, options.planner, options.thread_count),
-      estimator_(get_plan().get_feeder_plans(), options.estimator, options.thread_count) {}
+      estimator_(get_plan().get_feeder_plans(), options.estimator, options.thread_count),
+      learner_(network.tolerances),
+      tolerances_(grid::apply_fixed_tolerances(network.tolerances)) {}
 
 void SnapshotEstimator::set_topology(const grid::TopologyChange& change, const grid::ElementIndex& index) {
   if (change == change_) {
@@ -40,10 +41,24 @@ void SnapshotEstimator::set_topology(const grid::TopologyChange& change, const g
   estimator_.update_plans(plan.get_feeder_plans());
 }
 
-SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Reading> readings) const {
+SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Reading> readings) {
   SnapshotEstimate estimate{get_plan(), get_plan().split_readings(readings)};
-  estimate.results = options_.converge ? estimator_.estimate_until_converged(estimate.readings)
-                                       : estimator_.estimate(estimate.readings);
+  for (int remaining_count = std::exchange(round_limit_, 1); remaining_count > 0; --remaining_count) {
+    estimate.results = options_.converge ? estimator_.estimate_until_converged(estimate.readings, tolerances_)
+                                         : estimator_.estimate(estimate.readings, tolerances_);
+    if (!options_.estimator.reject_bad_data) {
+      break;
+    }
+    estimate.tolerances = tolerances_;
+    estimation::Evidence evidence;
+    for (const estimation::FeederResult& result : estimate.results) {
+      evidence += result.evidence;
+    }
+    tolerances_ = learner_.add_snapshot(tolerances_, evidence).value_or(tolerances_);
+    if (tolerances_ == estimate.tolerances) {
+      break;
+    }
+  }
   return estimate;
 }
 

@@ -28,6 +28,8 @@ struct SnapshotEstimate {
   // Both have one entry per feeder of `plan`.
   std::vector<std::vector<grid::Reading>> readings;
   std::vector<estimation::FeederResult> results;
+  // Empty for plain weighted least squares.
+  std::optional<grid::Tolerances> tolerances;
 
   // Returns views into this estimate, in ascending feeder ID and then zone ID.
   [[nodiscard]] std::vector<ZoneEstimate> list_zones() const;
@@ -41,8 +43,9 @@ class SnapshotEstimator {
   // `change` is relative to the network as loaded, and replaces the previous change.
   void set_topology(const grid::TopologyChange& change, const grid::ElementIndex& index);
 
-  // `readings` is by sensor index.
-  [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings) const;
+  // `readings` is by sensor index. The tolerances are learned from every call for the next one. The first call has no
+  // earlier one to learn from, so it repeats its pass until they have settled.
+  [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings);
 
   [[nodiscard]] const grid::NetworkPlan& get_plan() const { return planner_.get_plan(); }
 
@@ -51,6 +54,9 @@ class SnapshotEstimator {
   SolverOptions options_;
   grid::Planner planner_;
   estimation::NetworkEstimator estimator_;
+  estimation::ToleranceLearner learner_;
+  grid::Tolerances tolerances_;
+  int round_limit_ = estimation::ToleranceLearner::kRoundLimit;
   grid::TopologyChange change_;
   grid::TopologyChange inverse_change_;
   // The loaded network with change_ applied. It is copied at the first change.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "grid/json/tolerances.h"
 #include "results/residuals.h"
 #include "results/status_names.h"
 
@@ -62,8 +63,11 @@ std::vector<Id> list_unchecked_sensors(std::span<const ZoneEstimate> zones) {
 
 }  // namespace
 
-void write_snapshot_report(std::span<const ZoneEstimate> zones, JsonWriter& writer) {
+void write_snapshot_report(std::span<const ZoneEstimate> zones, const std::optional<grid::Tolerances>& tolerances,
+                           JsonWriter& writer) {
   writer.begin_object();
+  writer.write_key("tolerances");
+  tolerances ? grid::write_tolerances(tolerances->values, writer) : writer.write_value(std::nullopt);
   writer.write_key("zones");
   writer.begin_array();
   for (const ZoneEstimate& zone : zones) {

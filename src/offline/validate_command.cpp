@@ -73,7 +73,7 @@ void run_validate(const ValidateOptions& options) {
   SolverOptions solver = options.solver;
   // No-load readings ignore charging currents and losses, which must not count as bad data.
   solver.estimator.reject_bad_data = uses_file_values;
-  const SnapshotEstimator estimator(network, solver);
+  SnapshotEstimator estimator(network, solver);
   const std::vector<grid::Reading> readings =
       uses_file_values ? grid::compute_snapshot_readings(catalog, {}, grid::UnlistedValues::kKeep)
                        : compute_no_load_readings(catalog, estimator.get_plan());

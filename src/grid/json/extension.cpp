@@ -6,6 +6,7 @@
 
 #include "common/parse_number.h"
 #include "grid/attributes.h"
+#include "grid/json/tolerances.h"
 
 namespace gridse::grid {
 namespace {
@@ -96,6 +97,10 @@ void read_member(std::string_view key, JsonValue value, Network& network, Violat
     network.excluded_sensors.insert(ids.begin(), ids.end());
     return;
   }
+  if (key == "tolerances") {
+    network.tolerances = read_tolerances(value, violations);
+    return;
+  }
   bool is_known = false;
   visit_maps(network, [&](std::string_view map_key, std::string_view expectation, auto& map) {
     if (key == map_key) {
@@ -104,9 +109,9 @@ void read_member(std::string_view key, JsonValue value, Network& network, Violat
     }
   });
   if (!is_known) {
-    violations.add(
-        "gridse", quote_text(key),
-        "unknown key; expected frequency_hz, names, coordinates, zones, feeders, streams or excluded_sensors");
+    violations.add("gridse", quote_text(key),
+                   "unknown key; expected frequency_hz, names, coordinates, zones, feeders, streams, excluded_sensors "
+                   "or tolerances");
   }
 }
 
@@ -130,6 +135,10 @@ void write_extension(const Network& network, JsonWriter& writer) {
   writer.write_member("frequency_hz", network.frequency_hz);
   if (!network.excluded_sensors.empty()) {
     writer.write_member("excluded_sensors", network.excluded_sensors);
+  }
+  if (network.tolerances != FixedTolerances()) {
+    writer.write_key("tolerances");
+    write_tolerances(network.tolerances, writer);
   }
   visit_maps(network, [&](std::string_view map_key, std::string_view /*expectation*/, const auto& map) {
     if (map.empty()) {

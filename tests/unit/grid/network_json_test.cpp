@@ -49,6 +49,13 @@ TEST(NetworkJson, RoundTripsEveryBit) {
   EXPECT_TRUE(std::signbit(restored.lines.at(0).tan1));
 }
 
+TEST(NetworkJson, FixesOnlyTheListedTolerances) {
+  const Network network = parse_network(
+      edit_sample({{"/gridse/tolerances", {{"impedance", 0}, {"ratio", 0.01}, {"instrument", nullptr}}}}));
+  EXPECT_EQ(network.tolerances, (FixedTolerances{0, 0.01}));
+  EXPECT_EQ(parse_network(format_network(network)), network);
+}
+
 TEST(NetworkJson, AcceptsAByteOrderMark) {
   EXPECT_EQ(parse_network("\xEF\xBB\xBF" + std::string(kSampleNetwork)), parse_network(kSampleNetwork));
 }
@@ -96,6 +103,11 @@ TEST(NetworkJson, NamesTheElementAndFieldOfEachViolation) {
       {"/data/sym_current_sensor/0/i_measured", 5, "sym_current_sensor 35: i_angle_measured: missing"},
       {"/gridse/frequency_hz", 0, "gridse: frequency_hz: expected a positive number"},
       {"/gridse/frequency", 60, R"(gridse: "frequency": unknown key)"},
+      {"/gridse/tolerances", 0, "gridse.tolerances: expected an object"},
+      {"/gridse/tolerances/impedance", 12, "gridse.tolerances: impedance: expected a number from 0 to 1, got 12"},
+      {"/gridse/tolerances/ratio", -0.01, "gridse.tolerances: ratio: expected a number from 0"},
+      {"/gridse/tolerances/ratio", "1%", "gridse.tolerances: ratio: expected a number"},
+      {"/gridse/tolerances/length", 0, R"(gridse.tolerances: "length": unknown key; expected one of impedance, )"},
       {"/gridse/zones/north", {1}, R"(gridse.zones: "north": expected a 32-bit signed integer)"},
       {"/gridse/zones/7", {1}, "node 2: gridse.zones: not listed in any zone"},
       {"/gridse/zones/7", {1, 2, 3}, "node 3: gridse.zones: listed in zone -8 and again in zone 7"},
