@@ -16,8 +16,8 @@ case "$*" in
   --with-tests)
     install_packages build test
     install_python_packages
-    unpack_executable mosquitto usr/sbin/mosquitto
-    unpack_executable prometheus usr/bin/promtool
+    unpack_executable usr/sbin/mosquitto mosquitto
+    unpack_executable usr/bin/promtool promtool prometheus
     target=all
     configure_options=(-DBUILD_TESTING=ON)
     ;;
@@ -28,6 +28,6 @@ case "$*" in
 esac
 
 install_node
-unpack_executable etcd-server usr/bin/etcd
+unpack_executable usr/bin/etcd etcd-server
 cmake --preset release --log-level=WARNING "${configure_options[@]}" >/dev/null
 cmake --build --preset release --target "$target" --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count)}"

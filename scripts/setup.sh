@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Installation functions for Debian 12. Each one does nothing when its result is already present.
+# Installation functions for Debian 12 and 13. Each one does nothing when its result is already present.
 # Source this file with the repository root as the working directory.
 
 readonly BUILD_DIRECTORY=build/release
@@ -12,12 +12,13 @@ run_apt_as_root() {
 }
 
 # Usage: install_packages LIST...
-# Installs the missing Debian packages of each scripts/packages/LIST.txt.
+# Installs the missing Debian packages of each scripts/packages/LIST.txt. A line "A | B" is satisfied by either package.
 install_packages() {
-  local list package missing_packages=()
+  local list package names missing_packages=()
   for list in "$@"; do
     while read -r package; do
-      if [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
+      IFS='| ' read -ra names <<<"$package"
+      if [[ $(dpkg-query --show --showformat=' ${db:Status-Status}' "${names[@]}" 2>/dev/null) != *" installed"* ]]; then
         missing_packages+=("$package")
       fi
     done <"scripts/packages/$list.txt"
@@ -25,7 +26,7 @@ install_packages() {
   ((${#missing_packages[@]} > 0)) || return 0
   echo "Installing Debian packages: ${missing_packages[*]}" >&2
   run_apt_as_root update
-  run_apt_as_root install --no-install-recommends "${missing_packages[@]}" >&2
+  run_apt_as_root satisfy --no-install-recommends "${missing_packages[@]}" >&2
 }
 
 # Installs the console's build tools unless npm is on PATH: Debian's npm conflicts with other packages of Node.js.
@@ -33,19 +34,26 @@ install_node() {
   command -v npm >/dev/null || install_packages node
 }
 
-# Usage: unpack_executable PACKAGE PATH
-# Unpacks one executable of a Debian package into the build directory. Installing it would start a system service.
+# Usage: download_package PACKAGE...
+# Downloads the first available of the Debian packages into the working directory.
+download_package() {
+  apt-get -qq download "$1" || { (($# > 1)) && download_package "${@:2}"; }
+}
+
+# Usage: unpack_executable PATH PACKAGE...
+# Unpacks one executable of the first available PACKAGE into the build directory. Installing the package would start a
+# system service.
 unpack_executable() {
-  local package=$1 path=$2 download_directory=$BUILD_DIRECTORY/$1-package
+  local path=$1 download_directory=$BUILD_DIRECTORY/$2-package
   [[ ! -x $BUILD_DIRECTORY/libexec/${path##*/} ]] || return 0
-  echo "Unpacking $package into $BUILD_DIRECTORY/libexec" >&2
+  echo "Unpacking ${path##*/} into $BUILD_DIRECTORY/libexec" >&2
   rm -rf "$download_directory"
   mkdir -p "$download_directory" "$BUILD_DIRECTORY/libexec"
   (
     cd "$download_directory" || exit
     # The first attempt fails if the package lists are missing or outdated.
-    apt-get -qq download "$package" 2>/dev/null || { run_apt_as_root update && apt-get -qq download "$package"; }
-    dpkg --extract "$package"_*.deb .
+    download_package "${@:2}" 2>/dev/null || { run_apt_as_root update && download_package "${@:2}"; }
+    dpkg --extract ./*.deb .
   )
   mv "$download_directory/$path" "$BUILD_DIRECTORY/libexec/"
   rm -r "$download_directory"

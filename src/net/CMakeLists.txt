@@ -1,4 +1,4 @@
-find_package(Boost 1.81 REQUIRED GLOBAL)
+find_package(Boost 1.81 REQUIRED GLOBAL CONFIG)
 find_package(nlohmann_json REQUIRED GLOBAL)
 find_package(OpenSSL REQUIRED GLOBAL)
 find_package(spdlog REQUIRED GLOBAL)

@@ -1,7 +1,7 @@
 #include "api/http/request.h"
 
 #include <boost/algorithm/string.hpp>
-#include <boost/url/src.hpp>
+#include <boost/url/parse.hpp>
 
 #include "common/input_error.h"
 #include "common/parse_number.h"
