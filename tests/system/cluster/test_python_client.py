@@ -4,11 +4,13 @@ import contextlib
 import itertools
 import json
 import signal
+import struct
 
 import gridse
 import numpy as np
 import pandas as pd
 import pytest
+from gridse.frames import encode_frame
 from power_grid_model import ComponentType, initialize_array
 
 from .harness import TIMEOUT_S, wait_until
@@ -41,10 +43,10 @@ def make_frame(u_pu=1.0, loading=0.5):
     }
 
 
-def publish_frame(client, frame):
+def publish_frame(client, frame, **labels):
     def attempt_publication():
         snapshot_id = client.wait_for_next_snapshot()
-        client.send_frame(snapshot_id, frame)
+        client.send_frame(snapshot_id, frame, **labels)
         outcome = client.get_outcome(snapshot_id, wait_s=30)
         return outcome if isinstance(outcome, gridse.Estimate) and (outcome.zones.status == "fresh").all() else None
 
@@ -186,3 +188,20 @@ def test_unreachable_gateways_are_named(base_port):
 def test_malformed_frame_is_refused(frame, message):
     with pytest.raises(ValueError, match=message):
         gridse.encode_frame(frame)
+
+
+def test_readings_are_labelled_as_held_or_pseudo(client):
+    estimate = publish_frame(client, make_frame(), held={8}, pseudo=np.array([7]))
+    readings = client.get_outcome(estimate.snapshot_id, "inputs").tables["readings"]
+    assert readings.origin.to_dict() == {6: "measured", 7: "pseudo", 8: "held"}
+    with pytest.raises(ValueError, match=r"\[7\] are in both"):
+        client.send_frame(estimate.snapshot_id, make_frame(), held=[6, 7], pseudo=[7])
+    with pytest.raises(ValueError, match=r"\[9\] are not in the frame"):
+        client.send_frame(estimate.snapshot_id, make_frame(), held=[6, 9])
+
+
+def test_table_with_several_origins_becomes_one_block_for_each():
+    frame = encode_frame({"sym_voltage_sensor": {"id": [1, 2, 3], "u_measured": [10, 20, 30]}}, pseudo=[2])
+    measured_block = struct.pack("<HHII2i2d", 0, 0, 2, 1, 1, 3, 10, 30)
+    pseudo_block = struct.pack("<HHIIid", 0, 2, 1, 1, 2, 20)
+    assert frame == struct.pack("<4sII", b"GSEF", 1, 2) + measured_block + pseudo_block

@@ -4,7 +4,7 @@ import json
 import os
 import time
 import uuid
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Literal, Self, TypeAlias, TypedDict, Unpack, cast
@@ -109,12 +109,23 @@ class Client:
         time.sleep((snapshot_id - time_ms) / 1000)
         return snapshot_id
 
-    def send_frame(self, snapshot_id: int, frame: Frame, stream: str = "default") -> Literal["received", "late"]:
-        """Send all that `stream` has for the snapshot to its area's two gateways, and return the first answer."""
+    def send_frame(
+        self,
+        snapshot_id: int,
+        frame: Frame,
+        stream: str = "default",
+        *,
+        held: Iterable[int] = (),
+        pseudo: Iterable[int] = (),
+    ) -> Literal["received", "late"]:
+        """Send all that `stream` has for the snapshot to its area's two gateways, and return the first answer.
+
+        `held` has the IDs of the sensors whose readings were measured earlier, and `pseudo` of those not measured.
+        """
         body = self._transport.send_request(
             "POST",
             f"/v1/snapshots/{snapshot_id}/streams/{quote(stream, safe='')}",
-            encode_frame(frame),
+            encode_frame(frame, held, pseudo),
             media_type="application/octet-stream",
             copy_count=2,
             preferred_urls=self._areas.find_gateways(stream),

@@ -1,7 +1,7 @@
 """Encodes sensor readings as a binary frame (docs/file-formats.md)."""
 
 import struct
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -14,6 +14,8 @@ SensorTable: TypeAlias = pd.DataFrame | Mapping[str, npt.ArrayLike] | npt.NDArra
 Frame: TypeAlias = Mapping[str, SensorTable]
 
 FORMAT_VERSION = 1
+HELD_ORIGIN = 1
+PSEUDO_ORIGIN = 2
 # By bit of the column mask.
 ATTRIBUTES_BY_QUANTITY = {
     "voltage": ("u_measured", "u_angle_measured", "u_sigma"),
@@ -26,10 +28,30 @@ COMPONENTS = [f"{symmetry}_{quantity}_sensor" for quantity in ATTRIBUTES_BY_QUAN
 SCALAR_ATTRIBUTES = {"u_sigma", "power_sigma", "i_sigma", "i_angle_sigma"}
 
 
-def encode_frame(frame: Frame) -> bytes:
-    """Return the binary form of `frame`, in which NaN means not delivered. Raise ValueError for a malformed table."""
-    # power-grid-model's keys are enumerators.
-    blocks = [_encode_block(getattr(key, "value", key), _extract_columns(table)) for key, table in frame.items()]
+def encode_frame(frame: Frame, held: Iterable[int] = (), pseudo: Iterable[int] = ()) -> bytes:
+    """Return the binary form of `frame`, in which NaN means not delivered. `held` and `pseudo` are sensor IDs.
+
+    Raise ValueError for a malformed table, and for an ID that is in both of them or not in `frame`.
+    """
+    held_ids, pseudo_ids = np.array(list(held)), np.array(list(pseudo))
+    if ambiguous_ids := np.intersect1d(held_ids, pseudo_ids).tolist():
+        raise ValueError(f"the sensors {ambiguous_ids} are in both held and pseudo")
+    absent_ids = np.array([*held_ids, *pseudo_ids])
+    blocks = []
+    for key, table in frame.items():
+        component = getattr(key, "value", key)  # power-grid-model's keys are enumerators.
+        ids, columns_by_bit = _validate_columns(component, _extract_columns(table))
+        absent_ids = absent_ids[~np.isin(absent_ids, ids)]
+        origins = HELD_ORIGIN * np.isin(ids, held_ids) + PSEUDO_ORIGIN * np.isin(ids, pseudo_ids)
+        column_mask = sum(1 << bit for bit in columns_by_bit)
+        for origin in np.unique(origins):
+            is_selected = origins == origin
+            header = struct.pack("<HHII", COMPONENTS.index(component), origin, is_selected.sum(), column_mask)
+            blocks.append(
+                header + b"".join(column[is_selected].tobytes() for column in (ids, *columns_by_bit.values()))
+            )
+    if len(absent_ids) > 0:
+        raise ValueError(f"the held or pseudo sensors {absent_ids.tolist()} are not in the frame")
     return struct.pack("<4sII", b"GSEF", FORMAT_VERSION, len(blocks)) + b"".join(blocks)
 
 
@@ -38,7 +60,10 @@ def _extract_columns(table: SensorTable) -> dict[str, npt.NDArray[Any]]:
     return {name: np.asarray(table[name]) for name in names}
 
 
-def _encode_block(component: str, columns: dict[str, npt.NDArray[Any]]) -> bytes:
+def _validate_columns(
+    component: str, columns: dict[str, npt.NDArray[Any]]
+) -> tuple[npt.NDArray[Any], dict[int, npt.NDArray[Any]]]:
+    """Return the IDs, and the other columns by ascending bit of the column mask, in the format's types."""
     if component not in COMPONENTS:
         raise ValueError(f"unknown component {component!r}; expected one of {COMPONENTS}")
     symmetry, quantity, _ = component.split("_")
@@ -49,11 +74,8 @@ def _encode_block(component: str, columns: dict[str, npt.NDArray[Any]]) -> bytes
     if ids.ndim != 1 or not np.array_equal(ids, columns["id"]):
         raise ValueError(f"{component}.id: expected a sequence of 32-bit integers, got {columns['id']}")
     names = [name for name in bits if name in columns]
-    column_mask = sum(1 << bits[name] for name in names)
-    parts = [struct.pack("<III", COMPONENTS.index(component), len(ids), column_mask), ids.tobytes()]
     for name in names:
         expected_shape = (len(ids), 3) if symmetry == "asym" and name not in SCALAR_ATTRIBUTES else ids.shape
         if columns[name].shape != expected_shape:
             raise ValueError(f"{component}.{name}: expected the shape {expected_shape}, got {columns[name].shape}")
-        parts.append(columns[name].astype("<f8").tobytes())
-    return b"".join(parts)
+    return ids, {bits[name]: columns[name].astype("<f8") for name in names}
