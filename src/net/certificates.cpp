@@ -16,6 +16,7 @@ namespace gridse::net {
 namespace {
 
 constexpr int kBackdatingDays = 30;  // A machine whose clock is behind must still accept a new certificate.
+constexpr int kAuthorityValidityDays = 3653;
 constexpr int kSerialNumberBits = 127;
 constexpr std::size_t kMaxCommonNameLength = 64;
 
@@ -93,7 +94,7 @@ Credentials create_certificate_authority(const std::string& common_name) {
   const Extensions extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                  {NID_key_usage, "critical,keyCertSign,cRLSign"},
                                  {NID_subject_key_identifier, "hash"}};
-  return create_credentials(common_name, extensions, kDefaultValidityDays, nullptr, nullptr);
+  return create_credentials(common_name, extensions, kAuthorityValidityDays, nullptr, nullptr);
 }
 
 Credentials issue_certificate(const Credentials& authority, const std::string& host, int validity_days) {

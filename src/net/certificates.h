@@ -7,7 +7,8 @@
 
 namespace gridse::net {
 
-inline constexpr int kDefaultValidityDays = 3653;
+// Of a machine's certificate, and also the maximum. Apple's systems refuse more than 825 days, backdating included.
+inline constexpr int kDefaultValidityDays = 790;
 
 struct Credentials {
   std::string certificate_pem;

@@ -133,3 +133,12 @@ def test_named_token_keeps_its_role_and_only_its_newest_secret(run_gridse, netwo
     tokens = tomllib.loads((tmp_path / "machines/a.invalid/cluster.toml").read_text())["access_token"]
     assert tokens == [{"name": "desk-1", "role": "operator", "secret": secrets[-1]}]
     assert "desk-2" in run_gridse("rotate", "token", tmp_path, "--name=desk-2", check=False).stderr
+
+
+def test_machine_certificate_is_valid_for_at_most_825_days(deployment):
+    site = deployment[0].directory
+    address = list_addresses(site, "http_port")[0]
+    context = ssl.create_default_context(cafile=site / "ca.crt")
+    with context.wrap_socket(socket.create_connection(address, TIMEOUT_S), server_hostname=address[0]) as connection:
+        start_s, end_s = (ssl.cert_time_to_seconds(connection.getpeercert()[key]) for key in ("notBefore", "notAfter"))
+    assert time.time() + 730 * SECONDS_PER_DAY < end_s < start_s + 825 * SECONDS_PER_DAY
