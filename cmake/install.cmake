@@ -22,6 +22,9 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "fault-tolerant state estimator for distri
 set(CPACK_PACKAGE_DESCRIPTION
     "gridse turns each snapshot of phasor and meter readings into one durable,
 network-wide voltage estimate, on one machine or on a cluster.")
+# The package depends on the shared libraries of the release that builds it.
+cmake_host_system_information(RESULT distribution QUERY DISTRIB_INFO)
+set(CPACK_DEBIAN_PACKAGE_VERSION ${PROJECT_VERSION}+${distribution_ID}${distribution_VERSION_ID})
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

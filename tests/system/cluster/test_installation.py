@@ -50,7 +50,7 @@ def test_package_runs_the_demo_and_a_purge_keeps_the_data(gridse_binary, run_dem
     run_command(*dpkg, "--install", package)
     assert "gridse:" in (root / "etc/passwd").read_text()
     executable = root / "usr/bin/gridse"
-    assert run_command(executable, "--version").stdout.split()[0] == package.name.split("_")[1]
+    assert run_command(executable, "--version").stdout.split()[0] == package.name.split("_")[1].partition("+")[0]
     for name in ("gridse.service", "gridse-standalone.service"):
         options = (f"--root={root}", "--recursive-errors=no")
         assert not run_command("systemd-analyze", "verify", *options, name).stderr
