@@ -397,6 +397,27 @@ paths:
                   period_ms: {type: integer}
         default: *problem
 
+  /v1/session:
+    get:
+      operationId: getSession
+      summary: The token's role, the cluster's time, and the gateways for failover
+      responses:
+        "200":
+          description: What a display needs in order to judge a snapshot's age
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, role, time_ms, period_ms, max_age_ms, gateways]
+                properties:
+                  name: {type: string, description: Of the token}
+                  role: {enum: [viewer, operator, admin]}
+                  time_ms: *time
+                  period_ms: {type: integer}
+                  max_age_ms: {type: integer, description: The age at which a snapshot's successor is overdue}
+                  gateways: {type: array, items: {type: string}, description: This gateway and up to two others}
+        default: *problem
+
   /v1/alarms:
     get:
       operationId: listAlarms

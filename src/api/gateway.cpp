@@ -2,11 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
+
 namespace gridse::api {
 namespace {
 
 constexpr protocol::Duration kTokenReloadInterval{1000};
 constexpr int kMaxIoThreadCount = 6;
+
+// Returns "SCHEME://HOST:PORT" as a browser writes it: in lower case, and without a default port.
+std::string format_origin(const std::string& url) {
+  const bool has_default_port = url.ends_with(url.starts_with("https:") ? ":443" : ":80");
+  return boost::to_lower_copy(has_default_port ? url.substr(0, url.rfind(':')) : url);
+}
 
 class Gateway final : public protocol::Role {
  public:
@@ -56,8 +64,11 @@ class Gateway final : public protocol::Role {
 }  // namespace
 
 std::unique_ptr<protocol::Role> make_gateway(net::EventLoop& loop, protocol::Environment& environment,
-                                             const protocol::ClusterDescription& cluster,
-                                             const GatewayOptions& options) {
+                                             const protocol::ClusterDescription& cluster, GatewayOptions options) {
+  // A console continues on other gateways if the one that served it fails.
+  for (const protocol::NodeDescription& gateway : cluster.get_nodes(protocol::NodeRole::kGateway)) {
+    options.server.allowed_origins.insert(format_origin(gateway.url));
+  }
   std::unique_ptr<Service> service = make_service(environment, cluster, options.tokens);
   if (options.telemetry) {
     service->start_telemetry(loop, *options.telemetry);

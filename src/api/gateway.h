@@ -16,7 +16,6 @@ struct GatewayOptions {
 
 // Returns the gateway role, which listens for HTTP requests at once. `loop` is the main thread of `environment`.
 std::unique_ptr<protocol::Role> make_gateway(net::EventLoop& loop, protocol::Environment& environment,
-                                             const protocol::ClusterDescription& cluster,
-                                             const GatewayOptions& options);
+                                             const protocol::ClusterDescription& cluster, GatewayOptions options);
 
 }  // namespace gridse::api

@@ -26,7 +26,7 @@ class RoutedService final : public Service {
     add_status_routes(router_, services_);
     add_telemetry_routes(router_, services_);
     add_topology_routes(router_, services_);
-    add_console_routes(router_);
+    add_console_routes(router_, services_);
   }
 
   void start() override {

@@ -3,18 +3,26 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/beast/core/string.hpp>
 #include <limits>
 #include <list>
 #include <unordered_map>
 
 #include "net/connection.h"
+#include "net/gzip_decoder.h"
 #include "net/http_codec.h"
 
 namespace gridse::net {
 namespace {
 
+using boost::beast::iequals;
+using Clock = std::chrono::steady_clock;
+
 // The Retry-After of a 429. Its connection is not read for that long, which bounds the cost of immediate retries.
 constexpr std::chrono::seconds kRetryDelay{1};
+
+// Other values are ignored, because some clients put a character set into Content-Encoding.
+constexpr std::array<std::string_view, 4> kUnsupportedEncodings = {"br", "compress", "deflate", "zstd"};
 
 HttpResponse make_overload_response(const std::string& detail) {
   HttpResponse response = make_problem_response(429, detail);
@@ -117,6 +125,7 @@ class Session : public Connection {
   void wait_for_request() {
     phase_ = Phase::kIdle;
     is_head_ = false;
+    allowed_origin_.clear();
     server_->sessions.splice(server_->sessions.end(), server_->sessions, position_);
     parser_.start_message(std::numeric_limits<std::size_t>::max());  // admit_request sets the limit.
     set_timeout(options_.idle_timeout, "idle_timeout exceeded");
@@ -153,11 +162,9 @@ class Session : public Connection {
     if (phase_ == Phase::kIdle && !is_throttled_ && parser_.get_unparsed_bytes() > 0) {
       phase_ = Phase::kReadingHeaders;
       cancel_timeout();
-      request_timer_.start(options_.request_timeout, [this] {
-        reject_request(
-            make_problem_response(408, fmt::format("the request was not complete within {} ms",
-                                                   options_.request_timeout / std::chrono::milliseconds(1))));
-      });
+      request_timer_.start(options_.request_timeout, [this] { reject_slow_request(); });
+    } else if (phase_ == Phase::kReadingBody) {
+      extend_body_deadline(data.size());
     }
     while (!is_closed() && (phase_ == Phase::kReadingHeaders || phase_ == Phase::kReadingBody)) {
       switch (parser_.parse_input()) {
@@ -177,6 +184,9 @@ class Session : public Connection {
         case ParseStatus::kBodyTooLarge:
           reject_oversized_body();
           break;
+        case ParseStatus::kInvalidGzip:
+          reject_request(make_problem_response(400, "Content-Encoding is gzip, but the body is invalid or truncated"));
+          break;
         case ParseStatus::kMalformed:
           reject_request(make_problem_response(400, "the request is not valid HTTP/1.1"));
           break;
@@ -185,11 +195,41 @@ class Session : public Connection {
     set_reading_paused(parser_.get_unparsed_bytes() > options_.max_header_bytes);
   }
 
+  void extend_body_deadline(std::size_t received_bytes) {
+    const std::chrono::duration<double> extension(static_cast<double>(received_bytes) /
+                                                  options_.min_body_bytes_per_second);
+    const Clock::time_point now = Clock::now();
+    body_deadline_ = std::min(body_deadline_ + std::chrono::ceil<Duration>(extension), now + options_.request_timeout);
+  }
+
+  void check_body_deadline() {
+    if (const auto remaining = std::chrono::ceil<Duration>(body_deadline_ - Clock::now()); remaining > Duration()) {
+      request_timer_.start(remaining, [this] { check_body_deadline(); });
+    } else {
+      reject_slow_request();
+    }
+  }
+
+  void reject_slow_request() {
+    const auto timeout_ms = options_.request_timeout / std::chrono::milliseconds(1);
+    reject_request(make_problem_response(
+        408, phase_ == Phase::kReadingHeaders
+                 ? fmt::format("the request headers were not complete within {} ms", timeout_ms)
+                 : fmt::format("the request body paused for {} ms, or was slower than {} bytes per second", timeout_ms,
+                               options_.min_body_bytes_per_second)));
+  }
+
   void handle_headers() {
     phase_ = Phase::kReadingBody;
+    body_deadline_ = Clock::now() + options_.request_timeout;
+    check_body_deadline();
     request_ = parser_.get_head();
     is_head_ = request_.method == "HEAD";
     is_keep_alive_ = parser_.is_keep_alive();
+    if (const auto origin = find_header(request_.headers, "Origin");
+        origin && options_.allowed_origins.contains(*origin)) {
+      allowed_origin_ = *origin;
+    }
     HttpAdmissionOrRefusal result = options_.check_headers(request_);
     if (auto* refusal = std::get_if<HttpResponse>(&result)) {
       reject_request(std::move(*refusal));
@@ -201,8 +241,7 @@ class Session : public Connection {
   void admit_request(const HttpAdmission& admission) {
     max_body_bytes_ = admission.max_body_bytes;
     has_priority_ |= admission.has_priority;
-    auto lease = admission.quota != nullptr ? admission.quota->acquire_lease(std::chrono::steady_clock::now())
-                                            : RequestQuota::Lease();
+    auto lease = admission.quota != nullptr ? admission.quota->acquire_lease(Clock::now()) : RequestQuota::Lease();
     if (const auto* reached_limit = std::get_if<std::string>(&lease)) {
       is_throttled_ = true;
       is_keep_alive_ &= parser_.is_message_complete();
@@ -212,9 +251,27 @@ class Session : public Connection {
       reject_oversized_body();
     } else {
       quota_lease_ = std::move(std::get<RequestQuota::Lease>(lease));
-      if (find_header(request_.headers, "Expect") == "100-continue") {
-        write({format_response_head(100, {})});
+      if (!parser_.is_message_complete()) {
+        start_body();
       }
+    }
+  }
+
+  void start_body() {
+    const std::string_view encoding = find_header(request_.headers, "Content-Encoding").value_or("");
+    const auto is_encoding = [encoding](std::string_view name) { return iequals(encoding, name); };
+    if (std::ranges::any_of(kUnsupportedEncodings, is_encoding)) {
+      HttpResponse refusal =
+          make_problem_response(415, fmt::format("Content-Encoding: expected gzip, got {}", encoding));
+      refusal.headers.emplace_back("Accept-Encoding", "gzip");
+      reject_request(std::move(refusal));
+      return;
+    }
+    if (is_encoding("gzip") || is_encoding("x-gzip")) {
+      parser_.decompress_body();
+    }
+    if (parser_.is_version_1_1() && iequals(find_header(request_.headers, "Expect").value_or(""), "100-continue")) {
+      write({format_response_head(100, {})});
     }
   }
 
@@ -281,6 +338,9 @@ class Session : public Connection {
   [[nodiscard]] SharedBytes format_head(int status, HttpHeaders headers) const {
     if (!is_keep_alive_) {
       headers.emplace_back("Connection", "close");
+    }
+    if (!allowed_origin_.empty()) {
+      headers.emplace_back("Access-Control-Allow-Origin", allowed_origin_);
     }
     return format_response_head(status, headers);
   }
@@ -360,7 +420,9 @@ class Session : public Connection {
   std::list<std::shared_ptr<Session>>::iterator position_;
   HttpParser<HttpRequest> parser_;
   Timer request_timer_;
+  Clock::time_point body_deadline_;
   HttpRequest request_;
+  std::string allowed_origin_;  // Empty unless the request has one of `allowed_origins`.
   // It outlives a disconnection for as long as the handler keeps its responder.
   RequestQuota::Lease quota_lease_;
   std::size_t max_body_bytes_ = 0;
@@ -429,6 +491,11 @@ void Session::dispatch_request() {
   phase_ = Phase::kHandling;
   cancel_timeout();
   request_.body = share_bytes(finish_request());
+  if (has_gzip_signature(*request_.body)) {
+    send_response(
+        make_problem_response(400, "the body is gzip data, which requires the header Content-Encoding: gzip"));
+    return;
+  }
   server_->handler(std::move(request_),
                    std::make_shared<SessionResponder>(std::static_pointer_cast<Session>(shared_from_this())));
 }

@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <variant>
 
 #include "net/address.h"
@@ -58,9 +59,14 @@ struct HttpServerOptions {
   std::size_t max_request_buffer_bytes = std::size_t{256} << 20;
   // Of all unsent response bodies, a shared one counted once. Above it, the connections with the oldest are closed.
   std::size_t max_response_buffer_bytes = std::size_t{512} << 20;
-  Duration request_timeout = std::chrono::seconds(5);  // From a request's first byte to its last. 408 after it.
-  Duration idle_timeout = std::chrono::seconds(120);   // Between requests.
-  Duration write_timeout = std::chrono::seconds(30);   // Without progress in sending.
+  // For a request's headers, and for any pause in its body. 408 after it.
+  Duration request_timeout = std::chrono::seconds(5);
+  // 408 once a body has fallen `request_timeout` behind this rate.
+  double min_body_bytes_per_second = 4000;
+  Duration idle_timeout = std::chrono::seconds(120);  // Between requests.
+  Duration write_timeout = std::chrono::seconds(30);  // Without progress in sending.
+  // The web pages of other origins that may read the responses (CORS), in the form of the header Origin.
+  std::set<std::string, std::less<>> allowed_origins;
   // Called before the body is read, with an empty body, so that a refused request costs no buffer.
   std::function<HttpAdmissionOrRefusal(const HttpRequest&)> check_headers = [](const HttpRequest&) {
     return HttpAdmission();

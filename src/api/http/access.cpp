@@ -49,7 +49,7 @@ void AccessControl::set_tokens(const std::vector<AccessToken>& tokens) {
   tokens_by_digest_ = std::move(tokens_by_digest);
 }
 
-std::string AccessControl::authorize_client(const net::HttpHeaders& headers, AccessRole required) const {
+const AccessToken& AccessControl::authorize_client(const net::HttpHeaders& headers, AccessRole required) const {
   const std::string_view credentials = net::find_header(headers, "Authorization").value_or("");
   if (!boost::beast::iequals(credentials.substr(0, kScheme.size()), kScheme)) {
     throw_unauthorized("the request has no header \"Authorization: Bearer TOKEN\"");
@@ -66,7 +66,7 @@ std::string AccessControl::authorize_client(const net::HttpHeaders& headers, Acc
     throw_unauthorized("the bearer token is not valid");
   }
   check_role(granted->role, required);
-  return granted->name;
+  return *granted;
 }
 
 }  // namespace gridse::api

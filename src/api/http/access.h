@@ -28,9 +28,9 @@ class AccessControl {
   // Replaces the valid tokens. Throws InputError, and changes nothing, if a secret is empty.
   void set_tokens(const std::vector<AccessToken>& tokens);
 
-  // Returns the name of the bearer token. Throws HttpError 401 if it is not valid, and 403 if its role does not include
+  // Returns the bearer token. Throws HttpError 401 if it is not valid, and 403 if its role does not include
   // `required`. The duration does not depend on the secrets.
-  [[nodiscard]] std::string authorize_client(const net::HttpHeaders& headers, AccessRole required) const;
+  [[nodiscard]] const AccessToken& authorize_client(const net::HttpHeaders& headers, AccessRole required) const;
 
  private:
   std::vector<std::pair<Digest, AccessToken>> tokens_by_digest_;

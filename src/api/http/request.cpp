@@ -26,8 +26,10 @@ std::vector<std::string> split_text(std::string_view text, char separator) {
 }
 
 Request::Request(net::HttpRequest http_request) : message(std::move(http_request)) {
-  const auto url = boost::urls::parse_origin_form(message.target);
-  if (!url) {
+  const bool is_origin_form = message.target.starts_with('/');
+  const auto url =
+      is_origin_form ? boost::urls::parse_origin_form(message.target) : boost::urls::parse_absolute_uri(message.target);
+  if (!url || !(is_origin_form || url->has_authority())) {
     throw InputError("the request target \"{}\" is not a valid path and query", message.target);
   }
   path_segments.assign(url->segments().begin(), url->segments().end());

@@ -16,6 +16,12 @@ void check_query_parameters(const Route& route, const Request& request) {
   }
 }
 
+// The response permits nothing unless the server adds one of its `allowed_origins`.
+Future<net::HttpResponse> answer_preflight(const Request& /*request*/) {
+  return Future(net::HttpResponse{
+      204, {{"Access-Control-Allow-Headers", "Authorization, Content-Type"}, {"Access-Control-Max-Age", "600"}}});
+}
+
 // The concurrency limits other than that of ingest add up to less than HttpServerOptions::max_connections.
 net::RequestQuota make_quota(std::optional<AccessRole> role) {
   if (role == AccessRole::kIngest) {
@@ -79,10 +85,15 @@ void Router::handle_request(net::HttpRequest message, const Responder& responder
 }
 
 const Route& Router::resolve_route(Request& request) const {
+  if (request.message.method == "OPTIONS" &&
+      net::find_header(request.message.headers, "Access-Control-Request-Method")) {
+    static const Route preflight_route{"OPTIONS", "*", std::nullopt, {}, answer_preflight};
+    return preflight_route;
+  }
   const Entry& entry = find_entry(request);
   const Route& route = entry.route;
   if (route.role) {
-    request.client_name = access_.authorize_client(request.message.headers, *route.role);
+    request.client_name = access_.authorize_client(request.message.headers, *route.role).name;
   }
   check_query_parameters(route, request);
   for (std::size_t index = 0; index < entry.path_segments.size(); ++index) {
@@ -97,10 +108,12 @@ const Router::Entry& Router::find_entry(const Request& request) const {
   const auto matches_segment = [](const std::string& pattern, const std::string& segment) {
     return is_parameter(pattern) ? !segment.empty() : pattern == segment;
   };
+  // The server omits the body of the response to HEAD.
+  const std::string method = request.message.method == "HEAD" ? "GET" : request.message.method;
   std::set<std::string_view> allowed_methods;
   for (const Entry& entry : entries_) {
     if (std::ranges::equal(entry.path_segments, request.path_segments, matches_segment)) {
-      if (entry.route.method == request.message.method) {
+      if (entry.route.method == method) {
         return entry;
       }
       allowed_methods.insert(entry.route.method);
@@ -108,6 +121,9 @@ const Router::Entry& Router::find_entry(const Request& request) const {
   }
   if (allowed_methods.empty()) {
     throw HttpError(404, fmt::format("no route matches the path /{}", fmt::join(request.path_segments, "/")));
+  }
+  if (allowed_methods.contains("GET")) {
+    allowed_methods.insert("HEAD");
   }
   const std::string allow = fmt::format("{}", fmt::join(allowed_methods, ", "));
   throw HttpError(405, fmt::format("expected the method {}, got {}", allow, request.message.method),

@@ -96,7 +96,9 @@ class Subscription : public std::enable_shared_from_this<Subscription> {
         on_end_(std::move(on_end)) {}
 
   void start_stream() {
-    responder_->start_stream(200, make_headers("text/event-stream"), bind_weakly(&Subscription::end_stream));
+    net::HttpHeaders headers = make_headers("text/event-stream");
+    headers.emplace_back("X-Accel-Buffering", "no");  // By default, nginx holds a response until its buffer is full.
+    responder_->start_stream(200, std::move(headers), bind_weakly(&Subscription::end_stream));
     responder_->set_drain_handler(bind_weakly(&Subscription::read_next_outcome));
     responder_->write_stream(net::share_bytes(": connected\n\n"));
   }

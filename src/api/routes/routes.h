@@ -79,6 +79,6 @@ void add_node_routes(Router& router, Services& services);
 void add_status_routes(Router& router, Services& services);
 void add_telemetry_routes(Router& router, Services& services);
 void add_topology_routes(Router& router, Services& services);
-void add_console_routes(Router& router);
+void add_console_routes(Router& router, Services& services);
 
 }  // namespace gridse::api

@@ -142,6 +142,21 @@ TEST_P(HttpTest, ClosesConnectionOfSlowRequest) {
   EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\na"), StartsWith("HTTP/1.1 408"));
 }
 
+TEST_P(HttpTest, RefusesBodyBelowMinimumRate) {
+  start_server({.request_timeout = milliseconds(100), .min_body_bytes_per_second = 1e5});
+  const auto client = send_raw_bytes(port_, "POST / HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n");
+  run_until([&] {
+    client->write({share_bytes("x")});
+    return client->received.starts_with("HTTP/1.1 408");
+  });
+}
+
+TEST_P(HttpTest, FastStartDoesNotPermitLongPauseInBody) {
+  start_server({.request_timeout = milliseconds(100), .min_body_bytes_per_second = 1});
+  EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 1000001\r\n\r\n" + std::string(1'000'000, 'x')),
+              StartsWith("HTTP/1.1 408"));
+}
+
 TEST_P(HttpTest, RefusesLargestIncompleteBodyAtBufferLimit) {
   admission_ = HttpAdmission{.max_body_bytes = 100};
   start_server({.max_request_buffer_bytes = 100});
