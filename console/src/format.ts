@@ -28,6 +28,7 @@ const DATE_FORMAT = new Intl.DateTimeFormat("en-GB", {
   year: "numeric",
   timeZoneName: "short",
 });
+const DAY_FORMAT = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium" });
 
 /** Returns the time of day in the browser's time zone, with milliseconds unless they are 0. */
 export function formatTime(timeMs: number): string {
@@ -35,6 +36,12 @@ export function formatTime(timeMs: number): string {
 }
 
 export const formatDate = (timeMs: number) => DATE_FORMAT.format(timeMs);
+export const formatDay = (timeMs: number) => DAY_FORMAT.format(timeMs);
+
+/** Returns the time of day, and also the date unless it is that of `referenceMs`. */
+export function formatTimeNear(timeMs: number, referenceMs: number): string {
+  return formatTime(timeMs) + (formatDay(timeMs) === formatDay(referenceMs) ? "" : `\n${formatDay(timeMs)}`);
+}
 
 /** Converts an enumerator of the API to capitalized words. */
 export function formatLabel(label: string): string {

@@ -3,8 +3,9 @@ import "./styles/base.css";
 import "./styles/layout.css";
 import "./styles/map.css";
 import "./styles/widgets.css";
+import "./styles/alarms.css";
 import { render } from "preact";
-import { hasToken, importFragmentToken } from "./api/client";
+import { getToken, importFragmentToken } from "./api/token";
 import { App } from "./shell/App";
 import { startSession } from "./state/session";
 
@@ -14,5 +15,5 @@ addEventListener("hashchange", () => {
 });
 
 importFragmentToken();
-if (hasToken()) void startSession();
+if (getToken() !== null) void startSession();
 render(<App />, document.body);

@@ -2,7 +2,7 @@
 // orange, which the common color vision deficiencies keep apart. Every condition also has a symbol and a pattern.
 
 import { bisectRight } from "d3-array";
-import type { Condition } from "./grid/snapshot";
+import type { Qualifier } from "./grid/snapshot";
 
 const rootStyle = getComputedStyle(document.documentElement);
 
@@ -11,7 +11,8 @@ export const getColor = (name: string) => rootStyle.getPropertyValue(`--${name}`
 
 export const CANVAS_FONT = "11px Inter, sans-serif";
 
-export const CONDITION_SYMBOLS: Record<Condition, string> = {
+export const CONDITION_SYMBOLS: Record<Qualifier, string> = {
+  inferred: "~",
   stale: "S",
   unobservable: "?",
   suspect: "!",

@@ -1,11 +1,22 @@
-// Authenticated requests to the gateway that served the page. The token is sent only in the Authorization header.
+// Authenticated requests that continue when a gateway fails. Every request of the API is idempotent. The token is sent
+// only in the Authorization header.
 
-import { createParser } from "eventsource-parser";
+import { signal } from "@preact/signals";
+import { sum } from "d3-array";
+import { getToken } from "./token";
 
-const TOKEN_KEY = "gridse-token";
-const REQUEST_TIMEOUT_MS = 10_000;
-// The gateway writes to an idle event stream every 3 s.
-const STREAM_IDLE_TIMEOUT_MS = 8_000;
+const HEDGE_DELAY_MS = 300;
+const IDLE_TIMEOUT_MS = 10_000;
+const PAGE_GATEWAY_URL = new URL(".", location.href).href;
+
+/** The gateways that the console may use, each with a final slash. The one that answered last is first. */
+export const gatewayUrls = signal([PAGE_GATEWAY_URL]);
+
+interface RequestOptions extends Pick<RequestInit, "method" | "body"> {
+  headers?: Record<string, string>;
+  /** The time for which a healthy gateway may hold the request. */
+  waitMs?: number;
+}
 
 export class ApiError extends Error {
   constructor(
@@ -24,63 +35,101 @@ export function describeError(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }
 
-export function hasToken(): boolean {
-  return sessionStorage.getItem(TOKEN_KEY) !== null;
+/** Whether the request had no effect, and every gateway would refuse it too. */
+export function isRefusal(error: unknown): boolean {
+  return error instanceof ApiError && error.status < 500 && error.status !== 408 && error.status !== 429;
 }
 
-export function storeToken(token: string): void {
-  sessionStorage.setItem(TOKEN_KEY, token);
+/** Ignores `urls` if the page's address is not among them: behind a proxy or tunnel, they may name unrelated hosts. */
+export function enableFailover(urls: string[]): void {
+  const normalizedUrls = urls.map((url) => new URL(url).href);
+  if (normalizedUrls.includes(PAGE_GATEWAY_URL)) gatewayUrls.value = normalizedUrls;
 }
 
-export function removeToken(): void {
-  sessionStorage.removeItem(TOKEN_KEY);
-}
+/** One request to one gateway. It fails on a lack of progress, however long it takes in total. */
+class Attempt {
+  readonly controller = new AbortController();
 
-/** Moves the token of a `#token=` fragment from the address bar into session storage. Returns whether there was one. */
-export function importFragmentToken(): boolean {
-  const token = location.hash.match(/^#token=(.+)/)?.[1];
-  if (token === undefined) return false;
-  storeToken(token);
-  history.replaceState(null, "", location.pathname);
-  return true;
-}
+  constructor(readonly gatewayUrl: string) {}
 
-/** `path` is relative to /v1/. Throws ApiError unless the status is 2xx. */
-export async function sendRequest(path: string, options: RequestInit = {}): Promise<Response> {
-  const response = await fetch(`v1/${path}`, {
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    ...options,
-    headers: { ...options.headers, Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
-  });
-  if (response.ok) return response;
-  const problem = await response.json().catch(() => ({ detail: `HTTP status ${response.status}` }));
-  throw new ApiError(response.status, problem.detail);
-}
-
-export async function getJson<Body>(path: string, options?: RequestInit): Promise<Body> {
-  return (await sendRequest(path, options)).json();
-}
-
-export async function postJson<Reply>(path: string, body: object): Promise<Reply> {
-  const headers = { "Content-Type": "application/json" };
-  return (await sendRequest(path, { method: "POST", headers, body: JSON.stringify(body) })).json();
-}
-
-/** Passes the ID of the newest decided snapshot, and of each later one, to `onDecision`. Throws when the stream ends. */
-export async function followDecisions(onDecision: (snapshotId: number) => void): Promise<never> {
-  const controller = new AbortController();
-  const applyIdleTimeout = <Result>(operation: Promise<Result>) => {
-    const reason = new Error(`the gateway sent nothing for ${STREAM_IDLE_TIMEOUT_MS / 1000} s`);
-    const timer = setTimeout(() => controller.abort(reason), STREAM_IDLE_TIMEOUT_MS);
-    return operation.finally(() => clearTimeout(timer));
-  };
-  const response = await applyIdleTimeout(sendRequest("events", { signal: controller.signal }));
-  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-  const parser = createParser({ onEvent: (event) => onDecision(Number(event.id)) });
-  while (reader) {
-    const chunk = await applyIdleTimeout(reader.read());
-    if (chunk.done) break;
-    parser.feed(chunk.value);
+  /** Resolves when the headers have arrived. Throws ApiError unless the status is 2xx. */
+  async fetchResponse(path: string, { waitMs = 0, ...options }: RequestOptions): Promise<Response> {
+    const headers = { ...options.headers, Authorization: `Bearer ${getToken()}` };
+    const request = fetch(`${this.gatewayUrl}v1/${path}`, { ...options, headers, signal: this.controller.signal });
+    const response = await this.applyTimeout(request, waitMs + IDLE_TIMEOUT_MS);
+    if (response.ok) return response;
+    const problem = await this.applyTimeout(response.json(), IDLE_TIMEOUT_MS).catch(() => undefined);
+    throw new ApiError(response.status, problem?.detail ?? `HTTP status ${response.status}`);
   }
-  throw new Error("the gateway closed the event stream");
+
+  async readBody(response: Response): Promise<Uint8Array<ArrayBuffer>> {
+    const reader = response.body?.getReader();
+    const chunks: Uint8Array[] = [];
+    while (reader) {
+      const chunk = await this.applyTimeout(reader.read(), IDLE_TIMEOUT_MS);
+      if (chunk.done) break;
+      chunks.push(chunk.value);
+    }
+    const body = new Uint8Array(sum(chunks, (chunk) => chunk.length));
+    let offset = 0;
+    for (const chunk of chunks) {
+      body.set(chunk, offset);
+      offset += chunk.length;
+    }
+    return body;
+  }
+
+  private applyTimeout<Result>(operation: Promise<Result>, timeoutMs: number): Promise<Result> {
+    const abortAttempt = () => this.controller.abort(new Error(`the gateway sent nothing for ${timeoutMs / 1000} s`));
+    const timer = setTimeout(abortAttempt, timeoutMs);
+    return operation.finally(() => clearTimeout(timer));
+  }
+}
+
+/**
+ * Returns the body of the first successful response. One more gateway gets the request after each failure and each
+ * hedge delay. `path` is relative to /v1/.
+ */
+export function fetchBody(path: string, options: RequestOptions = {}): Promise<Uint8Array<ArrayBuffer>> {
+  const attempts = gatewayUrls.peek().map((url) => new Attempt(url));
+  const unstartedAttempts = [...attempts];
+  const errors: unknown[] = [];
+  let hedgeTimer: number | undefined;
+  return new Promise((resolve, reject) => {
+    const selectAttempt = (selected: Attempt) => {
+      unstartedAttempts.length = 0;
+      const others = attempts.filter((attempt) => attempt !== selected);
+      for (const other of others) other.controller.abort();
+      if (selected !== attempts[0]) gatewayUrls.value = [selected, ...others].map(({ gatewayUrl }) => gatewayUrl);
+    };
+    const startNextAttempt = async () => {
+      clearTimeout(hedgeTimer);
+      const attempt = unstartedAttempts.shift();
+      if (!attempt) return;
+      hedgeTimer = setTimeout(startNextAttempt, (options.waitMs ?? 0) + HEDGE_DELAY_MS);
+      try {
+        const response = await attempt.fetchResponse(path, options);
+        selectAttempt(attempt);
+        resolve(attempt.readBody(response));
+      } catch (error) {
+        errors.push(error);
+        if (isRefusal(error)) {
+          selectAttempt(attempt);
+          reject(error);
+        } else if (errors.length === attempts.length) {
+          reject(errors.find((other) => other instanceof ApiError) ?? errors[0]);
+        }
+        void startNextAttempt();
+      }
+    };
+    void startNextAttempt();
+  });
+}
+
+export async function getJson<Body>(path: string, options?: RequestOptions): Promise<Body> {
+  return JSON.parse(new TextDecoder().decode(await fetchBody(path, options)));
+}
+
+export function postJson<Reply>(path: string, body: object): Promise<Reply> {
+  return getJson(path, { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(body) });
 }

@@ -1,6 +1,6 @@
 // The API's binary column format (docs/http-api.md).
 
-import { sendRequest } from "./client";
+import { fetchBody } from "./client";
 
 const PREFIX_SIZE = 16;
 const FORMAT_VERSION = 1;
@@ -39,6 +39,6 @@ function decodeReport(buffer: ArrayBuffer): object {
 
 /** Returns the metadata, and each table as an object of columns. Null is NaN or the empty label. */
 export async function getColumns<Report>(path: string): Promise<Report> {
-  const response = await sendRequest(path, { headers: { Accept: "application/vnd.gridse.columns" } });
-  return decodeReport(await response.arrayBuffer()) as Report;
+  const body = await fetchBody(path, { headers: { Accept: "application/vnd.gridse.columns" } });
+  return decodeReport(body.buffer) as Report;
 }

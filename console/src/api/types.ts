@@ -1,6 +1,6 @@
 // The parts of the API's documents (docs/openapi.yaml) that the console reads.
 
-export type BusStatus = "estimated" | "magnitude_only" | "unobservable" | "stale" | "deenergized";
+export type BusStatus = "estimated" | "inferred" | "magnitude_only" | "unobservable" | "stale" | "deenergized";
 
 /** Ascending by ID. */
 export interface BusTable {
@@ -54,7 +54,7 @@ export interface RejectedReading {
 }
 
 export interface BusHistory {
-  history: { snapshot_id: Float64Array; u_pu: Float64Array; u_sigma_pu: Float64Array };
+  history: { snapshot_id: Float64Array; status: string[]; u_pu: Float64Array; u_sigma_pu: Float64Array };
 }
 
 /** A power-grid-model element in object form, or an update of one. */
@@ -91,10 +91,27 @@ export interface NodeStatus {
   store?: { available_bytes: number };
 }
 
+export interface SessionDescription {
+  name: string;
+  role: "viewer" | "operator" | "admin";
+  time_ms: number;
+  period_ms: number;
+  max_age_ms: number;
+  gateways: string[];
+}
+
+export interface TelemetrySource {
+  name: string;
+  state: "receiving" | "silent" | "disconnected";
+  point_count: number;
+  missing_point_count: number;
+}
+
 export interface ClusterStatus {
   healthy: boolean;
   problems: string[];
-  period_ms: number;
+  warnings?: string[];
+  telemetry?: TelemetrySource[];
   redundancy: { etcd_quorum: boolean; workers_per_feeder?: number; synchronized_store_count: number };
   nodes: NodeStatus[];
 }

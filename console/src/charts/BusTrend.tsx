@@ -2,16 +2,19 @@ import { useRef, useState } from "preact/hooks";
 import { getColumns } from "../api/columns";
 import type { BusHistory } from "../api/types";
 import { getBusName } from "../grid/network";
-import { type BusProps, Placeholder, Section } from "../shell/widgets";
+import { isVoltageStatus } from "../grid/snapshot";
+import { type BusProps, ConditionSymbol, Placeholder, Section } from "../shell/widgets";
 import { newestOutcome, periodMs } from "../state/live";
 import { useResource } from "../state/resource";
 import { pausedId } from "../state/selection";
 import { BandChart } from "./BandChart";
 
 const SNAPSHOT_COUNTS = [150, 450, 1800];
+const MARKED_STATUSES = ["inferred", "stale", "unobservable", "deenergized"] as const;
 
 interface Sample {
   snapshotId: number;
+  status: string;
   voltage: number;
   sigma: number;
 }
@@ -32,7 +35,12 @@ async function loadTrend(busId: number, fromId: number, toId: number, previous?:
   if (firstMissingId <= toId) {
     const { history } = await getColumns<BusHistory>(`buses/${busId}/history?from=${firstMissingId}&to=${toId}`);
     for (const [row, snapshotId] of history.snapshot_id.entries()) {
-      samples.push({ snapshotId, voltage: history.u_pu[row], sigma: history.u_sigma_pu[row] });
+      samples.push({
+        snapshotId,
+        status: history.status[row],
+        voltage: history.u_pu[row],
+        sigma: history.u_sigma_pu[row],
+      });
     }
   }
   return { busId, fromId, samples };
@@ -47,10 +55,14 @@ export function BusTrend({ model, snapshot, bus }: BusProps) {
   const trend = useResource(() => loadTrend(busId, fromId, toId, previous.current), `${busId}/${snapshotCount}`, toId);
   previous.current = trend.value;
   const samples = trend.value?.samples;
+  const markedStatuses = MARKED_STATUSES.filter((status) => samples?.some((sample) => sample.status === status));
 
   const note = (
     <>
-      {getBusName(model, bus)}
+      {markedStatuses.length > 0 ? "At times" : getBusName(model, bus)}
+      {markedStatuses.map((status) => (
+        <ConditionSymbol key={status} condition={status} />
+      ))}
       <select
         aria-label="Trend duration"
         value={snapshotCount}
@@ -70,7 +82,7 @@ export function BusTrend({ model, snapshot, bus }: BusProps) {
         <BandChart
           xLabel="Time"
           x={samples.map(({ snapshotId }) => snapshotId)}
-          voltages={samples.map(({ voltage }) => voltage)}
+          voltages={samples.map(({ status, voltage }) => (isVoltageStatus(status) ? voltage : Number.NaN))}
           sigmas={samples.map(({ sigma }) => sigma)}
         />
       ) : (

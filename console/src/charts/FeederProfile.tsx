@@ -2,7 +2,7 @@ import { max, range } from "d3-array";
 import { formatCount } from "../format";
 import { buildFeederForest, type TreeNode } from "../grid/forest";
 import { getFeederName } from "../grid/network";
-import { getCondition, getFeederId, hasVoltage } from "../grid/snapshot";
+import { getCondition, getFeederId, hasVoltage, isInferred, type Qualifier } from "../grid/snapshot";
 import { type BusProps, ConditionLabel, Section } from "../shell/widgets";
 import { displayedTopology } from "../state/selection";
 import { BandChart } from "./BandChart";
@@ -20,7 +20,8 @@ export function FeederProfile({ model, snapshot, bus }: BusProps) {
   const backgroundLines = nodes
     .map((node) => [node.parent ?? node, node].map((end): [number, number] => [end.depth, getVoltage(end)]))
     .filter((line) => line.flat().every(Number.isFinite));
-  const conditions = new Set(members.flatMap((member) => getCondition(snapshot, member) ?? []));
+  const conditions = new Set<Qualifier>(members.flatMap((member) => getCondition(snapshot, member) ?? []));
+  if (path.some((node) => isInferred(snapshot, node.bus))) conditions.add("inferred");
   const note = (
     <>
       {getFeederName(model, feederId)} · {formatCount(members.length, "bus", "buses")}

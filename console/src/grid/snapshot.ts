@@ -6,23 +6,30 @@ import type { Estimate, RejectedReading, Skip } from "../api/types";
 /** The reasons for which a bus has no trustworthy operating voltage. */
 export const CONDITIONS = ["stale", "unobservable", "suspect", "deenergized"] as const;
 export type Condition = (typeof CONDITIONS)[number];
+/** An inferred bus has a value, and may be suspect too. */
+export type Qualifier = Condition | "inferred";
 
 export interface Snapshot extends Estimate {
   rejected: RejectedReading[];
   /** For each bus, its row in `zones`. */
   zoneByBus: Int32Array;
-  busesByCondition: Record<Condition, number[]>;
+  busesByCondition: Record<Qualifier, number[]>;
 }
 
 export type Outcome = Snapshot | Skip;
 
-export function hasVoltage({ buses }: Estimate, bus: number): boolean {
-  return buses.status[bus] === "estimated" || buses.status[bus] === "magnitude_only";
+/** Whether a bus with this status is energized and has a voltage magnitude. */
+export function isVoltageStatus(status: string): status is "estimated" | "inferred" | "magnitude_only" {
+  return status === "estimated" || status === "inferred" || status === "magnitude_only";
 }
+
+export const hasVoltage = ({ buses }: Estimate, bus: number) => isVoltageStatus(buses.status[bus]);
+/** Whether the voltage rests in part on the rated range of loads without a reading. */
+export const isInferred = ({ buses }: Estimate, bus: number) => buses.status[bus] === "inferred";
 
 export function getCondition(snapshot: Snapshot, bus: number): Condition | undefined {
   const status = snapshot.buses.status[bus];
-  if (status !== "estimated" && status !== "magnitude_only") return status;
+  if (!isVoltageStatus(status)) return status;
   return snapshot.zones.suspect[snapshot.zoneByBus[bus]] ? "suspect" : undefined;
 }
 
@@ -34,11 +41,12 @@ export function buildSnapshot(estimate: Estimate, rejected: RejectedReading[]): 
     ...estimate,
     rejected,
     zoneByBus: estimate.buses.zone_id.map((id) => zoneById.get(id) as number),
-    busesByCondition: { stale: [], unobservable: [], suspect: [], deenergized: [] },
+    busesByCondition: { stale: [], unobservable: [], suspect: [], deenergized: [], inferred: [] },
   };
   for (const bus of estimate.buses.id.keys()) {
     const condition = getCondition(snapshot, bus);
     if (condition) snapshot.busesByCondition[condition].push(bus);
+    if (isInferred(snapshot, bus)) snapshot.busesByCondition.inferred.push(bus);
   }
   return snapshot;
 }

@@ -14,6 +14,11 @@ export function Legend() {
           </div>
         ))}
       </div>
+      <span>
+        <ConditionSymbol condition="inferred" />
+        <i class="dotted-line" />
+        Inferred
+      </span>
       {CONDITIONS.map((condition) => (
         <span key={condition}>
           <ConditionSymbol condition={condition} />

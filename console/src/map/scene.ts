@@ -2,7 +2,7 @@
 
 import { group, range } from "d3-array";
 import { type Element, getBusName, type Point } from "../grid/network";
-import { getFeederId, hasVoltage, type Snapshot } from "../grid/snapshot";
+import { getFeederId, hasVoltage, isInferred, type Snapshot } from "../grid/snapshot";
 import type { Topology } from "../grid/topology";
 import type { Model } from "../state/session";
 import { CANVAS_FONT, getColor, getVoltageColor, isOutsideBand } from "../theme";
@@ -42,9 +42,7 @@ class ScenePainter {
     const { topology, snapshot } = this.scene;
     const closedSegments = this.listSegments((branch) => topology.isInService(branch));
     this.drawFeederHighlight(closedSegments);
-    for (const [color, segments] of group(closedSegments, (segment) => this.getSegmentColor(segment))) {
-      this.strokeSegments(segments, color, this.isDetailed ? 1.75 : 1 / devicePixelRatio);
-    }
+    this.drawClosedBranches(closedSegments);
     if (this.isDetailed) {
       this.drawOpenBranches();
       this.drawBuses(this.visibleBuses);
@@ -103,6 +101,18 @@ class ScenePainter {
       10,
     );
     this.context.lineCap = "butt";
+  }
+
+  private drawClosedBranches(closedSegments: Segment[]): void {
+    const { snapshot } = this.scene;
+    const isDotted = (ends: Segment) => this.isDetailed && ends.some((bus) => snapshot && isInferred(snapshot, bus));
+    for (const [areDotted, sameStyle] of group(closedSegments, isDotted)) {
+      this.context.setLineDash(areDotted ? [2, 2] : []);
+      for (const [color, segments] of group(sameStyle, (segment) => this.getSegmentColor(segment))) {
+        this.strokeSegments(segments, color, this.isDetailed ? 1.75 : 1 / devicePixelRatio);
+      }
+    }
+    this.context.setLineDash([]);
   }
 
   private drawOpenBranches(): void {

@@ -1,11 +1,17 @@
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import type { Alarm } from "../api/types";
-import { formatCount, formatFixed, formatLabel, formatTime } from "../format";
+import { formatCount, formatDay, formatFixed, formatLabel, formatTime, formatTimeNear } from "../format";
 import { getFeederName } from "../grid/network";
 import { type Column, ConditionLabel, ElementLink, Placeholder, Section, Table } from "../shell/widgets";
-import { acknowledgeAlarm, alarmList } from "../state/alarms";
-import { settleResource } from "../state/resource";
-import type { Model } from "../state/session";
+import { acknowledgeAlarm, acknowledgements, alarmList, alarms } from "../state/alarms";
+import { newestSnapshot, periodMs } from "../state/live";
+import { type Model, readOnlyReason } from "../state/session";
+
+// More than a takeover by another gateway takes in the largest network that the console loads (docs/alarms.md).
+const MAX_EVALUATION_LAG_PERIODS = 10;
+
+const describeAlarm = (model: Model, alarm: Alarm) =>
+  `${formatLabel(alarm.kind)}, ${getFeederName(model, alarm.feeder_id)}`;
 
 function formatValue({ kind }: Alarm, value: number): string {
   return kind === "overload" ? `${formatFixed(100 * value, 0)}%` : `${formatFixed(value, 3)} pu`;
@@ -25,64 +31,114 @@ function renderTimes({ raised_snapshot_id, cleared_snapshot_id }: Alarm) {
   return (
     <>
       {formatTime(raised_snapshot_id)}
-      <div class="detail">{cleared_snapshot_id && `to ${formatTime(cleared_snapshot_id)}`}</div>
+      <div class="detail">{formatDay(raised_snapshot_id)}</div>
+      <div class="detail">{cleared_snapshot_id && `to ${formatTimeNear(cleared_snapshot_id, raised_snapshot_id)}`}</div>
     </>
   );
 }
 
-export function AlarmsPanel({ model }: { model: Model }) {
-  const [acknowledgementError, setAcknowledgementError] = useState<string>();
-  const { value: list, error } = alarmList.value;
-  if (!list) return <Placeholder error={error} />;
+function AcknowledgementCell({ alarm }: { alarm: Alarm }) {
+  if (alarm.acknowledged) return <div class="detail">{`Acknowledged\nby ${alarm.acknowledged_by}`}</div>;
+  const acknowledgement = acknowledgements.value.get(alarm.id);
+  const isPending = acknowledgement !== undefined && !acknowledgement.error;
+  return (
+    <button
+      type="button"
+      disabled={isPending || readOnlyReason.value !== undefined}
+      title={readOnlyReason.value}
+      onClick={() => acknowledgeAlarm(alarm.id)}
+    >
+      {isPending ? "Saving…" : "Acknowledge"}
+    </button>
+  );
+}
 
+function AlarmTable({ model, rows }: { model: Model; rows: Alarm[] }) {
   const renderSubject = (alarm: Alarm) => (
-    <>
-      {formatLabel(alarm.kind)}, {getFeederName(model, alarm.feeder_id)}
+    <div title={describeAlarm(model, alarm)}>
+      <div>{formatLabel(alarm.kind)}</div>
+      <div>{getFeederName(model, alarm.feeder_id)}</div>
       <div class="detail">
         <ElementLink model={model} id={alarm.element_id} />
-        {alarm.element_count > 1 && ` and ${alarm.element_count - 1} more`}
+        {alarm.element_count > 1 && ` +${alarm.element_count - 1}`}
       </div>
-    </>
+    </div>
   );
-  const submitAcknowledgement = async (alarm: Alarm) =>
-    setAcknowledgementError((await settleResource(acknowledgeAlarm(alarm.id))).error);
-  const renderAcknowledgement = (alarm: Alarm) =>
-    alarm.acknowledged ? (
-      <div class="detail">{`Acknowledged\nby ${alarm.acknowledged_by}`}</div>
-    ) : (
-      <button type="button" onClick={() => submitAcknowledgement(alarm)}>
-        Acknowledge
-      </button>
-    );
   const columns: Column<Alarm>[] = [
     { title: "Alarm", renderCell: renderSubject },
     { title: "Value", isRightAligned: true, renderCell: renderValue },
     { title: "Raised", isRightAligned: true, renderCell: renderTimes },
-    { title: "", isRightAligned: true, renderCell: renderAcknowledgement },
+    { title: "", isRightAligned: true, renderCell: (alarm) => <AcknowledgementCell alarm={alarm} /> },
   ];
-  // Acknowledged alarms keep their rows, so that a double click cannot acknowledge a second one.
-  const renderTable = (state: Alarm["state"]) => (
-    <Table
-      rows={list.alarms.filter((alarm) => alarm.state === state)}
-      columns={columns}
-      getKey={({ id }) => id}
-      initialRowCount={100}
-    />
-  );
-  const evaluatedId = list.evaluated_snapshot_id;
+  return <Table rows={rows} columns={columns} getKey={({ id }) => id} initialRowCount={100} />;
+}
+
+function listProblems(model: Model): string[] {
+  const { evaluated_snapshot_id, untracked_element_count } = alarmList.value.value ?? {};
+  const problems = (alarms.value ?? []).flatMap((alarm) => {
+    const error = acknowledgements.value.get(alarm.id)?.error;
+    return error && !alarm.acknowledged ? `${describeAlarm(model, alarm)}. ${error}` : [];
+  });
+  if (untracked_element_count)
+    problems.push(`Beyond the tracking limit: ${formatCount(untracked_element_count, "element")}`);
+  const lagMs = evaluated_snapshot_id ? (newestSnapshot.value?.snapshot_id ?? 0) - evaluated_snapshot_id : 0;
+  if (lagMs > MAX_EVALUATION_LAG_PERIODS * periodMs.value) {
+    problems.push(`The alarms are ${formatFixed(lagMs / 1000, 0)} s older than the newest estimate.`);
+  }
+  return problems;
+}
+
+/** No row moves while the pointer is in the panel, so that a click cannot reach an alarm that was not read. */
+export function AlarmsPanel({ model }: { model: Model }) {
+  const [frozenLayout, setFrozenLayout] = useState<Alarm[]>();
+  const lastSeenAlarms = useRef(new Map<number, Alarm>()).current;
+  const { value: list, error } = alarmList.value;
+  const listedAlarms = alarms.value ?? [];
+  if (!frozenLayout) lastSeenAlarms.clear();
+  for (const alarm of listedAlarms) lastSeenAlarms.set(alarm.id, alarm);
+
+  const layout = frozenLayout ?? listedAlarms;
+  const selectRows = (state: Alarm["state"]) =>
+    layout.filter((alarm) => alarm.state === state).map((alarm) => lastSeenAlarms.get(alarm.id) ?? alarm);
+  const displayedStates = new Map(layout.map(({ id, state }) => [id, state]));
+  const newCount = listedAlarms.filter(({ id }) => !displayedStates.has(id)).length;
+  const clearedCount = listedAlarms.filter(({ id, state }) => displayedStates.get(id) !== state).length - newCount;
+  const evaluatedId = list?.evaluated_snapshot_id;
   return (
-    <>
-      {acknowledgementError && <p class="message error">The acknowledgement failed: {acknowledgementError}</p>}
-      {list.untracked_element_count > 0 && (
-        <p class="message error">Beyond the tracking limit: {formatCount(list.untracked_element_count, "element")}</p>
+    <div
+      class="alarms"
+      onPointerEnter={() => setFrozenLayout(listedAlarms)}
+      onPointerLeave={() => setFrozenLayout(undefined)}
+    >
+      <div class="alarm-status" role="status">
+        {newCount + clearedCount > 0 ? (
+          <button type="button" class="badge" onClick={() => setFrozenLayout(listedAlarms)}>
+            Show {newCount > 0 ? formatCount(newCount, "new alarm") : formatCount(clearedCount, "cleared alarm")}
+          </button>
+        ) : (
+          list &&
+          (evaluatedId ? `Evaluated up to ${formatTime(evaluatedId)}, ${formatDay(evaluatedId)}` : "Not evaluated yet")
+        )}
+      </div>
+      {list ? (
+        <>
+          <Section title="Active alarms">
+            <AlarmTable model={model} rows={selectRows("active")} />
+          </Section>
+          <Section title="Cleared alarms">
+            <AlarmTable model={model} rows={selectRows("cleared")} />
+          </Section>
+        </>
+      ) : (
+        <Placeholder error={error} />
       )}
-      <Section
-        title="Active alarms"
-        note={evaluatedId ? `Evaluated up to ${formatTime(evaluatedId)}` : "Not evaluated yet"}
-      >
-        {renderTable("active")}
-      </Section>
-      <Section title="Cleared alarms">{renderTable("cleared")}</Section>
-    </>
+      <div class="alarm-problems" role="log">
+        {listProblems(model).map((problem) => (
+          <p key={problem} class="message error">
+            {problem}
+          </p>
+        ))}
+      </div>
+    </div>
   );
 }

@@ -2,13 +2,14 @@
 
 import { signal } from "@preact/signals";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
-import { ApiError, describeError, postJson } from "../api/client";
+import { describeError, isRefusal, postJson } from "../api/client";
 import type { Attributes, TopologyChange, Update } from "../api/types";
 import { formatTime } from "../format";
 import { type Element, getBusName, getElementName } from "../grid/network";
 import { loadChangesUpTo } from "../state/outcomes";
 import { type Resource, settleResource } from "../state/resource";
-import type { Model } from "../state/session";
+import { pausedId } from "../state/selection";
+import { type Model, readOnlyReason } from "../state/session";
 
 interface Proposal {
   title: string;
@@ -41,8 +42,10 @@ export function ChangeButton({ model, element, action, attributes, effect }: Cha
       },
     };
   };
+  const disabledReason =
+    readOnlyReason.value ?? (pausedId.value === undefined ? undefined : "Go live to make a change");
   return (
-    <button type="button" onClick={proposeChange}>
+    <button type="button" disabled={disabledReason !== undefined} title={disabledReason} onClick={proposeChange}>
       {action}
     </button>
   );
@@ -55,8 +58,7 @@ async function submitChange(request: Proposal["request"]): Promise<Resource<Topo
     await settleResource(loadChangesUpTo(change.topology_version));
     return { value: change };
   } catch (error) {
-    const isRefused = error instanceof ApiError && error.status < 500;
-    const summary = isRefused ? "The change was refused" : "The result is unknown, and confirming again is safe";
+    const summary = isRefusal(error) ? "The change was refused" : "The result is unknown, and confirming again is safe";
     return { error: `${summary}: ${describeError(error)}` };
   }
 }

@@ -1,5 +1,6 @@
-import type { NodeStatus } from "../api/types";
-import { formatCount, formatQuantity } from "../format";
+import { gatewayUrls } from "../api/client";
+import type { NodeStatus, TelemetrySource } from "../api/types";
+import { formatCount, formatInteger, formatLabel, formatQuantity } from "../format";
 import { type Column, Placeholder, Properties, Section, Table } from "../shell/widgets";
 import { clusterStatus } from "../state/session";
 
@@ -19,10 +20,26 @@ const NODE_COLUMNS: Column<NodeStatus>[] = [
   },
 ];
 
+const SOURCE_COLUMNS: Column<TelemetrySource>[] = [
+  { title: "Source", renderCell: (source) => source.name },
+  {
+    title: "Missing points",
+    isRightAligned: true,
+    renderCell: (source) => `${formatInteger(source.missing_point_count)} of ${formatInteger(source.point_count)}`,
+  },
+  {
+    title: "State",
+    isRightAligned: true,
+    renderCell: ({ state }) =>
+      state === "receiving" ? "Receiving" : <strong class="badge">{formatLabel(state)}</strong>,
+  },
+];
+
 export function ClusterPanel() {
   const { value: status, error } = clusterStatus.value;
   if (!status) return <Placeholder error={error} />;
   const { redundancy } = status;
+  const [gatewayHost, ...failoverHosts] = gatewayUrls.value.map((url) => new URL(url).host);
   const nodes = status.nodes.toSorted((a, b) => Number(a.reachable) - Number(b.reachable));
   return (
     <>
@@ -30,7 +47,7 @@ export function ClusterPanel() {
         title="Cluster health"
         note={status.healthy ? "Healthy" : formatCount(status.problems.length, "problem")}
       >
-        {status.problems.map((problem) => (
+        {[...status.problems, ...(status.warnings ?? [])].map((problem) => (
           <p key={problem} class="message error">
             {problem}
           </p>
@@ -40,9 +57,22 @@ export function ClusterPanel() {
             "Consensus quorum": redundancy.etcd_quorum ? "Yes" : "No",
             "Fewest workers of a feeder": String(redundancy.workers_per_feeder ?? "Unknown"),
             "Synchronized stores": String(redundancy.synchronized_store_count),
+            "This console's gateway": gatewayHost,
+            "Failover gateways": failoverHosts.join(", ") || "None at this address",
           }}
         />
       </Section>
+      {status.telemetry && (
+        <Section title="Telemetry sources">
+          <Table
+            rows={status.telemetry.toSorted(
+              (a, b) => Number(a.state === "receiving") - Number(b.state === "receiving"),
+            )}
+            columns={SOURCE_COLUMNS}
+            getKey={({ name }) => name}
+          />
+        </Section>
+      )}
       <Section title="Nodes">
         <Table rows={nodes} columns={NODE_COLUMNS} getKey={({ name }) => name} initialRowCount={30} />
       </Section>

@@ -1,5 +1,5 @@
-import { alarmList } from "../state/alarms";
-import { displayedSnapshot, type PanelName, selectedPanel, selectPanel } from "../state/selection";
+import { alarmList, alarms } from "../state/alarms";
+import { displayedSnapshot, type PanelName, pausedId, selectedPanel, selectPanel } from "../state/selection";
 import { clusterStatus, type Model } from "../state/session";
 import { AlarmsPanel } from "./AlarmsPanel";
 import { BordersPanel } from "./BordersPanel";
@@ -9,20 +9,20 @@ import { SensorsPanel } from "./SensorsPanel";
 import { SwitchingPanel } from "./SwitchingPanel";
 
 const SNAPSHOT_PANELS = { Buses: BusesPanel, Borders: BordersPanel, Sensors: SensorsPanel };
+// A pause must not hide a new alarm or failure.
+const PRESENT_PANELS: PanelName[] = ["Alarms", "Cluster"];
 
 /** Returns the number of problems in each panel, in tab order, or "?" if it is unknown. */
 function countProblems(): [PanelName, number | "?" | undefined][] {
   const snapshot = displayedSnapshot.value;
+  const status = clusterStatus.value.value;
   return [
     ["Buses", 0],
-    [
-      "Alarms",
-      alarmList.value.error ? "?" : alarmList.value.value?.alarms.filter((alarm) => !alarm.acknowledged).length,
-    ],
+    ["Alarms", alarmList.value.error ? "?" : alarms.value?.filter((alarm) => !alarm.acknowledged).length],
     ["Borders", snapshot?.zones.suspect.filter(Boolean).length],
-    ["Sensors", snapshot?.rejected.length],
+    ["Sensors", new Set(snapshot?.rejected.map(({ id }) => id)).size],
     ["Switching", 0],
-    ["Cluster", clusterStatus.value.error ? "?" : clusterStatus.value.value?.problems.length],
+    ["Cluster", clusterStatus.value.error ? "?" : status && status.problems.length + (status.warnings?.length ?? 0)],
   ];
 }
 
@@ -30,10 +30,12 @@ function PanelContent({ model }: { model: Model }) {
   const name = selectedPanel.value;
   if (name === "Alarms") return <AlarmsPanel model={model} />;
   if (name === "Cluster") return <ClusterPanel />;
-  if (name === "Switching") return <SwitchingPanel model={model} />;
-  const Panel = SNAPSHOT_PANELS[name];
   const snapshot = displayedSnapshot.value;
-  return snapshot ? <Panel model={model} snapshot={snapshot} /> : <p class="message">No estimate is displayed.</p>;
+  // Switching is possible before the first estimate.
+  if (name === "Switching" && (snapshot || pausedId.value === undefined)) return <SwitchingPanel model={model} />;
+  if (name === "Switching" || !snapshot) return <p class="message">No estimate is displayed.</p>;
+  const Panel = SNAPSHOT_PANELS[name];
+  return <Panel model={model} snapshot={snapshot} />;
 }
 
 export function SidePanel({ model }: { model: Model }) {
@@ -52,6 +54,9 @@ export function SidePanel({ model }: { model: Model }) {
           </button>
         ))}
       </div>
+      {pausedId.value !== undefined && PRESENT_PANELS.includes(selectedPanel.value) && (
+        <p class="present-notice">This tab shows the present, not the paused snapshot.</p>
+      )}
       <div role="tabpanel">
         <PanelContent model={model} />
       </div>

@@ -1,16 +1,15 @@
 import { sort } from "d3-array";
 import { useMemo } from "preact/hooks";
 import type { Attributes } from "../api/types";
-import { formatTime } from "../format";
+import { formatCount, formatDay, formatTime } from "../format";
 import { type Element, getBusName, getElementName, getStatusKeys, isSensor } from "../grid/network";
 import { type Column, ElementLink, Section, Table } from "../shell/widgets";
 import { modelVersion } from "../state/outcomes";
-import { newestTopology, selectedBus } from "../state/selection";
+import { listedTopology, pausedId, selectedBus } from "../state/selection";
 import type { Model } from "../state/session";
 import { ChangeButton } from "./ChangeDialog";
 
 const EFFECT = "This records the state in the estimator's model. It does not operate field equipment.";
-const RECENT_CHANGE_COUNT = 100;
 
 function describeStatuses(statuses: number[]): string {
   if (statuses.every(Boolean)) return "Closed";
@@ -31,7 +30,7 @@ function describeUpdate(element: Element, update: Attributes): string {
 function TapControl({ model, element }: { model: Model; element: Element }) {
   const { tap_min, tap_max, tap_nom } = element.attributes;
   if (tap_min === tap_max) return null;
-  const position = newestTopology.value.getAttribute(element, "tap_pos") ?? tap_nom ?? 0;
+  const position = listedTopology.value.getAttribute(element, "tap_pos") ?? tap_nom ?? 0;
   const targets = [position - 1, position + 1].filter(
     (target) => target >= Math.min(tap_min, tap_max) && target <= Math.max(tap_min, tap_max),
   );
@@ -53,7 +52,7 @@ function TapControl({ model, element }: { model: Model; element: Element }) {
 }
 
 function SwitchTable({ model, elements, rowCount }: { model: Model; elements: Element[]; rowCount: number }) {
-  const topology = newestTopology.value;
+  const topology = listedTopology.value;
   const getStatuses = (element: Element) => getStatusKeys(element).map((key) => topology.getAttribute(element, key));
   const renderName = (element: Element) => (
     <>
@@ -84,16 +83,18 @@ function SwitchTable({ model, elements, rowCount }: { model: Model; elements: El
 }
 
 function RecentChanges({ model }: { model: Model }) {
-  const rows = newestTopology.value.changes
-    .slice(-RECENT_CHANGE_COUNT)
-    .reverse()
-    .flatMap((change) =>
-      Object.values(change.update)
-        .flat()
-        .map((update) => ({ change, update })),
-    );
+  const { changes } = listedTopology.value;
+  const rows = useMemo(
+    () =>
+      changes.toReversed().flatMap((change) =>
+        Object.values(change.update)
+          .flat()
+          .map((update) => ({ change, update })),
+      ),
+    [changes],
+  );
   return (
-    <Section title="Recent changes">
+    <Section title="Recent changes" note={`${formatCount(changes.length, "version")} since the model's activation`}>
       <Table
         rows={rows}
         getKey={({ change, update }) => `${change.topology_version}/${update.id}`}
@@ -105,6 +106,7 @@ function RecentChanges({ model }: { model: Model }) {
             renderCell: ({ change }) => (
               <>
                 {formatTime(change.effective_snapshot_id)}
+                <div class="detail">{formatDay(change.effective_snapshot_id)}</div>
                 <div class="detail">{change.author}</div>
               </>
             ),
@@ -122,7 +124,8 @@ function RecentChanges({ model }: { model: Model }) {
 }
 
 export function SwitchingPanel({ model }: { model: Model }) {
-  const topology = newestTopology.value;
+  const topology = listedTopology.value;
+  const version = modelVersion.value + topology.changes.length;
   const bus = selectedBus.value;
   const openBranches = useMemo(
     () =>
@@ -134,7 +137,11 @@ export function SwitchingPanel({ model }: { model: Model }) {
   );
   return (
     <>
-      <p class="message">States under the newest topology, version {modelVersion.value + topology.changes.length}</p>
+      <p class="message">
+        {pausedId.value === undefined
+          ? `States under the newest topology, version ${version}`
+          : `States in the paused snapshot, topology version ${version}. Go live to make a change.`}
+      </p>
       {bus !== undefined && (
         <Section title="Switches at the selected bus" note={getBusName(model, bus)}>
           <SwitchTable

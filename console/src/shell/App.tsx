@@ -36,8 +36,8 @@ function Console({ model }: { model: Model }) {
   return (
     <div class="console" data-mode={displayMode.value}>
       <Header model={model} />
-      <Banner />
       <main>
+        <Banner />
         <Summary />
         <NetworkMap model={model} />
         <BusDetails model={model} />

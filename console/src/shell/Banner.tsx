@@ -1,9 +1,12 @@
 // Says why the displayed values are not current.
 
-import { formatTime } from "../format";
+import { formatCount, formatTime } from "../format";
 import type { Outcome } from "../grid/snapshot";
-import { newestOutcome, serviceLossReason } from "../state/live";
+import { loadError, newestOutcome, serviceLossReason } from "../state/live";
 import { displayedSnapshot, displayMode, pausedOutcome } from "../state/selection";
+import { clusterStatus } from "../state/session";
+
+const MAX_NAMED_SOURCE_COUNT = 3;
 
 function describeSkip(outcome?: Outcome): string | undefined {
   return outcome?.status === "skipped"
@@ -13,21 +16,41 @@ function describeSkip(outcome?: Outcome): string | undefined {
 
 function describeCause(): string | undefined {
   if (displayMode.value === "service_lost") return `Service lost: ${serviceLossReason.value}`;
+  if (displayMode.value === "delayed") return `Delayed: ${loadError.value ?? "a newer snapshot is still loading"}`;
   if (displayMode.value !== "paused") return describeSkip(newestOutcome.value);
   const { value, error } = pausedOutcome.value;
   return error ? `The snapshot is not available: ${error}` : (describeSkip(value) ?? "Paused");
 }
 
+function describeLostSources(): string {
+  const names = (clusterStatus.value.value?.telemetry ?? []).flatMap(({ name, state }) =>
+    state === "receiving" ? [] : name,
+  );
+  return names.length > MAX_NAMED_SOURCE_COUNT ? formatCount(names.length, "source") : names.join(", ");
+}
+
 export function Banner() {
   const cause = describeCause();
+  const lostSources = describeLostSources();
   const snapshot = displayedSnapshot.value;
-  if (!cause) return null;
+  if (!cause && !lostSources) return null;
   return (
     <div class="banner" role="alert">
-      <strong>{cause}.</strong>{" "}
-      {snapshot
-        ? `The values shown are from ${formatTime(snapshot.snapshot_id)} and are not live.`
-        : "No values are shown."}
+      {cause && (
+        <p>
+          <strong>{cause}.</strong>{" "}
+          {snapshot
+            ? `The values shown are from ${formatTime(snapshot.snapshot_id)} and are not live.`
+            : "No values are shown."}
+          {displayMode.value === "paused" && " Alarms and Cluster show the present."}
+        </p>
+      )}
+      {lostSources && (
+        <p class="telemetry-loss">
+          <strong>Telemetry lost: {lostSources}.</strong> New estimates use held or pseudo values for those sensors, or
+          none.
+        </p>
+      )}
     </div>
   );
 }

@@ -1,6 +1,6 @@
-import { formatFixed, formatLabel, formatQuantity, formatTime } from "../format";
+import { formatFixed, formatLabel, formatQuantity, formatTimeNear } from "../format";
 import { getBusName, getFeederName } from "../grid/network";
-import { getCondition, getFeederId } from "../grid/snapshot";
+import { getCondition, getFeederId, isInferred } from "../grid/snapshot";
 import { type BusProps, BusVoltage, Properties } from "./widgets";
 
 const formatShare = (share: number) => (share > 0 ? `${Math.ceil(100 * share)}% of the zone` : "");
@@ -19,8 +19,9 @@ export function BusCard({ model, snapshot, bus }: BusProps) {
       <Properties
         values={{
           Status: formatLabel(getCondition(snapshot, bus) ?? buses.status[bus]),
+          Basis: isInferred(snapshot, bus) ? "In part load ratings" : "",
           Reason: formatLabel(buses.reason[bus] || zones.suspect_reason[zone]),
-          "Last fresh": lastFreshId ? formatTime(lastFreshId) : "",
+          "Last fresh": lastFreshId ? formatTimeNear(lastFreshId, snapshot.snapshot_id) : "",
           "Held readings": formatShare(zones.held_share[zone]),
           "Load profiles": formatShare(zones.pseudo_share[zone]),
           Voltage: `${formatQuantity(buses.u_pu[bus] * ratedVoltage, "V")} of ${formatQuantity(ratedVoltage, "V")}`,

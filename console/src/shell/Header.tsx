@@ -1,6 +1,6 @@
 import { formatDate, formatLabel, formatTime } from "../format";
 import { displayedSnapshot, displayMode } from "../state/selection";
-import { endSession, type Model } from "../state/session";
+import { account, endSession, type Model } from "../state/session";
 import { Search } from "./Search";
 
 export function Brand() {
@@ -13,6 +13,7 @@ export function Brand() {
 }
 
 export function Header({ model }: { model: Model }) {
+  const { name, role } = account.value;
   const snapshot = displayedSnapshot.value;
   return (
     <header class="header">
@@ -30,6 +31,7 @@ export function Header({ model }: { model: Model }) {
       <output class="mode" aria-label="Display mode">
         {formatLabel(displayMode.value)}
       </output>
+      <span class="muted account">{name === role ? name : `${name} (${role})`}</span>
       <button type="button" onClick={endSession}>
         Sign out
       </button>

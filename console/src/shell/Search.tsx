@@ -1,43 +1,42 @@
 import { useMemo, useState } from "preact/hooks";
-import { describeComponent, type Element, getElementName, isSensor } from "../grid/network";
-import { focusBuses, selectPanel } from "../state/selection";
+import { isSensor } from "../grid/network";
+import { findEntries, indexElements, indexFeedersAndZones, type SearchEntry } from "../grid/search";
+import { getFeederId } from "../grid/snapshot";
+import { displayedSnapshot, focusBuses, selectPanel } from "../state/selection";
 import type { Model } from "../state/session";
 
-const MAX_RESULT_COUNT = 10;
-
-/** Returns a function that finds the element with an ID, and those whose names contain every word of a query. */
-function buildSearchIndex(model: Model): (query: string) => Element[] {
-  // Shorter names come first, so an exact match precedes the names that contain it.
-  const entries = Object.entries(model.names)
-    .map(([id, name = ""]) => ({ id: Number(id), name: name.toLowerCase() }))
-    .sort((a, b) => a.name.length - b.name.length || (a.name < b.name ? -1 : 1));
-  return (query) => {
-    const words = query.toLowerCase().match(/\S+/g);
-    if (!words) return [];
-    const matches = entries.filter(({ name }) => words.every((word) => name.includes(word))).slice(0, MAX_RESULT_COUNT);
-    return [...new Set([Number(query), ...matches.map(({ id }) => id)])].flatMap((id) => model.elements.get(id) ?? []);
-  };
+function focusEntry(model: Model, { id, kind, element }: SearchEntry): void {
+  const snapshot = displayedSnapshot.value;
+  if (element) {
+    focusBuses(element.buses);
+    if (element.component !== "node") selectPanel(isSensor(element) ? "Sensors" : "Switching");
+  } else if (snapshot) {
+    const getGroupId = (bus: number) => (kind === "zone" ? snapshot.buses.zone_id[bus] : getFeederId(snapshot, bus));
+    focusBuses(model.supplyOrder.filter((bus) => getGroupId(bus) === id));
+  }
 }
 
 export function Search({ model }: { model: Model }) {
   const [query, setQuery] = useState("");
   const [activeIndex, setActiveIndex] = useState(0);
-  const findElements = useMemo(() => buildSearchIndex(model), [model]);
-  const results = useMemo(() => findElements(query), [findElements, query]);
+  const elementIndex = useMemo(() => indexElements(model), [model]);
+  const results = useMemo(() => {
+    const snapshot = displayedSnapshot.peek();
+    return findEntries([elementIndex, snapshot ? indexFeedersAndZones(model, snapshot) : []], query);
+  }, [model, elementIndex, query]);
 
   const changeQuery = (text: string) => {
     setQuery(text);
     setActiveIndex(0);
   };
-  const selectElement = (element: Element) => {
-    focusBuses(element.buses);
-    if (element.component !== "node") selectPanel(isSensor(element) ? "Sensors" : "Switching");
+  const selectEntry = (entry: SearchEntry) => {
+    focusEntry(model, entry);
     changeQuery("");
   };
   const handleKey = ({ key }: KeyboardEvent) => {
     if (key === "ArrowDown") setActiveIndex(Math.min(activeIndex + 1, results.length - 1));
     if (key === "ArrowUp") setActiveIndex(Math.max(activeIndex - 1, 0));
-    if (key === "Enter" && results[activeIndex]) selectElement(results[activeIndex]);
+    if (key === "Enter" && results[activeIndex]) selectEntry(results[activeIndex]);
   };
 
   return (
@@ -57,16 +56,16 @@ export function Search({ model }: { model: Model }) {
       />
       {query && (
         <div id="search-results" class="overlay" role="listbox">
-          {results.map((element, index) => (
+          {results.map((entry, index) => (
             <div
-              key={element.id}
+              key={`${entry.kind}/${entry.id}`}
               id={`search-result-${index}`}
               role="option"
               tabIndex={-1}
               aria-selected={index === activeIndex}
-              onPointerDown={() => selectElement(element)}
+              onPointerDown={() => selectEntry(entry)}
             >
-              {getElementName(model, element.id)} <span class="muted">{describeComponent(element)}</span>
+              {entry.name} <span class="muted">{entry.kind}</span>
             </div>
           ))}
           {results.length === 0 && <div class="muted">No match</div>}

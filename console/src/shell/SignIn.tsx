@@ -1,5 +1,5 @@
 import { useRef } from "preact/hooks";
-import { storeToken } from "../api/client";
+import { storeToken } from "../api/token";
 import { startSession } from "../state/session";
 import { Brand } from "./Header";
 

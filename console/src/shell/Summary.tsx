@@ -38,7 +38,7 @@ export function Summary() {
       <Figure title="Border disagreement" onClick={() => selectPanel("Borders")}>
         {formatFixed(max(snapshot.zones.border_disagreement_sigma), 1)} <small>σ max</small>
       </Figure>
-      {CONDITIONS.map((condition) => {
+      {(["inferred", ...CONDITIONS] as const).map((condition) => {
         const buses = snapshot.busesByCondition[condition];
         return (
           <Figure key={condition} title={`${formatLabel(condition)} buses`} onClick={makeFocusHandler(buses)}>

@@ -4,7 +4,7 @@ import { type ComponentChildren, Fragment } from "preact";
 import { useState } from "preact/hooks";
 import { formatInteger, formatLabel, formatPerUnit } from "../format";
 import { getElementName } from "../grid/network";
-import { type Condition, getCondition, hasVoltage, type Snapshot } from "../grid/snapshot";
+import { getCondition, hasVoltage, isInferred, type Qualifier, type Snapshot } from "../grid/snapshot";
 import { focusBuses } from "../state/selection";
 import type { Model } from "../state/session";
 import { CONDITION_SYMBOLS, HIGH_VOLTAGE_PU, LOW_VOLTAGE_PU } from "../theme";
@@ -59,15 +59,15 @@ export function Properties({ values }: { values: Record<string, string> }) {
   );
 }
 
-export function ConditionSymbol({ condition }: { condition: Condition }) {
+export function ConditionSymbol({ condition }: { condition: Qualifier }) {
   return (
-    <span class={`symbol ${condition}`} role="img" aria-label={condition}>
+    <span class={`symbol ${condition}`} role="img" aria-label={condition} title={formatLabel(condition)}>
       {CONDITION_SYMBOLS[condition]}
     </span>
   );
 }
 
-export function ConditionLabel({ condition }: { condition: Condition }) {
+export function ConditionLabel({ condition }: { condition: Qualifier }) {
   return (
     <span class="condition">
       <ConditionSymbol condition={condition} /> {formatLabel(condition)}
@@ -83,7 +83,9 @@ export function BusVoltage({ snapshot, bus, unit }: { snapshot: Snapshot; bus: n
   const level = voltage < LOW_VOLTAGE_PU ? "low" : voltage > HIGH_VOLTAGE_PU ? "high" : "";
   return (
     <span class={`voltage ${level}`}>
-      {formatPerUnit(voltage)} {unit && <small>{unit}</small>} {condition && <ConditionSymbol condition={condition} />}
+      {formatPerUnit(voltage)} {unit && <small>{unit}</small>}{" "}
+      {isInferred(snapshot, bus) && <ConditionSymbol condition="inferred" />}{" "}
+      {condition && <ConditionSymbol condition={condition} />}
     </span>
   );
 }

@@ -1,34 +1,40 @@
-// Follows the gateway's outcomes, and detects when they stop arriving.
+// Follows the cluster's outcomes, and judges by their age whether they are current.
 
-import { batch, signal } from "@preact/signals";
-import { describeError, followDecisions } from "../api/client";
+import { batch, computed, signal } from "@preact/signals";
+import { describeError, getJson } from "../api/client";
 import type { Outcome, Snapshot } from "../grid/snapshot";
+import { clusterTimeMs } from "./clock";
 import { loadOutcome } from "./outcomes";
-import { waitForDuration } from "./resource";
+import { settleResource, waitForDuration } from "./resource";
 import { addTimelineEntry, TIMELINE_LENGTH, timelineEntries } from "./timeline";
 
 const RETRY_DELAY_MS = 500;
+// Short enough to leave a silent gateway before the displayed snapshot is too old.
+const LONG_POLL_MS = 1_000;
 const INITIAL_SNAPSHOT_COUNT = 30;
-// A skip is decided 0.7 periods after its snapshot, so consecutive outcomes can be 1.7 periods apart.
-const OUTCOME_TIMEOUT_PERIODS = 1.85;
 
 export const periodMs = signal(0);
+/** The age at which a snapshot's successor is overdue. */
+export const maxAgeMs = signal(0);
 export const newestOutcome = signal<Outcome | undefined>(undefined);
 export const newestSnapshot = signal<Snapshot | undefined>(undefined);
-/** Why no outcomes arrive. Only a newer outcome clears it; a reconnection does not. */
-export const serviceLossReason = signal<string | undefined>(undefined);
+/** Why the newest decided snapshot could not be loaded. */
+export const loadError = signal<string | undefined>(undefined);
 
-let decidedRange: { firstId: number; lastId: number } | undefined;
+const newestDecidedId = signal<number | undefined>(undefined);
+const connectionError = signal<string | undefined>(undefined);
+let oldestLoadableId = 0;
 let isLoading = false;
-let watchdogTimer: number | undefined;
 
-function restartWatchdog(): void {
-  clearTimeout(watchdogTimer);
-  serviceLossReason.value = undefined;
-  watchdogTimer = setTimeout(() => {
-    serviceLossReason.value ??= "the next snapshot is overdue";
-  }, OUTCOME_TIMEOUT_PERIODS * periodMs.value);
-}
+const isTooOld = (snapshotId?: number) => snapshotId !== undefined && clusterTimeMs.value - snapshotId > maxAgeMs.value;
+const isDecisionOverdue = computed(() => isTooOld(newestDecidedId.value));
+export const isOutcomeOutdated = computed(() => isTooOld(newestOutcome.value?.snapshot_id));
+
+/** Why the console knows of no current outcome. */
+export const serviceLossReason = computed(() => {
+  if (newestOutcome.value && !isOutcomeOutdated.value) return undefined;
+  return connectionError.value ?? (isDecisionOverdue.value ? "the next snapshot is overdue" : undefined);
+});
 
 function recordOutcome(outcome: Outcome): void {
   const isNewerThan = (other?: Outcome) => !other || outcome.snapshot_id > other.snapshot_id;
@@ -37,16 +43,16 @@ function recordOutcome(outcome: Outcome): void {
     if (outcome.status === "published" && isNewerThan(newestSnapshot.value)) newestSnapshot.value = outcome;
     if (isNewerThan(newestOutcome.value)) {
       newestOutcome.value = outcome;
-      restartWatchdog();
+      loadError.value = undefined;
     }
   });
 }
 
 /** Returns the newest decided snapshot that the timeline lacks. */
 function findMissingId(): number | undefined {
-  for (let age = 0; decidedRange && age < TIMELINE_LENGTH; age++) {
-    const id = decidedRange.lastId - age * periodMs.value;
-    if (id >= decidedRange.firstId && !timelineEntries.value.has(id)) return id;
+  for (let age = 0; newestDecidedId.value && age < TIMELINE_LENGTH; age++) {
+    const id = newestDecidedId.value - age * periodMs.value;
+    if (id >= oldestLoadableId && !timelineEntries.value.has(id)) return id;
   }
   return undefined;
 }
@@ -58,29 +64,33 @@ async function loadMissingOutcomes(): Promise<void> {
   for (let id = findMissingId(); id !== undefined; id = findMissingId()) {
     try {
       recordOutcome(await loadOutcome(id));
-    } catch {
+    } catch (error) {
       // Only the newest outcome is retried. An older one may precede the cluster's first, or have expired.
-      if (decidedRange && id < decidedRange.lastId) decidedRange.firstId = id + periodMs.value;
-      else await waitForDuration(RETRY_DELAY_MS);
+      if (id !== newestDecidedId.value) {
+        oldestLoadableId = id + periodMs.value;
+      } else {
+        loadError.value = describeError(error);
+        await waitForDuration(RETRY_DELAY_MS);
+      }
     }
   }
   isLoading = false;
 }
 
-function recordDecision(snapshotId: number): void {
-  const firstId = decidedRange?.firstId ?? snapshotId - INITIAL_SNAPSHOT_COUNT * periodMs.value;
-  decidedRange = { firstId, lastId: Math.max(snapshotId, decidedRange?.lastId ?? snapshotId) };
-  void loadMissingOutcomes();
+async function waitForDecision(): Promise<void> {
+  const afterId = newestDecidedId.value ?? 0;
+  const path = `snapshots?after=${afterId}&wait_ms=${LONG_POLL_MS}`;
+  const { last_snapshot_id } = await getJson<{ last_snapshot_id: number }>(path, { waitMs: LONG_POLL_MS });
+  oldestLoadableId ||= last_snapshot_id - INITIAL_SNAPSHOT_COUNT * periodMs.value;
+  newestDecidedId.value = Math.max(last_snapshot_id, afterId);
 }
 
 export async function followOutcomes(): Promise<never> {
-  restartWatchdog();
   // The newest estimate can be older than the timeline. Without it, the console waits for the next one.
   loadOutcome("latest").then(recordOutcome, () => {});
   while (true) {
-    await followDecisions(recordDecision).catch((error) => {
-      serviceLossReason.value = describeError(error);
-    });
-    await waitForDuration(RETRY_DELAY_MS);
+    connectionError.value = (await settleResource(waitForDecision())).error;
+    if (connectionError.value === undefined) void loadMissingOutcomes();
+    else await waitForDuration(RETRY_DELAY_MS);
   }
 }

@@ -3,7 +3,7 @@
 import { computed, signal } from "@preact/signals";
 import { type Outcome, sortBusesByVoltage } from "../grid/snapshot";
 import { Topology } from "../grid/topology";
-import { newestOutcome, newestSnapshot, serviceLossReason } from "./live";
+import { isOutcomeOutdated, newestOutcome, newestSnapshot, serviceLossReason } from "./live";
 import { loadOutcome, modelVersion, topologyChanges } from "./outcomes";
 import { type Resource, settleResource } from "./resource";
 
@@ -29,6 +29,7 @@ export const displayMode = computed(() => {
   if (serviceLossReason.value !== undefined) return "service_lost";
   if (pausedId.value !== undefined) return "paused";
   if (!newestOutcome.value) return "connecting";
+  if (isOutcomeOutdated.value) return "delayed";
   return newestOutcome.value.status === "skipped" ? "skipped" : "live";
 });
 
@@ -42,6 +43,8 @@ export const displayedTopology = computed(
 );
 /** The version to which an operator's change applies, whichever snapshot is displayed. */
 export const newestTopology = computed(() => new Topology(topologyChanges.value));
+/** The states in the side panel. Unless the console is paused, they include changes that no estimate reflects yet. */
+export const listedTopology = computed(() => (pausedId.value === undefined ? newestTopology : displayedTopology).value);
 
 export async function pauseOnSnapshot(snapshotId: number): Promise<void> {
   if (pausedId.value === undefined) pausedOutcome.value = { value: newestSnapshot.value };

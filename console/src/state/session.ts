@@ -1,18 +1,21 @@
 // Signs in, loads the network and starts the background requests.
 
-import { signal } from "@preact/signals";
-import { describeError, getJson, hasStatus, removeToken } from "../api/client";
-import type { ClusterStatus, NetworkDataset, TopologyChange } from "../api/types";
+import { computed, signal } from "@preact/signals";
+import { describeError, enableFailover, getJson, hasStatus } from "../api/client";
+import { removeToken } from "../api/token";
+import type { ClusterStatus, NetworkDataset, SessionDescription, TopologyChange } from "../api/types";
 import { buildSupplyForest } from "../grid/forest";
 import { buildNetwork, type Network, type Point } from "../grid/network";
 import { Topology } from "../grid/topology";
 import { computePositions } from "../map/layout";
 import { alarmList, loadAlarms } from "./alarms";
-import { followOutcomes, periodMs } from "./live";
+import { recordClusterTime, startClock } from "./clock";
+import { followOutcomes, maxAgeMs, periodMs } from "./live";
 import { modelVersion } from "./outcomes";
 import { pollResource, type Resource, waitForDuration } from "./resource";
 
-const NETWORK_TIMEOUT_MS = 120_000;
+const NETWORK_WAIT_MS = 60_000;
+const STATUS_WAIT_MS = 1_000;
 const RETRY_DELAY_MS = 1_000;
 const POLL_INTERVAL_MS = 2_000;
 
@@ -28,14 +31,29 @@ type Session = { phase: "signed-out" | "loading"; error?: string } | { phase: "r
 export const session = signal<Session>({ phase: "signed-out" });
 export const clusterStatus = signal<Resource<ClusterStatus>>({});
 
-const loadStatus = () => getJson<ClusterStatus>("status");
+/** The name and role of the token. */
+export const account = signal<Pick<SessionDescription, "name" | "role">>({ name: "", role: "viewer" });
+/** Why the token cannot make changes or acknowledge alarms. */
+export const readOnlyReason = computed(() =>
+  account.value.role === "viewer" ? "Requires a token with the role operator" : undefined,
+);
+
+const loadStatus = () => getJson<ClusterStatus>("status", { waitMs: STATUS_WAIT_MS });
+
+async function refreshSession(): Promise<SessionDescription> {
+  const requestTimeMs = Date.now();
+  const description = await getJson<SessionDescription>("session");
+  recordClusterTime(description.time_ms, requestTimeMs);
+  periodMs.value = description.period_ms;
+  maxAgeMs.value = description.max_age_ms;
+  account.value = description;
+  return description;
+}
 
 async function loadModel(): Promise<Model> {
   modelVersion.value = (await getJson<{ models: TopologyChange[] }>("models")).models[0].model_version;
   const network = buildNetwork(
-    await getJson<NetworkDataset>(`topology/${modelVersion.value}/network`, {
-      signal: AbortSignal.timeout(NETWORK_TIMEOUT_MS),
-    }),
+    await getJson<NetworkDataset>(`topology/${modelVersion.value}/network`, { waitMs: NETWORK_WAIT_MS }),
   );
   const forest = buildSupplyForest(network, new Topology([]));
   return { ...network, positions: computePositions(network, forest), supplyOrder: [...forest.keys()] };
@@ -47,7 +65,7 @@ export async function startSession(): Promise<void> {
   session.value = { phase: "loading" };
   while (session.value.phase === "loading") {
     try {
-      periodMs.value = (await loadStatus()).period_ms;
+      enableFailover((await refreshSession()).gateways);
       session.value = { phase: "ready", model: await loadModel() };
     } catch (error) {
       if (hasStatus(error, 401) || hasStatus(error, 403)) {
@@ -59,6 +77,8 @@ export async function startSession(): Promise<void> {
       await waitForDuration(RETRY_DELAY_MS);
     }
   }
+  startClock();
+  void pollResource(signal({}), refreshSession, POLL_INTERVAL_MS);
   void followOutcomes();
   void pollResource(alarmList, loadAlarms, POLL_INTERVAL_MS);
   void pollResource(clusterStatus, loadStatus, POLL_INTERVAL_MS);

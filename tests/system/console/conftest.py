@@ -48,8 +48,9 @@ def console(browser, cluster, tmp_path):
         page.goto(f"{console.url}#token={console.token}")
         expect(console.get_region("Selected bus")).to_be_visible()
         yield console
+        page.unroute_all(behavior="ignoreErrors")
     assert errors == []
     for url, referrer in requests:
-        assert url.startswith(console.url)
+        assert url.startswith(tuple(f"{gateway}/" for gateway in cluster.read_cluster_file()["gateways"]))
         assert console.token not in url.partition("#")[0]
         assert not referrer

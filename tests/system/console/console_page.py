@@ -48,6 +48,16 @@ class ConsolePage:
         expect(self.dialog).to_contain_text("Saved as topology version")
         self.click_button("Done")
 
+    def edit_responses(self, url_pattern, edit_document):
+        """Pass each matching JSON response to `edit_document` before the page receives it."""
+
+        def handle_route(route):
+            document = route.fetch().json()
+            edit_document(document)
+            route.fulfill(json=document)
+
+        self.page.route(url_pattern, handle_route)
+
     def count_pixels(self, region_name, color_name):
         """Count the pixels of a region's canvas that have the color of the CSS property --`color_name`."""
         script = """(canvas, name) => {

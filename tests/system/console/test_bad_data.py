@@ -102,3 +102,50 @@ def test_bad_sensor_is_excluded_and_restored(console, cluster):
     expect(header).to_contain_text("Topology version 3")
     expect(rejected).to_have_count(1)
     expect(excluded).to_have_count(0)
+
+
+def test_search_finds_the_names_that_the_console_shows(console, cluster):
+    network = FaultyNetwork()
+    line = network.dataset["line"][2]
+    sensor = network.dataset["sym_voltage_sensor"][5]
+    zone = cluster.send_request("GET", f"/v1/estimates/latest?bus={network.dataset['node'][9]['id']}").json()["zones"][
+        0
+    ]
+    for query, expected_bus_name in [
+        (f"line {line['id']}", network.names[line["from_node"]]),
+        (f"feeder {zone['feeder_id']}", "Ring"),
+        (f" Voltage sensor {sensor['id']} ", network.names[sensor["measured_object"]]),
+        (f"zone {zone['id']}", "Ring"),
+        (f"sensor {network.bad_sensor}", "Biased 3"),
+    ]:
+        console.search_element(query)
+        expect(console.get_region("Selected bus").get_by_role("heading")).to_contain_text(expected_bus_name)
+
+
+def test_bad_sensors_have_one_row_each_a_stable_order_and_a_filter(console):
+    sensors = FaultyNetwork().dataset["sym_power_sensor"]
+    first_id, second_id, ring_id = (sensors[index]["id"] for index in (1, 2, -1))
+    residuals = {first_id: 10, second_id: 20}
+
+    def replace_readings(document):
+        reading = document["rejected"][0]
+        document["rejected"] = [
+            reading | {"id": sensor_id, "quantity": quantity, "normalized_residual": residual}
+            for sensor_id, residual in residuals.items()
+            for quantity in ("p", "q")
+        ]
+
+    def expect_order(*sensor_ids):
+        names = console.get_rows("Bad sensors").locator("td:first-child .detail")
+        expect(names).to_have_text([f"power sensor {sensor_id}" for sensor_id in sensor_ids])
+
+    console.edit_responses("**/sensors?table=rejected", replace_readings)
+    console.open_tab("Sensors")
+    expect_order(second_id, first_id)
+    residuals |= {first_id: 30, ring_id: 40}
+    expect_order(second_id, first_id, ring_id)
+    console.save_screenshot("bad-sensors")
+    console.click_button("Sort worst first")
+    expect_order(ring_id, first_id, second_id)
+    console.page.get_by_label("Filter bad sensors").fill("ring")
+    expect_order(ring_id)

@@ -1,6 +1,7 @@
 """Node failures as the console shows them."""
 
 import contextlib
+import re
 import signal
 import time
 
@@ -60,7 +61,7 @@ def test_coordinator_outage_shows_service_loss_and_skipped_snapshots(console, cl
     console.save_screenshot("skipped")
 
 
-def test_silent_gateway_is_reported_within_two_periods(console, cluster):
+def test_silent_gateways_are_reported_within_two_periods(console, cluster):
     """The page's clock is simulated, so the result does not depend on the machine's load."""
     clock = console.page.clock
     clock.install(time=0)
@@ -68,7 +69,7 @@ def test_silent_gateway_is_reported_within_two_periods(console, cluster):
     console.page.reload()
     expect(console.mode).to_have_text("Live")
 
-    with pause_nodes(cluster, "gateway-0"):
+    with pause_nodes(cluster, "gateway-0", "gateway-1"):
         time.sleep(PERIOD_MS / 1000)  # The page finishes processing the responses that it has received.
         expect(console.mode).to_have_text("Live")
         clock.run_for(2 * PERIOD_MS)
@@ -84,3 +85,56 @@ def test_console_resumes_after_a_gateway_restart(console, cluster):
     restart_time_ms = time.time() * 1000
     wait_until(lambda: console.get_snapshot_id() > restart_time_ms, "a snapshot after the restart is displayed")
     expect(console.mode).to_have_text("Live")
+
+
+def test_old_snapshot_is_not_live_after_a_reload(console, cluster):
+    """The page's clock is stopped in 1970, so neither a timer nor the browser's time can reveal the age."""
+    console.page.clock.install(time=0)
+    console.page.clock.pause_at(3600)
+    with pause_nodes(cluster, "coordinator-0", "coordinator-1"):
+        time.sleep(2 * PERIOD_MS / 1000)
+        console.page.reload()
+        expect(console.page.locator("time")).to_be_visible()
+        assert console.mode.inner_text() in ("Service lost", "Delayed")
+        expect(console.mode).to_have_text("Service lost")
+    cluster.wait_for_next_estimate()
+
+
+def test_snapshot_that_arrives_late_is_not_live(console):
+    held_routes = []
+    console.page.route(re.compile(r"/v1/estimates/\d+$"), lambda route: held_routes.append(route))
+    first_id = console.get_snapshot_id()
+
+    def is_newer_snapshot_displayed():
+        route = wait_until(
+            lambda: console.mode.is_visible() and held_routes and held_routes.pop(0), "a request is held"
+        )
+        delay_ms = int(route.request.url.rpartition("/")[2]) + 2 * PERIOD_MS - time.time() * 1000
+        console.page.wait_for_timeout(max(delay_ms, 0))
+        route.continue_()
+        console.page.wait_for_timeout(200)
+        return console.get_snapshot_id() > first_id + PERIOD_MS
+
+    wait_until(is_newer_snapshot_displayed, "a delayed snapshot is displayed")
+    assert console.mode.inner_text() != "Live"
+    expect(console.banner).to_contain_text("Delayed")
+    console.save_screenshot("delayed")
+
+
+def test_console_moves_to_another_gateway(console, cluster):
+    console.open_tab("Cluster")
+    for paused_index, url in enumerate(reversed(cluster.read_cluster_file()["gateways"])):
+        with pause_nodes(cluster, f"gateway-{paused_index}"):
+            pause_time_ms = time.time() * 1000
+            wait_until(
+                lambda time_ms=pause_time_ms: console.get_snapshot_id() > time_ms, "a later snapshot is displayed"
+            )
+            expect(console.mode).to_have_text("Live")
+            expect(console.get_region("Cluster health")).to_contain_text("gateway" + url.removeprefix("http://"))
+
+
+def test_console_at_an_unlisted_address_contacts_no_other_gateway(console):
+    console.edit_responses("**/v1/session", lambda session: session["gateways"].remove(console.url.rstrip("/")))
+    console.page.reload()
+    console.open_tab("Cluster")
+    expect(console.get_region("Cluster health")).to_contain_text("Failover gatewaysNone")
