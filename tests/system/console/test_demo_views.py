@@ -199,3 +199,20 @@ def test_alarm_is_listed_and_acknowledged(console, cluster):
     console.save_screenshot("alarms")
     alarms = cluster.send_request("GET", "/v1/alarms").json()["alarms"]
     assert [alarm["kind"] for alarm in alarms if alarm["acknowledged"]] == ["overload"]
+
+
+def test_inferred_bus_has_a_value_and_a_symbol(console, cluster):
+    def replace_label(route):
+        route.fulfill(body=route.fetch().body().replace(b'"estimated"', b' "inferred"', 1))
+
+    console.page.route(re.compile(r"/v1/(estimates/\w+$|buses/)"), replace_label)
+    console.page.reload()
+    estimate = cluster.read_estimate(console.pause_display()).json()
+    console.click_button("Lowest voltage")
+    expect(console.get_region("Selected bus")).to_contain_text(f"{list_voltages(estimate)[0][0]:.4f} pu ~")
+    inferred_count = sum(status in ("estimated", "inferred") for status in estimate["buses"]["status"])
+    expect(console.get_region("Summary")).to_contain_text(f"Inferred buses {inferred_count}")
+    expect(console.get_region("Trend").get_by_role("img", name=re.compile("Chart of [1-9]"))).to_be_visible()
+    console.page.set_viewport_size({"width": 1200, "height": 800})
+    expect(console.page.get_by_role("button", name="Missing streams")).to_be_in_viewport(ratio=0.99)
+    console.save_screenshot("inferred")
