@@ -4,6 +4,7 @@
 #include "cli/generator_arguments.h"
 #include "cli/subcommand.h"
 #include "common/input_error.h"
+#include "common/parse_number.h"
 #include "net/file_descriptors.h"
 #include "replay/record_file.h"
 #include "replay/replayer.h"
@@ -100,6 +101,36 @@ void add_timing_options(CLI::App& command, ReplayArguments& arguments) {
       ->capture_default_str();
 }
 
+replay::StreamDuration parse_stream_duration(const std::string& text) {
+  const std::size_t separator = text.rfind('=');
+  const std::optional<int> duration_ms = parse_number<int>(text.substr(separator + 1));
+  if (separator == std::string::npos || !duration_ms || *duration_ms < 0 || *duration_ms > kMaxDurationMs) {
+    throw CLI::ValidationError(fmt::format("expected PATTERN=MS with 0 <= MS <= {}, got {}", kMaxDurationMs, text));
+  }
+  return {text.substr(0, separator), milliseconds(*duration_ms)};
+}
+
+void add_stream_timing_options(CLI::App& command, replay::StreamTiming& timing) {
+  const auto add_duration_option = [&](const char* name, std::vector<replay::StreamDuration>& durations,
+                                       const char* description) {
+    return command.add_option(name)
+        ->description(description)
+        ->type_name("PATTERN=MS")
+        ->take_all()
+        ->each([&durations](const std::string& text) { durations.push_back(parse_stream_duration(text)); });
+  };
+  for (CLI::Option* option : {
+           add_duration_option("--stream-delay-ms", timing.delays, "Send the frames of the matching streams this late"),
+           add_duration_option("--stream-jitter-ms", timing.jitters,
+                               "Delay each such frame by a random time up to this"),
+           command.add_option("--dead-streams", timing.dead_patterns, "Never send the matching streams")
+               ->type_name("PATTERN")
+               ->allow_extra_args(false),
+       }) {
+    option->excludes("--telemetry")->group("Streams (repeatable; PATTERN is a glob such as '*-meters')");
+  }
+}
+
 void configure_replay(CLI::App& command) {
   const auto arguments = std::make_shared<ReplayArguments>();
   replay::ReplayOptions& options = arguments->options;
@@ -125,6 +156,7 @@ void configure_replay(CLI::App& command) {
                    "Count a snapshot as a hit even if it has unobservable buses");
   command.add_option("--summary", arguments->summary_file, "Also write the summary to this JSON file");
   add_timing_options(command, *arguments);
+  add_stream_timing_options(command, options.stream_timing);
   CLI::Option* preset = add_generator_options(command, arguments->generator)->excludes(network);
   CLI::Option* part = add_part_option(command, arguments->part)->needs(preset)->excludes("--telemetry");
   command.add_option("--record", arguments->record_file, "Write this part's record for replay-report")->needs(part);

@@ -18,14 +18,14 @@ Id get_terminal_node(const Element& element, TerminalType terminal) {
   }
 }
 
-double get_terminal_voltage(const Network& network, const ElementIndex& index, const Sensor& sensor) {
+}  // namespace
+
+Index find_terminal_node(const Network& network, const ElementIndex& index, const Sensor& sensor) {
   Id node_id = 0;
   visit_element(network, index.get_element(sensor.measured_object),
                 [&](const auto& element) { node_id = get_terminal_node(element, sensor.measured_terminal_type); });
-  return network.nodes[index.get_element(node_id).index].u_rated;
+  return index.get_element(node_id).index;
 }
-
-}  // namespace
 
 SensorCatalog::SensorCatalog(const Network& network) {
   const ElementIndex index(network);
@@ -33,7 +33,7 @@ SensorCatalog::SensorCatalog(const Network& network) {
   sensor_indices_.reserve(network.sensors.size());
   for (const Sensor& sensor : network.sensors) {
     sensor_indices_.emplace(sensor.id, entries_.size());
-    entries_.push_back({sensor, get_terminal_voltage(network, index, sensor)});
+    entries_.push_back({sensor, network.nodes[find_terminal_node(network, index, sensor)].u_rated});
   }
 
   std::map<std::string_view, std::vector<Index>> streams;

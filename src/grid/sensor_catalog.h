@@ -4,6 +4,9 @@
 
 namespace gridse::grid {
 
+// Returns the index of the node at the measured terminal of a validated sensor.
+Index find_terminal_node(const Network& network, const ElementIndex& index, const Sensor& sensor);
+
 // All that decoding a frame requires of a validated network. It is immutable, holds no reference to the network, and
 // is valid under every topology version.
 class SensorCatalog {

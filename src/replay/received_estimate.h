@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,7 @@ using synthetic::WireFormat;
 struct ReceivedBus {
   Id id = 0;
   std::optional<double> u_pu, u_angle, u_sigma_pu;
+  Id zone_id = 0;
 };
 
 // What the replayer uses of the answer to GET /v1/estimates/{id}.
@@ -22,7 +24,7 @@ struct ReceivedEstimate {
   std::int64_t topology_version = 0;
   Index zone_count = 0;
   Index stale_zone_count = 0;
-  Index suspect_zone_count = 0;
+  std::set<Id> suspect_zone_ids;
   std::vector<ReceivedBus> buses;
 };
 

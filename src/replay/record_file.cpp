@@ -28,34 +28,47 @@ std::string format_statistics(const ErrorStatistics& statistics) {
 
 ErrorStatistics parse_statistics(const Json& fields) { return {fields.at(0), fields.at(1), fields.at(2)}; }
 
+std::string format_proportion(const Proportion& proportion) {
+  return fmt::format("[{},{}]", proportion.match_count, proportion.sample_count);
+}
+
+Proportion parse_proportion(const Json& fields) { return {fields.at(0), fields.at(1)}; }
+
 std::string format_record(const SnapshotRecord& record) {
   if (record.outcome != Outcome::kPublished) {
     return Json{record.snapshot_id, record.outcome, record.reason.substr(0, kMaxReasonSize)}.dump(
         -1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
   }
-  return fmt::format("[{},{},{:d},{:.1f},{},{},{},{},{},{},{},{},{}]", record.snapshot_id,
+  return fmt::format("[{},{},{:d},{:.1f},{},{},{},{},{},{},{},{},{},{},{},{}]", record.snapshot_id,
                      static_cast<int>(record.outcome), record.is_hit, record.wait_ms, record.topology_version,
                      record.zone_count, record.stale_zone_count, record.suspect_zone_count, record.bus_count,
                      record.withheld_bus_count, format_statistics(record.magnitude_errors),
-                     format_statistics(record.phasor_errors), format_statistics(record.published_sigmas));
+                     format_statistics(record.phasor_errors), format_statistics(record.published_sigmas),
+                     record.unmeasured_bus_count, format_proportion(record.coverage),
+                     format_proportion(record.suspect_share));
 }
 
 SnapshotRecord parse_record(const Json& fields) {
   const Outcome outcome = std::min(fields.at(1).get<Outcome>(), Outcome::kInconsistent);
   if (outcome != Outcome::kPublished) return {.snapshot_id = fields.at(0), .outcome = outcome, .reason = fields.at(2)};
-  return {.snapshot_id = fields.at(0),
-          .outcome = outcome,
-          .is_hit = fields.at(2) == 1,
-          .wait_ms = fields.at(3),
-          .topology_version = fields.at(4),
-          .zone_count = fields.at(5),
-          .stale_zone_count = fields.at(6),
-          .suspect_zone_count = fields.at(7),
-          .bus_count = fields.at(8),
-          .withheld_bus_count = fields.at(9),
-          .magnitude_errors = parse_statistics(fields.at(10)),
-          .phasor_errors = parse_statistics(fields.at(11)),
-          .published_sigmas = parse_statistics(fields.at(12))};
+  SnapshotRecord record{.snapshot_id = fields.at(0),
+                        .outcome = outcome,
+                        .is_hit = fields.at(2) == 1,
+                        .wait_ms = fields.at(3),
+                        .topology_version = fields.at(4),
+                        .zone_count = fields.at(5),
+                        .stale_zone_count = fields.at(6),
+                        .suspect_zone_count = fields.at(7),
+                        .bus_count = fields.at(8),
+                        .withheld_bus_count = fields.at(9),
+                        .magnitude_errors = parse_statistics(fields.at(10)),
+                        .phasor_errors = parse_statistics(fields.at(11)),
+                        .published_sigmas = parse_statistics(fields.at(12))};
+  if (fields.size() == 13) return record;  // written by 0.1.0
+  record.unmeasured_bus_count = fields.at(13);
+  record.coverage = parse_proportion(fields.at(14));
+  record.suspect_share = parse_proportion(fields.at(15));
+  return record;
 }
 
 PartRecords load_part_records(const std::filesystem::path& path) {

@@ -3,12 +3,11 @@
 #include <future>
 #include <thread>
 
-#include "api/frame_batch.h"
 #include "common/input_error.h"
+#include "replay/frame_requests.h"
 #include "replay/routed_client.h"
 #include "replay/telemetry/devices.h"
 #include "replay/topology_sender.h"
-#include "synthetic/frame_encoder.h"
 #include "synthetic/generator/switching.h"
 
 namespace gridse::replay {
@@ -28,17 +27,11 @@ double measure_elapsed_ms(SnapshotTime time) {
   return std::chrono::duration<double, std::milli>(Clock::now() - time).count();
 }
 
-struct FrameRequest {
-  HedgedClient* client = nullptr;
-  std::string path;  // relative to the snapshot
-  net::SharedBytes body;
-};
-
 struct PreparedSnapshot {
   grid::TopologyChange topology;
   std::vector<FrameRequest> requests;
   std::vector<DeviceMessage> device_messages;
-  std::vector<Complex> true_voltages;
+  SnapshotTruth truth;
 };
 
 struct Reception {
@@ -145,43 +138,48 @@ class Replayer {
   // Produces and encodes a snapshot on another thread, so that it delays no request and no measurement of a wait.
   void start_preparation() {
     const grid::TopologyChange& overrides = topology_sender_.get_overrides();
-    const auto task =
-        std::make_shared<std::packaged_task<PreparedSnapshot()>>([this, index = preparation_queue_.front(), overrides] {
-          auto [scenario, true_voltages] = source_.produce_snapshot(index, overrides);
-          PreparedSnapshot snapshot{.topology = std::move(scenario.topology_change),
-                                    .true_voltages = std::move(true_voltages)};
-          if (devices_) {
-            snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
-          } else {
-            snapshot.requests = make_frame_requests(
-                synthetic::encode_frames(catalog_, std::move(scenario.sensors), options_.frame_format));
-          }
-          return snapshot;
-        });
+    const auto task = std::make_shared<std::packaged_task<PreparedSnapshot()>>(
+        [this, index = preparation_queue_.front(), overrides] { return produce_snapshot(index, overrides); });
     preparation_thread_ = std::jthread([this, task, overrides] {
       (*task)();
       loop_.post([this, task, overrides] { finish_preparation(task->get_future().get(), overrides); });
     });
   }
 
-  std::vector<FrameRequest> make_frame_requests(const std::vector<synthetic::EncodedFrame>& frames) {
-    std::vector<FrameRequest> requests;
-    for (auto frame = frames.begin(); frame != frames.end();) {
-      HedgedClient* client = &routed_client_->get_frame_client(frame->stream);
-      if (options_.frames_per_request == 1) {
-        requests.push_back({client, "streams/" + frame->stream, frame->body});
-        ++frame;
-        continue;
-      }
-      std::string batch;
-      for (const auto end =
-               std::ranges::next(frame, static_cast<std::ptrdiff_t>(options_.frames_per_request), frames.end());
-           frame != end && &routed_client_->get_frame_client(frame->stream) == client; ++frame) {
-        api::append_batched_frame(batch, {frame->stream, *frame->body});
-      }
-      requests.push_back({client, "streams", net::share_bytes(std::move(batch))});
+  PreparedSnapshot produce_snapshot(std::uint64_t index, const grid::TopologyChange& overrides) {
+    auto [scenario, true_voltages] = source_.produce_snapshot(index, overrides);
+    FrameDelays delays;
+    for (const std::string& stream : catalog_.get_stream_names()) {
+      if (const auto delay = draw_frame_delay(options_.stream_timing, stream, index)) delays[stream] = *delay;
     }
-    return requests;
+    PreparedSnapshot snapshot{
+        .topology = std::move(scenario.topology_change),
+        .truth = {std::move(true_voltages), find_nodes_without_readings(scenario.sensors, delays)}};
+    if (devices_) {
+      snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
+    } else {
+      snapshot.requests =
+          make_frame_requests(synthetic::encode_frames(catalog_, std::move(scenario.sensors), options_.frame_format),
+                              delays, options_.frames_per_request, *routed_client_);
+    }
+    return snapshot;
+  }
+
+  [[nodiscard]] std::vector<bool> find_nodes_without_readings(std::span<const grid::SensorUpdate> updates,
+                                                              const FrameDelays& delays) const {
+    std::vector<bool> is_stream_in_time;
+    for (const std::string& stream : catalog_.get_stream_names()) {
+      is_stream_in_time.push_back(delays.contains(stream) &&
+                                  static_cast<double>(delays.at(stream).count()) < options_.hit_criteria.deadline_ms);
+    }
+    const grid::Network& network = source_.get_network();
+    std::vector<bool> lacks_reading(network.nodes.size(), true);
+    for (const grid::SensorUpdate& update : updates) {
+      const grid::SensorCatalog::Entry& entry = catalog_.get_entries()[catalog_.find_sensor(update.id).value()];
+      if (is_stream_in_time[entry.stream])
+        lacks_reading[grid::find_terminal_node(network, index_, entry.sensor)] = false;
+    }
+    return lacks_reading;
   }
 
   void finish_preparation(PreparedSnapshot snapshot, const grid::TopologyChange& used_overrides) {
@@ -217,9 +215,16 @@ class Replayer {
 
   void send_snapshot(std::uint64_t index) {
     PreparedSnapshot snapshot = std::move(unsent_snapshots_.extract(index).mapped());
-    for (const FrameRequest& request : snapshot.requests) send_frames(index, request, snapshot.requests.size());
+    for (const FrameRequest& request : snapshot.requests) {
+      const std::size_t request_count = snapshot.requests.size();
+      if (request.delay == milliseconds(0)) {
+        send_frames(index, request, request_count);
+      } else {
+        post_at(get_snapshot_time(index) + request.delay, [=, this] { send_frames(index, request, request_count); });
+      }
+    }
     if (devices_) devices_->send_measurements(get_snapshot_id(index), snapshot.device_messages);
-    read_estimate(index, std::move(snapshot.true_voltages));
+    read_estimate(index, std::move(snapshot.truth));
   }
 
   // A snapshot is prepared 1.4 periods early: the cluster is then normally idle, and a whole period is available.
@@ -249,10 +254,10 @@ class Replayer {
         });
   }
 
-  void read_estimate(std::uint64_t index, std::vector<Complex> true_voltages) {
+  void read_estimate(std::uint64_t index, SnapshotTruth snapshot_truth) {
     const milliseconds deadline(static_cast<std::int64_t>(options_.hit_criteria.deadline_ms));
     const auto receptions = std::make_shared<std::vector<Reception>>();
-    const auto truth = std::make_shared<std::vector<Complex>>(std::move(true_voltages));
+    const auto truth = std::make_shared<SnapshotTruth>(std::move(snapshot_truth));
     const auto add_result = [=, this](const CallResult& result) {
       receptions->push_back(decode_result(index, result));
       // Comparing one response with the truth would delay the reception of the others.

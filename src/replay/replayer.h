@@ -12,6 +12,7 @@
 #include "client/cluster_file.h"
 #include "replay/snapshot_record.h"
 #include "replay/snapshot_source.h"
+#include "replay/stream_timing.h"
 
 namespace gridse::replay {
 
@@ -22,6 +23,7 @@ struct ReplayOptions {
   std::optional<std::filesystem::path> telemetry_path;  // replaces HTTP for frames and topology changes
   WireFormat frame_format = WireFormat::kBinary;
   std::size_t frames_per_request = 1;
+  StreamTiming stream_timing;  // of HTTP frames
   WireFormat estimate_format = WireFormat::kBinary;
   // How long before its first snapshot a topology change is sent; negative for a change while that snapshot is in
   // flight. Its magnitude must be below the period.

@@ -32,10 +32,11 @@ std::string format_snapshot_line(const SnapshotRecord& record) {
                        record.reason);
   }
   const std::optional<double> rms_error = record.magnitude_errors.get_rms();
-  return fmt::format("{}  wait {:6.1f} ms  topology {}  {} zones{}{}  {} buses{}{}", prefix, record.wait_ms,
+  return fmt::format("{}  wait {:6.1f} ms  topology {}  {} zones{}{}  {} buses{}{}{}", prefix, record.wait_ms,
                      record.topology_version, record.zone_count, format_nonzero_count(record.stale_zone_count, "stale"),
                      format_nonzero_count(record.suspect_zone_count, "suspect"), record.bus_count,
-                     format_nonzero_count(record.withheld_bus_count, "withheld"),
+                     format_nonzero_count(record.withheld_bus_count - record.unmeasured_bus_count, "withheld"),
+                     format_nonzero_count(record.unmeasured_bus_count, "unmeasured"),
                      rms_error ? fmt::format("  error {:.1e} pu", *rms_error) : "");
 }
 
@@ -47,9 +48,12 @@ void ReplaySummary::add_record(const SnapshotRecord& record) {
   stale_zone_count_ += record.stale_zone_count;
   suspect_zone_count_ += record.suspect_zone_count;
   withheld_bus_count_ += record.withheld_bus_count;
+  unmeasured_bus_count_ += record.unmeasured_bus_count;
   magnitude_errors_.merge_samples(record.magnitude_errors);
   phasor_errors_.merge_samples(record.phasor_errors);
   published_sigmas_.merge_samples(record.published_sigmas);
+  coverage_.merge_samples(record.coverage);
+  suspect_share_.merge_samples(record.suspect_share);
 }
 
 std::optional<double> ReplaySummary::compute_wait_percentile_ms(std::size_t percent) const {
@@ -68,6 +72,12 @@ std::string ReplaySummary::format_text() const {
   if (const std::optional<double> rms_error = magnitude_errors_.get_rms()) {
     text += fmt::format("\nvoltage magnitude error: RMS {:.2e} pu, max {:.2e} pu (published sigma: RMS {:.2e} pu)",
                         *rms_error, magnitude_errors_.get_maximum().value(), published_sigmas_.get_rms().value_or(0));
+  }
+  if (const std::optional<double> coverage = coverage_.get_fraction()) {
+    text += fmt::format("\ncoverage of the 95% intervals: {:.2f}%", 100 * *coverage);
+  }
+  if (const std::optional<double> share = suspect_share_.get_fraction()) {
+    text += fmt::format("\nbuses in suspect zones: {:.2f}%", 100 * *share);
   }
   return text + fmt::format("\nhit rate: {:.2f}% ({} of {})\nwait: p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms",
                             100 * compute_hit_rate(), hit_count_, waits_ms_.size(),
@@ -98,6 +108,9 @@ std::string ReplaySummary::format_json() const {
   writer.write_member("stale_zone_count", stale_zone_count_);
   writer.write_member("suspect_zone_count", suspect_zone_count_);
   writer.write_member("withheld_bus_count", withheld_bus_count_);
+  writer.write_member("unmeasured_bus_count", unmeasured_bus_count_);
+  writer.write_member("suspect_share", suspect_share_.get_fraction());
+  writer.write_member("coverage", coverage_.get_fraction());
   writer.write_member("rms_error_pu", magnitude_errors_.get_rms());
   writer.write_member("max_error_pu", magnitude_errors_.get_maximum());
   writer.write_member("rms_phasor_error_pu", phasor_errors_.get_rms());

@@ -33,9 +33,12 @@ class ReplaySummary {
   std::uint64_t stale_zone_count_ = 0;
   std::uint64_t suspect_zone_count_ = 0;
   std::uint64_t withheld_bus_count_ = 0;
+  std::uint64_t unmeasured_bus_count_ = 0;
   ErrorStatistics magnitude_errors_;
   ErrorStatistics phasor_errors_;
   ErrorStatistics published_sigmas_;
+  Proportion coverage_;
+  Proportion suspect_share_;
 };
 
 // Prints to standard output.

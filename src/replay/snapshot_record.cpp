@@ -9,9 +9,31 @@
 namespace gridse::replay {
 namespace {
 
+constexpr double kIntervalHalfWidthInSigmas = 1.96;
+
+std::optional<Index> find_node(const grid::ElementIndex& index, Id id) {
+  const std::optional<grid::ElementLocation> element = index.find_element(id);
+  return element && element->component == grid::Component::kNode ? std::optional(element->index) : std::nullopt;
+}
+
+bool is_withheld(const ReceivedBus& bus) { return !bus.u_pu || !bus.u_angle; }
+
+Index count_unmeasured_buses(std::span<const ReceivedBus> buses, const grid::ElementIndex& index,
+                             const std::vector<bool>& lacks_reading) {
+  std::set<Id> measured_zone_ids;
+  for (const ReceivedBus& bus : buses) {
+    const std::optional<Index> node = find_node(index, bus.id);
+    if (!node || lacks_reading.empty() || !lacks_reading[*node]) measured_zone_ids.insert(bus.zone_id);
+  }
+  return static_cast<Index>(std::ranges::count_if(
+      buses, [&](const ReceivedBus& bus) { return is_withheld(bus) && !measured_zone_ids.contains(bus.zone_id); }));
+}
+
 void add_voltage_errors(const ReceivedBus& bus, Complex true_voltage, SnapshotRecord& record) {
   if (!bus.u_pu || (*bus.u_pu == 0 && true_voltage == 0.0)) return;
-  record.magnitude_errors.add_sample(*bus.u_pu - std::abs(true_voltage));
+  const double error = *bus.u_pu - std::abs(true_voltage);
+  record.magnitude_errors.add_sample(error);
+  record.coverage.add_sample(std::abs(error) <= kIntervalHalfWidthInSigmas * bus.u_sigma_pu.value_or(0));
   if (bus.u_angle) record.phasor_errors.add_sample(std::abs(*bus.u_pu * std::polar(1.0, *bus.u_angle) - true_voltage));
 }
 
@@ -23,9 +45,12 @@ void add_published_record(const SnapshotRecord& record, SnapshotRecord& total) {
   total.suspect_zone_count += record.suspect_zone_count;
   total.bus_count += record.bus_count;
   total.withheld_bus_count += record.withheld_bus_count;
+  total.unmeasured_bus_count += record.unmeasured_bus_count;
   total.magnitude_errors.merge_samples(record.magnitude_errors);
   total.phasor_errors.merge_samples(record.phasor_errors);
   total.published_sigmas.merge_samples(record.published_sigmas);
+  total.coverage.merge_samples(record.coverage);
+  total.suspect_share.merge_samples(record.suspect_share);
 }
 
 std::set<std::string> collect_labels(std::span<const SnapshotRecord> records) {
@@ -60,8 +85,20 @@ std::optional<double> ErrorStatistics::get_maximum() const {
   return sample_count == 0 ? std::nullopt : std::optional(maximum);
 }
 
+void Proportion::add_sample(bool is_match) { merge_samples({is_match ? 1U : 0U, 1}); }
+
+void Proportion::merge_samples(const Proportion& other) {
+  match_count += other.match_count;
+  sample_count += other.sample_count;
+}
+
+std::optional<double> Proportion::get_fraction() const {
+  if (sample_count == 0) return std::nullopt;
+  return static_cast<double>(match_count) / static_cast<double>(sample_count);
+}
+
 SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms, const HitCriteria& criteria,
-                               const grid::ElementIndex& index, std::span<const Complex> true_voltages) {
+                               const grid::ElementIndex& index, const SnapshotTruth& truth) {
   if (estimate.skip_reason) {
     return {.snapshot_id = estimate.snapshot_id, .outcome = Outcome::kSkipped, .reason = *estimate.skip_reason};
   }
@@ -71,17 +108,21 @@ SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms,
                         .topology_version = estimate.topology_version,
                         .zone_count = estimate.zone_count,
                         .stale_zone_count = estimate.stale_zone_count,
-                        .suspect_zone_count = estimate.suspect_zone_count,
+                        .suspect_zone_count = static_cast<Index>(estimate.suspect_zone_ids.size()),
                         .bus_count = static_cast<Index>(estimate.buses.size())};
   for (const ReceivedBus& bus : estimate.buses) {
-    if (!bus.u_pu || !bus.u_angle) ++record.withheld_bus_count;
-    const std::optional<grid::ElementLocation> node = index.find_element(bus.id);
-    if (!node || node->component != grid::Component::kNode) continue;
+    if (is_withheld(bus)) ++record.withheld_bus_count;
+    if (bus.u_pu > 0.0) record.suspect_share.add_sample(estimate.suspect_zone_ids.contains(bus.zone_id));
+    const std::optional<Index> node = find_node(index, bus.id);
+    if (!node) continue;
     if (bus.u_pu > 0.0 && bus.u_sigma_pu) record.published_sigmas.add_sample(*bus.u_sigma_pu);
-    if (!true_voltages.empty()) add_voltage_errors(bus, true_voltages[node->index], record);
+    if (!truth.voltages.empty()) add_voltage_errors(bus, truth.voltages[*node], record);
+  }
+  if (record.withheld_bus_count > 0) {
+    record.unmeasured_bus_count = count_unmeasured_buses(estimate.buses, index, truth.lacks_reading);
   }
   record.is_hit = wait_ms <= criteria.deadline_ms && record.stale_zone_count == 0 &&
-                  (record.withheld_bus_count == 0 || criteria.allow_unobservable);
+                  (record.withheld_bus_count == record.unmeasured_bus_count || criteria.allow_unobservable);
   return record;
 }
 

@@ -22,6 +22,16 @@ struct ErrorStatistics {
   [[nodiscard]] std::optional<double> get_maximum() const;
 };
 
+struct Proportion {
+  std::uint64_t match_count = 0;
+  std::uint64_t sample_count = 0;
+
+  void add_sample(bool is_match);
+  void merge_samples(const Proportion& other);
+  // Empty without samples.
+  [[nodiscard]] std::optional<double> get_fraction() const;
+};
+
 enum class Outcome : std::uint8_t {
   kPublished,
   kSkipped,
@@ -42,24 +52,33 @@ struct SnapshotRecord {
   Index stale_zone_count = 0;
   Index suspect_zone_count = 0;
   Index bus_count = 0;
-  Index withheld_bus_count = 0;  // absent, or without a magnitude or an angle
+  Index withheld_bus_count = 0;    // absent, or without a magnitude or an angle
+  Index unmeasured_bus_count = 0;  // withheld, in a zone without any reading
 
   // Over the energized buses, in per unit.
   ErrorStatistics magnitude_errors;
   ErrorStatistics phasor_errors;
   ErrorStatistics published_sigmas;
+  // Of the energized buses with a magnitude.
+  Proportion coverage;  // the 95% interval contains the truth
+  Proportion suspect_share;
 };
 
 struct HitCriteria {
   double deadline_ms = 1500;
-  // Set when the measurements may not determine every bus.
+  // Excuses withheld buses also in zones that have readings.
   bool allow_unobservable = false;
 };
 
-// Assesses the buses that `estimate` has. `true_voltages` is by node index, or empty. A bus that `index` lacks has no
-// truth.
+// Each vector is by node index, or empty if unknown.
+struct SnapshotTruth {
+  std::vector<Complex> voltages;
+  std::vector<bool> lacks_reading;  // no reading of a terminal at this node was sent before the deadline
+};
+
+// Assesses the buses that `estimate` has. A bus that `index` lacks has no truth.
 SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms, const HitCriteria& criteria,
-                               const grid::ElementIndex& index, std::span<const Complex> true_voltages);
+                               const grid::ElementIndex& index, const SnapshotTruth& truth);
 
 // Combines the records of one snapshot from reads of disjoint sets of buses, of which there must be at least one. The
 // result is a hit if all are and they have `expected_bus_count` buses, and its wait is the longest.

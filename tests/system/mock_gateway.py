@@ -33,7 +33,7 @@ class MockCluster:
             "topology_version": 0,
             "status": "published",
             "zones": [{"id": 1, "status": "fresh", "suspect": False}],
-            "buses": {"id": self.bus_ids, "u_pu": ones, "u_angle": ones, "u_sigma_pu": ones},
+            "buses": {"id": self.bus_ids, "u_pu": ones, "u_angle": ones, "u_sigma_pu": ones, "zone_id": ones},
         } | self.estimate_overrides
 
 
@@ -45,6 +45,7 @@ class MockGateway(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.cluster = cluster
         self.frames = {}  # body by (snapshot ID, stream)
+        self.frame_delays_ms = {}  # by stream, of its last frame
         self.frame_status = 202
         self.is_available = True
         self.response_delay_s = 0
@@ -57,6 +58,7 @@ class MockGateway(ThreadingHTTPServer):
             return 503, {}
         if match := re.fullmatch(r"/v1/snapshots/(\d+)/streams/(.+)", path):
             self.frames[int(match[1]), match[2]] = body
+            self.frame_delays_ms[match[2]] = 1000 * time.time() - int(match[1])
             return self.frame_status, {}
         if path == "/v1/topology/changes":
             change = json.loads(body)

@@ -75,6 +75,47 @@ def test_files_reach_two_gateways_and_errors_are_measured(run_replay, gateways, 
     assert summary["rms_error_pu"] == pytest.approx(np.sqrt(np.mean((truth - 1) ** 2)))
 
 
+def test_harsh_frames_are_labelled_and_equal_from_files_and_from_the_preset(run_gridse, run_replay, gateways, tmp_path):
+    def replay_frames(*arguments):
+        gateways[0].frames.clear()
+        run_replay(*arguments, "--snapshots", 1, "--frames", "json")
+        frames = {stream: json.loads(body) for (_, stream), body in gateways[0].frames.items()}
+        return {
+            stream: (frame.get("gridse"), {component: sorted(rows) for component, rows in frame["data"].items()})
+            for stream, frame in frames.items()
+        }
+
+    run_gridse("generate", *GENERATOR_ARGUMENTS, "--conditions=harsh", "--output", tmp_path)
+    frames = replay_frames(*GENERATOR_ARGUMENTS, "--conditions=harsh")
+    assert frames == replay_frames(tmp_path / "input.json", "--updates", tmp_path / "updates.json")
+    labels, _ = frames["Almora-F01-meters"]
+    assert labels["held"]
+    assert labels["pseudo"]
+
+
+def test_streams_are_delayed_or_dead_by_pattern(run_replay, mock_cluster, gateways, dataset):
+    mock_cluster.estimate_delay_s = 1.5
+    timing = ["--stream-delay-ms", "*-meters=200", "--stream-delay-ms", "*=100", "--dead-streams", "Almora-F02-*"]
+    run_replay(*GENERATOR_ARGUMENTS, "--snapshots", 1, *timing)
+    delays_ms = gateways[0].frame_delays_ms
+    streams = json.loads((dataset / "input.json").read_text())["gridse"]["streams"]
+    assert streams.keys() - delays_ms.keys() == {"Almora-F02-meters"}
+    assert all(delay_ms > (299 if stream.endswith("-meters") else 99) for stream, delay_ms in delays_ms.items())
+
+
+@pytest.mark.parametrize(("dead_pattern", "hit_count"), [("Belvara-*", 1), ("Belvara-*-meters", 0)])
+def test_withheld_zone_is_a_miss_unless_none_of_its_readings_was_sent(
+    run_replay, mock_cluster, dataset, dead_pattern, hit_count
+):
+    names = json.loads((dataset / "input.json").read_text())["gridse"]["names"]
+    zone_ids = [int(names[str(bus_id)].startswith("Belvara")) for bus_id in mock_cluster.bus_ids]
+    columns = dict.fromkeys(["u_pu", "u_angle", "u_sigma_pu"], [None if zone_id else 1 for zone_id in zone_ids])
+    mock_cluster.estimate_overrides = {"buses": {"id": mock_cluster.bus_ids, "zone_id": zone_ids, **columns}}
+    summary = run_replay(*GENERATOR_ARGUMENTS, "--snapshots", 1, "--dead-streams", dead_pattern)
+    assert summary["withheld_bus_count"] == sum(zone_ids) > 0
+    assert (summary["hit_count"], summary["unmeasured_bus_count"]) == (hit_count, hit_count * sum(zone_ids))
+
+
 def test_slow_estimates_do_not_reduce_the_load(run_replay, mock_cluster, gateways):
     mock_cluster.estimate_delay_s = 3 * PERIOD_MS / 1000
     summary = run_replay()

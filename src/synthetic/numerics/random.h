@@ -40,6 +40,7 @@ enum class RandomPurpose : std::uint8_t {
   kSpike,
   kOutageLength,
   kOutage,
+  kFrameJitter,
 };
 
 class Random {

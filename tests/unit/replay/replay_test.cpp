@@ -7,6 +7,7 @@
 #include "replay/record_file.h"
 #include "replay/report.h"
 #include "replay/routes.h"
+#include "replay/stream_timing.h"
 #include "replay/topology_tracker.h"
 #include "replay/truth_file.h"
 #include "support/temporary_directory.h"
@@ -22,12 +23,11 @@ grid::Network make_three_node_network() { return {.nodes = {{.id = 7}, {.id = 3}
 class EstimateAssessment : public testing::Test {
  protected:
   [[nodiscard]] SnapshotRecord assess_snapshot(double wait_ms, const HitCriteria& criteria = {}) const {
-    const std::vector<Complex> true_voltages{1, {0, 1}, 0};
-    return combine_records(
-        {{assess_estimate(estimate_, wait_ms, criteria, grid::ElementIndex(network_), true_voltages)}}, 3);
+    return combine_records({{assess_estimate(estimate_, wait_ms, criteria, grid::ElementIndex(network_), truth_)}}, 3);
   }
 
   grid::Network network_ = make_three_node_network();
+  SnapshotTruth truth_{.voltages = {1, {0, 1}, 0}};
   ReceivedEstimate estimate_{.snapshot_id = 2500,
                              .topology_version = 4,
                              .zone_count = 2,
@@ -67,6 +67,35 @@ TEST_F(EstimateAssessment, MissesWithAWithheldBusUnlessAllowed) {
   EXPECT_EQ(assess_snapshot(20).withheld_bus_count, 1);
   EXPECT_FALSE(assess_snapshot(20).is_hit);
   EXPECT_TRUE(assess_snapshot(20, {.allow_unobservable = true}).is_hit);
+}
+
+TEST_F(EstimateAssessment, ExcusesAWithheldBusOnlyIfItsWholeZoneHasNoReading) {
+  estimate_.buses[0] = {.id = 3, .zone_id = 9};
+  truth_.lacks_reading = {false, true, true};
+  EXPECT_THAT(format_snapshot_line(assess_snapshot(20)), testing::ContainsRegex(R"(hit .* 3 buses \(1 unmeasured\))"));
+  estimate_.buses[2].zone_id = 9;
+  EXPECT_THAT(format_snapshot_line(assess_snapshot(20)), testing::ContainsRegex(R"(MISS .* 3 buses \(1 withheld\))"));
+  estimate_.buses[2] = {.id = 7};
+  EXPECT_THAT(format_snapshot_line(assess_snapshot(20)), testing::ContainsRegex("MISS .*1 withheld.*1 unmeasured"));
+}
+
+TEST_F(EstimateAssessment, ReportsCoverageAndSuspectShareThroughARecordFile) {
+  estimate_.buses[2].u_sigma_pu = 0.016;
+  estimate_.suspect_zone_ids = {9};
+  const TemporaryDirectory directory;
+  const std::array paths{directory.get_path() / "0.jsonl"};
+  RecordFileWriter writer(paths[0], {}, 3);
+  writer.append_record(assess_snapshot(20));
+  estimate_.snapshot_id += 2000;
+  estimate_.buses[0].zone_id = 9;
+  writer.append_record(assess_snapshot(20));
+
+  ReplaySummary summary;
+  for (const SnapshotRecord& record : merge_record_files(paths)) summary.add_record(record);
+  const auto json = nlohmann::json::parse(summary.format_json());
+  EXPECT_EQ(json.at("coverage"), 0.5);
+  EXPECT_EQ(json.at("suspect_share"), 0.25);
+  EXPECT_THAT(summary.format_text(), HasSubstr("intervals: 50.00%\nbuses in suspect zones: 25.00%"));
 }
 
 TEST(ReplaySummary, CountsASkippedSnapshotAsAMissWithAnInfiniteWait) {
@@ -139,6 +168,28 @@ TEST_F(PartRecords, AreRefusedUnlessEachPartHasOneValidFile) {
   EXPECT_THROW(merge_record_files({{paths[0], paths[0]}}), InputError);
   write_file_atomically(paths[1], read_file(paths[1]) + "[2000,0,1]\n");
   EXPECT_THROW(merge_record_files(paths), InputError);
+}
+
+TEST_F(PartRecords, OfVersion010AreReadWithoutCoverage) {
+  const std::array paths{directory_.get_path() / "0.jsonl"};
+  write_file_atomically(paths[0], R"({"network_bus_count":4,"part_count":1,"part_index":0,"version":1}
+[2000,0,1,20.0,3,1,0,0,4,0,[4,4e-06,0.001],[4,4e-06,0.001],[4,4e-06,0.001]])");
+  const SnapshotRecord record = merge_record_files(paths).at(0);
+  EXPECT_TRUE(record.is_hit);
+  EXPECT_EQ(record.coverage.get_fraction(), std::nullopt);
+}
+
+TEST(StreamTiming, AddsTheDelayAndTheJitterOfEachMatchingPattern) {
+  using std::chrono::milliseconds;
+  const StreamTiming timing{.delays = {{"*-meters", milliseconds(700)}, {"*", milliseconds(50)}},
+                            .jitters = {{"*-meters", milliseconds(3)}},
+                            .dead_patterns = {"A-F02-*"}};
+  EXPECT_EQ(draw_frame_delay(timing, "A-rtu", 0), milliseconds(50));
+  EXPECT_EQ(draw_frame_delay(timing, "A-F02-meters", 0), std::nullopt);
+  std::set<std::int64_t> delays_ms;
+  for (int index = 0; index < 100; ++index)
+    delays_ms.insert(draw_frame_delay(timing, "A-F01-meters", index).value().count());
+  EXPECT_THAT(delays_ms, testing::ElementsAre(750, 751, 752, 753));
 }
 
 TEST(Routes, FollowTheAreasOfThePartsSubstations) {
