@@ -1,5 +1,6 @@
 #include "replay/topology_sender.h"
 
+#include <boost/range/algorithm_ext/push_back.hpp>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -33,21 +34,31 @@ std::vector<TopologySender::LoggedChange> TopologySender::parse_log_page(std::st
     const std::string request_id = change.at("request_id");
     const bool is_by_operator = !request_id.starts_with(request_id_prefix_) && !request_id.starts_with("telemetry-");
     last_recorded_version_ = change.at("topology_version");
-    nlohmann::json update;
+    if (change.contains("model_sha256")) has_model_changed_ = true;
+    LoggedChange& entry = changes.emplace_back(is_by_operator);
     for (const auto& [component, elements] : change.at("update").items()) {
       for (const nlohmann::json& element : elements) {
-        if (!is_foreign(element.at("id"))) update[component].push_back(element);
+        if (is_foreign(element.at("id"))) continue;
+        boost::push_back(entry.change, parse_logged_update(fmt::format(R"({{"{}":[{}]}})", component, element.dump())));
       }
-    }
-    LoggedChange& entry = changes.emplace_back(is_by_operator);
-    try {
-      if (!update.empty()) entry.change = grid::parse_topology_change(update.dump(), network_, index_);
-    } catch (const InputError& error) {
-      throw InputError("the cluster's topology version {} does not fit the replayed network: {}",
-                       last_recorded_version_, error.what());
     }
   }
   return changes;
+}
+
+grid::TopologyChange TopologySender::parse_logged_update(std::string_view json) const {
+  try {
+    return grid::parse_topology_change(json, network_, index_);
+  } catch (const InputError& error) {
+    report_mismatch(fmt::format("the cluster's topology version {} does not fit the replayed network: {}",
+                                last_recorded_version_, error.what()));
+    return {};
+  }
+}
+
+void TopologySender::report_mismatch(std::string_view message) const {
+  if (!has_model_changed_) throw InputError("{}", message);
+  fmt::print(stderr, "warning: {}\n", message);
 }
 
 bool TopologySender::record_log_page(std::string_view json) {
@@ -87,9 +98,9 @@ void TopologySender::send_first_request() {
                         .body = request_bodies_.front()},
                        kCallTimeout, [this](const CallResult& result) {
                          if (result.status == CallStatus::kRefused) {
-                           throw InputError("the cluster refused a topology change: {}", result.error);
+                           report_mismatch("the cluster refused a topology change: " + result.error);
                          }
-                         if (result.status == CallStatus::kSucceeded) request_bodies_.pop_front();
+                         if (result.status != CallStatus::kTimedOut) request_bodies_.pop_front();
                          if (!request_bodies_.empty()) send_first_request();
                        });
 }

@@ -1,6 +1,9 @@
 #pragma once
 
 // Keeps the cluster's switch state equal to that of the replayed snapshots.
+//
+// A change that does not fit both networks throws InputError. Once an operator has activated another model, the
+// networks are expected to differ, and it is only a warning.
 
 #include "replay/hedged_client.h"
 #include "replay/topology_tracker.h"
@@ -15,8 +18,7 @@ class TopologySender {
 
   // Returns the request target of the first page of the cluster's topology log that is not yet recorded.
   [[nodiscard]] std::string get_next_log_target() const;
-  // Records changes that the cluster already has. Returns false if the page is empty. Throws InputError if a change
-  // does not fit the network.
+  // Records changes that the cluster already has. Returns false if the page is empty.
   bool record_log_page(std::string_view json);
   // Reads a page of changes made during the replay. A line or transformer that an operator has changed keeps that state
   // as an override. Returns whether the overrides have changed.
@@ -24,7 +26,7 @@ class TopologySender {
   [[nodiscard]] const grid::TopologyChange& get_overrides() const { return overrides_; }
 
   // Sends the change, if any, that gives the cluster the network with `deviation` from `snapshot_id` on. Changes are
-  // sent one at a time, in order, each until it is acknowledged. A refusal throws InputError from the event loop.
+  // sent one at a time, in order, each until it is answered.
   void send_state(std::int64_t snapshot_id, grid::TopologyChange deviation);
 
  private:
@@ -34,6 +36,8 @@ class TopologySender {
   };
 
   std::vector<LoggedChange> parse_log_page(std::string_view json);
+  [[nodiscard]] grid::TopologyChange parse_logged_update(std::string_view json) const;
+  void report_mismatch(std::string_view message) const;
   [[nodiscard]] bool is_foreign(Id id) const { return switched_ids_ && !switched_ids_->contains(id); }
   void send_first_request();
 
@@ -44,6 +48,7 @@ class TopologySender {
   TopologyTracker tracker_;
   grid::TopologyChange overrides_;
   std::int64_t last_recorded_version_ = 0;
+  bool has_model_changed_ = false;
   std::string request_id_prefix_;  // unique to this process
   std::deque<net::SharedBytes> request_bodies_;
 };

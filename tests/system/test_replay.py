@@ -148,6 +148,19 @@ def test_second_replay_first_restores_the_initial_topology(run_replay, mock_clus
         assert state == {attribute: initial[attribute] for attribute in state}
 
 
+def test_change_of_an_unknown_element_is_an_error_only_before_a_model_activation(
+    run_gridse, replay_command, mock_cluster
+):
+    command = [*replay_command, *GENERATOR_ARGUMENTS, "--snapshots", 1]
+    change = {"request_id": "open", "update": {"line": [{"id": 7, "to_status": 0}]}}
+    activation = {"request_id": "model", "update": {}, "model_sha256": "0" * 64}
+    for changes, exit_code in [([change], 2), ([activation, change], 0)]:
+        mock_cluster.changes_by_request_id = {entry["request_id"]: entry for entry in changes}
+        process = run_gridse(*command, check=False)
+        assert process.returncode == exit_code
+        assert "does not fit the replayed network" in process.stderr
+
+
 @pytest.mark.parametrize(
     ("overrides", "counter"),
     [

@@ -12,6 +12,10 @@ namespace {
 
 constexpr double kVoltageTolerance = 1e-11;
 constexpr int kMaxIterationCount = 200;
+// A resistive line has a solution up to a first-order voltage drop of 0.25 pu.
+constexpr std::array kSheddingLimitsPu{0.2, 0.1, 0.0};
+constexpr double kSheddingFactor = 0.8;
+constexpr int kMaxSheddingStepCount = 40;
 
 SparseLu analyze_pattern(std::size_t node_count, std::span<const PowerFlow::Branch> branches) {
   std::vector<std::array<Index, 2>> edges;
@@ -58,6 +62,37 @@ void PowerFlow::set_topology(const grid::TopologyChange& deviation) {
 }
 
 std::vector<Complex> PowerFlow::compute_voltages(const OperatingPoint& point) const {
+  if (std::optional<std::vector<Complex>> voltages = find_voltages(point)) return std::move(*voltages);
+  throw std::runtime_error(fmt::format("the power flow did not converge in {} iterations", kMaxIterationCount));
+}
+
+std::vector<Complex> PowerFlow::solve_with_load_shedding(OperatingPoint& point) const {
+  for (const double max_change_pu : kSheddingLimitsPu) {
+    if (std::optional<std::vector<Complex>> voltages = find_voltages(point)) return std::move(*voltages);
+    shed_load(max_change_pu, point);
+  }
+  return compute_voltages(point);
+}
+
+void PowerFlow::shed_load(double max_change_pu, OperatingPoint& point) const {
+  const std::vector<Complex> no_load_voltages = admittance_matrix_.solve_system(make_right_side(point).at_no_load);
+  bool has_shed = true;
+  for (int step = 0; has_shed && step < kMaxSheddingStepCount; ++step) {
+    has_shed = false;
+    const std::vector<Complex> voltages = iterate_voltages(make_right_side(point), no_load_voltages);
+    const auto reduce_powers = [&](const std::vector<Index>& nodes, std::vector<Complex>& powers) {
+      for (Index index = 0; index < nodes.size(); ++index) {
+        if (compute_magnitude(voltages[nodes[index]] - no_load_voltages[nodes[index]]) <= max_change_pu) continue;
+        powers[index] *= kSheddingFactor;
+        has_shed = true;
+      }
+    };
+    reduce_powers(load_nodes_, point.load_powers);
+    reduce_powers(generator_nodes_, point.generator_powers);
+  }
+}
+
+PowerFlow::RightSide PowerFlow::make_right_side(const OperatingPoint& point) const {
   std::vector<Complex> injections(network_.nodes.size());
   for (Index load = 0; load < load_nodes_.size(); ++load) {
     injections[load_nodes_[load]] -= point.load_powers[load] / kBasePower;
@@ -71,14 +106,23 @@ std::vector<Complex> PowerFlow::compute_voltages(const OperatingPoint& point) co
     injections[generator_nodes_[border.generator]] = 0;
     no_load_right_side[generator_nodes_[border.generator]] = border.nominal_voltage * point.border_voltage_factor;
   }
+  return {std::move(no_load_right_side), std::move(injections)};
+}
 
-  std::vector<Complex> voltages = admittance_matrix_.solve_system(no_load_right_side);
+std::vector<Complex> PowerFlow::iterate_voltages(const RightSide& right_side, std::span<const Complex> voltages) const {
+  std::vector<Complex> currents = right_side.at_no_load;
+  for (Index node = 0; node < voltages.size(); ++node) {
+    if (voltages[node] == 0.0) continue;
+    currents[node] += std::conj(right_side.injected_powers[node] * compute_reciprocal(voltages[node]));
+  }
+  return admittance_matrix_.solve_system(currents);
+}
+
+std::optional<std::vector<Complex>> PowerFlow::find_voltages(const OperatingPoint& point) const {
+  const RightSide right_side = make_right_side(point);
+  std::vector<Complex> voltages = admittance_matrix_.solve_system(right_side.at_no_load);
   for (int iteration = 0; iteration < kMaxIterationCount; ++iteration) {
-    std::vector<Complex> currents = no_load_right_side;
-    for (Index node = 0; node < voltages.size(); ++node) {
-      if (voltages[node] != 0.0) currents[node] += std::conj(injections[node] * compute_reciprocal(voltages[node]));
-    }
-    const std::vector<Complex> previous = std::exchange(voltages, admittance_matrix_.solve_system(currents));
+    const std::vector<Complex> previous = std::exchange(voltages, iterate_voltages(right_side, voltages));
     if (std::ranges::equal(voltages, previous, [](Complex first, Complex second) {
           return std::norm(first - second) < kVoltageTolerance * kVoltageTolerance;
         })) {
@@ -87,7 +131,7 @@ std::vector<Complex> PowerFlow::compute_voltages(const OperatingPoint& point) co
       return voltages;
     }
   }
-  throw std::runtime_error(fmt::format("the power flow did not converge in {} iterations", kMaxIterationCount));
+  return std::nullopt;
 }
 
 void PowerFlow::derive_border_powers(std::span<const Complex> voltages, OperatingPoint& point) const {

@@ -43,6 +43,10 @@ class PowerFlow {
   // Returns per-unit voltages by node index, 0 where de-energized. Throws std::runtime_error if it does not converge.
   [[nodiscard]] std::vector<Complex> compute_voltages(const OperatingPoint& point) const;
 
+  // The same, but if the grid cannot carry the powers in `point`, reduces them where the voltage collapses, as
+  // undervoltage load shedding does.
+  std::vector<Complex> solve_with_load_shedding(OperatingPoint& point) const;
+
   // Sets the border generators' powers in `point` to those that give `voltages`, the result of compute_voltages.
   void derive_border_powers(std::span<const Complex> voltages, OperatingPoint& point) const;
 
@@ -52,6 +56,19 @@ class PowerFlow {
   }
 
  private:
+  // Both are per unit, by node index.
+  struct RightSide {
+    std::vector<Complex> at_no_load;
+    std::vector<Complex> injected_powers;
+  };
+
+  [[nodiscard]] RightSide make_right_side(const OperatingPoint& point) const;
+  [[nodiscard]] std::vector<Complex> iterate_voltages(const RightSide& right_side,
+                                                      std::span<const Complex> voltages) const;
+  // Returns std::nullopt if the iteration does not converge.
+  [[nodiscard]] std::optional<std::vector<Complex>> find_voltages(const OperatingPoint& point) const;
+  // Reduces the powers at the nodes whose voltage the first iteration changes by more than `max_change_pu`.
+  void shed_load(double max_change_pu, OperatingPoint& point) const;
   [[nodiscard]] Index get_branch_index(grid::ElementLocation element) const;
   [[nodiscard]] Branch make_branch(grid::ElementLocation element, const grid::ElementChange& change) const;
   [[nodiscard]] std::vector<Branch> make_branches() const;

@@ -95,7 +95,7 @@ SensorSite RegionGenerator::locate_sensor(const grid::Sensor& sensor) const {
 
 TrueState RegionGenerator::solve_state(grid::TopologyChange topology, OperatingPoint point) {
   power_flow_.set_topology(topology);
-  std::vector<Complex> voltages = power_flow_.compute_voltages(point);
+  std::vector<Complex> voltages = power_flow_.solve_with_load_shedding(point);
   power_flow_.derive_border_powers(voltages, point);
   return {std::move(topology), std::move(point), std::move(voltages)};
 }

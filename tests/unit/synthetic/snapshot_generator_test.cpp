@@ -92,7 +92,54 @@ TEST(SnapshotGenerator, ConvergesInEverySwitchStateUnderExtremeLoading) {
                                  .switching_interval = 1,
                                  .unreported_switching_interval = 2});
     for (std::uint64_t index = 0; index < 150; index += 3) {
-      ASSERT_NO_THROW(generator.generate_snapshot(index)) << "seed " << seed << ", snapshot " << index;
+      const OperatingPoint expected =
+          draw_operating_point(generator.get_network(), seed, static_cast<std::int64_t>(index));
+      ASSERT_TRUE(generator.generate_snapshot(index).truth.operating_point.load_powers == expected.load_powers)
+          << "load was shed: seed " << seed << ", snapshot " << index;
+    }
+  }
+}
+
+TEST(SnapshotGenerator, ShedsLoadOnlyWhereAnOperatorsSwitchingCollapsesTheVoltage) {
+  SnapshotGenerator generator({});
+  const TrueState normal = generator.generate_snapshot(0).truth;
+  const TrueState truth = generator
+                              .generate_snapshot(0, {{205363384, grid::Component::kTransformer, {false, false}},
+                                                     {493468160, grid::Component::kTransformer, {false, false}}})
+                              .truth;
+  const grid::ElementIndex index(generator.get_network());
+  PowerFlow power_flow(generator.get_network(), index);
+  power_flow.set_topology(truth.topology);
+  EXPECT_THROW(std::ignore = power_flow.compute_voltages(normal.operating_point), std::runtime_error);
+  EXPECT_TRUE(power_flow.compute_voltages(truth.operating_point) == truth.voltages);
+
+  const std::vector<Complex>& powers = truth.operating_point.load_powers;
+  std::size_t shed_count = 0;
+  for (Index load = 0; load < powers.size(); ++load)
+    shed_count += powers[load] != normal.operating_point.load_powers[load];
+  EXPECT_LT(shed_count, powers.size() / 5);
+}
+
+TEST(SnapshotGenerator, HasASolutionWhateverAnOperatorSwitches) {
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    SnapshotGenerator generator({.seed = seed,
+                                 .scale = 0.05,
+                                 .meshing = static_cast<Meshing>(seed % 3),
+                                 .loading = Loading::kExtreme,
+                                 .conditions = {kFieldEffects, kMaxSeverity}});
+    Random random(seed, RandomPurpose::kSwitching);
+    for (std::uint64_t index = 0; index < 30; ++index) {
+      grid::TopologyChange overrides;
+      for (const grid::Transformer& transformer : generator.get_network().transformers) {
+        overrides.push_back({transformer.id,
+                             grid::Component::kTransformer,
+                             {true, random.draw_bernoulli(0.6)},
+                             random.draw_bernoulli(0.5) ? transformer.tap_min : transformer.tap_max});
+      }
+      for (const grid::Line& line : generator.get_network().lines) {
+        if (random.draw_bernoulli(0.002)) overrides.push_back(make_line_change(line, !line.to_status));
+      }
+      ASSERT_NO_THROW(generator.generate_snapshot(index, overrides)) << "seed " << seed << ", snapshot " << index;
     }
   }
 }
