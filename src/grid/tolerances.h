@@ -27,7 +27,8 @@ enum class Tolerance : std::uint8_t {
 struct ToleranceDefinition {
   std::string_view name;
   double starting_value;
-  double maximum;  // the minimum is 0
+  double maximum;
+  double minimum = 0;
 };
 
 // By Tolerance.

@@ -20,9 +20,10 @@ FixedTolerances read_tolerances(JsonValue json, ViolationList& violations) {
     if (definition == kToleranceDefinitions.end()) {
       const auto names = std::views::transform(kToleranceDefinitions, &ToleranceDefinition::name);
       violations.add(kPath, quote_text(name), fmt::format("unknown key; expected one of {}", fmt::join(names, ", ")));
-    } else if (!value_json.is_null() && (!value || *value < 0 || *value > definition->maximum)) {
+    } else if (!value_json.is_null() && (!value || *value < definition->minimum || *value > definition->maximum)) {
       violations.add(kPath, name,
-                     describe_mismatch(fmt::format("a number from {} to {}", 0, definition->maximum), value_json));
+                     describe_mismatch(fmt::format("a number from {} to {}", definition->minimum, definition->maximum),
+                                       value_json));
     } else if (std::exchange(tolerances[definition - kToleranceDefinitions.begin()], value)) {
       violations.add(kPath, name, "duplicate key");
     }

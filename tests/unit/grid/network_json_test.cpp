@@ -52,7 +52,9 @@ TEST(NetworkJson, RoundTripsEveryBit) {
 TEST(NetworkJson, FixesOnlyTheListedTolerances) {
   const Network network = parse_network(
       edit_sample({{"/gridse/tolerances", {{"impedance", 0}, {"ratio", 0.01}, {"instrument", nullptr}}}}));
-  EXPECT_EQ(network.tolerances, (FixedTolerances{0, 0.01}));
+  EXPECT_EQ(std::ranges::count_if(network.tolerances, &std::optional<double>::has_value), 2);
+  EXPECT_EQ(apply_fixed_tolerances(network.tolerances)[Tolerance::kImpedance], 0);
+  EXPECT_EQ(apply_fixed_tolerances(network.tolerances)[Tolerance::kRatio], 0.01);
   EXPECT_EQ(parse_network(format_network(network)), network);
 }
 
