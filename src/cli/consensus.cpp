@@ -1,10 +1,11 @@
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <chrono>
 #include <filesystem>
 #include <memory>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "cli/subcommand.h"
 #include "common/input_error.h"
@@ -19,7 +20,7 @@ constexpr auto kPollInterval = 50ms;
 constexpr auto kAcceptanceTimeout = 3s;
 
 struct Arguments {
-  std::string member_name;
+  std::vector<std::string> member_names;
   std::filesystem::path data_directory;
 };
 
@@ -28,26 +29,29 @@ void continue_without_member(const Arguments& arguments) {
   disk.remove_exclusion_acceptance();
   // The request is repeated, because a starting node discards it.
   for (auto elapsed = 0ms; elapsed < kAcceptanceTimeout && !disk.has_exclusion_acceptance(); elapsed += kPollInterval) {
-    disk.write_exclusion_request(arguments.member_name);
+    disk.write_exclusion_request(arguments.member_names);
     std::this_thread::sleep_for(kPollInterval);
   }
   disk.remove_exclusion_request();
   if (!disk.has_exclusion_acceptance()) {
     throw InputError(
-        "the request was not accepted: no consensus node runs in {}, etcd has a quorum, or {} is not another member",
-        arguments.data_directory.string(), arguments.member_name);
+        "the request was not accepted: no consensus node runs in {}, or it does not wait for exactly {}. "
+        "`gridse status` prints this command whenever it can help",
+        arguments.data_directory.string(), fmt::join(arguments.member_names, " and "));
   }
-  fmt::print("The remaining members are recovering without {}. It rejoins when it returns.\n", arguments.member_name);
+  fmt::print("The remaining members are recovering without {}. A member rejoins when it returns.\n",
+             fmt::join(arguments.member_names, " and "));
 }
 
 void configure_consensus(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   app.require_subcommand(1);
-  CLI::App& command = *app.add_subcommand("continue-without", "Recover a lost quorum without waiting for one member");
+  CLI::App& command =
+      *app.add_subcommand("continue-without", "Recover a lost quorum without waiting for the named members");
   command.footer(
-      "Nothing is lost if both remaining members have their own, current disks. If one of those is empty, corrupt or\n"
-      "restored from a copy, acknowledged estimates may be lost. Run this on either remaining member's machine.");
-  command.add_option("member", arguments->member_name, "The consensus node not to wait for")->required();
+      "Nothing is lost if the remaining members have their own, current disks. If one of those is empty, corrupt or\n"
+      "restored from a copy, acknowledged estimates may be lost. Run this on one remaining member's machine.");
+  command.add_option("members", arguments->member_names, "The consensus nodes not to wait for")->required();
   command.add_option("--data-dir", arguments->data_directory, "The data directory of a running consensus node")
       ->required()
       ->check(CLI::ExistingDirectory);

@@ -26,7 +26,7 @@ std::vector<std::string> read_hosts(const std::string& path) {
 
 void run_init(const node::DeploymentOptions& options) {
   const node::ClusterConfig config = node::create_deployment(options);
-  fmt::print("Created a cluster of {} machines, with TLS {}:\n", options.layout.hosts.size(),
+  fmt::print("Created a cluster of {} machines, with TLS {}:\n", node::list_hosts(config).size(),
              config.tls ? "on" : "off");
   for (const auto& [role, name] : node::kRoleNames) {
     fmt::print("{:>6} {} nodes\n", std::ranges::count(config.nodes, role, &node::NodeConfig::role), name);
@@ -41,6 +41,12 @@ void configure_init(CLI::App& command) {
   auto* hosts = command.add_option_group("Hosts", "At least three DNS names or IP addresses")->require_option(1);
   hosts->add_option("--hosts", options->layout.hosts, "Separated by commas")->delimiter(',');
   const auto* hosts_file = hosts->add_option("--hosts-file", "One per line; # starts a comment")->type_name("FILE");
+  command
+      .add_option("--witness", options->layout.witness_hosts,
+                  "One or two small further hosts that run only a consensus node")
+      ->delimiter(',');
+  command.add_flag("--disks-never-restored", options->are_disks_never_restored,
+                   "Declare that no disk is ever restored from a copy, so that two of three machines can start alone");
   command.add_option("--network", options->network_path, "The network, as PGM JSON")->required();
   command.add_option("--telemetry", options->telemetry_path, "Phasor units, MQTT brokers and the point map, as TOML");
   command.add_option("--output", options->output_directory, "A new or empty directory")->required();

@@ -16,8 +16,9 @@
 namespace gridse::net {
 namespace {
 
-std::vector<std::string> merge_environment(std::map<std::string, std::string> variables) {
-  for (char** entry = environ; *entry != nullptr; ++entry) {
+std::vector<std::string> merge_environment(const ChildProcessOptions& options) {
+  std::map<std::string, std::string> variables = options.environment;
+  for (char** entry = environ; options.inherits_environment && *entry != nullptr; ++entry) {
     const std::string_view assignment = *entry;
     const std::size_t separator_index = assignment.find('=');
     variables.emplace(assignment.substr(0, separator_index), assignment.substr(separator_index + 1));
@@ -77,7 +78,7 @@ pid_t fork_with_signals_blocked() {
 // posix_spawn cannot set the parent-death signal. The child reports errno through a pipe that a successful exec closes.
 pid_t spawn_process(const ChildProcessOptions& options) {
   std::vector<std::string> arguments = options.arguments;
-  std::vector<std::string> environment = merge_environment(options.environment);
+  std::vector<std::string> environment = merge_environment(options);
   const std::vector<char*> argument_pointers = make_pointer_array(arguments);
   const std::vector<char*> environment_pointers = make_pointer_array(environment);
   const std::string error_context = fmt::format("cannot execute \"{}\"", arguments.at(0));

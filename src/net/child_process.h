@@ -22,6 +22,7 @@ struct ChildProcessOptions {
   std::map<std::string, std::string> environment;  // Overrides the parent's variables.
   std::optional<std::filesystem::path> log_path;   // Standard output and error are appended to it; else inherited.
   bool new_process_group = false;                  // The child leads a group, and signals go to the whole group.
+  bool inherits_environment = true;                // If false, the child has only the variables in `environment`.
 };
 
 struct ExitStatus {

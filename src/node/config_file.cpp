@@ -117,6 +117,8 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
     config.retention = take_string(root, "retention");
     parse_retention(config.retention);
   }
+  config.are_disks_never_restored =
+      root.contains("disks_never_restored") && take_value<bool>(root, "disks_never_restored", "true or false").get();
   config.should_await_restore =
       root.contains("await_restore") && take_value<bool>(root, "await_restore", "true or false").get();
   config.should_pin_threads =
@@ -187,6 +189,9 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
   }
   if (config.should_pin_threads) {
     root.insert("pin_threads", true);
+  }
+  if (config.are_disks_never_restored) {
+    root.insert("disks_never_restored", true);
   }
   if (config.should_await_restore) {
     root.insert("await_restore", true);

@@ -28,6 +28,7 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
   config.retention = options.retention;
   config.area_size = options.area_size.value_or(config.area_size);
   config.should_await_restore = options.should_await_restore;
+  config.are_disks_never_restored = options.are_disks_never_restored;
   check_layout_options(options.layout);
   if (options.use_tls.value_or(!net::is_loopback_host(options.layout.hosts.front()))) {
     config.tls = {
@@ -51,7 +52,7 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
   const fs::path& site = options.output_directory;
   fs::create_directories(site);
   save_site_config(site, config);
-  for (const std::string& host : options.layout.hosts) {
+  for (const std::string& host : list_hosts(config)) {
     write_file_atomically(get_machine_directory(site, host) / kMachineFileName, host + '\n');
   }
   for (const NodeConfig& node : config.nodes) {

@@ -19,6 +19,7 @@ struct DeploymentOptions {
   std::string retention = kUnlimitedRetention;
   std::optional<Index> area_size;
   bool should_await_restore = false;
+  bool are_disks_never_restored = false;
   std::optional<bool> use_tls;  // Default: unless the hosts are loopback addresses.
 };
 

@@ -8,11 +8,13 @@
 
 #include "common/input_error.h"
 #include "net/random_bytes.h"
+#include "storage/consensus_role.h"
 
 namespace gridse::node {
 namespace {
 
-constexpr std::size_t kConsensusCount = 3;
+constexpr std::size_t kMinConsensusCount = 3;
+constexpr std::size_t kMaxWitnessCount = storage::kMaxConsensusMemberCount - kMinConsensusCount;
 constexpr std::size_t kCoordinatorCount = 2;
 constexpr std::size_t kMinStoreCount = 3;
 constexpr std::size_t kMinGatewayCount = 2;
@@ -67,11 +69,15 @@ void assign_ports(std::vector<NodeConfig>& nodes, int base_port) {
   }
 }
 
-void check_hosts(const std::vector<std::string>& hosts) {
-  if (hosts.size() < kConsensusCount) {
+void check_hosts(std::vector<std::string> hosts, const std::vector<std::string>& witness_hosts) {
+  if (hosts.size() < kMinConsensusCount) {
     throw InputError("{} hosts are given, expected at least {}; `gridse up` runs a cluster on one machine",
-                     hosts.size(), kConsensusCount);
+                     hosts.size(), kMinConsensusCount);
   }
+  if (witness_hosts.size() > kMaxWitnessCount) {
+    throw InputError("--witness has {} hosts, expected at most {}", witness_hosts.size(), kMaxWitnessCount);
+  }
+  hosts.insert(hosts.end(), witness_hosts.begin(), witness_hosts.end());
   std::set<std::string> unique_hosts;
   for (const std::string& host : hosts) {
     net::check_host(host);
@@ -122,7 +128,7 @@ ClusterConfig create_cluster_config(protocol::Duration period) {
 std::vector<NodeConfig> lay_out_local_nodes(std::size_t worker_count, int base_port) {
   const std::vector<std::string> hosts = {"127.0.0.1"};
   std::vector<NodeConfig> nodes;
-  add_nodes(nodes, NodeRole::kConsensus, kConsensusCount, hosts);
+  add_nodes(nodes, NodeRole::kConsensus, kMinConsensusCount, hosts);
   add_nodes(nodes, NodeRole::kStore, kMinStoreCount, hosts);
   add_nodes(nodes, NodeRole::kCoordinator, kCoordinatorCount, hosts);
   add_nodes(nodes, NodeRole::kGateway, kMinGatewayCount, hosts);
@@ -135,7 +141,7 @@ std::vector<NodeConfig> lay_out_local_nodes(std::size_t worker_count, int base_p
 }
 
 void check_layout_options(const LayoutOptions& options) {
-  check_hosts(options.hosts);
+  check_hosts(options.hosts, options.witness_hosts);
   const std::size_t maximum = kMaxNodesPerRoleAndHost * options.hosts.size();
   check_node_count("--gateways", options.gateway_count, kMinGatewayCount, maximum);
   check_node_count("--stores", options.store_count, kMinStoreCount, maximum);
@@ -149,9 +155,13 @@ std::vector<NodeConfig> lay_out_nodes(const LayoutOptions& options, std::size_t 
   const std::size_t store_count = options.store_count.value_or(defaults.store_count);
   const std::size_t gateway_count = options.gateway_count.value_or(defaults.gateway_count);
 
+  std::vector<std::string> consensus_hosts = hosts;
+  consensus_hosts.resize(std::min(hosts.size(), storage::kMaxConsensusMemberCount - options.witness_hosts.size()));
+  std::size_t next_index = hosts.size() < kMinHostsForDedicatedConsensus ? 0 : consensus_hosts.size();
+  consensus_hosts.insert(consensus_hosts.end(), options.witness_hosts.begin(), options.witness_hosts.end());
+
   std::vector<NodeConfig> nodes;
-  add_nodes(nodes, NodeRole::kConsensus, kConsensusCount, hosts);
-  std::size_t next_index = hosts.size() < kMinHostsForDedicatedConsensus ? 0 : kConsensusCount;
+  add_nodes(nodes, NodeRole::kConsensus, consensus_hosts.size(), consensus_hosts);
   next_index = add_nodes(nodes, NodeRole::kStore, store_count, hosts, next_index);
   next_index = add_nodes(nodes, NodeRole::kCoordinator, kCoordinatorCount, hosts, next_index);
   next_index = add_nodes(nodes, NodeRole::kGateway, gateway_count, hosts, next_index);

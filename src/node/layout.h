@@ -27,6 +27,8 @@ struct LayoutOptions {
   std::optional<std::size_t> gateway_count;
   std::optional<std::size_t> store_count;
   std::optional<std::size_t> worker_count;
+  // Further hosts, each of which runs only a consensus node.
+  std::vector<std::string> witness_hosts;
 };
 
 // Throws InputError for an invalid host or count.

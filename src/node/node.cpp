@@ -101,6 +101,8 @@ storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, co
   storage::ConsensusOptions options{.name = name,
                                     .cluster_id = config.cluster_id,
                                     .data_directory = config.data_directory / name,
+                                    .boot_record_path = fmt::format("/dev/shm/gridse-{}-{}", config.cluster_id, name),
+                                    .are_disks_never_restored = config.are_disks_never_restored,
                                     .etcd_path = config.etcd_path,
                                     .tls = config.tls,
                                     .period = config.period};

@@ -1,9 +1,7 @@
 #pragma once
 
 // The consensus role supervises one etcd member as a child process.
-//
-// It never lets a restarted member vote on the strength of its own disk, which may be empty, corrupt or an old copy.
-// The member either rejoins as a learner through the other two, or takes part in a recovery that compares all logs.
+// consensus/member_supervisor.h makes the decisions, and the role does their I/O.
 
 #include <filesystem>
 #include <memory>
@@ -18,6 +16,8 @@
 
 namespace gridse::storage {
 
+inline constexpr std::size_t kMaxConsensusMemberCount = 5;
+
 struct ConsensusMember {
   std::string name;  // The node name.
   net::Address client_address;
@@ -26,9 +26,13 @@ struct ConsensusMember {
 
 struct ConsensusOptions {
   std::string name;                      // This node, one of `members`.
-  std::vector<ConsensusMember> members;  // One or three, in the same order on every node.
+  std::vector<ConsensusMember> members;  // One, or three to five.
   std::string cluster_id;
   std::filesystem::path data_directory;  // The node's own; created if absent.
+  // A file of this node's own that the machine's next boot deletes. See consensus/log_continuity.h.
+  std::filesystem::path boot_record_path;
+  // A log stays current across boots. See ClusterConfig::are_disks_never_restored.
+  bool are_disks_never_restored = false;
   // Default: libexec/etcd in the directory of the running executable.
   std::optional<std::filesystem::path> etcd_path;
   // Mutual TLS on both ports. The certificate needs the serverAuth and clientAuth usages.

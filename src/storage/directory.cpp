@@ -38,6 +38,17 @@ void sync_path(const std::filesystem::path& path) {
   }
 }
 
+void preallocate_file(const std::filesystem::path& path, std::size_t byte_count) {
+  const int descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC);
+  const int error_number = descriptor < 0 ? errno : ::posix_fallocate(descriptor, 0, static_cast<off_t>(byte_count));
+  if (descriptor >= 0) {
+    ::close(descriptor);
+  }
+  if (error_number != 0) {
+    throw std::system_error(error_number, std::generic_category(), "cannot preallocate " + path.string());
+  }
+}
+
 void create_durable_directory(const std::filesystem::path& directory) {
   if (std::filesystem::is_directory(directory)) {
     return;

@@ -18,6 +18,9 @@ void check_data_format(const std::filesystem::path& node_directory);
 // Makes the content of a file, or the entries of a directory, durable.
 void sync_path(const std::filesystem::path& path);
 
+// Extends the file with allocated zeros to at least `byte_count` bytes.
+void preallocate_file(const std::filesystem::path& path, std::size_t byte_count);
+
 // Creates `directory` and its missing parents, accessible to their owner only.
 void create_durable_directory(const std::filesystem::path& directory);
 

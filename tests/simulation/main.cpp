@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "common/parallel_for.h"
+#include "simulation/consensus/run.h"
 #include "simulation/run.h"
 
 namespace gridse::simulation {
@@ -20,6 +21,7 @@ struct Options {
   unsigned thread_count = 1;
   // Empty selects every mode.
   std::string mode;
+  bool runs_consensus = false;
   bool prints_trace = false;
   bool checks_replay = false;
 };
@@ -76,12 +78,15 @@ std::vector<std::uint64_t> select_seeds(const Options& options) {
 int run_seeds(const Options& options) {
   spdlog::set_level(spdlog::level::off);
   const std::vector<std::uint64_t> seeds = select_seeds(options);
+  const auto run_one_seed = [&options](std::uint64_t seed, bool traces_messages) {
+    return options.runs_consensus ? run_consensus_seed(seed) : run_seed(seed, traces_messages);
+  };
   Summary summary;
   visit_in_parallel(options.seed_count, options.thread_count, [&](std::size_t index) {
     const std::uint64_t seed = seeds[index];
-    RunResult result = run_seed(seed, options.prints_trace || options.checks_replay);
+    RunResult result = run_one_seed(seed, options.prints_trace || options.checks_replay);
     if (options.checks_replay &&
-        (run_seed(seed, true).trace != result.trace || run_seed(seed, false).counters != result.counters)) {
+        (run_one_seed(seed, true).trace != result.trace || run_one_seed(seed, false).counters != result.counters)) {
       result.violation.emplace("determinism", "a second run of the seed differs from the first");
     }
     summary.add_result(seed, result, options.prints_trace);
@@ -104,6 +109,7 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.thread_count, "The number of seeds that run at once")->check(CLI::PositiveNumber);
   app.add_option("--mode", options.mode, "Run only the seeds with this fault mode")
       ->check(CLI::IsMember({"none", "single", "overlapping"}));
+  app.add_flag("--consensus", options.runs_consensus, "Simulate the recovery of the consensus nodes instead");
   app.add_flag("--trace", options.prints_trace, "Print every fault, message, transaction and outcome");
   app.add_flag("--check-replay", options.checks_replay, "Repeat each seed and compare the traces");
   CLI11_PARSE(app, argc, argv);

@@ -19,10 +19,10 @@ constexpr std::array kResourceErrors = {
     "no space left on device", "disk quota exceeded",    "read-only file system", "bind: ",
     "too many open files",     "cannot allocate memory", "permission denied",     "file already locked"};
 
-std::string format_initial_cluster(const ConsensusOptions& options, const InitialCluster& initial_cluster) {
+std::string format_initial_cluster(const ConsensusOptions& options) {
   std::vector<std::string> entries;
-  entries.reserve(initial_cluster.members.size());
-  for (const ConsensusMember& member : initial_cluster.members) {
+  entries.reserve(options.members.size());
+  for (const ConsensusMember& member : options.members) {
     entries.push_back(member.name + "=" + options.format_url(member.peer_address));
   }
   return fmt::to_string(fmt::join(entries, ","));
@@ -36,7 +36,7 @@ std::string format_listen_url(const ConsensusOptions& options, net::Address addr
   return options.format_url(address);
 }
 
-std::vector<std::string> make_arguments(const ConsensusOptions& options, const InitialCluster& initial_cluster) {
+std::vector<std::string> make_arguments(const ConsensusOptions& options, bool is_bootstrap) {
   const ConsensusMember& member = options.get_member(options.name);
   std::vector<std::string> arguments = {
       options.etcd_path.value(),
@@ -46,14 +46,14 @@ std::vector<std::string> make_arguments(const ConsensusOptions& options, const I
       "--advertise-client-urls=" + options.format_url(member.client_address),
       "--listen-peer-urls=" + format_listen_url(options, member.peer_address),
       "--initial-advertise-peer-urls=" + options.format_url(member.peer_address),
-      "--initial-cluster=" + format_initial_cluster(options, initial_cluster),
-      std::string("--initial-cluster-state=") + (initial_cluster.is_new ? "new" : "existing"),
+      "--initial-cluster=" + format_initial_cluster(options),
+      std::string("--initial-cluster-state=") + (is_bootstrap ? "new" : "existing"),
       "--initial-cluster-token=" + options.cluster_id,
       "--heartbeat-interval=25",
       "--election-timeout=150",
       "--pre-vote",
-      // That check delays a rejoin until the voters have been connected for 5 s. MemberJoin proves the quorum instead.
-      "--strict-reconfig-check=false",
+      // At the quota, etcd would refuse the very writes with which archiving frees space.
+      "--quota-backend-bytes=-1",
       // Nobody reads old revisions. These limits keep memory and disk use flat.
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=10s",
@@ -103,14 +103,19 @@ ExitCause find_exit_cause(const net::ExitStatus& status, const std::filesystem::
 
 }  // namespace
 
-EtcdProcess::EtcdProcess(net::EventLoop& loop, const ConsensusOptions& options, const InitialCluster& initial_cluster,
+EtcdProcess::EtcdProcess(net::EventLoop& loop, const ConsensusOptions& options, bool is_bootstrap,
                          std::function<void(ExitCause)> on_exit)
     : output_path_(prepare_files(MemberDisk(options.data_directory))),
-      process_(loop, {.arguments = make_arguments(options, initial_cluster), .log_path = output_path_},
-               [output_path = output_path_, on_exit = std::move(on_exit)](const net::ExitStatus& status) {
-                 spdlog::warn("etcd ended with {}; see {}", net::format_exit_status(status), output_path.string());
-                 on_exit(find_exit_cause(status, output_path));
-               }) {}
+      process_(
+          loop,
+          {.arguments = make_arguments(options, is_bootstrap),
+           .log_path = output_path_,
+           // ETCD_* variables would conflict with the flags, and proxy variables would divert the peer connections.
+           .inherits_environment = false},
+          [output_path = output_path_, on_exit = std::move(on_exit)](const net::ExitStatus& status) {
+            spdlog::warn("etcd ended with {}; see {}", net::format_exit_status(status), output_path.string());
+            on_exit(find_exit_cause(status, output_path));
+          }) {}
 
 void EtcdProcess::limit_output_size() {
   if (std::filesystem::exists(output_path_) && std::filesystem::file_size(output_path_) > kMaxOutputBytes) {

@@ -1,11 +1,14 @@
 #pragma once
 
-// The data directory of a consensus node. Methods throw std::system_error.
+// The data directory of a consensus node. Methods throw std::runtime_error.
 //
 //   etcd-v2/           etcd's data directory
-//   etcd.redundant     present while etcd-v2/ belongs to a learner or to a removed member
-//   etcd.discarded     present from the discarding of a redundant log until the member votes again
-//   etcd.corrupt/      the last etcd-v2/ that was discarded as corrupt
+//   etcd.current       see log_continuity.h
+//   etcd.unused        present from the agreement to create the cluster until the member first votes
+//   etcd.redundant     present while etcd-v2/ belongs to a member ID that release 0.1.0 removed or had not promoted
+//   etcd.corrupt/      the last etcd-v2/ that was replaced as corrupt
+//   etcd.superseded/   the last etcd-v2/ whose final entries a forced recovery dropped
+//   etcd.lost-ID/      each etcd-v2/ whose committed entries a forced recovery dropped; only the operator deletes it
 //   etcd.log           etcd's output; etcd.log.1 is that of the previous run
 //   continue-without   an operator's request, which the node accepts by adding the suffix .accepted
 
@@ -13,8 +16,9 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
-#include "protocol/store/consensus.pb.h"
+#include "storage/consensus/recovery.h"
 #include "storage/directory.h"
 
 namespace gridse::storage {
@@ -26,16 +30,19 @@ class MemberDisk {
   [[nodiscard]] std::filesystem::path get_etcd_directory() const { return directory_ / kEtcdDirectoryName; }
   [[nodiscard]] std::filesystem::path get_output_path() const { return directory_ / "etcd.log"; }
 
-  // Call only while etcd is stopped.
+  // Call these three only while etcd is stopped. The summary's `is_current` is false.
   [[nodiscard]] protocol::LogSummary summarize_log() const;
-  void set_redundant(bool is_redundant);
-  // Prepares for a start without a log, whose present condition is `condition`. Call only while etcd is stopped.
-  void discard_log(protocol::LogSummary::Condition condition, bool is_learner);
-  // From now on, an empty log is a lost one.
-  void record_voting();
+  // Applies choose_log_action.
+  void prepare_log(const protocol::LogSummary& log, const LogTarget& target);
+  void delete_log();
 
-  void write_exclusion_request(const std::string& member_name);
-  [[nodiscard]] std::optional<std::string> read_exclusion_request() const;
+  void mark_redundant();
+  void set_unused(bool is_unused);
+  [[nodiscard]] std::optional<std::filesystem::path> find_lost_log() const;
+
+  void write_exclusion_request(const std::vector<std::string>& member_names);
+  // Returns no names if there is no request.
+  [[nodiscard]] std::vector<std::string> read_exclusion_request() const;
   void remove_exclusion_request();
   // Returns false if the request was removed meanwhile.
   bool accept_exclusion_request();
@@ -43,6 +50,9 @@ class MemberDisk {
   void remove_exclusion_acceptance();
 
  private:
+  // Renames etcd's directory, if it exists, to `name`. Returns the new path.
+  std::filesystem::path move_log(const std::string& name);
+
   std::filesystem::path directory_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <utility>
 
 #include "storage/etcd/transaction_codec.h"
@@ -10,97 +9,96 @@
 namespace gridse::storage {
 namespace {
 
-// Short at first, because a call is lost if the contact forwards it to this member as the former leader.
-constexpr net::Duration kInitialCallTimeout = std::chrono::milliseconds(200);
-constexpr net::Duration kMaxCallTimeout = std::chrono::seconds(5);
+constexpr std::chrono::seconds kCallTimeout{5};
+// Raft abandons a transfer after one election timeout, but etcd does not answer then.
+constexpr std::chrono::milliseconds kTransferTimeout{500};
 constexpr std::chrono::milliseconds kRetryDelay{100};
-constexpr const char* kQuorumProbeKey = "gridse/quorum-probe";
 
-// Returns null if no element of `members` has `peer_url`.
-const Json* find_member(const Json& members, const std::string& peer_url) {
+Json get_peer_urls(const ConsensusOptions& options, const std::string& name) {
+  return Json::array({options.format_url(options.get_member(name).peer_address)});
+}
+
+// Returns null if `members` does not list the node `name`.
+const Json* find_member(const Json& members, const ConsensusOptions& options, const std::string& name) {
   for (const Json& member : members) {
-    if (get_array(member, "peerURLs") == Json::array({peer_url})) {
+    if (get_array(member, "peerURLs") == get_peer_urls(options, name)) {
       return &member;
     }
   }
   return nullptr;
 }
 
-// etcd requires the initial cluster of a joining member to equal the current membership.
-InitialCluster select_members(const ConsensusOptions& options, const Json& members) {
-  InitialCluster cluster{.members = options.members};
-  std::erase_if(cluster.members, [&](const ConsensusMember& member) {
-    return find_member(members, options.format_url(member.peer_address)) == nullptr;
-  });
-  return cluster;
-}
-
 }  // namespace
 
-MemberJoin::MemberJoin(net::EventLoop& loop, const ConsensusOptions& options, const ConsensusMember& contact)
+JoinBarrier::JoinBarrier(net::EventLoop& loop, const ConsensusOptions& options, const std::string& leader_name,
+                         std::string successor_name, ResultCallback on_result)
     : options_(options),
-      peer_url_(options.format_url(options.get_member(options.name).peer_address)),
-      client_port_(loop, options.format_url(contact.client_address), options.tls),
-      peer_port_(loop, options.format_url(contact.peer_address), options.tls),
-      retry_timer_(loop),
-      call_timeout_(kInitialCallTimeout) {}
-
-void MemberJoin::add_learner(const ReadyCallback& on_ready) {
-  retry_ = [this, on_ready] { add_learner(on_ready); };
-  // The member list is a local read. A write through the log first brings the contact up to date.
-  const protocol::Transaction probe{.on_success = {protocol::DeleteOperation{.key = kQuorumProbeKey}}};
-  call_contact(kTransactionPath, encode_transaction(probe), [this, on_ready](const Json&) {
-    call_contact("/v3/cluster/member/list", Json::object(),
-                 [this, on_ready](const Json& response) { replace_member(get_array(response, "members"), on_ready); });
+      successor_name_(std::move(successor_name)),
+      on_result_(std::move(on_result)),
+      leader_(loop, options.format_url(options.get_member(leader_name).client_address), options.tls) {
+  const protocol::Transaction barrier{.on_success = {protocol::DeleteOperation{.key = kUnusedKey}}};
+  call_leader(kTransactionPath, encode_transaction(barrier), [this](const Json& response) {
+    result_.cluster_id = get_integer(response.at("header"), "cluster_id");
+    result_.term = get_integer(response.at("header"), "raft_term");
+    call_leader("/v3/cluster/member/list", Json::object(), std::bind_front(&JoinBarrier::handle_member_list, this));
   });
 }
 
-void MemberJoin::replace_member(const Json& members, const ReadyCallback& on_ready) {
-  if (const Json* old_member = find_member(members, peer_url_)) {
-    call_contact("/v3/cluster/member/remove", {{"ID", old_member->at("ID")}},
-                 [this, on_ready](const Json& response) { replace_member(get_array(response, "members"), on_ready); });
+void JoinBarrier::handle_member_list(const Json& response) {
+  const Json& members = get_array(response, "members");
+  const Json* member = find_member(members, options_, options_.name);
+  // Release 0.1.0 replaced a member at each restart, and may have been stopped halfway.
+  const auto handle_new_list = std::bind_front(&JoinBarrier::handle_member_list, this);
+  if (member == nullptr) {
+    call_leader("/v3/cluster/member/add", {{"peerURLs", get_peer_urls(options_, options_.name)}}, handle_new_list);
     return;
   }
-  call_contact("/v3/cluster/member/add", {{"peerURLs", Json::array({peer_url_})}, {"isLearner", true}},
-               [this, on_ready](const Json& response) {
-                 learner_id_ = response.at("member").at("ID");
-                 on_ready(select_members(options_, get_array(response, "members")));
-               });
+  if (member->value("isLearner", false)) {
+    call_leader("/v3/cluster/member/remove", {{"ID", member->at("ID")}}, handle_new_list);
+    return;
+  }
+  result_.member_id = get_integer(*member, "ID");
+  // This member's higher term would depose the leader, which costs an election timeout. A transfer reaches that term
+  // in two round trips. Its failure is harmless.
+  const Json* successor = find_member(members, options_, successor_name_);
+  leader_.post_json("/v3/maintenance/transfer-leadership",
+                    {{"targetID", successor != nullptr ? successor->at("ID") : Json()}}, kTransferTimeout,
+                    [this](const GatewayResult&) { std::exchange(on_result_, {})(result_); });
 }
 
-void MemberJoin::promote_learner() {
-  retry_ = [this] { promote_learner(); };
-  call_contact("/v3/cluster/member/promote", {{"ID", learner_id_}}, [](const Json&) {});
-}
-
-void MemberJoin::read_membership(const MembershipCallback& callback) {
-  retry_ = [this, callback] { read_membership(callback); };
-  peer_port_.get_json("/members", call_timeout_, [this, callback](const GatewayResult& result) {
-    // The list is out of date, and keeps changing, while the contact replays its log.
-    const bool is_stable = std::exchange(previous_members_, result.body) == result.body;
-    if (!is_stable || !result.body || result.body->empty()) {
-      schedule_retry(result.body ? "the member list is changing" : result.error);
-      return;
-    }
-    const Json* member = find_member(*result.body, peer_url_);
-    callback(select_members(options_, *result.body), member != nullptr && !member->value("isLearner", false));
-  });
-}
-
-void MemberJoin::call_contact(const std::string& path, const Json& request, const Step& next_step) {
-  client_port_.post_json(path, request, call_timeout_, [this, path, next_step](const GatewayResult& result) {
+void JoinBarrier::call_leader(const std::string& path, const Json& request,
+                              const std::function<void(const Json&)>& next_step) {
+  leader_.post_json(path, request, kCallTimeout, [this, path, next_step](const GatewayResult& result) {
     if (result.body) {
       next_step(*result.body);
     } else {
-      schedule_retry(path + ": " + result.error);
+      spdlog::debug("joining etcd: {}: {}", path, result.error);
+      std::exchange(on_result_, {})(std::nullopt);
     }
   });
 }
 
-void MemberJoin::schedule_retry(const std::string& reason) {
-  spdlog::debug("joining etcd: {}", reason);
-  call_timeout_ = std::min(2 * call_timeout_, kMaxCallTimeout);
-  retry_timer_.start(kRetryDelay, retry_);
+MemberIdQuery::MemberIdQuery(net::EventLoop& loop, const ConsensusOptions& options, const std::string& contact_name,
+                             ResultCallback on_result)
+    : options_(options),
+      on_result_(std::move(on_result)),
+      peer_port_(loop, options.format_url(options.get_member(contact_name).peer_address), options.tls),
+      retry_timer_(loop) {
+  read_members();
+}
+
+void MemberIdQuery::read_members() {
+  peer_port_.get_json("/members", kCallTimeout, [this](const GatewayResult& result) {
+    // The list is out of date, and keeps changing, while the contact replays its log.
+    const bool is_stable = std::exchange(previous_members_, result.body) == result.body;
+    if (!is_stable || !result.body || result.body->empty()) {
+      retry_timer_.start(kRetryDelay, [this] { read_members(); });
+      return;
+    }
+    const Json* member = find_member(*result.body, options_, options_.name);
+    const bool is_voter = member != nullptr && !member->value("isLearner", false);
+    std::exchange(on_result_, {})(is_voter ? std::optional(member->at("id").get<std::uint64_t>()) : std::nullopt);
+  });
 }
 
 }  // namespace gridse::storage

@@ -1,50 +1,54 @@
 #pragma once
 
-// Brings a member with no usable log into a cluster whose other members run. The destructor cancels every step.
+// The calls that a stopped member makes to a running one. A destructor cancels them, and a callback may destroy its
+// caller.
 
 #include <functional>
+#include <optional>
 #include <string>
 
-#include "storage/consensus/etcd_process.h"
+#include "storage/consensus/member_supervisor.h"
 #include "storage/consensus_role.h"
 #include "storage/etcd/gateway.h"
 
 namespace gridse::storage {
 
-// Each method retries until it succeeds. Callbacks must not destroy this object.
-class MemberJoin {
+// One attempt of MemberHost::start_barrier.
+class JoinBarrier {
  public:
-  using ReadyCallback = std::function<void(const InitialCluster&)>;
-  using MembershipCallback = std::function<void(const InitialCluster&, bool is_voter)>;
+  using ResultCallback = std::function<void(std::optional<BarrierResult>)>;
 
-  // All calls go to the member `contact`.
-  MemberJoin(net::EventLoop& loop, const ConsensusOptions& options, const ConsensusMember& contact);
-
-  // Removes this member's old ID and adds a new one as a learner. This member's etcd must be stopped, so success proves
-  // that both other members hold every acknowledged entry.
-  void add_learner(const ReadyCallback& on_ready);
-  // etcd refuses until the learner has caught up.
-  void promote_learner();
-
-  // Reads the contact's member list, and whether this member is a voter in it. Needs no quorum.
-  void read_membership(const MembershipCallback& callback);
+  JoinBarrier(net::EventLoop& loop, const ConsensusOptions& options, const std::string& leader_name,
+              std::string successor_name, ResultCallback on_result);
 
  private:
-  using Step = std::function<void(const Json& response)>;
-
-  // On failure, schedules `retry_`.
-  void call_contact(const std::string& path, const Json& request, const Step& next_step);
-  void schedule_retry(const std::string& reason);
-  void replace_member(const Json& members, const ReadyCallback& on_ready);
+  // Reports a failure instead of calling `next_step` if the call fails.
+  void call_leader(const std::string& path, const Json& request, const std::function<void(const Json&)>& next_step);
+  void handle_member_list(const Json& response);
 
   const ConsensusOptions& options_;
-  std::string peer_url_;  // This member's, by which etcd's member lists identify it.
-  EtcdGateway client_port_;
+  std::string successor_name_;
+  ResultCallback on_result_;
+  EtcdGateway leader_;
+  BarrierResult result_;
+};
+
+// Waits until the etcd of `contact_name` runs, and reads this member's ID from it. Needs no quorum.
+class MemberIdQuery {
+ public:
+  // The ID is empty if this member is not a voter.
+  using ResultCallback = std::function<void(std::optional<std::uint64_t> member_id)>;
+
+  MemberIdQuery(net::EventLoop& loop, const ConsensusOptions& options, const std::string& contact_name,
+                ResultCallback on_result);
+
+ private:
+  void read_members();
+
+  const ConsensusOptions& options_;
+  ResultCallback on_result_;
   EtcdGateway peer_port_;
   net::Timer retry_timer_;
-  std::function<void()> retry_;
-  net::Duration call_timeout_;
-  std::string learner_id_;
   std::optional<Json> previous_members_;
 };
 

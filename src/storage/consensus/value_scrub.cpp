@@ -39,8 +39,10 @@ void ValueScrub::read_page(const std::string& first_key, int corrupt_value_count
       finish_member(corrupt_value_count + page->corrupt_value_count);
     }
   };
-  members_[member_index_].post_json(kTransactionPath, encode_transaction({.on_success = {range}}), kPageTimeout,
-                                    handle_page);
+  // etcd 3.5 answers a read-only transaction partly from a cache, which would hide corruption of the file.
+  members_[member_index_].post_json(
+      kTransactionPath, encode_transaction({.on_success = {protocol::DeleteOperation{.key = kUnusedKey}, range}}),
+      kPageTimeout, handle_page);
 }
 
 void ValueScrub::finish_member(std::optional<int> corrupt_value_count) {

@@ -42,8 +42,13 @@ MemberStatus decode_member_status(const GatewayResult& response) {
   return {.has_leader = status.contains("leader"),
           .is_leader = status.value("leader", "") == status.at("header").at("member_id").get<std::string>(),
           .is_learner = status.value("isLearner", false),
-          .term = std::stoull(status.value("raftTerm", "0"))};
+          .has_space_alarm = get_array(status, "errors").dump().find("NOSPACE") != std::string::npos,
+          .term = get_integer(status, "raftTerm"),
+          .committed_index = get_integer(status, "raftIndex"),
+          .cluster_id = get_integer(status.at("header"), "cluster_id")};
 }
+
+std::uint64_t get_integer(const Json& object, const char* key) { return std::stoull(object.value(key, "0")); }
 
 const Json& get_array(const Json& object, const char* key) {
   static const Json empty_array = Json::array();

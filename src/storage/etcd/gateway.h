@@ -42,10 +42,16 @@ struct MemberStatus {
   bool has_leader = false;
   bool is_leader = false;
   bool is_learner = false;
+  bool has_space_alarm = false;  // A member has raised NOSPACE, and all refuse writes.
   std::uint64_t term = 0;
+  std::uint64_t committed_index = 0;
+  std::uint64_t cluster_id = 0;
 };
 
 MemberStatus decode_member_status(const GatewayResult& response);
+
+// The gateway writes a 64-bit integer as a string, and omits 0.
+std::uint64_t get_integer(const Json& object, const char* key);
 
 // The gateway omits an empty array.
 const Json& get_array(const Json& object, const char* key);

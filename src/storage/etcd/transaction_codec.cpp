@@ -53,9 +53,6 @@ Json encode_operations(const std::vector<protocol::Operation>& operations) {
   return array;
 }
 
-// The gateway writes 64-bit integers as strings, and omits 0.
-std::int64_t get_integer(const Json& object, const char* key) { return std::stoll(object.value(key, "0")); }
-
 void decode_range(const Json& range, DecodedResult& decoded) {
   std::vector<protocol::KeyValue>& entries = decoded.result.ranges.emplace_back();
   for (const Json& element : get_array(range, "kvs")) {

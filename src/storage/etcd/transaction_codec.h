@@ -13,6 +13,8 @@
 namespace gridse::storage {
 
 inline constexpr const char* kTransactionPath = "/v3/kv/txn";
+// Deleting this key sends a transaction through the log, and changes nothing.
+inline constexpr const char* kUnusedKey = "gridse/quorum-probe";
 
 struct DecodedResult {
   protocol::TransactionResult result;

@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 import requests
@@ -61,6 +62,13 @@ def find_live_processes(group_ids):
             if int(group_id) in group_ids and state != "Z":
                 process_ids.append(int(directory.name))
     return process_ids
+
+
+def delete_boot_records(directory, *node_names):
+    """Delete what a reboot would, for the nodes of `directory`/cluster.toml."""
+    cluster_id = tomllib.loads((directory / "cluster.toml").read_text())["cluster_id"]
+    for name in node_names:
+        Path(f"/dev/shm/gridse-{cluster_id}-{name}").unlink(missing_ok=True)
 
 
 def read_next_hits(cluster, replay, count):
@@ -205,6 +213,8 @@ class Supervisor(ClusterClient):
         """Kill the processes, and print the end of each log, which pytest shows for a failed test."""
         self.process.kill()
         self.process.wait()
+        with contextlib.suppress(FileNotFoundError, tomllib.TOMLDecodeError):
+            delete_boot_records(self.directory, *self.get_pids())
         shutil.rmtree(self.directory / "data", ignore_errors=True)  # Each etcd member preallocates 128 MB.
         for path in sorted(self.directory.glob("logs/*.log")):
             print(f"==> {path} <==", *path.read_text(errors="replace").splitlines()[-20:], sep="\n")

@@ -1,13 +1,15 @@
 """Stores and consensus members recover from lost and corrupt disks without an operator."""
 
 import random
+import re
+import shlex
 import shutil
 import signal
 from pathlib import Path
 
 import pytest
 
-from .harness import read_next_hits, wait_until
+from .harness import TIMEOUT_S, delete_boot_records, read_next_hits, wait_until
 
 
 def get_data_directory(cluster, name):
@@ -67,16 +69,39 @@ def test_crash_of_everything_with_one_faulty_machine_loses_nothing(cluster, inje
     wait_until_synchronized(cluster)
 
 
-def test_operator_continues_without_an_unreachable_member(cluster, run_gridse):
-    def continue_without(name):
-        data_directory = get_data_directory(cluster, "consensus-1")
-        return run_gridse("consensus", "continue-without", name, "--data-dir", data_directory, check=False)
-
+def test_restarted_process_resumes_while_another_member_is_unreachable(cluster, run_gridse):
+    run_gridse("status", "--cluster", cluster.cluster_file, "--wait-s", TIMEOUT_S)
     cluster.signal_node("consensus-0", signal.SIGSTOP)
     cluster.kill_node("consensus-1")
-    assert "not accepted" in continue_without("consensus-9").stderr
+    wait_until(lambda: cluster.send_request("GET", "/v1/status").json()["redundancy"]["etcd_quorum"], "a quorum exists")
+    cluster.wait_until_ready()
+    cluster.publish_snapshots(1)
+
+
+def test_operator_continues_without_an_unreachable_member(cluster, run_gridse):
+    def find_printed_commands():
+        status = run_gridse("status", "--cluster", cluster.cluster_file, check=False).stdout
+        return re.findall(r"gridse (consensus continue-without .*)", status)
+
+    run_gridse("status", "--cluster", cluster.cluster_file, "--wait-s", TIMEOUT_S)
+    cluster.signal_node("consensus-0", signal.SIGSTOP)
+    restart_with_disk_fault(cluster, "consensus-1", lambda _: delete_boot_records(cluster.directory, "consensus-1"))
+    arguments = ("consensus-9", "--data-dir", get_data_directory(cluster, "consensus-1"))
+    assert "not accepted" in run_gridse("consensus", "continue-without", *arguments, check=False).stderr
     assert not cluster.is_ready()
 
-    assert continue_without("consensus-0").returncode == 0
+    wait_until(find_printed_commands, "the status has a command")
+    run_gridse(*shlex.split(find_printed_commands()[0]))
+    cluster.wait_until_ready()
+    cluster.publish_snapshots(1)
+    cluster.signal_node("consensus-0", signal.SIGCONT)
+    run_gridse("status", "--cluster", cluster.cluster_file, "--wait-s", TIMEOUT_S)
+
+
+def test_etcd_ignores_the_environment(cluster, monkeypatch):
+    cluster.stop_process()
+    cluster.wait_for_node_exits()
+    monkeypatch.setenv("ETCD_NAME", "other")  # etcd exits if a variable conflicts with a flag.
+    cluster.start_process()
     cluster.wait_until_ready()
     cluster.publish_snapshots(1)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import requests
 
-from cluster.harness import TIMEOUT_S, ClusterClient, Supervisor, reserve_ports, wait_until
+from cluster.harness import TIMEOUT_S, ClusterClient, Supervisor, delete_boot_records, reserve_ports, wait_until
 from gridse_check.promises.checks.runner import check_record
 from gridse_check.promises.workload.runner import GridOptions, WorkloadOptions, run_workload
 
@@ -47,6 +47,10 @@ class Machine(Supervisor):
         self.kill_all_processes()
         yield
         self.start_process()
+
+    def cut_power(self):
+        self.kill_all_processes()
+        delete_boot_records(self.directory, *self.get_node_names())
 
     def back_up_disk(self):
         """Returns a crash-consistent copy of the data directory."""
@@ -132,8 +136,8 @@ def start_deployment(binary, workload_directory, directory, has_fake_clocks=Fals
         paths = [f"--network={workload_directory / 'input.json'}", f"--output={directory}"]
         subprocess.run([binary, "init", "--retention=forever", *options, *init_options, *paths], check=True)
         machines = [
-            stack.enter_context(contextlib.closing(Machine(binary, directory / "machines" / host, has_fake_clocks)))
-            for host in HOSTS
+            stack.enter_context(contextlib.closing(Machine(binary, machine_directory, has_fake_clocks)))
+            for machine_directory in sorted(directory.glob("machines/*"))
         ]
         deployment = Deployment(binary, directory, workload_directory, machines)
         deployment.wait_until_ready()

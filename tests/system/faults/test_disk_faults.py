@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from .deployment import start_deployment
 from .injection import (
     FAILING_FSYNC,
     FULL_DISK,
@@ -68,3 +69,33 @@ def test_lagging_machine_and_replaced_disk_cannot_outvote_the_newest_log(deploym
                 replaced.replace_disk(backup_directory)
             lagging.start_process()
             time.sleep(4)
+
+
+def test_power_loss_with_a_witness_one_dead_server_and_one_old_disk(gridse_binary, workload_directory, tmp_path):
+    with start_deployment(gridse_binary, workload_directory, tmp_path, init_options=["--witness=127.0.0.5"]) as cluster:
+        restored, dead, *_ = cluster.machines
+        with cluster.expect_promises_kept():
+            backup_directory = restored.back_up_disk()
+            cluster.wait_for_recovery()
+            for machine in cluster.machines:
+                machine.cut_power()
+            restored.replace_disk(backup_directory)
+            for machine in cluster.machines:
+                if machine is not dead:
+                    machine.start_process()
+            cluster.wait_for_complete_estimate()
+            dead.start_process()
+
+
+def test_power_loss_with_one_dead_server_if_disks_are_never_restored(gridse_binary, workload_directory, tmp_path):
+    options = ["--disks-never-restored"]
+    with (
+        start_deployment(gridse_binary, workload_directory, tmp_path, init_options=options) as cluster,
+        cluster.expect_promises_kept(),
+    ):
+        for machine in cluster.machines:
+            machine.cut_power()
+        for machine in cluster.machines[1:]:
+            machine.start_process()
+        cluster.wait_for_complete_estimate()
+        cluster.machines[0].start_process()

@@ -28,13 +28,13 @@ std::vector<int> count_roles(const std::vector<NodeConfig>& nodes) {
 
 TEST(LayoutTest, ScalesRolesWithHostCount) {
   EXPECT_EQ(count_roles(lay_out_hosts(3)), (std::vector{2, 3, 2, 3, 3}));
-  EXPECT_EQ(count_roles(lay_out_hosts(12)), (std::vector{2, 5, 2, 3, 3}));
-  EXPECT_EQ(count_roles(lay_out_hosts(1000)), (std::vector{200, 595, 2, 200, 3}));
+  EXPECT_EQ(count_roles(lay_out_hosts(12)), (std::vector{2, 5, 2, 3, 5}));
+  EXPECT_EQ(count_roles(lay_out_hosts(1000)), (std::vector{200, 593, 2, 200, 5}));
 }
 
 TEST(LayoutTest, GivesEachAreaItsOwnGatewaysOnManyHosts) {
-  EXPECT_EQ(count_roles(lay_out_hosts(900, 100)), (std::vector{200, 335, 2, 360, 3}));
-  EXPECT_EQ(count_roles(lay_out_hosts(500, 100)), (std::vector{100, 195, 2, 200, 3}));
+  EXPECT_EQ(count_roles(lay_out_hosts(900, 100)), (std::vector{200, 333, 2, 360, 5}));
+  EXPECT_EQ(count_roles(lay_out_hosts(500, 100)), (std::vector{100, 193, 2, 200, 5}));
 }
 
 TEST(LayoutTest, SharesFewHostsOfALargeNetworkEqually) {
@@ -42,7 +42,7 @@ TEST(LayoutTest, SharesFewHostsOfALargeNetworkEqually) {
   for (const NodeConfig& node : lay_out_hosts(8, 100)) {
     ++counts[{node.machine, node.role}];
   }
-  EXPECT_EQ(counts.size(), (3 * 8) + 3 + 2);
+  EXPECT_EQ(counts.size(), (3 * 8) + 5 + 2);
   for (const auto& [key, count] : counts) {
     EXPECT_EQ(count, key.second == NodeRole::kConsensus || key.second == NodeRole::kCoordinator ? 1 : 4);
   }
@@ -62,7 +62,17 @@ TEST(LayoutTest, UsesEveryHostAndNeverRepeatsRoleOrPortOnOne) {
   }
 }
 
+TEST(LayoutTest, RunsOnlyAConsensusNodeOnAWitness) {
+  const auto nodes = lay_out_nodes({.hosts = {"a", "b", "c"}, .witness_hosts = {"w"}});
+  EXPECT_EQ(count_roles(nodes), (std::vector{2, 3, 2, 3, 4}));
+  EXPECT_EQ(std::ranges::count(nodes, "w", &NodeConfig::host), 1);
+  EXPECT_EQ(std::ranges::find(nodes, "w", &NodeConfig::host)->role, NodeRole::kConsensus);
+  EXPECT_EQ(count_roles(lay_out_nodes({.hosts = {"a", "b", "c", "d", "e"}, .witness_hosts = {"w"}})).back(), 5);
+}
+
 TEST(LayoutTest, RejectsInvalidOptions) {
+  EXPECT_THROW(lay_out_nodes({.hosts = {"a", "b", "c"}, .witness_hosts = {"a"}}), InputError);
+  EXPECT_THROW(lay_out_nodes({.hosts = {"a", "b", "c"}, .witness_hosts = {"u", "v", "w"}}), InputError);
   EXPECT_THROW(lay_out_nodes({.hosts = {"a", "b"}}), InputError);
   EXPECT_THROW(lay_out_nodes({.hosts = {"a", "b", "A"}}), InputError);
   EXPECT_THROW(lay_out_nodes({.hosts = {"a", "b", ".."}}), InputError);

@@ -7,9 +7,12 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <fstream>
 #include <map>
+#include <numeric>
 
 #include "common/file_io.h"
 #include "storage/consensus/member_disk.h"
+#include "storage/etcd/gateway.h"
+#include "storage/etcd/wal_file.h"
 #include "unit/storage/etcd_cluster.h"
 
 namespace gridse::storage {
@@ -127,6 +130,17 @@ exec '{}/libexec/etcd' "$@"
     cluster_.set_etcd_path(script_path);
   }
 
+  // Repeats the call to member `index` until it succeeds.
+  Json call_etcd(int index, const std::string& path, const Json& request = Json::object()) {
+    EtcdGateway gateway(cluster_.get_loop(), cluster_.get_client_options().urls[index], std::nullopt);
+    std::optional<GatewayResult> result;
+    for (int attempt = 0; attempt < 90 && !(result && result->body); ++attempt) {
+      gateway.post_json(path, request, 1s, [&](const GatewayResult& response) { result = response; });
+      cluster_.run_until([&] { return result && result->body; }, 1s);
+    }
+    return result.value().body.value();
+  }
+
   // etcd writes its database every 100 ms.
   void wait_for_database_flush() {
     cluster_.run_until([] { return false; }, 300ms);
@@ -191,6 +205,15 @@ TEST_F(SingleMemberTest, LogSummaryDistinguishesTornFromCorruptRecords) {
   EXPECT_EQ(disk.summarize_log().condition(), LogSummary::CORRUPT);
 }
 
+TEST_F(SingleMemberTest, ClearsASpaceAlarm) {
+  write_keys(1);
+  const Json response =
+      call_etcd(0, "/v3/maintenance/alarm", {{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", "1"}});
+  ASSERT_EQ(response.at("alarms").size(), 1);
+  write_keys(1);
+  expect_acknowledged_values();
+}
+
 class DiskFaultTest : public ConsensusTest, public testing::WithParamInterface<DiskFault> {};
 
 // Unsupervised, members 1 and 2 elect a leader in this history and lose all 50 writes.
@@ -228,7 +251,7 @@ TEST_F(ConsensusTest, ReplacesEveryDiskInTurnWithoutLosingTheQuorum) {
   expect_acknowledged_values();
 }
 
-TEST_F(ConsensusTest, CorruptValuesOfARunningMemberDoNotSpreadToALearner) {
+TEST_F(ConsensusTest, CorruptValuesOfARunningMemberDoNotSpreadToARejoiningOne) {
   start_and_wait({0, 1, 2});
   write_keys(10);
   for (int corrupt_index = 0; corrupt_index < 3; ++corrupt_index) {
@@ -283,7 +306,7 @@ TEST_F(ConsensusTest, OperatorCanContinueWithoutAMemberWhichRejoinsLater) {
   start_members({1});
   EXPECT_FALSE(accepts_writes());
 
-  MemberDisk(cluster_.get_data_directory(2)).write_exclusion_request("0");
+  MemberDisk(cluster_.get_data_directory(2)).write_exclusion_request({"0"});
   write_keys(10);
   start_and_wait({0});
   expect_acknowledged_values();
@@ -299,10 +322,134 @@ TEST_F(ConsensusTest, TwoLostDisksNeedTheOperator) {
   start_members({0, 1, 2});
   EXPECT_FALSE(accepts_writes());
 
-  MemberDisk(cluster_.get_data_directory(2)).write_exclusion_request("0");
+  MemberDisk(cluster_.get_data_directory(2)).write_exclusion_request({"0"});
   wait_until_voting({0, 1, 2});
   expect_acknowledged_values();
 }
+
+TEST_F(ConsensusTest, RestartedProcessResumesWhileAnotherMemberIsDown) {
+  start_and_wait({0, 1, 2});
+  kill_members({2});
+  for (const int index : {0, 1}) {
+    write_keys(10);
+    cluster_.kill_process(index);
+    start_members({index});
+    expect_acknowledged_values();
+  }
+}
+
+TEST_F(ConsensusTest, DiskThatIsRestoredWithoutARebootDoesNotResume) {
+  start_and_wait({0, 1, 2});
+  cluster_.kill_process(2);
+  back_up_disk(1);
+  write_keys(1);
+  cluster_.kill_process(1);
+  kill_members({0});
+  inject_fault(1, DiskFault::kOld);
+  start_members({1, 2});
+  EXPECT_FALSE(accepts_writes());
+  start_and_wait({0});
+  expect_acknowledged_values();
+}
+
+TEST_F(ConsensusTest, TwoOfThreeResumeAfterARebootIfDisksAreNeverRestored) {
+  cluster_.set_disks_never_restored();
+  start_and_wait({0, 1, 2});
+  kill_members({2});
+  write_keys(10);
+  kill_members({0, 1});
+  start_members({1, 2});
+  write_keys(10);
+
+  kill_members({1, 2});
+  inject_fault(1, DiskFault::kEmpty);
+  start_members({0, 1});
+  EXPECT_FALSE(accepts_writes());
+  start_and_wait({2});
+  expect_acknowledged_values();
+}
+
+TEST_F(ConsensusTest, LogWithRecordsThatTheOperatorDroppedIsKept) {
+  start_and_wait({0, 1, 2});
+  write_keys(5);
+  back_up_disk(1);
+  kill_members({2});
+  const auto surviving_values = acknowledged_values_;
+  write_keys(20);
+  kill_members({1});
+  cluster_.kill_process(0);
+  inject_fault(1, DiskFault::kOld);
+  start_members({1, 2});
+  MemberDisk(cluster_.get_data_directory(2)).write_exclusion_request({"0"});
+  wait_until_voting({1, 2});
+
+  start_and_wait({0});
+  const std::optional<fs::path> lost_log = MemberDisk(cluster_.get_data_directory(0)).find_lost_log();
+  ASSERT_TRUE(lost_log);
+  EXPECT_NE(read_file(*lost_log / "member/wal/0000000000000000-0000000000000000.wal").find("key/24"),
+            std::string::npos);
+  kill_members({1});
+  acknowledged_values_ = surviving_values;
+  expect_acknowledged_values();
+}
+
+TEST_F(ConsensusTest, ForcedRecoveryRewritesALogOfSeveralFiles) {
+  start_and_wait({0, 1, 2});
+  kill_members({0});
+  for (int index = 0; index < 66; ++index) {
+    call_etcd(1, "/v3/kv/deleterange", {{"key", std::string(1'333'332, 'x')}});  // 1 MB in Base64.
+  }
+  write_keys(10);
+  kill_members({1, 2});
+  ASSERT_GT(list_files(get_wal_directory(cluster_.get_data_directory(1) / "etcd-v2"), ".wal").size(), 1);
+  start_members({1, 2});
+  MemberDisk(cluster_.get_data_directory(2)).write_exclusion_request({"0"});
+  expect_acknowledged_values();
+  EXPECT_FALSE(fs::exists(cluster_.get_data_directory(1) / "etcd.corrupt"));
+}
+
+// Release 0.1.0 replaced a restarted member by a learner, and could be stopped before the promotion.
+TEST_F(ConsensusTest, RecoversWhileAMemberIsALearner) {
+  start_and_wait({0, 1, 2});
+  write_keys(10);
+  kill_members({1});
+  const Json members = call_etcd(0, "/v3/cluster/member/list").at("members");
+  const Json member = *std::ranges::find(members, "1", [](const Json& entry) { return entry.value("name", ""); });
+  write_keys(1);
+  call_etcd(0, "/v3/cluster/member/remove", {{"ID", member.at("ID")}});
+  call_etcd(0, "/v3/cluster/member/add", {{"peerURLs", member.at("peerURLs")}, {"isLearner", true}});
+  write_keys(10);
+  kill_members({0, 2});
+  start_and_wait({0, 1, 2});
+  kill_members({0});
+  expect_acknowledged_values();
+}
+
+class ColdStartTest : public testing::WithParamInterface<std::tuple<int, DiskFault>>, public ConsensusTest {
+ protected:
+  ColdStartTest() : ConsensusTest(std::get<int>(GetParam())) {}
+};
+
+// Only members 0, 1 and 2 have the last writes. The first stays down, and the second has a faulty disk.
+TEST_P(ColdStartTest, RecoversWithoutOneMemberAndWithOneFaultyDisk) {
+  Members members(std::get<int>(GetParam()));
+  std::iota(members.begin(), members.end(), 0);
+  start_members(members);
+  wait_until_voting(members);
+  back_up_disk(1);
+  kill_members({members.begin() + 3, members.end()});
+  write_keys(50);
+  kill_members({0, 1, 2});
+  inject_fault(1, std::get<DiskFault>(GetParam()));
+
+  start_members({members.begin() + 1, members.end()});
+  expect_acknowledged_values();
+  start_members({0});
+  wait_until_voting(members);
+}
+
+INSTANTIATE_TEST_SUITE_P(FourAndFiveMembers, ColdStartTest,
+                         testing::Combine(testing::Values(4, 5), testing::Values(DiskFault::kEmpty, DiskFault::kOld)));
 
 // --gtest_shuffle --gtest_repeat=N runs other histories.
 TEST_F(ConsensusTest, RandomCrashesDuringRecoveryLoseNothing) {

@@ -2,6 +2,7 @@
 
 #include <stdexcept>
 
+#include "common/file_io.h"
 #include "common/input_error.h"
 #include "protocol/messages.pb.h"
 
@@ -75,10 +76,24 @@ EtcdCluster::~EtcdCluster() = default;
 void EtcdCluster::start_member(int index) {
   options_.name = std::to_string(index);
   options_.data_directory = get_data_directory(index);
+  options_.boot_record_path = get_boot_record_path(index);
   nodes_[index] = std::make_unique<Node>(*this, options_);
 }
 
-void EtcdCluster::kill_member(int index) { nodes_[index].reset(); }
+void EtcdCluster::kill_member(int index) {
+  nodes_[index].reset();
+  std::filesystem::remove(get_boot_record_path(index));
+}
+
+void EtcdCluster::kill_process(int index) {
+  const std::string boot_record = read_file(get_boot_record_path(index));
+  nodes_[index].reset();
+  write_file_atomically(get_boot_record_path(index), boot_record);  // A killed process runs no destructor.
+}
+
+std::filesystem::path EtcdCluster::get_boot_record_path(int index) const {
+  return get_data_directory(index) += ".boot";
+}
 
 std::filesystem::path EtcdCluster::get_data_directory(int index) const {
   return directory_.get_path() / std::to_string(index);

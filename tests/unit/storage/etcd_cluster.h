@@ -20,9 +20,12 @@ class EtcdCluster {
 
   // For the members that start from now on.
   void set_etcd_path(const std::filesystem::path& path) { options_.etcd_path = path; }
+  void set_disks_never_restored() { options_.are_disks_never_restored = true; }
   void start_member(int index);
-  // SIGKILL for the supervisor and its etcd.
+  // Ends the supervisor and its etcd, as a reboot of their machine does.
   void kill_member(int index);
+  // The same without a reboot, as SIGKILL does.
+  void kill_process(int index);
 
   [[nodiscard]] std::filesystem::path get_data_directory(int index) const;
   [[nodiscard]] bool is_voting(int index) const;
@@ -34,6 +37,8 @@ class EtcdCluster {
 
  private:
   class Node;
+
+  [[nodiscard]] std::filesystem::path get_boot_record_path(int index) const;
 
   TemporaryDirectory directory_;
   net::EventLoop loop_;

@@ -1,0 +1,310 @@
+#include "storage/consensus/member_supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace gridse::storage {
+namespace {
+
+using protocol::ConsensusMessage;
+using protocol::LogSummary;
+using protocol::RecoveryPlan;
+
+// Until an etcd that does not serve is stopped. One that has received a snapshot may take 5 s to serve.
+constexpr int kStallTimeoutTicks = 70;
+// Each consecutive failed run, up to kMaxBackoffCount, adds these to the stall timeout and to the delay of a start.
+constexpr int kStallBackoffTicks = 15;
+constexpr int kStartBackoffTicks = 5;
+constexpr int kMaxBackoffCount = 10;
+// A run counts as failed unless the member has served for this long without interruption.
+constexpr int kStableServingTicks = 30;
+// Longer than a member's last message stays valid, so that two members do not restart on outdated knowledge.
+constexpr int kRestartDelayTicks = 12;
+// The number of consecutive exits with ExitCause::kData after which the disk counts as corrupt.
+constexpr int kMaxDataFailures = 2;
+// Until such a disk is tried again if no recovery succeeds without it. The failures may have had another cause.
+constexpr int kCorruptRetryTicks = 100;
+
+}  // namespace
+
+MemberSupervisor::MemberSupervisor(MemberHost& host, std::string name, std::vector<std::string> member_names)
+    : host_(host), view_(std::move(name), std::move(member_names)), state_(view_.get_state()) {
+  enter_waiting();
+}
+
+void MemberSupervisor::handle_tick(bool needs_restart) {
+  view_.advance_tick();
+  start_delay_tick_count_ = std::max(0, start_delay_tick_count_ - 1);
+  stalled_tick_count_ = is_running() && !is_serving(state_) && can_rejoin_or_recover() ? stalled_tick_count_ + 1 : 0;
+  serving_tick_count_ = is_serving(state_) ? serving_tick_count_ + 1 : 0;
+  if (serving_tick_count_ == kStableServingTicks) {
+    failed_run_count_ = 0;
+  }
+  if (!is_running() && data_failure_count_ >= kMaxDataFailures && ++corrupt_tick_count_ > kCorruptRetryTicks) {
+    data_failure_count_ = 0;
+    enter_waiting();
+  }
+  state_.set_needs_restart(is_running() && needs_restart);
+  restart_tick_count_ = state_.needs_restart() && view_.may_restart() ? restart_tick_count_ + 1 : 0;
+  if (restart_tick_count_ > kRestartDelayTicks) {
+    spdlog::info("restarting etcd, because the certificate authority changed");
+    stop_etcd();
+  }
+  sent_state_.clear();
+  advance_state();
+}
+
+void MemberSupervisor::handle_message(const std::string& sender, const ConsensusMessage& message) {
+  view_.receive_message(sender, message);
+  advance_state();
+}
+
+void MemberSupervisor::handle_barrier(const std::optional<BarrierResult>& result) {
+  if (result && result->cluster_id == barrier_->history.cluster_id()) {
+    start_etcd({.kind = StartOrder::Kind::kRejoin, .target = {barrier_->history, result->member_id, result->term + 1}});
+  } else {
+    cancel_barrier();
+    start_delay_tick_count_ = 1;
+  }
+  advance_state();
+}
+
+void MemberSupervisor::handle_status(const RunStatus& status) {
+  if (status.is_verified && state_.phase() != ConsensusMessage::VOTING) {
+    spdlog::info("etcd is voting");
+    state_.set_phase(ConsensusMessage::VOTING);
+    data_failure_count_ = 0;
+  }
+  if (status.has_leader) {
+    state_.mutable_log()->mutable_history()->set_cluster_id(status.cluster_id);
+    stalled_tick_count_ = 0;
+  }
+  state_.set_has_leader(status.has_leader);
+  state_.set_is_leader(status.is_leader);
+  advance_state();
+}
+
+void MemberSupervisor::handle_exit(ExitCause cause) {
+  data_failure_count_ += cause == ExitCause::kData ? 1 : 0;
+  stop_etcd();
+  advance_state();
+}
+
+void MemberSupervisor::handle_scrub(bool is_conclusive) {
+  if (is_conclusive) {
+    state_.mutable_admitted_nonces()->Assign(scrubbed_nonces_.begin(), scrubbed_nonces_.end());
+  }
+  scrubbed_nonces_.clear();
+  if (is_conclusive) {  // Otherwise the next event repeats the scrub.
+    advance_state();
+  }
+}
+
+void MemberSupervisor::handle_corrupt_values() {
+  spdlog::error("etcd's database holds corrupt values; replacing it from the other members");
+  data_failure_count_ = kMaxDataFailures;
+  stop_etcd();
+  advance_state();
+}
+
+bool MemberSupervisor::can_exclude_members(const std::vector<std::string>& names) const {
+  const std::vector<std::string> blocking_names = view_.list_blocking_members();
+  const auto is_covered = [&](const std::string& name) {
+    return view_.get_reports().contains(name) || std::ranges::count(names, name) > 0;
+  };
+  const auto is_blocking = [&](const std::string& name) { return std::ranges::count(blocking_names, name) > 0; };
+  return !names.empty() && std::ranges::all_of(names, is_blocking) && std::ranges::all_of(blocking_names, is_covered);
+}
+
+void MemberSupervisor::exclude_members(const std::vector<std::string>& names) {
+  state_.mutable_excluded_members()->Assign(names.begin(), names.end());
+  advance_state();
+}
+
+bool MemberSupervisor::can_rejoin_or_recover() const {
+  return !view_.list_serving_members().empty() || view_.can_recover();
+}
+
+// An etcd that could not start again keeps running, because it can vote when an unreachable member returns.
+bool MemberSupervisor::should_stop_etcd() const {
+  if (is_serving(state_)) {
+    return false;
+  }
+  const bool needs_plan = view_.list_serving_members().empty() && !view_.has_active_quorum() && view_.can_recover();
+  return needs_plan || view_.is_superseded() ||
+         stalled_tick_count_ > kStallTimeoutTicks + (kStallBackoffTicks * failed_run_count_);
+}
+
+void MemberSupervisor::advance_state() {
+  if (is_running() && should_stop_etcd()) {
+    spdlog::warn("stopping etcd, which is not serving: {}", view_.describe_members());
+    stop_etcd();
+  }
+  if (!view_.list_serving_members().empty()) {
+    state_.clear_excluded_members();
+    has_adopted_plan_ = false;
+  }
+  if (!is_running()) {
+    advance_waiting();
+  } else if (is_serving(state_)) {
+    admit_waiting_peers();
+  }
+  if (const std::string state = state_.SerializeAsString(); std::exchange(sent_state_, state) != state) {
+    host_.broadcast_state(state_);
+  }
+}
+
+void MemberSupervisor::advance_waiting() {
+  if (state_.has_plan() && !view_.is_plan_viable(state_.plan())) {
+    renew_nonce();
+  }
+  // After a resume has failed, the other ways to start take precedence.
+  state_.set_can_resume(state_.log().is_current() && !view_.is_superseded() &&
+                        (failed_run_count_ <= 1 || !can_rejoin_or_recover()));
+  state_.clear_planner_nonce();
+  const std::vector<std::string> serving_names = view_.list_serving_members();
+  if (state_.can_resume() && (view_.has_active_quorum() || !serving_names.empty())) {
+    if (start_delay_tick_count_ == 0 && view_.is_admitted()) {
+      start_etcd({.kind = StartOrder::Kind::kResume});
+    }
+    return;
+  }
+  advance_barrier(serving_names);
+  if (serving_names.empty() && !state_.has_plan() && start_delay_tick_count_ == 0) {
+    advance_plan();
+  }
+  if (is_planned_voter(state_.plan(), state_) && view_.is_plan_confirmed(state_.plan())) {
+    start_planned_voter();
+  }
+}
+
+void MemberSupervisor::advance_barrier(const std::vector<std::string>& serving_names) {
+  if (barrier_ && std::ranges::count(serving_names, barrier_->leader_name) == 0) {
+    cancel_barrier();
+  }
+  if (!barrier_ && !serving_names.empty() && start_delay_tick_count_ == 0 && view_.is_admitted()) {
+    barrier_ = {serving_names.front(), view_.get_reports().at(serving_names.front()).log().history()};
+    host_.start_barrier(serving_names.front(), serving_names.back());
+  }
+}
+
+void MemberSupervisor::advance_plan() {
+  for (const auto& [name, message] : view_.get_reports()) {
+    const auto& participants = message.plan().participants();
+    if (std::ranges::count(participants, state_.nonce(), &RecoveryPlan::Participant::nonce) > 0 &&
+        view_.is_plan_viable(message.plan())) {
+      adopt_plan(message.plan());
+      return;
+    }
+  }
+  state_.set_planner_nonce(view_.select_waiting_members().begin()->second.nonce());
+  const MemberReports participants = view_.select_waiting_members();
+  // Waiting for this echo keeps the planner from proposing faster than the others can answer.
+  if (std::ranges::all_of(participants,
+                          [this](const auto& entry) { return entry.second.planner_nonce() == state_.nonce(); })) {
+    propose_plan(participants);
+  }
+}
+
+void MemberSupervisor::propose_plan(const MemberReports& participants) {
+  const std::size_t member_count = view_.get_member_count();
+  // An exclusion has no effect while the excluded member's return allows a safe recovery.
+  const bool is_forced = can_force_recovery(participants, member_count) && view_.are_others_excluded(participants) &&
+                         !can_recover_safely(view_.get_reports(), member_count);
+  if (is_forced || can_recover_safely(participants, member_count)) {
+    RecoveryPlan plan =
+        plan_recovery(participants, member_count, has_adopted_plan_, [this] { return host_.generate_random_number(); });
+    plan.set_id(state_.nonce());
+    adopt_plan(plan);
+  }
+}
+
+void MemberSupervisor::adopt_plan(const RecoveryPlan& plan) {
+  if (host_.record_plan(plan.is_bootstrap())) {
+    *state_.mutable_plan() = plan;
+    state_.set_can_resume(false);
+    state_.mutable_log()->set_is_current(false);
+    if (plan.is_bootstrap()) {
+      state_.mutable_log()->set_condition(LogSummary::UNUSED);
+    }
+    has_adopted_plan_ = true;
+  }
+}
+
+void MemberSupervisor::start_planned_voter() {
+  const RecoveryPlan& plan = state_.plan();
+  if (plan.is_bootstrap()) {
+    const auto self = std::ranges::find(plan.participants(), view_.get_name(), &RecoveryPlan::Participant::name);
+    start_etcd({.kind = StartOrder::Kind::kBootstrap,
+                .contact_name = self == plan.participants().begin() ? "" : std::prev(self)->name()});
+  } else {
+    start_etcd({.kind = StartOrder::Kind::kRecover,
+                .target = {plan.history(), state_.log().member_id(), plan.term()},
+                .contact_name = plan.participants(0).name()});
+  }
+}
+
+void MemberSupervisor::start_etcd(StartOrder order) {
+  cancel_barrier();  // Its result is valid only if etcd has been stopped since it began.
+  order.log = std::exchange(*state_.mutable_log(), {});
+  state_.mutable_log()->set_condition(LogSummary::READABLE);
+  *state_.mutable_log()->mutable_history() =
+      order.kind == StartOrder::Kind::kResume ? order.log.history() : order.target.history;
+  state_.set_phase(ConsensusMessage::STARTING);
+  state_.set_can_resume(false);
+  stalled_tick_count_ = 0;
+  host_.start_etcd(order);
+}
+
+void MemberSupervisor::stop_etcd() {
+  host_.stop_etcd();
+  scrubbed_nonces_.clear();
+  start_delay_tick_count_ = kStartBackoffTicks * failed_run_count_;
+  failed_run_count_ = std::min(failed_run_count_ + 1, kMaxBackoffCount);
+  enter_waiting();
+}
+
+void MemberSupervisor::enter_waiting() {
+  LogSummary& log = *state_.mutable_log() = host_.read_log();
+  if (log.condition() == LogSummary::READABLE && data_failure_count_ >= kMaxDataFailures) {
+    log.Clear();
+    log.set_condition(LogSummary::CORRUPT);
+  }
+  spdlog::info("etcd is stopped; its log is {} at term {}, index {}, and is {}known to be current",
+               LogSummary::Condition_Name(log.condition()), log.last_term(), log.last_index(),
+               log.is_current() ? "" : "not ");
+  corrupt_tick_count_ = 0;
+  state_.set_phase(ConsensusMessage::WAITING);
+  state_.set_has_leader(false);
+  state_.set_is_leader(false);
+  state_.clear_admitted_nonces();
+  renew_nonce();
+}
+
+void MemberSupervisor::renew_nonce() {
+  state_.set_nonce(host_.generate_random_number());
+  state_.clear_plan();
+}
+
+void MemberSupervisor::cancel_barrier() {
+  barrier_.reset();
+  host_.cancel_barrier();
+}
+
+// A starting member may receive a copy of the leader's database, so the serving members check theirs first.
+void MemberSupervisor::admit_waiting_peers() {
+  std::vector<std::uint64_t> nonces;
+  for (const auto& [name, message] : view_.select_waiting_members()) {
+    nonces.push_back(message.nonce());
+  }
+  const auto is_admitted = [this](std::uint64_t nonce) {
+    return std::ranges::count(state_.admitted_nonces(), nonce) > 0;
+  };
+  if (scrubbed_nonces_.empty() && !std::ranges::all_of(nonces, is_admitted) && host_.start_scrub()) {
+    scrubbed_nonces_ = std::move(nonces);
+  }
+}
+
+}  // namespace gridse::storage

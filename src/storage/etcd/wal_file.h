@@ -1,0 +1,44 @@
+#pragma once
+
+// The files of the write-ahead log of etcd 3.4 and 3.5. Functions throw std::runtime_error.
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "storage/etcd/wal.pb.h"
+
+namespace gridse::storage {
+
+inline std::filesystem::path get_wal_directory(const std::filesystem::path& etcd_directory) {
+  return etcd_directory / "member" / "wal";
+}
+
+// Sorted by name, which is by age. `directory` need not exist.
+std::vector<std::filesystem::path> list_files(const std::filesystem::path& directory, std::string_view extension);
+
+// Where the next record belongs, and the checksum that it extends.
+struct WalEnd {
+  std::size_t file_offset = 0;
+  std::uint32_t checksum = 0;
+};
+
+// As in etcd, a torn final record is not corruption, and is omitted.
+WalEnd read_wal_file(const std::filesystem::path& path, const std::function<void(const wal::Record&)>& visit_record);
+
+// Returns the bytes of a record, and extends `checksum` by it.
+std::string encode_wal_record(wal::Record::Type type, const std::string& data, std::uint32_t& checksum);
+
+template <typename Message>
+Message parse_record_data(const wal::Record& record) {
+  Message message;
+  if (!message.ParseFromString(record.data())) {
+    throw std::runtime_error("malformed " + message.GetTypeName());
+  }
+  return message;
+}
+
+}  // namespace gridse::storage
