@@ -48,6 +48,7 @@ using Attributes = boost::container::static_vector<Attribute, kMaxAttributeCount
 
 Attributes bind_attributes(Node& node);
 Attributes bind_attributes(Line& line);
+Attributes bind_attributes(AsymLine& line);
 Attributes bind_attributes(Link& link);
 Attributes bind_attributes(GenericBranch& branch);
 Attributes bind_attributes(Transformer& transformer);

@@ -9,7 +9,7 @@ namespace {
 constexpr auto kComponentNames = std::to_array<std::string_view>(
     {"node", "line", "link", "generic_branch", "transformer", "three_winding_transformer", "shunt", "source",
      "sym_load", "asym_load", "sym_gen", "asym_gen", "sym_voltage_sensor", "asym_voltage_sensor", "sym_power_sensor",
-     "asym_power_sensor", "sym_current_sensor", "asym_current_sensor"});
+     "asym_power_sensor", "sym_current_sensor", "asym_current_sensor", "asym_line"});
 
 }  // namespace
 

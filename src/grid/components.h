@@ -19,6 +19,7 @@
 
 namespace gridse::grid {
 
+// The numeric values are stored.
 enum class Component : std::uint8_t {
   kNode,
   kLine,
@@ -38,7 +39,9 @@ enum class Component : std::uint8_t {
   kAsymPowerSensor,
   kSymCurrentSensor,
   kAsymCurrentSensor,
+  kAsymLine,
 };
+inline constexpr std::size_t kComponentCount = static_cast<std::size_t>(Component::kAsymLine) + 1;
 
 // Returns the component's name in PGM JSON, such as "sym_gen".
 std::string_view get_component_name(Component component);
@@ -79,6 +82,21 @@ struct Line {
   std::optional<double> r0, x0, c0, tan0;
 
   bool operator==(const Line&) const = default;
+};
+
+// The lower triangle of a symmetric matrix over the conductors a, b, c and n, by rows: aa, ba, bb, ca, ... nn.
+using ConductorMatrix = std::array<std::optional<double>, 10>;
+inline constexpr std::size_t kFirstNeutralEntry = 6;
+
+struct AsymLine {
+  Id id = 0;
+  Id from_node = 0, to_node = 0;
+  bool from_status = true, to_status = true;
+  ConductorMatrix r, x, c;       // c has no neutral entries
+  std::optional<double> c0, c1;  // together they replace c
+  std::optional<double> i_n;
+
+  bool operator==(const AsymLine&) const = default;
 };
 
 struct Link {
@@ -212,7 +230,9 @@ struct Sensor {
 
 enum class Quantity : std::uint8_t { kVoltage, kPower, kCurrent };
 
-constexpr bool is_sensor(Component component) { return component >= Component::kSymVoltageSensor; }
+constexpr bool is_sensor(Component component) {
+  return component >= Component::kSymVoltageSensor && component <= Component::kAsymCurrentSensor;
+}
 
 constexpr bool is_asymmetric_sensor(Component component) {
   return component == Component::kAsymVoltageSensor || component == Component::kAsymPowerSensor ||

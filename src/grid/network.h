@@ -30,6 +30,7 @@ struct Network {
   std::vector<AsymLoadOrGenerator> asym_loads;
   std::vector<SymLoadOrGenerator> sym_generators;
   std::vector<AsymLoadOrGenerator> asym_generators;
+  std::vector<AsymLine> asym_lines;
   // The sensors of all six components; parsing orders them by component. A sensor index is an index into this vector.
   std::vector<Sensor> sensors;
 
@@ -53,6 +54,7 @@ struct Network {
 template <typename MaybeConstNetwork, typename Visitor>
 void visit_equipment(MaybeConstNetwork& network, Visitor visit) {
   visit(Component::kNode, network.nodes);
+  visit(Component::kAsymLine, network.asym_lines);
   visit(Component::kLine, network.lines);
   visit(Component::kLink, network.links);
   visit(Component::kGenericBranch, network.generic_branches);

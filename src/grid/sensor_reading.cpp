@@ -65,7 +65,7 @@ Reading convert_power(const Phases<Count>& phases) {
       reading.variance[part] += (sigma ? square(*sigma / base) : default_variance) / phase_count;
     }
   }
-  if (!reading.is_usable(0) || !reading.is_usable(1)) {
+  if (std::isinf(reading.variance[0]) || std::isinf(reading.variance[1])) {
     reading.variance.fill(kInfinity);
   }
   return reading;
@@ -138,10 +138,6 @@ void validate_values(const Sensor& sensor, const Phases<Count>& phases, Violatio
       report_missing_column(sensor, column, reason, violations);
     }
   };
-  const auto require_component_sigmas = [&](std::string_view reason) {
-    require_column(kSigmaColumn + 1, reason);
-    require_column(kSigmaColumn + 2, reason);
-  };
 
   const Quantity quantity = get_quantity(sensor.component);
   if (count_values(0) == 0 && (quantity != Quantity::kPower || count_values(1) == 0)) {
@@ -150,12 +146,17 @@ void validate_values(const Sensor& sensor, const Phases<Count>& phases, Violatio
   if (quantity == Quantity::kVoltage) {
     require_column(kSigmaColumn, "u_measured needs it");
   } else if (quantity == Quantity::kCurrent) {
-    require_component_sigmas("i_measured needs it");
+    require_column(kSigmaColumn + 1, "i_measured needs it");
+    require_column(kSigmaColumn + 2, "i_measured needs it");
     if (count_values(0) == phases.size()) {
       require_column(1, "a current sensor has no magnitude-only form");
     }
   } else if (count_values(kSigmaColumn + 1) + count_values(kSigmaColumn + 2) > 0) {
-    require_component_sigmas("p_sigma and q_sigma must be given together");
+    for (std::size_t part = 0; part < 2; ++part) {
+      if (count_values(part) > 0) {
+        require_column(kSigmaColumn + 1 + part, "with p_sigma or q_sigma, each measured power needs its own sigma");
+      }
+    }
   } else {
     require_column(kSigmaColumn, "a measured power needs power_sigma, or both p_sigma and q_sigma");
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "grid/asym_line.h"
 #include "grid/attributes.h"
 #include "grid/extension_validation.h"
 #include "grid/sensor_reading.h"
@@ -17,8 +18,8 @@ bool has_terminal(Component component, TerminalType terminal) {
   switch (terminal) {
     case TerminalType::kBranchFrom:
     case TerminalType::kBranchTo:
-      return component == Component::kLine || component == Component::kGenericBranch ||
-             component == Component::kTransformer;
+      return component == Component::kLine || component == Component::kAsymLine ||
+             component == Component::kGenericBranch || component == Component::kTransformer;
     case TerminalType::kSource:
       return component == Component::kSource;
     case TerminalType::kShunt:
@@ -114,6 +115,18 @@ class ElementValidator {
                        fmt::format("a line needs equal u_rated at both ends, got {} V at node {} and {} V at node {}",
                                    from->u_rated, from->id, to->u_rated, to->id));
     }
+  }
+
+  void check_parameters(const AsymLine& asym_line) {
+    const Line line = compute_balanced_line(asym_line);
+    if (!std::isfinite(line.r1 + line.x1)) {
+      report_violation("r_aa",
+                       "expected an invertible impedance matrix of three phases, with all or none of r_na to x_nn");
+    }
+    if (!std::isfinite(line.c1)) {
+      report_violation("c1", "missing; give both c0 and c1, or all of c_aa to c_cc");
+    }
+    check_parameters(line);
   }
 
   void check_parameters(const GenericBranch& branch) { check_impedance(branch.r1, branch.x1); }

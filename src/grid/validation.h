@@ -23,7 +23,7 @@ class UpdateTargetValidator {
  private:
   ViolationList* violations_;
   // By component and ElementLocation::index.
-  std::array<std::vector<bool>, static_cast<std::size_t>(Component::kAsymCurrentSensor) + 1> is_updated_;
+  std::array<std::vector<bool>, kComponentCount> is_updated_;
 };
 
 inline constexpr std::string_view kDuplicateUpdateMessage = "duplicate; the element is listed more than once";

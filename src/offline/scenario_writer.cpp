@@ -21,9 +21,9 @@ std::span<const std::byte> get_bytes(ElementOutput output) {
 }  // namespace
 
 ScenarioWriter::ScenarioWriter(const grid::Network& network, const grid::ElementIndex& index, unsigned thread_count)
-    : index_(&index), thread_count_(thread_count) {
+    : index_(&index), thread_count_(thread_count), first_rows_(grid::kComponentCount) {
   grid::visit_equipment(network, [&](grid::Component component, const auto& elements) {
-    first_rows_.push_back(row_components_.size());
+    first_rows_[static_cast<std::size_t>(component)] = row_components_.size();
     row_components_.insert(row_components_.end(), elements.size(), component);
   });
   first_rows_.push_back(row_components_.size());

@@ -9,22 +9,28 @@ bool is_unused_component(std::string_view name) {
   return name == "fault" || name == "transformer_tap_regulator" || name == "voltage_regulator";
 }
 
-bool is_unsupported_component(std::string_view name) { return name == "asym_line"; }
-
-JsonValue require_root_key(JsonValue root, std::string_view key) {
-  const auto member = find_member(root, key);
-  if (!member) {
-    throw InputError(
-        "{}: missing; a power-grid-model dataset has the root keys version, type, is_batch, attributes and data", key);
+void check_root_text(JsonValue root, std::string_view key, std::string_view expected, std::string_view alias) {
+  const std::optional<JsonValue> value = find_member(root, key);
+  if (value && get_as<std::string_view>(*value) != expected && get_as<std::string_view>(*value) != alias) {
+    throw InputError("{}: {}", key, describe_mismatch(quote_text(expected), *value));
   }
-  return *member;
 }
 
-void require_root_text(JsonValue root, std::string_view key, std::string_view expected) {
-  const JsonValue value = require_root_key(root, key);
-  if (get_as<std::string_view>(value) != expected) {
-    throw InputError("{}: {}", key, describe_mismatch(quote_text(expected), value));
+// power-grid-model-io saves only the value of `data`.
+JsonValue find_data(JsonValue root) {
+  if (const std::optional<JsonValue> data = find_member(root, "data")) {
+    return *data;
   }
+  JsonObject scenario;
+  if ((root.is_array() ? root.at(0).get(scenario) : root.get(scenario)) != simdjson::SUCCESS) {
+    throw InputError("root: {}", describe_mismatch("a power-grid-model dataset object", root));
+  }
+  if (std::none_of(scenario.begin(), scenario.end(),
+                   [](auto member) { return find_component(member.key).has_value(); })) {
+    throw InputError(
+        "data: missing; a power-grid-model dataset has the root keys version, type, is_batch, attributes and data");
+  }
+  return root;
 }
 
 std::vector<std::string_view> read_column_names(Component component, JsonValue list) {
@@ -47,19 +53,16 @@ CompactColumns read_compact_columns(JsonValue attributes) {
   for (const auto [name, list] : require_type<JsonObject>(attributes, "attributes", "an object")) {
     if (const auto component = find_component(name)) {
       columns[*component] = read_column_names(*component, list);
-    } else if (!is_unused_component(name) && !is_unsupported_component(name)) {
+    } else if (!is_unused_component(name)) {
       throw InputError("attributes: unknown component {}", quote_text(name));
     }
   }
   return columns;
 }
 
-void check_skipped_component(std::string_view name, bool is_empty, UnknownKeys unknown_keys,
-                             ViolationList& violations) {
-  if (is_unsupported_component(name)) {
-    if (!is_empty) {
-      violations.add(name, "", "unsupported component; use a line with its positive-sequence parameters");
-    }
+void check_skipped_component(std::string_view name, UnknownKeys unknown_keys, ViolationList& violations) {
+  if (name == "gridse") {
+    violations.add(name, "", "not a component; it belongs beside the root key data, which holds the components");
   } else if (!is_unused_component(name) || unknown_keys == UnknownKeys::kReject) {
     violations.add(quote_text(name), "", "unknown component");
   }
@@ -68,14 +71,14 @@ void check_skipped_component(std::string_view name, bool is_empty, UnknownKeys u
 }  // namespace
 
 Dataset read_dataset(JsonValue root, std::string_view type) {
-  require_type<JsonObject>(root, "root", "a power-grid-model dataset object");
-  require_root_text(root, "version", "1.0");
-  require_root_text(root, "type", type);
-  Dataset dataset{.is_batch = require_type<bool>(require_root_key(root, "is_batch"), "is_batch", "true or false")};
+  const JsonValue data = find_data(root);
+  check_root_text(root, "version", "1.0", "1.0");
+  check_root_text(root, "type", type, type == "input" ? "grid" : type);  // power-grid-model-ds writes "grid".
+  const std::optional<JsonValue> is_batch = find_member(root, "is_batch");
+  Dataset dataset{.is_batch = is_batch ? require_type<bool>(*is_batch, "is_batch", "true or false") : data.is_array()};
   if (const auto attributes = find_member(root, "attributes")) {
     dataset.columns = read_compact_columns(*attributes);
   }
-  const JsonValue data = require_root_key(root, "data");
   if (dataset.is_batch) {
     const auto scenarios = require_type<JsonArray>(data, "data", "an array, since is_batch is true");
     dataset.scenarios.assign(scenarios.begin(), scenarios.end());
@@ -94,7 +97,7 @@ void read_components(JsonValue scenario, const CompactColumns& columns, UnknownK
     const auto elements = get_as<JsonArray>(list);
     const bool is_empty = list.is_null() || (elements && elements->begin() == elements->end());
     if (!component) {
-      check_skipped_component(name, is_empty, unknown_keys, violations);
+      check_skipped_component(name, unknown_keys, violations);
     } else if (!elements && !is_empty) {
       violations.add(name, "", describe_mismatch("an array of elements", list));
     } else if (!is_empty && !lists.emplace(*component, *elements).second) {

@@ -19,7 +19,7 @@ struct Dataset {
   std::vector<JsonValue> scenarios;
 };
 
-// Throws InputError unless `root` has the root keys of a dataset of `type`. The result points into the document.
+// Throws InputError unless `root` is a dataset of `type`, or only its `data`. The result points into the document.
 Dataset read_dataset(JsonValue root, std::string_view type);
 
 // Calls `read_component` for each component of `scenario` that has elements. The order is that of Component, so

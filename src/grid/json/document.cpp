@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/input_error.h"
+#include "grid/json/msgpack.h"
 #include "grid/violation.h"
 
 namespace gridse::grid {
@@ -66,6 +67,10 @@ JsonDocument::JsonDocument(std::string&& json) {
 }
 
 void JsonDocument::parse_text(std::string_view json, bool is_padded) {
+  if (is_msgpack_map(json)) {
+    parse_text(convert_msgpack_to_json(json, kMaxDepth), /*is_padded=*/false);
+    return;
+  }
   if (json.starts_with(kByteOrderMark)) {
     json.remove_prefix(kByteOrderMark.size());
   }

@@ -18,7 +18,7 @@ using JsonObject = simdjson::dom::object;
 // Owns every value that is reached from its root.
 class JsonDocument {
  public:
-  // Throws an InputError with the line and column of a syntax error.
+  // Also reads a MessagePack map. Throws an InputError with the line and column of a syntax error.
   explicit JsonDocument(std::string_view json);
   // Saves the parser's padded copy of the text.
   explicit JsonDocument(std::string&& json);

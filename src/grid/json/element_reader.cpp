@@ -53,6 +53,12 @@ bool assign_member(const PhaseMembers& members, JsonValue value, const Domain& d
   return is_valid;
 }
 
+// PGM's arrays mark an absent 8-bit integer as -128, and power-grid-model-ds saves that number.
+bool is_absent_integer(const Attribute& attribute, JsonValue value) {
+  constexpr std::int64_t kAbsent = -128;
+  return attribute.domain->maximum < -kAbsent && get_as<std::int64_t>(value) == kAbsent;
+}
+
 std::string describe_invalid_value(const Attribute& attribute, JsonValue value) {
   const bool is_per_phase = std::holds_alternative<PhaseMembers>(attribute.member);
   return describe_mismatch(
@@ -159,7 +165,8 @@ void ElementReader::read_member(std::size_t member_index, std::string_view name,
     }
     return;
   }
-  if (value.is_null() || element_violations_.size() > kMaxAttributeCount) {
+  if (value.is_null() || is_absent_integer(attributes[index], value) ||
+      element_violations_.size() > kMaxAttributeCount) {
     return;
   }
   const Attribute& attribute = attributes[index];

@@ -1,5 +1,6 @@
 #include "grid/planning/network_graph.h"
 
+#include "grid/asym_line.h"
 #include "grid/sensor_reading.h"
 
 namespace gridse::grid {
@@ -15,6 +16,7 @@ concept Appliance = requires(Element element) { element.node; };
 BranchKind get_branch_kind(Component component) {
   switch (component) {
     case Component::kLine:
+    case Component::kAsymLine:
       return BranchKind::kLine;
     case Component::kLink:
       return BranchKind::kLink;
@@ -41,6 +43,9 @@ ApplianceKind get_appliance_kind(Component component) {
 
 // Returns the index of the element's appliance or of its first edge.
 Index get_graph_index(const NetworkGraph& graph, ElementLocation location) {
+  if (location.component == Component::kAsymLine) {
+    return location.index;  // Their edges come first.
+  }
   const Index stride = location.component == Component::kThreeWindingTransformer ? kLegCount : 1;
   return graph.component_offsets.at(static_cast<std::size_t>(location.component)) + (stride * location.index);
 }
@@ -73,10 +78,12 @@ template <typename Element>
 void add_element(const Element& element, ElementLocation location, const ElementIndex& index, NetworkGraph& graph) {
   [[maybe_unused]] const auto get_vertex = [&](Id node_id) { return index.get_element(node_id).index; };
   if constexpr (TwoTerminalBranch<Element>) {
-    graph.edges.push_back({.id = element.id,
-                           .element = location.index,
-                           .vertices = {get_vertex(element.from_node), get_vertex(element.to_node)},
-                           .kind = get_branch_kind(location.component)});
+    const BranchKind kind = get_branch_kind(location.component);
+    graph.edges.push_back(
+        {.id = element.id,
+         .element = kind == BranchKind::kLine ? static_cast<Index>(graph.edges.size()) : location.index,
+         .vertices = {get_vertex(element.from_node), get_vertex(element.to_node)},
+         .kind = kind});
   } else if constexpr (Appliance<Element>) {
     graph.appliances.push_back({.id = element.id,
                                 .kind = get_appliance_kind(location.component),
@@ -95,7 +102,8 @@ void add_element(const Element& element, ElementLocation location, const Element
 }
 
 bool is_branch(Component component) {
-  return component >= Component::kLine && component <= Component::kThreeWindingTransformer;
+  return (component >= Component::kLine && component <= Component::kThreeWindingTransformer) ||
+         component == Component::kAsymLine;
 }
 
 template <typename Element>
@@ -232,17 +240,21 @@ NetworkGraph::NetworkGraph(const Network& network)
                  .three_winding_transformers = network.three_winding_transformers} {
   const ElementIndex element_index(network);
   visit_equipment(network, [&]<typename Element>(Component component, const std::vector<Element>& elements) {
-    component_offsets.at(static_cast<std::size_t>(component)) = Appliance<Element> ? appliances.size() : edges.size();
+    if (component != Component::kAsymLine) {
+      component_offsets.at(static_cast<std::size_t>(component)) = Appliance<Element> ? appliances.size() : edges.size();
+    }
     for (Index index = 0; index < elements.size(); ++index) {
       add_element(elements[index], {component, index}, element_index, *this);
     }
   });
-  lines.reserve(network.lines.size());
-  for (const Line& line : network.lines) {
-    const Edge& edge = edges[get_graph_index(*this, {Component::kLine, static_cast<Index>(lines.size())})];
-    const BranchModel model = compute_line_model(line, vertices[edge.vertices[1]].u_rated, network.frequency_hz);
+  lines.reserve(network.asym_lines.size() + network.lines.size());
+  const auto add_line = [&](const Line& line) {
+    const double u_rated = vertices[edges[lines.size()].vertices[1]].u_rated;
+    const BranchModel model = compute_line_model(line, u_rated, network.frequency_hz);
     lines.push_back({model.series_admittance, model.shunt_admittance, model.rating});
-  }
+  };
+  std::ranges::for_each(network.asym_lines, add_line, compute_balanced_line);
+  std::ranges::for_each(network.lines, add_line);
   sensors.reserve(network.sensors.size());
   for (const Sensor& sensor : network.sensors) {
     PlanSensor& converted = sensors.emplace_back(convert_sensor(sensor, element_index, *this));

@@ -66,11 +66,13 @@ TEST(NetworkJson, NamesTheElementAndFieldOfEachViolation) {
   const std::vector<std::tuple<const char*, Json, std::string>> cases = {
       {"/version", "2.0", R"(version: expected "1.0", got "2.0")"},
       {"/type", "update", R"(type: expected "input")"},
-      {"/is_batch", nullptr, "is_batch: missing"},
+      {"/is_batch", 0, "is_batch: expected true or false"},
+      {"/data", nullptr, "data: missing"},
+      {"/data/gridse", Json::object(), "belongs beside the root key data"},
       {"/attributes/node/0", "u", R"(attributes.node: unknown attribute "u")"},
       {"/attributes/node/0", "id", R"(attributes.node: duplicate attribute "id")"},
       {"/data/cable", Json::array(), R"("cable": unknown component)"},
-      {"/data/asym_line/0/id", 99, "asym_line: unsupported"},
+      {"/data/asym_line/0/id", 99, "asym_line 99: r_aa: missing"},
       {"/data/line", 3, "line: expected an array of elements, got 3"},
       {"/data/node", Json::array(), "the network has no nodes"},
       {"/data/node/2", {3}, "node[2]: expected an object, or an array of the 2 values"},
@@ -133,6 +135,14 @@ TEST(NetworkJson, ReportsAllViolationsButNotTheirConsequences) {
                                         {"/data/source/0/node", 99}});
   EXPECT_THAT([&] { parse_network(json); }, throws_input_error("4 errors:"));
   EXPECT_THAT([&] { parse_network(json, 2); }, throws_input_error("the first 2 errors:"));
+}
+
+TEST(NetworkJson, RefusesTruncatedAndDeeplyNestedMessagePack) {
+  std::string bytes;
+  Json::to_msgpack(Json::parse(kSampleNetwork), bytes);
+  EXPECT_EQ(parse_network(bytes), parse_network(kSampleNetwork));
+  EXPECT_THAT([&] { parse_network(bytes.substr(0, 99)); }, throws_input_error("truncated at byte 100"));
+  EXPECT_THAT([] { parse_network("\x81\xA0" + std::string(1'000'000, '\x91')); }, throws_input_error("deeper than 64"));
 }
 
 TEST(NetworkJson, LocatesSyntaxErrors) {
