@@ -373,6 +373,8 @@ paths:
                         connected: {type: boolean}
                         last_error: *last_error
                         counters: *counters
+                        missing_point_count: {type: integer}
+                        missing_points: {type: array, items: {type: string}, maxItems: 1000}
         default: *problem
 
   /v1/snapshots:
@@ -841,6 +843,22 @@ components:
       required: [healthy, problems, period_ms, redundancy, nodes]
       properties:
         healthy: {type: boolean}
+        nodes_healthy: {type: boolean}
+        telemetry:
+          type: array
+          items:
+            type: object
+            required: [name, state, connected_gateways, point_count, missing_point_count, unknown_switch_count]
+            properties:
+              name: {type: string}
+              state: {enum: [receiving, silent, disconnected]}
+              connected_gateways: *strings
+              point_count: {type: integer}
+              missing_point_count: {type: integer}
+              unknown_switch_count: {type: integer}
+              missing_points: *strings
+              message_age_s: {type: integer}
+              last_error: {type: string}
         problems: *strings
         period_ms: {type: integer}
         topology_version: {type: integer}

@@ -27,6 +27,26 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A stream keeps missing its frames."}
+      - alert: GridseTelemetryLost
+        expr: max by (job, source) (gridse_telemetry_source_up) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No gateway receives current values from {{ $labels.source }}."}
+      - alert: GridseTelemetryIncomplete
+        expr: >-
+          min by (job, source) (gridse_telemetry_source_up * gridse_telemetry_missing_points / gridse_telemetry_points) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 20% of the points of {{ $labels.source }} have no current value."}
+      - alert: GridseSwitchStateUnknown
+        expr: min by (job, source) (gridse_telemetry_source_up * gridse_telemetry_unknown_switches) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.source }} reports no valid state for a switch or a tap."}
+      - alert: GridseTelemetryConfigurationInvalid
+        expr: max by (job, node) (gridse_telemetry_configuration_valid) == 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} cannot use its telemetry files."}
       - alert: GridseSlowPublication
         expr: histogram_quantile(0.99, rate(gridse_wait_seconds_bucket[10m])) > 1
         for: 15m

@@ -46,6 +46,18 @@ tests:
         values: "2e9x60 1e9x60"
       - series: gridse_certificate_expiry_timestamp_seconds{job="gridse", instance="a", node="store-0"}
         values: "2596000x120"
+      - series: gridse_telemetry_source_up{job="gridse", instance="a", source="pdc"}
+        values: "1x60 0+0x60"
+      - series: gridse_telemetry_source_up{job="gridse", instance="a", source="meters"}
+        values: "1x120"
+      - series: gridse_telemetry_points{job="gridse", instance="a", source="meters"}
+        values: "100x120"
+      - series: gridse_telemetry_missing_points{job="gridse", instance="a", source="meters"}
+        values: "8x60 30x60"
+      - series: gridse_telemetry_unknown_switches{job="gridse", instance="a", source="meters"}
+        values: "0+0x58 1x62"
+      - series: gridse_telemetry_configuration_valid{job="gridse", instance="a", node="gateway-0"}
+        values: "1x60 0+0x60"
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 60m, exp_samples: []}
       - expr: count without (alertstate, severity) (ALERTS{alertstate="firing"})
@@ -56,6 +68,10 @@ tests:
           - {value: 1, labels: '{alertname="GridseSnapshotsSkipped", job="gridse", reason="no_frames"}'}
           - {value: 1, labels: '{alertname="GridseStaleZones", job="gridse"}'}
           - {value: 1, labels: '{alertname="GridseStreamsMissing", job="gridse"}'}
+          - {value: 1, labels: '{alertname="GridseTelemetryLost", job="gridse", source="pdc"}'}
+          - {value: 1, labels: '{alertname="GridseTelemetryIncomplete", job="gridse", source="meters"}'}
+          - {value: 1, labels: '{alertname="GridseSwitchStateUnknown", job="gridse", source="meters"}'}
+          - {value: 1, labels: '{alertname="GridseTelemetryConfigurationInvalid", job="gridse", node="gateway-0"}'}
           - {value: 1, labels: '{alertname="GridseSlowPublication", job="gridse", instance="a"}'}
           - {value: 1, labels: '{alertname="GridseGatewayUnavailable", job="gridse", instance="a"}'}
           - {value: 1, labels: '{alertname="GridseGatewayUnavailable", job="gridse-2", instance="c"}'}

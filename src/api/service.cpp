@@ -54,6 +54,9 @@ class RoutedService final : public Service {
 
   void fill_report(protocol::NodeReport& report) const override {
     report.set_unready_reason(find_unready_reason(services_).value_or(""));
+    if (services_.telemetry) {
+      *report.mutable_telemetry() = services_.telemetry->get_report();
+    }
   }
 
   void set_tokens(const std::vector<AccessToken>& tokens) override { services_.access.set_tokens(tokens); }

@@ -48,6 +48,16 @@ std::string format_node_table(const Json& nodes) {
   return text;
 }
 
+std::string format_source(const Json& source) {
+  std::string text = fmt::format("{}: {}, {} of {} points missing", source.at("name").get<std::string>(),
+                                 source.at("state").get<std::string>(), format_member(source, "missing_point_count"),
+                                 format_member(source, "point_count"));
+  if (source.at("unknown_switch_count") > 0) {
+    text += fmt::format(", {} switch states or taps unknown", format_member(source, "unknown_switch_count"));
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string format_status_text(const Json& status) {
@@ -61,6 +71,9 @@ std::string format_status_text(const Json& status) {
   add_line("Topology version", format_member(status, "topology_version"));
   add_line("Workers per feeder", format_member(redundancy, "workers_per_feeder"));
   add_line("Synchronized stores", format_member(redundancy, "synchronized_store_count"));
+  for (const Json& source : status.value("telemetry", Json::array())) {
+    add_line("Telemetry", format_source(source));
+  }
   add_line("Health", status.at("healthy") ? "healthy" : "DEGRADED");
   for (const Json& problem : status.at("problems")) {
     add_line("Problem", problem);

@@ -14,15 +14,20 @@ constexpr std::chrono::milliseconds kPollInterval{250};
 struct StatusArguments {
   std::filesystem::path cluster_file;
   bool prints_json = false;
+  bool ignores_telemetry = false;
   unsigned wait_s = 0;
+
+  [[nodiscard]] bool is_healthy(const api::Json& status) const {
+    return status.at("healthy") || (ignores_telemetry && status.value("nodes_healthy", false));
+  }
 };
 
-// Returns the first healthy status, or the last one when `wait` has passed.
-api::Json poll_status(client::ClusterClient& client, std::chrono::seconds wait) {
-  const auto deadline = std::chrono::steady_clock::now() + wait;
+// Returns the first healthy status, or the last one when wait_s has passed.
+api::Json poll_status(client::ClusterClient& client, const StatusArguments& arguments) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(arguments.wait_s);
   for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(kPollInterval)) {
     try {
-      if (api::Json status = client.fetch_json("/v1/status"); status.at("healthy")) {
+      if (api::Json status = client.fetch_json("/v1/status"); arguments.is_healthy(status)) {
         return status;
       }
     } catch (const protocol::UnavailableError&) {
@@ -34,9 +39,9 @@ api::Json poll_status(client::ClusterClient& client, std::chrono::seconds wait) 
 
 void print_status(const StatusArguments& arguments) {
   client::ClusterClient client(arguments.cluster_file, kStatusTimeout);
-  const api::Json status = poll_status(client, std::chrono::seconds(arguments.wait_s));
+  const api::Json status = poll_status(client, arguments);
   fmt::print("{}", arguments.prints_json ? status.dump(2) + '\n' : api::format_status_text(status));
-  if (!status.at("healthy")) {
+  if (!arguments.is_healthy(status)) {
     throw CLI::RuntimeError(1);
   }
 }
@@ -46,7 +51,10 @@ void configure_status(CLI::App& command) {
   command.add_option("--cluster", arguments->cluster_file, "The cluster's cluster.json")->required();
   command.add_flag("--json", arguments->prints_json, "Print JSON, with the feeders of each worker");
   command.add_option("--wait-s", arguments->wait_s, "Wait up to this many seconds until the cluster is healthy");
-  command.footer("Exits with 1 unless the cluster is healthy: every node is ready, so any one machine may be stopped.");
+  command.add_flag("--ignore-telemetry", arguments->ignores_telemetry, "Judge only the nodes, as in a rolling restart");
+  command.footer(
+      "Exits with 1 unless the cluster is healthy: every node is ready, so any one machine may be stopped, and no "
+      "telemetry source is lost.");
   command.callback([arguments] { print_status(*arguments); });
 }
 

@@ -9,6 +9,7 @@ Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t ti
       timing_(timing),
       handlers_(std::move(handlers)),
       point_states_(model.map.points.size()),
+      monitor_(model, statuses_, timing.period),
       substitutes_(model, timing.period),
       assembler_(model, substitutes_, statuses_, timing, time_ms, handlers_.on_frame) {
   for (const SourceConfig& source : model.config.sources) statuses_.emplace_back(source.name);
@@ -20,35 +21,57 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
   const PointGroup& group = entry == model_.groups[source].end() ? unmapped_group : entry->second;
   SourceStatus& status = statuses_[source];
   status.increment_counter("messages");
+  monitor_.record_message(source, arrival_time_ms);
+  Arrival arrival{source, message, group, arrival_time_ms};
+  if (const auto* options = std::get_if<mqtt::ClientOptions>(&model_.config.sources[source].options)) {
+    arrival.metadata.emplace(message, group, *options);
+  }
 
-  const std::int64_t time_ms = message.time_ms.value_or(arrival_time_ms);
-  const Milliseconds lead(time_ms - arrival_time_ms);
-  const bool has_known_age = message.time_ms || !message.is_retained;
   std::vector<SwitchReport> reports;
-  for (const Match& match : match_samples(source, group, message)) {
+  for (const Match& match : match_samples(arrival)) {
     const bool is_measurement = model_.map.points[match.point].is_measurement();
+    const std::int64_t time_ms = match.time_ms.value_or(arrival_time_ms);
     // A switching operation may be announced as early as the topology log accepts it.
-    if (lead > (is_measurement ? timing_.wait : timing_.period)) {
+    if (Milliseconds(time_ms - arrival_time_ms) > (is_measurement ? timing_.wait : timing_.period)) {
       status.increment_counter("early_values");
-    } else if (is_measurement && has_known_age) {
-      add_measurement(source, match, time_ms, message.time_ms.has_value());
+      if (!is_measurement) monitor_.record_invalid_value(match.point);
+    } else if (is_measurement && (match.time_ms || !message.is_retained)) {
+      add_measurement(arrival, match);
     } else if (is_measurement) {
       status.increment_counter("retained_values_without_time");
     } else if (match.value) {
-      point_states_[match.point].has_delivered = true;
+      monitor_.record_switch_state(match.point);
       reports.push_back({match.point, static_cast<int>(match.value->value), time_ms});
+    } else {
+      monitor_.record_invalid_value(match.point);
     }
   }
-  if (has_known_age && lead <= timing_.wait) {
-    for (const Index point : group.on_change_points)
-      substitutes_.confirm_value(point, time_ms, status.get_interruption_count());
-  } else if (!message.is_retained && !group.on_change_points.empty()) {
-    status.mark_interrupted();
-  }
+  confirm_unchanged_values(arrival);
   if (!reports.empty()) handlers_.on_switch_reports(std::move(reports));
 }
 
-std::vector<Collector::Match> Collector::match_samples(Index source, const PointGroup& group, const Message& message) {
+void Collector::confirm_unchanged_values(const Arrival& arrival) {
+  SourceStatus& status = statuses_[arrival.source];
+  for (const Index point : arrival.group.on_change_points) {
+    std::optional<std::int64_t> device_time_ms;
+    try {
+      device_time_ms = arrival.metadata->find_time_ms(model_.map.points[point], arrival.time_ms);
+      arrival.metadata->check_quality(model_.map.points[point]);
+    } catch (const InputError&) {
+      continue;
+    }
+    if (arrival.message.is_retained && !device_time_ms) continue;
+    const std::int64_t time_ms = device_time_ms.value_or(arrival.time_ms);
+    if (Milliseconds(time_ms - arrival.time_ms) > timing_.wait) {
+      if (!arrival.message.is_retained) status.mark_interrupted();
+    } else if (substitutes_.confirm_value(point, time_ms, status.get_interruption_count())) {
+      monitor_.record_measurement(point, time_ms, arrival.time_ms);
+    }
+  }
+}
+
+std::vector<Collector::Match> Collector::match_samples(const Arrival& arrival) {
+  const auto& [source, message, group, arrival_time_ms, metadata] = arrival;
   std::vector<Match> matches;
   matches.reserve(message.samples.size());
   for (const Sample& sample : message.samples) {
@@ -65,7 +88,7 @@ std::vector<Collector::Match> Collector::match_samples(Index source, const Point
   for (Match& match : matches) {
     ++point_states_[match.point].match_count;
     try {
-      match.value = convert_sample(model_.map.points[match.point], *match.sample);
+      convert_match(arrival, match);
     } catch (const InputError& error) {
       record_point_error(match.point, error.what());
     }
@@ -80,13 +103,29 @@ std::vector<Collector::Match> Collector::match_samples(Index source, const Point
   return matches;
 }
 
+void Collector::convert_match(const Arrival& arrival, Match& match) {
+  const Point& point = model_.map.points[match.point];
+  match.time_ms = arrival.metadata ? arrival.metadata->find_time_ms(point, arrival.time_ms) : arrival.message.time_ms;
+  if (arrival.metadata) arrival.metadata->check_quality(point);
+  if (point.kind == PointKind::kStatus && point.get_encoding().open_values.is_empty()) {
+    bool& is_double_point = point_states_[match.point].is_double_point;
+    is_double_point = is_double_point || match.sample->value == 2;
+    if (is_double_point) {
+      throw InputError("the device has sent the status 2, so 1 may mean open; set open_values and closed_values");
+    }
+  }
+  match.value = convert_sample(point, *match.sample);
+}
+
 void Collector::record_point_error(Index point, std::string_view error) {
   const Point& row = model_.map.points[point];
   statuses_[*model_.point_sources[point]].record_error(
       "invalid_values", fmt::format("row {}, {:?}: {}", row.row_number, format_point_address(*row.address), error));
 }
 
-void Collector::add_measurement(Index source, const Match& match, std::int64_t time_ms, bool has_timestamp) {
+void Collector::add_measurement(const Arrival& arrival, const Match& match) {
+  const Index source = arrival.source;
+  const std::int64_t time_ms = match.time_ms.value_or(arrival.time_ms);
   const Point& point = model_.map.points[match.point];
   SourceStatus& status = statuses_[source];
   if (point.hold) {
@@ -96,7 +135,7 @@ void Collector::add_measurement(Index source, const Match& match, std::int64_t t
   const auto* options = std::get_if<mqtt::ClientOptions>(&model_.config.sources[source].options);
   const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time_ms - timing_.period.count() / 2);
   const bool is_aligned = point.is_synchronized || options == nullptr
-                              ? has_timestamp && time_ms == snapshot_id
+                              ? match.time_ms == snapshot_id
                               : std::abs(time_ms - snapshot_id) <= options->tolerance.count();
   std::string_view refusal = "unaligned_values";
   if (is_aligned) {
@@ -105,8 +144,10 @@ void Collector::add_measurement(Index source, const Match& match, std::int64_t t
   }
   if (!refusal.empty() && !point.hold) {
     status.increment_counter(refusal);
-  } else if (match.value) {
-    point_states_[match.point].has_delivered = true;
+  } else if (!match.value) {
+    monitor_.record_invalid_value(match.point);
+  } else if (!monitor_.record_measurement(match.point, time_ms, arrival.time_ms)) {
+    status.increment_counter("expired_values");
   }
 }
 

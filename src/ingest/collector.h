@@ -3,7 +3,9 @@
 // Maps the sources' messages to points, aligns them to snapshots, and passes on frames and switch reports. It has no
 // clock and does no I/O. A device's time never moves the snapshots: a value that is early or late is only counted.
 
+#include "ingest/delivery_monitor.h"
 #include "ingest/frame_assembler.h"
+#include "ingest/mqtt/metadata.h"
 
 namespace gridse::ingest {
 
@@ -32,30 +34,41 @@ class Collector {
 
   // By source index.
   [[nodiscard]] std::vector<SourceStatus>& get_statuses() { return statuses_; }
-  // Whether the point has ever delivered a value that was used.
-  [[nodiscard]] bool has_delivered(Index point) const { return point_states_[point].has_delivered; }
+  [[nodiscard]] const DeliveryMonitor& get_monitor() const { return monitor_; }
 
  private:
   struct PointState {
     std::uint32_t match_count = 0;  // in the current message
-    bool has_delivered = false;
+    bool is_double_point = false;   // it has sent a 2, although its row has the single-point encoding
   };
   struct Match {
     Index point = 0;
     const Sample* sample = nullptr;
     std::optional<PointValue> value;
+    std::optional<std::int64_t> time_ms;  // the device's
+  };
+  struct Arrival {
+    Index source = 0;
+    const Message& message;
+    const PointGroup& group;
+    std::int64_t time_ms = 0;
+    std::optional<mqtt::MessageMetadata> metadata;
   };
 
   // Returns one entry per mapped sample.
-  std::vector<Match> match_samples(Index source, const PointGroup& group, const Message& message);
+  std::vector<Match> match_samples(const Arrival& arrival);
+  // Throws InputError.
+  void convert_match(const Arrival& arrival, Match& match);
   void record_point_error(Index point, std::string_view error);
-  void add_measurement(Index source, const Match& match, std::int64_t time_ms, bool has_timestamp);
+  void add_measurement(const Arrival& arrival, const Match& match);
+  void confirm_unchanged_values(const Arrival& arrival);
 
   const TelemetryModel& model_;
   Timing timing_;
   Handlers handlers_;
   std::vector<SourceStatus> statuses_;
   std::vector<PointState> point_states_;
+  DeliveryMonitor monitor_;
   Substitutes substitutes_;
   FrameAssembler assembler_;
 };

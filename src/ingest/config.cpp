@@ -12,7 +12,7 @@ namespace fs = std::filesystem;
 
 constexpr std::int64_t kFormatVersion = 1;
 constexpr std::int64_t kMaxDurationMs = 3'600'000;
-constexpr int kMaxUtcOffsetMinutes = 14 * 60;
+constexpr int kMaxTopicsPerRequest = 100'000;
 constexpr double kMaxProfileFactor = 1e6;
 constexpr std::array<std::string_view, 3> kTlsKeys = {"authority", "certificate", "private_key"};
 
@@ -27,6 +27,11 @@ std::optional<std::string> take_optional_string(toml::table& table, std::string_
 std::optional<Milliseconds> take_duration(toml::table& table, std::string_view key, std::int64_t minimum) {
   if (!table.contains(key)) return std::nullopt;
   return Milliseconds(take_integer(table, key, minimum, kMaxDurationMs));
+}
+
+std::optional<std::chrono::minutes> take_utc_offset(toml::table& table, std::string_view key) {
+  if (!table.contains(key)) return std::nullopt;
+  return std::chrono::minutes(take_integer(table, key, -kMaxUtcOffset.count(), kMaxUtcOffset.count()));
 }
 
 // Returns an empty list if the key is absent.
@@ -64,7 +69,8 @@ c37118::ClientOptions parse_c37118_source(toml::table& table) {
   }
   options.prefers_configuration_3 = table.contains("configuration") && take_integer(table, "configuration", 2, 3) == 3;
   options.timeout = take_duration(table, "timeout_ms", 1500).value_or(options.timeout);
-  options.quality = {take_flag(table, "accept_arrival_time"), take_flag(table, "accept_modified_data")};
+  options.quality = {take_flag(table, "accept_arrival_time"), take_flag(table, "accept_modified_data"),
+                     take_flag(table, "ignore_digital_masks")};
   return options;
 }
 
@@ -85,6 +91,11 @@ mqtt::ClientOptions parse_mqtt_source(toml::table& table, const fs::path& direct
     options.tls->private_key = directory / take_string(table, "private_key");
   }
   options.tolerance = take_duration(table, "tolerance_ms", 0).value_or(options.tolerance);
+  options.utc_offset = take_utc_offset(table, "utc_offset_minutes");
+  options.client_id = take_optional_string(table, "client_id").value_or("");
+  if (const std::string_view key = "topics_per_request"; table.contains(key)) {
+    options.topics_per_request = take_integer(table, key, 1, kMaxTopicsPerRequest);
+  }
   return options;
 }
 
@@ -131,10 +142,7 @@ TelemetryConfig parse_config(toml::table& root, const fs::path& directory) {
   const auto parse_source_tables = [&](toml::table& tables) { return parse_sources(tables, directory); };
   config.sources = take_optional_table(root, "sources", parse_source_tables).value_or(config.sources);
   config.profiles = take_optional_table(root, "profiles", parse_profiles).value_or(config.profiles);
-  if (const std::string_view key = "profile_utc_offset_minutes"; root.contains(key)) {
-    config.profile_utc_offset =
-        std::chrono::minutes(take_integer(root, key, -kMaxUtcOffsetMinutes, kMaxUtcOffsetMinutes));
-  }
+  config.profile_utc_offset = take_utc_offset(root, "profile_utc_offset_minutes").value_or(config.profile_utc_offset);
   return config;
 }
 

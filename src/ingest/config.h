@@ -11,6 +11,7 @@ namespace gridse::ingest {
 
 inline constexpr std::string_view kTelemetryFileName = "telemetry.toml";
 inline constexpr std::string_view kPointMapFileName = "points.csv";
+inline constexpr std::chrono::minutes kMaxUtcOffset = std::chrono::hours(14);
 
 struct SourceConfig {
   std::string name;

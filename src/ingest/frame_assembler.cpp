@@ -5,6 +5,8 @@
 namespace gridse::ingest {
 namespace {
 
+constexpr int kMissedIntervalLimit = 3;
+
 void widen_sigma(std::optional<double>& sigma, double own_part, double clock_part) {
   sigma = std::max(sigma.value_or(0), clock_part == 0 ? own_part : std::hypot(own_part, clock_part));
 }
@@ -23,6 +25,10 @@ void store_value(const Point& point, const LabelledValue& labelled, const Indexe
       widen_sigma(first.sigma, labelled.sigma, value * angle_sigma);
       break;
     case grid::Quantity::kPower:
+      // An absent value gets a sigma too, because the network's may be absent or infinite.
+      for (grid::SensorValues& phase : update.phases) {
+        for (std::optional<double>& sigma : phase.component_sigma) sigma = sigma.value_or(labelled.sigma);
+      }
       values.component_sigma[point.get_part()] = labelled.sigma;
       break;
     case grid::Quantity::kCurrent:
@@ -34,12 +40,31 @@ void store_value(const Point& point, const LabelledValue& labelled, const Indexe
   }
 }
 
-// Only a voltage is a valid reading without its second part.
-bool is_complete(const grid::SensorUpdate& update) {
+bool is_usable(const grid::SensorUpdate& update) {
   const auto has_part = [&update](std::size_t part) {
     return std::ranges::all_of(update.phases, [part](const auto& values) { return values.measured[part].has_value(); });
   };
-  return has_part(0) && (has_part(1) || grid::get_quantity(update.component) == grid::Quantity::kVoltage);
+  switch (grid::get_quantity(update.component)) {
+    case grid::Quantity::kVoltage:
+      return has_part(0);
+    case grid::Quantity::kPower:
+      return has_part(0) || has_part(1);
+    default:
+      return has_part(0) && has_part(1);
+  }
+}
+
+// Returns nothing unless both terms exist.
+std::optional<LabelledValue> add_terms(const std::optional<LabelledValue>& first,
+                                       const std::optional<LabelledValue>& second) {
+  if (!first || !second || !std::isfinite(first->value.value + second->value.value)) return std::nullopt;
+  return LabelledValue{{first->value.value + second->value.value},
+                       std::hypot(first->sigma, second->sigma),
+                       std::max(first->origin, second->origin)};
+}
+
+bool has_same_target(const Point& first, const Point& second) {
+  return first.element_id == second.element_id && first.phase == second.phase && first.kind == second.kind;
 }
 
 }  // namespace
@@ -54,6 +79,7 @@ FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& s
       on_frame_(std::move(on_frame)),
       streams_(model.network.catalog.get_stream_names().size()),
       locations_(model.map.points.size()),
+      cadences_(model.map.points.size()),
       first_open_snapshot_id_(timing.get_next_snapshot_id(time_ms)) {
   for (Index index = 0; index < model.map.points.size(); ++index) {
     const Point& point = model.map.points[index];
@@ -64,6 +90,7 @@ FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& s
     stream.points.push_back(index);
     if (const std::optional<Index> source = model.point_sources[index]) {
       ++stream.awaited_count;
+      cadences_[index] = {first_open_snapshot_id_ - timing.period.count(), timing.period.count()};
       stream.sources.insert(*source);
     }
   }
@@ -74,10 +101,16 @@ FrameAssembler::Outcome FrameAssembler::add_value(Index point, std::int64_t snap
   if (snapshot_id < first_open_snapshot_id_) return Outcome::kLate;
   const auto [stream, slot] = locations_[point];
   PendingFrame& frame = get_pending_frame(snapshot_id, stream);
+  if (Cadence& cadence = cadences_[point]; snapshot_id > cadence.last_snapshot_id) {
+    // A slow point with a hold is not worth a wait in every snapshot: the next one uses its value.
+    if (!model_.map.points[point].hold) cadence.interval_ms = snapshot_id - cadence.last_snapshot_id;
+    cadence.last_snapshot_id = snapshot_id;
+  }
   const std::size_t awaited_count = streams_[stream].awaited_count;
   if (frame.is_released) return frame.arrived_count == awaited_count ? Outcome::kDuplicate : Outcome::kLate;
   if (frame.slots[slot].has_arrived) return Outcome::kDuplicate;
-  frame.slots[slot] = {true, value};
+  if (frame.slots[slot].is_expected) --*frame.outstanding_count;
+  frame.slots[slot] = {.has_arrived = true, .value = value};
   if (++frame.arrived_count == awaited_count) release_frame(snapshot_id, stream, frame);
   return Outcome::kAccepted;
 }
@@ -92,16 +125,15 @@ std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
   std::int64_t next_time_ms = timing_.get_next_snapshot_id(time_ms);
   for (std::int64_t snapshot_id = first_open_snapshot_id_; snapshot_id <= time_ms;
        snapshot_id += timing_.period.count()) {
+    const Milliseconds age(time_ms - snapshot_id);
     for (Index stream = 0; stream < streams_.size(); ++stream) {
       PendingFrame& frame = get_pending_frame(snapshot_id, stream);
       if (frame.is_released) continue;
-      if (snapshot_id + compute_release_delay(snapshot_id, streams_[stream], frame).count() <= time_ms) {
-        release_frame(snapshot_id, stream, frame);
-      }
+      if (frame.outstanding_count == 0) frame.saved_wait = std::max(frame.saved_wait, timing_.wait - age);
+      if (is_due(snapshot_id, age, streams_[stream], frame)) release_frame(snapshot_id, stream, frame);
     }
-    for (const FrameRank rank : {FrameRank::kHeld, FrameRank::kIncomplete, FrameRank::kDisconnected}) {
-      const std::int64_t release_time_ms = snapshot_id + timing_.get_release_delay(rank).count();
-      if (release_time_ms > time_ms) next_time_ms = std::min(next_time_ms, release_time_ms);
+    if (const Milliseconds remainder = timing_.get_last_release_delay() - age; remainder.count() > 0) {
+      next_time_ms = std::min(next_time_ms, time_ms + 1 + (remainder.count() - 1) % timing_.get_rank_step().count());
     }
   }
   first_open_snapshot_id_ = std::max(first_open_snapshot_id_, timing_.get_next_snapshot_id(time_ms - last_delay_ms));
@@ -111,23 +143,30 @@ std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
 
 FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t snapshot_id, Index stream) {
   PendingFrame& frame = pending_frames_.try_emplace(snapshot_id, streams_.size()).first->second[stream];
-  if (!frame.is_released) frame.slots.resize(streams_[stream].points.size());
+  if (frame.is_released || !frame.slots.empty()) return frame;
+  frame.slots.reserve(streams_[stream].points.size());
+  for (const Index point : streams_[stream].points) {
+    const auto [last_snapshot_id, interval_ms] = cadences_[point];
+    frame.slots.push_back({.is_expected = snapshot_id <= last_snapshot_id + kMissedIntervalLimit * interval_ms});
+    if (frame.slots.back().is_expected) frame.outstanding_count = frame.outstanding_count.value_or(0) + 1;
+  }
   return frame;
 }
 
-Milliseconds FrameAssembler::compute_release_delay(std::int64_t snapshot_id, const Stream& stream,
-                                                   const PendingFrame& frame) const {
-  if (stream.awaited_count == 0) return {};
+bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
+                            const PendingFrame& frame) const {
+  if (stream.awaited_count == 0) return true;
   if (!std::ranges::all_of(stream.sources, [this](Index source) { return statuses_[source].is_connected(); })) {
-    return timing_.get_release_delay(FrameRank::kDisconnected);
+    return age >= timing_.get_release_delay(FrameRank::kDisconnected);
   }
+  if (age + frame.saved_wait < timing_.get_release_delay(FrameRank::kHeld)) return false;
   for (std::size_t slot = 0; slot < stream.points.size(); ++slot) {
     if (frame.slots[slot].has_arrived || !model_.point_sources[stream.points[slot]]) continue;
     const std::optional<LabelledValue> substitute = substitutes_.find_substitute(stream.points[slot], snapshot_id);
     if (!substitute || substitute->origin != grid::Origin::kHeld)
-      return timing_.get_release_delay(FrameRank::kIncomplete);
+      return age + frame.saved_wait >= timing_.get_release_delay(FrameRank::kIncomplete);
   }
-  return timing_.get_release_delay(FrameRank::kHeld);
+  return true;
 }
 
 void FrameAssembler::release_frame(std::int64_t snapshot_id, Index stream, PendingFrame& frame) {
@@ -135,19 +174,24 @@ void FrameAssembler::release_frame(std::int64_t snapshot_id, Index stream, Pendi
   const std::vector<Slot> slots = std::exchange(frame.slots, {});
   std::vector<grid::SensorUpdate> updates;
   updates.reserve(slots.size());
+  const std::vector<Index>& points = streams_[stream].points;
+  const auto find_value = [&](std::size_t slot) {
+    return slots[slot].value ? LabelledValue{*slots[slot].value, model_.map.points[points[slot]].sigma}
+                             : substitutes_.find_substitute(points[slot], snapshot_id);
+  };
   for (std::size_t slot = 0; slot < slots.size(); ++slot) {
-    const Index point_index = streams_[stream].points[slot];
-    const Point& point = model_.map.points[point_index];
+    const Point& point = model_.map.points[points[slot]];
     if (updates.empty() || updates.back().id != point.element_id) {
       updates.push_back({point.element_id, point.component});
       if (grid::is_asymmetric_sensor(point.component)) updates.back().phases.resize(grid::kPhaseCount);
     }
-    const std::optional<LabelledValue> value = slots[slot].value
-                                                   ? LabelledValue{*slots[slot].value, point.sigma}
-                                                   : substitutes_.find_substitute(point_index, snapshot_id);
+    std::optional<LabelledValue> value = find_value(slot);
+    while (slot + 1 < slots.size() && has_same_target(point, model_.map.points[points[slot + 1]])) {
+      value = add_terms(value, find_value(++slot));
+    }
     if (value) store_value(point, *value, model_.network, updates.back());
   }
-  std::erase_if(updates, std::not_fn(is_complete));
+  std::erase_if(updates, std::not_fn(is_usable));
   if (!updates.empty()) on_frame_({snapshot_id, model_.network.catalog.get_stream_names()[stream], std::move(updates)});
 }
 

@@ -5,6 +5,9 @@
 // Two gateways build the same frames, and the first to reach the workers is used. So a frame with more information is
 // released earlier, and a gateway that has restarted or lost a source cannot win against a healthy one. A frame whose
 // points have all arrived is released at once.
+//
+// A point that has missed three of its intervals is not expected, and the wait ends when the expected points have
+// arrived. That does not apply to a gateway that has lost a source, since the other gateway may be waiting for it.
 
 #include "grid/frame.h"
 #include "ingest/substitutes.h"
@@ -22,9 +25,10 @@ struct Timing {
   Milliseconds period{};
   Milliseconds wait{};
 
+  [[nodiscard]] Milliseconds get_rank_step() const { return std::max(wait / 12, Milliseconds(1)); }
   // Both count from the snapshot's time.
   [[nodiscard]] Milliseconds get_release_delay(FrameRank rank) const {
-    return wait + wait * static_cast<int>(rank) / 12;
+    return wait + get_rank_step() * static_cast<int>(rank);
   }
   [[nodiscard]] Milliseconds get_last_release_delay() const { return get_release_delay(FrameRank::kDisconnected); }
   // Returns the first snapshot ID after `time_ms`.
@@ -60,22 +64,29 @@ class FrameAssembler {
     std::set<Index> sources;
   };
   struct Slot {
+    bool is_expected = false;
     bool has_arrived = false;
     std::optional<PointValue> value;
   };
   struct PendingFrame {
     std::vector<Slot> slots;  // one per Stream::points, from the first arrival until the release
     std::size_t arrived_count = 0;
+    std::optional<std::size_t> outstanding_count;  // of the expected points; empty if none is expected
+    Milliseconds saved_wait{0};
     bool is_released = false;
   };
   struct Location {
     Index stream = 0;
     Index slot = 0;
   };
+  struct Cadence {
+    std::int64_t last_snapshot_id = 0;  // for which the point arrived
+    std::int64_t interval_ms = 0;
+  };
 
   PendingFrame& get_pending_frame(std::int64_t snapshot_id, Index stream);
-  [[nodiscard]] Milliseconds compute_release_delay(std::int64_t snapshot_id, const Stream& stream,
-                                                   const PendingFrame& frame) const;
+  [[nodiscard]] bool is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
+                            const PendingFrame& frame) const;
   void release_frame(std::int64_t snapshot_id, Index stream, PendingFrame& frame);
 
   const TelemetryModel& model_;
@@ -85,6 +96,7 @@ class FrameAssembler {
   FrameHandler on_frame_;
   std::vector<Stream> streams_;      // by the catalog's stream index
   std::vector<Location> locations_;  // by point index
+  std::vector<Cadence> cadences_;    // by point index
   std::int64_t first_open_snapshot_id_;
   std::map<std::int64_t, std::vector<PendingFrame>> pending_frames_;  // by snapshot ID, then by stream
 };

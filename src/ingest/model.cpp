@@ -15,6 +15,10 @@ void check_c37118_point(const Point& point, const IndexedNetwork& network) {
     throw InputError("address: expected {}/PMU_ID#CHANNEL, got {:?}", source, format_point_address(*point.address));
   }
   if (point.hold) throw InputError("hold_s: only a point of an MQTT source can be held");
+  if (const PointEncoding& encoding = point.get_encoding();
+      !encoding.quality_key.empty() || !encoding.good_values.is_empty() || !encoding.time_key.empty()) {
+    throw InputError("quality_key, good_values, time_key: they apply only to a point of an MQTT source");
+  }
   if (point.kind == PointKind::kAngle) throw InputError("unit: a phasor's row gives its angle too; remove this row");
   if (point.kind != PointKind::kCurrent) return;
   if (!network.get_sensor(point.element_id).sensor.phases.front().component_sigma[1]) {
@@ -61,6 +65,17 @@ void bind_point(Index point_index, const std::map<std::string, Index>& source_in
   if (point.hold && point.hold->is_reported_on_change) group.on_change_points.push_back(point_index);
 }
 
+void set_topics(const std::map<std::string, PointGroup>& groups, mqtt::ClientOptions& options) {
+  const std::set filters(options.topic_filters.begin(), options.topic_filters.end());
+  for (const auto& [topic, group] : groups) {
+    if (filters.empty() || filters.contains(topic) ||
+        std::ranges::any_of(filters, std::bind_front(mqtt::matches_topic_filter, topic))) {
+      options.expected_topics.push_back(topic);
+    }
+  }
+  if (filters.empty()) options.topic_filters = options.expected_topics;
+}
+
 }  // namespace
 
 TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork indexed_network, PointMap point_map)
@@ -82,8 +97,7 @@ TelemetryModel::TelemetryModel(TelemetryConfig telemetry_config, IndexedNetwork 
   violations.throw_if_any();
   for (Index source = 0; source < config.sources.size(); ++source) {
     auto* options = std::get_if<mqtt::ClientOptions>(&config.sources[source].options);
-    if (options == nullptr || !options->topic_filters.empty()) continue;
-    for (const auto& [topic, group] : groups[source]) options->topic_filters.push_back(topic);
+    if (options != nullptr) set_topics(groups[source], *options);
   }
 }
 

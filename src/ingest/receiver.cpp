@@ -1,12 +1,14 @@
 #include "ingest/receiver.h"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "ingest/c37118/client.h"
 #include "ingest/mqtt/subscriber.h"
 
 namespace gridse::ingest {
 
 Receiver::Receiver(net::EventLoop& loop, const TelemetryModel& model, Timing timing, std::size_t gateway_index,
-                   Clock get_time_ms, Collector::Handlers handlers)
+                   std::string_view gateway_name, Clock get_time_ms, Collector::Handlers handlers)
     : get_time_ms_(std::move(get_time_ms)),
       collector_(model, timing, get_time_ms_(), std::move(handlers)),
       timer_(loop) {
@@ -19,7 +21,9 @@ Receiver::Receiver(net::EventLoop& loop, const TelemetryModel& model, Timing tim
     if (const auto* phasor_options = std::get_if<c37118::ClientOptions>(&options)) {
       sources_.push_back(c37118::make_source(loop, *phasor_options, gateway_index, timing.period, status, on_message));
     } else {
-      sources_.push_back(mqtt::make_source(loop, std::get<mqtt::ClientOptions>(options), status, on_message));
+      mqtt::ClientOptions broker_options = std::get<mqtt::ClientOptions>(options);
+      boost::replace_all(broker_options.client_id, mqtt::kGatewayPlaceholder, gateway_name);
+      sources_.push_back(mqtt::make_source(loop, broker_options, status, on_message));
     }
   }
   release_due_frames();

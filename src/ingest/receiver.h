@@ -14,7 +14,7 @@ class Receiver {
   // `model` must outlive the receiver, and `loop` must not run after its destruction. `gateway_index` counts among the
   // gateways that connect to the sources. Throws InputError.
   Receiver(net::EventLoop& loop, const TelemetryModel& model, Timing timing, std::size_t gateway_index,
-           Clock get_time_ms, Collector::Handlers handlers);
+           std::string_view gateway_name, Clock get_time_ms, Collector::Handlers handlers);
 
   [[nodiscard]] Collector& get_collector() { return collector_; }
 

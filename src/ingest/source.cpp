@@ -6,6 +6,11 @@
 
 namespace gridse::ingest {
 
+std::string describe_value(const Sample& sample) {
+  if (!sample.text.empty()) return fmt::format("{:?}", sample.text);
+  return sample.value ? fmt::format("{:g}", *sample.value) : "invalid";
+}
+
 void SourceStatus::increment_counter(std::string_view counter, std::uint64_t amount) {
   if (amount > 0) counters_[counter] += amount;
 }
@@ -29,6 +34,7 @@ void SourceStatus::mark_connected() {
 
 void SourceStatus::mark_disconnected(std::string_view reason) {
   is_connected_ = false;
+  ++disconnection_count_;
   mark_interrupted();
   record_error("connection_failures", reason);
 }

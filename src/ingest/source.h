@@ -24,7 +24,12 @@ struct Sample {
   std::optional<double> angle;  // of a synchronized phasor, in rad
   double angle_sigma = 0;       // the part that the device's clock error causes
   SampleKind kind = SampleKind::kScalar;
+  std::string text;        // of a boolean, or of a string that is no number
+  std::string_view error;  // why `value` is empty, if that is worth reporting for a mapped sample; static storage
 };
+
+// Returns the sample's text or number for a message.
+std::string describe_value(const Sample& sample);
 
 struct Message {
   std::string group;                    // a PMU ID or a topic
@@ -49,6 +54,7 @@ class SourceStatus {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   [[nodiscard]] std::uint32_t get_interruption_count() const { return interruption_count_; }
+  [[nodiscard]] std::uint32_t get_disconnection_count() const { return disconnection_count_; }
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
   [[nodiscard]] const std::map<std::string_view, std::uint64_t>& get_counters() const { return counters_; }
 
@@ -56,6 +62,7 @@ class SourceStatus {
   std::string name_;
   bool is_connected_ = false;
   std::uint32_t interruption_count_ = 0;
+  std::uint32_t disconnection_count_ = 0;
   std::string last_error_;
   std::chrono::steady_clock::time_point next_log_time_;
   std::map<std::string_view, std::uint64_t> counters_;

@@ -10,10 +10,11 @@ void Substitutes::record_value(Index point, std::int64_t time_ms, std::optional<
   history.newest = {value, time_ms, time_ms, interruption_count};
 }
 
-void Substitutes::confirm_value(Index point, std::int64_t time_ms, std::uint32_t interruption_count) {
-  if (Record& record = histories_[point].newest; record.interruption_count == interruption_count) {
-    record.confirmation_time_ms = std::max(record.confirmation_time_ms, time_ms);
-  }
+bool Substitutes::confirm_value(Index point, std::int64_t time_ms, std::uint32_t interruption_count) {
+  Record& record = histories_[point].newest;
+  if (!record.value || record.interruption_count != interruption_count) return false;
+  record.confirmation_time_ms = std::max(record.confirmation_time_ms, time_ms);
+  return true;
 }
 
 std::optional<LabelledValue> Substitutes::find_substitute(Index point, std::int64_t snapshot_id) const {

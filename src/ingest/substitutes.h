@@ -24,8 +24,8 @@ class Substitutes {
   // An empty `value` ends the hold. `interruption_count` is that of the point's source.
   void record_value(Index point, std::int64_t time_ms, std::optional<double> value, std::uint32_t interruption_count);
   // States that the point's value has not changed up to `time_ms`. Has no effect if its source was interrupted since
-  // the value arrived, because the message with a change may be lost.
-  void confirm_value(Index point, std::int64_t time_ms, std::uint32_t interruption_count);
+  // the value arrived, because the message with a change may be lost. Returns whether it had an effect.
+  bool confirm_value(Index point, std::int64_t time_ms, std::uint32_t interruption_count);
 
   // Prefers a held value within its age limit to a pseudo-measurement.
   [[nodiscard]] std::optional<LabelledValue> find_substitute(Index point, std::int64_t snapshot_id) const;

@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "common/error_context.h"
-#include "common/json_writer.h"
 #include "grid/network_json.h"
 #include "ingest/receiver.h"
+#include "ingest/status_report.h"
 #include "ingest/switch_publisher.h"
 #include "protocol/gateway/ingest.h"
 #include "protocol/reader/reader.h"
@@ -18,6 +18,7 @@ namespace {
 constexpr std::size_t kDefaultGatewayCount = 2;
 constexpr Milliseconds kModelRetryDelay{100};
 constexpr Milliseconds kClockSampleInterval{100};
+constexpr Milliseconds kReportInterval{1000};
 
 std::int64_t get_monotonic_time_ms() { return std::chrono::steady_clock::now().time_since_epoch() / Milliseconds(1); }
 
@@ -27,7 +28,16 @@ std::vector<std::string> select_gateways(const TelemetryConfig& config, const pr
     if (std::ranges::count(names, name) == 0) throw InputError("gateways: the cluster has no gateway {:?}", name);
   }
   names.resize(std::min(names.size(), kDefaultGatewayCount));
-  return config.gateways.empty() ? names : config.gateways;
+  if (!config.gateways.empty()) names = config.gateways;
+  for (const SourceConfig& source : config.sources) {
+    const auto* options = std::get_if<mqtt::ClientOptions>(&source.options);
+    if (names.size() > 1 && options != nullptr && !options->client_id.empty() &&
+        options->client_id.find(mqtt::kGatewayPlaceholder) == std::string::npos) {
+      throw InputError("sources: {}: client_id {:?} must contain {}, because a broker accepts one connection per ID",
+                       source.name, options->client_id, mqtt::kGatewayPlaceholder);
+    }
+  }
+  return names;
 }
 
 Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
@@ -37,15 +47,6 @@ Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescr
                      timing.wait.count(), timing.get_last_release_delay().count(), cluster.cutoffs.frames.count());
   }
   return timing;
-}
-
-void write_counters(const SourceStatus& status, JsonWriter& writer) {
-  writer.write_member("last_error",
-                      status.get_last_error().empty() ? std::nullopt : std::optional(status.get_last_error()));
-  writer.write_key("counters");
-  writer.begin_object();
-  for (const auto& [name, count] : status.get_counters()) writer.write_member(name, count);
-  writer.end_object();
 }
 
 }  // namespace
@@ -79,10 +80,12 @@ class Telemetry::Implementation {
   ~Implementation() { loop_.stop(); }
 
   [[nodiscard]] bool is_starting() const { return is_starting_; }
+  [[nodiscard]] const protocol::TelemetryReport& get_report() const { return report_; }
 
   void read_status(std::function<void(std::string)> callback) {
     loop_.post([this, callback = std::move(callback)]() mutable {
-      main_loop_.post(std::bind_front(std::move(callback), format_status()));
+      main_loop_.post(std::bind_front(std::move(callback),
+                                      format_telemetry_status(status_, receiver_.has_value(), summarize_sources())));
     });
   }
 
@@ -106,9 +109,14 @@ class Telemetry::Implementation {
         step();
       } catch (const InputError& error) {
         status_.record_error("invalid_configurations", error.what());
-        is_starting_ = false;
+        main_loop_.post([this, message = status_.get_last_error()] { report_.set_configuration_error(message); });
+        post_start_completion();
       }
     });
+  }
+
+  void post_start_completion() {
+    main_loop_.post([this] { is_starting_ = false; });
   }
 
   void select_gateway_index() {
@@ -117,7 +125,7 @@ class Telemetry::Implementation {
       gateway_index_ = gateway - gateways.begin();
       main_loop_.post([this] { load_active_model(); });
     } else {
-      is_starting_ = false;
+      post_start_completion();
     }
   }
 
@@ -137,13 +145,14 @@ class Telemetry::Implementation {
     model_ = load_telemetry_model(options_.config_path, grid::parse_network(network_json), UnknownElements::kSkip);
     for (const std::string& error : model_->map.skipped_row_errors) status_.record_error("skipped_rows", error);
     main_loop_.post([this] { switch_publisher_.emplace(main_loop_, *model_, ingest_, reader_); });
-    const auto get_time_ms = [this] { return get_monotonic_time_ms() + clock_offset_ms_; };
     const auto post_reports = [this](std::vector<SwitchReport> reports) {
       main_loop_.post([this, reports = std::move(reports)] { switch_publisher_->add_reports(reports); });
     };
-    receiver_.emplace(loop_, *model_, select_timing(model_->config, cluster_), gateway_index_, get_time_ms,
+    receiver_.emplace(loop_, *model_, select_timing(model_->config, cluster_), gateway_index_, options_.gateway_name,
+                      std::bind_front(&Implementation::get_time_ms, this),
                       Collector::Handlers{std::bind_front(&Implementation::post_frame, this), post_reports});
-    is_starting_ = false;
+    post_report();
+    post_start_completion();
   }
 
   void post_frame(const StreamFrame& frame) {
@@ -165,31 +174,21 @@ class Telemetry::Implementation {
     }
   }
 
-  std::string format_status() {
-    JsonWriter writer;
-    writer.begin_object();
-    writer.write_member("gateway", options_.gateway_name);
-    writer.write_member("active", receiver_.has_value());
-    write_counters(status_, writer);
-    writer.write_key("sources");
-    writer.begin_array();
-    for (const SourceStatus& status :
-         receiver_ ? receiver_->get_collector().get_statuses() : std::span<SourceStatus>()) {
-      writer.begin_object();
-      writer.write_member("name", status.get_name());
-      writer.write_member("connected", status.is_connected());
-      write_counters(status, writer);
-      writer.end_object();
-    }
-    writer.end_array();
-    writer.end_object();
-    return writer.take_text();
+  [[nodiscard]] std::int64_t get_time_ms() const { return get_monotonic_time_ms() + clock_offset_ms_; }
+
+  std::vector<SourceSummary> summarize_sources() {
+    return receiver_ ? make_source_summaries(*model_, receiver_->get_collector(), get_time_ms())
+                     : std::vector<SourceSummary>();
+  }
+
+  void post_report() {
+    main_loop_.post([this, report = make_telemetry_report(summarize_sources())] { report_ = report; });
+    loop_.post_after(kReportInterval, [this] { post_report(); });
   }
 
   const TelemetryOptions options_;
   const protocol::ClusterDescription cluster_;
   std::atomic<std::int64_t> clock_offset_ms_ = 0;
-  std::atomic<bool> is_starting_ = true;
   std::optional<TelemetryModel> model_;  // set once, before any task that reads it is posted
 
   // Used on the main thread.
@@ -199,6 +198,8 @@ class Telemetry::Implementation {
   net::Timer clock_timer_;
   net::Timer model_timer_;
   std::optional<SwitchPublisher> switch_publisher_;
+  protocol::TelemetryReport report_;
+  bool is_starting_ = true;
 
   // Used on thread_.
   net::EventLoop loop_;
@@ -215,6 +216,8 @@ Telemetry::Telemetry(net::EventLoop& loop, const TelemetryOptions& options, cons
 Telemetry::~Telemetry() = default;
 
 bool Telemetry::is_starting() const { return implementation_->is_starting(); }
+
+const protocol::TelemetryReport& Telemetry::get_report() const { return implementation_->get_report(); }
 
 void Telemetry::read_status(std::function<void(std::string)> callback) {
   implementation_->read_status(std::move(callback));

@@ -15,6 +15,7 @@
 
 namespace gridse::protocol {
 class Ingest;
+class TelemetryReport;
 struct Reader;
 }  // namespace gridse::protocol
 
@@ -39,6 +40,8 @@ class Telemetry {
 
   // Whether it is still loading its configuration or the model.
   [[nodiscard]] bool is_starting() const;
+  // It is at most a second old.
+  [[nodiscard]] const protocol::TelemetryReport& get_report() const;
   // Passes the state and the counters of each source, as JSON, to `callback` on the main thread.
   void read_status(std::function<void(std::string json)> callback);
 

@@ -7,7 +7,7 @@ namespace gridse::ingest {
 std::string_view trim_text(std::string_view text) {
   for (std::size_t previous_size = 0; previous_size != text.size();) {
     previous_size = text.size();
-    for (const std::string_view space : {" ", "\t", "\r", "\n", "\u00A0"}) {
+    for (const std::string_view space : {" ", "\t", "\r", "\n", "\u00A0", "\uFEFF"}) {
       if (text.starts_with(space)) text.remove_prefix(space.size());
       if (text.ends_with(space)) text.remove_suffix(space.size());
     }

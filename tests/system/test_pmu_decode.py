@@ -22,9 +22,10 @@ def encode_configuration_2(data_format):
     return encode_frame(3, struct.pack(">IH", 1_000_000, 1) + block + struct.pack(">h", 60))
 
 
-def encode_configuration_3(data_format):
+def encode_configuration_3(data_format, scale=None, offset=0):
+    scale = (1 if data_format & FLOAT_PHASORS else 2.5) if scale is None else scale  # tshark scales no float.
     block = b"\5North" + struct.pack(">H16x4H", 3, data_format, 2, 1, 0) + b"\2VA\2IA\1P"
-    block += struct.pack(">2xBxff2xBxffff12xc8x2H", 4, 2.5, 0, 12, 0.5, 0, 1, 0, b"P", 1, 1)
+    block += struct.pack(">2xBxff2xBxffff12xc8x2H", 4, scale, offset, 12, scale**2, 0, 1 + offset, offset, b"P", 1, 1)
     return encode_frame(5, struct.pack(">HIH", 0, 1_000_000, 1) + block + struct.pack(">h", 50))
 
 
@@ -52,6 +53,19 @@ def test_every_format_decodes_to_tsharks_values(gridse_binary, tmp_path, encode_
     frames = [encode(data_format) for data_format in range(16) for encode in (encode_configuration, encode_data)]
     write_capture(tmp_path / "capture", frames)
     assert_frames_match(decode_bytes(gridse_binary, b"".join(frames)), tmp_path / "capture")
+
+
+@pytest.mark.parametrize("data_format", [0, 1, 6, 7])
+def test_configuration_3_scales_and_offsets_apply_to_every_format(gridse_binary, data_format):
+    def decode_block(scale, offset):
+        data = encode_configuration_3(data_format, scale, offset) + encode_data(data_format)
+        return decode_bytes(gridse_binary, data)[0]["pmus"][0]
+
+    raw, scaled, unset = decode_block(1, 0), decode_block(200, 0.5), decode_block(0, 0)
+    assert scaled["phasors"][0]["magnitude"] == pytest.approx(200 * raw["phasors"][0]["magnitude"])
+    assert scaled["phasors"][0]["angle"] == pytest.approx(raw["phasors"][0]["angle"] - 0.5)
+    assert scaled["analogs"][0]["value"] == -77 * 1.5 + 0.5
+    assert unset["phasors"][0]["magnitude"] == (raw["phasors"][0]["magnitude"] if data_format & FLOAT_PHASORS else None)
 
 
 def test_skipped_input_is_reported(run_gridse, tmp_path):

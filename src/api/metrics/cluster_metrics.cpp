@@ -4,6 +4,8 @@
 #include <prometheus/gauge.h>
 #include <prometheus/registry.h>
 
+#include "api/telemetry_health.h"
+
 namespace gridse::api {
 namespace {
 
@@ -36,10 +38,30 @@ void add_store_series(const SeriesWriter& writer, const protocol::StoreStatus& s
                      store.corrupt_blob_count() + store.lost_file_count());
 }
 
+void add_source_series(const SeriesWriter& writer, const SourceHealth& health) {
+  const protocol::TelemetryReport::Source& report = health.best_report;
+  writer.add_gauge("gridse_telemetry_source_up", "Whether a gateway receives current values from the source.",
+                   health.is_receiving());
+  writer.add_gauge("gridse_telemetry_connected_gateways", "Gateways that are connected to the source.",
+                   health.connected_gateways.size());
+  writer.add_gauge("gridse_telemetry_points", "Mapped points of the source.", report.point_count());
+  writer.add_gauge("gridse_telemetry_missing_points", "Points without a current value.", report.missing_point_count());
+  writer.add_gauge("gridse_telemetry_unknown_switches", "Missing points that are switch states or taps.",
+                   report.unknown_switch_count());
+  if (report.has_message_age_ms()) {
+    writer.add_gauge("gridse_telemetry_message_age_seconds", "The time since the source's last message.",
+                     static_cast<double>(report.message_age_ms()) / 1000);
+  }
+}
+
 void add_report_series(const SeriesWriter& writer, const protocol::NodeReport& report) {
   if (report.has_tls()) {
     writer.add_gauge("gridse_certificate_expiry_timestamp_seconds",
                      "When the node's certificate or a trusted authority expires.", report.tls().expiry_time_s());
+  }
+  if (report.has_telemetry()) {
+    writer.add_gauge("gridse_telemetry_configuration_valid", "Whether the gateway's telemetry files are valid.",
+                     report.telemetry().configuration_error().empty());
   }
   if (report.has_store()) {
     add_store_series(writer, report.store());
@@ -73,6 +95,9 @@ std::vector<prometheus::MetricFamily> make_cluster_metrics(const protocol::Clust
     if (report != status.reports.end()) {
       add_report_series(node_writer, report->second);
     }
+  }
+  for (const auto& [name, health] : combine_telemetry_reports(status)) {
+    add_source_series({registry, {{"source", name}}}, health);
   }
   return registry.Collect();
 }

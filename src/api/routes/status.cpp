@@ -1,4 +1,5 @@
 #include "api/routes/routes.h"
+#include "api/telemetry_health.h"
 #include "protocol/placement.h"
 #include "protocol/role_names.h"
 
@@ -104,9 +105,32 @@ Json describe_redundancy(const ClusterStatus& status) {
   return redundancy;
 }
 
+Json describe_source(const std::string& name, const SourceHealth& health) {
+  const protocol::TelemetryReport::Source& report = health.best_report;
+  Json json = {{"name", name},
+               {"state", health.get_state_name()},
+               {"connected_gateways", health.connected_gateways},
+               {"point_count", report.point_count()},
+               {"missing_point_count", report.missing_point_count()},
+               {"unknown_switch_count", report.unknown_switch_count()},
+               {"missing_points", report.missing_points()}};
+  if (report.has_message_age_ms()) {
+    json["message_age_s"] = report.message_age_ms() / 1000;
+  }
+  if (!report.last_error().empty()) {
+    json["last_error"] = report.last_error();
+  }
+  return json;
+}
+
 net::HttpResponse make_status_response(Services& services, const ClusterStatus& status) {
-  const std::vector<std::string> problems = list_problems(services, status);
-  Json json = {{"healthy", problems.empty()}, {"problems", problems}, {"period_ms", services.cluster.period.count()}};
+  std::vector<std::string> problems = list_problems(services, status);
+  const bool are_nodes_healthy = problems.empty();
+  std::ranges::move(list_telemetry_problems(status), std::back_inserter(problems));
+  Json json = {{"healthy", problems.empty()},
+               {"nodes_healthy", are_nodes_healthy},
+               {"problems", problems},
+               {"period_ms", services.cluster.period.count()}};
   const auto [commit, topology] = status.heads.value_or(protocol::LogHeads());
   if (topology) {
     json["topology_version"] = topology->record.version();
@@ -119,6 +143,9 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
   }
   json["redundancy"] = describe_redundancy(status);
   json["nodes"] = describe_nodes(services.cluster, status);
+  for (const auto& [name, health] : combine_telemetry_reports(status)) {
+    json["telemetry"].push_back(describe_source(name, health));
+  }
   return make_json_response(json);
 }
 

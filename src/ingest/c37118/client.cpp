@@ -99,7 +99,8 @@ class Client final : public Source {
     try {
       while (const std::optional<Frame> frame = splitter.take_frame(is_end_of_input)) session_->handle_frame(*frame);
     } catch (const InputError& error) {
-      schedule_reconnect(error.what());
+      // A datagram's errors end with it.
+      is_end_of_input ? status_.record_error("invalid_frames", error.what()) : schedule_reconnect(error.what());
     }
     status_.increment_counter("skipped_bytes", splitter.take_skipped_byte_count());
   }

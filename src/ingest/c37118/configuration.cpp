@@ -26,7 +26,7 @@ void read_configuration_2_units(ByteReader& reader, PmuConfiguration& pmu) {
   for (PhasorChannel& phasor : pmu.phasors) {
     const auto unit = reader.read_number<std::uint32_t>();
     phasor.is_current = unit > kLow24Bits;
-    phasor.scale = (unit & kLow24Bits) * kPhasorUnit;
+    phasor.scale = pmu.has_format(kFloatPhasors) ? 1 : (unit & kLow24Bits) * kPhasorUnit;
   }
   reader.read_bytes(kUnitSize * pmu.analogs.size());
 }
@@ -38,14 +38,20 @@ double read_finite_float(ByteReader& reader, std::string_view field) {
   return value;
 }
 
+// A scale of 0 would turn every value into 0, so it means that the device left the field of a scaled float unset.
+double read_scale(ByteReader& reader, std::string_view field, bool is_float) {
+  const double scale = read_finite_float(reader, field);
+  return scale == 0 && is_float ? 1 : scale;
+}
+
 void read_configuration_3_units(ByteReader& reader, PmuConfiguration& pmu) {
   for (PhasorChannel& phasor : pmu.phasors) {
     phasor.is_current = (reader.read_number<std::uint32_t>() >> 8 & kCurrentTypeBit) != 0;
-    phasor.scale = read_finite_float(reader, "PHSCALE");
+    phasor.scale = read_scale(reader, "PHSCALE", pmu.has_format(kFloatPhasors));
     phasor.angle_offset = read_finite_float(reader, "PHSCALE");
   }
   for (AnalogChannel& analog : pmu.analogs) {
-    analog.scale = read_finite_float(reader, "ANSCALE");
+    analog.scale = read_scale(reader, "ANSCALE", pmu.has_format(kFloatAnalogs));
     analog.offset = read_finite_float(reader, "ANSCALE");
   }
 }
@@ -59,11 +65,17 @@ PmuConfiguration read_pmu(ByteReader& reader, bool is_configuration_3) {
   const std::size_t word_count = reader.read_number<std::uint16_t>();
   while (pmu.phasors.size() < phasor_count) pmu.phasors.push_back({read_name(reader, is_configuration_3)});
   while (pmu.analogs.size() < analog_count) pmu.analogs.push_back({read_name(reader, is_configuration_3)});
-  while (pmu.digital_names.size() < word_count * kBitsPerDigitalWord) {
-    pmu.digital_names.push_back(read_name(reader, is_configuration_3));
+  while (pmu.digitals.size() < word_count * kBitsPerDigitalWord) {
+    pmu.digitals.push_back({read_name(reader, is_configuration_3)});
   }
   is_configuration_3 ? read_configuration_3_units(reader, pmu) : read_configuration_2_units(reader, pmu);
-  reader.read_bytes(kUnitSize * word_count + (is_configuration_3 ? kLocationAndFilterSize : 0));
+  for (std::size_t word = 0; word < word_count; ++word) {
+    const auto masks = reader.read_number<std::uint32_t>();
+    for (std::size_t bit = 0; bit < kBitsPerDigitalWord; ++bit) {
+      pmu.digitals[word * kBitsPerDigitalWord + bit].is_valid = (masks >> bit & 1) != 0;
+    }
+  }
+  if (is_configuration_3) reader.read_bytes(kLocationAndFilterSize);
   pmu.nominal_frequency_hz = (reader.read_number<std::uint16_t>() & 1) != 0 ? 50 : 60;
   pmu.change_count = reader.read_number<std::uint16_t>();
   return pmu;
@@ -89,7 +101,7 @@ void append_name(std::string& body, const std::string& name) {
 }
 
 void append_pmu(std::string& body, const PmuConfiguration& pmu) {
-  const std::size_t word_count = pmu.digital_names.size() / kBitsPerDigitalWord;
+  const std::size_t word_count = pmu.digitals.size() / kBitsPerDigitalWord;
   append_name(body, pmu.station);
   append_number<std::uint16_t>(body, pmu.id);
   append_number<std::uint16_t>(body, pmu.format);
@@ -98,11 +110,18 @@ void append_pmu(std::string& body, const PmuConfiguration& pmu) {
   }
   for (const PhasorChannel& phasor : pmu.phasors) append_name(body, phasor.name);
   for (const AnalogChannel& analog : pmu.analogs) append_name(body, analog.name);
-  for (const std::string& name : pmu.digital_names) append_name(body, name);
+  for (const DigitalChannel& digital : pmu.digitals) append_name(body, digital.name);
   for (const PhasorChannel& phasor : pmu.phasors) {
     append_number<std::uint32_t>(body, (phasor.is_current ? 1 << 24 : 0) | std::lround(phasor.scale / kPhasorUnit));
   }
-  body.append(kUnitSize * (pmu.analogs.size() + word_count), '\0');
+  body.append(kUnitSize * pmu.analogs.size(), '\0');
+  for (std::size_t word = 0; word < word_count; ++word) {
+    std::uint32_t masks = 0;
+    for (std::size_t bit = 0; bit < kBitsPerDigitalWord; ++bit) {
+      if (pmu.digitals[word * kBitsPerDigitalWord + bit].is_valid) masks |= 1U << bit;
+    }
+    append_number<std::uint32_t>(body, masks);
+  }
   append_number<std::uint16_t>(body, pmu.nominal_frequency_hz == 50 ? 1 : 0);
   append_number<std::uint16_t>(body, pmu.change_count);
 }

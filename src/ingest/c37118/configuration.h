@@ -8,11 +8,12 @@
 
 namespace gridse::ingest::c37118 {
 
+// The magnitude is raw * scale in V or A, and the angle is raw - angle_offset.
 struct PhasorChannel {
   std::string name;
   bool is_current = false;
-  double scale = 1;         // V or A per step of an integer phasor
-  double angle_offset = 0;  // CFG-3 only. It is not applied, since implementations disagree on its sign.
+  double scale = 1;
+  double angle_offset = 0;  // CFG-3 only
 
   bool operator==(const PhasorChannel&) const = default;
 };
@@ -26,6 +27,13 @@ struct AnalogChannel {
   bool operator==(const AnalogChannel&) const = default;
 };
 
+struct DigitalChannel {
+  std::string name;
+  bool is_valid = true;  // its bit in the second mask of DIGUNIT
+
+  bool operator==(const DigitalChannel&) const = default;
+};
+
 // The bits of FORMAT.
 enum FormatFlag : std::uint16_t { kPolar = 1, kFloatPhasors = 2, kFloatAnalogs = 4, kFloatFrequency = 8 };
 
@@ -35,7 +43,7 @@ struct PmuConfiguration {
   std::uint16_t format = 0;
   std::vector<PhasorChannel> phasors;
   std::vector<AnalogChannel> analogs;
-  std::vector<std::string> digital_names;  // 16 per word, least significant bit first
+  std::vector<DigitalChannel> digitals;  // 16 per word, least significant bit first
   double nominal_frequency_hz = 50;
   std::uint16_t change_count = 0;
 

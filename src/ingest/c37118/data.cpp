@@ -15,38 +15,41 @@ constexpr double kFrequencyChangeStep = 1e-2;
 
 std::optional<double> keep_finite(double value) { return std::isfinite(value) ? std::optional(value) : std::nullopt; }
 
-// A float is the value itself. An integer counts steps from `offset`.
-double read_value(ByteReader& reader, bool is_float, double step, double offset = 0) {
+double read_value(ByteReader& reader, bool is_float) {
   if (is_float) return reader.read_number<float>();
   const auto integer = reader.read_number<std::int16_t>();
-  return integer == std::numeric_limits<std::int16_t>::min() ? kAbsent : integer * step + offset;
+  return integer == std::numeric_limits<std::int16_t>::min() ? kAbsent : integer;
 }
 
-std::optional<Phasor> read_phasor(ByteReader& reader, const PmuConfiguration& pmu, double step) {
+double apply_scale(double value, double scale) { return scale == 0 ? kAbsent : value * scale; }
+
+std::optional<Phasor> read_phasor(ByteReader& reader, const PmuConfiguration& pmu, const PhasorChannel& channel) {
   const bool is_float = pmu.has_format(kFloatPhasors);
   Phasor phasor;
   if (pmu.has_format(kPolar)) {
-    phasor.magnitude = is_float ? reader.read_number<float>() : reader.read_number<std::uint16_t>() * step;
-    phasor.angle = read_value(reader, is_float, kAngleStep);
+    phasor.magnitude = is_float ? double{reader.read_number<float>()} : reader.read_number<std::uint16_t>();
+    phasor.angle = read_value(reader, is_float) * (is_float ? 1 : kAngleStep);
   } else {
-    const double real = read_value(reader, is_float, step);
-    const double imaginary = read_value(reader, is_float, step);
+    const double real = read_value(reader, is_float);
+    const double imaginary = read_value(reader, is_float);
     phasor = {std::hypot(real, imaginary), std::atan2(imaginary, real)};
   }
+  phasor = {apply_scale(phasor.magnitude, channel.scale), phasor.angle - channel.angle_offset};
   return std::isfinite(phasor.magnitude + phasor.angle) ? std::optional(phasor) : std::nullopt;
 }
 
 PmuData read_block(ByteReader& reader, const PmuConfiguration& pmu) {
   PmuData block{.status = reader.read_number<std::uint16_t>()};
-  for (const PhasorChannel& channel : pmu.phasors) block.phasors.push_back(read_phasor(reader, pmu, channel.scale));
+  for (const PhasorChannel& channel : pmu.phasors) block.phasors.push_back(read_phasor(reader, pmu, channel));
   const bool is_float = pmu.has_format(kFloatFrequency);
-  block.frequency_hz = keep_finite(read_value(reader, is_float, kFrequencyStep, pmu.nominal_frequency_hz));
-  block.frequency_change_hz_per_s = keep_finite(read_value(reader, is_float, kFrequencyChangeStep));
+  const double frequency = read_value(reader, is_float);
+  block.frequency_hz = keep_finite(is_float ? frequency : frequency * kFrequencyStep + pmu.nominal_frequency_hz);
+  block.frequency_change_hz_per_s = keep_finite(read_value(reader, is_float) * (is_float ? 1 : kFrequencyChangeStep));
   for (const AnalogChannel& channel : pmu.analogs) {
     block.analogs.push_back(
-        keep_finite(read_value(reader, pmu.has_format(kFloatAnalogs), channel.scale, channel.offset)));
+        keep_finite(apply_scale(read_value(reader, pmu.has_format(kFloatAnalogs)), channel.scale) + channel.offset));
   }
-  block.digital_words.resize(pmu.digital_names.size() / kBitsPerDigitalWord);
+  block.digital_words.resize(pmu.digitals.size() / kBitsPerDigitalWord);
   for (std::uint16_t& word : block.digital_words) word = reader.read_number<std::uint16_t>();
   return block;
 }

@@ -20,6 +20,7 @@ enum StatusMask : std::uint16_t {
 struct QualityOptions {
   bool accepts_arrival_time = false;   // use the magnitudes of a block whose time a concentrator assigned
   bool accepts_modified_data = false;  // use a block that was interpolated or otherwise altered
+  bool ignores_digital_masks = false;  // use the digital bits that DIGUNIT marks as invalid
 };
 
 struct BlockQuality {

@@ -55,7 +55,10 @@ void Session::handle_frame(const Frame& frame) {
     }
   } catch (const InputError& error) {
     status_.record_error("invalid_frames", error.what());
-    invalidate_configuration();
+    // An unsolicited stream's configuration cannot be requested, so it stays in use for the frames that fit it.
+    if (!options_.address) return;
+    is_configuration_valid_ = false;
+    request_configuration();
   }
 }
 
@@ -74,11 +77,6 @@ std::optional<std::string> Session::handle_tick() {
                      silence_ms, options_.stream_id);
 }
 
-void Session::invalidate_configuration() {
-  is_configuration_valid_ = false;
-  request_configuration();
-}
-
 void Session::request_configuration() {
   needs_configuration_ = true;
   if (request_delay_ > Milliseconds(0)) return;
@@ -94,14 +92,8 @@ void Session::apply_configuration(Configuration configuration) {
   for (const PmuConfiguration& pmu : configuration.pmus) {
     const auto previous = pmu_states_.find(pmu.id);
     const PmuState state{previous == pmu_states_.end() ? std::nullopt : previous->second.change_bit};
-    if (!pmu_states.emplace(pmu.id, state).second) throw InputError("the configuration lists PMU {} twice", pmu.id);
-    for (const PhasorChannel& channel : pmu.phasors) {
-      if (channel.angle_offset == 0) continue;
-      status_.record_error("ignored_angle_offsets",
-                           fmt::format("PMU {}, channel {:?}: the CFG-3 angle offset of {} rad is not applied; set "
-                                       "angle_offset_deg in the point map",
-                                       pmu.id, channel.name, channel.angle_offset));
-    }
+    const auto [entry, is_new] = pmu_states.emplace(pmu.id, state);
+    entry->second.is_ambiguous = !is_new;
   }
   if (configuration_ && configuration_ != configuration) status_.increment_counter("configuration_changes");
   if (!is_configuration_valid_) send_command_(Command::kStart);
@@ -127,7 +119,9 @@ void Session::handle_data(const Frame& frame) {
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     const PmuConfiguration& pmu = configuration_->pmus[index];
     const PmuData& block = blocks[index];
-    if (!track_change_bit(pmu.id, block.status)) {
+    if (pmu_states_.at(pmu.id).is_ambiguous) {
+      if (is_aligned) deliver_block(pmu, block, BlockQuality(), time_ms, is_aligned);
+    } else if (!track_change_bit(pmu.id, block.status)) {
       status_.increment_counter("withheld_blocks");
     } else if (is_aligned || block.digital_words != pmu_states_.at(pmu.id).digital_words) {
       deliver_block(pmu, block, assess_block(block.status, frame.time_quality, options_.quality), time_ms, is_aligned);
@@ -153,16 +147,23 @@ void Session::deliver_block(const PmuConfiguration& pmu, const PmuData& block, c
   }
   Message message{std::to_string(pmu.id), time_ms};
   if (is_aligned) message.samples = list_measurements(pmu, block, quality);
-  for (std::size_t bit = 0; bit < pmu.digital_names.size(); ++bit) {
+  for (std::size_t bit = 0; bit < pmu.digitals.size(); ++bit) {
     const std::uint16_t word = block.digital_words[bit / kBitsPerDigitalWord];
-    message.samples.push_back({pmu.digital_names[bit], word >> bit % kBitsPerDigitalWord & 1});
+    Sample& sample = message.samples.emplace_back(Sample{pmu.digitals[bit].name});
+    if (pmu.digitals[bit].is_valid || options_.quality.ignores_digital_masks) {
+      sample.value = word >> bit % kBitsPerDigitalWord & 1;
+    } else {
+      sample.error = "DIGUNIT marks the bit as invalid; set ignore_digital_masks if the device does not fill its masks";
+    }
   }
   std::erase_if(message.samples, [](const Sample& sample) { return sample.key.empty(); });
+  PmuState& state = pmu_states_.at(pmu.id);
   // Delivering a dropped block's channels as invalid spares its stream the wait for them.
-  if (!quality.has_values) {
-    for (Sample& sample : message.samples) sample.value.reset();
+  for (Sample& sample : message.samples) {
+    if (!quality.has_values) sample.value.reset();
+    if (state.is_ambiguous) sample.error = "the address is ambiguous, because several PMUs of the stream have this ID";
   }
-  pmu_states_.at(pmu.id).digital_words = block.digital_words;
+  state.digital_words = block.digital_words;
   on_message_(message);
 }
 

@@ -31,10 +31,10 @@ class Session {
   struct PmuState {
     std::optional<bool> change_bit;  // of its last block without a data error
     bool is_withheld = false;
+    bool is_ambiguous = false;                 // several blocks have its ID
     std::vector<std::uint16_t> digital_words;  // of its last delivered block
   };
 
-  void invalidate_configuration();
   void request_configuration();
   void apply_configuration(Configuration configuration);
   void handle_data(const Frame& frame);

@@ -41,7 +41,7 @@ void print_source(const SourceStatus& status) {
 void print_unmapped_sample(const std::string& address, const Sample& sample) {
   constexpr std::array kDescriptions = {"value", "voltage phasor", "current phasor"};
   fmt::print("unmapped: {:?}: {} {}\n", address, kDescriptions.at(static_cast<std::size_t>(sample.kind)),
-             sample.value ? fmt::format("{:g}", *sample.value) : "invalid");
+             describe_value(sample));
 }
 
 void print_suspect_sensor(const PointMap& map, Id sensor_id, const Diagnosis& diagnosis) {

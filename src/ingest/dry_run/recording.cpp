@@ -49,7 +49,7 @@ Recording record_sources(const TelemetryModel& model, Timing timing, int snapsho
     recording.unmapped_samples[format_point_address({model.config.sources[source].name, group, sample.key})] = sample;
   };
   net::EventLoop loop;
-  Receiver receiver(loop, model, timing, /*gateway_index=*/0, get_wall_time_ms,
+  Receiver receiver(loop, model, timing, /*gateway_index=*/0, /*gateway_name=*/"check", get_wall_time_ms,
                     {on_frame, on_reports, on_unmapped_sample});
   Collector& collector = receiver.get_collector();
   for (Milliseconds elapsed{0}; elapsed < kConnectTimeout; elapsed += kConnectPollInterval) {
@@ -66,7 +66,8 @@ Recording record_sources(const TelemetryModel& model, Timing timing, int snapsho
   for (auto& [snapshot_id, snapshot] : recording.snapshots)
     snapshot.topology = compute_topology(model, reports, snapshot_id);
   for (Index point = 0; point < model.map.points.size(); ++point) {
-    if (model.point_sources[point] && !collector.has_delivered(point)) recording.silent_points.push_back(point);
+    if (model.point_sources[point] && !collector.get_monitor().has_delivered(point))
+      recording.silent_points.push_back(point);
   }
   recording.statuses = collector.get_statuses();
   return recording;

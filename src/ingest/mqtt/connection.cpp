@@ -16,11 +16,11 @@ constexpr Milliseconds kReconnectDelay{250};
 constexpr int kQualityOfService = 0;
 constexpr int kSubscriptionFailure = 0x80;
 
-mosquitto* create_client(Connection* connection) {
+mosquitto* create_client(const std::string& id, Connection* connection) {
   static std::once_flag initialization;
   std::call_once(initialization, mosquitto_lib_init);
-  mosquitto* client = mosquitto_new(/*id=*/nullptr, /*clean_session=*/true, connection);
-  if (client == nullptr) throw std::bad_alloc();
+  mosquitto* client = mosquitto_new(id.empty() ? nullptr : id.c_str(), /*clean_session=*/true, connection);
+  if (client == nullptr) throw InputError("cannot create the MQTT client {:?}: {}", id, std::strerror(errno));
   return client;
 }
 
@@ -45,8 +45,16 @@ bool is_valid_topic_filter(const std::string& filter) {
   return is_valid_text(filter) && mosquitto_sub_topic_check(filter.c_str()) == MOSQ_ERR_SUCCESS;
 }
 
+bool matches_topic_filter(const std::string& topic, const std::string& filter) {
+  bool is_match = false;
+  mosquitto_topic_matches_sub(filter.c_str(), topic.c_str(), &is_match);
+  return is_match;
+}
+
 Connection::Connection(ClientOptions options, Callbacks callbacks)
-    : options_(std::move(options)), callbacks_(std::move(callbacks)), client_(create_client(this), mosquitto_destroy) {
+    : options_(std::move(options)),
+      callbacks_(std::move(callbacks)),
+      client_(create_client(options_.client_id, this), mosquitto_destroy) {
   mosquitto_threaded_set(client_.get(), true);
   mosquitto_int_option(client_.get(), MOSQ_OPT_TCP_NODELAY, 1);
   set_credentials();
@@ -76,14 +84,8 @@ void Connection::set_callbacks() {
   mosquitto_connect_callback_set(client_.get(), [](mosquitto*, void* self, int return_code) {
     static_cast<Connection*>(self)->handle_connect(return_code);
   });
-  mosquitto_subscribe_callback_set(client_.get(), [](mosquitto*, void* self, int, int count, const int* results) {
-    Connection& connection = *static_cast<Connection*>(self);
-    const std::vector<std::string>& filters = connection.options_.topic_filters;
-    for (int index = 0; index < std::min<int>(count, filters.size()); ++index) {
-      if (results[index] < kSubscriptionFailure) continue;
-      connection.refusal_ = fmt::format("the broker refused the subscription to {:?}", filters[index]);
-    }
-    if (!connection.refusal_) connection.callbacks_.on_connect();
+  mosquitto_subscribe_callback_set(client_.get(), [](mosquitto*, void* self, int id, int count, const int* results) {
+    static_cast<Connection*>(self)->handle_subscription(id, std::span(results, count));
   });
   mosquitto_log_callback_set(client_.get(), [](mosquitto*, void* self, int level, const char* text) {
     std::string& error = static_cast<Connection*>(self)->library_error_;
@@ -91,7 +93,9 @@ void Connection::set_callbacks() {
   });
   mosquitto_message_callback_set(client_.get(), [](mosquitto*, void* self, const mosquitto_message* message) {
     const std::string_view payload(static_cast<const char*>(message->payload), message->payloadlen);
-    static_cast<Connection*>(self)->callbacks_.on_message(message->topic, payload, message->retain);
+    Connection& connection = *static_cast<Connection*>(self);
+    if (connection.subscriptions_) connection.subscriptions_->record_message(message->topic, message->retain);
+    connection.callbacks_.on_message(message->topic, payload, message->retain);
   });
 }
 
@@ -99,12 +103,15 @@ void Connection::set_callbacks() {
 void Connection::run_network_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     refusal_.reset();
+    subscriptions_.reset();
     library_error_.clear();
     int result =
         mosquitto_connect_async(client_.get(), options_.address.host.c_str(), options_.address.port, kKeepAliveSeconds);
     while (result == MOSQ_ERR_SUCCESS && !refusal_) {
       if (stop_token.stop_requested()) return;
       result = mosquitto_loop(client_.get(), kPollTimeoutMs, 1);
+      // A broker with a full queue drops acknowledgements too.
+      if (subscriptions_ && std::chrono::steady_clock::now() > resend_time_) send_batch();
       // If the TCP connection fails during the TLS handshake, mosquitto_loop returns success without waiting.
       if (result == MOSQ_ERR_SUCCESS && options_.tls && has_socket_failed(client_.get())) result = MOSQ_ERR_CONN_LOST;
     }
@@ -116,16 +123,48 @@ void Connection::run_network_loop(const std::stop_token& stop_token) {
 void Connection::handle_connect(int return_code) {
   if (return_code != 0) {
     refusal_ = mosquitto_connack_string(return_code);
-  } else if (options_.topic_filters.empty()) {
+    return;
+  }
+  subscriptions_.emplace(options_);
+  start_next_batch();
+}
+
+void Connection::handle_subscription(int request_id, std::span<const int> results) {
+  if (!subscriptions_ || request_id != request_id_) return;
+  std::vector<char*> temporary_filters;
+  for (std::size_t index = 0; index < std::min(results.size(), batch_.size()); ++index) {
+    if (!subscriptions_->is_permanent(batch_[index])) {
+      temporary_filters.push_back(batch_[index].data());
+    } else if (results[index] >= kSubscriptionFailure) {
+      refusal_ = fmt::format("the broker refused the subscription to {:?}", batch_[index]);
+      return;
+    }
+  }
+  if (!temporary_filters.empty()) {
+    mosquitto_unsubscribe_multiple(client_.get(), nullptr, static_cast<int>(temporary_filters.size()),
+                                   temporary_filters.data(), nullptr);
+  }
+  start_next_batch();
+}
+
+void Connection::start_next_batch() {
+  batch_ = subscriptions_->take_batch();
+  if (batch_.empty()) {
+    subscriptions_.reset();
     callbacks_.on_connect();
   } else {
-    std::vector<char*> filters;
-    filters.reserve(options_.topic_filters.size());
-    for (std::string& filter : options_.topic_filters) filters.push_back(filter.data());
-    const int result = mosquitto_subscribe_multiple(client_.get(), nullptr, static_cast<int>(filters.size()),
-                                                    filters.data(), kQualityOfService, 0, nullptr);
-    if (result != MOSQ_ERR_SUCCESS) refusal_ = mosquitto_strerror(result);
+    send_batch();
   }
+}
+
+void Connection::send_batch() {
+  std::vector<char*> filters;
+  filters.reserve(batch_.size());
+  for (std::string& filter : batch_) filters.push_back(filter.data());
+  const int result = mosquitto_subscribe_multiple(client_.get(), &request_id_, static_cast<int>(filters.size()),
+                                                  filters.data(), kQualityOfService, 0, nullptr);
+  if (result != MOSQ_ERR_SUCCESS) refusal_ = mosquitto_strerror(result);
+  resend_time_ = std::chrono::steady_clock::now() + std::chrono::seconds(kKeepAliveSeconds);
 }
 
 }  // namespace gridse::ingest::mqtt

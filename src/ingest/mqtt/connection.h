@@ -4,9 +4,10 @@
 // session is clean and uses QoS 0: after an outage, current and retained values matter, and a backlog does not.
 
 #include <memory>
+#include <span>
 #include <thread>
 
-#include "ingest/mqtt/options.h"
+#include "ingest/mqtt/subscription_queue.h"
 
 struct mosquitto;  // NOLINT(readability-identifier-naming)
 
@@ -14,6 +15,7 @@ namespace gridse::ingest::mqtt {
 
 bool is_valid_topic(const std::string& topic);
 bool is_valid_topic_filter(const std::string& filter);
+bool matches_topic_filter(const std::string& topic, const std::string& filter);
 
 class Connection {
  public:
@@ -37,11 +39,18 @@ class Connection {
   void set_callbacks();
   void run_network_loop(const std::stop_token& stop_token);
   void handle_connect(int return_code);
+  void handle_subscription(int request_id, std::span<const int> results);
+  void start_next_batch();
+  void send_batch();
 
   ClientOptions options_;
   Callbacks callbacks_;
-  std::string library_error_;           // the first that libmosquitto logged in the current attempt
-  std::optional<std::string> refusal_;  // of the current attempt's connection or subscription
+  std::string library_error_;                       // the first that libmosquitto logged in the current attempt
+  std::optional<std::string> refusal_;              // of the current attempt's connection or subscription
+  std::optional<SubscriptionQueue> subscriptions_;  // until all are acknowledged
+  std::vector<std::string> batch_;
+  int request_id_ = 0;
+  std::chrono::steady_clock::time_point resend_time_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
   std::jthread thread_;  // last, so that it is joined first
 };

@@ -6,6 +6,8 @@
 
 namespace gridse::ingest::mqtt {
 
+inline constexpr std::string_view kGatewayPlaceholder = "{gateway}";
+
 struct ClientOptions {
   net::Address address;
   std::optional<std::string> username;
@@ -14,6 +16,11 @@ struct ClientOptions {
   std::vector<std::string> topic_filters;
   // A value counts as measured at a snapshot if their times differ by no more than this.
   Milliseconds tolerance{100};
+  std::optional<std::chrono::minutes> utc_offset;  // of timestamps without a time zone
+  std::string client_id;                           // empty for one that the broker assigns
+  // Two requests' retained messages must fit into the broker's queue, which holds 1000 in mosquitto.
+  std::size_t topics_per_request = 400;
+  std::vector<std::string> expected_topics;  // those whose retained messages must arrive
 };
 
 }  // namespace gridse::ingest::mqtt

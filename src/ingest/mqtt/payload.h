@@ -1,6 +1,6 @@
 #pragma once
 
-// A payload is JSON: one value, or an object with any nesting and an optional `time_ms`.
+// A payload is one plain value, or JSON with any nesting and an optional `time_ms`.
 //
 //   {"time_ms": 1799372400000, "u": 229.8, "power": {"p": 1.2}}   has the keys "u" and "power.p"
 
@@ -11,7 +11,7 @@ namespace gridse::ingest::mqtt {
 inline constexpr std::string_view kTimeKey = "time_ms";
 inline constexpr std::size_t kPayloadSizeLimit = 1'000'000;
 
-// Numbers, numeric strings and booleans are values; anything else marks its key as invalid. Throws InputError.
+// Numbers, numeric strings and booleans are values; other strings have only a text. Throws InputError.
 Message decode_payload(std::string_view payload);
 
 }  // namespace gridse::ingest::mqtt

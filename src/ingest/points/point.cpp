@@ -12,21 +12,39 @@ constexpr double kIntegerTolerance = 1e-6;
 double get_rotation(const Point& point) { return point.angle_offset + (point.is_inverted ? std::numbers::pi : 0); }
 
 double get_signed_scale(const Point& point) {
-  const bool has_sign = point.kind == PointKind::kActivePower || point.kind == PointKind::kReactivePower ||
-                        point.kind == PointKind::kAngle || point.kind == PointKind::kTap;
+  const bool has_sign = point.is_power() || point.kind == PointKind::kAngle || point.kind == PointKind::kTap;
   return point.is_inverted && has_sign ? -point.scale : point.scale;
 }
 
-double convert_switch_value(const Point& point, double value) {
+double convert_tap(const Point& point, double value) {
   const SwitchAttribute& attribute = point.attributes.front();
   const double integer = std::round(value);
   if (std::abs(value - integer) > kIntegerTolerance || integer < attribute.minimum || integer > attribute.maximum) {
     throw InputError("expected an integer from {} to {}, got {}", attribute.minimum, attribute.maximum, value);
   }
-  return point.kind == PointKind::kStatus && point.is_inverted ? 1 - integer : integer;
+  return integer;
+}
+
+const ValueSet& get_status_values(const Point& point, bool is_closed) {
+  static const PointEncoding single_point{{{0}, {"false", "off", "open"}}, {{1}, {"true", "on", "closed"}}};
+  const PointEncoding& encoding = point.get_encoding().open_values.is_empty() ? single_point : point.get_encoding();
+  return is_closed == point.is_inverted ? encoding.open_values : encoding.closed_values;
+}
+
+double convert_status(const Point& point, const Sample& sample) {
+  const ValueSet& open_values = get_status_values(point, /*is_closed=*/false);
+  const ValueSet& closed_values = get_status_values(point, /*is_closed=*/true);
+  if (open_values.contains(sample) != closed_values.contains(sample)) return closed_values.contains(sample) ? 1 : 0;
+  throw InputError("the status {} is unknown; open_values are {} and closed_values are {}", describe_value(sample),
+                   format_value_set(open_values), format_value_set(closed_values));
 }
 
 }  // namespace
+
+const PointEncoding& Point::get_encoding() const {
+  static const PointEncoding default_encoding;
+  return encoding ? *encoding : default_encoding;
+}
 
 PointAddress parse_point_address(std::string_view text) {
   const std::string_view path = text.substr(0, text.find('#'));
@@ -61,11 +79,14 @@ std::optional<PointValue> convert_sample(const Point& point, const Sample& sampl
   if (sample.kind == SampleKind::kCurrentPhasor && point.kind != PointKind::kCurrent) {
     throw InputError("the channel is a current phasor, but the unit is not a current");
   }
-  if (!sample.value) return std::nullopt;
+  if (!sample.error.empty()) throw InputError("{}", sample.error);
+  if (!sample.value && sample.text.empty()) return std::nullopt;
+  if (point.kind == PointKind::kStatus) return PointValue{convert_status(point, sample)};
+  if (!sample.value) throw InputError("expected a number, got {}", describe_value(sample));
   PointValue converted{.value = *sample.value * get_signed_scale(point), .angle_sigma = sample.angle_sigma};
   if (point.kind == PointKind::kAngle) converted.value += point.angle_offset;
   if (!std::isfinite(converted.value)) throw InputError("{} overflows when it is scaled", *sample.value);
-  if (!point.is_measurement()) converted.value = convert_switch_value(point, converted.value);
+  if (point.kind == PointKind::kTap) converted.value = convert_tap(point, converted.value);
   if (sample.angle) converted.angle = *sample.angle + get_rotation(point);
   return converted;
 }
@@ -73,7 +94,11 @@ std::optional<PointValue> convert_sample(const Point& point, const Sample& sampl
 Sample make_sample(const Point& point, const PointValue& value) {
   const double offset = point.kind == PointKind::kAngle ? point.angle_offset : 0;
   Sample sample{point.address.value().key, (value.value - offset) / get_signed_scale(point)};
-  if (point.kind == PointKind::kStatus && point.is_inverted) sample.value = 1 - value.value;
+  if (point.kind == PointKind::kStatus) {
+    const ValueSet& values = get_status_values(point, value.value != 0);
+    return values.numbers.empty() ? Sample{.key = sample.key, .text = values.words.front()}
+                                  : Sample{sample.key, values.numbers.front()};
+  }
   if (value.angle) sample.angle = std::remainder(*value.angle - get_rotation(point), 2 * std::numbers::pi);
   return sample;
 }

@@ -2,8 +2,10 @@
 
 // A point is one row of the point map: it ties one value of a source to a sensor, a switch status or a tap position.
 
+#include <memory>
+
 #include "grid/topology_change.h"
-#include "ingest/source.h"
+#include "ingest/points/value_set.h"
 
 namespace gridse::ingest {
 
@@ -45,6 +47,17 @@ struct PseudoRule {
   std::string profile;  // scales the value by the time of day; empty for a constant
 };
 
+inline constexpr std::string_view kNoKey = "none";
+
+// How a device writes a status, a quality and a time. A key is normalized; it is empty for the conventional names, or
+// kNoKey.
+struct PointEncoding {
+  ValueSet open_values, closed_values;  // both empty for the single-point encoding
+  std::string quality_key;
+  ValueSet good_values;
+  std::string time_key;
+};
+
 // Values and sigmas are in the SI units of the sensor.
 struct Point {
   std::size_t row_number = 0;
@@ -61,8 +74,11 @@ struct Point {
   double sigma = 0;  // 0 for a status, a tap and a voltage angle
   std::optional<HoldRule> hold;
   std::optional<PseudoRule> pseudo;
-  std::vector<SwitchAttribute> attributes;  // those that a status or a tap sets
+  std::vector<SwitchAttribute> attributes;        // those that a status or a tap sets
+  std::shared_ptr<const PointEncoding> encoding;  // null for the default, which nearly all rows have
 
+  [[nodiscard]] const PointEncoding& get_encoding() const;
+  [[nodiscard]] bool is_power() const { return kind == PointKind::kActivePower || kind == PointKind::kReactivePower; }
   [[nodiscard]] bool is_measurement() const { return kind < PointKind::kStatus; }
   // Returns the index into grid::SensorValues::measured.
   [[nodiscard]] std::size_t get_part() const { return kind < PointKind::kAngle ? 0 : 1; }
@@ -74,8 +90,8 @@ struct PointValue {
   double angle_sigma = 0;
 };
 
-// Applies the point's unit, ratio, sign and angle offset. Returns nothing for a sample that its device marks as
-// invalid. Throws InputError if the sample cannot be a value of this point.
+// Applies the point's unit, ratio, sign, angle offset and status values. Returns nothing for a sample that its device
+// marks as invalid. Throws InputError if the sample cannot be a value of this point.
 std::optional<PointValue> convert_sample(const Point& point, const Sample& sample);
 
 // The inverse of convert_sample.

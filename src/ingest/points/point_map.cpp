@@ -30,36 +30,39 @@ std::vector<Target> list_targets(const Point& point) {
   return targets;
 }
 
-using TargetRows = boost::unordered_flat_map<Target, std::size_t>;
+using TargetPoints = boost::unordered_flat_map<Target, const Point*>;
 
-void check_sensor_complete(const Point& point, const TargetRows& row_numbers, grid::ViolationList& violations) {
-  const bool is_power = grid::get_quantity(point.component) == grid::Quantity::kPower;
+void check_sensor_complete(const Point& point, const TargetPoints& targets, grid::ViolationList& violations) {
   const bool is_asymmetric = grid::is_asymmetric_sensor(point.component);
   for (std::size_t phase = 0; phase < (is_asymmetric ? grid::kPhaseCount : 1); ++phase) {
-    const auto has_part = [&](std::size_t part) { return row_numbers.contains({point.element_id, phase, part}); };
-    if (has_part(0) && (!is_power || has_part(1))) continue;
-    add_row_violation(violations, point.row_number,
-                      fmt::format("sensor: {} needs {}{}", point.element_id,
-                                  is_power ? "a row for its active and its reactive power" : "a row for its magnitude",
-                                  is_asymmetric ? " in each phase" : ""));
+    if (targets.contains({point.element_id, phase, point.is_power() ? point.get_part() : 0})) continue;
+    add_row_violation(
+        violations, point.row_number,
+        fmt::format("sensor: {} needs a row for {}{}", point.element_id,
+                    point.is_power() ? "this power" : "its magnitude", is_asymmetric ? " in each phase" : ""));
     return;
   }
 }
 
+bool can_be_added(const Point& first, const Point& second) {
+  return first.is_power() && first.address && second.address && first.pseudo.has_value() == second.pseudo.has_value();
+}
+
 void check_targets(const std::vector<Point>& points, grid::ViolationList& violations) {
-  TargetRows row_numbers(points.size());
+  TargetPoints targets(points.size());
   for (const Point& point : points) {
     for (const Target& target : list_targets(point)) {
-      const auto [entry, is_new] = row_numbers.emplace(target, point.row_number);
-      if (is_new) continue;
+      const auto [entry, is_new] = targets.emplace(target, &point);
+      if (is_new || can_be_added(*entry->second, point)) continue;
       add_row_violation(
           violations, point.row_number,
-          fmt::format("sensor: row {} already maps this quantity of {}", entry->second, point.element_id));
+          fmt::format("sensor: row {} already maps this quantity of {}{}", entry->second->row_number, point.element_id,
+                      point.is_power() ? "; rows that add up need an address each, and pseudo in all or none" : ""));
       break;
     }
   }
   for (const Point& point : points) {
-    if (point.is_measurement()) check_sensor_complete(point, row_numbers, violations);
+    if (point.is_measurement()) check_sensor_complete(point, targets, violations);
   }
 }
 
@@ -126,6 +129,11 @@ std::string describe_point(const Point& point) {
   }
   if (const auto& pseudo = point.pseudo) {
     text += fmt::format(" pseudo={:g} pseudo_sigma={:g} profile={:?}", pseudo->value, pseudo->sigma, pseudo->profile);
+  }
+  if (const auto& encoding = point.encoding) {
+    text += fmt::format(" open={:?} closed={:?} quality_key={:?} good={:?} time_key={:?}",
+                        format_value_set(encoding->open_values), format_value_set(encoding->closed_values),
+                        encoding->quality_key, format_value_set(encoding->good_values), encoding->time_key);
   }
   return text;
 }

@@ -23,8 +23,8 @@ struct IndexedNetwork {
 };
 
 struct PointMap {
-  // Ascending by element ID, phase and kind. No two share an address or a target, and a mapped sensor has a magnitude,
-  // or both powers, for each of its phases.
+  // Ascending by element ID, phase and kind. No two share an address, and only powers share a target: they add up. A
+  // mapped sensor has its magnitude, or each of its mapped powers, in all of its phases.
   std::vector<Point> points;
   std::vector<std::string> ignored_columns;
   std::vector<std::string> skipped_row_errors;

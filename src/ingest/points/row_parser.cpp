@@ -1,6 +1,7 @@
 #include "ingest/points/row_parser.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/split.hpp>
 
 #include "common/error_context.h"
 #include "ingest/text.h"
@@ -25,6 +26,11 @@ constexpr auto kColumns = std::to_array<CsvColumn>({
     {.name = "pseudo", .is_numeric = true},
     {.name = "pseudo_accuracy", .is_numeric = true},
     {.name = "profile"},
+    {.name = "open_values"},
+    {.name = "closed_values"},
+    {.name = "quality_key"},
+    {.name = "good_values"},
+    {.name = "time_key"},
 });
 
 // They keep every product of cells, and its square, finite and nonzero.
@@ -104,6 +110,7 @@ Point RowParser::parse_row(const CsvRow& row) {
   point.kind = unit.kind;
   point.scale = read_positive_number("ratio").value_or(1);
   point.is_inverted = read_inversion();
+  point.encoding = read_encoding(point);
   if (point.is_measurement() && grid::is_sensor(point.component) && has_quantity(point.component, point.kind)) {
     read_measurement(unit, point);
     return point;
@@ -185,6 +192,44 @@ std::uint8_t RowParser::read_phase() const {
     throw InputError("phase: expected a, b or c for an asymmetric sensor, got {:?}", get_text("phase"));
   }
   return text.front() - 'a';
+}
+
+ValueSet RowParser::read_value_set(std::string_view column) const {
+  ValueSet values;
+  if (get_text(column).empty()) return values;
+  std::vector<std::string> items;
+  boost::split(items, get_text(column), [](char character) { return character == '|'; });
+  for (const std::string& padded_item : items) {
+    const std::string_view item = trim_text(padded_item);
+    const std::optional<double> number = call_with_error_context(column, [&] { return table_.convert_number(item); });
+    if (number && *number == std::round(*number)) {
+      values.numbers.push_back(*number);
+    } else if (number || item.empty() || item.find_first_of(",;") != std::string_view::npos) {
+      throw InputError("{}: expected integers or words separated by |, got {:?}", column, get_text(column));
+    } else {
+      values.words.push_back(normalize_keyword(item));
+    }
+  }
+  return values;
+}
+
+std::shared_ptr<const PointEncoding> RowParser::read_encoding(const Point& point) const {
+  if (point.kind != PointKind::kStatus) require_empty({"open_values", "closed_values"}, "unless the unit is a status");
+  if (point.is_inverted) require_empty({"open_values", "closed_values"}, "with a sign of -1");
+  PointEncoding encoding{read_value_set("open_values"), read_value_set("closed_values"),
+                         normalize_keyword(get_text("quality_key")), read_value_set("good_values"),
+                         normalize_keyword(get_text("time_key"))};
+  const auto& [open, closed, quality_key, good_values, time_key] = encoding;
+  const auto has_overlap = [](const auto& first, const auto& second) {
+    return std::ranges::find_first_of(first, second) != first.end();
+  };
+  if (open.is_empty() != closed.is_empty() || has_overlap(open.numbers, closed.numbers) ||
+      has_overlap(open.words, closed.words)) {
+    throw InputError("open_values, closed_values: expected two lists without a common value, got {:?} and {:?}",
+                     get_text("open_values"), get_text("closed_values"));
+  }
+  if (open.is_empty() && quality_key.empty() && good_values.is_empty() && time_key.empty()) return nullptr;
+  return std::make_shared<const PointEncoding>(std::move(encoding));
 }
 
 void RowParser::read_switch(const Unit& unit, Point& point) const {

@@ -35,6 +35,8 @@ class RowParser {
   [[nodiscard]] Id read_element_id() const;
   [[nodiscard]] bool read_inversion() const;
   [[nodiscard]] std::uint8_t read_phase() const;
+  [[nodiscard]] ValueSet read_value_set(std::string_view column) const;
+  [[nodiscard]] std::shared_ptr<const PointEncoding> read_encoding(const Point& point) const;
   void read_switch(const Unit& unit, Point& point) const;
   void read_measurement(const Unit& unit, Point& point) const;
   [[nodiscard]] double read_sigma(const Point& point, const grid::SensorCatalog::Entry& entry,

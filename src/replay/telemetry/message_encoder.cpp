@@ -126,7 +126,8 @@ void MessageEncoder::append_payloads(Index source, const Samples& samples, std::
     for (const Index index : points) {
       if (!samples[index]) continue;
       writer.write_escaped_key(samples[index]->key);
-      writer.write_value(samples[index]->value);
+      const ingest::Sample& sample = *samples[index];
+      sample.text.empty() ? writer.write_value(sample.value) : writer.write_value(sample.text);
     }
     if (!writer.get_text().empty()) messages.push_back({source, topic, writer.take_text()});
   }

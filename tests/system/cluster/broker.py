@@ -40,6 +40,17 @@ class Broker:
     def publish_json(self, topic, payload, **options):
         publish.single(topic, json.dumps(payload), qos=1, hostname="127.0.0.1", port=self.port, **options)
 
+    def publish_messages(self, messages):
+        publish.multiple([message | {"qos": 1} for message in messages], hostname="127.0.0.1", port=self.port)
+
+
+def write_broker_config(directory, port, *settings):
+    """Write a telemetry configuration with points.csv and the source `meters`, and return its path."""
+    lines = ["format_version = 1", 'points = "points.csv"', "[sources.meters]", 'protocol = "mqtt"']
+    path = directory / "telemetry.toml"
+    path.write_text("\n".join([*lines, f'address = "127.0.0.1:{port}"', *settings]))
+    return path
+
 
 def connect_to_port(port):
     """Return a socket, or None if nothing listens on the port."""

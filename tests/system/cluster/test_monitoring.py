@@ -47,7 +47,9 @@ def test_metrics_are_valid_and_documented(deployment, run_promtool, alert_rules,
     response = client.send_request("GET", "/metrics")
     run_promtool("check", "metrics", input=response.content)
     documented_names = find_metric_names((pytestconfig.rootpath / "docs/monitoring.md").read_text())
-    assert find_metric_names(response.text) == documented_names >= find_metric_names(alert_rules)
+    assert documented_names >= find_metric_names(alert_rules)
+    # test_telemetry_health.py checks the others, which need a telemetry configuration.
+    assert find_metric_names(response.text) == {name for name in documented_names if "_telemetry_" not in name}
 
 
 def test_metrics_name_paused_nodes_and_logs_are_json(cluster):

@@ -37,6 +37,7 @@ TEST(SensorReading, AbsentValuesAreNotUsable) {
   EXPECT_EQ(get_usable_parts(kSymVoltageSensor, {{1e4, std::nullopt}, 1}), std::pair(true, false));
   EXPECT_EQ(get_usable_parts(kSymVoltageSensor, {{std::nullopt, 0.1}, 1}), std::pair(false, false));
   EXPECT_EQ(get_usable_parts(kSymPowerSensor, {{std::nullopt, 5}, 1}), std::pair(false, true));
+  EXPECT_EQ(get_usable_parts(kSymPowerSensor, {{5, std::nullopt}, {}, {1, std::nullopt}}), std::pair(true, false));
   EXPECT_EQ(get_usable_parts(kSymCurrentSensor, {.component_sigma = {1, 1}}), std::pair(false, false));
 }
 

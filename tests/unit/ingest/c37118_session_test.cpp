@@ -40,7 +40,7 @@ class SessionTest : public testing::Test {
     return reason;
   }
 
-  ClientOptions options_{.stream_id = kStreamId};
+  ClientOptions options_{.stream_id = kStreamId, .address = net::Address()};
   SourceStatus status_{"test"};
   std::vector<Command> commands_;
   std::vector<Message> messages_;
@@ -132,12 +132,41 @@ TEST_F(SessionTest, FallsBackToConfiguration2AndNamesTheCauseOfATimeout) {
   EXPECT_THAT(run_ticks(21), Optional(HasSubstr("no data frame")));
 }
 
-TEST_F(SessionTest, RefusesDuplicatePmuIds) {
+TEST_F(SessionTest, UnsolicitedStreamContinuesAfterAnInvalidFrame) {
+  options_.address.reset();
+  send_configuration();
+  for (const Frame& frame : {make_frame(FrameType::kData, make_data_body() + "xx"),
+                             make_frame(FrameType::kData, make_data_body(), 2'000'000),
+                             make_frame(FrameType::kConfiguration3, decode_hex("ffff"))}) {
+    session_->handle_frame(frame);
+    EXPECT_THAT(send_data(make_data_body()), ElementsAre("1", "2"));
+  }
+  EXPECT_EQ(status_.get_counters().at("invalid_frames"), 3);
+}
+
+TEST_F(SessionTest, DuplicatePmuIdInvalidatesOnlyItsOwnBlocks) {
   Configuration configuration = make_configuration();
-  configuration.pmus[1].id = 1;
+  configuration.pmus.resize(4, configuration.pmus[1]);
   send_configuration(configuration);
-  EXPECT_THAT(status_.get_last_error(), HasSubstr("PMU 1 twice"));
-  EXPECT_THAT(send_data(make_data_body()), IsEmpty());
+  ASSERT_THAT(send_data(make_data_body() + make_data_body()), ElementsAre("1", "2", "2", "2"));
+  for (const Message& message : messages_) {
+    for (const Sample& sample : message.samples) EXPECT_EQ(sample.value.has_value(), message.group == "1");
+  }
+  EXPECT_THAT(messages_[1].samples[0].error, HasSubstr("ambiguous"));
+  EXPECT_THAT(status_.get_last_error(), IsEmpty());
+}
+
+TEST_F(SessionTest, DigitalBitWithoutItsMaskHasNoValue) {
+  Configuration configuration = make_configuration();
+  configuration.pmus[0].digitals[1].is_valid = false;
+  EXPECT_THAT(encode_configuration(configuration), HasSubstr(decode_hex("0000 fffd 0001 0000")));
+  send_configuration(configuration);
+  send_data(make_data_body());
+  EXPECT_EQ(messages_[0].samples.back().value, std::nullopt);
+  EXPECT_EQ(messages_[1].samples.back().value, 0);
+  options_.quality.ignores_digital_masks = true;
+  send_data(make_data_body());
+  EXPECT_EQ(messages_[0].samples.back().value, 0);
 }
 
 }  // namespace

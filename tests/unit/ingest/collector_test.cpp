@@ -62,6 +62,22 @@ class CollectorTest : public testing::Test {
   }
   grid::Origin get_origin(std::int64_t time_ms) { return frames_.at(time_ms).at(0).origin; }
 
+  SourceDelivery get_delivery() { return collector_->get_monitor().summarize_sources(kSnapshotId + time_ms_)[kBroker]; }
+
+  std::optional<int> publish_status(std::string_view payload) {
+    reports_.clear();
+    publish_payload(time_ms_ + 1, payload);
+    return reports_.empty() ? std::nullopt : std::optional(reports_[0].value);
+  }
+
+  // Returns whether a payload that arrives at the next snapshot's time yields a frame.
+  bool is_payload_used(std::string_view payload) {
+    const std::int64_t time_ms = (time_ms_ + 2000) / 2000 * 2000;
+    publish_payload(time_ms, payload);
+    advance_time(time_ms + 500);
+    return frames_.contains(time_ms);
+  }
+
   std::int64_t time_ms_ = -1500;
   std::optional<TelemetryModel> model_;
   std::optional<Collector> collector_;
@@ -193,9 +209,117 @@ TEST_F(CollectorTest, ReportsOnlyValidSwitchStatesAndTaps) {
   EXPECT_EQ(get_counter("invalid_values"), 2);
 }
 
+TEST_F(CollectorTest, ReadsStatusWordsAndReportsUnknownOnes) {
+  start_collector("", "mq/t,10,status\nmq/t#POWER,13,status");
+  for (const char* payload : {"on", "Closed\r\n", "true", "1", R"({"POWER":"ON"})"})
+    EXPECT_EQ(publish_status(payload), 1) << payload;
+  for (const char* payload : {"OFF", R"("open")", "False", "0.0"}) EXPECT_EQ(publish_status(payload), 0) << payload;
+  EXPECT_EQ(get_delivery().unknown_switch_count, 0);
+  EXPECT_EQ(publish_status("overpower"), std::nullopt);
+  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
+  EXPECT_THAT(collector_->get_statuses()[kBroker].get_last_error(), testing::HasSubstr(R"("overpower" is unknown)"));
+}
+
+TEST_F(CollectorTest, DoublePointStatusChangesNothingInTransit) {
+  start_collector("open_values,closed_values", "mq/t,10,status,1.0 | Tripped,2");
+  EXPECT_THAT(std::vector({publish_status("2"), publish_status("0"), publish_status("1"), publish_status("3"),
+                           publish_status("tripped")}),
+              ElementsAre(1, std::nullopt, 0, std::nullopt, 0));
+  EXPECT_EQ(get_counter("invalid_values"), 2);
+}
+
+TEST_F(CollectorTest, DoublePointStatusWithoutAMappingIsNotReadAsSinglePoint) {
+  start_collector("", "mq/t,10,status");
+  for (const char* payload : {"2", "0", "1"}) EXPECT_EQ(publish_status(payload), std::nullopt) << payload;
+}
+
+TEST_F(CollectorTest, HonorsConventionalQualityAndTimeKeys) {
+  start_collector("", "mq/t#u.value,20,V");
+  for (const auto& [members, is_used] :
+       std::vector<std::pair<std::string, bool>>{{R"("quality": "Good", "valid": 1, "invalid": false)", true},
+                                                 {R"("Time": "2027-01-15T10:00:02", "t": 21.5, "q": 7)", true},
+                                                 {R"("other": {"quality": "bad", "ts": 1700000000})", true},
+                                                 {R"("quality": "invalid")", false},
+                                                 {R"("quality": 0)", false},
+                                                 {R"("valid": false)", false},
+                                                 {R"("q": {"validity": "questionable"})", false},
+                                                 {R"("timestamp": "2026-01-15T08:00:00Z")", false},
+                                                 {R"("Time": "1970-01-01T00:00:09")", false},
+                                                 {R"("ts": 1700000000)", false}}) {
+    EXPECT_EQ(is_payload_used(R"({"u": {"value": 1}, )" + members + "}"), is_used) << members;
+    EXPECT_EQ(is_payload_used(R"({"u": {"value": 1, )" + members + "}}"), is_used) << members;
+  }
+}
+
+TEST_F(CollectorTest, RequiresTheQualityAndTimeKeysThatARowNames) {
+  start_collector("quality_key,good_values,time_key,hold_s", "mq/t#u,20,V,Meta.Code,192|216,At,60");
+  EXPECT_FALSE(is_payload_used(R"({"u": 1, "Meta": {"Code": 192}, "At": "2026-01-15T08:00:00Z"})"));
+  EXPECT_EQ(get_counter("expired_values"), 1);
+  EXPECT_FALSE(collector_->get_monitor().has_delivered(0));
+  EXPECT_TRUE(is_payload_used(R"({"u": 1, "Meta": {"Code": 216}, "At": "2027-01-15 13:30:01.950+05:30"})"));
+  EXPECT_TRUE(is_payload_used(R"({"u": 1, "Meta": {"Code": 192}, "At": 1800000004000000, "valid": 0})"));
+  EXPECT_THAT(std::vector({get_origin(2000), get_origin(4000)}), testing::Each(kMeasured));
+  for (const char* payload :
+       {R"({"u": 1, "Meta": {"Code": 0}, "At": 1800000006})", R"({"u": 1, "At": 1800000008})",
+        R"({"u": 1, "Meta": {"Code": 192}})", R"({"u": 1, "Meta": {"Code": 192}, "At": "2027-01-15T08:00:12"})"}) {
+    EXPECT_FALSE(is_payload_used(payload)) << payload;
+  }
+}
+
+TEST_F(CollectorTest, RowCanDisableTheConventionalKeys) {
+  start_collector("quality_key,time_key", "mq/t#u,20,V,none,none");
+  EXPECT_TRUE(is_payload_used(R"({"u": 1, "quality": 87, "time": "1970-01-01T00:00:09Z"})"));
+}
+
+TEST_F(CollectorTest, AddsTheRowsOfOnePowerAndDeliversEachPowerSeparately) {
+  start_collector("sign,accuracy", "mq/t#in,1022,kW,,3\nmq/t#out,1022,W,-1,4000\nmq/t#q,1022,var");
+  publish_payload(0, R"({"in": 1, "out": 3000, "q": null})");
+  publish_payload(2000, R"({"in": 1, "out": null, "q": 5})");
+  EXPECT_THAT(get_values(0).measured, ElementsAre(-2000, std::nullopt));
+  EXPECT_THAT(get_values(2000).measured, ElementsAre(std::nullopt, 5));
+  const grid::Reading reading =
+      grid::decode_frame(model_->network.catalog, "default", grid::encode_binary_frame(frames_.at(0)))[0].reading;
+  EXPECT_DOUBLE_EQ(reading.variance[0], 25e-6);
+  EXPECT_FALSE(reading.is_usable(1));
+}
+
+TEST_F(CollectorTest, SourceIsSilentOnceItsMeasurementsHaveExpired) {
+  start_collector("hold_s", "mq/t#u,20,V\nmq/t#p,1022,W,20\nmq/t#s,10,status");
+  EXPECT_TRUE(get_delivery().is_silent);
+  publish_payload(0, R"({"u": 1, "p": 1, "s": 1})");
+  advance_time(7000);
+  EXPECT_THAT(get_delivery().missing_points, ElementsAre(1));
+  EXPECT_FALSE(get_delivery().is_silent);
+  advance_time(21'000);
+  EXPECT_TRUE(get_delivery().is_silent);
+  EXPECT_EQ(get_delivery().unknown_switch_count, 0);
+  collector_->get_statuses()[kBroker].mark_disconnected("test");
+  collector_->get_statuses()[kBroker].mark_connected();
+  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
+}
+
+TEST_F(CollectorTest, DoesNotWaitForAPointThatHasMissedThreeOfItsIntervals) {
+  start_collector("", "mq/t#u,20,V\nmq/t#p,1022,W");
+  for (std::int64_t time_ms = 0; time_ms <= 10'000; time_ms += 2000) {
+    publish_payload(time_ms + 10, R"({"u": 1})");
+    if (time_ms >= 8000) publish_payload(time_ms + 200, R"({"p": 1})", time_ms);
+  }
+  EXPECT_THAT(release_times_, ElementsAre(325, 2325, 4325, 6050, 8050, 10'200));
+}
+
+TEST(PayloadTest, ReadsNumbersThatJsonForbids) {
+  EXPECT_EQ(mqtt::decode_payload("06.000\n").samples.at(0).value, 6);
+  std::vector<std::optional<double>> values;
+  for (const Sample& sample : mqtt::decode_payload(R"({"a\" b": [nan, -Infinity, -01.5, +2, true, null]})").samples) {
+    values.push_back(sample.value);
+    EXPECT_THAT(sample.key, testing::StartsWith("a\" b."));
+  }
+  EXPECT_THAT(values, ElementsAre(std::nullopt, std::nullopt, -1.5, 2, 1, std::nullopt));
+}
+
 TEST(PayloadTest, RejectsATimeThatIsNotInMilliseconds) {
   EXPECT_EQ(mqtt::decode_payload(R"({"time_ms": 1800000000000})").time_ms, kSnapshotId);
-  for (const char* payload : {R"({"time_ms": 1800000000})", R"({"time_ms": "noon"})", "ON"}) {
+  for (const char* payload : {R"({"time_ms": 1800000000})", R"({"time_ms": "noon"})", R"({"u": 1,5})", R"({"u": 23)"}) {
     EXPECT_THROW(mqtt::decode_payload(payload), InputError) << payload;
   }
 }

@@ -23,8 +23,8 @@ inline Frame make_frame(FrameType type, std::string body, std::uint32_t fraction
 // PMUs 1 and 2, each with a phasor, an analog and a digital word.
 inline Configuration make_configuration() {
   PmuConfiguration pmu{"Almora", 1,       kFloatPolarFormat,
-                       {{"V1"}}, {{"P"}}, std::vector<std::string>(kBitsPerDigitalWord)};
-  pmu.digital_names[1] = "Breaker";
+                       {{"V1"}}, {{"P"}}, std::vector<DigitalChannel>(kBitsPerDigitalWord)};
+  pmu.digitals[1].name = "Breaker";
   Configuration configuration{.pmus = {pmu, pmu}, .data_rate = 50};
   configuration.pmus[1].id = 2;
   return configuration;

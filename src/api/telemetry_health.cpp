@@ -1,0 +1,55 @@
+#include "api/telemetry_health.h"
+
+#include <fmt/format.h>
+
+namespace gridse::api {
+namespace {
+
+auto get_rank(const protocol::TelemetryReport::Source& source) {
+  return std::tuple(!source.is_connected(), source.is_silent(), source.missing_point_count());
+}
+
+}  // namespace
+
+std::string_view SourceHealth::get_state_name() const {
+  if (is_receiving()) {
+    return "receiving";
+  }
+  return best_report.is_connected() ? "silent" : "disconnected";
+}
+
+std::map<std::string, SourceHealth> combine_telemetry_reports(const protocol::ClusterStatus& status) {
+  std::map<std::string, SourceHealth> sources;
+  for (const auto& [gateway, report] : status.reports) {
+    for (const auto& [name, source] : report.telemetry().sources()) {
+      SourceHealth& health = sources.try_emplace(name, SourceHealth{source}).first->second;
+      if (get_rank(source) < get_rank(health.best_report)) {
+        health.best_report = source;
+      }
+      if (source.is_connected()) {
+        health.connected_gateways.push_back(gateway);
+      }
+    }
+  }
+  return sources;
+}
+
+std::vector<std::string> list_telemetry_problems(const protocol::ClusterStatus& status) {
+  std::vector<std::string> problems;
+  for (const auto& [gateway, report] : status.reports) {
+    if (const std::string& error = report.telemetry().configuration_error(); !error.empty()) {
+      problems.push_back(fmt::format("{} has an invalid telemetry configuration: {}", gateway, error));
+    }
+  }
+  for (const auto& [name, health] : combine_telemetry_reports(status)) {
+    if (!health.is_receiving()) {
+      const std::string cause =
+          health.best_report.is_connected() ? "no value is current" : health.best_report.last_error();
+      problems.push_back(fmt::format("telemetry source {} is {}{}{}", name, health.get_state_name(),
+                                     cause.empty() ? "" : ": ", cause));
+    }
+  }
+  return problems;
+}
+
+}  // namespace gridse::api

@@ -1,0 +1,23 @@
+#pragma once
+
+// The state of the telemetry sources, combined from the reports of all gateways.
+
+#include "protocol/reader/status_probe.h"
+
+namespace gridse::api {
+
+struct SourceHealth {
+  protocol::TelemetryReport::Source best_report;  // of the best informed gateway, whose frames are used
+  std::vector<std::string> connected_gateways;
+
+  [[nodiscard]] bool is_receiving() const { return best_report.is_connected() && !best_report.is_silent(); }
+  [[nodiscard]] std::string_view get_state_name() const;
+};
+
+// By source name.
+std::map<std::string, SourceHealth> combine_telemetry_reports(const protocol::ClusterStatus& status);
+
+// Returns one sentence per lost source and per gateway with an invalid configuration.
+std::vector<std::string> list_telemetry_problems(const protocol::ClusterStatus& status);
+
+}  // namespace gridse::api

@@ -1,0 +1,34 @@
+#pragma once
+
+// The SUBSCRIBE requests of one connection, each sent after the previous one is acknowledged.
+//
+// A broker answers a request with the retained messages of all its topics at once, and silently drops those that exceed
+// its queue. So the filters are sent in batches. A wildcard can still exceed the queue, and so can live traffic, so the
+// expected topics that have not arrived are then requested by name, until a whole pass brings no retained message.
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "ingest/mqtt/options.h"
+
+namespace gridse::ingest::mqtt {
+
+class SubscriptionQueue {
+ public:
+  // `options` must outlive the queue.
+  explicit SubscriptionQueue(const ClientOptions& options);
+
+  void record_message(std::string_view topic, bool is_retained);
+  // Returns no topics at the end.
+  std::vector<std::string> take_batch();
+  // If not, the subscription only fetches a retained message, and would duplicate a wildcard's messages if it stayed.
+  [[nodiscard]] bool is_permanent(std::string_view filter) const { return filters_.contains(filter); }
+
+ private:
+  std::size_t batch_size_;
+  boost::unordered_flat_set<std::string_view> filters_;
+  boost::unordered_flat_set<std::string_view> missing_topics_;
+  std::vector<std::string_view> pending_filters_;  // of the current pass
+  bool needs_another_pass_;
+};
+
+}  // namespace gridse::ingest::mqtt

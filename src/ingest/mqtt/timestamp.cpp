@@ -1,0 +1,47 @@
+#include "ingest/mqtt/timestamp.h"
+
+#include <cmath>
+#include <ctime>
+
+#include "common/parse_number.h"
+
+namespace gridse::ingest::mqtt {
+namespace {
+
+std::optional<Timestamp> convert_unix_time(double number) {
+  constexpr double kMinTimeMs = 1e12;
+  constexpr double kMaxTimeMs = 1e13;
+  for (const double unit_ms : {1e3, 1.0, 1e-3, 1e-6}) {
+    if (const double time_ms = number * unit_ms; time_ms >= kMinTimeMs && time_ms <= kMaxTimeMs) {
+      return Timestamp{std::llround(time_ms)};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Timestamp> parse_iso_time(std::string text) {
+  constexpr std::size_t kDateSize = 10;
+  if (text.size() > kDateSize && text[kDateSize] == ' ') text[kDateSize] = 'T';
+  std::tm fields{};
+  const char* end = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
+  if (end == nullptr) return std::nullopt;
+  const std::string rest = end;
+  const std::size_t fraction_size =
+      std::min(rest.size(), rest.starts_with('.') ? rest.find_first_not_of("0123456789", 1) : 0);
+  const double fraction = parse_number<double>(rest.substr(0, fraction_size)).value_or(0);
+  const std::string zone = rest.substr(fraction_size);
+  std::tm zone_fields{};
+  if (!zone.empty()) {
+    end = strptime(zone.c_str(), "%z", &zone_fields);
+    if (end == nullptr || *end != '\0') return std::nullopt;
+  }
+  return Timestamp{(timegm(&fields) - zone_fields.tm_gmtoff) * 1000 + std::llround(fraction * 1000), !zone.empty()};
+}
+
+}  // namespace
+
+std::optional<Timestamp> parse_timestamp(const Sample& sample) {
+  return sample.value ? convert_unix_time(*sample.value) : parse_iso_time(sample.text);
+}
+
+}  // namespace gridse::ingest::mqtt

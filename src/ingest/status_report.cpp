@@ -1,0 +1,76 @@
+#include "ingest/status_report.h"
+
+#include "common/json_writer.h"
+#include "ingest/text.h"
+
+namespace gridse::ingest {
+namespace {
+
+constexpr int kListedAddressLimit = 1000;
+constexpr int kReportedAddressLimit = 5;
+
+void write_counters(const SourceStatus& status, JsonWriter& writer) {
+  writer.write_member("last_error",
+                      status.get_last_error().empty() ? std::nullopt : std::optional(status.get_last_error()));
+  writer.write_key("counters");
+  writer.begin_object();
+  for (const auto& [name, count] : status.get_counters()) writer.write_member(name, count);
+  writer.end_object();
+}
+
+}  // namespace
+
+std::vector<SourceSummary> make_source_summaries(const TelemetryModel& model, Collector& collector,
+                                                 std::int64_t time_ms) {
+  std::vector<SourceSummary> sources;
+  for (SourceDelivery& delivery : collector.get_monitor().summarize_sources(time_ms)) {
+    std::vector<std::string> addresses;
+    for (const Index point : std::views::take(delivery.missing_points, kListedAddressLimit)) {
+      addresses.push_back(remove_invalid_utf8(format_point_address(*model.map.points[point].address)));
+    }
+    sources.push_back({collector.get_statuses()[sources.size()], std::move(delivery), std::move(addresses)});
+  }
+  return sources;
+}
+
+protocol::TelemetryReport make_telemetry_report(const std::vector<SourceSummary>& sources) {
+  protocol::TelemetryReport report;
+  for (const auto& [status, delivery, addresses] : sources) {
+    protocol::TelemetryReport::Source& source = (*report.mutable_sources())[status.get_name()];
+    source.set_is_connected(status.is_connected());
+    source.set_is_silent(delivery.is_silent);
+    source.set_point_count(delivery.point_count);
+    source.set_missing_point_count(delivery.missing_points.size());
+    source.set_unknown_switch_count(delivery.unknown_switch_count);
+    for (const std::string& address : std::views::take(addresses, kReportedAddressLimit))
+      source.add_missing_points(address);
+    if (delivery.message_age) source.set_message_age_ms(delivery.message_age->count());
+    source.set_last_error(status.get_last_error());
+  }
+  return report;
+}
+
+std::string format_telemetry_status(const SourceStatus& gateway, bool is_active,
+                                    const std::vector<SourceSummary>& sources) {
+  JsonWriter writer;
+  writer.begin_object();
+  writer.write_member("gateway", gateway.get_name());
+  writer.write_member("active", is_active);
+  write_counters(gateway, writer);
+  writer.write_key("sources");
+  writer.begin_array();
+  for (const auto& [status, delivery, addresses] : sources) {
+    writer.begin_object();
+    writer.write_member("name", status.get_name());
+    writer.write_member("connected", status.is_connected());
+    write_counters(status, writer);
+    writer.write_member("missing_point_count", delivery.missing_points.size());
+    writer.write_member("missing_points", addresses);
+    writer.end_object();
+  }
+  writer.end_array();
+  writer.end_object();
+  return writer.take_text();
+}
+
+}  // namespace gridse::ingest

@@ -1,0 +1,22 @@
+#pragma once
+
+// One gateway's view of its sources, for GET /v1/telemetry and for its node report.
+
+#include "ingest/collector.h"
+#include "protocol/node_report.pb.h"
+
+namespace gridse::ingest {
+
+struct SourceSummary {
+  SourceStatus status;
+  SourceDelivery delivery;
+  std::vector<std::string> missing_addresses;  // of the first 1000 missing points
+};
+
+std::vector<SourceSummary> make_source_summaries(const TelemetryModel& model, Collector& collector,
+                                                 std::int64_t time_ms);
+protocol::TelemetryReport make_telemetry_report(const std::vector<SourceSummary>& sources);
+std::string format_telemetry_status(const SourceStatus& gateway, bool is_active,
+                                    const std::vector<SourceSummary>& sources);
+
+}  // namespace gridse::ingest
