@@ -15,6 +15,10 @@ using grid::Component;
 // A current's rectangular variances mix its radial and tangential ones by the angle. Near 45 degrees they do not
 // determine the mix, and any mix gives the same reading. The sum of three phases may have no exact symmetric form.
 grid::SensorValues restore_current(const grid::Reading& reading, double base_current) {
+  if (!reading.is_usable(1)) {
+    return {.measured = {reading.value[0] * base_current},
+            .component_sigma = {std::sqrt(reading.variance[0]) * base_current}};
+  }
   constexpr int kIterationCount = 32;
   const Complex current(reading.value[0], reading.value[1]);
   const double sum = reading.variance[0] + reading.variance[1];
@@ -55,7 +59,7 @@ void apply_readings(const std::unordered_map<Id, grid::Reading>& readings, grid:
   network.excluded_sensors.clear();
   for (const grid::SensorCatalog::Entry& entry : catalog.get_entries()) {
     if (const auto reading = readings.find(entry.sensor.id);
-        reading != readings.end() && reading->second.is_usable(0)) {
+        reading != readings.end() && (reading->second.is_usable(0) || reading->second.is_usable(1))) {
       network.sensors.push_back(restore_sensor(entry.sensor, reading->second, entry.u_rated));
     } else {
       network.names.erase(entry.sensor.id);
@@ -93,8 +97,13 @@ grid::Sensor restore_sensor(grid::Sensor sensor, const grid::Reading& reading, d
       break;
     case grid::Quantity::kPower:
       sensor.component = Component::kSymPowerSensor;
-      sensor.phases = {{.measured = {value[0] * kBasePower, value[1] * kBasePower},
-                        .component_sigma = {std::sqrt(variance[0]) * kBasePower, std::sqrt(variance[1]) * kBasePower}}};
+      sensor.phases = {grid::SensorValues()};
+      for (const std::size_t part : {0, 1}) {
+        if (reading.is_usable(part)) {
+          sensor.phases[0].measured[part] = value[part] * kBasePower;
+          sensor.phases[0].component_sigma[part] = std::sqrt(variance[part]) * kBasePower;
+        }
+      }
       break;
     case grid::Quantity::kCurrent:
       sensor.component = Component::kSymCurrentSensor;

@@ -124,6 +124,7 @@ void append_current(const MeasurementSources& sources, const MeasurementSource& 
     const auto variances = add_group(sources.group_sensors[group], sources.group_signs[group], readings, set);
     total = {total[0] + variances[0], total[1] + variances[1]};
   }
+  if (source.kind != MeasurementKind::kPower && std::isinf(total[1])) total[0] = total[1];  // a current magnitude
   item.weights = {compute_weight(total[0]), compute_weight(total[1])};
   if (std::isinf(total[0]) && std::isinf(total[1])) {
     item.state = MeasurementState::kUnused;

@@ -25,6 +25,7 @@ constexpr std::string_view get_origin_name(Origin origin) { return kOriginNames.
 //   voltage   magnitude  angle in rad
 //   power     P          Q
 //   current   real part  imaginary part
+//   current   magnitude  NaN, if it has no angle
 //
 // A default-constructed Reading means that the sensor delivered nothing.
 struct Reading {

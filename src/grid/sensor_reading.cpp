@@ -36,12 +36,24 @@ Reading convert_voltage(const Phases<Count>& phases, double u_rated) {
   double magnitude = first.measured[0].value_or(kAbsent);
   double angle = first.measured[0] ? first.measured[1].value_or(kAbsent) : kAbsent;
   if (!is_symmetric) {
+    // A phase below half of the largest one is dead, or has a blown fuse, and says nothing about the others.
+    const auto get_size = [](const SensorValues& phase) { return std::abs(phase.measured[0].value_or(0)); };
+    const double minimum_size = get_size(std::ranges::max(phases, {}, get_size)) / 2;
+    const auto is_used = [&](const SensorValues& phase) {
+      return phase.measured[0] && get_size(phase) >= minimum_size;
+    };
+    const auto used_count = static_cast<double>(std::ranges::count_if(phases, is_used));
+    if (used_count == 0) {
+      return {};
+    }
     double mean_magnitude = 0;
     Complex positive_sequence;
     for (double shift = 0; const SensorValues& phase : phases) {
-      const double share = phase.measured[0].value_or(kAbsent) / kPhaseCount;
-      mean_magnitude += share;
-      positive_sequence += make_phasor(share, phase.measured[1].value_or(kAbsent) + shift);
+      if (is_used(phase)) {
+        const double share = *phase.measured[0] / used_count;
+        mean_magnitude += share;
+        positive_sequence += make_phasor(share, phase.measured[1].value_or(kAbsent) + shift);
+      }
       shift += kPhaseShift;
     }
     angle = std::arg(positive_sequence);
@@ -71,6 +83,10 @@ Reading convert_power(const Phases<Count>& phases) {
   return reading;
 }
 
+bool has_all_angles(std::span<const SensorValues> phases) {
+  return std::ranges::all_of(phases, [](const SensorValues& phase) { return phase.measured[1].has_value(); });
+}
+
 // The variances of a phasor's rectangular parts are expanded to second order in the sigmas. Local angles are relative
 // to their own phase's voltage, so they are averaged without a shift.
 template <std::size_t Count>
@@ -79,6 +95,13 @@ Reading convert_current(const Phases<Count>& phases, AngleType angle_type, doubl
   const double base = static_cast<double>(Count) * compute_base_current(u_rated);
   const auto& [magnitude_sigma, angle_sigma] = phases.front().component_sigma;
   const double magnitude_variance = square(magnitude_sigma.value_or(kAbsent) / base);
+  if (!has_all_angles(phases)) {
+    Reading reading{{0, kAbsent}, {magnitude_variance * static_cast<double>(Count), kInfinity}};
+    for (const SensorValues& phase : phases) {
+      reading.value[0] += phase.measured[0].value_or(kAbsent) / base;
+    }
+    return reading;
+  }
   const double angle_variance = square(angle_sigma.value_or(kAbsent));
   Reading reading{{0, 0}, {0, 0}};
   for (double shift = 0; const SensorValues& phase : phases) {
@@ -147,9 +170,8 @@ void validate_values(const Sensor& sensor, const Phases<Count>& phases, Violatio
     require_column(kSigmaColumn, "u_measured needs it");
   } else if (quantity == Quantity::kCurrent) {
     require_column(kSigmaColumn + 1, "i_measured needs it");
-    require_column(kSigmaColumn + 2, "i_measured needs it");
-    if (count_values(0) == phases.size()) {
-      require_column(1, "a current sensor has no magnitude-only form");
+    if (has_all_angles(phases)) {
+      require_column(kSigmaColumn + 2, "i_angle_measured needs it");
     }
   } else if (count_values(kSigmaColumn + 1) + count_values(kSigmaColumn + 2) > 0) {
     for (std::size_t part = 0; part < 2; ++part) {

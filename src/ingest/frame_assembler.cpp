@@ -46,11 +46,11 @@ bool is_usable(const grid::SensorUpdate& update) {
   };
   switch (grid::get_quantity(update.component)) {
     case grid::Quantity::kVoltage:
-      return has_part(0);
+      return std::ranges::any_of(update.phases, [](const auto& values) { return values.measured[0].has_value(); });
     case grid::Quantity::kPower:
       return has_part(0) || has_part(1);
     default:
-      return has_part(0) && has_part(1);
+      return has_part(0);
   }
 }
 

@@ -21,15 +21,16 @@ void check_c37118_point(const Point& point, const IndexedNetwork& network) {
   }
   if (point.kind == PointKind::kAngle) throw InputError("unit: a phasor's row gives its angle too; remove this row");
   if (point.kind != PointKind::kCurrent) return;
-  if (!network.get_sensor(point.element_id).sensor.phases.front().component_sigma[1]) {
+  const grid::Sensor& sensor = network.get_sensor(point.element_id).sensor;
+  if (!sensor.phases.front().component_sigma[1]) {
     throw InputError("sensor: {} needs an i_angle_sigma in the network", point.element_id);
   }
-  if (!point.is_synchronized) {
+  if (sensor.angle_measurement_type != grid::AngleType::kGlobal) {
     throw InputError("sensor: {} has a local angle_measurement_type, but a phasor's angle is global", point.element_id);
   }
 }
 
-void check_mqtt_point(const Point& point, const Point* next_point) {
+void check_mqtt_point(const Point& point) {
   if (!mqtt::is_valid_topic(point.address->group) || point.address->key == mqtt::kTimeKey) {
     throw InputError("address: expected a topic without wildcards and a key other than {}, got {:?}", mqtt::kTimeKey,
                      format_point_address(*point.address));
@@ -38,10 +39,6 @@ void check_mqtt_point(const Point& point, const Point* next_point) {
   if (is_magnitude && (point.is_inverted || point.angle_offset != 0)) {
     throw InputError("sign, angle_offset_deg: neither applies to a magnitude; set angle_offset_deg in the angle's row");
   }
-  const bool has_angle_row =
-      next_point != nullptr && next_point->element_id == point.element_id && next_point->phase == point.phase;
-  if (point.kind == PointKind::kCurrent && !has_angle_row)
-    throw InputError("sensor: {} needs a row for its angle", point.element_id);
 }
 
 void bind_point(Index point_index, const std::map<std::string, Index>& source_indices, TelemetryModel& model) {
@@ -57,7 +54,7 @@ void bind_point(Index point_index, const std::map<std::string, Index>& source_in
   if (std::holds_alternative<c37118::ClientOptions>(model.config.sources[source].options)) {
     check_c37118_point(point, model.network);
   } else {
-    check_mqtt_point(point, point_index + 1 < model.map.points.size() ? &model.map.points[point_index + 1] : nullptr);
+    check_mqtt_point(point);
   }
   model.point_sources[point_index] = source;
   PointGroup& group = model.groups[source][point.address->group];

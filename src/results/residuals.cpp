@@ -76,7 +76,9 @@ std::array<double, 2> subtract_estimate(const grid::PlanSensor& sensor, const gr
                                         double si_per_unit) {
   std::array<double, 2> measured = reading.value;
   if (is_current_sensor(sensor)) {
-    measured = {std::hypot(measured[0], measured[1]), std::atan2(measured[1], measured[0])};
+    if (!std::isnan(measured[1])) {
+      measured = {std::hypot(measured[0], measured[1]), std::atan2(measured[1], measured[0])};
+    }
   } else if (sensor.kind != SensorKind::kVoltage) {
     return {(measured[0] - estimated.real()) * si_per_unit, (measured[1] - estimated.imag()) * si_per_unit};
   }

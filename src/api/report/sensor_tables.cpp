@@ -56,13 +56,13 @@ Table make_unchecked_table(const std::vector<SelectedZone>& zones) {
 }
 
 // By component of a grid::Reading.
-std::array<std::string_view, 2> get_quantity_names(grid::SensorKind kind) {
+std::array<std::string_view, 2> get_quantity_names(grid::SensorKind kind, const grid::Reading& reading) {
   using enum grid::SensorKind;
   if (kind == kVoltage) {
     return {"u_pu", "u_angle"};
   }
   if (kind == kLocalCurrent || kind == kGlobalCurrent) {
-    return {"i_real_pu", "i_imag_pu"};
+    return {std::isnan(reading.value[1]) ? "i_pu" : "i_real_pu", "i_imag_pu"};
   }
   return {"p_pu", "q_pu"};
 }
@@ -74,7 +74,7 @@ Table make_reading_table(const std::vector<SelectedZone>& zones) {
       const grid::PlanSensor& sensor = zone.plan->sensors[index];
       for (const std::size_t component : {0, 1}) {
         if (const grid::Reading& reading = zone.readings[index]; reading.is_usable(component)) {
-          const std::string_view quantity = get_quantity_names(sensor.kind)[component];
+          const std::string_view quantity = get_quantity_names(sensor.kind, reading)[component];
           rows.push_back({sensor.id,
                           zone.plan->id,
                           {quantity, reading.value[component], reading.variance[component], reading.origin}});

@@ -67,7 +67,7 @@ struct Point {
   PointKind kind = PointKind::kVoltage;
   std::uint8_t phase = 0;
   bool is_inverted = false;
-  // Whether it is part of a phasor in the phasor units' frame, which is valid at one instant only.
+  // Whether it is an angle in the phasor units' frame, which is valid at one instant only.
   bool is_synchronized = false;
   double scale = 1;  // positive
   double angle_offset = 0;

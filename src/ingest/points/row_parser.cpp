@@ -256,10 +256,10 @@ void RowParser::read_measurement(const Unit& unit, Point& point) const {
   const Quantity quantity = grid::get_quantity(point.component);
   point.scale *= unit_factor;
   point.angle_offset = read_number("angle_offset_deg").value_or(0) * kRadiansPerDegree;
-  point.is_synchronized = quantity == Quantity::kCurrent
-                              ? entry.sensor.angle_measurement_type == grid::AngleType::kGlobal
-                              : point.kind == PointKind::kAngle;
-  if (point.is_synchronized) require_empty({"hold_s"}, "for a synchronized phasor, which is valid at one instant only");
+  point.is_synchronized =
+      point.kind == PointKind::kAngle &&
+      (quantity == Quantity::kVoltage || entry.sensor.angle_measurement_type == grid::AngleType::kGlobal);
+  if (point.is_synchronized) require_empty({"hold_s"}, "for a synchronized angle, which is valid at one instant only");
   if (quantity != Quantity::kPower) require_empty({"pseudo"}, "unless the unit is a power");
   if (!point.address) {
     require_empty({"accuracy", "hold_s"}, "without an address");

@@ -104,7 +104,6 @@ TEST(NetworkJson, NamesTheElementAndFieldOfEachViolation) {
       {"/data/sym_power_sensor/0/measured_object", 11, "33: measured_object: link 11 cannot have a sensor"},
       {"/data/sym_power_sensor/0/measured_terminal_type", 5, "33: measured_terminal_type: 5 is not"},
       {"/data/sym_current_sensor/0/measured_object", 22, "35: measured_object: expected a branch"},
-      {"/data/sym_current_sensor/0/i_measured", 5, "sym_current_sensor 35: i_angle_measured: missing"},
       {"/gridse/frequency_hz", 0, "gridse: frequency_hz: expected a positive number"},
       {"/gridse/frequency", 60, R"(gridse: "frequency": unknown key)"},
       {"/gridse/tolerances", 0, "gridse.tolerances: expected an object"},

@@ -65,6 +65,26 @@ TEST(SensorReading, AsymmetricVoltageIsThePositiveSequenceOrTheMeanMagnitude) {
   EXPECT_FALSE(magnitude.is_usable(1));
 }
 
+TEST(SensorReading, AsymmetricVoltageOmitsAbsentAndDeadPhases) {
+  for (const SensorValues& first_phase : {SensorValues{.sigma = 1}, SensorValues{{0}, 1}, SensorValues{{50, 2}, 1}}) {
+    const Sensor sensor =
+        make_sensor(kAsymVoltageSensor, {first_phase, {{100, 0.1 - 2 * pi / 3}}, {{102, 0.1 + 2 * pi / 3}}});
+    EXPECT_THAT(compute_reading(sensor, 100 * sqrt3).value, is_near(1.01, 0.1));
+  }
+  EXPECT_EQ(compute_reading(make_sensor(kAsymVoltageSensor, {{{0}, 1}, {{0}}, {{0}}}), 400).value[0], 0);
+  EXPECT_FALSE(compute_reading(make_sensor(kAsymVoltageSensor, {{.sigma = 1}, {}, {}}), 400).is_usable(0));
+}
+
+TEST(SensorReading, CurrentWithoutAnAngleIsAMagnitude) {
+  const Sensor sensor = make_sensor(kSymCurrentSensor, {{.measured = {50}, .component_sigma = {2}}});
+  ViolationList violations;
+  validate_sensor_values(sensor, violations);
+  EXPECT_NO_THROW(violations.throw_if_any());
+  const Reading reading = compute_reading(sensor, kVoltageFor100A);
+  EXPECT_THAT(std::vector({reading.value[0], reading.variance[0]}), is_near(0.5, 4e-4));
+  EXPECT_TRUE(std::isnan(reading.value[1]) && !reading.is_usable(1));
+}
+
 TEST(SensorReading, PowerSigmaIsSplitUnlessComponentSigmasOverrideIt) {
   EXPECT_THAT(compute_reading(make_sensor(kSymPowerSensor, {{{1, 2}, 2e4}}), 1e4).variance, is_near(2e-4, 2e-4));
   const Reading reading = compute_reading(make_sensor(kSymPowerSensor, {{{2e6, -1e6}, kInfinity, {1e4, 2e4}}}), 1e4);

@@ -111,7 +111,7 @@ TEST_F(CollectorTest, NeverUsesAValueOfAnotherTimeWithoutARule) {
     EXPECT_EQ(get_counter(name), 1) << name;
 }
 
-TEST_F(CollectorTest, ConvertsPhasorsAndDropsACurrentWithoutAnAngle) {
+TEST_F(CollectorTest, ConvertsPhasorsAndKeepsMagnitudesWithoutAnAngle) {
   using enum SampleKind;
   start_collector("sign,angle_offset_deg", "pdc/1#V,20,V_LN,1,90\npdc/1#I,23,A,-1");
   send_phasors(0, {{"V", 100, 0.5, 0, kVoltagePhasor}, {"I", 5, 0.25, 0.004, kCurrentPhasor}});
@@ -119,11 +119,18 @@ TEST_F(CollectorTest, ConvertsPhasorsAndDropsACurrentWithoutAnAngle) {
   EXPECT_THAT(get_values(0, 1).measured, ElementsAre(5, 0.25 + std::numbers::pi));
   EXPECT_DOUBLE_EQ(get_values(0, 1).component_sigma[1].value(), 0.005);
   send_phasors(2000, {{"V", 100, {}, 0, kVoltagePhasor}, {"I", 5, {}, 0, kCurrentPhasor}});
-  EXPECT_EQ(frames_.at(2000).size(), 1);
+  EXPECT_THAT(get_values(2000, 1).measured, ElementsAre(5, std::nullopt));
   EXPECT_FALSE(get_values(2000).measured[1]);
   send_phasors(4000, {{"V", 1, 0, 0, kCurrentPhasor}, {"I", 5, 0, 0, kCurrentPhasor}, {"I", 6, 0, 0, kCurrentPhasor}});
   EXPECT_FALSE(frames_.contains(4000));
   EXPECT_EQ(get_counter("invalid_values", kPhasorSource), 3);
+}
+
+TEST_F(CollectorTest, HoldsACurrentWithoutARowForItsAngle) {
+  start_collector("hold_s", "mq/t,23,A,60");
+  publish_payload(-1000, "5");
+  advance_time(500);
+  EXPECT_THAT(get_values(0).measured, ElementsAre(5, std::nullopt));
 }
 
 TEST_F(CollectorTest, UsesASynchronizedAngleOnlyAtItsExactTime) {
@@ -134,13 +141,14 @@ TEST_F(CollectorTest, UsesASynchronizedAngleOnlyAtItsExactTime) {
   EXPECT_THAT(get_values(2000).measured, ElementsAre(1, 2));
 }
 
-TEST_F(CollectorTest, AsymmetricSensorNeedsEveryPhase) {
+TEST_F(CollectorTest, AsymmetricVoltageNeedsOnlyOnePhase) {
   start_collector("phase,accuracy", "mq/t#2,21,V_LN,C,1\nmq/t#0,21,V,a,3\nmq/t#1,21,V,b,2");
   publish_payload(0, "[230, 231, 232]");
-  publish_payload(2000, "[230, null, 232]");
+  publish_payload(2000, "[null, null, 232]");
+  publish_payload(4000, "[null, null, null]");
   EXPECT_EQ(frames_.at(0)[0].phases[2].measured[0], 232);
   EXPECT_EQ(get_values(0).sigma, 3);
-  EXPECT_EQ(frames_.size(), 1);
+  EXPECT_EQ(frames_.size(), 2);
 }
 
 TEST_F(CollectorTest, HeldValueWidensUntilItsAgeLimitAndThenYieldsToThePseudoMeasurement) {

@@ -58,7 +58,7 @@ TEST(PointMapTest, RejectsInvalidRows) {
       {"open_values,closed_values,sign", "mq/a,10,status,1,2,-1", "with a sign of -1"},
       {"open_values", "mq/a,11,tap,1", "unless the unit is a status"},
       {"time_key", "pdc/1#V,20,V,t", "only to a point of an MQTT source"},
-      {"", "mq/a,23,A", "needs a row for its angle"},
+      {"", "mq/a,23,rad", "needs a row for its magnitude"},
       {"", "mq/a,20,V\nmq/a,10,status", "row 3: address: \"mq/a\" is also in row 2"},
       {"", "mq/a,10,status\nmq/b,10,to_status", "row 2 already maps"},
       {"", "mq/a,21,V", "phase: expected a, b or c"},
