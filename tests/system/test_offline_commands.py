@@ -156,7 +156,7 @@ def test_a_rejected_sensor_is_reported_in_si_units(network, run_estimate):
     ("scenario", "message"),
     [
         ({"sym_voltage_sensor": [{"id": 99}]}, "sym_voltage_sensor 99: id: unknown"),
-        ({"sym_power_sensor": [{"id": 31, "p_measured": 1, "p_sigma": 1}]}, "sym_power_sensor 31: q_sigma: missing"),
+        ({"sym_power_sensor": [{"id": 31, "q_measured": 1, "p_sigma": 1}]}, "sym_power_sensor 31: q_sigma: missing"),
     ],
 )
 def test_an_invalid_scenario_leaves_the_output_unchanged(run_command, write_updates, tmp_path, scenario, message):

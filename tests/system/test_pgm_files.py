@@ -27,13 +27,31 @@ def make_asym_line_network(impedances, capacitances):
     return network | {"asym_line": [line]}, line
 
 
+def make_matrix(entries):
+    matrix = np.diag([0, 0, 0, 1]).astype(complex)
+    for name, value in entries.items():
+        row, column = map("abcn".index, name[-2:])
+        matrix[row, column] = matrix[column, row] = value
+    return matrix
+
+
+def compute_positive_sequence(matrix):
+    """Return it for an admittance matrix whose neutral is at ground potential."""
+    phasors = np.exp(-2j * np.pi / 3 * np.arange(3))
+    return phasors.conj() @ matrix[:3, :3] @ phasors / 3
+
+
 @pytest.mark.parametrize("impedances", [PHASE_ENTRIES, PHASE_ENTRIES | NEUTRAL_ENTRIES])
 @pytest.mark.parametrize("capacitances", [CAPACITANCE_MATRIX, {"c0": 1e-7, "c1": 2e-7}])
-def test_asym_line_has_pgms_balanced_model_and_can_be_switched(case, impedances, capacitances):
+def test_asym_line_is_its_positive_sequence_and_can_be_switched(case, impedances, capacitances):
     network, line = make_asym_line_network(impedances, capacitances)
-    case.write_files(network)
+    # PGM's own reduction weights the mutual admittances unequally, so it gets the equivalent line.
+    impedance = 1 / compute_positive_sequence(np.linalg.inv(make_matrix(impedances)))
+    capacitance = capacitances.get("c1") or compute_positive_sequence(make_matrix(capacitances)).real
+    equivalent_line = line | {"r1": impedance.real, "x1": impedance.imag, "c1": capacitance, "tan1": 0}
+    case.write_files(network | {"asym_line": [], "line": [equivalent_line, *network["line"]]})
     truth = PowerGridModel(json_deserialize((case.directory / "input.json").read_text())).calculate_power_flow()
-    voltage, flow = truth["node"][0], truth["asym_line"][0]
+    voltage, flow = truth["node"][0], truth["line"][0]
     powers = [(load["id"], 4, load["p"], load["q"]) for load in truth["sym_load"][:2]]
     network["sym_voltage_sensor"] = [
         {"id": 900, "measured_object": int(voltage["id"]), "u_measured": voltage["u"], "u_sigma": 10}
@@ -46,7 +64,7 @@ def test_asym_line_has_pgms_balanced_model_and_can_be_switched(case, impedances,
         )
     ]
     case.write_files(network, [{}, {"asym_line": [{"id": line["id"], "to_status": 0, "from_status": 0}]}])
-    closed, opened = case.estimate_files("--keep-unlisted-values", "--converge")
+    closed, opened = case.estimate_files("--keep-unlisted-values", "--keep-bad-data", "--converge")
     np.testing.assert_allclose([node["u_pu"] for node in closed.output["node"]], truth["node"]["u_pu"], rtol=1e-8)
     for name in ("p_to", "q_to", "loading"):
         assert closed.output["asym_line"][0][name] == pytest.approx(flow[name], rel=1e-5)

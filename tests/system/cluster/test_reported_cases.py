@@ -9,7 +9,14 @@ import pytest
 
 from .broker import write_broker_config
 
-ESTIMATE_CASES = ["asym-line", "json-root-keys", "msgpack"]
+ESTIMATE_CASES = [
+    "asym-line",
+    "current-magnitude-only",
+    "json-root-keys",
+    "missing-phase-voltage",
+    "msgpack",
+    "zero-phase-voltage",
+]
 MQTT_CASES = [
     "mqtt-active-power-only",
     "mqtt-bare-nan",

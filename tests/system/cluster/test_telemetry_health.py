@@ -60,7 +60,7 @@ def test_lost_source_shows_in_status_and_metrics(start_cluster, run_gridse, brok
     process = run_gridse("status", "--cluster", cluster.cluster_file, "--ignore-telemetry", "--wait-s", TIMEOUT_S)
     assert "meters: disconnected, 2 of 2 points missing" in process.stdout
 
-    (cluster.directory / "telemetry/points.csv").write_text("")
+    next(cluster.directory.rglob("points.csv")).write_text("")
     cluster.kill_node("gateway-1")
     problem = "gateway-1 has an invalid telemetry configuration"
     wait_until(lambda: problem in cluster.send_request("GET", "/v1/status").text, "the invalid file is reported")
