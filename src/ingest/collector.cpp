@@ -52,6 +52,12 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
 
 void Collector::confirm_unchanged_values(const Arrival& arrival) {
   SourceStatus& status = statuses_[arrival.source];
+  // Plain text, such as "offline" or a corrupted message, is no sign that the values still hold.
+  if (const auto& samples = arrival.message.samples; !arrival.group.on_change_points.empty() && samples.size() == 1 &&
+                                                     samples[0].key.empty() && !samples[0].value &&
+                                                     !samples[0].text.empty()) {
+    status.mark_interrupted();
+  }
   for (const Index point : arrival.group.on_change_points) {
     std::optional<std::int64_t> device_time_ms;
     try {

@@ -191,6 +191,15 @@ TEST_F(CollectorTest, TopicConfirmsAnOnChangeValueUntilAMessageMayBeLost) {
   EXPECT_EQ(get_origin(4000), kHeld);
 }
 
+TEST_F(CollectorTest, BadQualityAndPlainTextConfirmNoOnChangeValue) {
+  start_collector("hold_s,on_change", "mq/t#u,20,V,2,yes");
+  publish_payload(-1000, R"({"u": 1})");
+  publish_payload(1000, R"({"valid": false})");
+  publish_payload(3000, "offline");
+  advance_time(5000);
+  EXPECT_THAT(release_times_, ElementsAre(300));
+}
+
 TEST_F(CollectorTest, PurePseudoMeasurementFollowsItsProfileWithoutWaiting) {
   start_collector("pseudo,profile", ",1022,kW,2,home\n,1022,kvar,1");
   advance_time(0);
