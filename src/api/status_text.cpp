@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include "api/stream_status.h"
+
 namespace gridse::api {
 namespace {
 
@@ -77,6 +79,11 @@ std::string format_status_text(const Json& status) {
   add_line("Health", status.at("healthy") ? "healthy" : "DEGRADED");
   for (const Json& problem : status.at("problems")) {
     add_line("Problem", problem);
+  }
+  if (status.contains("streams")) {
+    for (const std::string& warning : list_stream_warnings(status["streams"])) {
+      add_line("Warning", warning);
+    }
   }
   for (const Json& node : status.at("nodes")) {
     if (node.contains("store") && node["store"].contains("space_warning")) {

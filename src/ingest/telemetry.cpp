@@ -41,10 +41,10 @@ std::vector<std::string> select_gateways(const TelemetryConfig& config, const pr
 }
 
 Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
-  const Timing timing{cluster.period, config.get_wait(cluster.cutoffs.frames)};
-  if (timing.get_last_release_delay() >= cluster.cutoffs.frames) {
-    throw InputError("wait_ms is {}, so a frame can take {} ms, but the cluster's frames cutoff is {} ms",
-                     timing.wait.count(), timing.get_last_release_delay().count(), cluster.cutoffs.frames.count());
+  const Timing timing{cluster.period, config.get_wait(cluster.cutoffs.inputs)};
+  if (timing.get_last_release_delay() >= cluster.cutoffs.inputs) {
+    throw InputError("wait_ms is {}, so a frame can take {} ms, but the cluster's inputs cutoff is {} ms",
+                     timing.wait.count(), timing.get_last_release_delay().count(), cluster.cutoffs.inputs.count());
   }
   return timing;
 }

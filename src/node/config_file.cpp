@@ -19,28 +19,25 @@ constexpr std::int64_t kFormatVersion = 1;
 constexpr std::size_t kMinSecretLength = 16;
 constexpr std::size_t kMaxNameLength = 64;
 // In the order of the stages.
-constexpr std::array<std::pair<std::string_view, Duration Cutoffs::*>, 6> kCutoffFields = {{
-    {"frames", &Cutoffs::frames},
-    {"zones", &Cutoffs::zones},
-    {"feeders", &Cutoffs::feeders},
-    {"shards", &Cutoffs::shards},
-    {"skip", &Cutoffs::skip},
-    {"commit", &Cutoffs::commit},
-}};
+constexpr std::array<std::pair<std::string_view, Duration Cutoffs::*>, 3> kCutoffFields = {
+    {{"inputs", &Cutoffs::inputs}, {"factors", &Cutoffs::factors}, {"commit", &Cutoffs::commit}}};
+// The keys of release 0.1.0, which also had `zones`, `shards` and `skip`.
+constexpr decltype(kCutoffFields) kFormerCutoffFields = {
+    {{"frames", &Cutoffs::inputs}, {"feeders", &Cutoffs::factors}, {"commit", &Cutoffs::commit}}};
 
 Cutoffs parse_cutoffs(toml::table& table) {
+  const bool has_former_keys = table.contains("frames");
+  if (has_former_keys) {
+    for (const std::string_view key : {"zones", "shards", "skip"}) {
+      table.erase(key);
+    }
+  }
   Cutoffs cutoffs;
   Duration previous{1};
-  for (const auto& [key, member] : kCutoffFields) {
+  for (const auto& [key, member] : has_former_keys ? kFormerCutoffFields : kCutoffFields) {
     previous = cutoffs.*member = Duration(take_integer(table, key, previous.count(), kMaxPeriodMs));
   }
   return cutoffs;
-}
-
-ZoneStall parse_zone_stall(toml::table& table) {
-  return {.zone_id = take_integer(table, "zone_id", std::numeric_limits<Id>::min()),
-          .duration = Duration(take_integer<std::int64_t>(table, "duration_ms", 0, kMaxPeriodMs)),
-          .snapshot_interval = take_integer<std::int64_t>(table, "snapshot_interval", 1)};
 }
 
 api::AccessToken parse_access_token(toml::table& table) {
@@ -130,7 +127,7 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
     config.telemetry_path = take_path(root, "telemetry");
   }
   config.cutoffs = take_optional_table(root, "cutoffs_ms", parse_cutoffs);
-  config.zone_stall = take_optional_table(root, "inject_zone_stall", parse_zone_stall);
+  root.erase("inject_zone_stall");  // Of release 0.1.0.
   config.tls = take_optional_table(root, "tls", [&](toml::table& table) {
     return net::TlsFiles{take_path(table, "authority"), take_path(table, "certificate"),
                          take_path(table, "private_key")};
@@ -213,11 +210,6 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
     root.insert("tls", toml::table{{"authority", tls->authority.string()},
                                    {"certificate", tls->certificate.string()},
                                    {"private_key", tls->private_key.string()}});
-  }
-  if (const auto& stall = config.zone_stall) {
-    root.insert("inject_zone_stall", toml::table{{"zone_id", stall->zone_id},
-                                                 {"duration_ms", stall->duration.count()},
-                                                 {"snapshot_interval", stall->snapshot_interval}});
   }
   write_file_atomically(path, (std::ostringstream() << root << '\n').str(), {.is_private = true, .is_durable = true});
 }

@@ -55,23 +55,12 @@ std::chrono::microseconds read_thread_cpu_time() {
 }
 
 protocol::WorkerOptions make_worker_options(const ClusterConfig& config, const NodeConfig& node) {
-  // A stalled zone occupies one pass, so even one core needs several.
+  // One slow pass must not delay the others, so even one core runs several.
   constexpr std::size_t kMinRunningPassLimit = 4;
   protocol::WorkerOptions options{.core_count = std::max<std::size_t>(count_available_cores(config, node), 1),
                                   .read_thread_cpu_time = read_thread_cpu_time};
   options.running_pass_limit = std::clamp<std::size_t>(2 * count_available_cores(config, node), kMinRunningPassLimit,
                                                        options.running_pass_limit);
-  if (!config.zone_stall) {
-    return options;
-  }
-  spdlog::warn("fault injection is on: zone {} stalls for {} ms", config.zone_stall->zone_id,
-               config.zone_stall->duration.count());
-  options.before_zone_estimate = [stall = *config.zone_stall, period = config.period](protocol::SnapshotId snapshot_id,
-                                                                                      Id zone_id) {
-    if (zone_id == stall.zone_id && snapshot_id / period.count() % stall.snapshot_interval == 0) {
-      std::this_thread::sleep_for(stall.duration);
-    }
-  };
   return options;
 }
 

@@ -18,7 +18,7 @@ using protocol::Duration;
 // Increment it for any change of protocol/messages.proto that an older node would misread.
 constexpr std::uint32_t kProtocolVersion = 2;
 constexpr std::ptrdiff_t kMinComputeThreadCount = 4;
-// A stalled zone occupies two threads.
+// Leaves threads for the downward pass while the upward passes are at their limit.
 constexpr std::ptrdiff_t kMinWorkerThreadCount = 8;
 constexpr std::size_t kDiskThreadCount = 4;
 // etcd goes before the other roles, and those before a worker's compute threads. A worker that computed while slices

@@ -8,7 +8,8 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kMinimumScaledPeriod{500};
+// The part of the commit cutoff that does not shrink with the period.
+constexpr Duration kElectionMargin{550};
 constexpr Duration kMinimumFrameLeadLimit{5000};
 constexpr Duration kMinimumHeartbeatInterval{100};
 constexpr Duration kFailureTimeout{2000};
@@ -28,15 +29,12 @@ void check_node_name(const std::string& name) {
 
 Cutoffs scale_cutoffs(Duration period) {
   const auto scale = [period](Duration cutoff) {
-    return cutoff * std::max(period, kMinimumScaledPeriod).count() / kDefaultPeriod.count();
+    return cutoff * std::max(period, kDefaultPeriod / 4).count() / kDefaultPeriod.count();
   };
   const Cutoffs defaults;
-  return {.frames = scale(defaults.frames),
-          .zones = scale(defaults.zones),
-          .feeders = scale(defaults.feeders),
-          .shards = scale(defaults.shards),
-          .skip = scale(defaults.skip),
-          .commit = std::max(scale(defaults.commit), scale(defaults.shards) + defaults.commit - defaults.shards)};
+  return {.inputs = scale(defaults.inputs),
+          .factors = scale(defaults.factors),
+          .commit = std::max(scale(defaults.commit), scale(defaults.commit - kElectionMargin) + kElectionMargin)};
 }
 
 std::vector<NodeDescription> ClusterDescription::get_nodes(NodeRole role) const {

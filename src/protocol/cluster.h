@@ -3,6 +3,7 @@
 // The description of a cluster, without credentials. Only its workers and stores change while it runs
 // (membership/membership.h).
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -40,27 +41,28 @@ struct NodeDescription {
 // Throws InputError unless `name` can be a file name, a URL path segment and a part of etcd's command line.
 void check_node_name(const std::string& name);
 
-// Offsets from a snapshot's time at which each stage stops waiting for missing inputs.
+// Offsets from a snapshot's time. A stage goes on as soon as its inputs are complete, so a cutoff costs time only if
+// one is missing. The defaults are therefore as late as a deadline of 1,500 ms permits (journal/cutoffs.md).
 struct Cutoffs {
-  Duration frames{400};
-  Duration zones{550};
-  Duration feeders{700};
-  Duration shards{850};
-  // A snapshot that no coordinator has started to solve is skipped.
-  Duration skip{1400};
-  // Any undecided snapshot is skipped.
+  // Workers estimate with the frames that they have.
+  Duration inputs{950};
+  // Coordinators solve with the factors that they have.
+  Duration factors{1100};
+  // An undecided snapshot is skipped.
   Duration commit{1400};
 
-  // The time that one stage is given when it starts late, and the interval between retransmissions.
-  [[nodiscard]] Duration get_stage_timeout() const { return zones - frames; }
-  // How far the cutoffs up to `shards` may be postponed, so that one stage timeout remains for the commit.
-  [[nodiscard]] Duration get_delay_limit() const { return skip - shards - get_stage_timeout(); }
+  // How long a snapshot may make no progress before its messages are sent again.
+  [[nodiscard]] Duration get_resend_interval() const { return std::max(factors - inputs, Duration(1)); }
+  // Later topology changes no longer apply to the snapshot.
+  [[nodiscard]] Duration get_freeze_cutoff() const { return inputs * 2 / 5; }
+  // A snapshot without a frame is skipped if it delays a later one. It precedes `commit` only at a short period.
+  [[nodiscard]] Duration get_skip_cutoff() const { return std::min(factors + (2 * get_resend_interval()), commit); }
 };
 
 inline constexpr Duration kDefaultPeriod{2000};
 
-// Scales the defaults to `period`, or to 500 ms if it is shorter. The interval from `shards` to `commit` never shrinks.
-// Scheduling jitter, fsync and an etcd election take no less time at a short period.
+// Scales the defaults to `period`, or to a quarter if it is shorter. `commit` shrinks less, because scheduling jitter,
+// fsync and an etcd election take no less time at a short period.
 Cutoffs scale_cutoffs(Duration period);
 
 struct ClusterDescription {

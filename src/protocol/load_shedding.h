@@ -1,35 +1,26 @@
 #pragma once
 
-// When overload causes consecutive skips or late deliveries, the cluster admits only a part of the feeders and
-// publishes the others as stale. The part is in the newest commit record, so gateways and coordinators agree on it, and
-// a node that cannot append cannot change it (journal/overload.md).
-
-#include <map>
+// A saturated cluster admits only a part of the feeders and publishes the others as stale. The part is in the newest
+// commit record, so gateways and coordinators agree on it, and a node that cannot append cannot change it
+// (journal/overload.md).
 
 #include "protocol/cluster.h"
 #include "protocol/records.pb.h"
 
 namespace gridse::protocol {
 
-// From a snapshot's time. Zero if there was none.
-struct ProgressTimes {
-  Duration last_frame{0};
-  Duration last_work{0};
-  // Both are of the previous estimate.
-  Duration delivery_wait{0};
-  Duration previous_manifest{0};
+// What one snapshot shows of the cluster's load.
+struct SnapshotLoad {
+  // The time during which its work made progress, since its last restart.
+  Duration busy_duration{0};
+  // The commit cutoff ended work that was still making progress. An outage stops the work earlier.
+  bool was_interrupted = false;
+  // From the start of an attempt to its durable manifest, or to the interruption.
+  std::optional<Duration> attempt_duration;
 };
 
-// Heartbeat.delivery_wait_ms by gateway.
-using DeliveryWaits = std::map<std::string, Duration>;
-
-// Returns the shortest, because a reader can use two gateways at once. One faulty gateway must not cause shedding, so
-// the result is zero if only one of several has reported.
-Duration find_delivery_wait(const DeliveryWaits& waits, const ClusterDescription& cluster);
-
 // Returns the state after one outcome.
-LoadShedding update_load_shedding(LoadShedding state, bool is_published, const ProgressTimes& progress,
-                                  const Cutoffs& cutoffs);
+LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs);
 
 // A cyclic range of the feeder indices of one area.
 struct AdmittedFeeders {

@@ -5,6 +5,7 @@
 #include <future>
 #include <memory>
 #include <set>
+#include <stop_token>
 #include <type_traits>
 #include <utility>
 #include <vector>
@@ -61,12 +62,17 @@ void open_connections(Environment& environment, const auto& node_names) {
 }
 
 // A member of an object that is destroyed before its node stops. Destroying the scope discards the object's pending
-// callbacks, and its compute tasks that have not started, so expired work never forms a backlog.
+// callbacks and its compute tasks that have not started, and asks the running ones to stop. So expired work never forms
+// a backlog.
 class CancellationScope {
  public:
   explicit CancellationScope(Environment& environment) : environment_(environment) {}
   CancellationScope(const CancellationScope&) = delete;
   CancellationScope& operator=(const CancellationScope&) = delete;
+  ~CancellationScope() { token_->request_stop(); }
+
+  // For a long task to poll. The result of a task that has seen the request is never used.
+  [[nodiscard]] std::stop_token get_stop_token() const { return token_->get_token(); }
 
   // Returns a function that calls `callback` unless the scope has been destroyed or cancelled.
   template <typename Function>
@@ -94,11 +100,11 @@ class CancellationScope {
   }
 
   // Has the effect of destruction on all work registered so far.
-  void cancel_pending_work() { token_ = std::make_shared<bool>(); }
+  void cancel_pending_work() { std::exchange(token_, std::make_shared<std::stop_source>())->request_stop(); }
 
  private:
   Environment& environment_;
-  std::shared_ptr<bool> token_ = std::make_shared<bool>();
+  std::shared_ptr<std::stop_source> token_ = std::make_shared<std::stop_source>();
 };
 
 // Coalesces requests to run an idempotent callback. A request is dropped if an earlier run is pending, so every run

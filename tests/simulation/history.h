@@ -20,7 +20,7 @@ namespace gridse::simulation {
 struct SentSnapshot {
   // By stream.
   std::multimap<std::string, std::vector<grid::SensorUpdate>> frames;
-  // The streams that a hit must include: each was sent before the frame cutoff, to a gateway that is not faulty.
+  // Each was sent before the input cutoff, to a gateway that is not faulty.
   std::set<std::string> punctual_streams;
   // The streams with a frame that was sent before the activation of a model that has them, and was not accepted.
   std::set<std::string> premature_streams;

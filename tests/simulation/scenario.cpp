@@ -66,10 +66,10 @@ std::int64_t Scenario::draw_event_time(Random& random) const {
   const protocol::Cutoffs& cutoffs = cluster.cutoffs;
   std::int64_t time_ms = fault_start_ms + random.draw_index(fault_end_ms - fault_start_ms);
   if (random.draw_bernoulli(0.7)) {
-    const Duration stage_start =
-        random.draw_bernoulli(0.6)
-            ? Duration(0)
-            : random.draw_choice({cutoffs.frames, cutoffs.zones, cutoffs.feeders, cutoffs.shards, cutoffs.commit});
+    const Duration stage_start = random.draw_bernoulli(0.6)
+                                     ? Duration(0)
+                                     : random.draw_choice({cutoffs.get_resend_interval(), cutoffs.get_freeze_cutoff(),
+                                                           cutoffs.inputs, cutoffs.factors, cutoffs.commit});
     time_ms = cluster.round_down_to_snapshot(time_ms) + (stage_start + random.draw_duration(pass_duration)).count();
   }
   return std::clamp(time_ms, fault_start_ms, fault_end_ms - 1);
@@ -81,9 +81,9 @@ std::string Scenario::format_parameters() const {
                          [](const auto& node) { return fmt::format("{}@{}", node.name, node.machine); });
   return fmt::format(
       "mode {}, faulty_machine {}, period {} ms, latency {} ms, clock_skew {} ms, late_frame_probability {}, "
-      "fault_end_ms {}, nodes {}",
+      "has_stream_delays {}, dead_stream_return_ms {}, fault_end_ms {}, nodes {}",
       get_mode_name(fault_mode), faulty_machine, cluster.period.count(), latency.count(), clock_skew.count(),
-      late_frame_probability, fault_end_ms, fmt::join(nodes, " "));
+      late_frame_probability, has_stream_delays, dead_stream_return_ms, fault_end_ms, fmt::join(nodes, " "));
 }
 
 std::string_view get_mode_name(FaultMode mode) {
@@ -104,12 +104,16 @@ Scenario draw_scenario(Random random) {
   }
   scenario.archive_record_count = random.draw_choice({2, 4, 256});
   scenario.zone_size = random.draw_integer(2, 4);
-  scenario.latency = Duration(1) + random.draw_duration(cluster.cutoffs.get_stage_timeout() / 30);
-  scenario.clock_skew = random.draw_duration(cluster.cutoffs.get_stage_timeout() / 5);
+  scenario.latency = Duration(1) + random.draw_duration(cluster.cutoffs.get_resend_interval() / 30);
+  scenario.clock_skew = random.draw_duration(cluster.cutoffs.get_resend_interval() / 5);
   scenario.late_frame_probability = random.draw_choice({0.0, 0.0, 0.1, 0.3});
   draw_timeline(random, scenario);
   scenario.area_size = random.draw_choice({1, 1000});
   cluster.small_role_limit = random.draw_choice({0, 32});
+  scenario.has_stream_delays = random.draw_bernoulli(0.25);
+  if (random.draw_bernoulli(0.25)) {
+    scenario.dead_stream_return_ms = random.draw_choice({scenario.fault_end_ms, scenario.last_snapshot_id + 1});
+  }
   return scenario;
 }
 

@@ -38,6 +38,10 @@ struct Scenario {
   Duration clock_skew{};
   // The probability that a frame is late or is never sent.
   double late_frame_probability = 0;
+  // Each stream has its own delay and jitter, which add up to at most get_punctuality_limit().
+  bool has_stream_delays = false;
+  // One stream sends nothing before this time.
+  std::int64_t dead_stream_return_ms = 0;
 
   std::int64_t start_time_ms = 0;
   std::int64_t fault_start_ms = 0;
@@ -45,6 +49,9 @@ struct Scenario {
   std::int64_t recovery_time_ms = 0;
   SnapshotId last_snapshot_id = 0;
 
+  [[nodiscard]] bool has_degraded_streams() const { return has_stream_delays || dead_stream_return_ms > 0; }
+  // A frame sent this long after its snapshot's time reaches the workers before the input cutoff.
+  [[nodiscard]] Duration get_punctuality_limit() const { return cluster.cutoffs.inputs - clock_skew - (8 * latency); }
   [[nodiscard]] NodeSet get_all_nodes() const;
   [[nodiscard]] NodeSet get_machine_nodes(const std::string& machine) const;
   // Returns a time in [fault_start_ms, fault_end_ms), most often one at which a snapshot is in flight.

@@ -47,7 +47,15 @@ struct SimulatedCluster {
           make_store_role(node, description.name, cluster.get_node_names(NodeRole::kStore), disk, cluster.period));
     } else if (description.role == NodeRole::kCoordinator) {
       coordinator_options.node_name = description.name;
-      node.add_role(make_coordinator(node, cluster, coordinator_options));
+      const Role& role = node.add_role(make_coordinator(node, cluster, coordinator_options));
+      node.add_message_handler([&node, &role](const std::string& sender, const Envelope& message) {
+        if (message.has_ping()) {
+          Envelope reply;
+          reply.mutable_pong()->set_nonce(message.ping());
+          role.fill_report(*reply.mutable_pong()->mutable_report());
+          node.send_message(sender, reply);
+        }
+      });
     } else if (description.role == NodeRole::kGateway) {
       gateways[description.name] = &node.add_role(make_ingest(node, cluster));
     } else {

@@ -1,4 +1,5 @@
 #include "api/routes/routes.h"
+#include "api/stream_status.h"
 #include "api/telemetry_health.h"
 #include "protocol/placement.h"
 #include "protocol/role_names.h"
@@ -92,6 +93,11 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
   if (status.count_workers_per_feeder().value_or(expected_count) < expected_count) {
     problems.push_back(fmt::format("a feeder has fewer than {} reachable workers", expected_count));
   }
+  if (status.heads && status.heads->commit) {
+    if (const double fraction = status.heads->commit->record.load_shedding().shed_fraction(); fraction > 0) {
+      problems.push_back(fmt::format("the cluster is overloaded and sheds {:.0f}% of the feeders", 100 * fraction));
+    }
+  }
   return problems;
 }
 
@@ -140,6 +146,9 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
   }
   if (commit && commit->record.has_last_publication()) {
     json["published_snapshot_id"] = commit->record.last_publication().snapshot_id();
+  }
+  if (std::optional<Json> streams = describe_streams(status)) {
+    json["streams"] = std::move(*streams);
   }
   json["redundancy"] = describe_redundancy(status);
   json["nodes"] = describe_nodes(services.cluster, status);

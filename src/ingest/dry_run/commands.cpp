@@ -88,7 +88,7 @@ bool run_dry_run(const DryRunOptions& options) {
     fmt::print(stderr, "Listening to {} sources for {} snapshots\n", model.config.sources.size(),
                options.snapshot_count);
     const Milliseconds period(options.period_ms);
-    recording = record_sources(model, {period, model.config.get_wait(protocol::scale_cutoffs(period).frames)},
+    recording = record_sources(model, {period, model.config.get_wait(protocol::scale_cutoffs(period).inputs)},
                                options.snapshot_count);
   }
   std::ranges::for_each(recording.statuses, print_source);

@@ -9,31 +9,33 @@
 namespace gridse::protocol {
 
 Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
-                 std::size_t missing_count)
+                 Callback on_solved)
     : context_(context),
       snapshot_id_(snapshot_id),
       topology_(std::move(topology)),
-      missing_count_(missing_count),
-      scope_(context.environment) {
+      scope_(context.environment),
+      factors_(std::move(selection)) {
   statistics_.set_factors_ms(get_elapsed_ms());
-  for (int index = 0; index < std::ssize(selection); ++index) {
-    if (selection[index]) {
-      factors_[topology_.layout->feeders(index).feeder_id()] = std::move(selection[index]);
+  for (const FeederLayout& feeder : topology_.layout->feeders()) {
+    const auto entry = factors_.find(feeder.feeder_id());
+    const Factor* factor = entry == factors_.end() ? nullptr : entry->second.get();
+    if (factor == nullptr || factor->report.frames().streams_size() < feeder.streams_size()) {
+      partial_feeders_.push_back({&feeder, factor});
     }
   }
   scope_.run_task([snapshot_id, version = topology_.version,
                    factors = factors_] { return solve_borders(snapshot_id, version, factors); },
-                  [this](Solution solution) {
+                  [this, on_solved = std::move(on_solved)](Solution solution) {
                     solution_ = std::move(solution);
                     statistics_.set_solve_ms(get_elapsed_ms());
-                    last_progress_time_ms_ = context_.get_time_ms();
                     start_downward_pass();
+                    on_solved();
                     context_.trigger.schedule_run();
                   });
 }
 
 Attempt::Solution Attempt::solve_borders(SnapshotId snapshot_id, TopologyVersion version,
-                                         const std::map<Id, std::shared_ptr<const Factor>>& factors) {
+                                         const FactorSelection& factors) {
   std::vector<const estimation::BorderFactor*> pointers;
   pointers.reserve(factors.size());
   for (const auto& [feeder_id, factor] : factors) {
@@ -74,16 +76,9 @@ void Attempt::start_downward_pass() {
   send_batches(std::move(messages));
   hedge_ = std::make_unique<CorrectionHedge>(context_, std::move(first_workers), byte_count,
                                              std::bind_front(&Attempt::send_corrections_to_twins, this));
-  next_send_time_ms_ = context_.get_time_ms() + context_.cluster.cutoffs.get_stage_timeout().count();
 }
 
 void Attempt::send_corrections() {
-  // A resend right after the solve would double the largest transfer of a round.
-  const std::int64_t time_ms = context_.get_time_ms();
-  if (time_ms < next_send_time_ms_) {
-    return;
-  }
-  next_send_time_ms_ = time_ms + context_.cluster.cutoffs.get_stage_timeout().count();
   std::vector<Id> feeder_ids;
   std::ranges::copy_if(solution_.corrections | std::views::keys, std::back_inserter(feeder_ids),
                        [this](Id feeder_id) { return !has_shard(feeder_id); });
@@ -121,31 +116,35 @@ bool Attempt::add_shard(const ShardReport& report) {
       shards_.try_emplace(report.feeder_id(), report).second) {
     border_check_.add_report(report.border());
     statistics_.set_shards_ms(get_elapsed_ms());
-    last_progress_time_ms_ = context_.get_time_ms();
     hedge_->record_shard(report.feeder_id());
     return true;
   }
   return false;
 }
 
-FactorSelection Attempt::take_overdue_factors(std::int64_t cutoff_ms) {
-  FactorSelection overdue_factors;
-  const std::int64_t stall_time_ms = last_progress_time_ms_ + context_.cluster.cutoffs.get_stage_timeout().count();
-  if (!has_timed_out_ && !solution_.digest.empty() && context_.check_time_reached(std::max(cutoff_ms, stall_time_ms))) {
-    has_timed_out_ = true;
-    for (const auto& [feeder_id, factor] : factors_) {
-      if (!shards_.contains(feeder_id)) {
-        overdue_factors.push_back(factor);
-      }
-    }
+Duration Attempt::get_duration() const {
+  return Duration((is_finished() ? statistics_.manifest_ms() : get_elapsed_ms()) - statistics_.factors_ms() -
+                  manifest_wait_ms_);
+}
+
+FactorSelection Attempt::take_overdue_factors(const FactorSlots& slots, std::int64_t cutoff_ms) {
+  if (has_timed_out_ || !is_solved() || !context_.check_time_reached(cutoff_ms)) {
+    return {};
   }
-  return overdue_factors;
+  auto pending = factors_ | std::views::filter([this](const auto& entry) { return !has_shard(entry.first); });
+  const bool are_replaceable =
+      std::ranges::all_of(pending, [&slots](const auto& entry) { return slots.has_substitute(*entry.second); });
+  const std::int64_t start_ms = are_replaceable || shards_.empty() ? statistics_.solve_ms() : statistics_.shards_ms();
+  has_timed_out_ =
+      context_.check_time_reached(snapshot_id_ + start_ms + context_.cluster.cutoffs.get_resend_interval().count());
+  return has_timed_out_ ? FactorSelection(pending.begin(), pending.end()) : FactorSelection();
 }
 
 std::optional<Publication> Attempt::prepare_publication(const FactorSlots& slots) {
   if (shards_.size() == factors_.size() && !border_check_.get_mismatched_bus_id() && !is_manifest_started_) {
     if (std::vector areas = build_area_manifests(); context_.freshness.add_last_fresh_snapshots(areas)) {
       is_manifest_started_ = true;
+      manifest_wait_ms_ = get_elapsed_ms() - statistics_.shards_ms();
       store_manifest(build_manifest(slots), std::move(areas));
     }
   }
@@ -158,19 +157,26 @@ Manifest Attempt::build_manifest(const FactorSlots& slots) const {
   manifest.set_topology_version(topology_.version);
   *manifest.mutable_layout() = topology_.layout_reference;
   manifest.set_solve_digest(solution_.digest);
-  std::set<Index> missing_streams;
-  for (const FeederLayout& feeder : topology_.layout->feeders()) {
-    if (const auto factor = factors_.find(feeder.feeder_id()); factor != factors_.end()) {
-      std::ranges::set_difference(feeder.streams(), factor->second->report.frames().streams(),
+  StreamSet missing_streams;
+  StreamSet frameless_streams;
+  for (const auto& [feeder, factor] : partial_feeders_) {
+    if (factor != nullptr) {
+      std::ranges::set_difference(feeder->streams(), factor->report.frames().streams(),
                                   std::inserter(missing_streams, missing_streams.end()));
     }
+    std::ranges::remove_copy_if(feeder->streams(), std::inserter(frameless_streams, frameless_streams.end()),
+                                std::bind_front(&FactorSlots::has_frame, &slots));
   }
+  context_.streams.add_absent_streams(context_.freshness.get_previous_manifest(), topology_, frameless_streams,
+                                      manifest);
   const Directory& directory = *topology_.network->directory;
   for (const Index stream : missing_streams) {
     manifest.add_missing_streams(directory.stream_names(static_cast<int>(stream)));
   }
   for (const Index stream : slots.get_conflicting_streams()) {
-    manifest.add_conflicting_streams(directory.stream_names(static_cast<int>(stream)));
+    if (std::cmp_less(stream, directory.stream_names_size())) {
+      manifest.add_conflicting_streams(directory.stream_names(static_cast<int>(stream)));
+    }
   }
   return manifest;
 }
@@ -180,16 +186,15 @@ std::vector<AreaManifest> Attempt::build_area_manifests() const {
   for (const FeederLayout& feeder : topology_.layout->feeders()) {
     FeederManifest& entry = *areas[feeder.area()].add_feeders();
     entry.set_feeder_id(feeder.feeder_id());
-    const auto factor = factors_.find(feeder.feeder_id());
-    if (factor != factors_.end()) {
-      const ShardReport& report = shards_.at(feeder.feeder_id());
-      *entry.mutable_shard() = report.shard();
-      for (const Id zone_id : report.unestimated_zone_ids()) {
+    if (const auto report = shards_.find(feeder.feeder_id()); report != shards_.end()) {
+      *entry.mutable_shard() = report->second.shard();
+      for (const Id zone_id : report->second.unestimated_zone_ids()) {
         entry.add_unestimated_zones()->set_zone_id(zone_id);
       }
-    }
-    for (const Id zone_id : entry.has_shard() ? factor->second->report.stale_zone_ids() : feeder.zone_ids()) {
-      entry.add_stale_zones()->set_zone_id(zone_id);
+    } else {
+      for (const Id zone_id : feeder.zone_ids()) {
+        entry.add_stale_zones()->set_zone_id(zone_id);
+      }
     }
   }
   return areas;
@@ -243,7 +248,7 @@ SkipReason Attempt::describe_failure() const {
   if (const std::optional<Id> bus_id = border_check_.get_mismatched_bus_id()) {
     return {BORDER_MISMATCH, fmt::format("zones reported different values for border bus {}", *bus_id)};
   }
-  if (solution_.digest.empty()) {
+  if (!is_solved()) {
     return {SOLVE_TIMEOUT, "the border solve did not finish before the cutoff"};
   }
   if (shards_.size() < factors_.size()) {

@@ -16,29 +16,37 @@ struct SkipReason {
 
 class Attempt {
  public:
-  // Starts the solve. `missing_count` is the sum of count_missing_parts over `selection`.
-  Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
-          std::size_t missing_count);
+  // A feeder that lacks the slice of any stream, or has no factor.
+  struct PartialFeeder {
+    const FeederLayout* feeder = nullptr;
+    const Factor* factor = nullptr;
+  };
 
-  // Sends the corrections of the feeders without a shard to both twins, at most once per stage timeout.
+  // Starts the solve. `on_solved` runs when the corrections have been sent.
+  Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
+          Callback on_solved);
+
+  // Sends the corrections of the feeders without a shard to both twins.
   void send_corrections();
   // Returns whether the attempt lacked this shard.
   bool add_shard(const ShardReport& report);
 
-  // Returns the factors whose shard is missing at `cutoff_ms` and after one stage timeout without progress. Returns
-  // them once, and nothing on every other call.
-  FactorSelection take_overdue_factors(std::int64_t cutoff_ms);
+  // Returns the factors whose shard is missing at `cutoff_ms` and one resend interval after the solve. Unless `slots`
+  // has a substitute for each, it also waits while shards keep arriving. Returns them once, and nothing on every other
+  // call.
+  FactorSelection take_overdue_factors(const FactorSlots& slots, std::int64_t cutoff_ms);
 
   // Returns std::nullopt until all shards and the manifest are durable. The first call after the last shard stores the
   // manifest, so the snapshot must be the oldest undecided one.
   std::optional<Publication> prepare_publication(const FactorSlots& slots);
 
   [[nodiscard]] bool has_shard(Id feeder_id) const { return shards_.contains(feeder_id); }
-  [[nodiscard]] std::size_t get_missing_count() const { return missing_count_; }
-  // Zero until the solve has ended.
-  [[nodiscard]] Duration get_solve_duration() const {
-    return Duration(solution_.digest.empty() ? 0 : statistics_.solve_ms() - statistics_.factors_ms());
-  }
+  [[nodiscard]] const std::vector<PartialFeeder>& get_partial_feeders() const { return partial_feeders_; }
+  [[nodiscard]] bool is_solved() const { return !solution_.digest.empty(); }
+  // Whether the manifest is durable.
+  [[nodiscard]] bool is_finished() const { return publication_.has_value(); }
+  // Until it was finished, or until now. Excludes the wait for earlier snapshots.
+  [[nodiscard]] Duration get_duration() const;
   [[nodiscard]] SkipReason describe_failure() const;
 
  private:
@@ -48,8 +56,7 @@ class Attempt {
     std::map<Id, std::string> corrections;
   };
 
-  static Solution solve_borders(SnapshotId snapshot_id, TopologyVersion version,
-                                const std::map<Id, std::shared_ptr<const Factor>>& factors);
+  static Solution solve_borders(SnapshotId snapshot_id, TopologyVersion version, const FactorSelection& factors);
   [[nodiscard]] std::vector<std::string> list_workers(Id feeder_id) const;
   void start_downward_pass();
   void send_corrections_to_twins(const std::vector<Id>& feeder_ids) const;
@@ -66,21 +73,20 @@ class Attempt {
   CoordinatorContext& context_;
   SnapshotId snapshot_id_;
   Topology topology_;
-  std::size_t missing_count_;
   CancellationScope scope_;
 
-  // Both by feeder ID.
-  std::map<Id, std::shared_ptr<const Factor>> factors_;
+  FactorSelection factors_;
+  std::vector<PartialFeeder> partial_feeders_;
+  // By feeder ID.
   std::map<Id, ShardReport> shards_;
   Solution solution_;
-  // When the solve ended or the newest shard arrived.
-  std::int64_t last_progress_time_ms_ = 0;
-  std::int64_t next_send_time_ms_ = 0;
   bool has_timed_out_ = false;
   // Null until the solve has ended.
   std::unique_ptr<CorrectionHedge> hedge_;
   BorderCheck border_check_;
   bool is_manifest_started_ = false;
+  // From the last shard to the start of the manifest.
+  std::int64_t manifest_wait_ms_ = 0;
   PublicationStatistics statistics_;
   std::optional<Publication> publication_;
 };

@@ -17,9 +17,8 @@ class Committer {
 
   // Records frame notices, factors, shards and the twins' notices, and ignores other messages.
   void record_message(const std::string& sender, const Envelope& message);
-  // Workers do not report which snapshot a write belongs to, so it counts for all.
-  void record_write_progress();
-  void record_delivery_wait(const std::string& gateway, Duration wait);
+  // Workers do not report which snapshot they are busy with, so it counts for all.
+  void record_busy_worker();
   // The topology log must have its initial version.
   void advance_committer();
   // Snapshots up to this one are decided or past their commit cutoff.
@@ -29,11 +28,11 @@ class Committer {
   // Returns nullptr for an expired snapshot.
   SnapshotRound* find_or_add_round(SnapshotId snapshot_id);
   void add_pending_skip(SnapshotId snapshot_id, const SkipReason& reason);
-  [[nodiscard]] LoadShedding compute_load_shedding(const CommitRecord& record) const;
+  void add_load_feedback(CommitRecord& record) const;
   std::optional<CommitRecord> prepare_record();
   std::optional<Publication> prepare_publication(SnapshotId snapshot_id);
   std::optional<CommitRecord> prepare_skip(SnapshotId snapshot_id);
-  std::optional<CommitRecord> limit_skip_to_agreed_range(CommitRecord skip);
+  std::optional<CommitRecord> prepare_early_skip(SnapshotId snapshot_id);
   void start_twin_timeout(SnapshotId last_skipped_id);
 
   CoordinatorContext& context_;
@@ -42,10 +41,7 @@ class Committer {
   // The rounds that passed their commit cutoff, as disjoint ranges with a reason, by their last snapshot ID.
   std::map<SnapshotId, CommitRecord> pending_skips_;
   // Of the last round that passed its commit cutoff.
-  ProgressTimes expired_round_progress_;
-  // The highest skippable_snapshot_id that this coordinator, and each twin, has sent.
-  SnapshotId skippable_id_ = 0;
-  std::map<std::string, SnapshotId> twin_skippable_ids_;
+  SnapshotLoad expired_round_load_;
   // The highest snapshot ID for which start_twin_timeout() has been called, and for which its timeout has passed.
   SnapshotId twin_timeout_started_id_ = 0;
   SnapshotId twin_timeout_passed_id_ = 0;

@@ -48,11 +48,8 @@ class Coordinator final : public Role {
     } else if (message.has_heartbeat()) {
       context_.broadcaster.record_heartbeat(sender);
       worker_pool_.record_heartbeat(sender, message.heartbeat());
-      if (message.heartbeat().has_write_progress()) {
-        committer_.record_write_progress();
-      }
-      if (message.heartbeat().has_delivery_wait_ms()) {
-        committer_.record_delivery_wait(sender, Duration(message.heartbeat().delivery_wait_ms()));
+      if (message.heartbeat().is_busy()) {
+        committer_.record_busy_worker();
       }
       // Only a gateway probes the clock. Workers get a reply whenever a snapshot expires.
       if (message.heartbeat().probe_id() != 0) {
@@ -67,7 +64,13 @@ class Coordinator final : public Role {
     }
   }
 
-  void fill_report(NodeReport& report) const override { report.set_unready_reason(describe_unreadiness()); }
+  void fill_report(NodeReport& report) const override {
+    report.set_unready_reason(describe_unreadiness());
+    if (newest_topology_) {
+      *report.mutable_streams() = context_.streams.make_report(
+          *newest_topology_, context_.view.get_decided_snapshot_id(), context_.get_cutoffs().inputs);
+    }
+  }
 
  private:
   void start_interval() {
@@ -76,6 +79,9 @@ class Coordinator final : public Role {
     clock_request.mutable_store()->mutable_status_request();
     broadcast_message(context_.environment, context_.clock_stores, clock_request);
     worker_pool_.start_interval();
+    if (std::optional<Topology> topology = context_.view.find_newest_topology()) {
+      newest_topology_ = std::move(topology);
+    }
     context_.trigger.schedule_run();
   }
 
@@ -145,6 +151,8 @@ class Coordinator final : public Role {
   ProgressRelay progress_relay_;
   WorkerPool worker_pool_;
   ReportRelay report_relay_{context_.environment, context_.cluster};
+  // As of the last heartbeat interval in which it was loaded.
+  std::optional<Topology> newest_topology_;
   // Set once the membership, the cluster time and the log heads are known.
   bool has_started_ = false;
   SnapshotId announced_expired_id_ = 0;

@@ -1,5 +1,6 @@
 #include "protocol/coordinator/coordinator_context.h"
 
+#include "protocol/coordinator/cutoff_adjustment.h"
 #include "protocol/membership/membership.h"
 
 namespace gridse::protocol {
@@ -28,6 +29,11 @@ CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescript
   environment.get_membership().track_nodes(cluster);
   environment.get_membership().add_observer(update_stores);
   std::erase(twins, node_name);
+}
+
+Cutoffs CoordinatorContext::get_cutoffs() const {
+  const std::optional<CommitEntry>& head = view.get_heads().commit;
+  return head ? adjust_cutoffs(cluster.cutoffs, head->record) : cluster.cutoffs;
 }
 
 void CoordinatorContext::broadcast_notice(const Envelope& notice) const {

@@ -11,6 +11,7 @@
 #include "protocol/cluster_clock.h"
 #include "protocol/cluster_view.h"
 #include "protocol/coordinator/freshness_tracker.h"
+#include "protocol/coordinator/stream_monitor.h"
 #include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
@@ -23,6 +24,8 @@ struct CoordinatorContext {
   [[nodiscard]] std::int64_t get_time_ms() const { return clock.get_time_ms().value_or(0); }
   // If the cluster time is earlier than `time_ms`, returns false and schedules `trigger` for that time.
   bool check_time_reached(std::int64_t time_ms);
+  // The configured cutoffs, adjusted to the measured duration of an attempt.
+  [[nodiscard]] Cutoffs get_cutoffs() const;
   // To the twins and the gateways.
   void broadcast_notice(const Envelope& notice) const;
 
@@ -41,6 +44,7 @@ struct CoordinatorContext {
   ClusterClock clock;
   ClusterView view;
   FreshnessTracker freshness;
+  StreamMonitor streams{cluster};
 };
 
 }  // namespace gridse::protocol

@@ -1,50 +1,75 @@
 #include "protocol/coordinator/factor_slots.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "common/input_error.h"
 #include "estimation/factor_codec.h"
 
 namespace gridse::protocol {
+namespace {
 
-std::size_t count_missing_parts(const FeederLayout& feeder, const Factor* factor) {
-  if (factor == nullptr) {
-    return (kStaleZoneWeight * feeder.zone_ids_size()) + feeder.streams_size();
+bool check_frame_list(const std::string& sender, const FrameList& frames) {
+  if (frames.streams_size() != frames.fingerprints_size()) {
+    spdlog::error("{} sent {} streams with {} fingerprints", sender, frames.streams_size(), frames.fingerprints_size());
   }
-  return (kStaleZoneWeight * factor->report.stale_zone_ids_size()) + feeder.streams_size() -
-         factor->report.frames().streams_size();
+  return frames.streams_size() == frames.fingerprints_size();
 }
 
+std::optional<estimation::BorderFactor> try_decode_factor(const std::string& worker, const FactorReport& report) {
+  try {
+    return estimation::decode_factor(report.factor());
+  } catch (const InputError& error) {
+    spdlog::error("{} sent a malformed factor of feeder {}: {}", worker, report.feeder_id(), error.what());
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
 FactorSlots::Stream& FactorSlots::record_frame(Index stream, std::uint64_t fingerprint) {
-  streams_.resize(std::max<std::size_t>(streams_.size(), stream + 1));
   Stream& entry = streams_[stream];
   entry.first_fingerprint = entry.first_fingerprint.value_or(fingerprint);
   entry.has_conflict |= entry.first_fingerprint != fingerprint;
   return entry;
 }
 
-bool FactorSlots::add_frames(const std::string& gateway, const FrameList& frames) {
-  bool has_first_frame = false;
+bool FactorSlots::add_frames(const std::string& gateway, const FrameNotice& notice) {
+  const FrameList& frames = notice.frames();
+  if (!check_frame_list(gateway, frames)) {
+    return false;
+  }
+  const std::size_t previous_count = streams_.size();
   for (int index = 0; const Index stream : frames.streams()) {
-    has_first_frame |= !has_frame(stream);
-    record_frame(stream, frames.fingerprints().at(index++)).notices.push_back(notice_senders_.size());
+    record_frame(stream, frames.fingerprints(index++)).notices.push_back(notice_senders_.size());
+  }
+  for (const Index stream : notice.unrouted_streams()) {
+    streams_.try_emplace(stream);
   }
   notice_senders_.push_back(gateway);
-  return has_first_frame;
+  return streams_.size() > previous_count;
 }
 
 bool FactorSlots::add_factor(const std::string& worker, const FactorReport& report) {
+  if (!check_frame_list(worker, report.frames())) {
+    return false;
+  }
   const bool is_first = !slots_.contains(report.plan_digest());
   std::shared_ptr<Factor>& factor = slots_[report.plan_digest()][report.pass_digest()];
   if (!factor) {
     factor = std::make_shared<Factor>(Factor{.report = report});
     for (int index = 0; const Index stream : report.frames().streams()) {
-      const std::uint64_t fingerprint = report.frames().fingerprints().at(index++);
+      const std::uint64_t fingerprint = report.frames().fingerprints(index++);
       Stream& entry = record_frame(stream, fingerprint);
       entry.eligible_fingerprint = std::min(entry.eligible_fingerprint, fingerprint);
     }
   }
   if (!factor->content && report.has_factor()) {
-    factor->content = estimation::decode_factor(report.factor());
+    factor->content = try_decode_factor(worker, report);
+    if (!factor->content) {
+      return false;
+    }
     omitted_factors_.erase(report.plan_digest());
   } else if (!factor->content) {
     omitted_factors_[report.plan_digest()] = worker;
@@ -61,11 +86,30 @@ std::shared_ptr<const Factor> FactorSlots::select_factor(const FeederLayout& fee
   std::shared_ptr<const Factor> best;
   for (const auto& [pass_digest, factor] : slot->second) {
     if (factor->content && is_eligible(factor->report) &&
-        (!best || count_missing_parts(feeder, factor.get()) < count_missing_parts(feeder, best.get()))) {
+        (!best || factor->report.frames().streams_size() > best->report.frames().streams_size())) {
       best = factor;
     }
   }
   return best;
+}
+
+bool FactorSlots::has_substitute(const Factor& factor) const {
+  return std::ranges::any_of(slots_.at(factor.report.plan_digest()), [&](const auto& entry) {
+    const Factor& other = *entry.second;
+    return other.content && is_eligible(other.report) && !std::ranges::includes(factor.workers, other.workers);
+  });
+}
+
+Gaps FactorSlots::count_gaps(const FeederLayout& feeder, const Factor* factor, const StreamSet& silent_streams) const {
+  const auto& used_streams = (factor != nullptr ? factor->report : FactorReport::default_instance()).frames().streams();
+  Gaps gaps{.stale_zone_count = static_cast<std::uint32_t>(factor == nullptr ? feeder.zone_ids_size() : 0)};
+  if (used_streams.size() < feeder.streams_size()) {
+    gaps.missing_slice_count = std::ranges::count_if(feeder.streams(), [&](Index stream) {
+      return !std::ranges::binary_search(used_streams, stream) &&
+             (has_frame(stream) || !silent_streams.contains(stream));
+    });
+  }
+  return gaps;
 }
 
 bool FactorSlots::has_all_known_frames(const FeederLayout& feeder, const Factor& factor) const {
@@ -76,18 +120,18 @@ bool FactorSlots::has_all_known_frames(const FeederLayout& feeder, const Factor&
 std::set<std::string> FactorSlots::get_gateways(Index stream) const {
   std::set<std::string> gateways;
   if (has_frame(stream)) {
-    for (const Index notice : streams_[stream].notices) {
+    for (const Index notice : streams_.at(stream).notices) {
       gateways.insert(notice_senders_[notice]);
     }
   }
   return gateways;
 }
 
-std::vector<Index> FactorSlots::get_conflicting_streams() const {
-  std::vector<Index> conflicting_streams;
-  for (Index stream = 0; stream < streams_.size(); ++stream) {
-    if (streams_[stream].has_conflict) {
-      conflicting_streams.push_back(stream);
+StreamSet FactorSlots::get_conflicting_streams() const {
+  StreamSet conflicting_streams;
+  for (const auto& [stream, entry] : streams_) {
+    if (entry.has_conflict) {
+      conflicting_streams.insert(stream);
     }
   }
   return conflicting_streams;
@@ -96,7 +140,7 @@ std::vector<Index> FactorSlots::get_conflicting_streams() const {
 bool FactorSlots::is_eligible(const FactorReport& report) const {
   return !excluded_passes_.contains(report.pass_digest()) &&
          std::ranges::equal(report.frames().streams(), report.frames().fingerprints(), {},
-                            [this](Index stream) { return streams_[stream].eligible_fingerprint; });
+                            [this](Index stream) { return streams_.at(stream).eligible_fingerprint; });
 }
 
 }  // namespace gridse::protocol

@@ -8,11 +8,12 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "common/digest.h"
 #include "estimation/border_factor.h"
-#include "protocol/messages.pb.h"
+#include "protocol/coordinator/stream_monitor.h"
 
 namespace gridse::protocol {
 
@@ -25,35 +26,48 @@ struct Factor {
   std::set<std::string> workers;
 };
 
-// One entry per Layout.feeders; nullptr for a feeder without a factor.
-using FactorSelection = std::vector<std::shared_ptr<const Factor>>;
+// By feeder ID.
+using FactorSelection = std::map<Id, std::shared_ptr<const Factor>>;
 
-// One stale zone is worse than any number of missing slices.
-inline constexpr std::size_t kStaleZoneWeight = std::size_t{1} << 32U;
+// What a selection of factors lacks. One stale zone is worse than any number of missing slices.
+struct Gaps {
+  std::uint32_t stale_zone_count = 0;
+  // Without those of silent streams for which no frame is known.
+  std::uint32_t missing_slice_count = 0;
 
-// Returns the weighted number of zones and slices of `feeder` that `factor`, which may be nullptr, lacks.
-std::size_t count_missing_parts(const FeederLayout& feeder, const Factor* factor);
+  auto operator<=>(const Gaps&) const = default;
+  Gaps& operator+=(const Gaps& other) {
+    stale_zone_count += other.stale_zone_count;
+    missing_slice_count += other.missing_slice_count;
+    return *this;
+  }
+};
 
 class FactorSlots {
  public:
-  // Both return whether they added the first frame of a stream, or the first factor of the plan.
-  bool add_frames(const std::string& gateway, const FrameList& frames);
+  // Both return whether they added the first frame of a stream, or the first factor of the plan. They ignore a
+  // malformed message.
+  bool add_frames(const std::string& gateway, const FrameNotice& notice);
   bool add_factor(const std::string& worker, const FactorReport& report);
   // Returns the workers whose reports since the last call omitted a factor that is still missing, by plan digest.
   std::map<Digest, std::string> take_omitted_factors() { return std::exchange(omitted_factors_, {}); }
   // For a pass whose workers did not deliver its shard.
   void exclude_pass(const Digest& pass_digest) { excluded_passes_.insert(pass_digest); }
 
-  // Prefers the fewest missing parts. Of conflicting frames only the one with the smallest digest is
+  // Prefers the most frames. Of conflicting frames only the one with the smallest digest is
   // eligible, so the factors of one selection never mix two frames of a stream.
   [[nodiscard]] std::shared_ptr<const Factor> select_factor(const FeederLayout& feeder) const;
-  [[nodiscard]] bool has_frame(Index stream) const {
-    return stream < streams_.size() && streams_[stream].first_fingerprint;
-  }
+  // Whether a worker that lacks the pass of `factor` has reported another one.
+  [[nodiscard]] bool has_substitute(const Factor& factor) const;
+  // `factor` may be nullptr.
+  [[nodiscard]] Gaps count_gaps(const FeederLayout& feeder, const Factor* factor,
+                                const StreamSet& silent_streams) const;
+  // Whether a frame has reached any gateway.
+  [[nodiscard]] bool has_frame(Index stream) const { return streams_.contains(stream); }
   // Whether `factor` includes every stream of `feeder` for which any gateway has announced a frame.
   [[nodiscard]] bool has_all_known_frames(const FeederLayout& feeder, const Factor& factor) const;
   [[nodiscard]] std::set<std::string> get_gateways(Index stream) const;
-  [[nodiscard]] std::vector<Index> get_conflicting_streams() const;
+  [[nodiscard]] StreamSet get_conflicting_streams() const;
   [[nodiscard]] std::ptrdiff_t get_slot_count() const { return std::ssize(slots_); }
 
  private:
@@ -69,7 +83,7 @@ class FactorSlots {
   Stream& record_frame(Index stream, std::uint64_t fingerprint);
   [[nodiscard]] bool is_eligible(const FactorReport& report) const;
 
-  std::vector<Stream> streams_;
+  std::unordered_map<Index, Stream> streams_;
   std::vector<std::string> notice_senders_;
   // By plan digest and pass digest.
   std::map<Digest, std::map<Digest, std::shared_ptr<Factor>>> slots_;

@@ -60,6 +60,9 @@ void FreshnessTracker::track_publication(const Publication& publication) {
     return;
   }
   previous_manifest_ = manifests_.find_or_load(publication.manifest());
+  if (previous_manifest_) {
+    last_loaded_manifest_ = previous_manifest_;
+  }
   previous_layout_ = layouts_.find_network_layout(publication.layout());
   previous_areas_.clear();
   for (const Manifest::Entry& area :

@@ -18,6 +18,8 @@ class FreshnessTracker {
   // Sets the field in every zone that `areas` list. Returns false if that must wait for the load. If the previous
   // estimate cannot be read at all, for example because it has expired, the field stays absent.
   bool add_last_fresh_snapshots(std::span<AreaManifest> areas) const;
+  // Of the newest tracked publication whose manifest has been loaded. Empty before the first.
+  [[nodiscard]] const Manifest& get_previous_manifest() const { return *last_loaded_manifest_; }
 
  private:
   [[nodiscard]] bool is_loaded() const;
@@ -31,6 +33,7 @@ class FreshnessTracker {
   std::shared_ptr<const Manifest> previous_manifest_;
   // Only those that list a zone. An entry is null while it is loading.
   std::vector<std::shared_ptr<const AreaManifest>> previous_areas_;
+  std::shared_ptr<const Manifest> last_loaded_manifest_ = std::make_shared<const Manifest>();
   std::shared_ptr<const NetworkLayout> previous_layout_;
 };
 

@@ -5,32 +5,17 @@
 namespace gridse::protocol {
 
 void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& notice) {
-  if (!admit_model(notice.model_version())) {
-    return;
-  }
-  if (!std::ranges::all_of(notice.pending_streams(), std::bind_front(&FactorSlots::has_frame, &slots_))) {
-    postpone_cutoff(context_.cluster.cutoffs.frames);
-  }
-  if (slots_.add_frames(gateway, notice.frames())) {
+  if (admit_model(notice.model_version()) && slots_.add_frames(gateway, notice)) {
     record_progress();
     if (attempts_.empty()) {
-      frame_time_ = busy_time_;
+      frame_time_ = Duration(context_.get_time_ms() - snapshot_id_);
     }
-    postpone_cutoff(context_.cluster.cutoffs.frames);
   }
 }
 
 void SnapshotRound::add_factor(const std::string& worker, const FactorReport& report) {
-  if (!admit_model(report.model_version()) || !slots_.add_factor(worker, report) || !topology_.layout) {
-    return;
-  }
-  record_progress();
-  // Waiting is useful only if, at the rate so far, the last factor leaves time for the downward pass.
-  const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  const Duration expected_end =
-      Duration(context_.get_time_ms() - snapshot_id_) * topology_.layout->feeders_size() / slots_.get_slot_count();
-  if (expected_end <= cutoffs.shards) {
-    postpone_cutoff(cutoffs.feeders);
+  if (admit_model(report.model_version()) && slots_.add_factor(worker, report)) {
+    record_progress();
   }
 }
 
@@ -44,17 +29,6 @@ bool SnapshotRound::admit_model(TopologyVersion model_version) {
   return model_version == model_version_;
 }
 
-// Moves all cutoffs so that `cutoff` is at least one stage timeout away.
-void SnapshotRound::postpone_cutoff(Duration cutoff) {
-  const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  const Duration required_delay =
-      Duration(context_.get_time_ms() - snapshot_id_) + cutoffs.get_stage_timeout() - cutoff;
-  // The skip cutoff does not apply to a round that a switch has restarted after an attempt.
-  const Duration delay_limit =
-      cutoffs.get_delay_limit() + (has_attempts_ ? cutoffs.commit - cutoffs.skip : Duration(0));
-  cutoff_delay_ = std::max(cutoff_delay_, std::min(required_delay, delay_limit));
-}
-
 void SnapshotRound::add_shard(const ShardReport& report) {
   for (Attempt& attempt : attempts_) {
     if (attempt.add_shard(report)) {
@@ -64,8 +38,18 @@ void SnapshotRound::add_shard(const ShardReport& report) {
 }
 
 void SnapshotRound::add_twin_attempt(const std::string& twin, const AttemptNotice& notice) {
-  has_attempts_ = true;
-  twin_missing_counts_[notice.topology_version()][twin] = notice.missing_count();
+  twin_gaps_[notice.topology_version()][twin] = {notice.stale_zone_count(), notice.missing_slice_count()};
+}
+
+// Of a long interval without activity, most was spent waiting for a source or a cutoff.
+void SnapshotRound::record_activity() {
+  const std::int64_t time_ms = context_.get_time_ms();
+  busy_duration_ += std::min(Duration(time_ms - std::exchange(activity_time_ms_, time_ms)), get_resend_interval());
+}
+
+void SnapshotRound::record_progress() {
+  record_activity();
+  resend_time_ms_ = activity_time_ms_ + (get_resend_interval() + context_.cluster.get_notice_linger()).count();
 }
 
 void SnapshotRound::advance_round() {
@@ -76,24 +60,15 @@ void SnapshotRound::advance_round() {
   if (!topology_.layout) {
     return;
   }
-  admitted_feeders_.clear();
-  for (const std::shared_ptr<const Layout>& area : topology_.network->areas) {
-    admitted_feeders_.push_back(select_admitted_feeders(context_.view.get_load_shedding(), snapshot_id_, *area));
+  if (!std::ranges::all_of(attempts_, &Attempt::is_solved)) {
+    record_progress();
   }
-  request_omitted_factors();
-  const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  // While reports keep arriving, the missing ones may be in this coordinator's own sockets.
-  const std::int64_t idle_time_ms = snapshot_id_ + (busy_time_ + context_.cluster.get_notice_linger()).count();
-  while (
-      context_.check_time_reached(std::max({next_request_time_ms_, get_cutoff_time(cutoffs.frames), idle_time_ms}))) {
-    request_factors();
-    std::ranges::for_each(attempts_, &Attempt::send_corrections);
-    next_request_time_ms_ = context_.get_time_ms() + cutoffs.get_stage_timeout().count();
-  }
+  update_expectations();
+  send_due_requests();
   const bool is_attempt_due =
       attempts_.empty()
-          ? are_all_feeders_settled() || context_.check_time_reached(get_cutoff_time(cutoffs.feeders))
-          : exclude_overdue_factors() || (attempts_.back().get_missing_count() > 0 && are_all_feeders_settled());
+          ? are_all_feeders_settled() || context_.check_time_reached(get_factor_cutoff_time_ms())
+          : exclude_overdue_factors() || (count_gaps(attempts_.back()) != Gaps() && are_all_feeders_settled());
   if (is_attempt_due) {
     start_attempt();
   }
@@ -103,55 +78,84 @@ void SnapshotRound::advance_round() {
 void SnapshotRound::adopt_topology(Topology topology) {
   topology_ = std::move(topology);
   attempts_.clear();
-  unsettled_index_ = 0;
-  if (!topology_.layout) {
+  shed_fraction_.reset();
+  has_passed_input_cutoff_ = false;
+  adoption_time_ms_ = context_.get_time_ms();
+  record_progress();
+  busy_duration_ = Duration(0);
+}
+
+// A worker starts a pass by itself once it has a slice of every stream. Any other pass needs a request.
+void SnapshotRound::update_expectations() {
+  const LoadShedding& shedding = context_.view.get_load_shedding();
+  StreamSet silent_streams =
+      context_.streams.find_silent_streams(context_.freshness.get_previous_manifest(), topology_);
+  if (shed_fraction_ == shedding.shed_fraction() && silent_streams_ == silent_streams) {
     return;
   }
-  postpone_cutoff(context_.cluster.cutoffs.frames);
-  start_feeders_without_sensors();
-}
-
-void SnapshotRound::start_feeders_without_sensors() {
+  shed_fraction_ = shedding.shed_fraction();
+  silent_streams_ = std::move(silent_streams);
+  admitted_ranges_.clear();
+  for (const std::shared_ptr<const Layout>& area : topology_.network->areas) {
+    admitted_ranges_.push_back(select_admitted_feeders(shedding, snapshot_id_, *area));
+  }
+  admitted_feeders_.clear();
+  unsettled_index_ = 0;
   for (const FeederLayout& feeder : topology_.layout->feeders()) {
-    if (feeder.streams().empty()) {
-      Envelope message;
-      message.mutable_slice_batch()->set_snapshot_id(snapshot_id_);
-      message.mutable_slice_batch()->set_model_version(model_version_);
-      *message.mutable_slice_batch()->add_entries()->mutable_feeder() = feeder;
-      broadcast_message(context_.environment, context_.view.get_workers(feeder.feeder_id()), message);
+    if (is_admitted(feeder)) {
+      admitted_feeders_.push_back(&feeder);
     }
   }
+  request_factors([this](const FeederLayout& feeder) {
+    return feeder.streams().empty() ||
+           std::ranges::any_of(feeder.streams(), [this](Index stream) { return silent_streams_.contains(stream); });
+  });
 }
 
-bool SnapshotRound::is_shed(int feeder_index) const {
-  const FeederLayout& feeder = topology_.layout->feeders(feeder_index);
-  return admitted_feeders_.at(feeder.area()).is_shed(feeder.index_in_area());
+void SnapshotRound::send_due_requests() {
+  request_omitted_factors();
+  const auto is_pass_due = [this](const FeederLayout& feeder) {
+    return has_passed_input_cutoff_ || std::ranges::all_of(feeder.streams(), [this](Index stream) {
+             return slots_.has_frame(stream) || silent_streams_.contains(stream);
+           });
+  };
+  if (!has_passed_input_cutoff_ && context_.check_time_reached(snapshot_id_ + context_.get_cutoffs().inputs.count())) {
+    has_passed_input_cutoff_ = true;
+    request_factors(is_pass_due);
+  }
+  while (context_.check_time_reached(resend_time_ms_)) {
+    request_factors(is_pass_due);
+    std::ranges::for_each(attempts_, &Attempt::send_corrections);
+    resend_time_ms_ = context_.get_time_ms() + get_resend_interval().count();
+  }
 }
 
 // If the only worker with a complete pass delivers no shard, the second attempt needs whatever its twin can compute.
 bool SnapshotRound::needs_factor_request(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
-  return count_missing_parts(feeder, factor.get()) > 0 ||
+  return !factor || slots_.count_gaps(feeder, factor.get(), silent_streams_) != Gaps() ||
          (factor->workers.size() == 1 && !attempts_.empty() && !attempts_.back().has_shard(feeder.feeder_id()));
 }
 
-void SnapshotRound::request_factors() {
+void SnapshotRound::request_factors(const FeederPredicate& is_selected) {
   std::map<std::string, Envelope> messages;
-  for (int index = 0; index < topology_.layout->feeders_size(); ++index) {
-    const FeederLayout& feeder = topology_.layout->feeders(index);
-    if (is_shed(index) || !needs_factor_request(feeder)) {
+  for (const FeederLayout* feeder : admitted_feeders_) {
+    if (!is_selected(*feeder) || !needs_factor_request(*feeder)) {
       continue;
     }
     FactorRequest::Entry entry;
-    *entry.mutable_feeder() = feeder;
-    for (const Index stream : feeder.streams()) {
+    *entry.mutable_feeder() = *feeder;
+    for (const Index stream : feeder->streams()) {
+      if (has_passed_input_cutoff_ || silent_streams_.contains(stream)) {
+        entry.add_optional_streams(stream);
+      }
       for (const std::string& gateway : slots_.get_gateways(stream)) {
         FactorRequest::FrameSource& source = *entry.add_sources();
         source.set_stream(stream);
         source.set_gateway(gateway);
       }
     }
-    for (const std::string& worker : context_.view.get_workers(feeder.feeder_id())) {
+    for (const std::string& worker : context_.view.get_workers(feeder->feeder_id())) {
       *messages[worker].mutable_factor_request()->add_entries() = entry;
     }
   }
@@ -188,98 +192,119 @@ void SnapshotRound::send_factor_requests(std::map<std::string, Envelope> message
 bool SnapshotRound::is_settled(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
   return factor &&
-         (count_missing_parts(feeder, factor.get()) == 0 ||
-          (attempts_.empty() && slots_.has_all_known_frames(feeder, *factor) &&
+         (slots_.count_gaps(feeder, factor.get(), silent_streams_) == Gaps() ||
+          (has_passed_input_cutoff_ && attempts_.empty() && slots_.has_all_known_frames(feeder, *factor) &&
            std::ranges::all_of(context_.view.get_workers(feeder.feeder_id()),
                                [&factor](const std::string& worker) { return factor->workers.contains(worker); })));
 }
 
 bool SnapshotRound::are_all_feeders_settled() {
-  const int feeder_count = topology_.layout->feeders_size();
-  for (int checked_count = 0; checked_count < feeder_count; ++checked_count) {
-    if (!is_shed(unsettled_index_) && !is_settled(topology_.layout->feeders(unsettled_index_))) {
+  for (std::size_t checked_count = 0; checked_count < admitted_feeders_.size(); ++checked_count) {
+    if (!is_settled(*admitted_feeders_[unsettled_index_])) {
       return false;
     }
-    unsettled_index_ = (unsettled_index_ + 1) % feeder_count;
+    unsettled_index_ = (unsettled_index_ + 1) % admitted_feeders_.size();
   }
   return true;
 }
 
+// An etcd election can delay a topology version beyond the cutoff, and its feeders still need time for one pass.
+std::int64_t SnapshotRound::get_factor_cutoff_time_ms() const {
+  const Cutoffs cutoffs = context_.get_cutoffs();
+  const Duration restart_cutoff = Duration(adoption_time_ms_ - snapshot_id_) + (2 * get_resend_interval());
+  return snapshot_id_ +
+         std::max(cutoffs.factors, std::min(restart_cutoff, cutoffs.commit - get_resend_interval())).count();
+}
+
 bool SnapshotRound::exclude_overdue_factors() {
-  const FactorSelection factors =
-      attempts_.back().take_overdue_factors(get_cutoff_time(context_.cluster.cutoffs.shards));
-  for (const std::shared_ptr<const Factor>& factor : factors) {
+  const FactorSelection factors = attempts_.back().take_overdue_factors(slots_, get_factor_cutoff_time_ms());
+  for (const auto& [feeder_id, factor] : factors) {
     slots_.exclude_pass(factor->report.pass_digest());
   }
   return !factors.empty();
 }
 
 void SnapshotRound::start_attempt() {
-  FactorSelection selection(topology_.layout->feeders_size());
-  std::size_t missing_count = 0;
-  lacks_announced_frame_ = false;
-  for (int index = 0; index < std::ssize(selection); ++index) {
-    if (is_shed(index)) {
-      continue;
+  FactorSelection selection;
+  bool has_frames = false;
+  for (const FeederLayout* feeder : admitted_feeders_) {
+    if (std::shared_ptr<const Factor> factor = slots_.select_factor(*feeder)) {
+      has_frames |= !factor->report.frames().streams().empty();
+      selection[feeder->feeder_id()] = std::move(factor);
     }
-    const FeederLayout& feeder = topology_.layout->feeders(index);
-    selection[index] = slots_.select_factor(feeder);
-    const Factor* factor = selection[index].get();
-    missing_count += count_missing_parts(feeder, factor);
-    lacks_announced_frame_ |= factor != nullptr && !slots_.has_all_known_frames(feeder, *factor);
   }
-  if (std::ranges::all_of(selection,
-                          [](const auto& factor) { return !factor || factor->report.frames().streams().empty(); })) {
-    admits_no_sensor_ = missing_count == 0;
+  if (!has_frames) {
     return;
   }
-  attempts_.emplace_back(context_, snapshot_id_, topology_, std::move(selection), missing_count);
-  has_attempts_ = true;
+  const Gaps gaps = count_gaps(
+      attempts_.emplace_back(context_, snapshot_id_, topology_, std::move(selection), [this] { record_progress(); }));
+  record_progress();
 
   Envelope message;
-  message.mutable_attempt_notice()->set_snapshot_id(snapshot_id_);
-  message.mutable_attempt_notice()->set_topology_version(topology_.version);
-  message.mutable_attempt_notice()->set_missing_count(missing_count);
+  AttemptNotice& notice = *message.mutable_attempt_notice();
+  notice.set_snapshot_id(snapshot_id_);
+  notice.set_topology_version(topology_.version);
+  notice.set_stale_zone_count(gaps.stale_zone_count);
+  notice.set_missing_slice_count(gaps.missing_slice_count);
   broadcast_message(context_.environment, context_.twins, message);
 }
 
+// The result grows if a silent stream delivers while the attempt is running.
+Gaps SnapshotRound::count_gaps(const Attempt& attempt) const {
+  Gaps gaps;
+  for (const auto& [feeder, factor] : attempt.get_partial_feeders()) {
+    if (is_admitted(*feeder)) {
+      gaps += slots_.count_gaps(*feeder, factor, silent_streams_);
+    }
+  }
+  return gaps;
+}
+
 std::optional<Publication> SnapshotRound::prepare_publication() {
-  std::map<std::size_t, Publication> publications;
+  std::map<Gaps, Publication> publications;
   for (Attempt& attempt : attempts_) {
     if (std::optional<Publication> publication = attempt.prepare_publication(slots_);
         publication && context_.check_time_reached(snapshot_id_ + get_publication_delay(attempt).count())) {
       publication->mutable_statistics()->set_frames_ms(frame_time_.count());
-      publications.emplace(attempt.get_missing_count(), *publication);
+      publications.emplace(count_gaps(attempt), *publication);
     }
   }
   return publications.empty() ? std::nullopt : std::optional(publications.begin()->second);
 }
 
-// These delays ignore `cutoff_delay_`, which differs between coordinators that receive different messages.
+// The ranks divide the time from the factor cutoff to the commit cutoff, so they order the attempts of coordinators
+// that cannot reach each other.
 Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
-  const std::size_t missing_count = attempt.get_missing_count();
-  const std::map<std::string, std::size_t>& twin_counts = twin_missing_counts_[topology_.version];
-  const bool is_outranked =
-      attempts_.back().get_missing_count() < missing_count ||
-      std::ranges::any_of(twin_counts, [missing_count](const auto& twin) { return twin.second < missing_count; });
-  if (missing_count == 0 || (!is_outranked && (context_.twins.empty() || !twin_counts.empty()))) {
+  constexpr int kRankCount = 3;
+  const Gaps gaps = count_gaps(attempt);
+  const std::map<std::string, Gaps>& twin_gaps = twin_gaps_[topology_.version];
+  const bool is_better_known =
+      count_gaps(attempts_.back()) < gaps ||
+      std::ranges::any_of(
+          twin_gaps, [gaps](const auto& twin) { return twin.second < gaps; }) ||
+      std::ranges::any_of(
+          attempt.get_partial_feeders(),
+          [this](const Attempt::PartialFeeder& partial) {
+            return partial.factor != nullptr && !slots_.has_all_known_frames(*partial.feeder, *partial.factor);
+          });
+  if (gaps == Gaps() || (!is_better_known && (context_.twins.empty() || !twin_gaps.empty()))) {
     return Duration(0);
   }
+  const int rank = gaps.stale_zone_count > 0 ? 2 : static_cast<int>(is_better_known);
   const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  if (missing_count >= kStaleZoneWeight) {
-    return cutoffs.commit - cutoffs.get_stage_timeout();
-  }
-  return is_outranked || lacks_announced_frame_ ? cutoffs.skip - (2 * cutoffs.get_stage_timeout()) : cutoffs.shards;
+  return cutoffs.factors + ((cutoffs.commit - cutoffs.factors) * rank / kRankCount);
 }
 
-ProgressTimes SnapshotRound::get_progress_times() const {
-  if (admits_no_sensor_ && !has_attempts_) {
-    return {};
+SnapshotLoad SnapshotRound::measure_load() const {
+  const Duration idle_duration(context_.get_time_ms() - activity_time_ms_);
+  SnapshotLoad load{.busy_duration = busy_duration_};
+  if (const auto finished = std::ranges::find_if(attempts_, &Attempt::is_finished); finished != attempts_.end()) {
+    load.attempt_duration = finished->get_duration();
+  } else if (idle_duration < 2 * get_resend_interval()) {
+    load.was_interrupted = true;
+    load.attempt_duration = has_attempts() ? std::optional(attempts_.front().get_duration()) : std::nullopt;
   }
-  // Shedding makes the solve longer, because undetermined buses take more iterations.
-  const Duration solve_duration = attempts_.empty() ? Duration(0) : attempts_.front().get_solve_duration();
-  return {frame_time_, std::max(busy_time_ - solve_duration, frame_time_),
-          find_delivery_wait(delivery_waits_, context_.cluster)};
+  return load;
 }
 
 SkipReason SnapshotRound::describe_failure() const {

@@ -2,12 +2,13 @@
 
 // One coordinator's work on one undecided snapshot. It decides when to stop waiting and which attempt to publish.
 //
-// A replica that lacks inputs must not win against one that has them:
+// A factor or an attempt is complete if it has no Gaps, so a silent stream delays nothing. A replica that lacks inputs
+// must not win against one that has them:
 //
-// - A complete factor is used at once. An incomplete one is used when all workers of the feeder have reported the same
-//   pass and it has every frame that a gateway announced, or else at the feeder cutoff.
-// - An attempt is published at once if it is complete, or at least as complete as the last one of each twin that has
-//   announced one. Any other waits for a fixed time, which is later for a worse attempt and latest with a stale zone.
+// - A complete factor is used at once. An incomplete one is used after the input cutoff if all workers of the feeder
+//   have reported the same pass and it has every frame that a gateway announced, or else at the factor cutoff.
+// - An attempt is published at once if it is complete, or if the twins have announced theirs and nothing better is
+//   known. Any other waits for a fixed time, which is later for a worse attempt.
 
 #include <list>
 
@@ -24,30 +25,31 @@ class SnapshotRound {
   void add_factor(const std::string& worker, const FactorReport& report);
   void add_shard(const ShardReport& report);
   void add_twin_attempt(const std::string& twin, const AttemptNotice& notice);
-  void add_delivery_wait(const std::string& gateway, Duration wait) { delivery_waits_[gateway] = wait; }
-
-  // Records that work on this snapshot is still going on.
-  void record_progress() { busy_time_ = Duration(context_.get_time_ms() - snapshot_id_); }
+  // Records that the cluster is still working, possibly on this snapshot.
+  void record_activity();
 
   void advance_round();
   // Only for the oldest undecided snapshot, directly after advance_round().
   std::optional<Publication> prepare_publication();
 
-  // Whether this coordinator or its twin has started an attempt.
-  [[nodiscard]] bool has_attempts() const { return has_attempts_; }
-  // Reports no progress if only feeders without sensors were admitted, which ends load shedding.
-  [[nodiscard]] ProgressTimes get_progress_times() const;
+  [[nodiscard]] bool has_attempts() const { return !attempts_.empty(); }
+  [[nodiscard]] SnapshotLoad measure_load() const;
   [[nodiscard]] SkipReason describe_failure() const;
 
  private:
+  using FeederPredicate = std::function<bool(const FeederLayout&)>;
+
   // Returns false for an outdated model. A newer model discards all frames, factors and attempts.
   bool admit_model(TopologyVersion model_version);
   void adopt_topology(Topology topology);
-  void postpone_cutoff(Duration cutoff);
-  void start_feeders_without_sensors();
-  [[nodiscard]] bool is_shed(int feeder_index) const;
+  void record_progress();
+  void update_expectations();
+  [[nodiscard]] bool is_admitted(const FeederLayout& feeder) const {
+    return !admitted_ranges_.at(feeder.area()).is_shed(feeder.index_in_area());
+  }
+  void send_due_requests();
   [[nodiscard]] bool needs_factor_request(const FeederLayout& feeder) const;
-  void request_factors();
+  void request_factors(const FeederPredicate& is_selected);
   void request_omitted_factors();
   // `messages` are by worker.
   void send_factor_requests(std::map<std::string, Envelope> messages);
@@ -55,11 +57,11 @@ class SnapshotRound {
   bool are_all_feeders_settled();
   bool exclude_overdue_factors();
   void start_attempt();
+  [[nodiscard]] Gaps count_gaps(const Attempt& attempt) const;
   // From the snapshot's time.
   Duration get_publication_delay(const Attempt& attempt);
-  [[nodiscard]] std::int64_t get_cutoff_time(Duration cutoff) const {
-    return snapshot_id_ + (cutoff + cutoff_delay_).count();
-  }
+  [[nodiscard]] std::int64_t get_factor_cutoff_time_ms() const;
+  [[nodiscard]] Duration get_resend_interval() const { return context_.cluster.cutoffs.get_resend_interval(); }
 
   CoordinatorContext& context_;
   SnapshotId snapshot_id_;
@@ -69,25 +71,26 @@ class SnapshotRound {
 
   // Has no layout while the snapshot's version is unknown. Every attempt belongs to this version.
   Topology topology_;
-  std::vector<AdmittedFeeders> admitted_feeders_;  // by area
   std::list<Attempt> attempts_;
-  // Added to the cutoffs up to `shards`. It grows while inputs keep arriving: a complete estimate that is late but
-  // within the deadline is better than an incomplete one (journal/cutoffs.md).
-  Duration cutoff_delay_{0};
-  // From the snapshot's time to the last progress.
-  Duration busy_time_{0};
+  // Of the attempt that each twin announced last, by topology version and twin.
+  std::map<TopologyVersion, std::map<std::string, Gaps>> twin_gaps_;
+
+  // Empty until the next three members are valid for `topology_`.
+  std::optional<double> shed_fraction_;
+  std::vector<AdmittedFeeders> admitted_ranges_;  // by area
+  std::vector<const FeederLayout*> admitted_feeders_;
+  StreamSet silent_streams_;
+  // The index into `admitted_feeders_` at which the last search for an unsettled feeder stopped.
+  std::size_t unsettled_index_ = 0;
+  bool has_passed_input_cutoff_ = false;
+
+  // Cluster times.
+  std::int64_t adoption_time_ms_ = 0;
+  std::int64_t resend_time_ms_ = 0;
+  std::int64_t activity_time_ms_ = context_.get_time_ms();
+  Duration busy_duration_{0};
   // From the snapshot's time to the last frame before the first attempt.
   Duration frame_time_{0};
-  DeliveryWaits delivery_waits_;
-  std::int64_t next_request_time_ms_ = 0;
-  // The feeder at which the last search for an unsettled one stopped.
-  int unsettled_index_ = 0;
-  bool has_attempts_ = false;
-  bool admits_no_sensor_ = false;
-  // Whether the newest attempt started without a frame that a gateway had announced.
-  bool lacks_announced_frame_ = false;
-  // Of the attempt that each twin announced last, by topology version and twin.
-  std::map<TopologyVersion, std::map<std::string, std::size_t>> twin_missing_counts_;
 };
 
 }  // namespace gridse::protocol

@@ -86,7 +86,6 @@ class GatewayIngest final : public Ingest {
     run_periodically(environment_, cluster_.get_heartbeat_interval(), [this] {
       Envelope message;
       message.mutable_heartbeat()->set_probe_id(clock_.start_probe());
-      message.mutable_heartbeat()->set_delivery_wait_ms(get_delivery_wait().count());
       broadcast_message(environment_, coordinators_, message);
     });
   }
@@ -125,13 +124,6 @@ class GatewayIngest final : public Ingest {
       topology_client_.submit_change(request, *time_ms, std::move(callback));
     } else {
       callback({IngestStatus::kUnavailable, kNoCoordinatorReason});
-    }
-  }
-
-  void record_delivery(SnapshotId snapshot_id) override {
-    if (snapshot_id > delivered_snapshot_id_) {
-      delivered_snapshot_id_ = snapshot_id;
-      delivery_wait_ = get_snapshot_age(snapshot_id);
     }
   }
 
@@ -191,11 +183,6 @@ class GatewayIngest final : public Ingest {
     return Duration(clock_.get_time_ms().value_or(snapshot_id) - snapshot_id);
   }
 
-  [[nodiscard]] Duration get_delivery_wait() const {
-    const bool is_pending = proposed_snapshot_id_ > delivered_snapshot_id_;
-    return std::max(delivery_wait_, is_pending ? get_snapshot_age(proposed_snapshot_id_) : Duration(0));
-  }
-
   [[nodiscard]] SnapshotId get_next_snapshot_id() const {
     return view_.get_decided_snapshot_id() + cluster_.period.count();
   }
@@ -232,9 +219,9 @@ class GatewayIngest final : public Ingest {
       const Duration snapshot_age = get_snapshot_age(snapshot_id);
       const bool is_shedding = view_.get_load_shedding().shed_fraction() > 0;
       const bool is_saturated =
-          is_shedding || environment_.get_monotonic_time() - start_time > cluster_.cutoffs.get_stage_timeout();
+          is_shedding || environment_.get_monotonic_time() - start_time > cluster_.cutoffs.get_resend_interval();
       const bool is_late =
-          snapshot_age > cluster_.cutoffs.shards || (is_shedding && snapshot_id <= proposed_snapshot_id_);
+          snapshot_age > cluster_.cutoffs.inputs || (is_shedding && snapshot_id <= proposed_snapshot_id_);
       if (is_saturated && is_late && snapshot_age < cluster_.period) {
         environment_.set_timer(cluster_.period - snapshot_age, std::bind_front(callback, result));
       } else {
@@ -259,6 +246,9 @@ class GatewayIngest final : public Ingest {
   void finish_submission(const Submission& submission, const FrameResult& result) {
     decoding_byte_count_ -= submission.body->size();
     --decoding_count_;
+    if (result.status == IngestStatus::kLate) {
+      announce_unrouted_frame(submission);
+    }
     submission.callback(result);
   }
 
@@ -331,9 +321,7 @@ class GatewayIngest final : public Ingest {
   void wait_for_model(const Submission& submission) {
     const std::optional<std::int64_t> time_ms = clock_.get_time_ms();
     if (time_ms && *time_ms < submission.snapshot_id + cluster_.cutoffs.commit.count()) {
-      if (const auto stream = routers_.find_stream_index(submission.snapshot_id, submission.stream)) {
-        schedule_notice(submission.snapshot_id, stream->first).add_pending_streams(stream->second);
-      }
+      announce_unrouted_frame(submission);
       environment_.set_timer(kModelPollInterval, [this, submission] { decode_submission(submission); });
     } else {
       finish_submission(submission, make_late_result(submission.snapshot_id));
@@ -353,6 +341,12 @@ class GatewayIngest final : public Ingest {
                     model.catalog->get_stream_names()[frame->catalog_stream], frame->snapshot_id);
     spdlog::warn("{}", conflict);
     return {IngestStatus::kConflict, conflict};
+  }
+
+  void announce_unrouted_frame(const Submission& submission) {
+    if (const auto stream = routers_.find_stream_index(submission.snapshot_id, submission.stream)) {
+      schedule_notice(submission.snapshot_id, stream->first).add_unrouted_streams(stream->second);
+    }
   }
 
   FrameNotice& schedule_notice(SnapshotId snapshot_id, TopologyVersion model_version) {
@@ -386,8 +380,6 @@ class GatewayIngest final : public Ingest {
   // Also read by decoding tasks.
   std::atomic<SnapshotId> expired_snapshot_id_ = 0;
   SnapshotId proposed_snapshot_id_ = 0;
-  SnapshotId delivered_snapshot_id_ = 0;
-  Duration delivery_wait_{0};
   std::size_t decoding_count_ = 0;
   std::size_t decoding_byte_count_ = 0;
 };

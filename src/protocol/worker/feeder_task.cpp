@@ -41,10 +41,10 @@ void FeederTask::add_slice(const std::string& gateway, const Slice& slice, bool 
   }
 }
 
-void FeederTask::request_factor() {
+void FeederTask::request_factor(const google::protobuf::RepeatedField<Index>& optional_streams) {
+  optional_streams_.insert(optional_streams.begin(), optional_streams.end());
   is_factor_requested_ = true;
   if (!passes_.empty()) {
-    passes_.back().start_zone_timeout();
     passes_.back().report_factor();
     context_.factor_reports.flush_items();
   }
@@ -85,7 +85,8 @@ void FeederTask::enqueue_pass_if_due() {
   if (!estimator_) {
     estimator_ = estimators_.find_or_load(feeder_.plan());
   }
-  const bool is_due = is_factor_requested_ || std::ssize(slices_) == feeder_.streams_size();
+  const bool is_due = std::ranges::all_of(
+      feeder_.streams(), [this](Index stream) { return has_slice(stream) || optional_streams_.contains(stream); });
   if (estimator_ && is_due && have_inputs_changed_ && !is_pass_pending_) {
     is_pass_pending_ = true;
     queue_.waiting_tasks.emplace(std::pair(get_priority(), context_.environment.generate_random_number()), this);
@@ -104,7 +105,7 @@ void FeederTask::start_pass() {
   for (const auto& [stream, slice] : slices_) {
     *inputs.add_slices() = slice;
   }
-  PassExecution& pass = passes_.emplace_back(context_, estimator_, std::move(inputs), [this] {
+  passes_.emplace_back(context_, estimator_, std::move(inputs), [this] {
     passes_.back().report_factor(is_backup_ && !is_factor_requested_ && context_.has_many_workers);
     context_.costs.add_pass(feeder_, passes_.back().get_cpu_timer());
     if (!is_backup_) {
@@ -115,11 +116,6 @@ void FeederTask::start_pass() {
     queue_.trigger.schedule_run();
     advance_task();
   });
-  if (is_factor_requested_) {
-    pass.start_zone_timeout();
-  } else {
-    pass.start_upward_pass();
-  }
 }
 
 }  // namespace gridse::protocol

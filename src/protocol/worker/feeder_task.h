@@ -1,7 +1,7 @@
 #pragma once
 
-// Collects the slices of one feeder plan for one snapshot, and decides when to run a pass: as soon as every stream has
-// delivered, or when a coordinator requests the factor. A slice that arrives later starts another pass.
+// Collects the slices of one feeder plan for one snapshot, and runs a pass as soon as every stream has delivered,
+// except those that a coordinator has declared optional. A slice that arrives later starts another pass.
 
 #include <list>
 
@@ -52,8 +52,8 @@ class FeederTask {
   [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
   [[nodiscard]] TaskPriority get_priority() const;
   [[nodiscard]] std::int64_t get_cost() const { return static_cast<std::int64_t>(feeder_.cost()); }
-  // Stops waiting for slices and starts the zone timeout. Repeats the newest factor, if there is one.
-  void request_factor();
+  // Repeats the newest factor, if there is one.
+  void request_factor(const google::protobuf::RepeatedField<Index>& optional_streams);
   void add_correction(const std::string& coordinator, const Digest& solve_digest,
                       const CorrectionBatch::Entry& correction);
   // Idempotent. The worker calls it after adding a slice or loading a plan.
@@ -73,6 +73,7 @@ class FeederTask {
 
   EstimatorCache::Pointer estimator_;
   std::map<Index, Slice> slices_;
+  std::set<Index> optional_streams_;
   std::set<std::string> gateways_;
   bool is_backup_ = false;
   // A pass is waiting or running.

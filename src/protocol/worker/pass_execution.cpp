@@ -23,30 +23,28 @@ FactorReport describe_inputs(Id feeder_id, const FeederInputs& inputs) {
   return report;
 }
 
-using ZonePasses = std::vector<std::shared_ptr<const estimation::ZonePass>>;
+struct UpwardResult {
+  Blob inputs;
+  std::shared_ptr<const estimation::GroupPass> pass;
+  FactorReport report;
+};
 
-std::shared_ptr<const estimation::ZonePass> estimate_zone(const estimation::GroupEstimator& estimator, Index zone,
-                                                          std::span<const grid::Reading> readings,
-                                                          const WorkerOptions& options, SnapshotId snapshot_id) {
-  if (options.before_zone_estimate) {
-    options.before_zone_estimate(snapshot_id, estimator.get_plan().zones[zone].id);
-  }
-  return estimator.estimate_zone(zone, readings);
-}
-
-// Completes `report`.
-std::shared_ptr<const estimation::GroupPass> combine_zones(const estimation::GroupEstimator& estimator,
-                                                           const ZonePasses& zones, const Digest& inputs_digest,
-                                                           FactorReport& report) {
+UpwardResult run_upward_pass(const estimation::GroupEstimator& estimator, const FeederInputs& inputs,
+                             const std::vector<std::string>& stores, const std::stop_token& stop_token) {
+  const grid::FeederPlan& plan = estimator.get_plan();
+  const std::vector<grid::Reading> readings = assemble_readings(inputs, plan.zones);
+  std::vector<std::shared_ptr<const estimation::ZonePass>> zones(plan.zones.size());
   for (Index zone = 0; zone < zones.size(); ++zone) {
-    if (!zones[zone]) {
-      report.add_stale_zone_ids(estimator.get_plan().zones[zone].id);
+    zones[zone] = estimator.estimate_zone(zone, readings);
+    if (stop_token.stop_requested()) {
+      return {};
     }
   }
-  auto feeder_pass = estimator.combine_zones(zones);
-  report.set_factor(estimation::encode_factor(estimation::get_border_factor(*feeder_pass)));
-  report.set_pass_digest(compute_digest(inputs_digest + report.SerializeAsString()));
-  return feeder_pass;
+  UpwardResult result{make_blob(inputs.SerializeAsString(), inputs.snapshot_id(), stores),
+                      estimator.combine_zones(zones), describe_inputs(plan.id, inputs)};
+  result.report.set_factor(estimation::encode_factor(estimation::get_border_factor(*result.pass)));
+  result.report.set_pass_digest(compute_digest(result.inputs.reference().digest() + result.report.SerializeAsString()));
+  return result;
 }
 
 std::pair<Blob, ShardReport> encode_shard(const estimation::GroupEstimator& estimator,
@@ -79,56 +77,19 @@ std::pair<Blob, ShardReport> encode_shard(const estimation::GroupEstimator& esti
 
 PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estimation::GroupEstimator> estimator,
                              FeederInputs inputs, Callback on_factor)
-    : context_(context),
-      estimator_(std::move(estimator)),
-      on_factor_(std::move(on_factor)),
-      scope_(context.environment),
-      zone_scope_(context.environment),
-      factor_report_(describe_inputs(estimator_->get_plan().id, inputs)) {
+    : context_(context), estimator_(std::move(estimator)), scope_(context.environment) {
   inputs.set_format_version(kRecordFormatVersion);
-  prepare_inputs_ = [inputs = std::make_shared<const FeederInputs>(std::move(inputs)), estimator = estimator_,
-                     stores = select_nodes(context.stores, estimator_->get_plan().id, kCopyCount)] {
-    return std::pair(
-        std::make_shared<const std::vector<grid::Reading>>(assemble_readings(*inputs, estimator->get_plan().zones)),
-        make_blob(inputs->SerializeAsString(), inputs->snapshot_id(), stores));
-  };
-}
-
-void PassExecution::start_upward_pass() {
-  if (std::ranges::any_of(estimator_->get_plan().zones,
-                          [this](const auto& zone) { return is_zone_stalled(zone.id); })) {
-    isolate_zones();
-    return;
-  }
-  zone_scope_.run_task(
-      [prepare_inputs = prepare_inputs_, estimator = estimator_, timer = cpu_timer_, &options = context_.options,
-       report = factor_report_]() mutable {
-        return timer.measure_task([&] {
-          auto [readings, blob] = prepare_inputs();
-          ZonePasses zones(estimator->get_plan().zones.size());
-          for (Index zone = 0; zone < zones.size(); ++zone) {
-            zones[zone] = estimate_zone(*estimator, zone, *readings, options, report.snapshot_id());
-          }
-          auto feeder_pass = combine_zones(*estimator, zones, blob.reference().digest(), report);
-          return std::tuple(std::move(blob), std::move(feeder_pass), std::move(report));
-        });
+  scope_.run_task(
+      [estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_, stop_token = scope_.get_stop_token(),
+       stores = select_nodes(context.stores, estimator_->get_plan().id, kCopyCount)] {
+        return timer.measure_task([&] { return run_upward_pass(*estimator, inputs, stores, stop_token); });
       },
-      [this](auto result) {
-        auto& [blob, feeder_pass, report] = result;
-        inputs_blob_ = std::move(blob);
-        finish_upward_pass(std::move(feeder_pass), std::move(report));
+      [this, on_factor = std::move(on_factor)](UpwardResult result) {
+        inputs_blob_ = std::move(result.inputs);
+        feeder_pass_ = std::move(result.pass);
+        factor_report_ = std::move(result.report);
+        on_factor();
       });
-}
-
-void PassExecution::isolate_zones() {
-  if (has_factor() || std::exchange(are_zones_isolated_, true)) {
-    return;
-  }
-  zone_scope_.cancel_pending_work();
-  scope_.run_task(prepare_inputs_, [this](std::pair<Readings, Blob> prepared) {
-    inputs_blob_ = std::move(prepared.second);
-    start_zones(prepared.first);
-  });
 }
 
 void PassExecution::store_inputs() {
@@ -146,76 +107,8 @@ void PassExecution::store_inputs() {
   context_.input_writes.add_item({std::move(blob), on_durable});
 }
 
-void PassExecution::start_zones(const Readings& readings) {
-  const std::vector<grid::ZonePlan>& zones = estimator_->get_plan().zones;
-  zone_passes_.resize(zones.size());
-  for (Index zone = 0; zone < zones.size(); ++zone) {
-    if (!is_zone_stalled(zones[zone].id)) {
-      start_zone(zone, readings);
-    }
-  }
-  combine_zones_if_due();
-}
-
-// A zone that is still stalled in an earlier pass is not started again, so it cannot occupy one thread after another.
-bool PassExecution::is_zone_stalled(Id zone_id) const {
-  const auto oldest = context_.zone_tasks.lower_bound({zone_id, Duration::min()});
-  return oldest != context_.zone_tasks.end() && oldest->first == zone_id &&
-         context_.environment.get_monotonic_time() - oldest->second > context_.cluster.cutoffs.zones;
-}
-
-void PassExecution::start_zone(Index zone, const Readings& readings) {
-  const Id zone_id = estimator_->get_plan().zones[zone].id;
-  const auto zone_pass = std::make_shared<std::shared_ptr<const estimation::ZonePass>>();
-  const auto run_zone = [zone, zone_pass, readings, estimator = estimator_, timer = cpu_timer_,
-                         snapshot_id = factor_report_.snapshot_id(), &options = context_.options] {
-    *zone_pass = timer.measure_task([&] { return estimate_zone(*estimator, zone, *readings, options, snapshot_id); });
-  };
-  const Callback collect_zone = zone_scope_.guard_callback([this, zone, zone_pass] {
-    zone_passes_[zone] = *zone_pass;
-    --running_zone_count_;
-    combine_zones_if_due();
-  });
-  ++running_zone_count_;
-  const auto task = context_.zone_tasks.emplace(zone_id, context_.environment.get_monotonic_time());
-  context_.environment.run_compute_task(zone_scope_.guard_callback(run_zone),
-                                        [&tasks = context_.zone_tasks, task, collect_zone] {
-                                          tasks.erase(task);
-                                          collect_zone();
-                                        });
-}
-
-void PassExecution::start_zone_timeout() {
-  isolate_zones();
-  scope_.set_timer(context_.cluster.cutoffs.get_stage_timeout(), [this] {
-    has_timed_out_ = true;
-    combine_zones_if_due();
-  });
-}
-
-void PassExecution::combine_zones_if_due() {
-  if (zone_passes_.empty() || (running_zone_count_ > 0 && !has_timed_out_)) {
-    return;
-  }
-  zone_scope_.cancel_pending_work();
-  scope_.run_task(
-      [estimator = estimator_, timer = cpu_timer_, zones = std::exchange(zone_passes_, {}), report = factor_report_,
-       inputs_digest = inputs_blob_.reference().digest()]() mutable {
-        const auto feeder_pass =
-            timer.measure_task([&] { return combine_zones(*estimator, zones, inputs_digest, report); });
-        return std::pair(feeder_pass, std::move(report));
-      },
-      [this](auto result) { finish_upward_pass(std::move(result.first), std::move(result.second)); });
-}
-
-void PassExecution::finish_upward_pass(std::shared_ptr<const estimation::GroupPass> feeder_pass, FactorReport report) {
-  feeder_pass_ = std::move(feeder_pass);
-  factor_report_ = std::move(report);
-  on_factor_();
-}
-
 void PassExecution::report_factor(bool omits_content) {
-  if (has_factor() && factor_report_.stale_zone_ids_size() < std::ssize(estimator_->get_plan().zones)) {
+  if (has_factor()) {
     FactorReport report = factor_report_;
     if (omits_content) {
       report.clear_factor();

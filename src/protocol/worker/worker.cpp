@@ -109,9 +109,7 @@ class Worker final : public Role {
     if (admit_snapshot(batch.snapshot_id(), batch.model_version())) {
       for (const SliceBatch::Entry& entry : batch.entries()) {
         FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
-        if (entry.has_slice()) {
-          task.add_slice(sender, entry.slice(), entry.is_backup());
-        }
+        task.add_slice(sender, entry.slice(), entry.is_backup());
         task.advance_task();
       }
     }
@@ -124,7 +122,7 @@ class Worker final : public Role {
     std::set<std::pair<std::string, Index>> lost_frames;
     for (const FactorRequest::Entry& entry : request.entries()) {
       FeederTask& task = get_task(request.snapshot_id(), entry.feeder());
-      task.request_factor();
+      task.request_factor(entry.optional_streams());
       for (const FactorRequest::FrameSource& source : entry.sources()) {
         if (!task.has_slice(source.stream())) {
           lost_frames.emplace(source.gateway(), source.stream());
@@ -189,16 +187,21 @@ class Worker final : public Role {
     message.mutable_heartbeat()->set_assignment_digest(assignment_.digest());
     context_.costs.report_costs(context_.options.core_count, *message.mutable_heartbeat());
     message.mutable_heartbeat()->set_has_loaded_plans(has_loaded_plans_);
-    message.mutable_heartbeat()->set_has_write_progress(std::exchange(has_write_progress_, false));
+    message.mutable_heartbeat()->set_is_busy(std::exchange(has_write_progress_, false) || count_running_passes() > 0);
     broadcast_message(context_.environment, context_.coordinators, message);
   }
 
-  // Older snapshots go first, except those that a coordinator has already solved without the remaining passes.
-  void start_waiting_passes() {
+  [[nodiscard]] std::size_t count_running_passes() const {
     std::size_t running_count = 0;
     for (const auto& [snapshot_id, snapshot] : snapshots_) {
       running_count += snapshot.queue.running_count;
     }
+    return running_count;
+  }
+
+  // Older snapshots go first, except those that a coordinator has already solved without the remaining passes.
+  void start_waiting_passes() {
+    std::size_t running_count = count_running_passes();
     for (const bool has_corrections : {false, true}) {
       for (auto& [snapshot_id, snapshot] : snapshots_) {
         auto& tasks = snapshot.queue.waiting_tasks;

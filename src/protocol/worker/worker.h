@@ -18,8 +18,6 @@ struct WorkerOptions {
   // Keeps the compute queue short, so that feeders finish one after another and urgent work waits behind few tasks. An
   // overloaded worker then completes some feeders instead of starting all (journal/overload.md).
   std::size_t running_pass_limit = 8;
-  // Fault injection: if set, it runs on the compute thread before each zone estimate, and may block.
-  std::function<void(SnapshotId snapshot_id, Id zone_id)> before_zone_estimate;
 };
 
 std::unique_ptr<Role> make_worker(Environment& environment, const ClusterDescription& cluster,

@@ -39,9 +39,6 @@ struct WorkerContext {
   Batcher<std::pair<std::string, ShardReport>> shard_reports;
   Batcher<BlobWrite> input_writes;
   Batcher<BlobWrite> shard_writes;
-
-  // The zone ID and monotonic submission time of every zone task that has not returned, even if its pass has ended.
-  std::multiset<std::pair<Id, Duration>> zone_tasks;
 };
 
 }  // namespace gridse::protocol

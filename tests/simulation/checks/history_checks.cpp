@@ -1,5 +1,7 @@
 #include "simulation/checks/history_checks.h"
 
+#include <ranges>
+
 namespace gridse::simulation {
 namespace {
 
@@ -8,7 +10,58 @@ constexpr Duration kMaximumWait{750};
 // Otherwise a subscriber must hold the estimate this long after the commit cutoff: 1.5 s at the default period.
 constexpr Duration kDeliveryTime{100};
 
-void check_hit(std::string_view property, SnapshotId snapshot_id, const History& history, Duration maximum_wait) {
+// A stream that this many consecutive estimates lacked is silent.
+constexpr std::ptrdiff_t kSilentEstimateCount = 3;
+
+auto list_estimates(const History& history, std::int64_t first_time_ms, std::int64_t last_time_ms) {
+  return std::ranges::subrange(history.outcomes.lower_bound(std::min(first_time_ms, last_time_ms + 1)),
+                               history.outcomes.upper_bound(last_time_ms)) |
+         std::views::filter([](const auto& entry) { return entry.second.estimate.has_value(); });
+}
+
+// Returns the newest snapshot before `snapshot_id` whose punctual frame of `stream` every coordinator must have
+// noticed. A faulty coordinator may miss any frame, and still publish first.
+SnapshotId find_noticed_frame(const Scenario& scenario, const History& history, SnapshotId snapshot_id,
+                              const std::string& stream) {
+  const bool has_faulty_coordinator =
+      std::ranges::any_of(scenario.cluster.get_nodes(NodeRole::kCoordinator), [&](const auto& node) {
+        return scenario.fault_mode == FaultMode::kOverlapping || node.machine == scenario.faulty_machine;
+      });
+  SnapshotId noticed_id = 0;
+  for (const auto& [sent_id, sent] : history.sent_snapshots) {
+    if (sent_id + scenario.cluster.cutoffs.inputs.count() <= snapshot_id && sent.punctual_streams.contains(stream) &&
+        (!has_faulty_coordinator || sent_id >= scenario.fault_end_ms)) {
+      noticed_id = sent_id;
+    }
+  }
+  return noticed_id;
+}
+
+bool may_be_silent(const Scenario& scenario, const History& history, SnapshotId snapshot_id,
+                   const std::string& stream) {
+  const SnapshotId noticed_id = find_noticed_frame(scenario, history, snapshot_id, stream);
+  std::ptrdiff_t absence_count = 0;
+  for (const auto& [earlier_id, outcome] : list_estimates(history, noticed_id + 1, snapshot_id - 1)) {
+    if (outcome.estimate->missing_streams.contains(stream) || outcome.estimate->stale_zone_count > 0) {
+      ++absence_count;
+    } else if (earlier_id + scenario.cluster.cutoffs.commit.count() < snapshot_id) {
+      absence_count = 0;
+    }
+  }
+  return absence_count >= kSilentEstimateCount;
+}
+
+// Whether the scenario's late or dead streams can make the snapshot wait until the input cutoff.
+bool may_wait_for_stream(const Scenario& scenario, const History& history, SnapshotId snapshot_id) {
+  const std::int64_t first_time_ms = scenario.fault_mode == FaultMode::kOverlapping ? scenario.fault_end_ms : 0;
+  auto estimates = list_estimates(history, first_time_ms, snapshot_id - scenario.cluster.cutoffs.commit.count());
+  return scenario.has_stream_delays ||
+         (snapshot_id < scenario.dead_stream_return_ms && std::ranges::distance(estimates) < kSilentEstimateCount);
+}
+
+void check_hit(std::string_view property, const Scenario& scenario, const History& history, SnapshotId snapshot_id,
+               bool may_wait) {
+  const Duration maximum_wait = may_wait ? scenario.cluster.cutoffs.commit + kDeliveryTime : kMaximumWait;
   check_property(history.outcomes.contains(snapshot_id), property, "snapshot {} has no outcome", snapshot_id);
   const Outcome& outcome = history.outcomes.at(snapshot_id);
   check_property(outcome.estimate.has_value(), property, "snapshot {} is skipped: {}", snapshot_id,
@@ -16,8 +69,9 @@ void check_hit(std::string_view property, SnapshotId snapshot_id, const History&
   check_property(outcome.estimate->stale_zone_count == 0, property, "snapshot {} has {} stale zones", snapshot_id,
                  outcome.estimate->stale_zone_count);
   for (const std::string& stream : history.sent_snapshots.at(snapshot_id).punctual_streams) {
-    check_property(!outcome.estimate->missing_streams.contains(stream), property,
-                   "snapshot {} lacks the punctual frame of {}", snapshot_id, stream);
+    check_property(
+        !outcome.estimate->missing_streams.contains(stream) || may_be_silent(scenario, history, snapshot_id, stream),
+        property, "snapshot {} lacks the punctual frame of {}", snapshot_id, stream);
   }
   check_property(outcome.delivery_time_ms.has_value(), property, "snapshot {} reached no subscriber", snapshot_id);
   check_property(*outcome.delivery_time_ms - snapshot_id <= maximum_wait.count(), property,
@@ -34,21 +88,25 @@ void check_availability(Context& context, const History& history) {
     const bool lacks_added_stream = std::ranges::any_of(sent.premature_streams, [&catalog](const std::string& stream) {
       return catalog.find_stream(stream).has_value();
     });
+    const bool may_wait = may_wait_for_stream(scenario, history, snapshot_id);
     if (snapshot_id >= scenario.recovery_time_ms) {
-      check_hit(kRecovery, snapshot_id, history, kMaximumWait);
+      check_hit(kRecovery, scenario, history, snapshot_id, may_wait);
       context.log.increment_counter("hit: required after recovery");
     } else if (scenario.fault_mode == FaultMode::kOverlapping || sent.punctual_streams.empty()) {
       continue;
     } else if (scenario.late_frame_probability == 0 && !lacks_added_stream) {
-      check_hit(kAvailability, snapshot_id, history, kMaximumWait);
+      check_hit(kAvailability, scenario, history, snapshot_id, may_wait);
       context.log.increment_counter("hit: required with punctual frames");
+      context.log.increment_counter("hit: required with late and jittering streams", scenario.has_stream_delays);
+      context.log.increment_counter("hit: required without waiting for a dead stream",
+                                    !may_wait && snapshot_id < scenario.dead_stream_return_ms);
     } else if (scenario.late_frame_probability == 0) {
-      check_hit(kAvailability, snapshot_id, history, scenario.cluster.cutoffs.commit + kDeliveryTime);
+      check_hit(kAvailability, scenario, history, snapshot_id, /*may_wait=*/true);
       context.log.increment_counter("hit: required without an added stream");
     } else if (sent.punctual_streams.size() == catalog.get_stream_names().size() ||
                !history.outcomes.at(snapshot_id).has_switch_in_flight) {
       // A switch may abort a snapshot that has spent its time waiting for a frame.
-      check_hit(kAvailability, snapshot_id, history, scenario.cluster.cutoffs.commit + kDeliveryTime);
+      check_hit(kAvailability, scenario, history, snapshot_id, /*may_wait=*/true);
       context.log.increment_counter("hit: required with late frames");
     }
   }

@@ -90,7 +90,8 @@ void LogChecker::check_commit(const CommitRecord& record) {
                      (is_published ? first_id == last_id : first_id <= last_id),
                  kSingleOutcome, "the record of snapshots {} to {} follows snapshot {}", first_id, last_id,
                  history_.last_decided_id);
-  const Duration minimum_age = (is_published ? Duration(0) : cluster.cutoffs.skip) - context_.scenario.clock_skew;
+  const Duration minimum_age =
+      (is_published ? Duration(0) : cluster.cutoffs.get_skip_cutoff()) - context_.scenario.clock_skew;
   check_property(context_.get_time_ms() - last_id >= minimum_age.count(), kClockSafety,
                  "snapshot {} is decided after {} ms, expected at least {} ms", last_id,
                  context_.get_time_ms() - last_id, minimum_age.count());

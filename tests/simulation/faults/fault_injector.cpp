@@ -9,15 +9,16 @@ using protocol::Envelope;
 using enum DelayFault::Effect;
 
 constexpr Duration kMaximumElectionTime{460};
+// What the cutoffs leave for an election if a snapshot has waited both for a stream and for a failed worker.
+constexpr Duration kElectionTimeAfterInputCutoff{200};
 constexpr Duration kMaximumDelay{4000};
 
-constexpr std::array kMessageTypes{
-    Envelope::kStore,           Envelope::kCommitNotice,        Envelope::kTopologyNotice,
-    Envelope::kPlacementNotice, Envelope::kHeartbeat,           Envelope::kHeartbeatReply,
-    Envelope::kFrameNotice,     Envelope::kSliceBatch,          Envelope::kFactorBatch,
-    Envelope::kFactorRequest,   Envelope::kCorrectionBatch,     Envelope::kShardBatch,
-    Envelope::kAttemptNotice,   Envelope::kTopologyRequest,     Envelope::kTopologyReply,
-    Envelope::kAssignment,      Envelope::kSkippableSnapshotId, Envelope::kProgressNotice};
+constexpr std::array kMessageTypes{Envelope::kStore,           Envelope::kCommitNotice,    Envelope::kTopologyNotice,
+                                   Envelope::kPlacementNotice, Envelope::kHeartbeat,       Envelope::kHeartbeatReply,
+                                   Envelope::kFrameNotice,     Envelope::kSliceBatch,      Envelope::kFactorBatch,
+                                   Envelope::kFactorRequest,   Envelope::kCorrectionBatch, Envelope::kShardBatch,
+                                   Envelope::kAttemptNotice,   Envelope::kTopologyRequest, Envelope::kTopologyReply,
+                                   Envelope::kAssignment,      Envelope::kProgressNotice};
 
 }  // namespace
 
@@ -40,7 +41,7 @@ std::vector<FaultInjector::FaultType> FaultInjector::list_fault_types() const {
       {.name = "old disk", .schedule = &FaultInjector::schedule_old_disk, .is_disk_fault = true},
       {.name = "corrupt disk", .schedule = &FaultInjector::schedule_corrupt_disk, .is_disk_fault = true},
       {.name = "deleted files", .schedule = &FaultInjector::schedule_deleted_files, .is_disk_fault = true},
-      {.name = "stalled zones", .schedule = &FaultInjector::schedule_stalled_zones, .is_local = false},
+      {.name = "stalled passes", .schedule = &FaultInjector::schedule_stalled_passes, .is_local = false},
       {.name = "etcd outage", .schedule = &FaultInjector::schedule_etcd_outage, .is_local = false},
       {.name = "lagging etcd member", .schedule = &FaultInjector::schedule_lagging_etcd_member, .is_local = false}};
   std::erase_if(types, [this](const FaultType& type) {
@@ -60,9 +61,10 @@ void FaultInjector::schedule_faults() {
   for (int fault_count = random_.draw_choice({3, 6, 12, 24}); fault_count > 0; --fault_count) {
     schedule_fault(random_.draw_element(types), maximum_duration);
   }
-  // The faulty machine may hold the etcd leader. The cutoffs leave no time for both an election and a late frame.
+  // The faulty machine may hold the etcd leader.
   if (scenario_.late_frame_probability == 0 && random_.draw_bernoulli(0.5)) {
-    schedule_fault({"etcd election", &FaultInjector::schedule_etcd_outage}, kMaximumElectionTime);
+    schedule_fault({"etcd election", &FaultInjector::schedule_etcd_outage},
+                   scenario_.has_degraded_streams() ? kElectionTimeAfterInputCutoff : kMaximumElectionTime);
   }
 }
 
@@ -264,9 +266,15 @@ void FaultInjector::schedule_deleted_files(const Fault& fault) {
   });
 }
 
-void FaultInjector::schedule_stalled_zones(const Fault& fault) {
-  context_.schedule_at(fault.start_ms,
-                       [this, fault] { delays_.stall_zones(random_.draw_integer(2, 7), fault.end_ms); });
+void FaultInjector::schedule_stalled_passes(const Fault& fault) {
+  const std::vector<std::string> workers = scenario_.cluster.get_node_names(NodeRole::kWorker);
+  delays_.add_fault({.effect = kDelay,
+                     .senders = {workers.begin(), workers.end()},
+                     .receivers = {kCpu},
+                     .start_ms = fault.start_ms,
+                     .end_ms = fault.end_ms,
+                     .probability = random_.draw_choice({0.2, 0.5}),
+                     .release_ms = fault.end_ms});
 }
 
 // Requests are dropped or held. Of those that etcd applies just before the outage, the replies are lost.

@@ -7,6 +7,11 @@ namespace gridse::simulation {
 
 void FrameSource::schedule_frames() {
   const Scenario& scenario = context_.scenario;
+  const Duration limit = scenario.has_stream_delays ? scenario.get_punctuality_limit() : Duration(0);
+  for (const std::string& stream : context_.models.back().catalog.get_stream_names()) {
+    const Duration longest = random_.draw_choice({Duration(0), random_.draw_duration(limit), limit});
+    delay_ranges_[stream] = {random_.draw_choice({longest / 10, longest}), longest};
+  }
   for (SnapshotId snapshot_id = scenario.cluster.round_up_to_snapshot(scenario.fault_start_ms);
        snapshot_id <= scenario.last_snapshot_id; snapshot_id += scenario.cluster.period.count()) {
     for (const std::string& stream : context_.models.back().catalog.get_stream_names()) {
@@ -15,27 +20,32 @@ void FrameSource::schedule_frames() {
   }
 }
 
+bool FrameSource::is_dead(SnapshotId snapshot_id, const std::string& stream) const {
+  const Scenario& scenario = context_.scenario;
+  const auto& streams = context_.models.front().catalog.get_stream_names();
+  return streams.size() > 1 && stream == streams.front() &&
+         snapshot_id < std::max(scenario.dead_stream_return_ms, has_silent_stream_ ? scenario.fault_end_ms : 0);
+}
+
 bool FrameSource::draw_anomaly(SnapshotId snapshot_id, double probability) {
   return snapshot_id < context_.scenario.fault_end_ms && random_.draw_bernoulli(probability);
 }
 
 std::optional<Duration> FrameSource::draw_send_delay(SnapshotId snapshot_id, const std::string& stream) {
   const Scenario& scenario = context_.scenario;
-  if (draw_anomaly(snapshot_id,
-                   has_silent_stream_ && stream == context_.models.front().catalog.get_stream_names().front()
-                       ? 1
-                       : scenario.late_frame_probability / 3)) {
+  if (is_dead(snapshot_id, stream) || draw_anomaly(snapshot_id, scenario.late_frame_probability / 3)) {
     return std::nullopt;
   }
   if (draw_anomaly(snapshot_id, scenario.late_frame_probability)) {
     return random_.draw_duration(
-        random_.draw_choice({scenario.cluster.cutoffs.frames, scenario.cluster.cutoffs.commit}));
+        random_.draw_choice({scenario.cluster.cutoffs.inputs, scenario.cluster.cutoffs.commit}));
   }
   if (draw_anomaly(snapshot_id, early_probability_)) {
     return -std::min(Duration(snapshot_id - scenario.fault_start_ms),
                      random_.draw_log_duration(2 * scenario.cluster.period));
   }
-  return Duration(0);
+  const auto& [shortest, longest] = delay_ranges_.at(stream);
+  return shortest + random_.draw_duration(longest - shortest);
 }
 
 void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stream) {
@@ -45,7 +55,7 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stre
     return;
   }
   const std::int64_t time_ms = snapshot_id + send_delay->count();
-  const bool is_punctual = *send_delay <= scenario.cluster.cutoffs.frames * 3 / 4 &&
+  const bool is_punctual = *send_delay <= scenario.get_punctuality_limit() &&
                            !draw_anomaly(snapshot_id, scenario.late_frame_probability / 3);
   // A stream of a later model is refused until the gateway and the source both have that model.
   if (is_punctual && context_.models.front().catalog.find_stream(stream)) {

@@ -1,7 +1,8 @@
 #pragma once
 
 // Sends every stream's frame of every snapshot, open-loop and without retries. Until the faults end, a frame may be
-// early, late, absent, repeated, sent to one gateway only, or sent with different readings to each gateway.
+// early, late, absent, repeated, sent to one gateway only, or sent with different readings to each gateway. Streams may
+// also be late and jitter throughout the run, and one may be dead.
 //
 // Each frame is encoded for the model of a recent snapshot, which an activation may have replaced. The streams of all
 // models are always sent.
@@ -19,6 +20,7 @@ class FrameSource {
 
  private:
   void schedule_frame(SnapshotId snapshot_id, const std::string& stream);
+  [[nodiscard]] bool is_dead(SnapshotId snapshot_id, const std::string& stream) const;
   bool draw_anomaly(SnapshotId snapshot_id, double probability);
   // Relative to the snapshot's time. Returns std::nullopt for a frame that is never sent.
   std::optional<Duration> draw_send_delay(SnapshotId snapshot_id, const std::string& stream);
@@ -34,6 +36,8 @@ class FrameSource {
   bool has_silent_stream_ =
       context_.scenario.late_frame_probability > 0 &&
       context_.models.front().catalog.get_stream_names().size() > 1 && random_.draw_bernoulli(0.5);
+  // By stream: the shortest and the longest regular delay.
+  std::map<std::string, std::pair<Duration, Duration>> delay_ranges_;
   double early_probability_ = random_.draw_choice({0.0, 0.0, 0.3});
   double repeat_probability_ = random_.draw_choice({0.0, 0.1});
   double single_gateway_probability_ = random_.draw_choice({0.0, 0.0, 0.3, 1.0});

@@ -1,4 +1,4 @@
-"""Audits, stalled zones, switches in flight and overload on a cluster of real processes."""
+"""Audits, switches in flight and overload on a cluster of real processes."""
 
 import contextlib
 import signal
@@ -38,25 +38,6 @@ def test_switch_sent_with_every_snapshot_costs_none_and_passes_the_audit(cluster
     result = run_gridse("audit", "--cluster", cluster.cluster_file, 2 * estimate["snapshot_id"], check=False)
     assert result.returncode == 1
     assert "undecided" in result.stderr
-
-
-def test_zone_stalled_on_both_twins_is_the_only_stale_one(cluster, run_gridse):
-    cluster.publish_snapshots(1)
-    fresh = read_latest(cluster)
-    feeder_ids = [zone["feeder_id"] for zone in fresh["zones"]]
-    zone_id = max(fresh["zones"], key=lambda zone: feeder_ids.count(zone["feeder_id"]))["id"]
-    cluster.stop_process()
-    with (cluster.directory / "cluster.toml").open("a") as config:
-        config.write(f"\n[inject_zone_stall]\nzone_id = {zone_id}\nduration_ms = 3000\nsnapshot_interval = 1\n")
-    cluster.start_process()
-    cluster.wait_until_ready()
-
-    with cluster.start_replay():
-        wait_until(lambda: read_latest(cluster) != fresh, "another estimate is published")
-        first_id = read_latest(cluster)["snapshot_id"]
-        for snapshot_id in range(first_id, first_id + 8000, 2000):
-            assert get_stale_zones(wait_for_outcome(cluster, snapshot_id)) == {zone_id: fresh["snapshot_id"]}
-    run_gridse("audit", "--cluster", cluster.cluster_file, first_id)
 
 
 def test_snapshots_are_skipped_while_no_worker_runs_and_leave_no_backlog(cluster):

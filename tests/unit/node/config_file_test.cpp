@@ -14,8 +14,7 @@ class ConfigFileTest : public ::testing::Test {
  protected:
   ConfigFileTest() {
     config_.nodes = lay_out_local_nodes(2, 7400);
-    config_.cutoffs = {.frames = protocol::Duration(123)};
-    config_.zone_stall = {.zone_id = 7, .duration = protocol::Duration(3000)};
+    config_.cutoffs = {.inputs = protocol::Duration(123)};
     config_.access_tokens = {{"0123456789abcdef", api::AccessRole::kOperator, "desk-1"}};
     config_.tls = {"ca.crt", "machine.crt", "/keys/machine.key"};
     save_config(path_, config_);
@@ -40,10 +39,21 @@ TEST_F(ConfigFileTest, RoundTripsAndResolvesRelativePaths) {
   ASSERT_EQ(loaded.access_tokens.size(), 1);
   EXPECT_EQ(loaded.access_tokens[0].role, api::AccessRole::kOperator);
   EXPECT_EQ(loaded.period.count(), 500);
-  EXPECT_EQ(loaded.describe_cluster().cutoffs.frames.count(), 123);
-  EXPECT_EQ(loaded.zone_stall.value().zone_id, 7);
+  EXPECT_EQ(loaded.describe_cluster().cutoffs.inputs.count(), 123);
   EXPECT_EQ(loaded.tls.value().authority, directory_.get_path() / "ca.crt");
   EXPECT_EQ(loaded.tls.value().private_key, "/keys/machine.key");
+}
+
+TEST_F(ConfigFileTest, OpensTheTablesOfTheFirstRelease) {
+  config_.cutoffs.reset();
+  save_config(path_, config_);
+  write_file_atomically(path_,
+                        read_file(path_) +
+                            "\n[cutoffs_ms]\nframes = 1\nzones = 2\nfeeders = 3\nshards = 4\nskip = 5\ncommit = 6\n"
+                            "[inject_zone_stall]\nzone_id = 7\nduration_ms = 3000\nsnapshot_interval = 1\n");
+  using protocol::Duration;
+  EXPECT_THAT(load_config(path_).describe_cluster().cutoffs,
+              ::testing::FieldsAre(Duration(1), Duration(3), Duration(6)));
 }
 
 TEST_F(ConfigFileTest, ErrorsNameKeyAndValue) {
@@ -52,7 +62,7 @@ TEST_F(ConfigFileTest, ErrorsNameKeyAndValue) {
   expect_error("period_ms = 500", "", "period_ms is missing");
   expect_error("period_ms = 500", "period_ms = 500\nperiod = 1", "unknown key \"period\"");
   expect_error("period_ms = 500", "period_ms = = 500", "line ");
-  expect_error("zones = 550", "zones = 100", "cutoffs_ms: zones is 100, expected 123 to");
+  expect_error("factors = 1100", "factors = 100", "cutoffs_ms: factors is 100, expected 123 to");
   expect_error("port = 7402", "port = 70000", "node[0]: port is 70000");
   expect_error("port = 7402", "port = 7400", "127.0.0.1:7400 is used twice");
   expect_error("name = 'worker-1'", "name = 'worker-0'", "\"worker-0\" is used twice");

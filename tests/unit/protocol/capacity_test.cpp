@@ -46,13 +46,7 @@ class CapacityTest : public ClusterTest {
         simulation.run_for(Duration(0));  // Ends the batch, because gateway_task_ms is the cost of one frame.
       }
     }
-    SnapshotOutcome outcome = wait_for_outcome(snapshot_id);
-    for (const auto& [name, gateway] : gateways) {
-      if (is_published(outcome.record)) {
-        gateway->record_delivery(snapshot_id);  // These gateways have no reader that would.
-      }
-    }
-    return outcome;
+    return wait_for_outcome(snapshot_id);
   }
 
   // Sets `cost` to `overloaded_cost` for 40 snapshots, and then restores it.

@@ -1,5 +1,6 @@
 #include "protocol/log_keys.h"
 #include "protocol/placement.h"
+#include "protocol/scheduling.h"
 #include "unit/protocol/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -65,7 +66,7 @@ TEST_F(FaultToleranceTest, SlowDisksCauseNoHedgedCorrection) {
     return false;
   });
   const SnapshotOutcome outcome = run_snapshot();
-  expect_complete_estimate(outcome, cluster.cutoffs.frames);
+  expect_complete_estimate(outcome, Duration(400));
   EXPECT_EQ(correction_count, std::ssize(outcome.feeders));
 }
 
@@ -98,7 +99,7 @@ TEST_F(FaultToleranceTest, OneWrongClockChangesNothing) {
       simulation.get_node(name).set_clock_offset(offset);
     }
     expect_complete_estimate(run_snapshot());
-    EXPECT_GE(run_snapshot(0).wait, cluster.cutoffs.skip);
+    EXPECT_GE(run_snapshot(0).wait, cluster.cutoffs.commit);
   }
 }
 
@@ -121,7 +122,7 @@ TEST_F(FaultToleranceTest, RetransmitsEveryStage) {
     drop_messages([this, stage](auto&&, auto&&, const Envelope& message) {
       return message.body_case() == stage && simulation.get_time_ms() % cluster.period.count() < 100;
     });
-    expect_complete_estimate(run_snapshot(), cluster.cutoffs.frames + kPromptWait);
+    expect_complete_estimate(run_snapshot(), cluster.cutoffs.get_resend_interval() + kPromptWait);
   }
 }
 
@@ -145,7 +146,7 @@ TEST_F(FaultToleranceTest, CoordinatorWithoutFactorsDoesNotBeatItsSlowTwin) {
     const bool is_slow_shard = receiver == "coordinator-1" && message.has_shard_batch();
     return std::vector<Duration>(is_lost ? 0 : 1, Duration((is_slow ? 650 : 1) + (is_slow_shard ? 100 : 0)));
   };
-  expect_complete_estimate(run_snapshot(), cluster.cutoffs.shards);
+  expect_complete_estimate(run_snapshot(), Duration(850));
 }
 
 TEST_F(FaultToleranceTest, IsolatedCoordinatorDoesNotBeatATwinThatLacksOnlyAStream) {
@@ -172,33 +173,71 @@ TEST_F(FaultToleranceTest, RestartedCoordinatorDoesNotSkipItsTwinsAttempt) {
   const SnapshotId snapshot_id = begin_snapshot();
   simulation.get_node("coordinator-1").kill();
   send_frames(snapshot_id);
-  simulation.run_for(cluster.cutoffs.skip);
+  simulation.run_for(cluster.cutoffs.get_skip_cutoff());
   start_node(cluster.get_nodes(NodeRole::kCoordinator).back());
   expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.cutoffs.commit);
 }
 
-TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
-  std::optional<Id> stalled_zone_id;
-  bool is_task_stalled = false;
-  worker_options.before_zone_estimate = [&](SnapshotId, Id zone_id) { is_task_stalled |= zone_id == stalled_zone_id; };
-  simulation.get_fault_model().get_compute_duration = [&](auto&&) {
-    return Duration(std::exchange(is_task_stalled, false) ? 3000 : 1);
-  };
+TEST_F(FaultToleranceTest, TwinCoversAStalledWorker) {
+  start_cluster();
+  for (const std::string& worker : cluster.get_node_names(NodeRole::kWorker)) {
+    simulation.get_fault_model().get_compute_duration = [worker](const std::string& name) {
+      return Duration(name == worker ? 3000 : 1);
+    };
+    expect_complete_estimate(run_snapshot());
+    expect_complete_estimate(run_snapshot());
+  }
+}
+
+TEST_F(FaultToleranceTest, FeederStalledOnBothTwinsIsStaleAndLeavesNoBacklog) {
   start_cluster();
   const SnapshotOutcome fresh = run_snapshot();
   const FeederLayout feeder = read_feeder_layouts(fresh.manifest.layout(), get_blob_reader()).back();
-  ASSERT_GT(feeder.zone_ids_size(), 1);
-
-  stalled_zone_id = feeder.zone_ids(0);
+  const std::vector<std::string> twins = find_placed_workers(read_placement(), feeder.feeder_id());
+  simulation.get_fault_model().get_compute_duration = [&twins](const std::string& name) {
+    return Duration(std::ranges::count(twins, name) > 0 ? 3000 : 1);
+  };
   for (int count = 0; count < 4; ++count) {
     const SnapshotOutcome outcome = run_snapshot();
     EXPECT_THAT(outcome.get_stale_zones(),
-                ElementsAre(match_stale_zone(feeder.zone_ids(0), fresh.record.snapshot_id())));
-    EXPECT_LE(outcome.wait, cluster.cutoffs.zones + kPromptWait);
+                testing::Contains(match_stale_zone(feeder.zone_ids(0), fresh.record.snapshot_id())));
+    for (const FeederManifest& entry : outcome.feeders) {
+      EXPECT_NE(entry.has_shard(),
+                std::ranges::is_permutation(find_placed_workers(read_placement(), entry.feeder_id()), twins));
+    }
+    EXPECT_LE(outcome.wait, cluster.cutoffs.factors + kPromptWait);
     EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, IsEmpty());
   }
-  stalled_zone_id.reset();
+  simulation.get_fault_model() = {};
   expect_complete_estimate(run_snapshot());
+}
+
+TEST_F(FaultToleranceTest, MalformedReportsOfOnePeerCostNoSnapshot) {
+  start_cluster();
+  const FeederLayout feeder = read_feeder_layouts(run_snapshot().manifest.layout(), get_blob_reader()).back();
+  const SnapshotId snapshot_id = begin_snapshot();
+  for (const int fingerprint_count : {0, 2}) {
+    Envelope notice;
+    notice.mutable_frame_notice()->set_snapshot_id(snapshot_id);
+    notice.mutable_frame_notice()->set_model_version(kInitialTopologyVersion);
+    FrameList& frames = *notice.mutable_frame_notice()->mutable_frames();
+    frames.mutable_streams()->Resize(2, 4'000'000'000);
+    for (int fingerprint = 0; fingerprint < fingerprint_count; ++fingerprint) {
+      frames.add_fingerprints(fingerprint);
+    }
+    Envelope factors;
+    FactorReport& report = *factors.mutable_factor_batch()->add_reports();
+    report.set_snapshot_id(snapshot_id);
+    report.set_model_version(kInitialTopologyVersion);
+    report.set_plan_digest(feeder.plan().digest());
+    report.set_factor("\xff");
+    *report.mutable_frames() = frames;
+    for (const Envelope& message : {notice, factors}) {
+      broadcast_message(simulation.get_node("worker-0"), cluster.get_node_names(NodeRole::kCoordinator), message);
+    }
+  }
+  send_frames(snapshot_id);
+  expect_complete_estimate(wait_for_outcome(snapshot_id));
 }
 
 TEST_F(FaultToleranceTest, FeederIsStaleWhenBothTwinsFailAfterItsFactor) {
@@ -213,7 +252,7 @@ TEST_F(FaultToleranceTest, FeederIsStaleWhenBothTwinsFailAfterItsFactor) {
   ASSERT_TRUE(is_published(outcome.record));
   EXPECT_FALSE(outcome.feeders.back().has_shard());
   EXPECT_FALSE(outcome.get_stale_zones().at(0).has_last_fresh_snapshot_id());
-  EXPECT_LE(outcome.wait, cluster.cutoffs.shards + kPromptWait);
+  EXPECT_LE(outcome.wait, cluster.cutoffs.factors + kPromptWait);
   EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, IsEmpty());
 }
 
@@ -275,12 +314,12 @@ TEST_F(FaultToleranceTest, ReconnectedCoordinatorWaitsForHeartbeatsBeforeItEvict
   }
 }
 
-TEST_F(FaultToleranceTest, FrameThatWaitsForItsCatalogPostponesTheFrameCutoff) {
+TEST_F(FaultToleranceTest, FrameThatWaitsForItsCatalogIsAwaitedBeyondTheInputCutoff) {
   start_cluster();
   const auto index = decode_record<LayoutIndex>(read_blob(run_snapshot().manifest.layout()));
   const Digest catalog_digest = decode_record<Directory>(read_blob(index.directory())).areas(0).catalog().digest();
   const SnapshotId snapshot_id = cluster.round_up_to_snapshot(simulation.get_time_ms());
-  const Duration load_time = cluster.cutoffs.frames + Duration(100);
+  const Duration load_time = cluster.cutoffs.inputs + Duration(100);
   simulation.get_fault_model().get_message_delays = [&](const auto&, const auto&, const Envelope& message) {
     const auto& blobs = message.store().get_reply().blobs();
     const bool has_catalog = !blobs.empty() && blobs[0].reference().digest() == catalog_digest;
@@ -290,7 +329,9 @@ TEST_F(FaultToleranceTest, FrameThatWaitsForItsCatalogPostponesTheFrameCutoff) {
   ASSERT_EQ(begin_snapshot(), snapshot_id);
   send_frames(snapshot_id, 2);
   const std::string stream = ThreeFeederNetwork::get_stream_name(2);
-  send_frame("gateway-1", snapshot_id, stream, grid::encode_binary_frame(network.make_frame(stream, snapshot_id)));
+  gateways.at("gateway-1")
+      ->submit_frame(snapshot_id, stream, grid::encode_binary_frame(network.make_frame(stream, snapshot_id)),
+                     [](const auto&) {});
   expect_complete_estimate(wait_for_outcome(snapshot_id), load_time + kPromptWait);
 }
 

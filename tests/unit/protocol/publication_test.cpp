@@ -46,13 +46,13 @@ TEST_F(PublicationTest, WaitsForTheOtherFramesWhenAllAreLate) {
   expect_complete_estimate(wait_for_outcome(snapshot_id), Duration(650));
 }
 
-TEST_F(PublicationTest, NamesAMissingStreamAtTheFrameCutoff) {
+TEST_F(PublicationTest, NamesAMissingStreamAtTheInputCutoff) {
   start_cluster();
   const SnapshotOutcome outcome = run_snapshot(2);
   EXPECT_THAT(outcome.manifest.missing_streams(), ElementsAre("stream-2"));
   EXPECT_THAT(outcome.get_stale_zones(), IsEmpty());
-  EXPECT_GE(outcome.wait, cluster.cutoffs.frames);
-  EXPECT_LE(outcome.wait, cluster.cutoffs.frames + kPromptWait);
+  EXPECT_GE(outcome.wait, cluster.cutoffs.inputs);
+  EXPECT_LE(outcome.wait, cluster.cutoffs.inputs + kPromptWait);
 }
 
 TEST_F(PublicationTest, SkipsASnapshotWithoutFrames) {
@@ -60,8 +60,8 @@ TEST_F(PublicationTest, SkipsASnapshotWithoutFrames) {
   const SnapshotOutcome published = run_snapshot();
   const SnapshotOutcome skipped = run_snapshot(0);
   EXPECT_THAT(skipped.record.skip_reason(), HasSubstr("no frame"));
-  EXPECT_GE(skipped.wait, cluster.cutoffs.skip);
-  EXPECT_LE(skipped.wait, cluster.cutoffs.skip + kPromptWait);
+  EXPECT_GE(skipped.wait, cluster.cutoffs.commit);
+  EXPECT_LE(skipped.wait, cluster.cutoffs.commit + kPromptWait);
   EXPECT_EQ(skipped.record.last_publication().snapshot_id(), published.record.snapshot_id());
 }
 

@@ -1,0 +1,32 @@
+#include "protocol/coordinator/cutoff_adjustment.h"
+
+namespace gridse::protocol {
+namespace {
+
+// The shortest of them counts, so that one slow snapshot costs the next one no late frame.
+constexpr int kAttemptDurationCount = 3;
+
+}  // namespace
+
+void record_attempt_duration(const CommitRecord& previous, std::optional<Duration> attempt_duration,
+                             CommitRecord& record) {
+  auto& durations_ms = *record.mutable_attempt_durations_ms() = previous.attempt_durations_ms();
+  if (attempt_duration) {
+    durations_ms.Add(std::max(*attempt_duration, Duration(0)).count());
+  }
+  if (durations_ms.size() > kAttemptDurationCount) {
+    durations_ms.erase(durations_ms.begin());
+  }
+}
+
+Cutoffs adjust_cutoffs(const Cutoffs& configured, const CommitRecord& head) {
+  if (head.attempt_durations_ms().empty()) {
+    return configured;
+  }
+  const Duration reserved_duration = Duration(std::ranges::min(head.attempt_durations_ms())) * 3 / 2;
+  const Duration shift =
+      std::clamp(configured.factors + reserved_duration - configured.commit, Duration(0), configured.inputs / 2);
+  return {configured.inputs - shift, configured.factors - shift, configured.commit};
+}
+
+}  // namespace gridse::protocol

@@ -1,0 +1,53 @@
+#pragma once
+
+// Knows when each stream last delivered, and so which streams a snapshot need not wait for (journal/silent-streams.md).
+//
+// Only a published manifest makes a stream silent, so a coordinator that is cut off from the gateways cannot mistake
+// its own failure for that of the streams. A frame before the input cutoff ends the silence, even if it was too late to
+// use.
+
+#include <set>
+#include <unordered_map>
+
+#include "protocol/cluster_view.h"
+#include "protocol/messages.pb.h"
+
+namespace gridse::protocol {
+
+// Indices into Directory.stream_names.
+using StreamSet = std::set<Index>;
+
+class StreamMonitor {
+ public:
+  explicit StreamMonitor(const ClusterDescription& cluster) : cluster_(cluster) {}
+
+  // `time_ms` is the cluster time. The notice's snapshot may be decided.
+  void record_arrivals(const FrameNotice& notice, std::int64_t time_ms);
+
+  // In both, `previous` is the manifest of the newest published estimate.
+  [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const Topology& topology) const;
+  // `frameless_streams` are those for which the coordinator knows no frame of the manifest's snapshot.
+  void add_absent_streams(const Manifest& previous, const Topology& topology, const StreamSet& frameless_streams,
+                          Manifest& manifest) const;
+
+  [[nodiscard]] StreamReport make_report(const Topology& topology, SnapshotId decided_snapshot_id,
+                                         Duration input_cutoff) const;
+
+ private:
+  struct Arrivals {
+    // Of the newest frame.
+    SnapshotId snapshot_id = 0;
+    Duration delay{0};
+    // The arrival of the last frame that preceded its input cutoff.
+    std::int64_t timely_time_ms = 0;
+  };
+
+  [[nodiscard]] Arrivals get_arrivals(const Topology& topology, Index stream) const;
+
+  const ClusterDescription& cluster_;
+  // The model whose stream indices are the keys.
+  TopologyVersion model_version_ = 0;
+  std::unordered_map<Index, Arrivals> arrivals_;
+};
+
+}  // namespace gridse::protocol

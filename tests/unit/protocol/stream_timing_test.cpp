@@ -1,0 +1,126 @@
+// Late, jittering and dead streams, and cutoffs that follow the duration of an attempt.
+
+#include "unit/protocol/cluster_fixture.h"
+
+namespace gridse::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class StreamTimingTest : public ClusterTest {
+ public:
+  // By stream. One without a delay sends nothing.
+  using Delays = std::array<std::optional<Duration>, ThreeFeederNetwork::kFeederCount>;
+
+  SnapshotOutcome run_delayed_snapshot(const Delays& delays) {
+    const SnapshotId snapshot_id = begin_snapshot();
+    for (int index = 0; const std::optional<Duration>& delay : delays) {
+      const std::string stream = ThreeFeederNetwork::get_stream_name(index++);
+      const std::string body = grid::encode_binary_frame(network.make_frame(stream, snapshot_id));
+      if (delay) {
+        simulation.schedule_event(*delay, [=, this] {
+          for (const auto& [name, gateway] : gateways) {
+            if (simulation.get_node(name).is_alive()) {
+              gateway->submit_frame(snapshot_id, stream, body, [](const auto&) {});
+            }
+          }
+        });
+      }
+    }
+    return wait_for_outcome(snapshot_id);
+  }
+
+  void expect_estimate_without_last_stream(const SnapshotOutcome& outcome, Duration minimum_wait) {
+    EXPECT_THAT(outcome.manifest.missing_streams(), ElementsAre("stream-2"));
+    EXPECT_THAT(outcome.get_stale_zones(), IsEmpty());
+    EXPECT_GE(outcome.wait.count(), minimum_wait.count());
+    EXPECT_LE(outcome.wait.count(), (minimum_wait + kPromptWait).count());
+    EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, IsEmpty());
+  }
+
+  void start_with_silent_stream() {
+    start_cluster();
+    for (int count = 0; count < 3; ++count) {
+      expect_estimate_without_last_stream(run_snapshot(2), cluster.cutoffs.inputs);
+    }
+    expect_estimate_without_last_stream(run_snapshot(2), 0ms);
+  }
+};
+
+TEST_F(StreamTimingTest, WaitsForLateAndJitteringStreams) {
+  start_cluster();
+  for (const Delays& delays : {Delays{30ms, 500ms, 900ms}, Delays{900ms, 900ms, 900ms}, Delays{900ms, 100ms, 400ms}}) {
+    expect_complete_estimate(run_delayed_snapshot(delays), 900ms + kPromptWait);
+  }
+}
+
+TEST_F(StreamTimingTest, SilentStreamAddsNoWaitAfterARestartOrWithAMachineDown) {
+  start_with_silent_stream();
+  start_cluster();
+  expect_estimate_without_last_stream(run_snapshot(2), 0ms);
+  for (const char* name : {"gateway-0", "worker-0", "coordinator-0", "store-0"}) {
+    simulation.get_node(name).kill();
+  }
+  expect_estimate_without_last_stream(run_snapshot(2), 0ms);
+}
+
+TEST_F(StreamTimingTest, UsesTheFirstFrameOfASilentStreamIfItPrecedesTheCommit) {
+  start_with_silent_stream();
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 8ms}));
+}
+
+TEST_F(StreamTimingTest, UsesTheSecondFrameOfASilentStreamThatReturnsLate) {
+  start_with_silent_stream();
+  expect_estimate_without_last_stream(run_delayed_snapshot({0ms, 0ms, 800ms}), 0ms);
+  for (int count = 0; count < 2; ++count) {
+    expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 800ms}), 800ms + kPromptWait);
+  }
+}
+
+TEST_F(StreamTimingTest, StreamThatAlwaysMissesTheInputCutoffStaysSilent) {
+  start_with_silent_stream();
+  for (int count = 0; count < 3; ++count) {
+    expect_estimate_without_last_stream(run_delayed_snapshot({0ms, 0ms, 1600ms}), 0ms);
+  }
+}
+
+TEST_F(StreamTimingTest, OutageOfAllSourcesMakesNoStreamSilent) {
+  start_cluster();
+  run_snapshot();
+  simulation.run_for(5 * cluster.period);
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 800ms}), 800ms + kPromptWait);
+}
+
+TEST_F(StreamTimingTest, SlowClusterStopsWaitingInTimeAndWaitsAgainOnceItIsFast) {
+  start_cluster();
+  simulation.get_fault_model().get_disk_duration = [](const auto&) { return 250ms; };
+  expect_complete_estimate(run_snapshot(), cluster.cutoffs.commit);
+  EXPECT_THAT(run_snapshot(2).manifest.missing_streams(), ElementsAre("stream-2"));
+  simulation.get_fault_model() = {};
+  expect_complete_estimate(run_snapshot());
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 900ms}), 900ms + kPromptWait);
+}
+
+TEST_F(StreamTimingTest, OneSlowSnapshotCostsTheNextOneNoLateFrame) {
+  start_cluster();
+  run_snapshot();
+  simulation.get_fault_model().get_disk_duration = [](const auto&) { return 250ms; };
+  expect_complete_estimate(run_snapshot(), cluster.cutoffs.commit);
+  simulation.get_fault_model() = {};
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 900ms}), 900ms + kPromptWait);
+}
+
+TEST_F(StreamTimingTest, SkipsDueToLateSourcesStartNoShedding) {
+  start_cluster();
+  for (int count = 0; count < 5; ++count) {
+    const CommitRecord record = run_delayed_snapshot({1390ms, 1390ms, 1390ms}).record;
+    EXPECT_FALSE(is_published(record));
+    EXPECT_EQ(record.load_shedding().shed_fraction(), 0);
+  }
+  expect_complete_estimate(run_snapshot());
+}
+
+}  // namespace
+}  // namespace gridse::protocol
