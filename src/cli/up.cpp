@@ -5,8 +5,6 @@
 namespace gridse::cli {
 namespace {
 
-constexpr const char* kDefaultSwitchInterval = "5";
-
 // Adds an option that is passed on unchanged, by appending it to `arguments`.
 CLI::Option* add_forwarded_option(CLI::App& command, const std::string& name, std::vector<std::string>& arguments,
                                   const std::string& description) {
@@ -50,11 +48,18 @@ void configure_up(CLI::App& command) {
   add_forwarded_option(command, "--snapshots", demo->replay_arguments, "Stop after this many snapshots");
   add_forwarded_option(command, "--summary", demo->replay_arguments, "Write the replayer's summary to this JSON file");
   add_forwarded_option(command, "--switch-every", demo->replay_arguments, "Snapshots between switching operations")
-      ->default_str(kDefaultSwitchInterval);
+      ->default_str("5");
+  add_forwarded_option(command, "--conditions", demo->replay_arguments, "Errors of the model and the sensors")
+      ->default_str("field");
+  add_forwarded_option(command, "--severity", demo->replay_arguments,
+                       "Multiplies the tolerances and rates of --conditions");
   command.callback([=, &command] {
     if (*demo_flag) {
-      if (command.count("--switch-every") == 0) {
-        demo->replay_arguments.insert(demo->replay_arguments.end(), {"--switch-every", kDefaultSwitchInterval});
+      for (const char* name : {"--switch-every", "--conditions"}) {
+        if (command.count(name) == 0) {
+          demo->replay_arguments.insert(demo->replay_arguments.end(),
+                                        {name, command.get_option(name)->get_default_str()});
+        }
       }
       options->demo = *demo;
     }

@@ -8,7 +8,7 @@ from .harness import SMALL_SCALE
 
 def test_demo_publishes_every_snapshot_while_ties_switch(run_gridse, base_port, tmp_path):
     summary_file = tmp_path / "summary.json"
-    demo_arguments = ("--demo", *SMALL_SCALE, "--snapshots", 8, "--summary", summary_file)
+    demo_arguments = ("--demo", *SMALL_SCALE, "--conditions=clean", "--snapshots", 8, "--summary", summary_file)
     output = run_gridse("up", *demo_arguments, "--data-dir", tmp_path, "--base-port", base_port).stdout
     lines = re.findall(r"snapshot (\d+) +hit .* topology (\d+)", output)
     assert len(lines) == 8, output
@@ -17,6 +17,15 @@ def test_demo_publishes_every_snapshot_while_ties_switch(run_gridse, base_port, 
     assert len({topology_version for _, topology_version in lines}) > 1
     summary = json.loads(summary_file.read_text())
     assert summary["rms_error_pu"] < min(1e-3, 3 * summary["rms_sigma_pu"])
+
+
+def test_demo_runs_under_field_conditions_by_default(run_gridse, base_port, tmp_path):
+    def measure_error(directory, *arguments):
+        paths = ("--summary", tmp_path / "summary.json", "--data-dir", tmp_path / directory)
+        run_gridse("up", "--demo", *SMALL_SCALE, "--snapshots", 1, "--base-port", base_port, *paths, *arguments)
+        return json.loads((tmp_path / "summary.json").read_text())["rms_error_pu"]
+
+    assert measure_error("default") == measure_error("field", "--conditions=field") > 0
 
 
 def test_acknowledged_estimates_survive_sigkill_of_every_process(cluster):

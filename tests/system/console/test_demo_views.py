@@ -11,7 +11,7 @@ from cluster.harness import SMALL_SCALE, wait_until
 
 @pytest.fixture(scope="module")
 def cluster(start_cluster):
-    return start_cluster("--demo", *SMALL_SCALE, "--switch-every", 0)
+    return start_cluster("--demo", *SMALL_SCALE, "--conditions=clean", "--switch-every", 0)
 
 
 @pytest.fixture(scope="module")
