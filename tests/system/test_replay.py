@@ -109,7 +109,7 @@ def test_withheld_zone_is_a_miss_unless_none_of_its_readings_was_sent(
 ):
     names = json.loads((dataset / "input.json").read_text())["gridse"]["names"]
     zone_ids = [int(names[str(bus_id)].startswith("Belvara")) for bus_id in mock_cluster.bus_ids]
-    columns = dict.fromkeys(["u_pu", "u_angle", "u_sigma_pu"], [None if zone_id else 1 for zone_id in zone_ids])
+    columns = {key: [None if zone_id else 1 for zone_id in zone_ids] for key in ("u_pu", "u_angle", "u_sigma_pu")}
     mock_cluster.estimate_overrides = {"buses": {"id": mock_cluster.bus_ids, "zone_id": zone_ids, **columns}}
     summary = run_replay(*GENERATOR_ARGUMENTS, "--snapshots", 1, "--dead-streams", dead_pattern)
     assert summary["withheld_bus_count"] == sum(zone_ids) > 0
