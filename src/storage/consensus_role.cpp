@@ -127,6 +127,8 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
 
   std::uint64_t generate_random_number() override { return environment_.generate_random_number(); }
 
+  [[nodiscard]] std::int64_t get_wall_time_ms() const override { return environment_.get_wall_time_ms(); }
+
   void broadcast_state(const protocol::ConsensusMessage& message) override {
     protocol::Envelope envelope;
     *envelope.mutable_consensus() = message;

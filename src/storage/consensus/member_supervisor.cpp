@@ -214,8 +214,8 @@ void MemberSupervisor::propose_plan(const MemberReports& participants) {
   const bool is_forced = can_force_recovery(participants, member_count) && view_.are_others_excluded(participants) &&
                          !can_recover_safely(view_.get_reports(), member_count);
   if (is_forced || can_recover_safely(participants, member_count)) {
-    RecoveryPlan plan =
-        plan_recovery(participants, member_count, has_adopted_plan_, [this] { return host_.generate_random_number(); });
+    RecoveryPlan plan = plan_recovery(participants, member_count, has_adopted_plan_, host_.get_wall_time_ms(),
+                                      [this] { return host_.generate_random_number(); });
     plan.set_id(state_.nonce());
     adopt_plan(plan);
   }

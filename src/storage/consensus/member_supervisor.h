@@ -1,6 +1,6 @@
 #pragma once
 
-// Decides when one etcd member starts and stops. It does no I/O and reads no clock, so the simulator runs it unchanged.
+// Decides when one etcd member starts and stops. It does no I/O, so the simulator runs it unchanged.
 //
 // Raft assumes that a disk never forgets, but a disk may come back empty, corrupt or as an old copy. So a member starts
 // in one of three ways, none of which changes etcd's membership:
@@ -60,6 +60,7 @@ class MemberHost {
   virtual ~MemberHost() = default;
 
   virtual std::uint64_t generate_random_number() = 0;
+  [[nodiscard]] virtual std::int64_t get_wall_time_ms() const = 0;
   virtual void broadcast_state(const protocol::ConsensusMessage& message) = 0;
   // Called only while etcd is stopped.
   virtual protocol::LogSummary read_log() = 0;

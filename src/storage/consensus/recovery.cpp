@@ -15,9 +15,6 @@ using protocol::RecoveryPlan;
 // A term and an index.
 using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 
-// More terms than any cluster uses, so that the entries after a fork are newer than all that it dropped.
-constexpr std::uint64_t kForkTermIncrement = std::uint64_t{1} << 32;
-
 LogPosition get_last_position(const auto& log) { return {log.last_term(), log.last_index()}; }
 
 struct Candidate {
@@ -74,7 +71,7 @@ bool can_recover_safely(const MemberReports& reports, std::size_t member_count) 
 }
 
 RecoveryPlan plan_recovery(const MemberReports& reports, std::size_t member_count, bool is_retry,
-                           const std::function<std::uint64_t()>& generate_random_number) {
+                           std::int64_t wall_time_ms, const std::function<std::uint64_t()>& generate_random_number) {
   RecoveryPlan plan;
   plan.set_is_bootstrap(is_new_cluster(reports, member_count));
   std::vector<Candidate> candidates;
@@ -108,7 +105,9 @@ RecoveryPlan plan_recovery(const MemberReports& reports, std::size_t member_coun
     fork.set_last_term(newest_log.last_term());
     fork.set_last_index(newest_log.last_index());
     plan.mutable_history()->set_cluster_id(fork.cluster_id());
-    plan.set_term(plan.term() + kForkTermIncrement);
+    // Old disks may lack many terms. Terms grow more slowly than the time in milliseconds, so a later recovery prefers
+    // this history to those that it drops.
+    plan.set_term(std::max<std::uint64_t>(plan.term(), wall_time_ms));
   }
   return plan;
 }

@@ -36,6 +36,7 @@ bool is_log_lost(const protocol::LogSummary& log);
 // forks the history. The first attempt starts the newest logs. A retry draws the voters that may be chosen freely,
 // because one of them may be unable to start.
 protocol::RecoveryPlan plan_recovery(const MemberReports& reports, std::size_t member_count, bool is_retry,
+                                     std::int64_t wall_time_ms,
                                      const std::function<std::uint64_t()>& generate_random_number);
 
 bool have_same_forks(const protocol::LogHistory& first, const protocol::LogHistory& second);

@@ -29,9 +29,15 @@ bool merge_commit(RaftLog& committed_log, const RaftLog& log, std::size_t index)
 
 void CommitChecker::check_commit(const RaftStorage& storage, std::size_t index) {
   commit_count_ += merge_commit(logs_by_cluster_id_[storage.cluster_id], storage.log, index) && index > 1 ? 1 : 0;
-  if (!is_loss_allowed_) {
-    merge_commit(committed_log_, storage.log, index);
+  if (storage.get_term_at(index) != storage.term || dropped_elections_.contains({storage.cluster_id, storage.term})) {
+    return;
   }
+  if (lossy_fork_ids_.erase(storage.cluster_id) > 0) {
+    committed_log_.clear();
+    dropped_elections_ = elections_;
+    std::erase_if(dropped_elections_, [&](const auto& election) { return election.first == storage.cluster_id; });
+  }
+  merge_commit(committed_log_, storage.log, index);
 }
 
 void CommitChecker::check_election(const RaftStorage& storage) {

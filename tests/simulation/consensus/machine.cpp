@@ -81,6 +81,7 @@ bool ConsensusMachine::run_printed_command() {
   cluster_.log.add_line("{} continues without {}", index_, names);
   cluster_.log.increment_counter("operator: continue-without");
   check_property(supervisor_->can_exclude_members(names), kRecovery, "{} refuses the command that it printed", index_);
+  cluster_.has_operator_command = true;
   supervisor_->exclude_members(names);
   return true;
 }
@@ -94,6 +95,8 @@ std::string ConsensusMachine::describe_view() const {
 }
 
 std::uint64_t ConsensusMachine::generate_random_number() { return cluster_.random.draw_bits(); }
+
+std::int64_t ConsensusMachine::get_wall_time_ms() const { return cluster_.simulation.get_time_ms(); }
 
 void ConsensusMachine::broadcast_state(const protocol::ConsensusMessage& message) {
   const auto copy = std::make_shared<const protocol::ConsensusMessage>(message);
@@ -139,9 +142,12 @@ void ConsensusMachine::start_etcd(const storage::StartOrder& order) {
   cluster_.log.add_line("{} starts etcd to {} in term {}", index_, name, order.target.minimum_term);
   cluster_.log.increment_counter(std::string("start: ") + name);
   const protocol::LogHistory& history = order.target.history;
-  if (!history.forks().empty() && cluster_.fork_ids.insert(history.cluster_id()).second && cluster_.has_disk_fault) {
-    cluster_.log.increment_counter("operator: forced a recovery during a disk fault");
-    cluster_.checker.allow_loss();
+  if (!history.forks().empty() && cluster_.fork_ids.insert(history.cluster_id()).second) {
+    check_property(cluster_.has_operator_command, kDurability, "{} forks the history without a command", index_);
+    cluster_.log.increment_counter("operator: forced a recovery during a disk fault", cluster_.has_disk_fault);
+    if (cluster_.has_disk_fault) {
+      cluster_.checker.allow_loss(history.cluster_id());
+    }
   }
   cluster_.on_step(index_);
   set_run_timer(cluster_.random.draw_log_duration(100ms), [this, order] { launch_etcd(order); });
@@ -287,9 +293,10 @@ void ConsensusMachine::open_raft() {
 }
 
 void ConsensusMachine::advance_raft() {
-  if (raft_->has_panicked() || is_disk_full_) {
-    cluster_.log.increment_counter("etcd: panic", raft_->has_panicked());
-    supervisor_->handle_exit(is_disk_full_ ? ExitCause::kEnvironment : ExitCause::kData);
+  check_property(!raft_->has_panicked(), kNoInternalError, "the etcd of {} found its log inconsistent with a peer's",
+                 index_);
+  if (is_disk_full_) {
+    supervisor_->handle_exit(ExitCause::kEnvironment);
     return;
   }
   set_run_timer(kTickInterval, [this] { advance_raft(); });

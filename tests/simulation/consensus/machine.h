@@ -45,6 +45,7 @@ class ConsensusMachine final : private storage::MemberHost {
 
  private:
   std::uint64_t generate_random_number() override;
+  [[nodiscard]] std::int64_t get_wall_time_ms() const override;
   void broadcast_state(const protocol::ConsensusMessage& message) override;
   protocol::LogSummary read_log() override;
   bool record_plan(bool is_bootstrap) override;
@@ -92,6 +93,8 @@ struct ConsensusCluster {
   bool are_disks_never_restored = false;
   // A disk has been replaced or corrupted, and the cluster has not been healthy since.
   bool has_disk_fault = false;
+  // The same for an operator's command.
+  bool has_operator_command = false;
   std::set<std::uint64_t> fork_ids;
 
   Duration max_latency{1};

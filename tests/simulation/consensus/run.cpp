@@ -33,7 +33,14 @@ class ConsensusRun {
   }
 
   void run_phases() {
-    inject_overlapping_faults();
+    start_processes(draw_members(member_count_));
+    for (int count = random_.draw_integer(0, 4); count > 0; --count) {
+      restore_health();
+      inject_overlapping_faults();
+    }
+    if (random_.draw_bernoulli(0.5)) {
+      inject_overlapping_faults();
+    }
     // Without one member, four or five recover from any state. A cluster is created only by all.
     const bool keeps_one_down = member_count_ > 3 && cluster_.checker.get_commit_count() > 0;
     const std::vector<int> indices = draw_members(member_count_);
@@ -61,9 +68,11 @@ class ConsensusRun {
         schedule_fault(random_.draw_log_duration(200ms), [this, index] { inject_fault({index}); });
       }
     };
-    start_processes(draw_members(member_count_));
-    cluster_.simulation.run_for(random_.draw_duration(6s));
-    for (int count = random_.draw_integer(3, 30); count > 0; --count) {
+    is_injecting_ = true;
+    if (is_healthy() && random_.draw_bernoulli(0.8)) {
+      inject_disk_fault_in_bare_quorum();
+    }
+    for (int count = random_.draw_integer(1, random_.draw_choice({4, 20})); count > 0; --count) {
       const int index = random_.draw_index(member_count_);
       disk_copies_[index].push_back(machines_[index].get_disk());
       inject_fault(draw_members(random_.draw_choice({1, 1, 2, random_.draw_integer(1, member_count_)})));
@@ -80,6 +89,21 @@ class ConsensusRun {
       machine.set_paused(false);
       machine.set_disk_full(false);
     }
+  }
+
+  // The most dangerous state: a bare quorum has the newest entries, and one of its disks forgets them.
+  void inject_disk_fault_in_bare_quorum() {
+    const std::vector<int> indices = draw_members(member_count_);
+    const auto first_lagging = indices.end() - ((member_count_ - 1) / 2);
+    disk_copies_[indices.front()].push_back(machines_[indices.front()].get_disk());
+    std::for_each(first_lagging, indices.end(), [this](int index) { inject_fault({index}); });
+    cluster_.simulation.run_for(random_.draw_duration(1s));
+    std::for_each(indices.begin() + 1, first_lagging, [this](int index) { inject_fault({index}); });
+    cut_power({indices.front()});
+    if (!cluster_.has_disk_fault) {
+      inject_disk_fault(indices.front());
+    }
+    schedule_fault(draw_fault_duration(), [this, index = indices.front()] { machines_[index].start_process(); });
   }
 
   void inject_fault(const std::vector<int>& indices) {
@@ -203,7 +227,7 @@ class ConsensusRun {
     start_processes(draw_members(member_count_));
     cluster_.simulation.run_for(5s);  // Delayed messages arrive.
     wait_until([this] { return is_healthy(); }, kRecoveryLimit, "all members to vote");
-    cluster_.has_disk_fault = false;
+    cluster_.has_disk_fault = cluster_.has_operator_command = false;
   }
 
   void expect_commit(Duration timeout) {
@@ -271,7 +295,7 @@ class ConsensusRun {
   int member_count_;
   std::vector<std::vector<ConsensusDisk>> disk_copies_;  // By machine.
   bool has_operator_ = false;
-  bool is_injecting_ = true;
+  bool is_injecting_ = false;
 };
 
 }  // namespace

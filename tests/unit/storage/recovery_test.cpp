@@ -38,7 +38,7 @@ std::set<std::string> list_plans(const std::vector<LogSummary>& logs, std::size_
   std::mt19937_64 random_generator;
   std::set<std::string> plans;
   for (int attempt = 0; attempt < 200 && can_recover_safely(reports, member_count); ++attempt) {
-    const auto plan = plan_recovery(reports, member_count, attempt > 0, std::ref(random_generator));
+    const auto plan = plan_recovery(reports, member_count, attempt > 0, /*wall_time_ms=*/0, std::ref(random_generator));
     std::string names;
     for (const auto& participant : plan.participants()) {
       names += participant.is_voter() ? participant.name() : "";
