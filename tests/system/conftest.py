@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from gridse_check.case import Case
+from gridse_check.case import EXACT_MODEL, Case
 
 pytest.register_assert_rewrite("small_networks", "wireshark")
 
@@ -60,6 +60,12 @@ def reference_data(pytestconfig):
 def case(gridse_binary, tmp_path):
     """An empty directory in which to run `gridse estimate` and `gridse generate`."""
     return Case(gridse_binary, tmp_path)
+
+
+@pytest.fixture
+def exact_model(case):
+    """Declares the network of `case` to be exact, which a small one has too few readings to show."""
+    case.tolerances = EXACT_MODEL
 
 
 @pytest.fixture(params=[1, 4, 1000], ids="zone_size_{}".format)

@@ -20,6 +20,10 @@ from gridse_check.reference.dataset import (
 )
 
 
+# With these, an estimate of good readings is weighted least squares.
+EXACT_MODEL = {"resistance": 0, "impedance": 0, "ratio": 0, "instrument": 0, "sensor_fault": 1e-9, "tap_fault": 0}
+
+
 class CommandError(Exception):
     """gridse exited with a non-zero status. The message ends with its standard error."""
 
@@ -31,12 +35,13 @@ class GeneratedSnapshot(NamedTuple):
 
 
 class Case:
-    """A directory with input.json and, optionally, updates.json."""
+    """A directory with input.json and, optionally, updates.json. An estimate fixes the entries of `tolerances`."""
 
     def __init__(self, executable: Path, directory: Path) -> None:
         self._executable = executable.resolve()
         self._last_arguments: list[str] = []
         self.directory = directory
+        self.tolerances: dict[str, float] = {}
 
     def _run_command(self, *arguments: str) -> None:
         self._last_arguments = list(arguments)
@@ -49,6 +54,12 @@ class Case:
         (self.directory / "updates.json").unlink(missing_ok=True)
         if updates is not None:
             write_dataset(self.directory / "updates.json", updates, "update")
+
+    def _declare_tolerances(self) -> None:
+        path = self.directory / "input.json"
+        document = json.loads(path.read_bytes())
+        document.setdefault("gridse", {})["tolerances"] = self.tolerances
+        path.write_text(json.dumps(document))
 
     def generate_files(self, *options: str) -> None:
         self._run_command("generate", "--preset=cuvara", "--output=.", *options)
@@ -65,6 +76,8 @@ class Case:
             yield GeneratedSnapshot(apply_snapshot(network, update), get_node_voltages(truth), bad_sensor_ids)
 
     def estimate_files(self, *options: str, thread_count: int = 2) -> list[Estimate]:
+        if self.tolerances:
+            self._declare_tolerances()
         updates_options = ["--updates=updates.json"] if (self.directory / "updates.json").exists() else []
         self._run_command(
             "estimate", "input.json", *updates_options, "--output=output.json", f"--threads={thread_count}", *options

@@ -1,6 +1,6 @@
 """One scenario of a sym_output dataset, and its comparison with the reference and the truth."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
@@ -26,7 +26,7 @@ class Estimate:
 
     output: Dataset
     report: Element
-    solve_ms: float = np.nan
+    solve_ms: float = field(default=np.nan, compare=False)
 
     @cached_property
     def elements(self) -> dict[int, Element]:
