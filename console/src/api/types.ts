@@ -134,7 +134,7 @@ export interface Alarm {
 }
 
 export interface AlarmList {
-  evaluated_snapshot_id: number | null;
+  complete_snapshot_id: number | null;
   untracked_element_count: number;
   alarms: Alarm[];
 }

@@ -3,7 +3,7 @@ import { formatCount } from "../format";
 import { buildFeederForest, type TreeNode } from "../grid/forest";
 import { getFeederName } from "../grid/network";
 import { getCondition, getFeederId, hasVoltage, isInferred, type Qualifier } from "../grid/snapshot";
-import { type BusProps, ConditionLabel, Section } from "../shell/widgets";
+import { type BusProps, ConditionSymbol, Section } from "../shell/widgets";
 import { displayedTopology } from "../state/selection";
 import { BandChart } from "./BandChart";
 
@@ -24,10 +24,10 @@ export function FeederProfile({ model, snapshot, bus }: BusProps) {
   if (path.some((node) => isInferred(snapshot, node.bus))) conditions.add("inferred");
   const note = (
     <>
-      {getFeederName(model, feederId)} · {formatCount(members.length, "bus", "buses")}
       {[...conditions].map((condition) => (
-        <ConditionLabel key={condition} condition={condition} />
+        <ConditionSymbol key={condition} condition={condition} />
       ))}
+      {getFeederName(model, feederId)} · {formatCount(members.length, "bus", "buses")}
     </>
   );
   return (

@@ -74,14 +74,14 @@ function AlarmTable({ model, rows }: { model: Model; rows: Alarm[] }) {
 }
 
 function listProblems(model: Model): string[] {
-  const { evaluated_snapshot_id, untracked_element_count } = alarmList.value.value ?? {};
+  const { complete_snapshot_id, untracked_element_count } = alarmList.value.value ?? {};
   const problems = (alarms.value ?? []).flatMap((alarm) => {
     const error = acknowledgements.value.get(alarm.id)?.error;
     return error && !alarm.acknowledged ? `${describeAlarm(model, alarm)}. ${error}` : [];
   });
   if (untracked_element_count)
     problems.push(`Beyond the tracking limit: ${formatCount(untracked_element_count, "element")}`);
-  const lagMs = evaluated_snapshot_id ? (newestSnapshot.value?.snapshot_id ?? 0) - evaluated_snapshot_id : 0;
+  const lagMs = complete_snapshot_id ? (newestSnapshot.value?.snapshot_id ?? 0) - complete_snapshot_id : 0;
   if (lagMs > MAX_EVALUATION_LAG_PERIODS * periodMs.value) {
     problems.push(`The alarms are ${formatFixed(lagMs / 1000, 0)} s older than the newest estimate.`);
   }
@@ -103,7 +103,7 @@ export function AlarmsPanel({ model }: { model: Model }) {
   const displayedStates = new Map(layout.map(({ id, state }) => [id, state]));
   const newCount = listedAlarms.filter(({ id }) => !displayedStates.has(id)).length;
   const clearedCount = listedAlarms.filter(({ id, state }) => displayedStates.get(id) !== state).length - newCount;
-  const evaluatedId = list?.evaluated_snapshot_id;
+  const evaluatedId = list?.complete_snapshot_id;
   return (
     <div
       class="alarms"

@@ -1,7 +1,7 @@
 import { sort } from "d3-array";
 import { useMemo } from "preact/hooks";
 import type { Attributes } from "../api/types";
-import { formatCount, formatDay, formatTime } from "../format";
+import { formatDay, formatInteger, formatTime } from "../format";
 import { type Element, getBusName, getElementName, getStatusKeys, isSensor } from "../grid/network";
 import { type Column, ElementLink, Section, Table } from "../shell/widgets";
 import { modelVersion } from "../state/outcomes";
@@ -94,7 +94,7 @@ function RecentChanges({ model }: { model: Model }) {
     [changes],
   );
   return (
-    <Section title="Recent changes" note={`${formatCount(changes.length, "version")} since the model's activation`}>
+    <Section title="Recent changes" note={`${formatInteger(rows.length)} since the model's activation`}>
       <Table
         rows={rows}
         getKey={({ change, update }) => `${change.topology_version}/${update.id}`}

@@ -1,6 +1,14 @@
 """Operates the console through its accessible roles and names."""
 
+import re
+
 from playwright.sync_api import expect
+
+from cluster.harness import wait_until
+
+
+def read_version(locator):
+    return int(re.search(r"opology version (\d+)", locator.inner_text())[1])
 
 
 class ConsolePage:
@@ -42,11 +50,21 @@ class ConsolePage:
         expect(self.page.locator("time")).to_have_text(time_of_day)
         return self.get_snapshot_id()
 
-    def submit_change(self, row, action):
-        row.get_by_role("button", name=action).click()
+    def wait_for_version(self, version):
+        """The cluster adds topology versions of its own, so a later one may be displayed."""
+        wait_until(lambda: read_version(self.page.get_by_role("banner")) >= version, f"version {version} is displayed")
+
+    def confirm_change(self):
+        """Return once the displayed estimate reflects the change."""
         self.click_button("Confirm")
         expect(self.dialog).to_contain_text("Saved as topology version")
+        version = read_version(self.dialog)
         self.click_button("Done")
+        self.wait_for_version(version)
+
+    def submit_change(self, row, action):
+        row.get_by_role("button", name=action).click()
+        self.confirm_change()
 
     def edit_responses(self, url_pattern, edit_document):
         """Pass each matching JSON response to `edit_document` before the page receives it."""

@@ -93,7 +93,7 @@ def test_refusal_is_in_view_in_a_scrolled_list(console, buttons):
 def test_outdated_alarm_list_is_reported(console, buttons):
     console.edit_responses(
         "**/v1/alarms",
-        lambda document: document.update(evaluated_snapshot_id=document["evaluated_snapshot_id"] - 60_000),
+        lambda document: document.update(complete_snapshot_id=document["complete_snapshot_id"] - 60_000),
     )
     expect(console.page.get_by_role("log")).to_contain_text("older than the newest estimate")
 

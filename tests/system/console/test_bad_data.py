@@ -84,14 +84,12 @@ def test_suspect_unobservable_and_deenergized_areas_are_marked(console):
 
 
 def test_bad_sensor_is_excluded_and_restored(console, cluster):
-    header = console.page.get_by_role("banner")
     console.open_tab("Sensors")
     rejected, excluded = (console.get_rows(title, "Meter 17") for title in ("Bad sensors", "Excluded sensors"))
     expect(rejected).to_contain_text("23 kV")
     console.save_screenshot("bad-sensor")
 
     console.submit_change(rejected, "Exclude")
-    expect(header).to_contain_text("Topology version 2")
     expect(rejected).to_have_count(0)
     snapshot_id = console.get_snapshot_id()
     inputs = cluster.send_request("GET", f"/v1/estimates/{snapshot_id}/inputs").json()
@@ -99,7 +97,6 @@ def test_bad_sensor_is_excluded_and_restored(console, cluster):
     subprocess.run([cluster.binary, "audit", "--cluster", cluster.cluster_file, str(snapshot_id)], check=True)
 
     console.submit_change(excluded, "Restore")
-    expect(header).to_contain_text("Topology version 3")
     expect(rejected).to_have_count(1)
     expect(excluded).to_have_count(0)
 

@@ -26,6 +26,11 @@ def list_voltages(estimate):
     return sorted(pair for pair in zip(buses["u_pu"], buses["id"], strict=True) if pair[0])
 
 
+def list_updates(cluster):
+    changes = cluster.send_request("GET", "/v1/topology/changes").json()["changes"]
+    return [change["update"] for change in changes if change["update"]]
+
+
 def test_page_needs_no_token_and_allows_no_other_origin(cluster):
     response = cluster.send_request("GET", "/", headers={"Authorization": None})
     assert response.status_code == 200
@@ -159,19 +164,16 @@ def test_closing_a_tie_changes_the_model_and_the_simulated_grid(console, cluster
     console.click_button("Confirm")
     expect(console.dialog).to_contain_text("The result is unknown")
     console.save_screenshot("switch-dialog")
-    console.click_button("Confirm")
-    expect(console.dialog).to_contain_text("Saved as topology version 2")
-    console.click_button("Done")
+    console.confirm_change()
 
-    expect(console.page.get_by_role("banner")).to_contain_text("Topology version 2")
     expect(row).to_contain_text("Set open")
     expect(console.get_rows("Recent changes", name)).to_contain_text("Closed")
     console.save_screenshot("switching")
-    (change,) = cluster.send_request("GET", "/v1/topology/changes").json()["changes"]
+    (update,) = list_updates(cluster)
 
     def is_tie_loaded():
         branches = cluster.send_request("GET", "/v1/estimates/latest/flows").json()["branches"]
-        power = branches["s_from"][branches["id"].index(change["update"]["line"][0]["id"])]
+        power = branches["s_from"][branches["id"].index(update["line"][0]["id"])]
         sensors = cluster.send_request("GET", "/v1/estimates/latest/sensors").json()
         return (power or 0) > 1e4 and not sensors["rejected"] and not any(zone["suspect"] for zone in sensors["zones"])
 
@@ -187,7 +189,7 @@ def test_tap_position_is_entered(console, cluster):
     console.submit_change(console.get_rows("Switches at the selected bus", name), f"Set tap {position}")
 
     expect(console.get_rows("Recent changes").first).to_contain_text(f"Tap {position}")
-    update = cluster.send_request("GET", "/v1/topology/latest").json()["update"]
+    update = list_updates(cluster)[-1]
     assert update == {"transformer": [{"id": transformer["id"], "tap_pos": position}]}
 
 

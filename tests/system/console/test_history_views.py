@@ -30,14 +30,10 @@ def set_status(cluster, transformer, status):
     return response.json()["topology_version"]
 
 
-def wait_for_version(console, version):
-    expect(console.page.get_by_text(f"Topology version {version}", exact=True)).to_be_visible()
-
-
 def test_paused_panels_show_the_past_or_say_that_they_do_not(console, cluster, transformer):
-    wait_for_version(console, set_status(cluster, transformer, 1))
+    console.wait_for_version(set_status(cluster, transformer, 1))
     paused_time = console.page.locator("time").inner_text()
-    wait_for_version(console, set_status(cluster, transformer, 0))
+    console.wait_for_version(set_status(cluster, transformer, 0))
     console.search_element(str(transformer["id"]))
     open_switches = console.get_rows("Switches at the selected bus", "Set closed")
     expect(open_switches).to_have_count(1)
@@ -55,7 +51,7 @@ def test_paused_panels_show_the_past_or_say_that_they_do_not(console, cluster, t
 
 def test_trend_has_a_gap_while_the_bus_is_deenergized(console, cluster, transformer):
     for status in (1, 0, 1):
-        wait_for_version(console, set_status(cluster, transformer, status))
+        console.wait_for_version(set_status(cluster, transformer, status))
     console.search_element(str(transformer["to_node"]))
     last_id = console.pause_display()
     path = f"/v1/buses/{transformer['to_node']}/history?from={last_id - 150 * 2000}&to={last_id}"
@@ -69,10 +65,12 @@ def test_trend_has_a_gap_while_the_bus_is_deenergized(console, cluster, transfor
 
 def test_change_list_has_every_change_with_its_date(console, cluster, transformer):
     versions = [set_status(cluster, transformer, index % 2) for index in range(102)]
-    wait_for_version(console, versions[-1])
+    console.wait_for_version(versions[-1])
+    changes = cluster.send_request("GET", "/v1/topology/changes").json()["changes"]
+    expected_count = sum(bool(change["update"]) for change in changes)
     console.open_tab("Switching")
     button = console.get_region("Recent changes").get_by_role("button", name="Show more")
     expect(button).to_be_visible()
     while button.is_visible():
         button.click()
-    expect(console.get_rows("Recent changes", re.compile(r"\d \w+ 20\d\d"))).to_have_count(versions[-1] - 1)
+    expect(console.get_rows("Recent changes", re.compile(r"\d \w+ 20\d\d"))).to_have_count(expected_count)

@@ -104,15 +104,17 @@ class Alarm(_Record):
     acknowledged: bool
     acknowledged_by: str | None
     acknowledged_time_ms: int | None
+    sigma: float | None = None
 
 
 @dataclass(frozen=True)
 class AlarmList(_Record):
-    """The alarms after `evaluated_snapshot_id`, newest first."""
+    """The alarms after `evaluated_snapshot_id`, newest first. Every area is evaluated up to `complete_snapshot_id`."""
 
     evaluated_snapshot_id: int | None
     untracked_element_count: int
     alarms: list[Alarm]
+    complete_snapshot_id: int | None = None
 
 
 def decode_report(body: bytes) -> tuple[dict[str, Any], dict[str, pd.DataFrame]]:
