@@ -52,3 +52,10 @@ Not measured: separate machines, and more than three of them.
 
 A name may have several secrets, so a rotation is two edits of `cluster.toml`. The newest secret is the first of its name in the file,
 which spares a timestamp and makes the admin token in `cluster.json` the new one after the first step.
+
+## Validity
+
+Machine certificates were valid for ten years, and Apple's systems refuse more than 825 days between the two dates. The 30 days
+of backdating count, so the validity is 790 days. A separate short certificate for HTTPS would have kept the nodes' own
+connections alive for ten years, but frames and readers use HTTPS too, so its expiry would stop the service all the same.
+An expiry is now within a cluster's life, and not every site runs Prometheus, so `gridse status` and the console warn too.

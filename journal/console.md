@@ -37,15 +37,36 @@ Each of these was found by looking at a screenshot, the last one after a test ha
 | A badge that appeared on a tab moved the other tabs; an acknowledged alarm moved to the end, which put the next alarm's button under the pointer | Neither moves |
 | A wrong switch state produced 14 rejected readings of good sensors, which pushed the one bad sensor off the list | Readings in suspect zones are marked and ranked last |
 
-## Detecting a lost service
+## The token
 
-An open connection proves nothing: with both coordinators paused, the gateway still serves the event stream. So only the
-arrival of a newer outcome, fully loaded, restarts the timer or clears the warning. The timer compares no clocks, so a
-wrong clock in the browser is harmless. Its limit is 1.85 periods. It must be below 2, and above 1.7, the interval between
-an immediate publication and a following skip.
+A token in the query would reach proxies' logs, so it is sent only as a header. For the same reason the sign-in link uses a
+fragment, and is printed only to a terminal. [console-freshness.md](console-freshness.md) has the modes and the failover.
 
-`EventSource` cannot send an `Authorization` header, and a token in the query would reach proxies' logs. The console reads
-the stream with `fetch`. For the same reason the sign-in link uses a fragment, and is printed only to a terminal.
+## Rows that move under the pointer
+
+Alarms are listed newest first, so a new one put its button where the operator was about to click. A cleared alarm, a row
+that gained the label "Suspect", and the banner moved the buttons too.
+
+| Option | Assessment |
+|---|---|
+| Oldest first | Not built. A cleared alarm still moves the rows below it, and new alarms would be out of view |
+| A confirmation dialog | Not built. It doubles the clicks, and the demo starts with 37 alarms |
+| Ignore clicks for a second after a change | Not built. Under a steady flow of alarms, none could be acknowledged |
+| **Freeze the order while the pointer is in the panel** | Values still change. Rows have a fixed height, and banners and errors lie over other content |
+
+The cost is that a pointer left in the panel keeps new rows back. A button above the list and the tab's badge count them.
+The first version of the fixed rows cut the feeder's name to "Belvara F…", which only a screenshot showed. The name has its own line now.
+
+The bad-sensor list was sorted by residual, which changes with every snapshot's noise. An order by name would be stable, but
+would hide the worst sensors behind "Show more". Rows now keep their order of appearance, so lasting faults collect at the top.
+
+## Paused panels and inferred buses
+
+Switching and the excluded sensors follow a paused snapshot, since its topology version determines them. Alarms do not:
+only their present values are stored, and a pause must not hide a new one. That tab and the banner say so.
+
+Inferred buses get no hatched area. They have usable values, and one missing meter per feeder would cover the whole map.
+Their lines are dotted instead.
 
 ## Excluding a sensor
 

@@ -34,6 +34,22 @@ polls and for new subscriptions, although not for open ones.
 - Response buffers count a shared body once. Otherwise 1,000 readers of one estimate would look like gigabytes.
 - A request keeps its share of the quota until its handler ends, even if the client has disconnected.
 
+## Slow uploads
+
+A request had 5 s from its first byte to its last. Over 10 Mbit/s, the preset's 12.5 MB model got 408 after 6.3 MB.
+
+| Option | Verdict |
+|---|---|
+| A timeout proportional to `Content-Length` | Not built. A stalled upload of 1 GiB would hold its buffer for days, and a chunked one has no length |
+| A timeout since the last byte | Not built. One byte every 4 s would hold a connection for ever |
+| **Each byte extends the deadline by 1/4,000 s, to at most 5 s from now** | Chosen. One rule bounds both the pauses and the rate. The same upload succeeds in 11.4 s |
+
+## Compressed bodies
+
+A gzip body is decompressed as it arrives, so the route's limit and the buffer limit count the decompressed bytes, and
+decompression stops at the limit. Decompressing a complete body on a task thread would have needed an accounting of its own.
+Unknown values of `Content-Encoding`, such as `utf-8`, are ignored as before; only known compressions other than gzip get 415.
+
 ## Reads of old estimates
 
 The quotas did not bound this pattern. With 4,000 requests for different, nearly whole old estimates whose responses nobody
