@@ -43,10 +43,15 @@ template <typename Message>
 struct HttpParser<Message>::State {
   using Parser = http::parser<std::is_same_v<Message, HttpRequest>, http::string_body>;
 
-  [[nodiscard]] std::string& get_body() { return decoder ? decoded_body : parser->get().body(); }
+  [[nodiscard]] std::string& get_parsed_body() {
+    auto& message = parser->get();
+    return message.body();
+  }
+
+  [[nodiscard]] std::string& get_body() { return decoder ? decoded_body : get_parsed_body(); }
 
   ParseStatus decode_parsed_body() {
-    if (!decoder->decode_input(std::exchange(parser->get().body(), {}), max_body_bytes, decoded_body)) {
+    if (!decoder->decode_input(std::exchange(get_parsed_body(), {}), max_body_bytes, decoded_body)) {
       return ParseStatus::kInvalidGzip;
     }
     if (decoded_body.size() > max_body_bytes) {
