@@ -105,6 +105,7 @@ export interface TelemetrySource {
   state: "receiving" | "silent" | "disconnected";
   point_count: number;
   missing_point_count: number;
+  unknown_switch_count: number;
 }
 
 export interface ClusterStatus {

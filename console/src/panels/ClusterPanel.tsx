@@ -25,7 +25,16 @@ const SOURCE_COLUMNS: Column<TelemetrySource>[] = [
   {
     title: "Missing points",
     isRightAligned: true,
-    renderCell: (source) => `${formatInteger(source.missing_point_count)} of ${formatInteger(source.point_count)}`,
+    renderCell: (source) => (
+      <>
+        {formatInteger(source.missing_point_count)} of {formatInteger(source.point_count)}
+        {source.unknown_switch_count > 0 && (
+          <div class="error">
+            {formatCount(source.unknown_switch_count, "switch or tap", "switches or taps")} unknown
+          </div>
+        )}
+      </>
+    ),
   },
   {
     title: "State",

@@ -1,0 +1,58 @@
+"""A stopped broker as the console shows it."""
+
+import pytest
+from playwright.sync_api import expect
+
+from cluster.broker import Broker, write_broker_config
+from cluster.harness import reserve_ports, wait_until
+from gridse_check.reference.dataset import write_dataset
+from small_networks import Feeder
+
+
+@pytest.fixture(scope="module")
+def broker(gridse_binary, tmp_path_factory):
+    with reserve_ports() as port:
+        server = Broker(gridse_binary.parent / "libexec/mosquitto", tmp_path_factory.mktemp("broker"), port)
+        yield server
+        server.stop_process()
+
+
+def deliver_reading(broker, cluster):
+    def is_received():
+        broker.publish_json("a", {"u": 20})
+        sources = cluster.send_request("GET", "/v1/status").json().get("telemetry")
+        return sources and sources[0]["state"] == "receiving"
+
+    wait_until(is_received, "a gateway receives a reading")
+
+
+@pytest.fixture(scope="module")
+def cluster(broker, start_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("network")
+    feeder = Feeder(node_count=2)
+    sensor = feeder.add_voltage_sensor(feeder.nodes[0])
+    write_dataset(directory / "network.json", feeder.dataset)
+    rows = ["address,sensor,unit,hold_s", f"meters/a#u,{sensor},kV,600", f"meters/b,{feeder.lines[0]},status"]
+    (directory / "points.csv").write_text("\n".join(rows))
+    config_file = write_broker_config(directory, broker.port)
+    cluster = start_cluster("--network", directory / "network.json", "--telemetry", config_file, "--workers", 2)
+    deliver_reading(broker, cluster)
+    return cluster
+
+
+def test_banner_names_the_source_until_it_returns(console, cluster, broker):
+    banner = console.page.get_by_text("Telemetry lost: meters")
+    console.open_tab("Cluster")
+    row = console.get_rows("Telemetry sources", "meters")
+    expect(row).to_contain_text("1 switch or tap unknownReceiving")
+    expect(banner).to_be_hidden()
+
+    broker.stop_process()
+    expect(row).to_contain_text("Disconnected")
+    expect(banner).to_be_visible()
+    console.save_screenshot("telemetry-loss")
+
+    broker.start_process()
+    deliver_reading(broker, cluster)
+    expect(row).to_contain_text("Receiving")
+    expect(banner).to_be_hidden()
