@@ -844,6 +844,7 @@ components:
       properties:
         healthy: {type: boolean}
         nodes_healthy: {type: boolean}
+        warnings: {type: array, items: {type: string}}
         telemetry:
           type: array
           items:

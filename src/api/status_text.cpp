@@ -85,11 +85,8 @@ std::string format_status_text(const Json& status) {
       add_line("Warning", warning);
     }
   }
-  for (const Json& node : status.at("nodes")) {
-    if (node.contains("store") && node["store"].contains("space_warning")) {
-      add_line("Warning",
-               node.at("name").get<std::string>() + ": " + node["store"]["space_warning"].get<std::string>());
-    }
+  for (const Json& warning : status.value("warnings", Json::array())) {
+    add_line("Warning", warning);
   }
   return text;
 }

@@ -111,7 +111,7 @@ export interface TelemetrySource {
 export interface ClusterStatus {
   healthy: boolean;
   problems: string[];
-  warnings?: string[];
+  warnings: string[];
   telemetry?: TelemetrySource[];
   redundancy: { etcd_quorum: boolean; workers_per_feeder?: number; synchronized_store_count: number };
   nodes: NodeStatus[];

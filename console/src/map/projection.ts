@@ -3,7 +3,8 @@ import { type ZoomTransform, zoomIdentity } from "d3-zoom";
 import type { Point } from "../grid/network";
 
 // In CSS pixels; enough for the symbol above an area.
-const MARGIN = 26;
+// Includes the height of a banner.
+const MARGIN = 48;
 
 /** Returns the transform that centers `points` in a viewport, at a scale of at most `maxScale`. */
 export function fitPoints(points: Point[], [width, height]: Point, maxScale = Number.POSITIVE_INFINITY): ZoomTransform {

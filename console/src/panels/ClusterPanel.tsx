@@ -56,7 +56,7 @@ export function ClusterPanel() {
         title="Cluster health"
         note={status.healthy ? "Healthy" : formatCount(status.problems.length, "problem")}
       >
-        {[...status.problems, ...(status.warnings ?? [])].map((problem) => (
+        {[...status.problems, ...status.warnings].map((problem) => (
           <p key={problem} class="message error">
             {problem}
           </p>

@@ -22,7 +22,7 @@ function countProblems(): [PanelName, number | "?" | undefined][] {
     ["Borders", snapshot?.zones.suspect.filter(Boolean).length],
     ["Sensors", new Set(snapshot?.rejected.map(({ id }) => id)).size],
     ["Switching", 0],
-    ["Cluster", clusterStatus.value.error ? "?" : status && status.problems.length + (status.warnings?.length ?? 0)],
+    ["Cluster", clusterStatus.value.error ? "?" : status && status.problems.length + status.warnings.length],
   ];
 }
 

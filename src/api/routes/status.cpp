@@ -1,3 +1,5 @@
+#include <fmt/chrono.h>
+
 #include "api/routes/routes.h"
 #include "api/stream_status.h"
 #include "api/telemetry_health.h"
@@ -9,7 +11,7 @@ namespace {
 
 using protocol::ClusterStatus;
 
-// By enumerator of protocol::NodeRole.
+constexpr std::chrono::days kExpiryWarningTime{90};
 
 std::map<std::string, std::vector<Id>> group_feeders_by_worker(const protocol::Placement& placement) {
   std::map<std::string, std::vector<Id>> feeder_ids;
@@ -101,6 +103,28 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
   return problems;
 }
 
+std::vector<std::string> list_warnings(const Services& services, const ClusterStatus& status) {
+  std::vector<std::string> warnings;
+  for (const auto& [name, store] : status.stores) {
+    if (!store.space_warning().empty()) {
+      warnings.push_back(fmt::format("{}: {}", name, store.space_warning()));
+    }
+  }
+  const auto warning_time = protocol::Duration(services.reader.environment.get_wall_time_ms()) + kExpiryWarningTime;
+  std::map<std::time_t, std::string> nodes_by_expiry;
+  for (const auto& [name, report] : status.reports) {
+    if (report.has_tls() && std::chrono::seconds(report.tls().expiry_time_s()) < warning_time) {
+      nodes_by_expiry.emplace(report.tls().expiry_time_s(), name);
+    }
+  }
+  if (!nodes_by_expiry.empty()) {
+    const auto& [expiry_time, name] = *nodes_by_expiry.begin();
+    warnings.push_back(fmt::format("{}: a certificate expires at {:%F %T} UTC; renew the cluster's with gridse rotate",
+                                   name, fmt::gmtime(expiry_time)));
+  }
+  return warnings;
+}
+
 Json describe_redundancy(const ClusterStatus& status) {
   const auto is_synchronized = [](const auto& store) { return store.second.unsynchronized_stores().empty(); };
   Json redundancy = {{"etcd_quorum", status.heads.has_value()},
@@ -136,6 +160,7 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
   Json json = {{"healthy", problems.empty()},
                {"nodes_healthy", are_nodes_healthy},
                {"problems", problems},
+               {"warnings", list_warnings(services, status)},
                {"period_ms", services.cluster.period.count()}};
   const auto [commit, topology] = status.heads.value_or(protocol::LogHeads());
   if (topology) {

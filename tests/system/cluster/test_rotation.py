@@ -57,6 +57,7 @@ def test_certificates_and_authority_rotate_without_a_miss(deployment, run_gridse
         assert_servers_use_site_certificates(site)
         expected_times = [pytest.approx(time.time() + 10 * SECONDS_PER_DAY, abs=600)]
         wait_until(lambda: list(read_expiry_times(client)) == expected_times, "the metrics have the new expiry time")
+        assert "a certificate expires" in run_gridse("status", "--cluster", client.cluster_file, check=False).stdout
 
         run_gridse("rotate", "authority", site)
         copy_site(site, machines[:-1])
@@ -142,3 +143,4 @@ def test_machine_certificate_is_valid_for_at_most_825_days(deployment):
     with context.wrap_socket(socket.create_connection(address, TIMEOUT_S), server_hostname=address[0]) as connection:
         start_s, end_s = (ssl.cert_time_to_seconds(connection.getpeercert()[key]) for key in ("notBefore", "notAfter"))
     assert time.time() + 730 * SECONDS_PER_DAY < end_s < start_s + 825 * SECONDS_PER_DAY
+    assert "a certificate expires" not in deployment[0].send_request("GET", "/v1/status").text
