@@ -54,7 +54,7 @@ void run_benchmark(const std::string& network_path, const nlohmann::json& update
 
   NetworkLayout layout{.directory = decode_shared_record<Directory>(blobs[blobs.size() - 2].content())};
   start_ms = get_cpu_time_ms();
-  blobs = planner.plan_network(layout, stores);
+  blobs = planner.plan_network(layout, {stores});
   fmt::print("planning: {:.0f} ms, {:.1f} MB\n", get_cpu_time_ms() - start_ms, count_bytes(blobs) / 1e6);
 
   std::vector<double> times_ms;
@@ -62,8 +62,10 @@ void run_benchmark(const std::string& network_path, const nlohmann::json& update
   for (std::size_t index = 0; index < std::min(kSwitchCount, updates.size()); ++index) {
     layout = update_layout(std::move(layout), blobs);
     start_ms = get_cpu_time_ms();
-    blobs = planner.plan_change(updates[index].dump(), layout, stores);
-    planner.apply_recorded_change(updates[index].dump());
+    const auto version = static_cast<TopologyVersion>(index);
+    planner.discard_versions_before(version);
+    planner.add_next_version(updates[index].dump());
+    blobs = planner.plan_version(version + 1, version, layout, {stores});
     times_ms.push_back(get_cpu_time_ms() - start_ms);
     sizes_kb.push_back(count_bytes(blobs) / 1e3);
   }

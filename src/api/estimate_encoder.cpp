@@ -51,14 +51,26 @@ std::string format_filter(const protocol::EstimateFilter& filter) {
                      fmt::join(filter.zone_ids, ","), fmt::join(filter.bus_ids, ","), filter.allows_absent_ids);
 }
 
+Json describe_snapshot_range(const protocol::SnapshotRange& range) {
+  return {{"first_snapshot_id", range.first_snapshot_id()}, {"last_snapshot_id", range.last_snapshot_id()}};
+}
+
 Json describe_publication(const protocol::Publication& publication) {
-  return {{"snapshot_id", publication.snapshot_id()},
-          {"topology_version", publication.topology_version()},
-          {"status", "published"}};
+  Json json = {{"snapshot_id", publication.snapshot_id()},
+               {"topology_version", publication.topology_version()},
+               {"status", "published"}};
+  if (publication.has_too_late_for()) {
+    json["too_late_for"] = describe_snapshot_range(publication.too_late_for());
+  }
+  return json;
 }
 
 Json describe_skip(protocol::SnapshotId snapshot_id, const protocol::CommitRecord& record) {
-  return {{"snapshot_id", snapshot_id}, {"status", "skipped"}, {"reason", record.skip_reason()}};
+  Json json = {{"snapshot_id", snapshot_id}, {"status", "skipped"}, {"reason", record.skip_reason()}};
+  if (record.has_too_late_for() && snapshot_id == record.snapshot_id()) {
+    json["too_late_for"] = describe_snapshot_range(record.too_late_for());
+  }
+  return json;
 }
 
 protocol::SizedValue<net::SharedBytes> make_cached_body(std::string body) {

@@ -33,6 +33,7 @@ protocol::EstimateFilter parse_filter(const Request& request);
 // Returns different text for different filters, for use in a cache key.
 std::string format_filter(const protocol::EstimateFilter& filter);
 
+Json describe_snapshot_range(const protocol::SnapshotRange& range);
 Json describe_publication(const protocol::Publication& publication);
 Json describe_skip(protocol::SnapshotId snapshot_id, const protocol::CommitRecord& record);
 

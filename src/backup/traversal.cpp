@@ -87,6 +87,12 @@ class Traversal {
     return reference.snapshot_id() == protocol::kPermanentSnapshotId;
   }
 
+  // Whether several snapshots can refer to the blob.
+  static bool is_shared(const TypedReference& entry) {
+    return is_permanent(entry.reference) || entry.type == protocol::LayoutIndex::descriptor() ||
+           entry.type == protocol::Layout::descriptor() || entry.type == protocol::Plan::descriptor();
+  }
+
   void visit_batch(Batch batch) {
     std::vector<BlobReference> references;
     for (const auto& [key, entry] : batch) {
@@ -95,7 +101,7 @@ class Traversal {
     std::vector<Blob> blobs = visitor_.read_blobs(references);
     std::ranges::sort(blobs, {}, [](const Blob& blob) { return blob.reference().snapshot_id(); });
     References children;
-    std::vector<std::string> permanent_keys;
+    std::vector<std::string> shared_keys;
     for (const Blob& blob : blobs) {
       const auto entry = batch.extract(blob.reference().SerializeAsString());
       if (!entry || compute_digest(blob.content()) != blob.reference().digest()) {
@@ -104,8 +110,8 @@ class Traversal {
       if (entry.mapped().type != nullptr) {
         add_record_references(entry.mapped().type, blob.content(), children);
       }
-      if (is_permanent(blob.reference())) {
-        permanent_keys.push_back(entry.key());
+      if (is_shared(entry.mapped())) {
+        shared_keys.push_back(entry.key());
       }
     }
     if (!batch.empty()) {
@@ -113,12 +119,12 @@ class Traversal {
     }
     visit_references(children);
     visitor_.visit_blobs(std::move(blobs));
-    visited_keys_.insert(permanent_keys.begin(), permanent_keys.end());
+    visited_keys_.insert(shared_keys.begin(), shared_keys.end());
   }
 
   const BlobVisitor& visitor_;
   protocol::SnapshotId first_retained_id_;
-  // Of permanent blobs only, since no others are shared between snapshots.
+  // Of shared blobs only.
   std::unordered_set<std::string> visited_keys_;
 };
 

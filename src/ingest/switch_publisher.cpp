@@ -10,7 +10,8 @@ using protocol::TopologyRecord;
 
 // Polling finds the changes of operators and of other gateways, and repeats a request that failed.
 constexpr Milliseconds kPollInterval{500};
-constexpr std::int64_t kVersionsPerRead = 256;
+// Leaves most of the gateway's pending changes to operators.
+constexpr std::size_t kConcurrentRequestLimit = 512;
 
 }  // namespace
 
@@ -27,7 +28,7 @@ SwitchPublisher::SwitchPublisher(net::EventLoop& loop, const TelemetryModel& mod
 
 void SwitchPublisher::add_reports(const std::vector<SwitchReport>& reports) {
   for (const SwitchReport& report : reports) reconciler_.add_report(report);
-  if (reconciler_.find_next_request()) read_log();
+  if (reconciler_.has_differences()) read_log();
 }
 
 void SwitchPublisher::read_log() {
@@ -38,16 +39,15 @@ void SwitchPublisher::read_log() {
         is_busy_ = false;
         schedule_poll();
         try {
-          has_reached_head.get_value() ? submit_next_request() : read_log();
+          has_reached_head.get_value() ? submit_requests() : read_log();
         } catch (const std::exception& error) {
-          if (reconciler_.find_next_request()) status_.record_error("failed_reads", error.what());
+          if (reconciler_.has_differences()) status_.record_error("failed_reads", error.what());
         }
       });
 }
 
 protocol::Future<bool> SwitchPublisher::read_page(const TopologyRecord& head) {
-  return reader_.log
-      .read_topologies(recorded_version_ + 1, std::min(head.version(), recorded_version_ + kVersionsPerRead))
+  return reader_.log.read_topologies(recorded_version_ + 1, head.version())
       .then([this, head](const std::vector<TopologyRecord>& records) {
         for (const TopologyRecord& record : records) {
           const std::int64_t time_ms =
@@ -75,21 +75,26 @@ protocol::Future<bool> SwitchPublisher::read_network(const TopologyRecord& head)
       });
 }
 
-void SwitchPublisher::submit_next_request() {
-  const std::optional<SwitchRequest> request = reconciler_.find_next_request();
-  if (!request) return;
+void SwitchPublisher::submit_requests() {
+  std::vector<protocol::Future<protocol::TopologyChangeResult>> results;
+  for (const SwitchRequest& request : reconciler_.list_requests(kConcurrentRequestLimit)) {
+    ingest_.submit_topology_change(
+        {request.request_id, request.effective_time_ms, request.update_json, request.author},
+        [future = results.emplace_back()](const protocol::TopologyChangeResult& result) { future.set_result(result); });
+  }
   is_busy_ = true;
-  ingest_.submit_topology_change(
-      {request->request_id, request->effective_time_ms, request->update_json, request->author},
-      [this](const protocol::TopologyChangeResult& result) {
-        is_busy_ = false;
-        if (result.status == protocol::IngestStatus::kAccepted) {
-          read_log();
-        } else {
-          status_.record_error("failed_changes", result.message);
-          schedule_poll();
-        }
-      });
+  join_futures(results).on_ready([this](const auto& answered) {
+    is_busy_ = false;
+    bool has_progress = false;
+    for (const protocol::TopologyChangeResult& result : answered.get_value()) {
+      if (result.status == protocol::IngestStatus::kAccepted) {
+        has_progress = true;
+      } else {
+        status_.record_error("failed_changes", result.message);
+      }
+    }
+    has_progress ? read_log() : schedule_poll();
+  });
 }
 
 void SwitchPublisher::schedule_poll() {

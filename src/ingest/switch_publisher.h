@@ -1,7 +1,7 @@
 #pragma once
 
 // Runs a SwitchReconciler against the cluster, on the gateway's main thread. It reads the topology log through a
-// barrier before each change, and has one change in flight at a time.
+// barrier, submits all differences at once, and repeats that when all are answered.
 
 #include "ingest/switch_reconciler.h"
 #include "net/event_loop.h"
@@ -28,7 +28,7 @@ class SwitchPublisher {
   // Both return whether the reconciler has reached `head`.
   protocol::Future<bool> read_page(const protocol::TopologyRecord& head);
   protocol::Future<bool> read_network(const protocol::TopologyRecord& head);
-  void submit_next_request();
+  void submit_requests();
   void schedule_poll();
 
   protocol::Ingest& ingest_;

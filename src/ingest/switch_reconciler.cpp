@@ -84,15 +84,22 @@ void SwitchReconciler::record_network(const IndexedNetwork& network) {
   }
 }
 
-std::optional<SwitchRequest> SwitchReconciler::find_next_request() const {
-  if (differences_.empty()) return std::nullopt;
-  const std::int64_t earliest_time_ms = std::ranges::min(std::views::values(differences_));
+std::vector<SwitchRequest> SwitchReconciler::list_requests(std::size_t count_limit) const {
+  std::map<std::int64_t, std::vector<Key>> keys_by_time;
+  for (const auto& [key, time_ms] : differences_) keys_by_time[time_ms].push_back(key);
+  std::vector<SwitchRequest> requests;
+  for (const auto& [time_ms, keys] : keys_by_time | std::views::take(count_limit)) {
+    requests.push_back(make_request(time_ms, keys));
+  }
+  return requests;
+}
+
+SwitchRequest SwitchReconciler::make_request(std::int64_t time_ms, const std::vector<Key>& keys) const {
   grid::TopologyChange change;
   std::int64_t replaced_version = 0;
   std::string author;
-  for (const auto& [key, time_ms] : differences_) {
+  for (const Key& key : keys) {
     const auto [id, attribute] = key;
-    if (time_ms != earliest_time_ms) continue;
     if (change.empty() || change.back().id != id) {
       if (change.size() == kElementCountLimit) break;
       change.push_back({id, model_.network.index.get_element(id).component});
@@ -105,7 +112,7 @@ std::optional<SwitchRequest> SwitchReconciler::find_next_request() const {
   // With replaced_version, a change that has to be made again is not taken for a repetition of the first request.
   std::string update_json = grid::format_topology_change(change);
   const std::string digest = encode_hex(compute_digest(update_json).substr(0, kRequestDigestSize));
-  return SwitchRequest{fmt::format("telemetry-{}-{}-{}", earliest_time_ms, replaced_version, digest), earliest_time_ms,
+  return SwitchRequest{fmt::format("telemetry-{}-{}-{}", time_ms, replaced_version, digest), time_ms,
                        std::move(update_json), std::move(author)};
 }
 

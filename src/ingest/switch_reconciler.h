@@ -30,8 +30,9 @@ class SwitchReconciler {
   // refuse are then not requested.
   void record_network(const IndexedNetwork& network);
 
-  // Returns the earliest difference, together with all others of the same time.
-  [[nodiscard]] std::optional<SwitchRequest> find_next_request() const;
+  [[nodiscard]] bool has_differences() const { return !differences_.empty(); }
+  // Returns one request for the differences of each time, the earliest first. No two of them set the same attribute.
+  [[nodiscard]] std::vector<SwitchRequest> list_requests(std::size_t count_limit) const;
 
  private:
   using Key = std::pair<Id, std::uint8_t>;  // an element and a SwitchAttribute::index
@@ -49,6 +50,8 @@ class SwitchReconciler {
     std::int64_t device_time_ms = 0;  // of the last report, as it was sent
   };
 
+  // `keys` are ascending.
+  [[nodiscard]] SwitchRequest make_request(std::int64_t time_ms, const std::vector<Key>& keys) const;
   void update_difference(const Key& key, const State& state);
 
   const TelemetryModel& model_;

@@ -1,8 +1,8 @@
 #pragma once
 
 // What a coordinator or a gateway knows of etcd's contents: the log heads, the topology versions of the undecided
-// snapshots, and the placement. The view only moves forward. It may lag, which is safe because every append compares
-// the heads that it was derived from.
+// snapshots, their layouts, and the placement. The view only moves forward. It may lag, which is safe because every
+// append compares the heads that it was derived from.
 
 #include <limits>
 #include <map>
@@ -11,6 +11,7 @@
 #include "protocol/layout_cache.h"
 #include "protocol/log_reader.h"
 #include "protocol/placement.h"
+#include "protocol/topology_record.h"
 
 namespace gridse::protocol {
 
@@ -21,6 +22,8 @@ struct Topology {
   std::shared_ptr<const Layout> layout;
   TopologyVersion model_version = 0;
   std::shared_ptr<const NetworkLayout> network;
+  // For Publication.too_late_for.
+  std::optional<SnapshotRange> too_late_for;
 };
 
 class ClusterView {
@@ -28,9 +31,9 @@ class ClusterView {
   // `on_change` runs whenever the result of a getter may have changed.
   ClusterView(Environment& environment, const ClusterDescription& cluster, BlobClient& blobs, Callback on_change);
 
-  // Reads the heads and the placement from etcd, unless such a read is in flight.
+  // Reads the heads, the layouts and the placement from etcd, unless such a read is in flight.
   void refresh_view();
-  // Applies commit, topology and placement notices, and ignores other messages.
+  // Applies commit, topology, layout and placement notices, and ignores other messages.
   void apply_notice(const Envelope& message);
   // `heads` must come from a transaction that has just completed.
   void apply_heads(const LogHeads& heads);
@@ -51,11 +54,25 @@ class ClusterView {
 
   // Returns nullptr, and starts loading, if a record is not known yet.
   const TopologyRecord* find_topology_record(SnapshotId undecided_snapshot_id);
-  // Both return std::nullopt, and start loading, if a record or the layout of any area is not known yet.
+  // Returns the last version that starts at each snapshot of the range, oldest first, preceded by the version that
+  // `first_undecided_id` uses if that starts earlier. Returns none, and starts loading, if a record is not known yet.
+  std::vector<const TopologyRecord*> find_topology_records(SnapshotId first_undecided_id, SnapshotId last_id);
+  // Returns std::nullopt until the snapshot's own version is planned and loaded.
   std::optional<Topology> find_topology(SnapshotId undecided_snapshot_id);
-  std::optional<Topology> find_newest_topology() { return find_topology(std::numeric_limits<SnapshotId>::max()); }
+  // Returns the newest version that is planned, or std::nullopt while it is loading.
+  std::optional<Topology> find_newest_topology();
+  // The highest argument of find_topology so far.
+  [[nodiscard]] SnapshotId get_requested_snapshot_id() const { return requested_snapshot_id_; }
+  // Passes one page of consecutive versions from `first_version` on, or none after a failure. The callback runs inside
+  // the call if the view has that version.
+  void read_versions(TopologyVersion first_version, TopologyVersion last_version,
+                     const std::function<void(std::vector<TopologyRecord>)>& callback);
   // Returns nullptr while it is loading. That of the initial model is empty.
   std::shared_ptr<const ModelActivation> find_activation(const TopologyRecord& record);
+
+  [[nodiscard]] const PlannedLayouts& get_planned_layouts() const { return planned_layouts_; }
+  // 0 until the first switched version is planned.
+  [[nodiscard]] std::int64_t get_layout_revision() const { return layout_revision_; }
 
   [[nodiscard]] const Placement& get_placement() const { return placement_; }
   // 0 until a placement exists.
@@ -70,7 +87,9 @@ class ClusterView {
   void apply_commit(const CommitEntry& entry);
   void apply_topology(const TopologyEntry& entry);
   void apply_placement(std::string_view bytes, std::int64_t revision);
-  void load_versions_up_to(TopologyVersion last_version);
+  void apply_planned_layouts(std::string_view bytes, std::int64_t revision);
+  void load_version(TopologyVersion version);
+  std::optional<Topology> find_loaded_topology(const PlannedLayout& planned, TopologyVersion model_version);
 
   Environment& environment_;
   const ClusterDescription& cluster_;
@@ -82,11 +101,14 @@ class ClusterView {
   LogHeads heads_;
   // May have gaps.
   std::map<TopologyVersion, TopologyRecord> versions_;
+  PlannedLayouts planned_layouts_;
+  std::int64_t layout_revision_ = 0;
+  SnapshotId requested_snapshot_id_ = 0;
   Placement placement_;
   std::int64_t placement_revision_ = 0;
   std::optional<Duration> last_contact_time_;
   bool is_refreshing_ = false;
-  bool is_loading_versions_ = false;
+  bool is_loading_version_ = false;
 };
 
 }  // namespace gridse::protocol

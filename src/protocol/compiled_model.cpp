@@ -97,9 +97,15 @@ InitialVersion plan_initial_version(CompiledModel compiled, const std::vector<No
   version.record.set_network_digest(compiled.model.network_digest());
   version.blobs = make_model_blobs(std::move(compiled), stores);
   *version.record.mutable_model() = version.blobs.back().reference();
-  std::ranges::move(TopologyPlanner(version.blobs).plan_network({}, stores), std::back_inserter(version.blobs));
-  *version.record.mutable_layout() = version.blobs.back().reference();
+  std::ranges::move(TopologyPlanner(version.blobs).plan_network({}, {stores}), std::back_inserter(version.blobs));
+  *version.record.mutable_base_layout() = version.blobs.back().reference();
   return version;
+}
+
+grid::PlanningModel decode_planner_chunks(std::span<const std::string_view> chunks) {
+  return grid::decode_planning_model([chunks, index = 0U]() mutable {
+    return decompress_content(chunks[check_stored_index("planner chunk", index++, chunks.size())]);
+  });
 }
 
 std::string join_network_chunks(std::span<const std::string> chunks) {

@@ -4,6 +4,7 @@
 // their sensor catalogs. Coordinators and gateways load only the results (journal/compiled-model.md).
 
 #include "grid/planning/planner.h"
+#include "grid/planning/planning_model.h"
 #include "protocol/cluster.h"
 #include "protocol/store/store.pb.h"
 
@@ -38,6 +39,7 @@ std::vector<Blob> make_model_blobs(CompiledModel compiled, std::span<const NodeD
 InitialVersion plan_initial_version(CompiledModel compiled, const std::vector<NodeDescription>& stores);
 
 // Returns the network file, given the contents of Model.network_chunks.
+grid::PlanningModel decode_planner_chunks(std::span<const std::string_view> chunks);
 std::string join_network_chunks(std::span<const std::string> chunks);
 
 }  // namespace gridse::protocol

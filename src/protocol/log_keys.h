@@ -9,26 +9,14 @@
 #include <string>
 #include <string_view>
 
-#include "common/digest.h"
 #include "protocol/records.pb.h"
 
 namespace gridse::protocol {
 
 inline constexpr const char* kBarrierKey = "gridse/barrier";
+inline constexpr const char* kLayoutsKey = "gridse/layouts";
 inline constexpr const char* kPlacementKey = "gridse/placement";
 inline constexpr const char* kRestoreKey = "gridse/restore";
-
-// A request_id is recognized at least until this many later topology versions exist.
-inline constexpr std::int64_t kIdempotencyWindow = 1000;
-
-// Request keys are grouped by window, so that one range deletion expires them.
-inline std::string get_request_prefix(std::int64_t version) {
-  return fmt::format("gridse/request/{:019}/", version / kIdempotencyWindow);
-}
-
-inline std::string get_request_key(std::int64_t version, std::string_view request_id) {
-  return get_request_prefix(version) + encode_hex(compute_digest(request_id));
-}
 
 // A position is the snapshot_id of a commit record or the version of a topology record. It is never negative.
 using LogPosition = std::int64_t;
@@ -38,9 +26,14 @@ inline LogPosition get_position(const CommitRecord& record) { return record.snap
 inline LogPosition get_position(const TopologyRecord& record) { return record.version(); }
 inline LogPosition get_position(const ArchiveRecord& record) { return record.last_position(); }
 
+// Of a record key or an archive key.
+inline LogPosition parse_key_position(const std::string& key) { return std::stoll(key.substr(key.rfind('/') + 1)); }
+
 struct LogKeys {
   std::string_view prefix;
   const char* record_type;
+  // Whether a client determines the size of a record.
+  bool has_large_records;
 
   [[nodiscard]] std::string get_head_key() const { return fmt::format("{}/head", prefix); }
   [[nodiscard]] std::string get_record_key(LogPosition position) const {
@@ -51,7 +44,7 @@ struct LogKeys {
   }
 };
 
-inline constexpr LogKeys kCommitLog{"gridse/commit", "CommitRecord"};
-inline constexpr LogKeys kTopologyLog{"gridse/topology", "TopologyRecord"};
+inline constexpr LogKeys kCommitLog{"gridse/commit", "CommitRecord", false};
+inline constexpr LogKeys kTopologyLog{"gridse/topology", "TopologyRecord", true};
 
 }  // namespace gridse::protocol

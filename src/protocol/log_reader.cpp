@@ -4,14 +4,16 @@
 #include <stdexcept>
 #include <utility>
 
-#include "protocol/log_keys.h"
-
 namespace gridse::protocol {
 namespace {
 
 constexpr Duration kArchiveReadTimeout{2000};
 // With one, a read would often wait for two barriers in a row.
 constexpr int kPendingBarrierLimit = 3;
+// etcd limits a range only by count, so each range is sized by the largest record of the previous one. A record has at
+// most 500 kB, which bounds the first range to 2 MB, and one that meets large records after small ones to 16 MB.
+constexpr std::size_t kFirstRangeCount = 4;
+constexpr std::size_t kMaxRangeCount = 32;
 
 template <typename Record>
 std::optional<LogEntry<Record>> decode_head(const std::vector<KeyValue>& range) {
@@ -39,44 +41,65 @@ std::vector<LogEntry<Record>> decode_archive(const LogArchive& archive, LogPosit
   auto record = std::partition_point(
       archive.records().begin(), archive.records().end(),
       [&](const std::string& record) { return get_position(decode_record<Record>(record)) < first_position; });
-  for (; record != archive.records().end() && entries.size() < limit; ++record) {
+  for (std::size_t byte_count = 0;
+       record != archive.records().end() && entries.size() < limit && byte_count < kLogPageBytes; ++record) {
+    byte_count += record->size();
     entries.push_back(decode_entry<Record>(*record, 0));
   }
   return entries;
 }
 
+// Returns the first of `archives` that fill one page. One without counts may do so alone.
+std::vector<ArchiveRecord> select_archives(const std::vector<LogEntry<ArchiveRecord>>& archives, std::size_t limit) {
+  std::vector<ArchiveRecord> selected;
+  std::size_t record_count = 0;
+  std::size_t byte_count = 0;
+  for (auto entry = archives.begin(); entry != archives.end() && record_count < limit && byte_count < kLogPageBytes;
+       ++entry) {
+    const ArchiveRecord& archive = selected.emplace_back(entry->record);
+    record_count += archive.record_count() > 0 ? archive.record_count() : limit;
+    byte_count += archive.byte_count();
+  }
+  return selected;
+}
+
+// `archives` are consecutive and have one level. Each level takes one round trip.
 template <typename Record>
-void read_archive(BlobClient& blobs, const ArchiveRecord& record, LogPosition first_position, std::size_t limit,
-                  const LogReader::EntriesCallback<Record>& callback) {
-  blobs.get_blobs({record.archive()}, kArchiveReadTimeout, [=, &blobs](const auto& contents) {
-    const std::optional<std::string>& bytes = contents.front();
-    if (!bytes) {
-      callback(std::nullopt);
-    } else if (const auto archive = decode_record<LogArchive>(*bytes); record.level() == 0) {
-      callback(decode_archive<Record>(archive, first_position, limit));
-    } else {
-      const ArchiveRecord child = decode_archive<ArchiveRecord>(archive, first_position, 1).at(0).record;
-      read_archive<Record>(blobs, child, first_position, limit, callback);
+void read_archives(BlobClient& blobs, const std::vector<ArchiveRecord>& archives, LogPosition first_position,
+                   std::size_t limit, const LogReader::EntriesCallback<Record>& callback) {
+  std::vector<BlobReference> references(archives.size());
+  std::ranges::transform(archives, references.begin(), &ArchiveRecord::archive);
+  const auto decode_contents = [=, &blobs, level = archives.at(0).level()](const auto& contents) {
+    LogArchive joined;
+    for (const std::optional<std::string>& bytes : contents) {
+      if (!bytes) {
+        callback(std::nullopt);
+        return;
+      }
+      joined.MergeFrom(decode_record<LogArchive>(*bytes));
     }
-  });
+    if (level == 0) {
+      callback(decode_archive<Record>(joined, first_position, limit));
+    } else {
+      read_archives<Record>(blobs, select_archives(decode_archive<ArchiveRecord>(joined, first_position, limit), limit),
+                            first_position, limit, callback);
+    }
+  };
+  blobs.get_blobs(std::move(references), kArchiveReadTimeout, decode_contents);
 }
 
 template <typename Record>
 void read_entries(Environment& environment, BlobClient& blobs, const LogKeys& keys, LogPosition first_position,
                   std::size_t limit, const LogReader::EntriesCallback<Record>& callback) {
-  first_position = std::max<LogPosition>(first_position, 0);
-  Transaction transaction{
-      .on_success = {RangeOperation{keys.get_archive_key(first_position), keys.get_archive_key(kEndPosition), 1},
-                     RangeOperation{keys.get_record_key(first_position), keys.get_record_key(kEndPosition),
-                                    static_cast<std::int64_t>(limit)}}};
-  environment.run_transaction(std::move(transaction), [=, &blobs](const std::optional<TransactionResult>& result) {
-    if (!result) {
+  const RecordQuery query{keys, std::max<LogPosition>(first_position, 0), limit};
+  read_stored_records(environment, query, [=, &blobs](const std::optional<StoredRecords>& stored) {
+    if (!stored) {
       callback(std::nullopt);
-    } else if (const auto archive = decode_head<ArchiveRecord>(result->ranges.at(0))) {
-      read_archive<Record>(blobs, archive->record, first_position, limit, callback);
+    } else if (stored->records.empty() && stored->next_archive) {
+      read_archives<Record>(blobs, {*stored->next_archive}, query.first_position, limit, callback);
     } else {
       std::vector<LogEntry<Record>> entries;
-      for (const KeyValue& pair : result->ranges.at(1)) {
+      for (const KeyValue& pair : stored->records) {
         entries.push_back(decode_entry<Record>(pair.value, pair.mod_revision));
       }
       callback(std::move(entries));
@@ -84,7 +107,49 @@ void read_entries(Environment& environment, BlobClient& blobs, const LogKeys& ke
   });
 }
 
+void read_next_range(Environment& environment, const RecordQuery& query, std::size_t range_count,
+                     const std::shared_ptr<StoredRecords>& stored,
+                     const std::function<void(std::optional<StoredRecords>)>& callback) {
+  const LogKeys& keys = query.keys;
+  const LogPosition position =
+      stored->records.empty() ? query.first_position : parse_key_position(stored->records.back().key) + 1;
+  range_count = std::min(range_count, query.count_limit - stored->records.size());
+  Transaction transaction{
+      .on_success = {RangeOperation{keys.get_archive_key(position), keys.get_archive_key(kEndPosition), 1},
+                     RangeOperation{keys.get_record_key(position), keys.get_record_key(kEndPosition),
+                                    static_cast<std::int64_t>(range_count)}}};
+  environment.run_transaction(std::move(transaction), [=, &environment](std::optional<TransactionResult> result) {
+    if (!result) {
+      callback(std::nullopt);
+      return;
+    }
+    std::vector<KeyValue>& records = result->ranges.at(1);
+    if (const auto archive = decode_head<ArchiveRecord>(result->ranges.at(0))) {
+      stored->next_archive = archive->record;
+      records.clear();
+    }
+    std::size_t largest_size = kLogPageBytes / kMaxRangeCount;
+    for (auto record = records.begin(); record != records.end() && stored->byte_count < query.byte_limit; ++record) {
+      largest_size = std::max(largest_size, record->value.size());
+      stored->byte_count += record->value.size();
+      stored->records.push_back(std::move(*record));
+    }
+    if (records.size() < range_count || stored->records.size() == query.count_limit ||
+        stored->byte_count >= query.byte_limit) {
+      callback(std::move(*stored));
+    } else {
+      read_next_range(environment, query, std::max<std::size_t>(kLogPageBytes / largest_size, 1), stored, callback);
+    }
+  });
+}
+
 }  // namespace
+
+void read_stored_records(Environment& environment, const RecordQuery& query,
+                         const std::function<void(std::optional<StoredRecords>)>& callback) {
+  read_next_range(environment, query, query.keys.has_large_records ? kFirstRangeCount : query.count_limit,
+                  std::make_shared<StoredRecords>(), callback);
+}
 
 std::vector<Operation> make_head_reads() {
   return {RangeOperation{kCommitLog.get_head_key()}, RangeOperation{kTopologyLog.get_head_key()}};

@@ -9,6 +9,7 @@
 
 #include "common/digest.h"
 #include "protocol/cluster.h"
+#include "protocol/log_keys.h"
 #include "protocol/record_codec.h"
 #include "protocol/store/blob_client.h"
 
@@ -43,6 +44,28 @@ LogHeads decode_heads(const TransactionResult& result);
 // Throws std::runtime_error if `later`, whose read began after `earlier` was known, lacks a record of `earlier`.
 void check_no_record_lost(const LogHeads& earlier, const LogHeads& later);
 
+// A read of several records, and an archive, ends with the record that reaches this size.
+inline constexpr std::size_t kLogPageBytes = std::size_t{1} << 20;
+
+struct RecordQuery {
+  LogKeys keys;
+  LogPosition first_position = 0;
+  std::size_t count_limit = 0;
+  std::size_t byte_limit = kLogPageBytes;
+};
+
+struct StoredRecords {
+  // Consecutive, from the query's first position.
+  std::vector<KeyValue> records;
+  std::size_t byte_count = 0;
+  // Present if etcd no longer holds the record after `records`.
+  std::optional<ArchiveRecord> next_archive;
+};
+
+// Reads from etcd until either limit is reached. It is not a barrier.
+void read_stored_records(Environment& environment, const RecordQuery& query,
+                         const std::function<void(std::optional<StoredRecords>)>& callback);
+
 class LogReader {
  public:
   using HeadsCallback = std::function<void(const std::optional<LogHeads>&)>;
@@ -56,8 +79,8 @@ class LogReader {
   // completion throws std::runtime_error, which stops the node.
   void read_heads(HeadsCallback callback);
 
-  // Both return up to `limit` consecutive records, starting with the first whose snapshot_id or version is at least
-  // the given one. Neither is a barrier: the result may end before the head, and may be empty.
+  // Both return up to `limit` consecutive records and about kLogPageBytes, starting with the first whose snapshot_id or
+  // version is at least the given one. Neither is a barrier: the result may end before the head, and may be empty.
   void read_commits(SnapshotId first_snapshot_id, std::size_t limit, const EntriesCallback<CommitRecord>& callback);
   void read_topologies(TopologyVersion first_version, std::size_t limit,
                        const EntriesCallback<TopologyRecord>& callback);

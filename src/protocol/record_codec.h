@@ -13,17 +13,21 @@
 namespace gridse::protocol {
 
 inline constexpr std::uint32_t kRecordFormatVersion = 1;
+template <typename Record>
+inline constexpr std::uint32_t kFormatVersionOf = kRecordFormatVersion;
+template <>
+inline constexpr std::uint32_t kFormatVersionOf<TopologyRecord> = 2;
 
 template <typename Record>
 std::string encode_record(Record record) {
-  record.set_format_version(kRecordFormatVersion);
+  record.set_format_version(kFormatVersionOf<Record>);
   return record.SerializeAsString();
 }
 
 // Throws InputError if `bytes` is malformed or has a newer format.
 template <typename Record>
 Record decode_record(std::string_view bytes) {
-  return parse_versioned_message<Record>(bytes, kRecordFormatVersion);
+  return parse_versioned_message<Record>(bytes, kFormatVersionOf<Record>);
 }
 
 template <typename Record>

@@ -30,6 +30,7 @@ struct Scenario {
   protocol::ClusterDescription cluster;
   // Also the only machine on which a store's clock jumps. Empty under FaultMode::kNone.
   std::string faulty_machine;
+  // Also the renewal interval of plans.
   std::size_t archive_record_count = 0;
   Index zone_size = 0;
   Index area_size = 0;

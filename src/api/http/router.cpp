@@ -30,7 +30,7 @@ net::RequestQuota make_quota(std::optional<AccessRole> role) {
   if (role == AccessRole::kViewer) {
     return {/*requests_per_second=*/5000, /*concurrency_limit=*/4096};
   }
-  return {/*requests_per_second=*/2000, /*concurrency_limit=*/role ? 256 : 1024};
+  return {/*requests_per_second=*/2000, /*concurrency_limit=*/1024};
 }
 
 }  // namespace

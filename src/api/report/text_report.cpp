@@ -108,7 +108,7 @@ std::string encode_csv_report(const Report& report) {
   std::string csv;
   std::string row_prefix;
   for (const auto& [key, value] : report.metadata.items()) {
-    if (report.tables.empty() || key == "snapshot_id" || key == "topology_version") {
+    if ((report.tables.empty() && value.is_primitive()) || key == "snapshot_id" || key == "topology_version") {
       csv += key + ',';
       row_prefix += (value.is_string() ? escape_text(value.get<std::string>()) : value.dump()) + ',';
     }

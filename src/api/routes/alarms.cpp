@@ -86,7 +86,7 @@ net::HttpResponse make_list_response(std::vector<AlarmState> states, int area_co
 Future<net::HttpResponse> get_alarms(Services& services, const Request& /*request*/) {
   protocol::Reader& reader = services.reader;
   return reader.log.read_topology(std::nullopt)
-      .then([&reader](const protocol::TopologyRecord& record) { return reader.plans.load_index(record.layout()); })
+      .then([&reader](const protocol::TopologyRecord& record) { return reader.plans.load_index(record.base_layout()); })
       .then([&services, &reader](const std::shared_ptr<const protocol::LayoutIndex>& index) {
         return services.alarm_store.read_areas(index->areas_size()).then([&reader, index](const auto& states) {
           return reader.bulk_tasks.run_task([=] { return make_list_response(states, index->areas_size()); });

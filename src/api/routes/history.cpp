@@ -132,7 +132,8 @@ Report make_history_report(Id bus_id, const std::vector<HistoryRow>& rows) {
 
 Future<bool> check_bus_exists(Services& services, Id bus_id, const protocol::TopologyRecord& record) {
   const Future<std::monostate> completion;
-  const Future<protocol::PlanList> plans = services.reader.plans.load_plans(record.layout(), {.bus_ids = {bus_id}});
+  const Future<protocol::PlanList> plans =
+      services.reader.plans.load_plans(record.base_layout(), {.bus_ids = {bus_id}});
   plans.on_ready([completion](const auto&) { completion.set_result(std::monostate()); });
   return completion.then([plans](std::monostate) {
     try {

@@ -3,7 +3,7 @@
 #include "api/routes/routes.h"
 #include "grid/network_json.h"
 #include "protocol/areas.h"
-#include "protocol/compiled_model.h"
+#include "protocol/reader/version_loader.h"
 
 namespace gridse::api {
 namespace {
@@ -11,17 +11,14 @@ namespace {
 using protocol::TopologyRecord;
 
 constexpr std::int64_t kChangesPerPage = 1000;
-// Parsing a network file takes several times its size in memory, which a viewer must not be able to exhaust.
-constexpr std::size_t kNetworkDownloadLimitMib = 256;
 
-void write_feeder(const protocol::Directory& directory, const protocol::FeederContents::Member& feeder,
-                  std::span<const grid::ZonePlan> zones, JsonWriter& writer) {
+void write_feeder(const protocol::Directory& directory, const protocol::VersionFeeder& feeder, JsonWriter& writer) {
   writer.begin_object();
-  writer.write_member("id", feeder.feeder_id());
-  writer.write_member("zone_ids", zones | std::views::transform(&grid::ZonePlan::id));
+  writer.write_member("id", feeder.plan->id);
+  writer.write_member("zone_ids", feeder.plan->zones | std::views::transform(&grid::ZonePlan::id));
   writer.write_key("streams");
   writer.begin_array();
-  for (const std::uint32_t stream : feeder.streams()) {
+  for (const std::uint32_t stream : feeder.streams) {
     writer.write_value(directory.stream_names().at(stream));
   }
   writer.end_array();
@@ -47,26 +44,12 @@ void write_zone(const grid::ZonePlan& zone, JsonWriter& writer) {
   writer.end_object();
 }
 
-struct SelectedFeeder {
-  const protocol::FeederContents::Member* contents = nullptr;
-  std::span<const grid::ZonePlan> zones;
-};
-
-std::map<Id, SelectedFeeder> select_feeders(const protocol::PlanList& plans, const protocol::EstimateFilter& filter) {
-  std::map<Id, SelectedFeeder> feeders;
-  for (const protocol::SelectedPlan& selected : plans) {
-    for (auto plan = selected.plan->members.begin(); const auto& member : selected.get_contents().members()) {
-      const std::vector<grid::ZonePlan>& zones = (*plan++)->zones;
-      if (std::ranges::any_of(zones, std::bind_front(&protocol::EstimateFilter::matches_zone, &filter))) {
-        feeders[member.feeder_id()] = {&member, zones};
-      }
-    }
-  }
-  return feeders;
-}
-
 std::string encode_topology(const TopologyRecord& record, const protocol::Directory& directory,
-                            const std::map<Id, SelectedFeeder>& feeders) {
+                            const protocol::EstimateFilter& filter, protocol::VersionFeeders feeders) {
+  std::erase_if(feeders, [&filter](const auto& entry) {
+    return std::ranges::none_of(entry.second.plan->zones,
+                                std::bind_front(&protocol::EstimateFilter::matches_zone, &filter));
+  });
   JsonWriter writer;
   writer.begin_object();
   write_members(describe_topology_record(record), writer);
@@ -75,13 +58,13 @@ std::string encode_topology(const TopologyRecord& record, const protocol::Direct
   writer.write_key("feeders");
   writer.begin_array();
   for (const auto& [feeder_id, feeder] : feeders) {
-    write_feeder(directory, *feeder.contents, feeder.zones, writer);
+    write_feeder(directory, feeder, writer);
   }
   writer.end_array();
   writer.write_key("zones");
   writer.begin_array();
   for (const auto& [feeder_id, feeder] : feeders) {
-    for (const grid::ZonePlan& zone : feeder.zones) {
+    for (const grid::ZonePlan& zone : feeder.plan->zones) {
       write_zone(zone, writer);
     }
   }
@@ -94,11 +77,11 @@ Future<net::SharedBytes> load_topology(Services& services, const protocol::Estim
                                        const TopologyRecord& record) {
   return services.bodies.find_or_load(fmt::format("topology/{}/{}", record.version(), format_filter(filter)), [&] {
     protocol::Reader& reader = services.reader;
-    return reader.plans.load_plans(record.layout(), filter)
-        .then([&reader, record, filter](const protocol::PlanList& plans) {
-          return reader.plans.load_directory(record.layout()).then([=, &reader](const auto& directory) {
+    return load_version_feeders(reader, record, filter)
+        .then([&reader, record, filter](const protocol::VersionFeeders& feeders) {
+          return reader.plans.load_directory(record.base_layout()).then([=, &reader](const auto& directory) {
             return reader.tasks.run_task(
-                [=] { return make_cached_body(encode_topology(record, *directory, select_feeders(plans, filter))); });
+                [=] { return make_cached_body(encode_topology(record, *directory, filter, feeders)); });
           });
         });
   });
@@ -107,9 +90,9 @@ Future<net::SharedBytes> load_topology(Services& services, const protocol::Estim
 Future<net::SharedBytes> load_network(Services& services, const TopologyRecord& record) {
   protocol::Reader& reader = services.reader;
   const auto load_sources = [&reader, record](const std::shared_ptr<const protocol::Model>& model) {
-    if (model->network_chunks_size() * protocol::kNetworkChunkBytes > kNetworkDownloadLimitMib << 20) {
+    if (is_too_large_to_load(*model)) {
       throw InputError("the network file of topology version {} exceeds the download limit of {} MiB", record.version(),
-                       kNetworkDownloadLimitMib);
+                       protocol::kLoadableNetworkMib);
     }
     return reader.networks.load_sources(record);
   };
@@ -154,7 +137,7 @@ net::HttpResponse make_area_response(const protocol::Directory& directory,
 Future<net::HttpResponse> get_areas(Services& services, const Request& /*request*/) {
   protocol::Reader& reader = services.reader;
   return reader.log.read_topology(std::nullopt)
-      .then([&reader](const TopologyRecord& record) { return reader.plans.load_directory(record.layout()); })
+      .then([&reader](const TopologyRecord& record) { return reader.plans.load_directory(record.base_layout()); })
       .then([&reader, gateways = reader.cluster.get_nodes(protocol::NodeRole::kGateway)](const auto& directory) {
         return reader.bulk_tasks.run_task([=] { return make_area_response(*directory, gateways); });
       });
@@ -194,8 +177,7 @@ Json describe_topology_record(const TopologyRecord& record) {
     json["effective_time_ms"] = record.effective_time_ms();
   }
   if (record.has_too_late_for()) {
-    json["too_late_for"] = {{"first_snapshot_id", record.too_late_for().first_snapshot_id()},
-                            {"last_snapshot_id", record.too_late_for().last_snapshot_id()}};
+    json["too_late_for"] = describe_snapshot_range(record.too_late_for());
   }
   return json;
 }

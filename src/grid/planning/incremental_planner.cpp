@@ -20,6 +20,11 @@ TopologyChange IncrementalPlanner::parse_change(std::string_view json) const {
 }
 
 IncrementalPlanner::ChangeEffect IncrementalPlanner::apply_change(const TopologyChange& change) {
+  TopologyChange inverse = set_states(change);
+  return {update_feeders(), std::move(inverse)};
+}
+
+TopologyChange IncrementalPlanner::set_states(const TopologyChange& change) {
   NetworkGraph& graph = topology_.graph;
   TopologyChange inverse;
   std::vector<Index> touched;
@@ -32,7 +37,14 @@ IncrementalPlanner::ChangeEffect IncrementalPlanner::apply_change(const Topology
       initial_states_.erase(initial);
     }
   }
-  return {topology_.update_feeders(touched), std::move(inverse)};
+  touched_vertices_.insert(touched.begin(), touched.end());
+  return inverse;
+}
+
+std::vector<Id> IncrementalPlanner::update_feeders() {
+  const std::vector touched(touched_vertices_.begin(), touched_vertices_.end());
+  touched_vertices_.clear();
+  return topology_.update_feeders(touched);
 }
 
 TopologyChange IncrementalPlanner::get_cumulative_change() const {
@@ -65,6 +77,14 @@ TopologyChange IncrementalPlanner::compute_retained_states(const IncrementalPlan
 
 std::optional<PlannedFeeder> IncrementalPlanner::plan_feeder(Id feeder_id) const {
   return build_feeder(topology_, feeder_id);
+}
+
+std::vector<Index> IncrementalPlanner::list_streams(const PlannedFeeder& feeder) const {
+  std::set<Index> streams;
+  for (const Index sensor : *feeder.sensor_indices) {
+    streams.insert(sensor_streams_[sensor]);
+  }
+  return {streams.begin(), streams.end()};
 }
 
 }  // namespace gridse::grid

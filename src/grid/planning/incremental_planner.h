@@ -3,6 +3,8 @@
 // Builds the plan of one feeder at a time, and names the feeders that a topology change affects. Its plans equal those
 // of Planner. It keeps no plan and no Network, and the time of a change does not depend on the size of the network.
 
+#include <set>
+
 #include "grid/planning/planning_model.h"
 #include "grid/planning/topology.h"
 
@@ -28,6 +30,10 @@ class IncrementalPlanner {
   [[nodiscard]] TopologyChange parse_change(std::string_view json) const;
   // `change` must be valid.
   ChangeEffect apply_change(const TopologyChange& change);
+  // The two halves of apply_change. set_states is cheap and returns the inverse. Feeders and plans are out of date
+  // until update_feeders, which returns the feeder_ids of all changes since its last call.
+  TopologyChange set_states(const TopologyChange& change);
+  std::vector<Id> update_feeders();
   // Returns one change that leads from the model to the current states; it is empty if they are equal.
   [[nodiscard]] TopologyChange get_cumulative_change() const;
   // Has the effect of grid::compute_retained_states on the networks of `previous` and of this planner.
@@ -40,11 +46,15 @@ class IncrementalPlanner {
   }
   // Returns std::nullopt if the feeder owns no bus.
   [[nodiscard]] std::optional<PlannedFeeder> plan_feeder(Id feeder_id) const;
+  // Returns the streams with a sensor in `feeder`, ascending.
+  [[nodiscard]] std::vector<Index> list_streams(const PlannedFeeder& feeder) const;
 
  private:
   std::vector<PlanningModel::Element> elements_;
   std::vector<Index> sensor_streams_;
   Topology topology_;
+  // The vertices at which states have changed since update_feeders.
+  std::set<Index> touched_vertices_;
   // By ID: the state in the model of each element whose current state differs.
   std::map<Id, ElementChange> initial_states_;
 };

@@ -217,6 +217,9 @@ void Attempt::store_manifest(Manifest manifest, std::vector<AreaManifest> areas)
   Publication publication;
   publication.set_snapshot_id(snapshot_id_);
   publication.set_topology_version(topology_.version);
+  if (topology_.too_late_for) {
+    *publication.mutable_too_late_for() = *topology_.too_late_for;
+  }
   *publication.mutable_manifest() = add_blob(encode_record(std::move(manifest)));
   context_.blobs.cache_blob(blobs.back().content());
   *publication.mutable_layout() = topology_.layout_reference;

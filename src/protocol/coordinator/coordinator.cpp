@@ -22,7 +22,7 @@ class Coordinator final : public Role {
   Coordinator(Environment& environment, const ClusterDescription& cluster, CoordinatorOptions options)
       : context_(environment, cluster, options.node_name, [this] { advance_parts(); }),
         archive_record_count_(options.archive_record_count),
-        topology_writer_(context_, std::move(options.load_initial_version), options.archive_record_count),
+        topology_writer_(context_, std::move(options)),
         committer_(context_, topology_writer_),
         progress_relay_(context_),
         worker_pool_(context_) {}
@@ -34,8 +34,8 @@ class Coordinator final : public Role {
     run_periodically(context_.environment, kRetentionNoticeInterval, [this] { send_retention_notice(); });
     const Duration archive_interval = context_.cluster.period * archive_record_count_ / kArchiveChecksPerArchive;
     run_periodically(context_.environment, archive_interval, [this] {
-      archive_old_records(context_, kCommitLog, archive_record_count_);
-      archive_old_records(context_, kTopologyLog, archive_record_count_);
+      commit_archiver_.archive_old_records();
+      topology_writer_.archive_old_records();
     });
   }
 
@@ -138,6 +138,7 @@ class Coordinator final : public Role {
     }
     reply.set_expired_snapshot_id(committer_.get_expired_snapshot_id());
     reply.set_topology_version(context_.view.get_topology_version());
+    reply.set_layout_revision(context_.view.get_layout_revision());
     reply.set_placement_revision(context_.view.get_placement_revision());
     reply.set_unready_reason(describe_unreadiness());
     reply.set_probe_id(heartbeat.probe_id());
@@ -146,6 +147,7 @@ class Coordinator final : public Role {
 
   CoordinatorContext context_;
   std::size_t archive_record_count_;
+  LogArchiver commit_archiver_{context_, kCommitLog, archive_record_count_};
   TopologyWriter topology_writer_;
   Committer committer_;
   ProgressRelay progress_relay_;

@@ -19,8 +19,10 @@ struct CoordinatorOptions {
   // empty, the coordinator waits for one. If the cluster was created with another period, a callback throws InputError.
   InitialVersionLoader load_initial_version;
   // The number of log records per archive. etcd holds between one and two times as many per log. It is
-  // also the number of topology versions per checkpoint.
+  // also the least number of small topology versions per checkpoint.
   std::size_t archive_record_count = 256;
+  // The renewal interval of LayoutPublisher, in periods.
+  int plan_renewal_snapshot_count = 300;
 };
 
 std::unique_ptr<Role> make_coordinator(Environment& environment, const ClusterDescription& cluster,

@@ -15,7 +15,7 @@ constexpr std::uint64_t kFixedFeederCost = 50;
 constexpr std::size_t kGroupNodeLimit = 20'000;
 
 // The result lacks its `plan`.
-FeederContents::Member describe_member(const grid::PlannedFeeder& feeder, std::span<const Index> sensor_streams) {
+FeederContents::Member describe_member(const grid::PlannedFeeder& feeder, std::span<const Index> streams) {
   FeederContents::Member member;
   member.set_feeder_id(feeder.id);
   member.set_cost(kFixedFeederCost);
@@ -29,18 +29,14 @@ FeederContents::Member describe_member(const grid::PlannedFeeder& feeder, std::s
   for (std::uint32_t previous_id = 0; const std::uint32_t node_id : node_ids) {
     member.add_node_id_deltas(node_id - std::exchange(previous_id, node_id));
   }
-  std::set<Index> streams;
-  for (const Index sensor : *feeder.sensor_indices) {
-    streams.insert(sensor_streams[sensor]);
-  }
   member.mutable_streams()->Assign(streams.begin(), streams.end());
   return member;
 }
 
 }  // namespace
 
-LayoutWriter::LayoutWriter(const NetworkLayout& stored, std::vector<NodeDescription> stores)
-    : stored_(stored), stores_(std::move(stores)), directory_(stored.directory), index_(*stored.index) {}
+LayoutWriter::LayoutWriter(const NetworkLayout& stored, BlobDestination destination)
+    : stored_(stored), destination_(std::move(destination)), directory_(stored.directory), index_(*stored.index) {}
 
 void LayoutWriter::index_stored_blobs(Index area) {
   const auto add_reference = [this](const BlobReference& blob) { stored_references_[blob.digest()] = &blob; };
@@ -72,7 +68,7 @@ void LayoutWriter::update_feeders(Id substation_id, const std::set<Id>& feeder_i
   for (const Id feeder_id : feeder_ids) {
     members.erase(feeder_id);
     if (const auto feeder = planner.plan_feeder(feeder_id); feeder && feeder->substation_id == substation_id) {
-      members[feeder_id] = describe_member(*feeder, planner.get_sensor_streams());
+      members[feeder_id] = describe_member(*feeder, planner.list_streams(*feeder));
       new_plans.push_back(feeder->plan);
     }
   }
@@ -95,6 +91,24 @@ void LayoutWriter::update_feeders(Id substation_id, const std::set<Id>& feeder_i
   }
 }
 
+void LayoutWriter::renew_area(const grid::IncrementalPlanner& planner) {
+  const auto& areas = stored_.index->areas();
+  const auto area = std::ranges::min_element(
+      areas, {}, [](const LayoutIndex::Entry& entry) { return get_expiry_id(entry.layout()); });
+  std::map<Id, std::set<Id>> feeder_ids_by_substation;
+  for (const FeederContents& contents : stored_.areas.at(area - areas.begin())->contents()) {
+    std::set<Id>& feeder_ids = feeder_ids_by_substation[contents.substation_id()];
+    for (const FeederContents::Member& member : contents.members()) {
+      if (get_expiry_id(member.plan()) < destination_.expiry_id) {
+        feeder_ids.insert(member.feeder_id());
+      }
+    }
+  }
+  for (const auto& [substation_id, feeder_ids] : feeder_ids_by_substation) {
+    update_feeders(substation_id, feeder_ids, planner);
+  }
+}
+
 std::map<Id, FeederContents::Member> LayoutWriter::extract_members(Id substation_id, AreaFeeders& area) {
   std::map<Id, FeederContents::Member> members;
   for (auto entry = area.begin(); entry != area.end();) {
@@ -113,7 +127,7 @@ std::map<Id, FeederContents::Member> LayoutWriter::extract_members(Id substation
 BlobReference LayoutWriter::add_member_plan(const grid::FeederPlan& feeder_plan, Id group_id) {
   Plan plan;
   plan.set_feeder(grid::encode_feeder_plan(feeder_plan));
-  return add_blob(encode_record(std::move(plan)), group_id);
+  return add_blob(encode_record(std::move(plan)), group_id, destination_.expiry_id);
 }
 
 void LayoutWriter::add_group(FeederContents contents, AreaFeeders& area) {
@@ -121,7 +135,9 @@ void LayoutWriter::add_group(FeederContents contents, AreaFeeders& area) {
   FeederLayout group;
   Plan plan;
   std::set<Index> streams;
+  SnapshotId expiry_id = destination_.expiry_id;
   for (const FeederContents::Member& member : contents.members()) {
+    expiry_id = std::min(expiry_id, get_expiry_id(member.plan()));
     group.mutable_zone_ids()->MergeFrom(member.zone_ids());
     group.set_cost(group.cost() + member.cost());
     streams.insert(member.streams().begin(), member.streams().end());
@@ -129,7 +145,8 @@ void LayoutWriter::add_group(FeederContents contents, AreaFeeders& area) {
   }
   group.set_feeder_id(group_id);
   group.mutable_streams()->Assign(streams.begin(), streams.end());
-  *group.mutable_plan() = plan.members_size() == 1 ? plan.members(0) : add_blob(encode_record(plan), group_id);
+  *group.mutable_plan() =
+      plan.members_size() == 1 ? plan.members(0) : add_blob(encode_record(plan), group_id, expiry_id);
   area[group_id] = {std::move(group), std::move(contents)};
 }
 
@@ -137,21 +154,27 @@ std::vector<Blob> LayoutWriter::finish_layout() {
   for (auto& [area, feeders] : changed_areas_) {
     Layout layout;
     std::set<Index> source_areas;
+    SnapshotId expiry_id = destination_.expiry_id;
     for (auto& [feeder_id, entry] : feeders) {
       auto& [feeder, contents] = entry;
       for (const Index stream : feeder.streams()) {
         source_areas.insert(directory_->stream_areas(static_cast<int>(stream)));
       }
+      expiry_id = std::min(expiry_id, get_expiry_id(feeder.plan()));
       feeder.set_area(area);
       feeder.set_index_in_area(layout.feeders_size());
       layout.mutable_feeders()->Add(std::move(feeder));
       layout.mutable_contents()->Add(std::move(contents));
     }
     LayoutIndex::Entry& entry = *index_.mutable_areas(static_cast<int>(area));
-    *entry.mutable_layout() = add_blob(encode_record(std::move(layout)), get_area_key(area));
+    *entry.mutable_layout() = add_blob(encode_record(std::move(layout)), get_area_key(area), expiry_id);
     entry.mutable_source_areas()->Assign(source_areas.begin(), source_areas.end());
   }
-  add_blob(encode_record(std::move(index_)), kLayoutIndexKey);
+  SnapshotId expiry_id = destination_.expiry_id;
+  for (const LayoutIndex::Entry& area : index_.areas()) {
+    expiry_id = std::min(expiry_id, get_expiry_id(area.layout()));
+  }
+  add_blob(encode_record(std::move(index_)), kLayoutIndexKey, expiry_id);
   return std::exchange(blobs_, {});
 }
 
@@ -167,10 +190,12 @@ LayoutWriter::AreaFeeders& LayoutWriter::get_changed_area(Index area) {
   return entry->second;
 }
 
-BlobReference LayoutWriter::add_blob(std::string content, std::int64_t placement_key) {
-  Blob blob = make_blob(std::move(content), kPermanentSnapshotId, select_nodes(stores_, placement_key, kCopyCount));
+BlobReference LayoutWriter::add_blob(std::string content, std::int64_t placement_key, SnapshotId expiry_id) {
+  Blob blob = make_blob(std::move(content), expiry_id == kNoExpiry ? kPermanentSnapshotId : expiry_id,
+                        select_nodes(destination_.stores, placement_key, kCopyCount));
   const auto stored = stored_references_.find(blob.reference().digest());
-  return stored != stored_references_.end() ? *stored->second : blobs_.emplace_back(std::move(blob)).reference();
+  const bool is_stored = stored != stored_references_.end() && get_expiry_id(*stored->second) >= expiry_id;
+  return is_stored ? *stored->second : blobs_.emplace_back(std::move(blob)).reference();
 }
 
 }  // namespace gridse::protocol

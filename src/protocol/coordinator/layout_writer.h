@@ -7,20 +7,30 @@
 #include "grid/planning/incremental_planner.h"
 #include "protocol/cluster.h"
 #include "protocol/layout_cache.h"
+#include "protocol/topology_record.h"
 
 namespace gridse::protocol {
+
+struct BlobDestination {
+  std::vector<NodeDescription> stores;
+  // The snapshot with which new plans expire.
+  SnapshotId expiry_id = kNoExpiry;
+};
 
 class LayoutWriter {
  public:
   // Starts with the feeders of `stored`. It must outlive the writer.
-  LayoutWriter(const NetworkLayout& stored, std::vector<NodeDescription> stores);
+  LayoutWriter(const NetworkLayout& stored, BlobDestination destination);
 
   // Starts a model without feeders. Blobs that `stored` has are still reused.
   void replace_model(const Model& model, std::shared_ptr<const Directory> directory);
   // Plans these feeders of the substation again. A feeder without buses is removed.
   void update_feeders(Id substation_id, const std::set<Id>& feeder_ids, const grid::IncrementalPlanner& planner);
+  // In the area that expires first, replaces every blob that expires before the destination's expiry_id.
+  void renew_area(const grid::IncrementalPlanner& planner);
 
-  // Returns the blobs that `stored` lacks. The last is the LayoutIndex.
+  // Returns the blobs that `stored` lacks. Each expires no later than any that it refers to. The last is the
+  // LayoutIndex.
   std::vector<Blob> finish_layout();
 
  private:
@@ -34,10 +44,10 @@ class LayoutWriter {
   // The blob has the stores of the group, to which workers and gateways are connected.
   BlobReference add_member_plan(const grid::FeederPlan& feeder_plan, Id group_id);
   void add_group(FeederContents contents, AreaFeeders& area);
-  BlobReference add_blob(std::string content, std::int64_t placement_key);
+  BlobReference add_blob(std::string content, std::int64_t placement_key, SnapshotId expiry_id);
 
   const NetworkLayout& stored_;
-  std::vector<NodeDescription> stores_;
+  BlobDestination destination_;
   std::unordered_map<std::string_view, const BlobReference*> stored_references_;  // by digest
   std::shared_ptr<const Directory> directory_;
   LayoutIndex index_;

@@ -9,7 +9,25 @@
 
 namespace gridse::protocol {
 
-// Archives `record_count` records at a time while etcd holds at least twice as many. Stops at the first failure.
-void archive_old_records(CoordinatorContext& context, const LogKeys& keys, std::size_t record_count);
+class LogArchiver {
+ public:
+  // An archive has `record_count` records, or fewer that reach kLogPageBytes.
+  LogArchiver(CoordinatorContext& context, const LogKeys& keys, std::size_t record_count)
+      : context_(context), keys_(keys), record_count_(record_count) {}
+
+  // Writes archives while etcd holds enough records for two, and stops at the first failure. Does nothing while an
+  // earlier call is at work.
+  void archive_old_records();
+
+ private:
+  void archive_next_records(const std::vector<KeyValue>& archives);
+  void merge_archives(std::span<const KeyValue> archives);
+  void replace_records(std::span<const KeyValue> records, std::uint32_t level);
+
+  CoordinatorContext& context_;
+  LogKeys keys_;
+  std::size_t record_count_;
+  bool is_running_ = false;
+};
 
 }  // namespace gridse::protocol

@@ -3,35 +3,50 @@
 #include <algorithm>
 
 #include "protocol/record_codec.h"
+#include "protocol/topology_record.h"
 
 namespace gridse::protocol {
 namespace {
 
-constexpr std::size_t kRequestCountLimit = 256;
 constexpr Duration kRequestTimeout{10'000};
+
+TopologyReply make_reply(const TopologyRecord& record, const TopologyRequest& request) {
+  TopologyReply reply;
+  if (is_record_of_request(record, request)) {
+    *reply.mutable_record() = record;
+  } else {
+    reply.set_conflict_reason(fmt::format("request_id \"{}\" already created topology version {} with a different {}",
+                                          record.request_id(), record.version(),
+                                          is_activation(record) ? "model" : "update"));
+  }
+  return reply;
+}
 
 }  // namespace
 
-bool is_record_of_request(const TopologyRecord& record, const TopologyRequest& request) {
-  return record.request_id() == request.request_id() && record.update_json() == request.update_json() &&
-         (is_activation(record) ? record.network_digest() : "") == request.network_digest();
-}
-
 void RequestQueue::add_request(const std::string& gateway, const TopologyRequest& request) {
-  Entry entry{gateway, request, environment_.get_monotonic_time() + kRequestTimeout};
-  if (const auto existing = find_call(request.call_id()); existing != entries_.end()) {
-    if (request.model_version() >= existing->request.model_version()) {
-      *existing = std::move(entry);
-    }
-  } else if (entries_.size() < kRequestCountLimit) {
-    entries_.push_back(std::move(entry));
+  const Duration expiry_time = environment_.get_monotonic_time() + kRequestTimeout;
+  if (const auto existing = entries_by_call_.find(request.call_id()); existing != entries_by_call_.end()) {
+    Entry& entry = *existing->second;
+    entry.request.set_model_version(std::max(entry.request.model_version(), request.model_version()));
+    entry.expiry_time = expiry_time;
+  } else if (entries_.size() < kRequestCountLimit && byte_count_ + request.update_json().size() <= kUpdateByteLimit) {
+    byte_count_ += request.update_json().size();
+    entries_by_call_[request.call_id()] = entries_.insert(entries_.end(), {gateway, request, expiry_time});
+  } else {
+    TopologyReply reply;
+    reply.set_is_queue_full(true);
+    send_reply({gateway, request}, std::move(reply));
   }
 }
 
 void RequestQueue::remove_expired_requests(TopologyVersion model_version) {
-  std::erase_if(entries_, [&](const Entry& entry) {
-    return entry.expiry_time < environment_.get_monotonic_time() || entry.request.model_version() < model_version;
-  });
+  const Duration time = environment_.get_monotonic_time();
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    if (const Entry& entry = *next++; entry.expiry_time < time || entry.request.model_version() < model_version) {
+      take_request(entry.request.call_id());
+    }
+  }
 }
 
 const TopologyRequest* RequestQueue::find_request(const std::function<bool(const TopologyRequest&)>& predicate) const {
@@ -39,39 +54,39 @@ const TopologyRequest* RequestQueue::find_request(const std::function<bool(const
   return entry == entries_.end() ? nullptr : &entry->request;
 }
 
-void RequestQueue::answer_requests(const TopologyRecord& record) {
-  std::erase_if(entries_, [&](const Entry& entry) {
-    if (entry.request.request_id() != record.request_id()) {
-      return false;
+void RequestQueue::answer_requests(const std::vector<TopologyRecord>& records) {
+  std::unordered_map<std::string_view, const TopologyRecord*> records_by_request;
+  for (const TopologyRecord& record : records) {
+    records_by_request[record.request_id()] = &record;
+  }
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const Entry& entry = *next++;
+    if (const auto record = records_by_request.find(entry.request.request_id()); record != records_by_request.end()) {
+      send_reply(entry, make_reply(*record->second, entry.request));
+      take_request(entry.request.call_id());
     }
-    TopologyReply reply;
-    if (is_record_of_request(record, entry.request)) {
-      *reply.mutable_record() = record;
-    } else {
-      reply.set_conflict_reason(fmt::format("request_id \"{}\" already created topology version {} with a different {}",
-                                            record.request_id(), record.version(),
-                                            is_activation(record) ? "model" : "update"));
-    }
-    send_reply(entry, std::move(reply));
-    return true;
-  });
-}
-
-void RequestQueue::refuse_request(const TopologyRequest& request, const std::string& reason) {
-  if (const auto entry = find_call(request.call_id()); entry != entries_.end()) {
-    TopologyReply reply;
-    reply.set_invalid_reason(reason);
-    reply.set_model_version(request.model_version());
-    send_reply(*entry, std::move(reply));
-    entries_.erase(entry);
   }
 }
 
-std::deque<RequestQueue::Entry>::iterator RequestQueue::find_call(std::uint64_t call_id) {
-  return std::ranges::find(entries_, call_id, [](const Entry& entry) { return entry.request.call_id(); });
+RequestQueue::Entry RequestQueue::take_request(std::uint64_t call_id) {
+  const auto position = entries_by_call_.extract(call_id).mapped();
+  Entry entry = std::move(*position);
+  entries_.erase(position);
+  byte_count_ -= entry.request.update_json().size();
+  return entry;
+}
+
+void RequestQueue::send_refusal(const Entry& entry, const std::string& reason) {
+  TopologyReply reply;
+  reply.set_invalid_reason(reason);
+  reply.set_model_version(entry.request.model_version());
+  send_reply(entry, std::move(reply));
 }
 
 void RequestQueue::send_reply(const Entry& entry, TopologyReply reply) {
+  if (entry.gateway.empty()) {
+    return;
+  }
   Envelope message;
   reply.set_call_id(entry.request.call_id());
   *message.mutable_topology_reply() = std::move(reply);

@@ -3,40 +3,49 @@
 // The topology requests that a coordinator has not answered, in order of arrival. A request expires unless its gateway
 // repeats it.
 
-#include <deque>
+#include <list>
+#include <unordered_map>
 
 #include "protocol/cluster.h"
 #include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
 
-bool is_record_of_request(const TopologyRecord& record, const TopologyRequest& request);
-
 class RequestQueue {
  public:
-  explicit RequestQueue(Environment& environment) : environment_(environment) {}
+  static constexpr std::size_t kRequestCountLimit = 4096;
+  static constexpr std::size_t kUpdateByteLimit = 128'000'000;
 
-  void add_request(const std::string& gateway, const TopologyRequest& request);
-  // Also removes those for a model before `model_version`, which their gateways repeat if they are still pending.
-  void remove_expired_requests(TopologyVersion model_version);
-  // Returns the oldest request that satisfies `predicate`, or nullptr.
-  [[nodiscard]] const TopologyRequest* find_request(const std::function<bool(const TopologyRequest&)>& predicate) const;
-  // Answers the requests that have the record's request_id.
-  void answer_requests(const TopologyRecord& record);
-  void refuse_request(const TopologyRequest& request, const std::string& reason);
-
- private:
   struct Entry {
+    // Empty for a request of the coordinator itself, which gets no reply.
     std::string gateway;
     TopologyRequest request;
     Duration expiry_time;
   };
 
-  std::deque<Entry>::iterator find_call(std::uint64_t call_id);
+  explicit RequestQueue(Environment& environment) : environment_(environment) {}
+
+  // Replies at once if the queue is full.
+  void add_request(const std::string& gateway, const TopologyRequest& request);
+  // Also removes those for a model before `model_version`, which their gateways repeat if they are still pending.
+  void remove_expired_requests(TopologyVersion model_version);
+  [[nodiscard]] const std::list<Entry>& get_entries() const { return entries_; }
+  // Returns the oldest request that satisfies `predicate`, or nullptr.
+  [[nodiscard]] const TopologyRequest* find_request(const std::function<bool(const TopologyRequest&)>& predicate) const;
+  // Answers the requests that have the request_id of one of `records`.
+  void answer_requests(const std::vector<TopologyRecord>& records);
+  // Removes a queued request without a reply.
+  Entry take_request(std::uint64_t call_id);
+  void send_refusal(const Entry& entry, const std::string& reason);
+
+ private:
   void send_reply(const Entry& entry, TopologyReply reply);
 
   Environment& environment_;
-  std::deque<Entry> entries_;
+  std::list<Entry> entries_;
+  std::unordered_map<std::uint64_t, std::list<Entry>::iterator> entries_by_call_;
+  // Of the updates of `entries_`.
+  std::size_t byte_count_ = 0;
 };
 
 }  // namespace gridse::protocol

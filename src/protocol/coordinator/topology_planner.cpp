@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "common/compression.h"
+#include "protocol/compiled_model.h"
 #include "protocol/placement.h"
 #include "protocol/record_codec.h"
 
@@ -41,6 +41,10 @@ std::string format_update(const grid::TopologyChange& change) {
   return change.empty() ? "" : grid::format_topology_change(change);
 }
 
+grid::TopologyChange parse_update(const grid::IncrementalPlanner& planner, std::string_view update_json) {
+  return update_json.empty() ? grid::TopologyChange() : planner.parse_change(update_json);
+}
+
 }  // namespace
 
 std::vector<BlobReference> list_planner_blobs(const Model& model) {
@@ -52,19 +56,47 @@ std::vector<BlobReference> list_planner_blobs(const Model& model) {
 TopologyPlanner::TopologyPlanner(Model model, std::span<const std::string_view> contents)
     : model_(std::move(model)),
       directory_(decode_shared_record<Directory>(contents.front())),
-      planner_(grid::decode_planning_model([contents, index = 0U]() mutable {
-        return decompress_content(contents[check_stored_index("planner chunk", ++index, contents.size())]);
-      })) {}
+      planner_(decode_planner_chunks(contents.subspan(1))) {}
 
 TopologyPlanner::TopologyPlanner(std::span<const Blob> model_blobs)
     : TopologyPlanner(decode_record<Model>(model_blobs.back().content()), select_planner_contents(model_blobs)) {}
 
-void TopologyPlanner::apply_recorded_change(std::string_view update_json) {
-  planner_.apply_change(planner_.parse_change(update_json));
+void TopologyPlanner::set_first_version(TopologyVersion version, std::string_view update_json) {
+  planner_.apply_change(parse_update(planner_, update_json));
+  first_version_ = state_version_ = feeder_version_ = version;
 }
 
-std::vector<Blob> TopologyPlanner::plan_network(const NetworkLayout& stored_layout, const Stores& stores) const {
-  LayoutWriter writer(stored_layout, stores);
+void TopologyPlanner::add_next_version(std::string_view update_json) {
+  steps_.push_back(parse_update(planner_, update_json));
+}
+
+void TopologyPlanner::discard_versions_before(TopologyVersion version) {
+  version = std::min(version, get_last_version());
+  // The next layout is derived from `version` at the earliest, so this shortens its planning.
+  if (feeder_version_ < version) {
+    update_feeders_to(version);
+  }
+  for (seek_version(std::max(state_version_, version)); first_version_ < version; ++first_version_) {
+    steps_.pop_front();
+  }
+}
+
+void TopologyPlanner::seek_version(TopologyVersion version) {
+  while (state_version_ != version) {
+    const TopologyVersion lower_version = state_version_ < version ? state_version_++ : --state_version_;
+    grid::TopologyChange& step = steps_.at(lower_version - first_version_);
+    step = planner_.set_states(step);
+  }
+}
+
+std::vector<Id> TopologyPlanner::update_feeders_to(TopologyVersion version) {
+  seek_version(version);
+  return std::exchange(feeder_version_, version) == version ? std::vector<Id>() : planner_.update_feeders();
+}
+
+std::vector<Blob> TopologyPlanner::plan_network(const NetworkLayout& stored_layout,
+                                                const BlobDestination& destination) const {
+  LayoutWriter writer(stored_layout, destination);
   writer.replace_model(model_, directory_);
   FeederGroups groups;
   add_to_groups(planner_.list_feeder_ids(), groups);
@@ -74,39 +106,55 @@ std::vector<Blob> TopologyPlanner::plan_network(const NetworkLayout& stored_layo
   return writer.finish_layout();
 }
 
-std::vector<Blob> TopologyPlanner::plan_change(std::string_view update_json, const NetworkLayout& stored_layout,
-                                               const Stores& stores) {
-  const grid::TopologyChange change = planner_.parse_change(update_json);
-  const auto [feeder_ids, inverse] = planner_.apply_change(change);
-  // A feeder may exist only before or only after the change.
-  FeederGroups groups;
-  for (const grid::TopologyChange* step : {&inverse, &change}) {
-    planner_.apply_change(*step);
-    add_to_groups(feeder_ids, groups);
+std::vector<Blob> TopologyPlanner::plan_version(TopologyVersion version, TopologyVersion stored_version,
+                                                const NetworkLayout& stored_layout,
+                                                const BlobDestination& destination) {
+  if (stored_version < first_version_) {
+    update_feeders_to(version);
+    return plan_network(stored_layout, destination);
   }
-  LayoutWriter writer(stored_layout, stores);
+  update_feeders_to(stored_version);
+  LayoutWriter writer(stored_layout, destination);
+  if (version == stored_version) {
+    writer.renew_area(planner_);
+    return writer.finish_layout();
+  }
+  const std::vector<Id> feeder_ids = update_feeders_to(version);
+  // A feeder may exist in only one of the two versions.
+  FeederGroups groups;
+  add_to_groups(feeder_ids, groups);
+  for (const std::shared_ptr<const Layout>& area : stored_layout.areas) {
+    for (const FeederContents& contents : area->contents()) {
+      for (const FeederContents::Member& member : contents.members()) {
+        if (std::ranges::binary_search(feeder_ids, member.feeder_id())) {
+          groups[contents.substation_id()].insert(member.feeder_id());
+        }
+      }
+    }
+  }
   for (const auto& [substation_id, group] : groups) {
     writer.update_feeders(substation_id, group, planner_);
   }
-  planner_.apply_change(inverse);
   return writer.finish_layout();
 }
 
-std::vector<Blob> TopologyPlanner::plan_activation(const TopologyPlanner& previous,
+std::vector<Blob> TopologyPlanner::plan_activation(TopologyPlanner& previous,
                                                    const ModelActivation& previous_activation,
                                                    const NetworkLayout& stored_layout, const Stores& stores) {
+  previous.seek_version(previous.get_last_version());
   ModelActivation activation = merge_changed_streams(
       previous_activation, grid::find_changed_streams(previous.list_stream_sensors(), list_stream_sensors()));
   const grid::TopologyChange retained = planner_.compute_retained_states(previous.planner_);
   activation.set_update_json(format_update(retained));
   std::vector blobs{make_permanent_blob(encode_record(std::move(activation)), stores)};
   const grid::TopologyChange inverse = planner_.apply_change(retained).inverse;
-  std::ranges::move(plan_network(stored_layout, stores), std::back_inserter(blobs));
+  std::ranges::move(plan_network(stored_layout, {stores}), std::back_inserter(blobs));
   planner_.apply_change(inverse);
   return blobs;
 }
 
-Blob TopologyPlanner::make_checkpoint(const Stores& stores) const {
+Blob TopologyPlanner::make_checkpoint(const Stores& stores) {
+  seek_version(get_last_version());
   StateCheckpoint checkpoint;
   checkpoint.set_update_json(format_update(planner_.get_cumulative_change()));
   return make_permanent_blob(encode_record(std::move(checkpoint)), stores);

@@ -1,7 +1,9 @@
 #pragma once
 
-// Holds the network at one topology version and turns it into plan and layout blobs. Its methods run in compute tasks,
-// one at a time.
+// Holds the network at consecutive topology versions of one model, and turns any of them into plan and layout blobs.
+// Its methods run in compute tasks, one at a time.
+
+#include <deque>
 
 #include "grid/model_transition.h"
 #include "grid/planning/incremental_planner.h"
@@ -22,30 +24,50 @@ class TopologyPlanner {
   explicit TopologyPlanner(std::span<const Blob> model_blobs);
 
   [[nodiscard]] const Model& get_model() const { return model_; }
-  // Advances to the next version in the log.
-  void apply_recorded_change(std::string_view update_json);
+  // Throws InputError for an invalid change. That does not depend on the states, so it may run during any other method.
+  void validate_update(std::string_view update_json) const { std::ignore = planner_.parse_change(update_json); }
 
-  // Returns the blobs that `stored_layout` lacks. The last is the LayoutIndex.
-  [[nodiscard]] std::vector<Blob> plan_network(const NetworkLayout& stored_layout, const Stores& stores) const;
-  // The same for the network with one more change, which is then undone. `stored_layout` must be that of the current
-  // version. Throws InputError for an invalid change.
-  std::vector<Blob> plan_change(std::string_view update_json, const NetworkLayout& stored_layout, const Stores& stores);
-  // The same for this model with the states that it retains from `previous`, preceded by the ModelActivation.
-  std::vector<Blob> plan_activation(const TopologyPlanner& previous, const ModelActivation& previous_activation,
+  // `update_json` leads from the model's file to `version`. Here and below, an update may be empty.
+  void set_first_version(TopologyVersion version, std::string_view update_json);
+  void add_next_version(std::string_view update_json);
+  // Keeps at least the last version.
+  void discard_versions_before(TopologyVersion version);
+
+  // Returns the blobs of the current feeders that `stored_layout` lacks. The last is the LayoutIndex.
+  [[nodiscard]] std::vector<Blob> plan_network(const NetworkLayout& stored_layout,
+                                               const BlobDestination& destination) const;
+  // The same for `version`. `stored_layout` must be that of `stored_version`, which is not later. If the two versions
+  // are equal, it renews one area.
+  std::vector<Blob> plan_version(TopologyVersion version, TopologyVersion stored_version,
+                                 const NetworkLayout& stored_layout, const BlobDestination& destination);
+  // The same for this model with the states that it retains from the last version of `previous`, preceded by the
+  // ModelActivation.
+  std::vector<Blob> plan_activation(TopologyPlanner& previous, const ModelActivation& previous_activation,
                                     const NetworkLayout& stored_layout, const Stores& stores);
-  // Returns the blob for TopologyRecord.checkpoint of the current version.
-  [[nodiscard]] Blob make_checkpoint(const Stores& stores) const;
+  // Returns the blob for TopologyRecord.checkpoint of the last version.
+  Blob make_checkpoint(const Stores& stores);
 
  private:
   // By substation ID.
   using FeederGroups = std::map<Id, std::set<Id>>;
 
+  [[nodiscard]] TopologyVersion get_last_version() const { return first_version_ + std::ssize(steps_); }
+  // Sets the states of `planner_`, without updating its feeders.
+  void seek_version(TopologyVersion version);
+  // Returns the feeders whose plans may differ from those of `feeder_version_`.
+  std::vector<Id> update_feeders_to(TopologyVersion version);
   void add_to_groups(std::span<const Id> feeder_ids, FeederGroups& groups) const;
   [[nodiscard]] grid::StreamSensors list_stream_sensors() const;
 
   Model model_;
   std::shared_ptr<const Directory> directory_;
   grid::IncrementalPlanner planner_;
+  TopologyVersion first_version_ = 0;
+  // That of the states of `planner_`, and that of its feeders.
+  TopologyVersion state_version_ = 0;
+  TopologyVersion feeder_version_ = 0;
+  // One between each two versions. It leads away from `state_version_`.
+  std::deque<grid::TopologyChange> steps_;
 };
 
 }  // namespace gridse::protocol

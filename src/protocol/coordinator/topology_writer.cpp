@@ -3,299 +3,276 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <variant>
+#include <unordered_set>
 
 #include "protocol/coordinator/log_writer.h"
 
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kBlobTimeout{30'000};
-constexpr Duration kRetryDelay{10};
-constexpr std::size_t kVersionsPerRead = 256;
+// About one archive of ordinary records.
+constexpr std::size_t kBytesPerArchiveCheck = kLogPageBytes / 8;
 
-void set_effective_snapshot(const ClusterDescription& cluster, const CommitRecord& commit_head,
-                            const TopologyRecord& topology_head, TopologyRecord& record) {
-  const SnapshotId requested_id = cluster.round_up_to_snapshot(
-      record.has_effective_time_ms() ? record.effective_time_ms()
-                                     : record.recorded_time_ms() + kClockLagTolerance.count());
-  const SnapshotId undecided_id = commit_head.snapshot_id() + cluster.period.count();
-  const SnapshotId effective_id = std::max({requested_id, undecided_id, topology_head.effective_snapshot_id()});
-  record.set_effective_snapshot_id(effective_id);
-
-  // If the previous version starts later than requested, undecided snapshots miss this change as well.
-  const SnapshotId last_missed_id = effective_id > undecided_id ? effective_id - cluster.period.count()
-                                                                : commit_head.last_publication().snapshot_id();
-  if (record.has_effective_time_ms() && last_missed_id > 0 && requested_id <= last_missed_id) {
-    record.mutable_too_late_for()->set_first_snapshot_id(requested_id);
-    record.mutable_too_late_for()->set_last_snapshot_id(last_missed_id);
-  }
-}
-
-TopologyRecord make_record(const TopologyRequest& request) {
-  TopologyRecord record;
-  record.set_request_id(request.request_id());
-  record.set_author(request.author());
-  record.set_update_json(request.update_json());
-  if (request.has_effective_time_ms()) {
-    record.set_effective_time_ms(request.effective_time_ms());
-  }
-  return record;
+void set_activated_model(const TopologyRecord& proposal, TopologyRecord& record) {
+  *record.mutable_model() = proposal.model();
+  record.set_network_digest(proposal.network_digest());
+  record.set_model_version(record.version());
+  *record.mutable_activation() = proposal.activation();
+  *record.mutable_base_layout() = proposal.base_layout();
+  record.clear_base_layout_version();
+  record.clear_checkpoint();
+  record.clear_checkpoint_version();
 }
 
 }  // namespace
 
 bool TopologyWriter::has_pending_change(SnapshotId snapshot_id) const {
-  return requests_.find_request([snapshot_id](const TopologyRequest& request) {
-    return request.has_effective_time_ms() && request.effective_time_ms() <= snapshot_id;
-  }) != nullptr;
+  const std::optional<TopologyEntry>& head = context_.view.get_heads().topology;
+  return head && head->record.effective_snapshot_id() <= snapshot_id &&
+         requests_.find_request([snapshot_id](const TopologyRequest& request) {
+           return request.has_effective_time_ms() && request.effective_time_ms() <= snapshot_id;
+         }) != nullptr;
 }
 
 void TopologyWriter::advance_writer() {
   const LogHeads& heads = context_.view.get_heads();
   if (!heads.topology) {
-    if (load_initial_version_ && !is_step_in_flight_) {
+    if (options_.load_initial_version && !is_step_in_flight_) {
       create_initial_version();
     }
     return;
   }
-  const TopologyRecord& head = heads.topology->record;
-  requests_.answer_requests(head);
-  requests_.remove_expired_requests(head.model_version());
-  if (is_step_in_flight_) {
+  if (!heads.commit) {
     return;
   }
-  if (model_version_ < head.model_version()) {
-    adopt_model(head);
-  } else if (planner_version_ < head.version()) {
-    read_new_versions(*heads.topology);
-  } else if (heads.commit) {
-    serve_requests(head);
+  const TopologyRecord& head = heads.topology->record;
+  requests_.remove_expired_requests(head.model_version());
+  index_new_versions(head);
+  answer_repeated_requests();
+  adopt_model(head);
+  layouts_.advance_publisher(head, heads.commit->record);
+  if (!is_step_in_flight_ && planners_.contains(head.model_version()) &&
+      index_.get_next_version(head) > head.version()) {
+    serve_requests(head, heads.commit->record);
+  }
+  for (auto& [model_version, driver] : planners_) {
+    driver.advance_driver();
   }
 }
 
 void TopologyWriter::create_initial_version() {
   if (proposal_) {
-    append_proposal(*proposal_);
+    append_versions({*proposal_});
     return;
   }
   is_step_in_flight_ = true;
-  run_task(context_.environment, std::bind_front(load_initial_version_, context_.stores),
-           [this](InitialVersion version) { store_proposal(std::move(version.record), std::move(version.blobs)); });
+  run_task(context_.environment, std::bind_front(options_.load_initial_version, context_.stores),
+           [this](InitialVersion version) {
+             version.record.set_version(kInitialTopologyVersion);
+             version.record.set_period_ms(context_.cluster.period.count());
+             store_proposal(std::move(version.record), std::move(version.blobs));
+           });
 }
 
 // The versions before the checkpoint or the activation are not needed, because both record the states that they led to.
 void TopologyWriter::adopt_model(const TopologyRecord& head) {
+  const TopologyRecord* oldest =
+      context_.view.find_topology_record(context_.view.get_decided_snapshot_id() + context_.cluster.period.count());
+  if (oldest == nullptr) {
+    return;
+  }
+  std::erase_if(planners_, [oldest](const auto& entry) {
+    return entry.first < oldest->model_version() && !entry.second.is_task_running();
+  });
+  if (planners_.contains(head.model_version())) {
+    return;
+  }
   if (!loader_.has_model(head.model())) {
     loader_.start_loading(head.model());
   }
   const std::shared_ptr<TopologyPlanner> planner = loader_.find_planner(head.model());
-  std::optional<std::string> update_json;
-  if (head.has_checkpoint()) {
-    if (const auto checkpoint = checkpoints_.find_or_load(head.checkpoint())) {
-      update_json = checkpoint->update_json();
+  std::optional<PlannerDriver::Start> start;
+  if (oldest->model_version() == head.model_version() && oldest->has_checkpoint()) {
+    if (const auto checkpoint = checkpoints_.find_or_load(oldest->checkpoint())) {
+      start = {head.model_version(), oldest->checkpoint_version(), checkpoint->update_json()};
     }
   } else if (const auto activation = context_.view.find_activation(head)) {
-    update_json = activation->update_json();
+    start = {head.model_version(), head.model_version(), activation->update_json()};
   }
-  if (planner && update_json) {
+  // A step in flight may be planning an activation with this planner.
+  if (planner && start && !is_step_in_flight_) {
     spdlog::info("using the network model of topology version {}", head.model_version());
     loader_.discard_model();
-    planner_ = planner;
-    model_version_ = head.model_version();
-    apply_updates({*update_json}, std::max(model_version_, head.checkpoint_version()));
+    planners_.try_emplace(head.model_version(), context_, planner, *start, options_.archive_record_count);
   }
 }
 
-void TopologyWriter::read_new_versions(const TopologyEntry& head) {
-  is_step_in_flight_ = true;
-  if (head.record.version() == planner_version_ + 1) {
-    apply_versions({head});
+void TopologyWriter::index_new_versions(const TopologyRecord& head) {
+  const TopologyVersion next_version = index_.get_next_version(head);
+  if (next_version > head.version() || std::exchange(is_indexing_, true)) {
     return;
   }
-  // A version after `head` may have another model.
-  const auto count = std::min<std::size_t>(kVersionsPerRead, head.record.version() - planner_version_);
-  context_.view.get_log_reader().read_topologies(planner_version_ + 1, count, [this](const auto& entries) {
-    if (entries && !entries->empty()) {
-      apply_versions(*entries);
-    } else {
-      finish_step(kRetryDelay);
+  context_.view.read_versions(next_version, head.version(), [this](const std::vector<TopologyRecord>& records) {
+    is_indexing_ = false;
+    context_.trigger.schedule_run(records.empty() ? kTopologyRetryDelay : Duration(0));
+    for (const TopologyRecord& record : records) {
+      index_.add_record(record);
+      new_byte_count_ += record.ByteSizeLong();
+    }
+    requests_.answer_requests(records);
+    if (new_byte_count_ >= kBytesPerArchiveCheck) {
+      new_byte_count_ = 0;
+      archiver_.archive_old_records();
     }
   });
 }
 
-void TopologyWriter::apply_versions(const std::vector<TopologyEntry>& entries) {
-  std::vector<std::string> updates;
-  for (const TopologyEntry& entry : entries) {
-    requests_.answer_requests(entry.record);
-    updates.push_back(entry.record.update_json());
+void TopologyWriter::answer_repeated_requests() {
+  if (is_reading_repeated_requests_) {
+    return;
   }
-  apply_updates(std::move(updates), entries.back().record.version());
+  std::set<TopologyVersion> versions;
+  for (const RequestQueue::Entry& entry : requests_.get_entries()) {
+    if (const std::optional<TopologyVersion> version = index_.find_version(entry.request.request_id())) {
+      versions.insert(*version);
+    }
+  }
+  if (versions.empty()) {
+    return;
+  }
+  is_reading_repeated_requests_ = true;
+  context_.view.read_versions(*versions.begin(), *versions.rbegin(),
+                              [this](const std::vector<TopologyRecord>& records) {
+                                is_reading_repeated_requests_ = false;
+                                context_.trigger.schedule_run(records.empty() ? kTopologyRetryDelay : Duration(0));
+                                requests_.answer_requests(records);
+                              });
 }
 
-void TopologyWriter::apply_updates(std::vector<std::string> updates, TopologyVersion version) {
-  std::erase(updates, "");
-  proposal_.reset();
-  is_step_in_flight_ = true;
-  run_task(
-      context_.environment,
-      [planner = planner_, updates = std::move(updates), version] {
-        for (const std::string& update_json : updates) {
-          planner->apply_recorded_change(update_json);
-        }
-        return version;
-      },
-      [this](TopologyVersion applied_version) {
-        planner_version_ = applied_version;
-        finish_step();
-      });
-}
-
-void TopologyWriter::serve_requests(const TopologyRecord& head) {
-  const TopologyRequest* activation = requests_.find_request(&TopologyRequest::has_model);
-  // An activation follows a commit, which gives the other nodes most of a period to load the model and its plans.
-  const TopologyRequest* request = requests_.find_request([this](const TopologyRequest& candidate) {
-    return candidate.model_version() == model_version_ &&
-           (!candidate.has_model() || loader_.has_commit_since_load(candidate.model()));
+void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitRecord& commit_head) {
+  const TopologyRequest* activation = requests_.find_request([this](const TopologyRequest& request) {
+    return request.has_model() && !index_.find_version(request.request_id());
   });
   if (activation == nullptr) {
     loader_.discard_model();
+  } else if (!loader_.has_model(activation->model())) {
+    loader_.start_loading(activation->model());
   }
-  if (request == nullptr) {
-    if (activation != nullptr && !loader_.has_model(activation->model())) {
-      check_request_is_new(*activation, [this, model = activation->model()] { loader_.start_loading(model); });
+  const std::vector<const TopologyRequest*> requests = select_requests(head);
+  if (requests.empty()) {
+    return;
+  }
+  const std::int64_t time_ms = context_.get_time_ms();
+  const TopologyVersion window_start = index_.compute_window_start(time_ms);
+  std::vector<TopologyRecord> records;
+  for (const TopologyRequest* request : requests) {
+    TopologyRecord& record = records.emplace_back(
+        make_next_record(records.empty() ? head : records.back(), *request, context_.cluster, commit_head, time_ms));
+    record.set_first_recognized_version(window_start);
+    planners_.at(head.model_version()).attach_checkpoint(record);
+  }
+  if (const TopologyRequest& first = *requests.front(); first.has_model()) {
+    if (!proposal_ || proposal_->version() != head.version() + 1 ||
+        proposal_->model().digest() != first.model().digest()) {
+      plan_activation(first, head);
+      return;
     }
-  } else if (proposal_ && is_record_of_request(*proposal_, *request)) {
-    append_proposal(*proposal_);
-  } else if (const std::optional<Topology> topology = context_.view.find_newest_topology()) {
-    request->has_model() ? plan_activation(*request, head, topology->network)
-                         : plan_change(*request, head, topology->network);
+    set_activated_model(*proposal_, records.front());
   }
+  append_versions(std::move(records));
 }
 
-void TopologyWriter::plan_change(const TopologyRequest& request, const TopologyRecord& head,
-                                 std::shared_ptr<const NetworkLayout> layout) {
-  TopologyRecord record = make_record(request);
-  *record.mutable_model() = head.model();
-  record.set_network_digest(head.network_digest());
-  record.set_model_version(head.model_version());
-  if (head.has_checkpoint()) {
-    *record.mutable_checkpoint() = head.checkpoint();
+std::vector<const TopologyRequest*> TopologyWriter::select_requests(const TopologyRecord& head) {
+  std::vector<const TopologyRequest*> selected;
+  std::unordered_set<std::string_view> request_ids;
+  std::size_t byte_count = 0;
+  const std::list<RequestQueue::Entry>& entries = requests_.get_entries();
+  for (auto next = entries.begin(); next != entries.end() && selected.size() < kAppendRecordLimit;) {
+    const auto& [gateway, request, expiry_time] = *next++;
+    // An activation follows a commit, which gives the other nodes most of a period to load the model and its plans.
+    if (request.model_version() != head.model_version() || index_.find_version(request.request_id()) ||
+        request_ids.contains(request.request_id()) ||
+        (request.has_model() && !loader_.has_commit_since_load(request.model()))) {
+      continue;
+    }
+    if (request.has_model()) {
+      return selected.empty() ? std::vector{&request} : selected;
+    }
+    if (byte_count += request.update_json().size(); byte_count > kAppendByteLimit) {
+      context_.trigger.schedule_run();
+      break;
+    }
+    try {
+      if (!gateway.empty()) {
+        planners_.at(head.model_version()).validate_update(request.update_json());
+      }
+      request_ids.insert(request.request_id());
+      selected.push_back(&request);
+    } catch (const InputError& error) {
+      refuse_request(request.call_id(), error.what());
+    }
   }
-  const bool needs_checkpoint = head.version() % checkpoint_interval_ == 0;
-  record.set_checkpoint_version(needs_checkpoint ? head.version() : head.checkpoint_version());
-  if (head.has_activation()) {
-    *record.mutable_activation() = head.activation();
-  }
-  using BlobsOrError = std::variant<std::vector<Blob>, std::string>;
-  is_step_in_flight_ = true;
-  run_task(
-      context_.environment,
-      [planner = planner_, update_json = request.update_json(), layout = std::move(layout), stores = context_.stores,
-       needs_checkpoint]() -> BlobsOrError {
-        try {
-          std::vector<Blob> blobs = planner->plan_change(update_json, *layout, stores);
-          if (needs_checkpoint) {
-            blobs.insert(blobs.begin(), planner->make_checkpoint(stores));
-          }
-          return blobs;
-        } catch (const InputError& error) {
-          return error.what();
-        }
-      },
-      [this, record, request, needs_checkpoint](BlobsOrError result) mutable {
-        if (const std::string* error = std::get_if<std::string>(&result)) {
-          refuse_request(request, *error);
-          return;
-        }
-        auto& blobs = std::get<std::vector<Blob>>(result);
-        if (needs_checkpoint) {
-          *record.mutable_checkpoint() = blobs.front().reference();
-        }
-        store_proposal(std::move(record), std::move(blobs));
-      });
+  return selected;
 }
 
-void TopologyWriter::plan_activation(const TopologyRequest& request, const TopologyRecord& head,
-                                     std::shared_ptr<const NetworkLayout> layout) {
+void TopologyWriter::plan_activation(const TopologyRequest& request, const TopologyRecord& head) {
+  PlannerDriver& driver = planners_.at(head.model_version());
   const std::shared_ptr<const ModelActivation> previous_activation = context_.view.find_activation(head);
-  if (!previous_activation) {
+  const std::optional<Topology> topology = context_.view.find_newest_topology();
+  if (!previous_activation || !topology || !driver.is_ready(head.version())) {
     return;
   }
   std::shared_ptr<TopologyPlanner> planner;
   try {
     planner = loader_.find_planner(request.model());
   } catch (const InputError& error) {
-    refuse_request(request, error.what());
+    refuse_request(request.call_id(), error.what());
     return;
   }
-  TopologyRecord record = make_record(request);
-  *record.mutable_model() = request.model();
-  record.set_network_digest(planner->get_model().network_digest());
-  record.set_model_version(planner_version_ + 1);
+  TopologyRecord proposal;
+  proposal.set_version(head.version() + 1);
+  *proposal.mutable_model() = request.model();
+  proposal.set_network_digest(planner->get_model().network_digest());
   is_step_in_flight_ = true;
-  run_task(
-      context_.environment,
-      [planner, previous = planner_, previous_activation, layout = std::move(layout), stores = context_.stores] {
-        return planner->plan_activation(*previous, *previous_activation, *layout, stores);
+  driver.run_planner_task(
+      [planner, previous_activation, layout = topology->network, stores = context_.stores](TopologyPlanner& previous) {
+        return planner->plan_activation(previous, *previous_activation, *layout, stores);
       },
-      [this, record](std::vector<Blob> blobs) mutable {
+      [this, proposal](std::vector<Blob> blobs) {
+        TopologyRecord record = proposal;
         *record.mutable_activation() = blobs.front().reference();
         store_proposal(std::move(record), std::move(blobs));
       });
 }
 
 void TopologyWriter::store_proposal(TopologyRecord record, std::vector<Blob> blobs) {
-  record.set_version(planner_version_ + 1);
-  record.set_period_ms(context_.cluster.period.count());
   if (!blobs.empty()) {
-    *record.mutable_layout() = blobs.back().reference();
+    *record.mutable_base_layout() = blobs.back().reference();
     context_.blobs.cache_blob(blobs.back().content());
   }
-  context_.blobs.put_blobs(std::move(blobs), kBlobTimeout, [this, record = std::move(record)](bool is_durable) {
+  context_.blobs.put_blobs(std::move(blobs), kPlanWriteTimeout, [this, record = std::move(record)](bool is_durable) {
     if (is_durable) {
       proposal_ = record;
     }
-    finish_step();
+    finish_step(Duration(0));
   });
 }
 
-void TopologyWriter::append_proposal(TopologyRecord record) {
-  if (const LogHeads& heads = context_.view.get_heads(); heads.commit && heads.topology) {
-    record.set_recorded_time_ms(context_.get_time_ms());
-    set_effective_snapshot(context_.cluster, heads.commit->record, heads.topology->record, record);
-  }
+// Any answer of etcd changes the view, which starts the next step without the delay.
+void TopologyWriter::append_versions(std::vector<TopologyRecord> records) {
   is_step_in_flight_ = true;
-  append_topology(context_, std::move(record), std::bind_front(&TopologyWriter::answer_from_version, this));
+  append_topologies(context_, std::move(records), [this] { finish_step(kTopologyRetryDelay); });
 }
 
-void TopologyWriter::check_request_is_new(const TopologyRequest& request, Callback callback) {
-  is_step_in_flight_ = true;
-  look_up_request(context_, request.request_id(),
-                  [this, callback = std::move(callback)](bool is_new, std::optional<TopologyVersion> existing_version) {
-                    if (is_new) {
-                      callback();
-                    }
-                    answer_from_version(existing_version);
-                  });
-}
-
-void TopologyWriter::answer_from_version(std::optional<TopologyVersion> version) {
-  if (!version) {
-    finish_step(kRetryDelay);
-    return;
-  }
-  context_.view.get_log_reader().read_topologies(*version, 1, [this](const auto& entries) {
-    if (entries && !entries->empty()) {
-      requests_.answer_requests(entries->front().record);
-    }
-    finish_step();
-  });
-}
-
-// A repeated request may have been recorded under an earlier model, in which it was valid.
-void TopologyWriter::refuse_request(const TopologyRequest& request, const std::string& reason) {
-  check_request_is_new(request, [this, request, reason] { requests_.refuse_request(request, reason); });
+// The request may have been recorded under a later model, in which it is valid. So the refusal waits for a barrier, and
+// otherwise the gateway repeats the request.
+void TopologyWriter::refuse_request(std::uint64_t call_id, const std::string& reason) {
+  context_.view.get_log_reader().read_heads(
+      [this, entry = requests_.take_request(call_id), reason](const std::optional<LogHeads>& heads) {
+        if (heads && heads->topology && heads->topology->record.model_version() == entry.request.model_version()) {
+          requests_.send_refusal(entry, reason);
+        }
+      });
 }
 
 void TopologyWriter::finish_step(Duration delay) {

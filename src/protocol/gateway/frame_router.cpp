@@ -111,14 +111,15 @@ const FrameRouter::Receivers* FrameRouter::find_receivers(SnapshotId undecided_s
   if (record == nullptr || record->model_version() != model_version_) {
     return nullptr;
   }
-  if (record->version() == last_receivers_.version) {
+  const BlobReference layout = select_layout(view_.get_planned_layouts(), *record, undecided_snapshot_id).layout();
+  if (layout.digest() == last_receivers_.layout_digest) {
     return &last_receivers_;
   }
-  const std::shared_ptr<const LayoutIndex> index = view_.get_layouts().find_index(record->layout());
+  const std::shared_ptr<const LayoutIndex> index = view_.get_layouts().find_index(layout);
   if (!index) {
     return nullptr;
   }
-  Receivers receivers{record->version()};
+  Receivers receivers{layout.digest()};
   for (const Index area : list_receiving_areas(*index, area_)) {
     receivers.areas.push_back(view_.get_layouts().find_area(*index, area));
   }
@@ -178,7 +179,8 @@ void FrameRouter::route_frame(FrameState& state) {
   if (receivers == nullptr) {
     return;
   }
-  const std::tuple basis(receivers->version, view_.get_placement_revision(), view_.get_load_shedding().shed_fraction());
+  const std::tuple basis(receivers->layout_digest, view_.get_placement_revision(),
+                         view_.get_load_shedding().shed_fraction());
   if (std::exchange(state.routed_basis, basis) == basis) {
     return;
   }

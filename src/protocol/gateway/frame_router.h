@@ -62,17 +62,17 @@ class FrameRouter {
  private:
   struct FrameState {
     std::shared_ptr<const Frame> frame;
-    // The topology version, placement revision and shed fraction under which every slice has been sent.
-    std::tuple<TopologyVersion, std::int64_t, double> routed_basis;
+    // The layout, placement revision and shed fraction under which every slice has been sent.
+    std::tuple<Digest, std::int64_t, double> routed_basis;
     // The worker and the plan digest of each.
     std::vector<std::pair<std::string, Digest>> sent_slices;
     // Expires when its slices have been sent.
     std::weak_ptr<const SlicingJob> newest_job;
   };
 
-  // The areas that have a sensor of this router's streams, under one topology version.
+  // The areas that have a sensor of this router's streams, under one layout.
   struct Receivers {
-    TopologyVersion version = 0;
+    Digest layout_digest;
     std::vector<std::shared_ptr<const Layout>> areas;
 
     // By stream: indices into `areas` and into the feeders of that area.
@@ -83,7 +83,8 @@ class FrameRouter {
                                                                 const LoadShedding& shedding) const;
   };
 
-  // Returns nullptr while they are loading, and if the snapshot has another model.
+  // Returns nullptr while they are loading, and if the snapshot has another model. Until the snapshot's version is
+  // planned they are those of an earlier one, because the work on the feeders that it leaves unchanged stays valid.
   const Receivers* find_receivers(SnapshotId undecided_snapshot_id);
   void load_routes(const Receivers& receivers);
   void route_frames();

@@ -98,7 +98,7 @@ class GatewayIngest final : public Ingest {
     } else if (message.has_relay_request()) {
       relay_message(environment_, message.relay_request());
     } else if (message.has_topology_reply()) {
-      topology_client_.handle_reply(message.topology_reply());
+      topology_client_.handle_reply(sender, message.topology_reply());
     } else if (message.has_proposed_publication()) {
       proposed_snapshot_id_ =
           std::max(proposed_snapshot_id_, message.proposed_publication().publication().snapshot_id());
@@ -158,6 +158,7 @@ class GatewayIngest final : public Ingest {
       clock_.add_reply(reply.probe_id(), coordinator, reply.cluster_time_ms());
     }
     if (reply.topology_version() > view_.get_topology_version() ||
+        reply.layout_revision() > view_.get_layout_revision() ||
         reply.placement_revision() > view_.get_placement_revision()) {
       view_.refresh_view();
     }

@@ -72,10 +72,9 @@ const TopologyRecord* RouterPool::find_record(SnapshotId snapshot_id) {
   return view_.find_topology_record(std::max(snapshot_id, view_.get_decided_snapshot_id() + cluster_.period.count()));
 }
 
-// A switch changes the LayoutIndex but not the directory, so it does not delay decoding.
 std::shared_ptr<const Directory> RouterPool::find_directory(const TopologyRecord& record) {
   std::shared_ptr<const Directory>& directory = directories_[record.model_version()];
-  if (const auto index = directory ? nullptr : view_.get_layouts().find_index(record.layout())) {
+  if (const auto index = directory ? nullptr : view_.get_layouts().find_index(record.base_layout())) {
     directory = view_.get_layouts().find_directory(*index);
   }
   return directory;

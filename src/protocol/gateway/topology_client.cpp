@@ -8,7 +8,8 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr std::size_t kCallCountLimit = 128;
+constexpr std::size_t kCallCountLimit = 2048;
+constexpr std::size_t kCallByteLimit = 64'000'000;
 constexpr std::size_t kRequestIdSizeLimit = 256;
 // An append carries the record twice, and etcd refuses requests above 1.5 MiB.
 constexpr std::size_t kUpdateSizeLimit = 500'000;
@@ -24,10 +25,13 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
     callback({IngestStatus::kInvalid, *violation});
     return;
   }
-  if (calls_.size() >= kCallCountLimit) {
-    callback({IngestStatus::kOverloaded, fmt::format("{} topology changes are already pending", kCallCountLimit)});
+  if (calls_.size() >= kCallCountLimit || byte_count_ + request.update_json.size() > kCallByteLimit) {
+    callback({IngestStatus::kOverloaded,
+              fmt::format("{} topology changes with {} bytes are already pending; the limits are {} and {}",
+                          calls_.size(), byte_count_, kCallCountLimit, kCallByteLimit)});
     return;
   }
+  byte_count_ += request.update_json.size();
   const std::uint64_t call_id = environment_.generate_random_number();
   Call& call = calls_[call_id] = {.start_time = environment_.get_monotonic_time(), .callback = std::move(callback)};
   TopologyRequest& message = *call.message.mutable_topology_request();
@@ -65,11 +69,20 @@ std::optional<std::string> TopologyClient::find_violation(const TopologyChangeRe
   return std::nullopt;
 }
 
-void TopologyClient::handle_reply(const TopologyReply& reply) {
+void TopologyClient::handle_reply(const std::string& coordinator, const TopologyReply& reply) {
   if (reply.has_record()) {
     finish_call(reply.call_id(), {.record = reply.record()});
   } else if (reply.has_conflict_reason()) {
     finish_call(reply.call_id(), {IngestStatus::kConflict, reply.conflict_reason()});
+  } else if (reply.is_queue_full()) {
+    const auto call = calls_.find(reply.call_id());
+    // Not kOverloaded, which promises that nothing changes: an earlier copy of the request may be recorded.
+    if (call != calls_.end() && call->second.full_coordinators.insert(coordinator).second &&
+        call->second.full_coordinators.size() == coordinators_.size()) {
+      finish_call(reply.call_id(),
+                  {IngestStatus::kUnavailable,
+                   "every coordinator's queue of changes is full; repeat it with the same request_id"});
+    }
   } else if (reply.model_version() == model_version_) {
     finish_call(reply.call_id(), {IngestStatus::kInvalid, reply.invalid_reason()});
   }
@@ -104,6 +117,7 @@ void TopologyClient::send_call(std::uint64_t call_id) {
 
 void TopologyClient::finish_call(std::uint64_t call_id, const TopologyChangeResult& result) {
   if (const auto call = calls_.extract(call_id)) {
+    byte_count_ -= call.mapped().message.topology_request().update_json().size();
     call.mapped().callback(result);
   }
 }

@@ -3,6 +3,7 @@
 // Sends topology changes to all coordinators and repeats them until one answers.
 
 #include <map>
+#include <set>
 
 #include "protocol/gateway/ingest.h"
 #include "protocol/messages.pb.h"
@@ -20,7 +21,7 @@ class TopologyClient {
   // change that the other records.
   void submit_change(const TopologyChangeRequest& request, std::int64_t cluster_time_ms,
                      Ingest::TopologyChangeCallback callback);
-  void handle_reply(const TopologyReply& reply);
+  void handle_reply(const std::string& coordinator, const TopologyReply& reply);
   // Repeats the pending changes at once if the model has changed, because coordinators serve only those of their model.
   void set_model_version(TopologyVersion model_version);
 
@@ -29,6 +30,8 @@ class TopologyClient {
     Envelope message;
     Duration start_time;
     Ingest::TopologyChangeCallback callback;
+    // The coordinators that have reported a full queue since the last resend.
+    std::set<std::string> full_coordinators;
   };
 
   [[nodiscard]] std::optional<std::string> find_violation(const TopologyChangeRequest& request,
@@ -40,6 +43,8 @@ class TopologyClient {
   Duration period_;
   std::vector<std::string> coordinators_;
   std::map<std::uint64_t, Call> calls_;
+  // Of the updates of `calls_`.
+  std::size_t byte_count_ = 0;
   TopologyVersion model_version_ = 0;
 };
 

@@ -1,9 +1,13 @@
 #include "protocol/reader/log_follower.h"
 
+#include <numeric>
+
 #include "protocol/log_keys.h"
 #include "protocol/messages.pb.h"
 #include "protocol/reader/read_error.h"
+#include "protocol/reader/transaction.h"
 #include "protocol/scheduling.h"
+#include "protocol/topology_record.h"
 
 namespace gridse::protocol {
 namespace {
@@ -39,19 +43,21 @@ LogReader::EntriesCallback<Record> forward_records(const Future<std::vector<Reco
   };
 }
 
-// Appends the versions from `first_version` to `last_version` to `records`.
+// Appends the versions from `first_version` to `last_version` to `records`, which have `byte_count` bytes.
 Future<std::monostate> append_topologies(LogReader& log_reader, TopologyVersion first_version,
-                                         TopologyVersion last_version,
+                                         TopologyVersion last_version, std::size_t byte_count,
                                          const std::shared_ptr<std::vector<TopologyRecord>>& records) {
-  if (first_version > last_version) {
+  if (first_version > last_version || byte_count >= kLogPageBytes) {
     return Future(std::monostate());
   }
   const Future<std::vector<TopologyRecord>> page;
   log_reader.read_topologies(first_version, std::min<std::size_t>(last_version - first_version + 1, kRecordsPerRead),
                              forward_records(page));
-  return page.then([&log_reader, last_version, records](const std::vector<TopologyRecord>& versions) {
+  return page.then([&log_reader, last_version, byte_count, records](const std::vector<TopologyRecord>& versions) {
+    const std::size_t new_byte_count = std::transform_reduce(versions.begin(), versions.end(), byte_count, std::plus(),
+                                                             std::mem_fn(&TopologyRecord::ByteSizeLong));
     records->insert(records->end(), versions.begin(), versions.end());
-    return append_topologies(log_reader, versions.back().version() + 1, last_version, records);
+    return append_topologies(log_reader, versions.back().version() + 1, last_version, new_byte_count, records);
   });
 }
 
@@ -137,9 +143,18 @@ Future<TopologyRecord> LogFollower::read_topology(std::optional<TopologyVersion>
 Future<std::vector<TopologyRecord>> LogFollower::read_topologies(TopologyVersion first_version,
                                                                  TopologyVersion last_version) {
   const auto records = std::make_shared<std::vector<TopologyRecord>>();
-  return append_topologies(log_reader_, first_version, last_version, records).then([records](std::monostate) {
+  return append_topologies(log_reader_, first_version, last_version, 0, records).then([records](std::monostate) {
     return std::move(*records);
   });
+}
+
+Future<PlannedLayout> LogFollower::read_planned_layout(const TopologyRecord& record) {
+  return run_transaction(environment_, {.on_success = {RangeOperation{kLayoutsKey}}})
+      .then([record](const TransactionResult& result) {
+        const std::vector<KeyValue>& pairs = result.ranges.at(0);
+        return select_layout(pairs.empty() ? PlannedLayouts() : decode_record<PlannedLayouts>(pairs.front().value),
+                             record);
+      });
 }
 
 void LogFollower::observe_commit(const CommitEntry& entry) {

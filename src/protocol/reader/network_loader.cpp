@@ -7,16 +7,13 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr TopologyVersion kVersionsPerRead = 256;
-
 // The last version of each distinct update. Updates assign values, so a repetition supersedes the earlier one.
 using UpdateVersions = std::map<std::string, TopologyVersion>;
 
 // Reads one page at a time, so that memory does not grow with the number of versions.
 void read_updates(LogFollower& log, TopologyVersion first_version, TopologyVersion last_version,
                   const std::shared_ptr<UpdateVersions>& updates, const Future<UpdateVersions>& result) {
-  const TopologyVersion end_version = std::min(first_version + kVersionsPerRead, last_version + 1);
-  log.read_topologies(first_version, end_version - 1).on_ready([=, &log](const auto& page) {
+  log.read_topologies(first_version, last_version).on_ready([=, &log](const auto& page) {
     if (page.get_error()) {
       result.set_error(page.get_error());
       return;
@@ -24,7 +21,7 @@ void read_updates(LogFollower& log, TopologyVersion first_version, TopologyVersi
     for (const TopologyRecord& record : page.get_value()) {
       (*updates)[record.update_json()] = record.version();
     }
-    if (end_version > last_version) {
+    if (const TopologyVersion end_version = first_version + std::ssize(page.get_value()); end_version > last_version) {
       result.set_result(std::move(*updates));
     } else {
       read_updates(log, end_version, last_version, updates, result);
@@ -33,6 +30,24 @@ void read_updates(LogFollower& log, TopologyVersion first_version, TopologyVersi
 }
 
 }  // namespace
+
+bool is_too_large_to_load(const Model& model) {
+  return model.network_chunks_size() * kNetworkChunkBytes > kLoadableNetworkMib << 20;
+}
+
+std::unique_ptr<grid::IncrementalPlanner> PlannerSources::build_planner() const {
+  std::vector<std::string_view> contents(chunks.size());
+  std::ranges::transform(chunks, contents.begin(), [](const auto& chunk) { return std::string_view(*chunk); });
+  auto planner = std::make_unique<grid::IncrementalPlanner>(decode_planner_chunks(contents));
+  grid::TopologyChange change;
+  for (const std::string& update_json : updates) {
+    if (!update_json.empty()) {
+      std::ranges::copy(planner->parse_change(update_json), std::back_inserter(change));
+    }
+  }
+  planner->apply_change(change);
+  return planner;
+}
 
 grid::Network NetworkSources::build_network() const {
   grid::Network network = grid::parse_network(*model_json);
@@ -52,7 +67,8 @@ NetworkLoader::NetworkLoader(Environment& environment, BlobClient& blobs, TaskQu
       models_(environment, blobs, tasks, decode_record<Model>, 0),
       chunks_(
           environment, blobs, tasks, [](std::string_view chunk) { return std::string(chunk); }, 0),
-      activations_(environment, blobs, tasks, decode_record<ModelActivation>, 0) {}
+      activations_(environment, blobs, tasks, decode_record<ModelActivation>, 0),
+      checkpoints_(environment, blobs, tasks, decode_record<StateCheckpoint>, 0) {}
 
 Future<std::shared_ptr<const std::string>> NetworkLoader::load_model(const TopologyRecord& record) {
   using Bytes = std::shared_ptr<const std::string>;
@@ -69,19 +85,43 @@ Future<std::shared_ptr<const std::string>> NetworkLoader::load_model(const Topol
 }
 
 Future<NetworkSources> NetworkLoader::load_sources(const TopologyRecord& record) {
+  return load_model(record).then([updates = load_updates(record)](const std::shared_ptr<const std::string>& json) {
+    return updates.then([json](const std::vector<std::string>& loaded) { return NetworkSources{json, loaded}; });
+  });
+}
+
+Future<PlannerSources> NetworkLoader::load_planner_sources(const TopologyRecord& record) {
+  const auto load_chunks = [this](const std::shared_ptr<const Model>& model) {
+    std::vector<Future<std::shared_ptr<const std::string>>> chunks;
+    for (const BlobReference& chunk : model->planner_chunks()) {
+      chunks.push_back(chunks_.load_blob(chunk));
+    }
+    return join_futures(chunks);
+  };
+  return load_model_record(record).then(load_chunks).then([updates = load_updates(record)](const auto& chunks) {
+    return updates.then([chunks](const std::vector<std::string>& loaded) { return PlannerSources{chunks, loaded}; });
+  });
+}
+
+Future<std::vector<std::string>> NetworkLoader::load_updates(const TopologyRecord& record) {
+  const auto get_update = [](const auto& states) -> std::string { return states->update_json(); };
+  Future<std::string> first_update{std::string()};
+  TopologyVersion first_version = record.model_version();
+  if (record.has_checkpoint()) {
+    first_update = checkpoints_.load_blob(record.checkpoint()).then(get_update);
+    first_version = record.checkpoint_version();
+  } else if (record.has_activation()) {
+    first_update = activations_.load_blob(record.activation()).then(get_update);
+  }
   const Future<UpdateVersions> changes;
-  read_updates(log_, record.model_version() + 1, record.version(), std::make_shared<UpdateVersions>(), changes);
-  const auto activation = record.has_activation() ? activations_.load_blob(record.activation())
-                                                  : Future(std::make_shared<const ModelActivation>());
-  return load_model(record).then([=](const std::shared_ptr<const std::string>& model_json) {
-    return activation.then([=](const std::shared_ptr<const ModelActivation>& loaded) {
-      return changes.then([=](const UpdateVersions& versions) {
-        NetworkSources sources{model_json, {loaded->update_json()}};
-        std::ranges::transform(versions, std::back_inserter(sources.updates), &UpdateVersions::value_type::first);
-        std::ranges::sort(sources.updates.begin() + 1, sources.updates.end(), {},
-                          [&](const std::string& update) { return versions.at(update); });
-        return sources;
-      });
+  read_updates(log_, first_version + 1, record.version(), std::make_shared<UpdateVersions>(), changes);
+  return first_update.then([changes](const std::string& first_json) {
+    return changes.then([first_json](const UpdateVersions& versions) {
+      std::vector updates{first_json};
+      std::ranges::transform(versions, std::back_inserter(updates), &UpdateVersions::value_type::first);
+      std::ranges::sort(updates.begin() + 1, updates.end(), {},
+                        [&](const std::string& update) { return versions.at(update); });
+      return updates;
     });
   });
 }

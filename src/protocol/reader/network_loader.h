@@ -3,10 +3,15 @@
 // Loads network models, and the network of any topology version.
 
 #include "grid/network.h"
+#include "grid/planning/incremental_planner.h"
 #include "protocol/reader/blob_loader.h"
 #include "protocol/reader/log_follower.h"
 
 namespace gridse::protocol {
+
+// Parsing a network file takes several times its size in memory, which a viewer must not be able to exhaust.
+inline constexpr std::size_t kLoadableNetworkMib = 256;
+bool is_too_large_to_load(const Model& model);
 
 // What the network of one topology version is built from.
 struct NetworkSources {
@@ -14,7 +19,15 @@ struct NetworkSources {
   [[nodiscard]] grid::Network build_network() const;
 
   std::shared_ptr<const std::string> model_json;
-  // The states that the activation retained, then each later change. Any of them may be empty.
+  // The states of a checkpoint or of the activation, then each later change. Any of them may be empty.
+  std::vector<std::string> updates;
+};
+
+// The same for the planner of one topology version.
+struct PlannerSources {
+  [[nodiscard]] std::unique_ptr<grid::IncrementalPlanner> build_planner() const;
+
+  std::vector<std::shared_ptr<const std::string>> chunks;
   std::vector<std::string> updates;
 };
 
@@ -28,11 +41,13 @@ class NetworkLoader {
   // Returns the network file as it was activated.
   Future<std::shared_ptr<const std::string>> load_model(const TopologyRecord& record);
   Future<NetworkSources> load_sources(const TopologyRecord& record);
+  Future<PlannerSources> load_planner_sources(const TopologyRecord& record);
   // Returns the versions that activated a model, the initial one included, newest first. The list ends after `limit`
   // entries, or with the model of `first_snapshot_id`.
   Future<std::vector<TopologyRecord>> read_activations(std::size_t limit, SnapshotId first_snapshot_id = 0);
 
  private:
+  Future<std::vector<std::string>> load_updates(const TopologyRecord& record);
   Future<std::vector<TopologyRecord>> append_activations(std::vector<TopologyRecord> records,
                                                          std::optional<TopologyVersion> version, std::size_t limit,
                                                          SnapshotId first_snapshot_id);
@@ -42,6 +57,7 @@ class NetworkLoader {
   BlobLoader<Model> models_;
   BlobLoader<std::string> chunks_;
   BlobLoader<ModelActivation> activations_;
+  BlobLoader<StateCheckpoint> checkpoints_;
 };
 
 }  // namespace gridse::protocol

@@ -65,15 +65,19 @@ PlanList attach_member_plans(PlanList plans, const MemberPlans& members) {
   return plans;
 }
 
-void check_areas_exist(const LayoutIndex& index, const EstimateFilter& filter) {
+}  // namespace
+
+void check_areas_exist(int area_count, const EstimateFilter& filter) {
   for (const Id area : filter.area_ids) {
-    if ((area < 0 || area >= index.areas_size()) && !filter.allows_absent_ids) {
-      throw NotFoundError(fmt::format("area {} does not exist; the areas are 0 to {}", area, index.areas_size() - 1));
+    if ((area < 0 || area >= area_count) && !filter.allows_absent_ids) {
+      throw NotFoundError(fmt::format("area {} does not exist; the areas are 0 to {}", area, area_count - 1));
     }
   }
 }
 
-}  // namespace
+std::string describe_absent_id(std::string_view kind, Id id) {
+  return fmt::format("{} {} does not exist in this topology version", kind, id);
+}
 
 PlanLoader::PlanLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks)
     : indices_(environment, blobs, tasks, decode_record<LayoutIndex>, kIndexCacheBytes),
@@ -97,7 +101,7 @@ Future<PlanList> PlanLoader::select_plans(const BlobReference& layout, const Est
     return list_matching_plans(filter, areas);
   };
   return load_index(layout).then([=, this](const std::shared_ptr<const LayoutIndex>& index) {
-    check_areas_exist(*index, filter);
+    check_areas_exist(index->areas_size(), filter);
     const std::set<Id> hinted = get_hinted_areas(filter);
     return load_areas(*index, [&hinted](Id area) { return hinted.empty() || hinted.contains(area); })
         .then([=, this](const Areas& areas) {
@@ -156,8 +160,7 @@ std::optional<std::string> PlanLoader::update_hints(const Areas& areas, const Es
       }
     }
     if (!absent_ids.empty() && !absence) {
-      absence =
-          fmt::format("{} {} does not exist in this topology version", kIdFilters.at(kind).name, *absent_ids.begin());
+      absence = describe_absent_id(kIdFilters.at(kind).name, *absent_ids.begin());
     }
   }
   return absence;

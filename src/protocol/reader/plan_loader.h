@@ -26,6 +26,11 @@ struct SelectedPlan {
 
 using PlanList = std::vector<SelectedPlan>;
 
+// Throws NotFoundError if `filter` requires an area beyond `area_count`.
+void check_areas_exist(int area_count, const EstimateFilter& filter);
+// `kind` is a name of kIdFilters.
+std::string describe_absent_id(std::string_view kind, Id id);
+
 class PlanLoader {
  public:
   PlanLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks);

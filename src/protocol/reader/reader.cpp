@@ -4,6 +4,7 @@
 #include "protocol/messages.pb.h"
 #include "protocol/placement.h"
 #include "protocol/record_codec.h"
+#include "protocol/topology_record.h"
 
 namespace gridse::protocol {
 
@@ -24,7 +25,15 @@ void Reader::handle_message(const std::string& sender, const Envelope& message) 
   } else if (message.has_shard_copies()) {
     estimates.cache_shards({message.shard_copies().contents().begin(), message.shard_copies().contents().end()});
   } else if (message.has_topology_notice()) {
-    preload_plans(decode_record<TopologyRecord>(message.topology_notice().record()).layout());
+    if (const auto record = decode_record<TopologyRecord>(message.topology_notice().record());
+        get_base_layout_version(record) == record.version()) {
+      preload_plans(record.base_layout());
+    }
+  } else if (message.has_layout_notice()) {
+    if (const auto layouts = decode_record<PlannedLayouts>(message.layout_notice().record());
+        !layouts.entries().empty()) {
+      preload_plans(layouts.entries().rbegin()->layout());
+    }
   } else if (message.has_commit_notice()) {
     if (const auto record = decode_record<CommitRecord>(message.commit_notice().record()); is_published(record)) {
       preload_plans(record.last_publication().layout());
@@ -34,7 +43,8 @@ void Reader::handle_message(const std::string& sender, const Envelope& message) 
 
 void Reader::preload_initial_plans() {
   log.read_topology(std::nullopt)
-      .then([this](const TopologyRecord& record) { return preload_plans(record.layout()); })
+      .then([this](const TopologyRecord& record) { return log.read_planned_layout(record); })
+      .then([this](const PlannedLayout& planned) { return preload_plans(planned.layout()); })
       .on_ready([this](const Future<std::monostate>&) {
         if (!has_preloaded_plans) {
           environment.set_timer(cluster.get_etcd_poll_interval(), [this] { preload_initial_plans(); });

@@ -446,8 +446,10 @@ void BlobClient::get_store_statuses(const std::vector<std::string>& stores, Dura
 }
 
 void BlobClient::handle_message(const std::string& sender, const Envelope& message) {
-  if (message.topology_notice().has_root_blob()) {
-    cache_blob(message.topology_notice().root_blob());
+  for (const RecordNotice* notice : {&message.topology_notice(), &message.layout_notice()}) {
+    if (notice->has_root_blob()) {
+      cache_blob(notice->root_blob());
+    }
   }
   channel_.handle_message(sender, message);
 }

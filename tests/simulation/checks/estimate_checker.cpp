@@ -4,6 +4,7 @@
 #include "grid/topology_change.h"
 #include "protocol/record_codec.h"
 #include "protocol/slices.h"
+#include "protocol/topology_record.h"
 #include "results/shard_codec.h"
 #include "support/stored_areas.h"
 
@@ -63,15 +64,12 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
   if (record.has_checkpoint()) {
     blobs_.add_blob(record.checkpoint());
   }
-  const auto index = decode_record<protocol::LayoutIndex>(blobs_.add_blob(record.layout()));
+  const auto index = decode_record<protocol::LayoutIndex>(blobs_.add_blob(record.base_layout()));
   const auto directory = decode_record<protocol::Directory>(blobs_.add_blob(index.directory()));
   for (const protocol::Area& area : directory.areas()) {
     blobs_.add_blob(area.catalog());
   }
-  for (const protocol::FeederLayout& feeder : protocol::read_feeder_layouts(record.layout(), get_blob_reader())) {
-    const auto plan = decode_record<protocol::Plan>(blobs_.add_blob(feeder.plan()));
-    std::ranges::for_each(plan.members(), get_blob_reader());
-  }
+  add_layout(record.base_layout(), protocol::kNoExpiry);
   const grid::NetworkPlan previous = planner_.get_plan();
   if (record.version() > protocol::kInitialTopologyVersion) {
     if (const SentChange& sent = history_.sent_changes.at(record.request_id()); sent.model_index) {
@@ -90,6 +88,18 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
   context_.log.increment_counter("topology: feeder added or removed", plan.feeders.size() != previous.feeders.size());
 }
 
+void EstimateChecker::add_layout(const protocol::BlobReference& layout, SnapshotId snapshot_id) {
+  const auto add_blob = [this, snapshot_id](const protocol::BlobReference& reference) -> const std::string& {
+    check_property(get_expiry_id(reference) >= snapshot_id, kDurability,
+                   "a plan or layout of snapshot {} expires with snapshot {}", snapshot_id, reference.snapshot_id());
+    return blobs_.add_blob(reference);
+  };
+  for (const protocol::FeederLayout& feeder : protocol::read_feeder_layouts(layout, add_blob)) {
+    const auto plan = decode_record<protocol::Plan>(add_blob(feeder.plan()));
+    std::ranges::for_each(plan.members(), add_blob);
+  }
+}
+
 // The operator switches only lines.
 void EstimateChecker::activate_model(const Model& model) {
   const grid::Network previous = std::exchange(network_, model.network);
@@ -104,6 +114,10 @@ void EstimateChecker::activate_model(const Model& model) {
 
 ExpectedEstimate EstimateChecker::check_publication(const protocol::Publication& publication) {
   const TopologyVersion version = publication.topology_version();
+  add_layout(publication.layout(), publication.snapshot_id());
+  const SnapshotId expiry_id = get_expiry_id(publication.layout());
+  context_.log.increment_counter("topology: plans renewed",
+                                 first_expiry_ids_.try_emplace(version, expiry_id).first->second < expiry_id);
   Recomputation recomputation{decode_record<protocol::Manifest>(blobs_.add_blob(publication.manifest())),
                               {version, plans_.at(version)}};
   const protocol::Manifest& manifest = recomputation.manifest;

@@ -31,6 +31,8 @@ class EstimateChecker {
     std::map<Index, Digest> frame_digests;
   };
 
+  // Checks that the layout and its plans are durable, and do not expire before `snapshot_id`.
+  void add_layout(const protocol::BlobReference& layout, SnapshotId snapshot_id);
   void activate_model(const Model& model);
   // Sets the feeder's entry of `recomputation.estimate` to the published result. Returns nullptr if it has no shard.
   FeederPass repeat_upward_pass(int feeder_index, Recomputation& recomputation);
@@ -51,6 +53,7 @@ class EstimateChecker {
   grid::Planner planner_{network_, planner_options_};
   std::map<TopologyVersion, grid::NetworkPlan> plans_;
   std::map<std::shared_ptr<const grid::FeederPlan>, estimation::GroupEstimator> estimators_;
+  std::map<TopologyVersion, SnapshotId> first_expiry_ids_;
   // By zone ID.
   std::map<Id, SnapshotId> last_fresh_ids_;
 };

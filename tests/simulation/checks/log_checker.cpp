@@ -1,5 +1,6 @@
 #include "simulation/checks/log_checker.h"
 
+#include "protocol/cluster_clock.h"
 #include "protocol/record_codec.h"
 
 namespace gridse::simulation {
@@ -19,28 +20,36 @@ void LogChecker::check_new_records() {
   if (std::exchange(checked_revision_, etcd_.get_revision()) == etcd_.get_revision()) {
     return;
   }
-  if (const auto record = read_new_head<TopologyRecord>(protocol::kTopologyLog, topology_head_bytes_)) {
-    check_version(*record);
+  for (const auto& record : read_new_records<TopologyRecord>(protocol::kTopologyLog, topology_head_bytes_)) {
+    check_version(record);
   }
-  if (const auto record = read_new_head<CommitRecord>(protocol::kCommitLog, commit_head_bytes_)) {
-    check_commit(*record);
+  for (const auto& record : read_new_records<CommitRecord>(protocol::kCommitLog, commit_head_bytes_)) {
+    check_commit(record);
+    record_late_changes(record.first_snapshot_id(), record.snapshot_id());
   }
   check_new_archives(protocol::kTopologyLog);
   check_new_archives(protocol::kCommitLog);
 }
 
 template <typename Record>
-std::optional<Record> LogChecker::read_new_head(const protocol::LogKeys& keys, std::string& previous_bytes) {
-  const auto head = etcd_.get_entries().find(keys.get_head_key());
-  if (head == etcd_.get_entries().end() || head->second.value == previous_bytes) {
-    return std::nullopt;
+std::vector<Record> LogChecker::read_new_records(const protocol::LogKeys& keys, std::string& previous_bytes) {
+  const auto& entries = etcd_.get_entries();
+  const protocol::LogPosition next_position =
+      previous_bytes.empty() ? 0 : protocol::get_position(protocol::decode_record<Record>(previous_bytes)) + 1;
+  std::vector<Record> records;
+  const auto end = entries.lower_bound(keys.get_record_key(protocol::kEndPosition));
+  for (auto entry = entries.lower_bound(keys.get_record_key(next_position)); entry != end; ++entry) {
+    const Record& record = records.emplace_back(protocol::decode_record<Record>(entry->second.value));
+    check_property(record.previous_digest() == (previous_bytes.empty() ? "" : compute_digest(previous_bytes)),
+                   kSingleOutcome, "record {} of {} does not continue the hash chain", protocol::get_position(record),
+                   keys.prefix);
+    previous_bytes = entry->second.value;
   }
-  auto record = protocol::decode_record<Record>(head->second.value);
-  check_property(record.previous_digest() == (previous_bytes.empty() ? "" : compute_digest(previous_bytes)),
-                 kSingleOutcome, "record {} of {} does not continue the hash chain", protocol::get_position(record),
-                 keys.prefix);
-  previous_bytes = head->second.value;
-  return record;
+  const auto head = entries.find(keys.get_head_key());
+  check_property((head == entries.end() ? "" : head->second.value) == previous_bytes, kSingleOutcome,
+                 "the head of {} is not its last record", keys.prefix);
+  context_.log.increment_counter("topology: several versions in one append", records.size() > 1);
+  return records;
 }
 
 void LogChecker::check_new_archives(const protocol::LogKeys& keys) {
@@ -70,6 +79,17 @@ void LogChecker::check_version(const TopologyRecord& record) {
     const auto sent = history_.sent_changes.find(record.request_id());
     check_property(sent != history_.sent_changes.end() && sent->second.effective_time_ms <= effective_id, kTopologyLog,
                    "version {} has no valid request, or starts before its effective_time_ms", version);
+    const protocol::ClusterDescription& cluster = context_.scenario.cluster;
+    const std::int64_t latest_time_ms = context_.get_time_ms() + context_.scenario.clock_skew.count();
+    const SnapshotId earliest_id = std::max({cluster.round_up_to_snapshot(sent->second.effective_time_ms.value_or(
+                                                 latest_time_ms + protocol::kClockLagTolerance.count())),
+                                             history_.last_decided_id + cluster.period.count(),
+                                             history_.versions.rbegin()->second.effective_snapshot_id()});
+    const SnapshotId unfrozen_id =
+        cluster.round_up_to_snapshot(latest_time_ms + 1 - cluster.cutoffs.get_freeze_cutoff().count());
+    check_property(effective_id <= std::max(earliest_id, unfrozen_id), kTopologyLog,
+                   "version {} starts at snapshot {}, although an earlier one is not frozen", version, effective_id);
+    context_.log.increment_counter("topology: switch after the freeze cutoff", effective_id > earliest_id);
     if (sent->second.model_index) {
       history_.model_indices[effective_id] = *sent->second.model_index;
     }
@@ -108,6 +128,19 @@ void LogChecker::check_commit(const CommitRecord& record) {
   context_.log.increment_counter("skipped: " + mask_digits(record.skip_reason()));
   for (SnapshotId snapshot_id = first_id; snapshot_id <= last_id; snapshot_id += cluster.period.count()) {
     history_.outcomes[snapshot_id].skip_reason = record.skip_reason();
+  }
+}
+
+void LogChecker::record_late_changes(SnapshotId first_id, SnapshotId last_id) {
+  std::set<SnapshotId> bounds;
+  for (const auto& [version, record] : history_.versions) {
+    const SnapshotId effective_id = record.effective_snapshot_id();
+    if (record.has_too_late_for() && first_id <= effective_id && effective_id <= last_id) {
+      bounds.insert({record.too_late_for().first_snapshot_id(), record.too_late_for().last_snapshot_id()});
+    }
+  }
+  if (!bounds.empty()) {
+    history_.outcomes.at(last_id).too_late_for = {*bounds.begin(), *bounds.rbegin()};
   }
 }
 

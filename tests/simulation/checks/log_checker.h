@@ -17,12 +17,13 @@ class LogChecker {
   [[nodiscard]] const AcknowledgedBlobs& get_acknowledged_blobs() const { return blobs_; }
 
  private:
-  // Returns the log's head if it differs from `previous_bytes`, and updates those.
+  // Returns the records after the one with `previous_bytes`, and updates those.
   template <typename Record>
-  std::optional<Record> read_new_head(const protocol::LogKeys& keys, std::string& previous_bytes);
+  std::vector<Record> read_new_records(const protocol::LogKeys& keys, std::string& previous_bytes);
   void check_new_archives(const protocol::LogKeys& keys);
   void check_version(const protocol::TopologyRecord& record);
   void check_commit(const protocol::CommitRecord& record);
+  void record_late_changes(SnapshotId first_id, SnapshotId last_id);
   Outcome check_publication(const protocol::Publication& publication);
 
   Context& context_;

@@ -95,6 +95,9 @@ void ResponseChecker::check_outcome(SnapshotId snapshot_id, std::optional<Id> zo
   } else {
     labels["reason"] = outcome.skip_reason;
   }
+  labels["too_late_for"] = outcome.too_late_for ? Json{{"first_snapshot_id", outcome.too_late_for->first},
+                                                       {"last_snapshot_id", outcome.too_late_for->second}}
+                                                : Json();
   Json response = Json::parse(body);
   for (const auto& [key, expected] : labels.items()) {
     check_property(response[key] == expected, kSingleOutcome, "snapshot {}: a response has {} {}, expected {}",

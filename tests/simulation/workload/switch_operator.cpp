@@ -30,6 +30,49 @@ void SwitchOperator::schedule_changes() {
     context_.schedule_at(context_.scenario.draw_event_time(random_),
                          [this, index] { start_activation(fmt::format("activation-{}", index)); });
   }
+  if (random_.draw_bernoulli(0.1)) {
+    schedule_storm();
+  }
+  if (random_.draw_bernoulli(0.05)) {
+    schedule_chatter();
+  }
+}
+
+// The shortest storm exceeds one append, and the longest covers all cutoffs of a snapshot.
+void SwitchOperator::schedule_storm() {
+  constexpr int kChangeCount = 150;
+  const Duration period = context_.scenario.cluster.period;
+  const std::int64_t start_ms = context_.scenario.draw_event_time(random_);
+  const Duration duration = random_.draw_choice({Duration(1), Duration(kChangeCount), period / 2, 2 * period});
+  const Duration minimum_delay = random_.draw_choice({Duration(0), period / 2});
+  for (int index = 0; index < kChangeCount; ++index) {
+    const std::int64_t time_ms = start_ms + random_.draw_duration(duration).count();
+    schedule_report(fmt::format("storm-{}", index), time_ms,
+                    {context_.models.front().generator.draw_update(random_),
+                     time_ms - (minimum_delay + random_.draw_duration(period)).count()});
+  }
+}
+
+void SwitchOperator::schedule_chatter() {
+  constexpr int kReportsPerPeriod = 100;
+  const Duration period = context_.scenario.cluster.period;
+  const std::int64_t start_ms = context_.scenario.draw_event_time(random_);
+  const Id line_id = random_.draw_element(context_.models.front().network.lines).id;
+  for (int index = 0; index < 2 * kReportsPerPeriod; ++index) {
+    const std::int64_t time_ms = start_ms + (period * index / kReportsPerPeriod).count();
+    schedule_report(fmt::format("chatter-{}", index), time_ms,
+                    {fmt::format(R"({{"line":[{{"id":{},"from_status":{}}}]}})", line_id, index % 2),
+                     time_ms - (period * 3 / 4).count()});
+  }
+}
+
+void SwitchOperator::schedule_report(const std::string& request_id, std::int64_t time_ms, const SentChange& change) {
+  if (time_ms < context_.scenario.fault_end_ms) {
+    context_.schedule_at(time_ms, [=, this] {
+      history_.sent_changes[request_id] = change;
+      send_valid_change(request_id);
+    });
+  }
 }
 
 void SwitchOperator::start_change(const std::string& request_id) {

@@ -2,7 +2,8 @@
 
 // Sends topology changes with past, present, future or no effective time, and repeats each on random gateways until it
 // is acknowledged. Some are sent again after that, unchanged or with another update, and some are invalid.
-// Model activations, rollbacks included, are sent and repeated in the same way.
+// Model activations, rollbacks included, are sent and repeated in the same way. Some runs add a storm of
+// late changes, or a contact that chatters.
 
 #include "simulation/context.h"
 #include "simulation/history.h"
@@ -16,6 +17,9 @@ class SwitchOperator {
   void schedule_changes();
 
  private:
+  void schedule_storm();
+  void schedule_chatter();
+  void schedule_report(const std::string& request_id, std::int64_t time_ms, const SentChange& change);
   void start_change(const std::string& request_id);
   void start_activation(const std::string& request_id);
   void send_valid_change(const std::string& request_id);

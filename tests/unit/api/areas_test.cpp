@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "grid/network_json.h"
+#include "protocol/topology_record.h"
 #include "synthetic/frame_encoder.h"
 #include "synthetic/generator/snapshot_generator.h"
 #include "unit/api/service_fixture.h"
@@ -131,16 +132,19 @@ TEST(AreasTest, SwitchStoresAndLoadsOnlyTheChangedFeederOfAGroup) {
   std::set<Digest> stored_digests;
   std::set<Digest> loaded_digests;
   GeneratedCluster cluster(4, 4000);
+  const auto outlives_snapshot = [&cluster](const protocol::BlobReference& reference) {
+    return get_expiry_id(reference) > cluster.simulation.get_time_ms();
+  };
   cluster.publish_generated_snapshot();
   cluster.simulation.get_fault_model().get_message_delays = [&](const std::string& sender, const std::string&,
                                                                 const protocol::Envelope& message) {
     for (const protocol::Blob& blob : message.store().put_request().blobs()) {
-      if (blob.reference().snapshot_id() == protocol::kPermanentSnapshotId) {
+      if (outlives_snapshot(blob.reference())) {
         stored_digests.insert(blob.reference().digest());
       }
     }
     for (const protocol::BlobReference& reference : message.store().get_request().references()) {
-      if (reference.snapshot_id() == protocol::kPermanentSnapshotId && !sender.starts_with("store")) {
+      if (outlives_snapshot(reference) && !sender.starts_with("store")) {
         loaded_digests.insert(reference.digest());
       }
     }

@@ -14,7 +14,7 @@ constexpr std::string_view kCloseLine = R"({"line":[{"id":10,"to_status":1}]})";
 
 class SwitchReconcilerTest : public testing::Test {
  protected:
-  SwitchRequest get_request() { return reconciler_.find_next_request().value(); }
+  SwitchRequest get_request() { return reconciler_.list_requests(1).at(0); }
 
   const TelemetryModel model_ = make_sample_model("address,sensor,unit\nmq/a,10,to_status\nmq/b,11,tap");
   SwitchReconciler reconciler_{model_};
@@ -22,7 +22,7 @@ class SwitchReconcilerTest : public testing::Test {
 
 TEST_F(SwitchReconcilerTest, RequestsADifferenceFromItsFirstReportUntilItIsLogged) {
   reconciler_.add_report({kLinePoint, 1, 100});
-  EXPECT_FALSE(reconciler_.find_next_request());
+  EXPECT_FALSE(reconciler_.has_differences());
   reconciler_.add_report({kLinePoint, 0, 200});
   const SwitchRequest request = get_request();
   reconciler_.add_report({kLinePoint, 0, 300});
@@ -32,13 +32,17 @@ TEST_F(SwitchReconcilerTest, RequestsADifferenceFromItsFirstReportUntilItIsLogge
   EXPECT_EQ(request.update_json, kOpenLine);
   EXPECT_EQ(request.author, "mq");
   reconciler_.record_version(2, 200, kOpenLine);
-  EXPECT_FALSE(reconciler_.find_next_request());
+  EXPECT_FALSE(reconciler_.has_differences());
 }
 
 TEST_F(SwitchReconcilerTest, CombinesOnlyReportsOfTheSameTime) {
   reconciler_.add_report({kTapPoint, 2, 300});
   reconciler_.add_report({kLinePoint, 0, 200});
-  EXPECT_EQ(get_request().update_json, kOpenLine);
+  const std::vector<SwitchRequest> requests = reconciler_.list_requests(3);
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_EQ(requests[0].update_json, kOpenLine);
+  EXPECT_EQ(requests[1].effective_time_ms, 300);
+  EXPECT_EQ(reconciler_.list_requests(1).size(), 1);
   reconciler_.record_version(2, 200, kOpenLine);
   reconciler_.add_report({kLinePoint, 1, 300});
   EXPECT_EQ(get_request().update_json, R"({"line":[{"id":10,"to_status":1}],"transformer":[{"id":11,"tap_pos":2}]})");
@@ -55,7 +59,7 @@ TEST_F(SwitchReconcilerTest, FollowsARecloseWithinOneTickOfTheDevicesClock) {
 TEST_F(SwitchReconcilerTest, OperatorsChangeStandsUntilALaterReport) {
   reconciler_.record_version(2, 500, kOpenLine);
   reconciler_.add_report({kLinePoint, 1, 100});
-  EXPECT_FALSE(reconciler_.find_next_request());
+  EXPECT_FALSE(reconciler_.has_differences());
   reconciler_.add_report({kLinePoint, 1, 600});
   EXPECT_EQ(get_request().effective_time_ms, 600);
 }
@@ -79,7 +83,7 @@ TEST_F(SwitchReconcilerTest, RequestsOnlyWhatTheActiveModelAccepts) {
   revision.transformers.front().tap_max = 1;
   reconciler_.record_network(IndexedNetwork(revision));
   reconciler_.record_version(3, 300, R"({"link":[{"id":99,"to_status":0}]})");
-  EXPECT_FALSE(reconciler_.find_next_request());
+  EXPECT_FALSE(reconciler_.has_differences());
   reconciler_.record_network(model_.network);
   EXPECT_EQ(get_request().update_json, kOpenLine);
 }

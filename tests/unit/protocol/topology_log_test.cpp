@@ -1,4 +1,4 @@
-#include "protocol/log_keys.h"
+#include "protocol/topology_record.h"
 #include "unit/protocol/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -71,13 +71,17 @@ TEST_F(TopologyLogTest, RequestIdsExpireOnlyAfterTheIdempotencyWindow) {
   const auto send_request = [this](TopologyVersion version) {
     return change_topology({std::to_string(version), std::nullopt, make_transfer(version % 2 == 0)}).record.version();
   };
-  const TopologyVersion last_version = 2 * kIdempotencyWindow;
-  for (TopologyVersion version = 2; version <= last_version; ++version) {
+  const TopologyVersion last_version = 2 * kIdempotencyVersionCount;
+  for (TopologyVersion version = 2; version < last_version; ++version) {
     ASSERT_EQ(send_request(version), version);
   }
-  EXPECT_EQ(count_keys("gridse/request/"), kIdempotencyWindow + 1);
-  EXPECT_EQ(send_request(kIdempotencyWindow), kIdempotencyWindow);
-  EXPECT_EQ(send_request(kIdempotencyWindow - 1), last_version + 1);
+  start_cluster();
+  EXPECT_EQ(send_request(2), 2);
+  simulation.run_for(kIdempotencyWindow);
+  ASSERT_EQ(send_request(last_version), last_version);
+  start_cluster();
+  EXPECT_EQ(send_request(kIdempotencyVersionCount), kIdempotencyVersionCount);
+  EXPECT_EQ(send_request(kIdempotencyVersionCount - 1), last_version + 1);
 }
 
 TEST_F(TopologyLogTest, ConcurrentChangesInDifferentOrdersAreAllAppliedOnce) {

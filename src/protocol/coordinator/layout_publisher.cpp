@@ -1,0 +1,138 @@
+#include "protocol/coordinator/layout_publisher.h"
+
+#include <algorithm>
+
+namespace gridse::protocol {
+namespace {
+
+// The order of PlannedLayouts.entries.
+std::pair<TopologyVersion, SnapshotId> get_sort_key(const PlannedLayout& planned) {
+  return {planned.version(), get_expiry_id(planned.layout())};
+}
+
+}  // namespace
+
+void LayoutPublisher::advance_publisher(const TopologyRecord& topology_head, const CommitRecord& commit_head) {
+  if (std::exchange(observed_version_, topology_head.version()) != topology_head.version()) {
+    const std::int64_t time_ms = context_.get_time_ms();
+    is_burst_ = Duration(time_ms - std::exchange(last_change_time_ms_, time_ms)) < get_debounce_interval();
+  }
+  if (is_step_in_flight_) {
+    return;
+  }
+  ClusterView& view = context_.view;
+  const SnapshotId undecided_id = commit_head.snapshot_id() + context_.cluster.period.count();
+  for (const TopologyRecord* record : view.find_topology_records(undecided_id, kNoExpiry)) {
+    const PlannedLayout listed = select_layout(view.get_planned_layouts(), *record);
+    // Only frames and publications cause a renewal. Without them nothing expires, so an idle cluster would grow.
+    const SnapshotId renewal_id = record->version() == topology_head.version()
+                                      ? commit_head.last_publication().snapshot_id() + (renewal_interval_.count() / 2)
+                                      : 0;
+    const bool is_due = listed.version() == record->version()
+                            ? get_expiry_id(listed.layout()) < std::max(view.get_requested_snapshot_id(), renewal_id)
+                            : check_planning_due(*record, topology_head);
+    if (is_due && planners_.contains(record->model_version())) {
+      advance_layout(*record,
+                     std::max({undecided_id, record->effective_snapshot_id(), view.get_requested_snapshot_id()}));
+      return;
+    }
+  }
+}
+
+Duration LayoutPublisher::get_debounce_interval() const { return context_.cluster.cutoffs.get_freeze_cutoff() / 4; }
+
+// A version is planned one debounce interval before its snapshot, so that the other nodes can load it. During a burst
+// of changes it is about to be superseded, so planning waits for the end of the burst or until the version is final.
+bool LayoutPublisher::check_planning_due(const TopologyRecord& record, const TopologyRecord& head) {
+  const SnapshotId snapshot_id = record.effective_snapshot_id();
+  std::int64_t due_time_ms = snapshot_id - get_debounce_interval().count();
+  if (is_burst_ && head.effective_snapshot_id() == snapshot_id) {
+    due_time_ms = std::clamp(last_change_time_ms_ + get_debounce_interval().count(), due_time_ms,
+                             snapshot_id + context_.cluster.cutoffs.get_freeze_cutoff().count());
+  }
+  return context_.check_time_reached(due_time_ms);
+}
+
+void LayoutPublisher::advance_layout(const TopologyRecord& record, SnapshotId snapshot_id) {
+  PlannedLayout base = select_layout(context_.view.get_planned_layouts(), record);
+  const auto listed_key = get_sort_key(base);
+  // With an equal key, some areas of the stored layout may be renewed already.
+  if (stored_layout_.version() <= record.version() && get_sort_key(stored_layout_) >= listed_key) {
+    base = stored_layout_;
+  }
+  if (get_sort_key(base) > listed_key && get_sort_key(base) >= std::pair(record.version(), snapshot_id)) {
+    list_layout(base);
+    return;
+  }
+  PlannerDriver& driver = planners_.at(record.model_version());
+  const std::shared_ptr<const NetworkLayout> layout = context_.view.get_layouts().find_network_layout(base.layout());
+  if (!layout || !driver.is_ready(record.version())) {
+    return;
+  }
+  const std::int64_t interval_ms = renewal_interval_.count();
+  const BlobDestination destination{
+      context_.stores, (((snapshot_id / interval_ms) + 2) * interval_ms) - context_.cluster.period.count()};
+  is_step_in_flight_ = true;
+  driver.run_planner_task(
+      [version = record.version(), base_version = base.version(), layout, destination](TopologyPlanner& planner) {
+        return planner.plan_version(version, base_version, *layout, destination);
+      },
+      std::bind_front(&LayoutPublisher::store_layout, this, record.version()));
+}
+
+void LayoutPublisher::store_layout(TopologyVersion version, std::vector<Blob> blobs) {
+  PlannedLayout planned;
+  planned.set_version(version);
+  *planned.mutable_layout() = blobs.back().reference();
+  context_.blobs.cache_blob(blobs.back().content());
+  context_.blobs.put_blobs(std::move(blobs), kPlanWriteTimeout, [this, planned](bool is_durable) {
+    if (is_durable) {
+      stored_layout_ = planned;
+    }
+    finish_step(Duration(0));
+  });
+}
+
+void LayoutPublisher::list_layout(const PlannedLayout& planned) {
+  ClusterView& view = context_.view;
+  PlannedLayouts layouts = view.get_planned_layouts();
+  auto& entries = *layouts.mutable_entries();
+  *entries.Add() = planned;
+  std::ranges::sort(entries, {}, get_sort_key);
+  const SnapshotId undecided_id = view.get_decided_snapshot_id() + context_.cluster.period.count();
+  if (const TopologyRecord* oldest = view.find_topology_record(undecided_id)) {
+    const auto first_key = get_sort_key(select_layout(layouts, *oldest, undecided_id));
+    entries.erase(entries.begin(), std::ranges::lower_bound(entries, first_key, {}, get_sort_key));
+  }
+  Envelope message;
+  RecordNotice& notice = *message.mutable_layout_notice();
+  notice.set_record(encode_record(std::move(layouts)));
+  if (const std::string* index = context_.blobs.find_cached_blob(planned.layout())) {
+    notice.set_root_blob(*index);
+  }
+  // The loser of a race notifies too, because the winner may have failed before it could.
+  const auto announce_layouts = [this, message](const std::optional<TransactionResult>& result) mutable {
+    if (result) {
+      message.mutable_layout_notice()->set_revision(result->revision);
+      if (!result->succeeded) {
+        message.mutable_layout_notice()->set_record(result->ranges.at(0).at(0).value);
+        message.mutable_layout_notice()->set_revision(result->ranges.at(0).at(0).mod_revision);
+      }
+      context_.broadcast_notice(message);
+      context_.view.apply_notice(message);
+    }
+    finish_step(result ? Duration(0) : kTopologyRetryDelay);
+  };
+  is_step_in_flight_ = true;
+  context_.environment.run_transaction({.comparisons = {{kLayoutsKey, view.get_layout_revision()}},
+                                        .on_success = {PutOperation{kLayoutsKey, notice.record()}},
+                                        .on_failure = {RangeOperation{kLayoutsKey}}},
+                                       announce_layouts);
+}
+
+void LayoutPublisher::finish_step(Duration delay) {
+  is_step_in_flight_ = false;
+  context_.trigger.schedule_run(delay);
+}
+
+}  // namespace gridse::protocol

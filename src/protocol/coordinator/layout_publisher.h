@@ -1,0 +1,44 @@
+#pragma once
+
+// Plans the versions that undecided snapshots use, stores the plans, and lists their layouts in etcd. Every coordinator
+// does this; the first layout of a version stands.
+//
+// New plans expire with a snapshot that is one to two renewal intervals ahead, and no later snapshot may use them.
+// Those that are still in use half an interval before that are stored again. So a plan outlives the last estimate that
+// uses it by at most two intervals (journal/switching-storms.md).
+
+#include "protocol/coordinator/planner_driver.h"
+
+namespace gridse::protocol {
+
+class LayoutPublisher {
+ public:
+  LayoutPublisher(CoordinatorContext& context, PlannerDrivers& planners, Duration renewal_interval)
+      : context_(context), planners_(planners), renewal_interval_(renewal_interval) {}
+
+  // Starts the next step unless one is in flight.
+  void advance_publisher(const TopologyRecord& topology_head, const CommitRecord& commit_head);
+
+ private:
+  [[nodiscard]] Duration get_debounce_interval() const;
+  bool check_planning_due(const TopologyRecord& record, const TopologyRecord& head);
+  // Takes one step toward a layout of `record` that lasts until `snapshot_id`, and longer than any listed one.
+  void advance_layout(const TopologyRecord& record, SnapshotId snapshot_id);
+  void store_layout(TopologyVersion version, std::vector<Blob> blobs);
+  void list_layout(const PlannedLayout& planned);
+  void finish_step(Duration delay);
+
+  CoordinatorContext& context_;
+  PlannerDrivers& planners_;
+  Duration renewal_interval_;
+  // The last layout that this coordinator has made durable. It may not be listed.
+  PlannedLayout stored_layout_;
+  bool is_step_in_flight_ = false;
+
+  TopologyVersion observed_version_ = 0;
+  std::int64_t last_change_time_ms_ = 0;
+  // Whether the last append followed another within the debounce interval.
+  bool is_burst_ = false;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,86 @@
+#pragma once
+
+// The main thread's side of one model's TopologyPlanner. It passes the versions of the log to the planner, runs its
+// tasks one at a time, and stores checkpoints of its states.
+
+#include "protocol/coordinator/coordinator_context.h"
+#include "protocol/coordinator/topology_planner.h"
+
+namespace gridse::protocol {
+
+// Of a write of plans or of a checkpoint.
+inline constexpr Duration kPlanWriteTimeout{30'000};
+// After a read or a write that failed.
+inline constexpr Duration kTopologyRetryDelay{10};
+
+class PlannerDriver {
+ public:
+  struct Start {
+    TopologyVersion model_version = 0;
+    // `update_json` leads from the model's file to `version`.
+    TopologyVersion version = 0;
+    std::string update_json;
+  };
+
+  // `checkpoint_interval` is the usual number of versions between checkpoints.
+  PlannerDriver(CoordinatorContext& context, std::shared_ptr<TopologyPlanner> planner, const Start& start,
+                std::size_t checkpoint_interval);
+
+  // Starts to read later versions, or to make a checkpoint, unless a task is running.
+  void advance_driver();
+
+  // Throws InputError for an invalid change.
+  void validate_update(std::string_view update_json) const { planner_->validate_update(update_json); }
+  // Replaces the checkpoint of `record`, a new version of this model, if a later one is durable.
+  void attach_checkpoint(TopologyRecord& record) const;
+
+  // Whether the planner has reached `version`, and no task is running.
+  [[nodiscard]] bool is_ready(TopologyVersion version) const { return !is_task_running_ && version <= last_version_; }
+  // Runs task(TopologyPlanner&) on a compute thread. No other task may be running.
+  template <typename Task, typename Completion>
+  void run_planner_task(Task task, Completion completion) {
+    is_task_running_ = true;
+    run_task(
+        context_.environment, [planner = planner_, task = std::move(task)] { return task(*planner); },
+        [this, completion = std::move(completion)](auto result) {
+          is_task_running_ = false;
+          context_.trigger.schedule_run();
+          completion(std::move(result));
+        });
+  }
+  // The driver must not be destroyed while this holds.
+  [[nodiscard]] bool is_task_running() const { return is_task_running_; }
+
+ private:
+  void read_next_versions();
+  void add_read_versions();
+  [[nodiscard]] bool is_checkpoint_due() const;
+  void store_checkpoint();
+
+  CoordinatorContext& context_;
+  CancellationScope scope_{context_.environment};
+  std::shared_ptr<TopologyPlanner> planner_;
+  TopologyVersion model_version_;
+  // Of the planner, once the running task has finished.
+  TopologyVersion last_version_;
+  // They follow `last_version_`.
+  std::vector<TopologyRecord> read_records_;
+  bool is_task_running_ = false;
+  bool is_reading_ = false;
+  bool has_read_next_model_ = false;
+
+  TopologyVersion checkpoint_interval_;
+  // The newest that this driver has made durable.
+  BlobReference checkpoint_;
+  TopologyVersion checkpoint_version_ = 0;
+  // The newest checkpoint that any coordinator is known to have started, and the size of the records since.
+  TopologyVersion started_checkpoint_version_;
+  std::size_t record_byte_count_ = 0;
+  // Of the last checkpoint that this driver has loaded or made.
+  std::size_t checkpoint_byte_count_;
+};
+
+// By model version.
+using PlannerDrivers = std::map<TopologyVersion, PlannerDriver>;
+
+}  // namespace gridse::protocol

@@ -1,0 +1,109 @@
+#include "protocol/topology_record.h"
+
+#include <algorithm>
+
+#include "protocol/cluster_clock.h"
+#include "protocol/messages.pb.h"
+#include "protocol/record_codec.h"
+#include "protocol/store/blob_client.h"
+
+namespace gridse::protocol {
+namespace {
+
+// `record` still has the effective_snapshot_id of its predecessor.
+void set_effective_snapshot(const ClusterDescription& cluster, const CommitRecord& commit_head,
+                            TopologyRecord& record) {
+  const SnapshotId requested_id = cluster.round_up_to_snapshot(
+      record.has_effective_time_ms() ? record.effective_time_ms()
+                                     : record.recorded_time_ms() + kClockLagTolerance.count());
+  const SnapshotId undecided_id = commit_head.snapshot_id() + cluster.period.count();
+  const SnapshotId unfrozen_id =
+      cluster.round_up_to_snapshot(record.recorded_time_ms() + 1 - cluster.cutoffs.get_freeze_cutoff().count());
+  const SnapshotId effective_id = std::max({requested_id, undecided_id, unfrozen_id, record.effective_snapshot_id()});
+  record.set_effective_snapshot_id(effective_id);
+
+  // Undecided snapshots miss the change as well if they are frozen, or if the previous version starts after them.
+  const SnapshotId last_missed_id = effective_id > undecided_id ? effective_id - cluster.period.count()
+                                                                : commit_head.last_publication().snapshot_id();
+  record.clear_too_late_for();
+  if (record.has_effective_time_ms() && last_missed_id > 0 && requested_id <= last_missed_id) {
+    record.mutable_too_late_for()->set_first_snapshot_id(requested_id);
+    record.mutable_too_late_for()->set_last_snapshot_id(last_missed_id);
+  }
+}
+
+}  // namespace
+
+SnapshotId get_expiry_id(const BlobReference& reference) {
+  return reference.snapshot_id() == kPermanentSnapshotId ? kNoExpiry : reference.snapshot_id();
+}
+
+TopologyVersion get_base_layout_version(const TopologyRecord& record) {
+  return record.base_layout_version() > 0 ? record.base_layout_version() : record.version();
+}
+
+TopologyVersion get_first_version_of_snapshot(const TopologyRecord& record) {
+  return record.first_version_of_snapshot() > 0 ? record.first_version_of_snapshot() : record.version();
+}
+
+TopologyVersion get_first_recognized_version(const TopologyRecord& record) {
+  return record.first_recognized_version() > 0
+             ? record.first_recognized_version()
+             : std::max(record.version() - kIdempotencyVersionCount, kInitialTopologyVersion);
+}
+
+PlannedLayout select_layout(const PlannedLayouts& layouts, const TopologyRecord& record, SnapshotId snapshot_id) {
+  PlannedLayout selected;
+  selected.set_version(get_base_layout_version(record));
+  const BlobReference* layout = &record.base_layout();
+  for (const PlannedLayout& entry : layouts.entries()) {
+    const bool is_newer = entry.version() > selected.version() && entry.version() <= record.version();
+    if (is_newer || (entry.version() == selected.version() && get_expiry_id(*layout) < snapshot_id)) {
+      selected.set_version(entry.version());
+      layout = &entry.layout();
+    }
+  }
+  *selected.mutable_layout() = *layout;
+  return selected;
+}
+
+void extend_range(SnapshotRange& range, const SnapshotRange& addition) {
+  if (range.last_snapshot_id() == 0 || addition.first_snapshot_id() < range.first_snapshot_id()) {
+    range.set_first_snapshot_id(addition.first_snapshot_id());
+  }
+  range.set_last_snapshot_id(std::max(range.last_snapshot_id(), addition.last_snapshot_id()));
+}
+
+bool is_record_of_request(const TopologyRecord& record, const TopologyRequest& request) {
+  return record.request_id() == request.request_id() && record.update_json() == request.update_json() &&
+         (is_activation(record) ? record.network_digest() : "") == request.network_digest();
+}
+
+TopologyRecord make_next_record(const TopologyRecord& previous, const TopologyRequest& request,
+                                const ClusterDescription& cluster, const CommitRecord& commit_head,
+                                std::int64_t time_ms) {
+  TopologyRecord record = previous;
+  record.set_version(previous.version() + 1);
+  record.set_base_layout_version(get_base_layout_version(previous));
+  record.set_request_id(request.request_id());
+  record.set_author(request.author());
+  record.set_update_json(request.update_json());
+  record.set_recorded_time_ms(time_ms);
+  record.clear_effective_time_ms();
+  if (request.has_effective_time_ms()) {
+    record.set_effective_time_ms(request.effective_time_ms());
+  }
+  set_effective_snapshot(cluster, commit_head, record);
+  if (record.effective_snapshot_id() == previous.effective_snapshot_id()) {
+    record.set_first_version_of_snapshot(get_first_version_of_snapshot(previous));
+  } else {
+    record.set_first_version_of_snapshot(record.version());
+    record.clear_combined_too_late_for();
+  }
+  if (record.has_too_late_for()) {
+    extend_range(*record.mutable_combined_too_late_for(), record.too_late_for());
+  }
+  return record;
+}
+
+}  // namespace gridse::protocol
