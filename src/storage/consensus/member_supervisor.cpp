@@ -186,7 +186,8 @@ void MemberSupervisor::advance_barrier(const std::vector<std::string>& serving_n
   }
   if (!barrier_ && !serving_names.empty() && start_delay_tick_count_ == 0 && view_.is_admitted()) {
     barrier_ = {serving_names.front(), view_.get_reports().at(serving_names.front()).log().history()};
-    host_.start_barrier(serving_names.front(), serving_names.back());
+    // The successor has the smallest name, because witnesses have the largest.
+    host_.start_barrier(serving_names.front(), serving_names[1 % serving_names.size()]);
   }
 }
 

@@ -92,7 +92,7 @@ void RaftModel::transfer_leadership(int successor) {
   }
 }
 
-void RaftModel::send_message(int receiver, RaftMessage message) {
+void RaftModel::send_message(int receiver, RaftMessage message) const {
   message.term = std::max(message.term, storage_.term);
   message.cluster_id = storage_.cluster_id;
   message.sender = index_;
@@ -179,7 +179,8 @@ void RaftModel::handle_append(const RaftMessage& message) {
   }
   std::size_t index = message.index;
   for (const RaftEntry& entry : message.entries) {
-    if (++index > storage_.log.size() || storage_.get_term_at(index) != entry.term) {
+    ++index;
+    if (index > storage_.log.size() || storage_.get_term_at(index) != entry.term) {
       storage_.log.resize(index - 1);
       storage_.log.push_back(entry);
     }

@@ -88,7 +88,7 @@ class RaftModel {
     int silent_tick_count = 0;
   };
 
-  void send_message(int receiver, RaftMessage message);
+  void send_message(int receiver, RaftMessage message) const;
   void enter_term(std::uint64_t term);
   void reset_election_timeout();
   void start_campaign(RaftMessage::Type type);
