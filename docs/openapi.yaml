@@ -801,8 +801,12 @@ components:
         request_id: {type: string}
         effective_time_ms: *time
         recorded_time_ms: *time
-        author: {type: string, description: The name of the request's token}
+        author: {type: string, description: "The name of the request's token, or gridse for the cluster's own version"}
         update: {type: object}
+        tolerances:
+          type: object
+          description: By name (tolerances.md). In a list of versions, only in those that set them
+          additionalProperties: {type: number}
         too_late_for:
           type: object
           properties: {first_snapshot_id: *snapshot_id, last_snapshot_id: *snapshot_id}

@@ -5,6 +5,7 @@
 #include "common/file_io.h"
 #include "grid/network_json.h"
 #include "grid/planning/branch_model.h"
+#include "grid/scenario.h"
 #include "grid/sensor_catalog.h"
 
 namespace gridse::client {
@@ -41,12 +42,15 @@ std::unordered_map<Id, grid::Reading> collect_readings(const api::Table& table) 
   const auto& quantities = table.get_column<api::LabelColumn>("quantity");
   const auto& values = table.get_column<api::NumberColumn>("value");
   const auto& variances = table.get_column<api::NumberColumn>("variance");
+  const auto& origins = table.get_column<api::LabelColumn>("origin");
   std::unordered_map<Id, grid::Reading> readings;
   for (std::size_t row = 0; row < table.row_count; ++row) {
     const auto quantity = quantities[row];
     const std::size_t component = quantity == "u_angle" || quantity == "q_pu" || quantity == "i_imag_pu" ? 1 : 0;
     readings[ids[row]].value[component] = values[row];
     readings[ids[row]].variance[component] = variances[row];
+    readings[ids[row]].origin = static_cast<grid::Origin>(std::ranges::find(grid::kOriginNames, origins[row].value()) -
+                                                          grid::kOriginNames.begin());
   }
   return readings;
 }
@@ -65,6 +69,25 @@ void apply_readings(const std::unordered_map<Id, grid::Reading>& readings, grid:
       network.names.erase(entry.sensor.id);
     }
   }
+}
+
+// Only an update dataset can label a reading as held or pseudo.
+std::string format_updates(const std::unordered_map<Id, grid::Reading>& readings, const grid::Network& network) {
+  grid::Scenario scenario;
+  for (const grid::Sensor& sensor : network.sensors) {
+    scenario.sensors.push_back({sensor.id, sensor.component, sensor.phases, readings.at(sensor.id).origin});
+  }
+  return grid::format_scenarios({&scenario, 1});
+}
+
+// A version of release 0.1.0 has none.
+grid::FixedTolerances read_tolerances(const api::Json& topology) {
+  const api::Json values = topology.value("tolerances", api::Json::object());
+  grid::FixedTolerances tolerances;
+  std::ranges::transform(grid::kToleranceDefinitions, tolerances.begin(), [&values](const auto& definition) {
+    return values.value(std::string(definition.name), definition.starting_value);
+  });
+  return tolerances;
 }
 
 std::string format_voltages(const api::Report& estimate) {
@@ -120,12 +143,15 @@ std::int64_t export_case(ClusterClient& client, const std::string& snapshot,
   if (estimate.tables.empty()) {
     throw InputError("snapshot {} was skipped: {}", snapshot_id, estimate.metadata.at("reason").get<std::string>());
   }
-  grid::Network network = grid::parse_network(
-      client.fetch_body(fmt::format("/v1/topology/{}/network", estimate.metadata.at("topology_version").dump())));
+  const std::string topology_target = "/v1/topology/" + estimate.metadata.at("topology_version").dump();
+  grid::Network network = grid::parse_network(client.fetch_body(topology_target + "/network"));
+  network.tolerances = read_tolerances(client.fetch_json(topology_target));
   const api::Report inputs = client.fetch_report(fmt::format("/v1/estimates/{}/inputs", snapshot_id));
-  apply_readings(collect_readings(inputs.get_table("readings")), network);
+  const std::unordered_map<Id, grid::Reading> readings = collect_readings(inputs.get_table("readings"));
+  apply_readings(readings, network);
   std::filesystem::create_directories(output_directory);
   write_file_atomically(output_directory / "input.json", grid::format_network(network));
+  write_file_atomically(output_directory / "updates.json", format_updates(readings, network));
   write_file_atomically(output_directory / "sym_output.json", format_voltages(estimate));
   return snapshot_id;
 }

@@ -18,6 +18,9 @@ constexpr std::size_t kElementCountLimit = 4000;
 constexpr std::size_t kRequestDigestSize = 12;
 
 grid::TopologyChange parse_recorded_change(std::string_view update_json) {
+  if (update_json.empty()) {
+    return {};
+  }
   const grid::JsonDocument document(update_json);
   grid::ViolationList violations;
   grid::TopologyChange change;

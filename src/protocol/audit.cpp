@@ -9,6 +9,7 @@
 #include "protocol/plan_cache.h"
 #include "protocol/scheduling.h"
 #include "protocol/slices.h"
+#include "protocol/tolerance_record.h"
 #include "results/shard_codec.h"
 
 namespace gridse::protocol {
@@ -32,7 +33,7 @@ std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::Group
   std::vector<std::shared_ptr<const estimation::ZonePass>> zone_passes(zones.size());
   for (Index zone = 0; zone < zones.size(); ++zone) {
     if (std::ranges::count(feeder.stale_zones(), zones[zone].id, &StaleZone::zone_id) == 0) {
-      zone_passes[zone] = estimator.estimate_zone(zone, readings);
+      zone_passes[zone] = estimator.estimate_zone(zone, readings, decode_tolerances(inputs.tolerances()));
     }
   }
   return estimator.combine_zones(zone_passes);
@@ -51,6 +52,9 @@ AuditReport recompute_estimate(const StoredEstimate& stored) {
     }
     estimators.emplace_back(members);
     const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
+    if (!inputs.has_tolerances()) {
+      return {.is_reproducible = false};
+    }
     for (const Slice& slice : inputs.slices()) {
       report.reading_count += slice.reading_count();
     }

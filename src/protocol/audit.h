@@ -12,6 +12,8 @@
 namespace gridse::protocol {
 
 struct AuditReport {
+  // False for an estimate of release 0.1.0, which had another estimator. The other members are then unset.
+  bool is_reproducible = true;
   // Of the feeders that have a shard.
   std::size_t feeder_count = 0;
   std::size_t reading_count = 0;

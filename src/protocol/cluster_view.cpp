@@ -119,6 +119,9 @@ std::optional<Topology> ClusterView::find_topology(SnapshotId undecided_snapshot
     return std::nullopt;
   }
   std::optional<Topology> topology = find_loaded_topology(planned, record->model_version());
+  if (topology) {
+    topology->tolerances = record->tolerances();
+  }
   if (topology && record->effective_snapshot_id() == undecided_snapshot_id && record->has_combined_too_late_for()) {
     topology->too_late_for = record->combined_too_late_for();
   }

@@ -24,6 +24,8 @@ struct Topology {
   std::shared_ptr<const NetworkLayout> network;
   // For Publication.too_late_for.
   std::optional<SnapshotRange> too_late_for;
+  // Set only by find_topology.
+  ToleranceRecord tolerances;
 };
 
 class ClusterView {

@@ -11,6 +11,7 @@
 #include "protocol/placement.h"
 #include "protocol/record_codec.h"
 #include "protocol/store/blob_client.h"
+#include "protocol/tolerance_record.h"
 
 namespace gridse::protocol {
 namespace {
@@ -24,11 +25,11 @@ std::vector<std::string> compress_network(std::string_view network_json, unsigne
 }
 
 // Frees the parsed network before it returns.
-std::pair<grid::PlanningModel, grid::SensorCatalog> analyze_network(std::string_view network_json,
-                                                                    Index target_zone_size, unsigned thread_count) {
+std::tuple<grid::PlanningModel, grid::SensorCatalog, grid::FixedTolerances> analyze_network(
+    std::string_view network_json, Index target_zone_size, unsigned thread_count) {
   const grid::Network network = grid::parse_network(network_json, grid::ViolationList::kDefaultLimit, thread_count);
   auto catalog = std::async(get_launch_policy(thread_count), [&network] { return grid::SensorCatalog(network); });
-  return {grid::make_planning_model(network, target_zone_size), catalog.get()};
+  return {grid::make_planning_model(network, target_zone_size), catalog.get(), network.tolerances};
 }
 
 grid::NetworkPlan plan_all_feeders(const grid::IncrementalPlanner& planner, unsigned thread_count) {
@@ -49,11 +50,12 @@ grid::NetworkPlan plan_all_feeders(const grid::IncrementalPlanner& planner, unsi
 
 CompiledModel compile_model(std::string_view network_json, const grid::PlannerOptions& options, unsigned thread_count) {
   auto network_digest = std::async(get_launch_policy(thread_count), compute_digest, network_json);
-  auto [model, catalog] = analyze_network(network_json, options.target_zone_size, thread_count);
+  auto [model, catalog, fixed_tolerances] = analyze_network(network_json, options.target_zone_size, thread_count);
   CompiledModel compiled{.network_chunks = compress_network(network_json, thread_count)};
   compiled.model.set_network_digest(network_digest.get());
   compiled.model.set_target_zone_size(options.target_zone_size);
   compiled.model.set_target_area_size(options.target_area_size);
+  *compiled.model.mutable_tolerances() = encode_tolerances(fixed_tolerances);
 
   std::ranges::transform(catalog.get_entries(), std::back_inserter(model.sensor_streams),
                          &grid::SensorCatalog::Entry::stream);
@@ -95,6 +97,8 @@ InitialVersion plan_initial_version(CompiledModel compiled, const std::vector<No
   InitialVersion version;
   version.record.set_model_version(kInitialTopologyVersion);
   version.record.set_network_digest(compiled.model.network_digest());
+  version.record.set_has_specified_powers(true);
+  set_tolerances(compiled.model.tolerances(), kInitialTopologyVersion, version.record);
   version.blobs = make_model_blobs(std::move(compiled), stores);
   *version.record.mutable_model() = version.blobs.back().reference();
   std::ranges::move(TopologyPlanner(version.blobs).plan_network({}, {stores}), std::back_inserter(version.blobs));

@@ -6,6 +6,7 @@
 #include "protocol/messages.pb.h"
 #include "protocol/record_codec.h"
 #include "protocol/store/blob_client.h"
+#include "protocol/tolerance_record.h"
 
 namespace gridse::protocol {
 namespace {
@@ -88,6 +89,9 @@ TopologyRecord make_next_record(const TopologyRecord& previous, const TopologyRe
   record.set_request_id(request.request_id());
   record.set_author(request.author());
   record.set_update_json(request.update_json());
+  if (request.has_tolerances()) {
+    set_tolerances(request.tolerances(), record.version(), record);
+  }
   record.set_recorded_time_ms(time_ms);
   record.clear_effective_time_ms();
   if (request.has_effective_time_ms()) {

@@ -16,7 +16,11 @@ class ThreeFeederNetwork {
   static constexpr int kBusesPerFeeder = 130;
   static constexpr Id kTieId = 3;
 
-  ThreeFeederNetwork() {
+  // With fixed tolerances, only requests create topology versions.
+  explicit ThreeFeederNetwork(bool has_fixed_tolerances = true) {
+    if (has_fixed_tolerances) {
+      std::ranges::copy(grid::Tolerances().values, network_.tolerances.begin());
+    }
     network_.nodes.push_back({kBusbarId, kRatedVoltage});
     network_.sources.push_back({.id = 2, .node = kBusbarId, .u_ref = 1});
     for (int feeder = 0; feeder < kFeederCount; ++feeder) {

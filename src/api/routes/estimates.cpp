@@ -87,6 +87,11 @@ net::HttpResponse make_audit_response(protocol::SnapshotId snapshot_id,
   if (!report) {
     throw protocol::UnavailableError(fmt::format("the stores did not return every blob of snapshot {}", snapshot_id));
   }
+  if (!report->is_reproducible) {
+    throw HttpError(
+        409, fmt::format("snapshot {} was estimated by release 0.1.0, whose estimator this release does not include",
+                         snapshot_id));
+  }
   return make_json_response({{"snapshot_id", snapshot_id},
                              {"confirmed", report->mismatched_feeder_ids.empty()},
                              {"feeder_count", report->feeder_count},

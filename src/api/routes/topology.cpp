@@ -1,9 +1,11 @@
 #include <ranges>
 
 #include "api/routes/routes.h"
+#include "grid/json/tolerances.h"
 #include "grid/network_json.h"
 #include "protocol/areas.h"
 #include "protocol/reader/version_loader.h"
+#include "protocol/tolerance_record.h"
 
 namespace gridse::api {
 namespace {
@@ -23,6 +25,12 @@ void write_feeder(const protocol::Directory& directory, const protocol::VersionF
   }
   writer.end_array();
   writer.end_object();
+}
+
+Json describe_tolerances(const TopologyRecord& record) {
+  JsonWriter writer;
+  grid::write_tolerances(protocol::decode_tolerances(record.tolerances()).values, writer);
+  return Json::parse(writer.get_text());
 }
 
 void write_zone(const grid::ZonePlan& zone, JsonWriter& writer) {
@@ -52,7 +60,11 @@ std::string encode_topology(const TopologyRecord& record, const protocol::Direct
   });
   JsonWriter writer;
   writer.begin_object();
-  write_members(describe_topology_record(record), writer);
+  Json description = describe_topology_record(record);
+  if (record.has_tolerances()) {
+    description["tolerances"] = describe_tolerances(record);
+  }
+  write_members(description, writer);
   writer.write_member("period_ms", record.period_ms());
   writer.write_member("streams", directory.stream_names());
   writer.write_key("feeders");
@@ -171,7 +183,10 @@ Json describe_topology_record(const TopologyRecord& record) {
     json["request_id"] = record.request_id();
     json["author"] = record.author();
     json["recorded_time_ms"] = record.recorded_time_ms();
-    json["update"] = protocol::is_activation(record) ? Json::object() : Json::parse(record.update_json());
+    json["update"] = record.update_json().empty() ? Json::object() : Json::parse(record.update_json());
+  }
+  if (record.tolerances().version() == record.version()) {
+    json["tolerances"] = describe_tolerances(record);
   }
   if (record.has_effective_time_ms()) {
     json["effective_time_ms"] = record.effective_time_ms();

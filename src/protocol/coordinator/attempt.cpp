@@ -141,7 +141,7 @@ FactorSelection Attempt::take_overdue_factors(const FactorSlots& slots, std::int
 }
 
 std::optional<Publication> Attempt::prepare_publication(const FactorSlots& slots) {
-  if (shards_.size() == factors_.size() && !border_check_.get_mismatched_bus_id() && !is_manifest_started_) {
+  if (has_all_shards() && !border_check_.get_mismatched_bus_id() && !is_manifest_started_) {
     if (std::vector areas = build_area_manifests(); context_.freshness.add_last_fresh_snapshots(areas)) {
       is_manifest_started_ = true;
       manifest_wait_ms_ = get_elapsed_ms() - statistics_.shards_ms();
@@ -245,6 +245,14 @@ void Attempt::send_proposals(const Publication& publication, std::span<const Blo
     }
   }
   context_.broadcaster.send_to_role(NodeRole::kGateway, proposal, additions);
+}
+
+estimation::Evidence Attempt::sum_evidence() const {
+  estimation::Evidence evidence;
+  for (const auto& [feeder_id, report] : shards_) {
+    std::ranges::transform(evidence.sums, report.evidence(), evidence.sums.begin(), std::plus());
+  }
+  return evidence;
 }
 
 SkipReason Attempt::describe_failure() const {

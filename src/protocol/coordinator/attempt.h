@@ -42,6 +42,8 @@ class Attempt {
 
   [[nodiscard]] bool has_shard(Id feeder_id) const { return shards_.contains(feeder_id); }
   [[nodiscard]] const std::vector<PartialFeeder>& get_partial_feeders() const { return partial_feeders_; }
+  [[nodiscard]] bool has_all_shards() const { return shards_.size() == factors_.size(); }
+  [[nodiscard]] estimation::Evidence sum_evidence() const;
   [[nodiscard]] bool is_solved() const { return !solution_.digest.empty(); }
   // Whether the manifest is durable.
   [[nodiscard]] bool is_finished() const { return publication_.has_value(); }

@@ -75,6 +75,10 @@ SnapshotId Committer::get_expired_snapshot_id() const {
 
 void Committer::advance_committer() {
   const SnapshotId decided_id = context_.view.get_decided_snapshot_id();
+  if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
+      head && is_published(head->record) && rounds_.contains(decided_id)) {
+    rounds_.at(decided_id).report_evidence(tolerance_updater_);
+  }
   rounds_.erase(rounds_.begin(), rounds_.upper_bound(decided_id));
   pending_skips_.erase(pending_skips_.begin(), pending_skips_.upper_bound(decided_id));
   while (!rounds_.empty() &&

@@ -12,8 +12,8 @@ namespace gridse::protocol {
 
 class Committer {
  public:
-  Committer(CoordinatorContext& context, const TopologyWriter& topology_writer)
-      : context_(context), topology_writer_(topology_writer) {}
+  Committer(CoordinatorContext& context, TopologyWriter& topology_writer)
+      : context_(context), topology_writer_(topology_writer), tolerance_updater_(context, topology_writer) {}
 
   // Records frame notices, factors, shards and the twins' notices, and ignores other messages.
   void record_message(const std::string& sender, const Envelope& message);
@@ -37,6 +37,7 @@ class Committer {
 
   CoordinatorContext& context_;
   const TopologyWriter& topology_writer_;
+  ToleranceUpdater tolerance_updater_;
   std::map<SnapshotId, SnapshotRound> rounds_;
   // The rounds that passed their commit cutoff, as disjoint ranges with a reason, by their last snapshot ID.
   std::map<SnapshotId, CommitRecord> pending_skips_;

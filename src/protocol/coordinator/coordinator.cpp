@@ -3,6 +3,7 @@
 #include "protocol/coordinator/committer.h"
 #include "protocol/coordinator/log_archiver.h"
 #include "protocol/coordinator/membership_monitor.h"
+#include "protocol/coordinator/model_upgrader.h"
 #include "protocol/coordinator/progress_relay.h"
 #include "protocol/coordinator/report_relay.h"
 #include "protocol/coordinator/worker_pool.h"
@@ -104,6 +105,7 @@ class Coordinator final : public Role {
     if (context_.view.get_heads().topology) {
       committer_.advance_committer();
     }
+    model_upgrader_.advance_upgrader();
     topology_writer_.advance_writer();
     worker_pool_.advance_pool();
     // The slower twins stop at once, which frees their cores for the next snapshot or for a gateway on the same
@@ -123,6 +125,9 @@ class Coordinator final : public Role {
     }
     if (!context_.view.get_heads().commit) {
       return "the network model is not stored yet";
+    }
+    if (model_upgrader_.is_upgrading()) {
+      return "the coordinator is upgrading the network model of release 0.1.0";
     }
     if (!topology_writer_.has_model()) {
       return "the coordinator is loading the network model";
@@ -149,6 +154,7 @@ class Coordinator final : public Role {
   std::size_t archive_record_count_;
   LogArchiver commit_archiver_{context_, kCommitLog, archive_record_count_};
   TopologyWriter topology_writer_;
+  ModelUpgrader model_upgrader_{context_, topology_writer_};
   Committer committer_;
   ProgressRelay progress_relay_;
   WorkerPool worker_pool_;

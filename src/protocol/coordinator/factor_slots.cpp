@@ -138,7 +138,7 @@ StreamSet FactorSlots::get_conflicting_streams() const {
 }
 
 bool FactorSlots::is_eligible(const FactorReport& report) const {
-  return !excluded_passes_.contains(report.pass_digest()) &&
+  return report.tolerance_version() == tolerance_version_ && !excluded_passes_.contains(report.pass_digest()) &&
          std::ranges::equal(report.frames().streams(), report.frames().fingerprints(), {},
                             [this](Index stream) { return streams_.at(stream).eligible_fingerprint; });
 }

@@ -51,6 +51,8 @@ class FactorSlots {
   bool add_factor(const std::string& worker, const FactorReport& report);
   // Returns the workers whose reports since the last call omitted a factor that is still missing, by plan digest.
   std::map<Digest, std::string> take_omitted_factors() { return std::exchange(omitted_factors_, {}); }
+  // Only the passes with these tolerances are eligible.
+  void set_tolerance_version(TopologyVersion version) { tolerance_version_ = version; }
   // For a pass whose workers did not deliver its shard.
   void exclude_pass(const Digest& pass_digest) { excluded_passes_.insert(pass_digest); }
 
@@ -88,6 +90,7 @@ class FactorSlots {
   // By plan digest and pass digest.
   std::map<Digest, std::map<Digest, std::shared_ptr<Factor>>> slots_;
   std::set<Digest> excluded_passes_;
+  TopologyVersion tolerance_version_ = 0;
   std::map<Digest, std::string> omitted_factors_;
 };
 

@@ -1,6 +1,7 @@
 #include "protocol/coordinator/snapshot_round.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace gridse::protocol {
 
@@ -77,6 +78,7 @@ void SnapshotRound::advance_round() {
 // The slots are kept: the factors of the feeders that the new version leaves unchanged are still valid.
 void SnapshotRound::adopt_topology(Topology topology) {
   topology_ = std::move(topology);
+  slots_.set_tolerance_version(topology_.tolerances.version());
   attempts_.clear();
   shed_fraction_.reset();
   has_passed_input_cutoff_ = false;
@@ -184,6 +186,7 @@ void SnapshotRound::send_factor_requests(std::map<std::string, Envelope> message
   for (auto& [worker, message] : messages) {
     message.mutable_factor_request()->set_snapshot_id(snapshot_id_);
     message.mutable_factor_request()->set_model_version(model_version_);
+    *message.mutable_factor_request()->mutable_tolerances() = topology_.tolerances;
     context_.environment.send_message(worker, message);
   }
 }
@@ -305,6 +308,13 @@ SnapshotLoad SnapshotRound::measure_load() const {
     load.attempt_duration = has_attempts() ? std::optional(attempts_.front().get_duration()) : std::nullopt;
   }
   return load;
+}
+
+void SnapshotRound::report_evidence(ToleranceUpdater& updater) const {
+  const auto attempts = std::views::reverse(attempts_);
+  if (const auto attempt = std::ranges::find_if(attempts, &Attempt::has_all_shards); attempt != attempts.end()) {
+    updater.add_snapshot(topology_.tolerances, attempt->sum_evidence());
+  }
 }
 
 SkipReason SnapshotRound::describe_failure() const {

@@ -13,6 +13,7 @@
 #include <list>
 
 #include "protocol/coordinator/attempt.h"
+#include "protocol/coordinator/tolerance_updater.h"
 #include "protocol/load_shedding.h"
 
 namespace gridse::protocol {
@@ -31,6 +32,8 @@ class SnapshotRound {
   void advance_round();
   // Only for the oldest undecided snapshot, directly after advance_round().
   std::optional<Publication> prepare_publication();
+  // Reports that of the newest attempt with all its shards, if there is one.
+  void report_evidence(ToleranceUpdater& updater) const;
 
   [[nodiscard]] bool has_attempts() const { return !attempts_.empty(); }
   [[nodiscard]] SnapshotLoad measure_load() const;

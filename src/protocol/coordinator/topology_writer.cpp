@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "protocol/coordinator/log_writer.h"
+#include "protocol/tolerance_record.h"
 
 namespace gridse::protocol {
 namespace {
@@ -19,12 +20,22 @@ void set_activated_model(const TopologyRecord& proposal, TopologyRecord& record)
   record.set_model_version(record.version());
   *record.mutable_activation() = proposal.activation();
   *record.mutable_base_layout() = proposal.base_layout();
+  record.set_has_specified_powers(true);
+  set_tolerances(
+      encode_tolerances(decode_fixed_tolerances(proposal.tolerances()), decode_tolerances(record.tolerances())),
+      record.version(), record);
   record.clear_base_layout_version();
   record.clear_checkpoint();
   record.clear_checkpoint_version();
 }
 
 }  // namespace
+
+void TopologyWriter::add_own_request(TopologyRequest request) {
+  request.set_call_id(std::hash<std::string>()(request.request_id()));
+  request.set_author("gridse");
+  requests_.add_request("", request);
+}
 
 bool TopologyWriter::has_pending_change(SnapshotId snapshot_id) const {
   const std::optional<TopologyEntry>& head = context_.view.get_heads().topology;
@@ -233,6 +244,7 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   proposal.set_version(head.version() + 1);
   *proposal.mutable_model() = request.model();
   proposal.set_network_digest(planner->get_model().network_digest());
+  *proposal.mutable_tolerances() = planner->get_model().tolerances();
   is_step_in_flight_ = true;
   driver.run_planner_task(
       [planner, previous_activation, layout = topology->network, stores = context_.stores](TopologyPlanner& previous) {

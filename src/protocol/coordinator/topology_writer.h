@@ -21,10 +21,11 @@ class TopologyWriter {
   TopologyWriter(CoordinatorContext& context, CoordinatorOptions options)
       : context_(context), options_(std::move(options)) {}
 
-  // `gateway` is empty for a request of the coordinator itself, whose update is not validated.
   void add_request(const std::string& gateway, const TopologyRequest& request) {
     requests_.add_request(gateway, request);
   }
+  // Adds a request of the coordinator itself, which has no update. Idempotent by its request_id.
+  void add_own_request(TopologyRequest request);
   // Starts whatever is due. The view must have been read from etcd at least once.
   void advance_writer();
   void archive_old_records() { archiver_.archive_old_records(); }

@@ -31,6 +31,9 @@ void add_slices(const SlicingJob& job, TopologyVersion model_version, SliceMessa
       SliceBatch& batch = *messages[{frame.snapshot_id, worker}].mutable_slice_batch();
       batch.set_snapshot_id(frame.snapshot_id);
       batch.set_model_version(model_version);
+      if (job.tolerances.version() > batch.tolerances().version()) {
+        *batch.mutable_tolerances() = job.tolerances;
+      }
       SliceBatch::Entry& entry = *batch.add_entries();
       *entry.mutable_feeder() = feeder;
       *entry.mutable_slice() = slice;
@@ -208,7 +211,9 @@ void FrameRouter::route_frame(FrameState& state) {
   if (deliveries.empty()) {
     return;
   }
-  auto job = std::make_shared<const SlicingJob>(SlicingJob{state.frame, receivers->areas, std::move(deliveries)});
+  const ToleranceRecord& tolerances = view_.find_topology_record(state.frame->snapshot_id)->tolerances();
+  auto job =
+      std::make_shared<const SlicingJob>(SlicingJob{state.frame, receivers->areas, std::move(deliveries), tolerances});
   state.newest_job = job;
   slicing_jobs_.add_item(std::move(job));
 }

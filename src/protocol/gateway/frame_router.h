@@ -36,6 +36,7 @@ struct SlicingJob {
   std::shared_ptr<const Frame> frame;
   std::vector<std::shared_ptr<const Layout>> areas;
   std::vector<Delivery> deliveries;
+  ToleranceRecord tolerances;
 };
 using SlicingJobs = std::vector<std::shared_ptr<const SlicingJob>>;
 

@@ -98,9 +98,7 @@ void FeederTask::start_pass() {
   ++queue_.running_count;
   queue_.started_task_count += passes_.empty() ? 1 : 0;
   have_inputs_changed_ = false;
-  FeederInputs inputs;
-  inputs.set_snapshot_id(snapshot_id_);
-  inputs.set_model_version(model_version_);
+  FeederInputs inputs = common_inputs_;
   inputs.set_plan_digest(feeder_.plan().digest());
   for (const auto& [stream, slice] : slices_) {
     *inputs.add_slices() = slice;

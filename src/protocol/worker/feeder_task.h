@@ -38,17 +38,21 @@ struct PassQueue {
 
 class FeederTask {
  public:
-  FeederTask(WorkerContext& context, EstimatorCache& estimators, PassQueue& queue, SnapshotId snapshot_id,
-             TopologyVersion model_version, FeederLayout feeder)
+  FeederTask(WorkerContext& context, EstimatorCache& estimators, PassQueue& queue, const FeederInputs& common_inputs,
+             FeederLayout feeder)
       : context_(context),
         estimators_(estimators),
         queue_(queue),
-        snapshot_id_(snapshot_id),
-        model_version_(model_version),
+        common_inputs_(common_inputs),
         feeder_(std::move(feeder)) {}
 
   // Of different frames of one stream, the one with the smallest digest stands, so that all workers converge on it.
   void add_slice(const std::string& gateway, const Slice& slice, bool is_backup);
+  // Called after a change of `common_inputs`.
+  void invalidate_inputs() {
+    have_inputs_changed_ = true;
+    advance_task();
+  }
   [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
   [[nodiscard]] TaskPriority get_priority() const;
   [[nodiscard]] std::int64_t get_cost() const { return static_cast<std::int64_t>(feeder_.cost()); }
@@ -67,8 +71,8 @@ class FeederTask {
   WorkerContext& context_;
   EstimatorCache& estimators_;
   PassQueue& queue_;
-  SnapshotId snapshot_id_;
-  TopologyVersion model_version_;
+  // Without the plan and the slices.
+  const FeederInputs& common_inputs_;
   FeederLayout feeder_;
 
   EstimatorCache::Pointer estimator_;

@@ -6,6 +6,7 @@
 #include "protocol/placement.h"
 #include "protocol/record_codec.h"
 #include "protocol/slices.h"
+#include "protocol/tolerance_record.h"
 #include "results/shard_codec.h"
 
 namespace gridse::protocol {
@@ -16,6 +17,7 @@ FactorReport describe_inputs(Id feeder_id, const FeederInputs& inputs) {
   report.set_feeder_id(feeder_id);
   report.set_snapshot_id(inputs.snapshot_id());
   report.set_model_version(inputs.model_version());
+  report.set_tolerance_version(inputs.tolerances().version());
   report.set_plan_digest(inputs.plan_digest());
   for (const Slice& slice : inputs.slices()) {
     append_frame(slice.stream(), slice.frame_digest(), *report.mutable_frames());
@@ -33,9 +35,10 @@ UpwardResult run_upward_pass(const estimation::GroupEstimator& estimator, const 
                              const std::vector<std::string>& stores, const std::stop_token& stop_token) {
   const grid::FeederPlan& plan = estimator.get_plan();
   const std::vector<grid::Reading> readings = assemble_readings(inputs, plan.zones);
+  const grid::Tolerances tolerances = decode_tolerances(inputs.tolerances());
   std::vector<std::shared_ptr<const estimation::ZonePass>> zones(plan.zones.size());
   for (Index zone = 0; zone < zones.size(); ++zone) {
-    zones[zone] = estimator.estimate_zone(zone, readings);
+    zones[zone] = estimator.estimate_zone(zone, readings, tolerances);
     if (stop_token.stop_requested()) {
       return {};
     }
@@ -63,6 +66,7 @@ std::pair<Blob, ShardReport> encode_shard(const estimation::GroupEstimator& esti
   report.set_snapshot_id(inputs.snapshot_id());
   report.set_solve_digest(solve_digest);
   report.set_feeder_id(estimator.get_plan().id);
+  report.mutable_evidence()->Add(result.evidence.sums.begin(), result.evidence.sums.end());
   *report.mutable_shard() = blob.reference();
   *report.mutable_border() = make_border_report(estimator.get_plan(), estimator.get_border_ids(), result);
   for (const estimation::ZoneResult& zone : result.zones) {

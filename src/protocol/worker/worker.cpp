@@ -67,7 +67,8 @@ class Worker final : public Role {
  private:
   struct SnapshotState {
     PassQueue queue;
-    TopologyVersion model_version = 0;
+    // The fields that all feeders share.
+    FeederInputs common_inputs;
     bool has_corrections = false;
     // By plan digest.
     std::map<Digest, FeederTask> tasks;
@@ -84,29 +85,38 @@ class Worker final : public Role {
     return snapshots_.contains(snapshot_id);
   }
 
-  // Also returns false for an outdated model. A newer model discards all work on the snapshot.
-  bool admit_snapshot(SnapshotId snapshot_id, TopologyVersion model_version) {
-    if (const auto entry = snapshots_.find(snapshot_id);
-        entry != snapshots_.end() && !entry->second.tasks.empty() && entry->second.model_version < model_version) {
+  // Also returns false for an outdated model. A newer model discards all work on the snapshot. Newer tolerances
+  // repeat its passes.
+  bool admit_snapshot(SnapshotId snapshot_id, TopologyVersion model_version, const ToleranceRecord& tolerances) {
+    if (const auto entry = snapshots_.find(snapshot_id); entry != snapshots_.end() && !entry->second.tasks.empty() &&
+                                                         entry->second.common_inputs.model_version() < model_version) {
       snapshots_.erase(entry);
     }
-    if (!admit_snapshot(snapshot_id) || snapshots_.at(snapshot_id).model_version > model_version) {
+    if (!admit_snapshot(snapshot_id) || snapshots_.at(snapshot_id).common_inputs.model_version() > model_version) {
       return false;
     }
-    snapshots_.at(snapshot_id).model_version = model_version;
+    SnapshotState& snapshot = snapshots_.at(snapshot_id);
+    FeederInputs& inputs = snapshot.common_inputs;
+    inputs.set_snapshot_id(snapshot_id);
+    inputs.set_model_version(model_version);
+    if (!inputs.has_tolerances() || inputs.tolerances().version() < tolerances.version()) {
+      *inputs.mutable_tolerances() = tolerances;
+      for (auto& [plan_digest, task] : snapshot.tasks) {
+        task.invalidate_inputs();
+      }
+    }
     return true;
   }
 
   FeederTask& get_task(SnapshotId snapshot_id, const FeederLayout& feeder) {
     SnapshotState& snapshot = snapshots_.at(snapshot_id);
     return snapshot.tasks
-        .try_emplace(feeder.plan().digest(), context_, estimators_, snapshot.queue, snapshot_id, snapshot.model_version,
-                     feeder)
+        .try_emplace(feeder.plan().digest(), context_, estimators_, snapshot.queue, snapshot.common_inputs, feeder)
         .first->second;
   }
 
   void handle_slices(const std::string& sender, const SliceBatch& batch) {
-    if (admit_snapshot(batch.snapshot_id(), batch.model_version())) {
+    if (admit_snapshot(batch.snapshot_id(), batch.model_version(), batch.tolerances())) {
       for (const SliceBatch::Entry& entry : batch.entries()) {
         FeederTask& task = get_task(batch.snapshot_id(), entry.feeder());
         task.add_slice(sender, entry.slice(), entry.is_backup());
@@ -116,7 +126,7 @@ class Worker final : public Role {
   }
 
   void handle_factor_request(const FactorRequest& request) {
-    if (!admit_snapshot(request.snapshot_id(), request.model_version())) {
+    if (!admit_snapshot(request.snapshot_id(), request.model_version(), request.tolerances())) {
       return;
     }
     std::set<std::pair<std::string, Index>> lost_frames;

@@ -4,6 +4,7 @@
 #include "grid/topology_change.h"
 #include "protocol/record_codec.h"
 #include "protocol/slices.h"
+#include "protocol/tolerance_record.h"
 #include "protocol/topology_record.h"
 #include "results/shard_codec.h"
 #include "support/stored_areas.h"
@@ -71,7 +72,7 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
   }
   add_layout(record.base_layout(), protocol::kNoExpiry);
   const grid::NetworkPlan previous = planner_.get_plan();
-  if (record.version() > protocol::kInitialTopologyVersion) {
+  if (record.version() > protocol::kInitialTopologyVersion && !protocol::is_tolerance_change(record)) {
     if (const SentChange& sent = history_.sent_changes.at(record.request_id()); sent.model_index) {
       blobs_.add_blob(record.activation());
       activate_model(context_.models[*sent.model_index]);
@@ -162,13 +163,15 @@ EstimateChecker::FeederPass EstimateChecker::repeat_upward_pass(int feeder_index
                                     }),
                  kProvenance, "snapshot {}: feeder {} has the zones of another topology", snapshot_id, feeder.id);
 
+  const grid::Tolerances tolerances =
+      protocol::decode_tolerances(history_.versions.at(recomputation.estimate.topology_version).tolerances());
   std::vector<std::shared_ptr<const estimation::ZonePass>> zone_passes(zones.size());
   for (Index zone = 0; zone < zones.size(); ++zone) {
     const bool is_stale = std::ranges::count(label.stale_zones(), zones[zone].id, &protocol::StaleZone::zone_id) > 0;
     check_property(is_stale == published.zones[zone].buses.empty(), kExplicitGaps,
                    "snapshot {}: zone {} has {} values, and its stale flag is {}", snapshot_id, zones[zone].id,
                    published.zones[zone].buses.size(), is_stale);
-    zone_passes[zone] = is_stale ? nullptr : get_estimator(feeder).estimate_zone(zone, readings);
+    zone_passes[zone] = is_stale ? nullptr : get_estimator(feeder).estimate_zone(zone, readings, tolerances);
   }
   recomputation.estimate.stale_zone_count += label.stale_zones_size();
   context_.log.increment_counter(label.has_shard() ? "published: feeder partly stale" : "published: feeder stale",
@@ -219,8 +222,8 @@ void EstimateChecker::check_downward_pass(const std::vector<FeederPass>& passes,
   auto correction = corrections.begin();
   for (std::size_t index = 0; index < passes.size(); ++index) {
     const grid::PlannedFeeder& feeder = published.plan.feeders[index];
-    check_property(!passes[index] || get_estimator(feeder).apply_correction(*passes[index], *correction++) ==
-                                         published.feeders[index],
+    check_property(!passes[index] || get_estimator(feeder).apply_correction(*passes[index], *correction++).zones ==
+                                         published.feeders[index].zones,
                    kProvenance, "snapshot {}: feeder {} differs from its recomputation under topology version {}",
                    recomputation.manifest.snapshot_id(), feeder.id, published.topology_version);
   }

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "protocol/tolerance_record.h"
+
 namespace gridse::simulation {
 namespace {
 
@@ -121,7 +123,10 @@ void check_topology_changes(const History& history) {
       continue;
     }
     const SnapshotId effective_id = record.effective_snapshot_id();
-    const std::int64_t time_ms = history.sent_changes.at(record.request_id()).effective_time_ms.value_or(effective_id);
+    const std::int64_t time_ms =
+        protocol::is_tolerance_change(record)
+            ? effective_id
+            : history.sent_changes.at(record.request_id()).effective_time_ms.value_or(effective_id);
     const protocol::SnapshotRange& range = record.too_late_for();
     for (const auto& [snapshot_id, outcome] : history.outcomes) {
       const bool is_missed = outcome.estimate && time_ms <= snapshot_id && snapshot_id < effective_id;

@@ -2,6 +2,7 @@
 
 #include "protocol/cluster_clock.h"
 #include "protocol/record_codec.h"
+#include "protocol/tolerance_record.h"
 
 namespace gridse::simulation {
 namespace {
@@ -75,7 +76,17 @@ void LogChecker::check_version(const TopologyRecord& record) {
                    kTopologyLog, "version {} repeats the request of version {}, or starts before it", version,
                    earlier_version);
   }
-  if (version > protocol::kInitialTopologyVersion) {
+  if (protocol::is_tolerance_change(record)) {
+    const TopologyRecord& previous = history_.versions.at(version - 1);
+    check_property(
+        record.update_json().empty() && !history_.sent_changes.contains(record.request_id()) &&
+            history_.versions.at(previous.tolerances().version()).effective_snapshot_id() <= history_.last_published_id,
+        kTopologyLog, "version {} changes more than the tolerances, or replaces some that no estimate used", version);
+    context_.log.increment_counter("topology: tolerances learned");
+  } else if (version > protocol::kInitialTopologyVersion) {
+    check_property(
+        std::ranges::equal(record.tolerances().values(), history_.versions.at(version - 1).tolerances().values()),
+        kTopologyLog, "version {} does not inherit the tolerances", version);
     const auto sent = history_.sent_changes.find(record.request_id());
     check_property(sent != history_.sent_changes.end() && sent->second.effective_time_ms <= effective_id, kTopologyLog,
                    "version {} has no valid request, or starts before its effective_time_ms", version);

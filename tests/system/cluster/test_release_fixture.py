@@ -5,7 +5,8 @@ import tarfile
 
 import pytest
 
-from .release_fixture import FIXTURE_DIRECTORY, compute_response_digest, run_cluster
+from .release_fixture import FIXTURE_DIRECTORY, PRESET, compute_response_digest, run_cluster
+from .test_watch_and_export import check_case
 
 
 @pytest.mark.parametrize("path", sorted(FIXTURE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
@@ -16,3 +17,20 @@ def test_stored_responses_are_unchanged(path, gridse_binary, run_gridse, tmp_pat
     with run_cluster(gridse_binary, tmp_path) as cluster:
         assert [[*request, compute_response_digest(cluster, *request)] for *request, _ in expected] == expected
     run_gridse("backup", "verify", tmp_path / "backup")
+
+
+def test_model_of_the_first_release_is_compiled_again(gridse_binary, run_gridse, tmp_path):
+    """Loads without a reading get their prior from p_specified, which the stored plans lack."""
+    with tarfile.open(FIXTURE_DIRECTORY / "0.1.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        access = ("--cluster", cluster.cluster_file)
+        upgraded, original = cluster.send_request("GET", "/v1/models").json()["models"]
+        assert (upgraded["author"], upgraded["model_sha256"]) == ("gridse", original["model_sha256"])
+        stored_id = cluster.read_estimate("latest").json()["snapshot_id"]
+        assert "release 0.1.0" in run_gridse("audit", *access, stored_id, check=False).stderr
+
+        run_gridse("replay", *access, *PRESET, "--snapshots=1", "--deadline-ms=7000")
+        assert cluster.read_estimate("latest").json()["topology_version"] >= upgraded["topology_version"]
+        run_gridse("export", *access, "--snapshot=latest", "--output", tmp_path / "case")
+    check_case(run_gridse, tmp_path / "case")

@@ -37,8 +37,9 @@ def check_case(run_gridse, case_directory):
     """The case must be valid for PGM, and its inputs must reproduce its outputs."""
     input_file = case_directory / "input.json"
     assert_valid_input_data(json_deserialize_from_file(input_file), CalculationType.state_estimation)
-    run_gridse("estimate", input_file, "--output", case_directory / "recomputed.json")
-    recomputed = pd.DataFrame(json.loads((case_directory / "recomputed.json").read_text())["data"]["node"])
+    output_file = case_directory / "recomputed.json"
+    run_gridse("estimate", input_file, "--updates", case_directory / "updates.json", "--output", output_file)
+    recomputed = pd.DataFrame(json.loads(output_file.read_text())["data"][0]["node"])
     published = json_deserialize_from_file(case_directory / "sym_output.json")["node"]
     np.testing.assert_allclose(recomputed.set_index("id").u_pu[published["id"]], published["u_pu"], rtol=0, atol=1e-5)
 

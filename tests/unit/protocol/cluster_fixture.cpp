@@ -6,6 +6,7 @@
 #include "grid/network_json.h"
 #include "grid/planning/planner.h"
 #include "protocol/log_keys.h"
+#include "protocol/tolerance_record.h"
 #include "results/shard_codec.h"
 
 namespace gridse::protocol {
@@ -101,14 +102,19 @@ TopologyChangeResult ClusterTest::change_topology(const TopologyChangeRequest& r
       [&](auto callback) { gateways.at("gateway-0")->submit_topology_change(request, callback); });
 }
 
+TopologyRecord ClusterTest::read_topology(TopologyVersion version) {
+  const auto entries = wait_for_result<std::vector<TopologyEntry>>(
+      [&](auto callback) { log_reader_.read_topologies(version, 1, callback); });
+  return entries.at(0).record;
+}
+
 grid::Network ClusterTest::read_network(TopologyVersion version) {
   grid::Network current = network.get_network();
   const grid::ElementIndex index(current);
   for (TopologyVersion next = kInitialTopologyVersion + 1; next <= version; ++next) {
-    const auto entries = wait_for_result<std::vector<TopologyEntry>>(
-        [&](auto callback) { log_reader_.read_topologies(next, 1, callback); });
-    grid::apply_topology_change(grid::parse_topology_change(entries.at(0).record.update_json(), current, index), index,
-                                current);
+    if (const std::string update_json = read_topology(next).update_json(); !update_json.empty()) {
+      grid::apply_topology_change(grid::parse_topology_change(update_json, current, index), index, current);
+    }
   }
   return current;
 }
@@ -134,8 +140,14 @@ void ClusterTest::expect_complete_estimate(const SnapshotOutcome& outcome, Durat
     published_results.push_back(
         results::decode_feeder_result(decode_record<Shard>(read_blob(feeder.shard())).result()));
   }
-  EXPECT_TRUE(published_results ==
-              estimation::NetworkEstimator(plan.get_feeder_plans(), {}, 1).estimate(plan.split_readings(readings)));
+  const grid::Tolerances tolerances =
+      decode_tolerances(read_topology(outcome.manifest.topology_version()).tolerances());
+  std::vector<estimation::FeederResult> expected_results =
+      estimation::NetworkEstimator(plan.get_feeder_plans(), {}, 1).estimate(plan.split_readings(readings), tolerances);
+  for (estimation::FeederResult& result : expected_results) {
+    result.evidence = {};
+  }
+  EXPECT_TRUE(published_results == expected_results);
 }
 
 AuditReport ClusterTest::audit_outcome(const SnapshotOutcome& outcome) {

@@ -50,6 +50,7 @@ class ClusterTest : public testing::Test, public SimulatedCluster {
   AuditReport audit_outcome(const SnapshotOutcome& outcome);
   // Also checks the hash chain, and that the records leave no gap.
   std::vector<CommitEntry> read_commit_log();
+  TopologyRecord read_topology(TopologyVersion version);
   std::string read_blob(const BlobReference& reference);
   auto get_blob_reader() { return std::bind_front(&ClusterTest::read_blob, this); }
   Placement read_placement();

@@ -1,0 +1,107 @@
+#include "protocol/coordinator/model_upgrader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <variant>
+
+#include "protocol/record_codec.h"
+
+namespace gridse::protocol {
+namespace {
+
+// Parsing takes several times the file's size in memory, for which a coordinator's machine is not sized.
+constexpr std::size_t kNetworkSizeLimitMib = 256;
+
+}  // namespace
+
+void ModelUpgrader::advance_upgrader() {
+  const std::optional<TopologyEntry>& head = context_.view.get_heads().topology;
+  if (!head || is_cancelled_) {
+    return;
+  }
+  if (head->record.has_specified_powers()) {
+    const TopologyRecord* current = is_upgrading_
+                                        ? context_.view.find_topology_record(context_.view.get_decided_snapshot_id() +
+                                                                             context_.cluster.period.count())
+                                        : nullptr;
+    is_upgrading_ &= current == nullptr || !current->has_specified_powers();
+    return;
+  }
+  is_upgrading_ = true;
+  if (request_) {
+    writer_.add_own_request(*request_);
+  } else if (model_version_ == 0) {
+    model_version_ = head->record.model_version();
+    read_blobs({head->record.model()},
+               [this](const auto& contents) { read_network(decode_record<Model>(contents.front())); });
+  }
+}
+
+void ModelUpgrader::read_blobs(std::vector<BlobReference> references,
+                               std::function<void(std::vector<std::string>)> callback) {
+  context_.blobs.get_blobs(std::move(references), kPlanWriteTimeout,
+                           [this, callback = std::move(callback)](auto results) {
+                             std::vector<std::string> contents;
+                             for (std::optional<std::string>& content : results) {
+                               if (!content) {
+                                 model_version_ = 0;
+                                 return;
+                               }
+                               contents.push_back(*std::move(content));
+                             }
+                             callback(std::move(contents));
+                           });
+}
+
+void ModelUpgrader::read_network(const Model& model) {
+  if (model.network_chunks_size() * kNetworkChunkBytes > kNetworkSizeLimitMib << 20) {
+    cancel_upgrade(fmt::format("its file exceeds {} MiB", kNetworkSizeLimitMib));
+    return;
+  }
+  using BlobsOrError = std::variant<std::vector<Blob>, std::string>;
+  const auto compile_chunks = [options = grid::PlannerOptions{model.target_zone_size(), model.target_area_size()},
+                               stores = context_.stores](const std::vector<std::string>& chunks) -> BlobsOrError {
+    try {
+      return make_model_blobs(compile_model(join_network_chunks(chunks), options), stores);
+    } catch (const InputError& error) {
+      return error.what();
+    }
+  };
+  read_blobs(
+      {model.network_chunks().begin(), model.network_chunks().end()}, [=, this](std::vector<std::string> chunks) {
+        run_task(context_.environment, std::bind_front(compile_chunks, std::move(chunks)), [this](BlobsOrError result) {
+          if (const std::string* error = std::get_if<std::string>(&result)) {
+            cancel_upgrade(*error);
+          } else {
+            store_model(std::get<std::vector<Blob>>(std::move(result)));
+          }
+        });
+      });
+}
+
+void ModelUpgrader::store_model(std::vector<Blob> blobs) {
+  TopologyRequest request;
+  request.set_request_id(fmt::format("gridse-upgrade-{}", model_version_));
+  request.set_model_version(model_version_);
+  *request.mutable_model() = blobs.back().reference();
+  request.set_network_digest(decode_record<Model>(blobs.back().content()).network_digest());
+  context_.blobs.put_blobs(std::move(blobs), kPlanWriteTimeout, [this, request](bool is_durable) {
+    if (is_durable) {
+      request_ = request;
+    } else {
+      model_version_ = 0;
+    }
+    context_.trigger.schedule_run();
+  });
+}
+
+void ModelUpgrader::cancel_upgrade(std::string_view reason) {
+  spdlog::warn(
+      "cannot compile the model of topology version {} again: {}; estimates ignore p_specified until `gridse model "
+      "activate` has run",
+      model_version_, reason);
+  is_cancelled_ = true;
+  is_upgrading_ = false;
+}
+
+}  // namespace gridse::protocol

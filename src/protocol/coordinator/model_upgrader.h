@@ -1,0 +1,35 @@
+#pragma once
+
+// A model that release 0.1.0 compiled lacks the specified powers. This class compiles its stored network file again,
+// and requests the activation of the result, which retains every switch state.
+
+#include "protocol/coordinator/topology_writer.h"
+
+namespace gridse::protocol {
+
+class ModelUpgrader {
+ public:
+  ModelUpgrader(CoordinatorContext& context, TopologyWriter& writer) : context_(context), writer_(writer) {}
+
+  void advance_upgrader();
+  // Whether a snapshot with the current time would use a model that is being replaced.
+  [[nodiscard]] bool is_upgrading() const { return is_upgrading_; }
+
+ private:
+  // After a timeout, the next call of advance_upgrader starts again.
+  void read_blobs(std::vector<BlobReference> references, std::function<void(std::vector<std::string>)> callback);
+  void read_network(const Model& model);
+  void store_model(std::vector<Blob> blobs);
+  void cancel_upgrade(std::string_view reason);
+
+  CoordinatorContext& context_;
+  TopologyWriter& writer_;
+  // Of the model that is being replaced; 0 before the start and after a timeout.
+  TopologyVersion model_version_ = 0;
+  // Its model is durable.
+  std::optional<TopologyRequest> request_;
+  bool is_cancelled_ = false;
+  bool is_upgrading_ = false;
+};
+
+}  // namespace gridse::protocol

@@ -1,0 +1,48 @@
+#include "grid/network_json.h"
+#include "protocol/record_codec.h"
+#include "protocol/tolerance_record.h"
+#include "unit/protocol/cluster_fixture.h"
+
+namespace gridse::protocol {
+namespace {
+
+class ToleranceTest : public ClusterTest {
+ public:
+  ToleranceTest() {
+    network = ThreeFeederNetwork(false);
+    set_network(grid::format_network(network.get_network()));
+  }
+
+  // Publishes a snapshot, compares it with the estimator's result under its version, and returns its tolerances.
+  ToleranceRecord check_next_snapshot(Duration maximum_wait = kPromptWait) {
+    const SnapshotOutcome outcome = run_snapshot();
+    expect_complete_estimate(outcome, maximum_wait);
+    EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, testing::IsEmpty());
+    return read_topology(outcome.manifest.topology_version()).tolerances();
+  }
+};
+
+TEST(ToleranceRecordTest, ShorterListContinuesWithTheStartingValues) {
+  const grid::FixedTolerances fixed{std::nullopt, 0.03125};
+  ToleranceRecord record = encode_tolerances(fixed);
+  record.mutable_values()->Truncate(2);
+  record.mutable_is_fixed()->Truncate(2);
+  EXPECT_EQ(decode_tolerances(record), grid::apply_fixed_tolerances(fixed));
+  EXPECT_EQ(decode_fixed_tolerances(record), fixed);
+}
+
+TEST_F(ToleranceTest, StoredInputsHaveThoseOfTheModel) {
+  grid::Network model = network.get_network();
+  model.tolerances.fill(0.001);
+  set_network(grid::format_network(model));
+  start_cluster();
+  const SnapshotOutcome outcome = run_snapshot();
+  expect_complete_estimate(outcome);
+  const auto shard = decode_record<Shard>(read_blob(outcome.feeders.at(0).shard()));
+  EXPECT_THAT(decode_tolerances(decode_record<FeederInputs>(read_blob(shard.inputs())).tolerances()).values,
+              testing::Each(0.001));
+  EXPECT_EQ(check_next_snapshot().version(), kInitialTopologyVersion);
+}
+
+}  // namespace
+}  // namespace gridse::protocol
