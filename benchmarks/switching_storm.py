@@ -116,6 +116,8 @@ class MqttSender:
     def __init__(self, port: int) -> None:
         self.client = Client(CallbackAPIVersion.VERSION2)
         self.client.connect("127.0.0.1", port, keepalive=0)
+        # Reads the broker's reply. Closing a socket with unread data would discard the last reports.
+        self.client.loop()
 
     async def send_report(self, _index: int, report: Report) -> None:
         payload = json.dumps({"time_ms": report.effective_time_ms, "closed": report.status})
@@ -248,7 +250,9 @@ def run_storm(options: argparse.Namespace, directory: Path, processes: contextli
     print(f"reports: {len(reports)}, failed {failed_count}, versions {len(changes)}")
     p50, p99 = (latencies[len(latencies) * percent // 100] for percent in (50, 99))
     print(f"latency, ms: p50 {p50:.0f}, p99 {p99:.0f}, max {latencies[-1]:.0f}")
-    print(f"permanent bytes per version: {(measure_permanent_bytes(directory) - initial_byte_count) / len(changes):.0f}")
+    print(
+        f"permanent bytes per version: {(measure_permanent_bytes(directory) - initial_byte_count) / len(changes):.0f}"
+    )
     return print_snapshots(cluster, first_id, snapshot_count, json.loads(summary_file.read_text())) and not failed_count
 
 

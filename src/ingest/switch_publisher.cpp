@@ -52,7 +52,7 @@ protocol::Future<bool> SwitchPublisher::read_page(const TopologyRecord& head) {
         for (const TopologyRecord& record : records) {
           const std::int64_t time_ms =
               record.has_effective_time_ms() ? record.effective_time_ms() : record.recorded_time_ms();
-          if (!protocol::is_activation(record))
+          if (!record.update_json().empty())
             reconciler_.record_version(record.version(), time_ms, record.update_json());
           recorded_version_ = record.version();
         }

@@ -60,8 +60,6 @@ struct Outcome {
   std::string skip_reason;
   // The first and the last snapshot that the changes which start at this one came too late for.
   std::optional<std::pair<SnapshotId, SnapshotId>> too_late_for;
-  // Whether a topology version that applies to the snapshot was appended after the snapshot's time.
-  bool has_switch_in_flight = false;
   // When the first subscriber held the outcome with its values.
   std::optional<std::int64_t> delivery_time_ms;
 };

@@ -5,6 +5,8 @@
 namespace gridse::protocol {
 namespace {
 
+constexpr TopologyVersion kVersionCountOfLongestWait = 64;
+
 // The order of PlannedLayouts.entries.
 std::pair<TopologyVersion, SnapshotId> get_sort_key(const PlannedLayout& planned) {
   return {planned.version(), get_expiry_id(planned.layout())};
@@ -13,10 +15,6 @@ std::pair<TopologyVersion, SnapshotId> get_sort_key(const PlannedLayout& planned
 }  // namespace
 
 void LayoutPublisher::advance_publisher(const TopologyRecord& topology_head, const CommitRecord& commit_head) {
-  if (std::exchange(observed_version_, topology_head.version()) != topology_head.version()) {
-    const std::int64_t time_ms = context_.get_time_ms();
-    is_burst_ = Duration(time_ms - std::exchange(last_change_time_ms_, time_ms)) < get_debounce_interval();
-  }
   if (is_step_in_flight_) {
     return;
   }
@@ -39,18 +37,21 @@ void LayoutPublisher::advance_publisher(const TopologyRecord& topology_head, con
   }
 }
 
-Duration LayoutPublisher::get_debounce_interval() const { return context_.cluster.cutoffs.get_freeze_cutoff() / 4; }
-
-// A version is planned one debounce interval before its snapshot, so that the other nodes can load it. During a burst
-// of changes it is about to be superseded, so planning waits for the end of the burst or until the version is final.
+// A version is planned shortly before its snapshot, so that the other nodes can load it. The more versions it has
+// superseded, the more likely it is to be superseded too, and the longer it waits for that. A change after the freeze
+// cutoff ends the wait, and the margin beyond that cutoff is for an append in flight.
 bool LayoutPublisher::check_planning_due(const TopologyRecord& record, const TopologyRecord& head) {
   const SnapshotId snapshot_id = record.effective_snapshot_id();
-  std::int64_t due_time_ms = snapshot_id - get_debounce_interval().count();
-  if (is_burst_ && head.effective_snapshot_id() == snapshot_id) {
-    due_time_ms = std::clamp(last_change_time_ms_ + get_debounce_interval().count(), due_time_ms,
-                             snapshot_id + context_.cluster.cutoffs.get_freeze_cutoff().count());
-  }
-  return context_.check_time_reached(due_time_ms);
+  const std::int64_t freeze_ms = context_.cluster.cutoffs.get_freeze_cutoff().count();
+  const std::int64_t margin_ms = freeze_ms / 4;
+  const std::int64_t superseded_count =
+      std::min(record.version() - get_first_version_of_snapshot(record), kVersionCountOfLongestWait);
+  const std::int64_t wait_end_ms =
+      head.effective_snapshot_id() > snapshot_id
+          ? 0
+          : record.recorded_time_ms() + (freeze_ms * superseded_count / kVersionCountOfLongestWait);
+  return context_.check_time_reached(
+      std::clamp(wait_end_ms, snapshot_id - margin_ms, snapshot_id + freeze_ms + margin_ms));
 }
 
 void LayoutPublisher::advance_layout(const TopologyRecord& record, SnapshotId snapshot_id) {
@@ -70,12 +71,13 @@ void LayoutPublisher::advance_layout(const TopologyRecord& record, SnapshotId sn
     return;
   }
   const std::int64_t interval_ms = renewal_interval_.count();
-  const BlobDestination destination{
-      context_.stores, (((snapshot_id / interval_ms) + 2) * interval_ms) - context_.cluster.period.count()};
+  const LayoutOptions options{context_.stores,
+                              (((snapshot_id / interval_ms) + 2) * interval_ms) - context_.cluster.period.count(),
+                              static_cast<unsigned>(context_.environment.get_core_count())};
   is_step_in_flight_ = true;
   driver.run_planner_task(
-      [version = record.version(), base_version = base.version(), layout, destination](TopologyPlanner& planner) {
-        return planner.plan_version(version, base_version, *layout, destination);
+      [version = record.version(), base_version = base.version(), layout, options](TopologyPlanner& planner) {
+        return planner.plan_version(version, base_version, *layout, options);
       },
       std::bind_front(&LayoutPublisher::store_layout, this, record.version()));
 }

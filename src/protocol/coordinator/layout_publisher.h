@@ -20,7 +20,6 @@ class LayoutPublisher {
   void advance_publisher(const TopologyRecord& topology_head, const CommitRecord& commit_head);
 
  private:
-  [[nodiscard]] Duration get_debounce_interval() const;
   bool check_planning_due(const TopologyRecord& record, const TopologyRecord& head);
   // Takes one step toward a layout of `record` that lasts until `snapshot_id`, and longer than any listed one.
   void advance_layout(const TopologyRecord& record, SnapshotId snapshot_id);
@@ -34,11 +33,6 @@ class LayoutPublisher {
   // The last layout that this coordinator has made durable. It may not be listed.
   PlannedLayout stored_layout_;
   bool is_step_in_flight_ = false;
-
-  TopologyVersion observed_version_ = 0;
-  std::int64_t last_change_time_ms_ = 0;
-  // Whether the last append followed another within the debounce interval.
-  bool is_burst_ = false;
 };
 
 }  // namespace gridse::protocol

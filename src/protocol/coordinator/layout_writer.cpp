@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/parallel_for.h"
 #include "grid/planning/plan_codec.h"
 #include "protocol/areas.h"
 #include "protocol/placement.h"
@@ -13,6 +14,9 @@ namespace {
 // The messages, tasks and blobs of one plan, in units of one bus or sensor.
 constexpr std::uint64_t kFixedFeederCost = 50;
 constexpr std::size_t kGroupNodeLimit = 20'000;
+constexpr std::size_t kFeedersPerThread = 16;
+
+Blob encode_blob(auto record) { return make_blob(encode_record(std::move(record)), kPermanentSnapshotId, {}); }
 
 // The result lacks its `plan`.
 FeederContents::Member describe_member(const grid::PlannedFeeder& feeder, std::span<const Index> streams) {
@@ -35,8 +39,8 @@ FeederContents::Member describe_member(const grid::PlannedFeeder& feeder, std::s
 
 }  // namespace
 
-LayoutWriter::LayoutWriter(const NetworkLayout& stored, BlobDestination destination)
-    : stored_(stored), destination_(std::move(destination)), directory_(stored.directory), index_(*stored.index) {}
+LayoutWriter::LayoutWriter(const NetworkLayout& stored, LayoutOptions options)
+    : stored_(stored), options_(std::move(options)), directory_(stored.directory), index_(*stored.index) {}
 
 void LayoutWriter::index_stored_blobs(Index area) {
   const auto add_reference = [this](const BlobReference& blob) { stored_references_[blob.digest()] = &blob; };
@@ -60,16 +64,37 @@ void LayoutWriter::replace_model(const Model& model, std::shared_ptr<const Direc
   }
 }
 
-void LayoutWriter::update_feeders(Id substation_id, const std::set<Id>& feeder_ids,
-                                  const grid::IncrementalPlanner& planner) {
+void LayoutWriter::update_feeders(const FeederGroups& groups, const grid::IncrementalPlanner& planner) {
+  std::vector<Id> all_feeder_ids;
+  for (const auto& [substation_id, feeder_ids] : groups) {
+    all_feeder_ids.insert(all_feeder_ids.end(), feeder_ids.begin(), feeder_ids.end());
+  }
+  std::vector<std::optional<EncodedFeeder>> feeders(all_feeder_ids.size());
+  const auto thread_count = std::min<std::size_t>(options_.thread_count, feeders.size() / kFeedersPerThread);
+  visit_in_parallel(feeders.size(), thread_count, [&](std::size_t index) {
+    if (const std::optional<grid::PlannedFeeder> feeder = planner.plan_feeder(all_feeder_ids[index])) {
+      Plan plan;
+      plan.set_feeder(grid::encode_feeder_plan(*feeder->plan));
+      feeders[index] = {feeder->substation_id, describe_member(*feeder, planner.list_streams(*feeder)),
+                        encode_blob(std::move(plan))};
+    }
+  });
+  for (std::span remaining(feeders); const auto& [substation_id, feeder_ids] : groups) {
+    update_substation(substation_id, feeder_ids, remaining.first(feeder_ids.size()));
+    remaining = remaining.subspan(feeder_ids.size());
+  }
+}
+
+void LayoutWriter::update_substation(Id substation_id, const std::set<Id>& feeder_ids,
+                                     std::span<std::optional<EncodedFeeder>> feeders) {
   AreaFeeders& area = get_changed_area(get_substation_area(*directory_, substation_id));
   std::map<Id, FeederContents::Member> members = extract_members(substation_id, area);
-  std::vector<std::shared_ptr<const grid::FeederPlan>> new_plans;
-  for (const Id feeder_id : feeder_ids) {
+  std::map<Id, Blob> new_plans;
+  for (auto next = feeders.begin(); const Id feeder_id : feeder_ids) {
     members.erase(feeder_id);
-    if (const auto feeder = planner.plan_feeder(feeder_id); feeder && feeder->substation_id == substation_id) {
-      members[feeder_id] = describe_member(*feeder, planner.list_streams(*feeder));
-      new_plans.push_back(feeder->plan);
+    if (std::optional<EncodedFeeder>& feeder = *next++; feeder && feeder->substation_id == substation_id) {
+      members[feeder_id] = std::move(feeder->member);
+      new_plans[feeder_id] = std::move(feeder->plan);
     }
   }
   std::size_t node_count = 0;
@@ -78,8 +103,9 @@ void LayoutWriter::update_feeders(Id substation_id, const std::set<Id>& feeder_i
   }
   const bool is_grouped = directory_->areas_size() > 1 && node_count <= kGroupNodeLimit;
   const auto get_group_id = [&](Id feeder_id) { return is_grouped ? members.begin()->first : feeder_id; };
-  for (const std::shared_ptr<const grid::FeederPlan>& plan : new_plans) {
-    *members[plan->id].mutable_plan() = add_member_plan(*plan, get_group_id(plan->id));
+  // A plan has the stores of its group, to which workers and gateways are connected.
+  for (auto& [feeder_id, plan] : new_plans) {
+    *members[feeder_id].mutable_plan() = add_blob(std::move(plan), get_group_id(feeder_id), options_.expiry_id);
   }
   std::map<Id, FeederContents> groups;
   for (auto& [feeder_id, member] : members) {
@@ -95,18 +121,16 @@ void LayoutWriter::renew_area(const grid::IncrementalPlanner& planner) {
   const auto& areas = stored_.index->areas();
   const auto area = std::ranges::min_element(
       areas, {}, [](const LayoutIndex::Entry& entry) { return get_expiry_id(entry.layout()); });
-  std::map<Id, std::set<Id>> feeder_ids_by_substation;
+  FeederGroups groups;
   for (const FeederContents& contents : stored_.areas.at(area - areas.begin())->contents()) {
-    std::set<Id>& feeder_ids = feeder_ids_by_substation[contents.substation_id()];
+    std::set<Id>& feeder_ids = groups[contents.substation_id()];
     for (const FeederContents::Member& member : contents.members()) {
-      if (get_expiry_id(member.plan()) < destination_.expiry_id) {
+      if (get_expiry_id(member.plan()) < options_.expiry_id) {
         feeder_ids.insert(member.feeder_id());
       }
     }
   }
-  for (const auto& [substation_id, feeder_ids] : feeder_ids_by_substation) {
-    update_feeders(substation_id, feeder_ids, planner);
-  }
+  update_feeders(groups, planner);
 }
 
 std::map<Id, FeederContents::Member> LayoutWriter::extract_members(Id substation_id, AreaFeeders& area) {
@@ -124,18 +148,12 @@ std::map<Id, FeederContents::Member> LayoutWriter::extract_members(Id substation
   return members;
 }
 
-BlobReference LayoutWriter::add_member_plan(const grid::FeederPlan& feeder_plan, Id group_id) {
-  Plan plan;
-  plan.set_feeder(grid::encode_feeder_plan(feeder_plan));
-  return add_blob(encode_record(std::move(plan)), group_id, destination_.expiry_id);
-}
-
 void LayoutWriter::add_group(FeederContents contents, AreaFeeders& area) {
   const Id group_id = contents.members(0).feeder_id();
   FeederLayout group;
   Plan plan;
   std::set<Index> streams;
-  SnapshotId expiry_id = destination_.expiry_id;
+  SnapshotId expiry_id = options_.expiry_id;
   for (const FeederContents::Member& member : contents.members()) {
     expiry_id = std::min(expiry_id, get_expiry_id(member.plan()));
     group.mutable_zone_ids()->MergeFrom(member.zone_ids());
@@ -145,8 +163,7 @@ void LayoutWriter::add_group(FeederContents contents, AreaFeeders& area) {
   }
   group.set_feeder_id(group_id);
   group.mutable_streams()->Assign(streams.begin(), streams.end());
-  *group.mutable_plan() =
-      plan.members_size() == 1 ? plan.members(0) : add_blob(encode_record(plan), group_id, expiry_id);
+  *group.mutable_plan() = plan.members_size() == 1 ? plan.members(0) : add_blob(encode_blob(plan), group_id, expiry_id);
   area[group_id] = {std::move(group), std::move(contents)};
 }
 
@@ -154,7 +171,7 @@ std::vector<Blob> LayoutWriter::finish_layout() {
   for (auto& [area, feeders] : changed_areas_) {
     Layout layout;
     std::set<Index> source_areas;
-    SnapshotId expiry_id = destination_.expiry_id;
+    SnapshotId expiry_id = options_.expiry_id;
     for (auto& [feeder_id, entry] : feeders) {
       auto& [feeder, contents] = entry;
       for (const Index stream : feeder.streams()) {
@@ -167,14 +184,14 @@ std::vector<Blob> LayoutWriter::finish_layout() {
       layout.mutable_contents()->Add(std::move(contents));
     }
     LayoutIndex::Entry& entry = *index_.mutable_areas(static_cast<int>(area));
-    *entry.mutable_layout() = add_blob(encode_record(std::move(layout)), get_area_key(area), expiry_id);
+    *entry.mutable_layout() = add_blob(encode_blob(std::move(layout)), get_area_key(area), expiry_id);
     entry.mutable_source_areas()->Assign(source_areas.begin(), source_areas.end());
   }
-  SnapshotId expiry_id = destination_.expiry_id;
+  SnapshotId expiry_id = options_.expiry_id;
   for (const LayoutIndex::Entry& area : index_.areas()) {
     expiry_id = std::min(expiry_id, get_expiry_id(area.layout()));
   }
-  add_blob(encode_record(std::move(index_)), kLayoutIndexKey, expiry_id);
+  add_blob(encode_blob(std::move(index_)), kLayoutIndexKey, expiry_id);
   return std::exchange(blobs_, {});
 }
 
@@ -190,9 +207,10 @@ LayoutWriter::AreaFeeders& LayoutWriter::get_changed_area(Index area) {
   return entry->second;
 }
 
-BlobReference LayoutWriter::add_blob(std::string content, std::int64_t placement_key, SnapshotId expiry_id) {
-  Blob blob = make_blob(std::move(content), expiry_id == kNoExpiry ? kPermanentSnapshotId : expiry_id,
-                        select_nodes(destination_.stores, placement_key, kCopyCount));
+BlobReference LayoutWriter::add_blob(Blob blob, std::int64_t placement_key, SnapshotId expiry_id) {
+  const std::vector<std::string> stores = select_nodes(options_.stores, placement_key, kCopyCount);
+  blob.mutable_reference()->mutable_stores()->Assign(stores.begin(), stores.end());
+  blob.mutable_reference()->set_snapshot_id(expiry_id == kNoExpiry ? kPermanentSnapshotId : expiry_id);
   const auto stored = stored_references_.find(blob.reference().digest());
   const bool is_stored = stored != stored_references_.end() && get_expiry_id(*stored->second) >= expiry_id;
   return is_stored ? *stored->second : blobs_.emplace_back(std::move(blob)).reference();

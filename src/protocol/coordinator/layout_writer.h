@@ -11,22 +11,27 @@
 
 namespace gridse::protocol {
 
-struct BlobDestination {
+struct LayoutOptions {
   std::vector<NodeDescription> stores;
   // The snapshot with which new plans expire.
   SnapshotId expiry_id = kNoExpiry;
+  // Used only if many feeders change.
+  unsigned thread_count = 1;
 };
+
+// Feeder IDs by substation ID.
+using FeederGroups = std::map<Id, std::set<Id>>;
 
 class LayoutWriter {
  public:
   // Starts with the feeders of `stored`. It must outlive the writer.
-  LayoutWriter(const NetworkLayout& stored, BlobDestination destination);
+  LayoutWriter(const NetworkLayout& stored, LayoutOptions options);
 
   // Starts a model without feeders. Blobs that `stored` has are still reused.
   void replace_model(const Model& model, std::shared_ptr<const Directory> directory);
-  // Plans these feeders of the substation again. A feeder without buses is removed.
-  void update_feeders(Id substation_id, const std::set<Id>& feeder_ids, const grid::IncrementalPlanner& planner);
-  // In the area that expires first, replaces every blob that expires before the destination's expiry_id.
+  // Plans these feeders again, and rebuilds their substations. A feeder without buses there is removed.
+  void update_feeders(const FeederGroups& groups, const grid::IncrementalPlanner& planner);
+  // In the area that expires first, replaces every blob that expires before `options.expiry_id`.
   void renew_area(const grid::IncrementalPlanner& planner);
 
   // Returns the blobs that `stored` lacks. Each expires no later than any that it refers to. The last is the
@@ -37,17 +42,26 @@ class LayoutWriter {
   // By feeder ID.
   using AreaFeeders = std::map<Id, std::pair<FeederLayout, FeederContents>>;
 
+  struct EncodedFeeder {
+    Id substation_id = 0;
+    // Lacks its `plan`.
+    FeederContents::Member member;
+    // Has only its content and digest.
+    Blob plan;
+  };
+
+  // `feeders` has one entry per feeder ID.
+  void update_substation(Id substation_id, const std::set<Id>& feeder_ids,
+                         std::span<std::optional<EncodedFeeder>> feeders);
   // Removes the substation's entries from `area`, and returns their members by feeder ID.
   static std::map<Id, FeederContents::Member> extract_members(Id substation_id, AreaFeeders& area);
   void index_stored_blobs(Index area);
   AreaFeeders& get_changed_area(Index area);
-  // The blob has the stores of the group, to which workers and gateways are connected.
-  BlobReference add_member_plan(const grid::FeederPlan& feeder_plan, Id group_id);
   void add_group(FeederContents contents, AreaFeeders& area);
-  BlobReference add_blob(std::string content, std::int64_t placement_key, SnapshotId expiry_id);
+  BlobReference add_blob(Blob blob, std::int64_t placement_key, SnapshotId expiry_id);
 
   const NetworkLayout& stored_;
-  BlobDestination destination_;
+  LayoutOptions options_;
   std::unordered_map<std::string_view, const BlobReference*> stored_references_;  // by digest
   std::shared_ptr<const Directory> directory_;
   LayoutIndex index_;

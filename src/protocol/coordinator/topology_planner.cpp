@@ -95,26 +95,23 @@ std::vector<Id> TopologyPlanner::update_feeders_to(TopologyVersion version) {
 }
 
 std::vector<Blob> TopologyPlanner::plan_network(const NetworkLayout& stored_layout,
-                                                const BlobDestination& destination) const {
-  LayoutWriter writer(stored_layout, destination);
+                                                const LayoutOptions& options) const {
+  LayoutWriter writer(stored_layout, options);
   writer.replace_model(model_, directory_);
   FeederGroups groups;
   add_to_groups(planner_.list_feeder_ids(), groups);
-  for (const auto& [substation_id, group] : groups) {
-    writer.update_feeders(substation_id, group, planner_);
-  }
+  writer.update_feeders(groups, planner_);
   return writer.finish_layout();
 }
 
 std::vector<Blob> TopologyPlanner::plan_version(TopologyVersion version, TopologyVersion stored_version,
-                                                const NetworkLayout& stored_layout,
-                                                const BlobDestination& destination) {
+                                                const NetworkLayout& stored_layout, const LayoutOptions& options) {
   if (stored_version < first_version_) {
     update_feeders_to(version);
-    return plan_network(stored_layout, destination);
+    return plan_network(stored_layout, options);
   }
   update_feeders_to(stored_version);
-  LayoutWriter writer(stored_layout, destination);
+  LayoutWriter writer(stored_layout, options);
   if (version == stored_version) {
     writer.renew_area(planner_);
     return writer.finish_layout();
@@ -132,9 +129,7 @@ std::vector<Blob> TopologyPlanner::plan_version(TopologyVersion version, Topolog
       }
     }
   }
-  for (const auto& [substation_id, group] : groups) {
-    writer.update_feeders(substation_id, group, planner_);
-  }
+  writer.update_feeders(groups, planner_);
   return writer.finish_layout();
 }
 

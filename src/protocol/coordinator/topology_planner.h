@@ -34,12 +34,11 @@ class TopologyPlanner {
   void discard_versions_before(TopologyVersion version);
 
   // Returns the blobs of the current feeders that `stored_layout` lacks. The last is the LayoutIndex.
-  [[nodiscard]] std::vector<Blob> plan_network(const NetworkLayout& stored_layout,
-                                               const BlobDestination& destination) const;
+  [[nodiscard]] std::vector<Blob> plan_network(const NetworkLayout& stored_layout, const LayoutOptions& options) const;
   // The same for `version`. `stored_layout` must be that of `stored_version`, which is not later. If the two versions
   // are equal, it renews one area.
   std::vector<Blob> plan_version(TopologyVersion version, TopologyVersion stored_version,
-                                 const NetworkLayout& stored_layout, const BlobDestination& destination);
+                                 const NetworkLayout& stored_layout, const LayoutOptions& options);
   // The same for this model with the states that it retains from the last version of `previous`, preceded by the
   // ModelActivation.
   std::vector<Blob> plan_activation(TopologyPlanner& previous, const ModelActivation& previous_activation,
@@ -48,9 +47,6 @@ class TopologyPlanner {
   Blob make_checkpoint(const Stores& stores);
 
  private:
-  // By substation ID.
-  using FeederGroups = std::map<Id, std::set<Id>>;
-
   [[nodiscard]] TopologyVersion get_last_version() const { return first_version_ + std::ssize(steps_); }
   // Sets the states of `planner_`, without updating its feeders.
   void seek_version(TopologyVersion version);

@@ -105,9 +105,7 @@ void check_availability(Context& context, const History& history) {
     } else if (scenario.late_frame_probability == 0) {
       check_hit(kAvailability, scenario, history, snapshot_id, /*may_wait=*/true);
       context.log.increment_counter("hit: required without an added stream");
-    } else if (sent.punctual_streams.size() == catalog.get_stream_names().size() ||
-               !history.outcomes.at(snapshot_id).has_switch_in_flight) {
-      // A switch may abort a snapshot that has spent its time waiting for a frame.
+    } else {
       check_hit(kAvailability, scenario, history, snapshot_id, /*may_wait=*/true);
       context.log.increment_counter("hit: required with late frames");
     }
