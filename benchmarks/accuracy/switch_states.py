@@ -1,7 +1,7 @@
-"""Measures how often a wrongly reported switch state marks the affected zones suspect.
+"""Measures how often a wrongly reported switch state that leaves a voltage wrong marks its zones suspect.
 
-A zone is affected if the magnitude of one of its nodes differs by more than 0.005 pu between the power flows of the
-true and the reported topology. Only snapshots with an affected zone count.
+A zone is inaccurate if the magnitude of one of its nodes is off by more than 0.005 pu and 4 sigma, and none is in the
+same snapshot with the right state. Only snapshots with an inaccurate zone count.
 """
 
 import json
@@ -21,56 +21,61 @@ from harness import (
 )
 
 from gridse_check.estimate import Estimate, get_node_column
-from gridse_check.reference.arrays import FloatArray
-from gridse_check.reference.dataset import Dataset, apply_update, read_scenarios
-from gridse_check.simulation import PowerFlow
+from gridse_check.reference.arrays import BoolArray, FloatArray
+from gridse_check.reference.dataset import read_scenarios
 
-VOLTAGE_CHANGE_THRESHOLD_PU = 0.005
+ERROR_THRESHOLD_PU = 0.005
+ERROR_THRESHOLD_SIGMAS = 4
 
 
-def find_zones_above_threshold(estimate: Estimate, differences: FloatArray) -> set[int]:
-    indices = np.flatnonzero(abs(differences) > VOLTAGE_CHANGE_THRESHOLD_PU)
-    node_ids = {estimate.output["node"][index]["id"] for index in indices}
+def find_zone_ids(estimate: Estimate, is_selected: BoolArray) -> set[int]:
+    node_ids = {estimate.output["node"][index]["id"] for index in np.flatnonzero(is_selected)}
     return {zone["id"] for zone in estimate.report["zones"] if not node_ids.isdisjoint(zone["node_ids"])}
 
 
-def compute_reported_magnitudes(network: Dataset, update: Dataset, true_update: Dataset) -> FloatArray:
-    true_powers = {component: true_update[component] for component in ("sym_load", "sym_gen")}
-    return np.abs(PowerFlow(apply_update(apply_update(network, true_powers), update)).node_voltages)
+def find_inaccurate_nodes(estimate: Estimate, true_magnitudes: FloatArray) -> BoolArray:
+    limits = np.fmax(ERROR_THRESHOLD_PU, ERROR_THRESHOLD_SIGMAS * get_node_column(estimate.output, "u_sigma_pu"))
+    return np.asarray(abs(get_node_column(estimate.output, "u_pu") - true_magnitudes) > limits)
+
+
+def estimate_with_right_states(options: Options, seed: int) -> list[tuple[FloatArray, BoolArray]]:
+    """Returns the true magnitudes and the inaccurate nodes of each snapshot."""
+    with generate_case(options, seed, f"--conditions={options.conditions}") as case:
+        truths = [get_node_column(truth, "u_pu") for truth in read_scenarios(case.directory / "truth.json")]
+        return list(zip(truths, map(find_inaccurate_nodes, case.estimate_files(), truths), strict=True))
 
 
 def count_detections(options: Options, seed: int) -> Counter[str]:
     counts: Counter[str] = Counter()
-    with generate_case(options, seed, "--unreported-switch-every=1", "--power-flow-updates") as case:
-        network = case.read_network()
-        batches = [
-            read_scenarios(case.directory / f"{name}.json") for name in ("updates", "power_flow_updates", "truth")
-        ]
+    controls = estimate_with_right_states(options, seed)
+    with generate_case(options, seed, "--unreported-switch-every=2", f"--conditions={options.conditions}") as case:
+        truths = read_scenarios(case.directory / "truth.json")
         injected_errors = json.loads((case.directory / "errors.json").read_bytes())["snapshots"]
         for index, estimate in enumerate(case.estimate_files()):
-            update, true_update, truth = (batch[index] for batch in batches)
-            true_magnitudes = get_node_column(truth, "u_pu")
-            changes = compute_reported_magnitudes(network, update, true_update) - true_magnitudes
-            affected = find_zones_above_threshold(estimate, changes)
-            if not affected:
+            switching = injected_errors[index]["unreported_switching"]
+            if switching is None:
                 continue
-            inaccurate = find_zones_above_threshold(
-                estimate, get_node_column(estimate.output, "u_pu") - true_magnitudes
-            )
+            true_magnitudes = get_node_column(truths[index], "u_pu")
+            reported_magnitudes, is_inaccurate_anyway = controls[index]
+            changes = abs(reported_magnitudes - true_magnitudes)
+            inaccurate = find_zone_ids(estimate, find_inaccurate_nodes(estimate, true_magnitudes))
+            inaccurate -= find_zone_ids(estimate, is_inaccurate_anyway)
+            counts["relevant"] += bool(changes.max() > ERROR_THRESHOLD_PU)
+            if not inaccurate:
+                continue
             suspect = {zone["id"] for zone in estimate.suspect_zones}
-            switch_id = injected_errors[index]["unreported_switching"]["id"]
+            named_ids = {zone["suspect_element_id"] for zone in estimate.suspect_zones}
             counts["cases"] += 1
-            counts["all_affected"] += affected <= suspect
-            counts["any_affected"] += bool(affected & suspect)
-            counts["all_inaccurate"] += inaccurate <= suspect
-            counts["identified"] += any(zone["suspect_element_id"] == switch_id for zone in estimate.suspect_zones)
-            counts["affected_zones"] += len(affected)
+            counts["marked"] += inaccurate <= suspect
+            counts["named"] += switching["id"] in named_ids
+            counts["wrongly_named"] += len(named_ids - {switching["id"], None})
+            counts["inaccurate_zones"] += len(inaccurate)
             counts["suspect_zones"] += len(suspect)
-            if not affected <= suspect:
+            if not inaccurate <= suspect:
                 message = (
-                    f"snapshot {index}: branch {switch_id} changes a magnitude by {abs(changes).max():.3f} pu; "
-                    f"{len(affected - suspect)} of {len(affected)} affected zones are not suspect, "
-                    f"such as {min(affected - suspect)}"
+                    f"snapshot {index}: {switching['component']} {switching['id']} changes a magnitude by "
+                    f"{changes.max():.3f} pu; {len(inaccurate - suspect)} of {len(inaccurate)} inaccurate zones are "
+                    f"not among the {len(suspect)} suspect ones, such as {min(inaccurate - suspect)}"
                 )
                 report_failure(options, case, f"seed-{seed}", message)
     return counts
@@ -78,15 +83,18 @@ def count_detections(options: Options, seed: int) -> Counter[str]:
 
 def measure_metrics(options: Options) -> Iterator[Metric]:
     counts = sum_counters(map_seeds(count_detections, options))
-    means = {name: count / counts["cases"] for name, count in counts.items()}
-    yield Metric("wrong switch states with an affected zone", counts["cases"], minimum=1)
-    yield Metric("every affected zone is suspect, %", 100 * means.get("all_affected", 0), minimum=99)
-    yield Metric("at least one affected zone is suspect, %", 100 * means.get("any_affected", 0))
-    yield Metric("every zone with an error above 0.005 pu is suspect, %", 100 * means.get("all_inaccurate", 0))
-    yield Metric("a suspect zone names the switch, %", 100 * means.get("identified", 0))
-    yield Metric("affected zones, mean", means.get("affected_zones", 0))
-    yield Metric("suspect zones, mean", means.get("suspect_zones", 0))
+    case_count = max(counts["cases"], 1)
+    yield Metric("wrong states that move a voltage by 0.005 pu", counts["relevant"])
+    yield Metric("wrong states that leave a zone inaccurate", counts["cases"], minimum=1)
+    minimum = 99 if options.conditions == "clean" else 95
+    yield Metric("every inaccurate zone is suspect, %", 100 * counts["marked"] / case_count, minimum=minimum)
+    yield Metric("a suspect zone names the switch, %", 100 * counts["named"] / case_count)
+    yield Metric("other named elements, mean", counts["wrongly_named"] / case_count)
+    yield Metric("inaccurate zones, mean", counts["inaccurate_zones"] / case_count)
+    yield Metric("suspect zones, mean", counts["suspect_zones"] / case_count)
 
 
 if __name__ == "__main__":
-    report_and_exit(measure_metrics(create_preset_parser(__doc__, seed_count=64, snapshot_count=6).parse_args()))
+    parser = create_preset_parser(__doc__, seed_count=64, snapshot_count=12)
+    parser.add_argument("--conditions", default="clean", help="as in gridse generate")
+    report_and_exit(measure_metrics(parser.parse_args()))

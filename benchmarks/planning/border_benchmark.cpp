@@ -44,11 +44,7 @@ BorderFactor compute_factor(const Group& group) {
   std::ranges::transform(group.plans, members.begin(),
                          [](const auto& plan) { return std::make_shared<GroupEstimator>(plan); });
   const GroupEstimator estimator(members);
-  std::vector<std::shared_ptr<const ZonePass>> zones(estimator.get_plan().zones.size());
-  for (Index zone = 0; zone < zones.size(); ++zone) {
-    zones[zone] = estimator.estimate_zone(zone, group.readings);
-  }
-  return get_border_factor(*estimator.combine_zones(zones));
+  return get_border_factor(*estimator.estimate_zones(group.readings, {}));
 }
 
 void run_benchmark(const synthetic::GeneratorOptions& options) {

@@ -15,6 +15,10 @@ void configure_estimate(CLI::App& command) {
       "--keep-bad-data", [options] { options->solver.estimator.reject_bad_data = false; }, "Reject no reading");
   command.add_flag("--keep-unlisted-values", options->keep_unlisted_values,
                    "Reuse the network file's readings where a snapshot gives none");
+  command
+      .add_option("--stale-feeder", options->solver.estimator.stale_feeder_ids,
+                  "Leave out this feeder, as if it had missed the deadline")
+      ->allow_extra_args(false);
   command.callback([options] { offline::run_estimate(*options); });
 }
 

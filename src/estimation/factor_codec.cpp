@@ -1,6 +1,7 @@
 #include "estimation/factor_codec.h"
 
 #include <bit>
+#include <boost/endian/conversion.hpp>
 #include <utility>
 
 #include "common/input_error.h"
@@ -8,8 +9,6 @@
 
 namespace gridse::estimation {
 namespace {
-
-using Doubles = google::protobuf::RepeatedField<double>;
 
 void require_consistent(bool condition, std::string_view field) {
   if (!condition) throw InputError("encoded factor or correction: field {} has an inconsistent size or index", field);
@@ -22,16 +21,6 @@ Message parse_message(std::string_view bytes) {
     throw InputError("{} bytes are not a valid {}", bytes.size(), message.GetTypeName());
   }
   return message;
-}
-
-void append_complex(Doubles* field, Complex value) {
-  field->Add(value.real());
-  field->Add(value.imag());
-}
-
-Complex get_complex(const Doubles& field, int index) {
-  require_consistent((2 * index) + 1 < field.size(), "of complex numbers");
-  return {field[2 * index], field[(2 * index) + 1]};
 }
 
 template <typename Scalar>
@@ -65,188 +54,165 @@ std::vector<Scalar> decode_matrix(const wire::Matrix& message, std::size_t colum
   return entries;
 }
 
-void encode_part(const Part& part, wire::Part& message) {
-  message.set_magnitude_count(part.magnitude_count);
-  message.set_angle_count(part.angle_count);
-  message.set_reading_count(part.reading_count);
-}
-
-Part decode_part(const wire::Part& message) {
-  return {message.magnitude_count(), message.angle_count(), message.reading_count()};
-}
-
-void encode_measurement(const MeasurementSet& set, const Measurement& item, wire::Measurement& message) {
-  message.set_kind(static_cast<std::uint32_t>(item.kind));
-  message.set_path_impedance(item.path_impedance);
-  message.set_is_outsized(item.is_outsized);
-  message.set_is_at_open_branch(item.is_at_open_branch);
-  append_complex(message.mutable_value(), item.value);
-  message.mutable_weights()->Assign(item.weights.begin(), item.weights.end());
-  for (const Term& term : set.get_terms(item)) {
-    message.add_term_buses(term.bus);
-    append_complex(message.mutable_term_admittances(), term.admittance);
-    message.add_term_generic_admittances(term.generic_conductance.value);
-    message.add_term_generic_admittances(term.generic_susceptance.value);
+// Calls visit(member) for each scalar member of `record`, at any depth.
+template <typename Record, typename Visitor>
+void visit_members(Record& record, const Visitor& visit) {
+  const auto visit_all = [&](auto&... members) { (visit_members(members, visit), ...); };
+  if constexpr (std::is_scalar_v<Record>) {
+    visit(record);
+  } else if constexpr (std::is_same_v<Record, Vector2> || std::is_same_v<Record, Complex>) {
+    auto parts = std::bit_cast<std::array<double, 2>>(record);
+    visit_all(parts);
+    record = Record{parts[0], parts[1]};
+  } else if constexpr (std::is_same_v<Record, Residue>) {
+    visit_all(record.value);
+  } else if constexpr (std::is_same_v<Record, PassSettings>) {
+    visit_all(record.tolerances.values, record.is_plain, record.is_repetition);
+  } else if constexpr (std::is_same_v<Record, Variable>) {
+    visit_all(record.id, record.kind, record.branch_kind, record.is_angle_reference, record.has_live_owner,
+              record.fragment);
+  } else if constexpr (std::is_same_v<Record, Fragment>) {
+    visit_all(record.has_voltage_reading, record.has_phasor, record.has_frame);
+  } else if constexpr (std::is_same_v<Record, Term>) {
+    visit_all(record.variable, record.sign, record.coefficient);
+  } else if constexpr (std::is_same_v<Record, Row>) {
+    // The receiver resets the rest of the sweeps' state.
+    visit_all(record.value, record.variance, record.fallback, record.fault_variance, record.prior_odds,
+              record.fault_probability, record.total_variance, record.error_sizes, record.error_classes,
+              record.fault_class, record.kind, record.capacity, record.first_term, record.term_count,
+              record.has_soft_prior);
+  } else if constexpr (std::is_same_v<Record, VariableSolution>) {
+    visit_all(record.value, record.magnitude_sigma, record.null_entries, record.fragment, record.has_live_owner,
+              record.contradiction_count);
+  } else if constexpr (std::is_same_v<Record, Score>) {
+    visit_all(record.observed, record.expected, record.information);
+  } else if constexpr (std::is_same_v<Record, Verdict>) {
+    visit_all(record.estimate, record.is_used, record.is_rejected, record.is_checked, record.is_overruled, record.cost,
+              record.redundancy, record.chi_square, record.remaining_chi_square, record.scores);
+  } else {
+    for (auto& element : record) visit_all(element);
   }
-  for (const Contribution& contribution : set.get_contributions(item)) {
-    append_complex(message.mutable_contributions(), contribution.value);
+}
+
+template <typename Number>
+using Bits = std::conditional_t<sizeof(Number) == sizeof(std::uint64_t), std::uint64_t, std::uint32_t>;
+
+template <typename Record>
+void encode_records(const std::vector<Record>& records, wire::Records& message) {
+  for (Record record : records) {
+    visit_members(record, [&]<typename Member>(Member member) {
+      if constexpr (std::is_floating_point_v<Member>) {
+        message.add_members(boost::endian::endian_reverse(std::bit_cast<Bits<Member>>(member)));
+      } else {
+        message.add_members(static_cast<Bits<Member>>(member));
+      }
+    });
   }
 }
 
-void decode_measurement(const wire::Measurement& message, BorderFactor& factor) {
-  const auto& generic = message.term_generic_admittances();
-  require_consistent(generic.size() == 2 * message.term_buses_size(), "term_generic_admittances");
-  std::vector<Term> terms;
-  for (int index = 0; index < message.term_buses_size(); ++index) {
-    require_consistent(message.term_buses(index) < factor.bus_ids.size(), "term_buses");
-    terms.push_back({message.term_buses(index), get_complex(message.term_admittances(), index),
-                     Residue{generic[2 * index]}, Residue{generic[(2 * index) + 1]}});
+template <typename Record>
+std::vector<Record> decode_records(const wire::Records& message) {
+  std::vector<Record> records;
+  for (int index = 0; index < message.members_size();) {
+    visit_members(records.emplace_back(), [&]<typename Member>(Member& member) {
+      require_consistent(index < message.members_size(), "members");
+      const auto bits = static_cast<Bits<Member>>(message.members(index++));
+      if constexpr (std::is_floating_point_v<Member>) {
+        member = std::bit_cast<Member>(boost::endian::endian_reverse(bits));
+      } else {
+        member = static_cast<Member>(bits);
+      }
+    });
   }
-  std::vector<Contribution> contributions(message.contributions_size() / 2);
-  for (int index = 0; index < std::ssize(contributions); ++index) {
-    contributions[index].value = get_complex(message.contributions(), index);
-  }
-  const Complex weights = get_complex(message.weights(), 0);
-  const Measurement item{.kind = static_cast<MeasurementKind>(message.kind()),
-                         .is_outsized = message.is_outsized(),
-                         .is_at_open_branch = message.is_at_open_branch(),
-                         .value = get_complex(message.value(), 0),
-                         .weights = {weights.real(), weights.imag()},
-                         .path_impedance = message.path_impedance()};
-  require_consistent(item.get_row_count() == 1 ? terms.size() == 1 : !terms.empty(), "term_buses");
-  factor.deferred.append_measurement(item, terms, contributions);
+  return records;
 }
 
-void encode_linear_solution(const LinearSolution& solution, wire::LinearSolution& message) {
-  message.mutable_steps()->Assign(solution.steps.begin(), solution.steps.end());
-  encode_matrix(solution.covariance_root, solution.steps.size(), *message.mutable_covariance_root());
+// A row has one voltage, or two if it is a drop, and then its currents. All are distinct and in one fragment.
+void validate_row(const BorderFactor& factor, const Row& row) {
+  const std::size_t voltage_count = row.kind == RowKind::kDrop ? 2 : 1;
+  require_consistent(row.kind <= RowKind::kDrop && row.term_count >= 1 &&
+                         std::size_t{row.first_term} + row.term_count <= factor.terms.size() &&
+                         (row.kind < RowKind::kBoundary || row.term_count == voltage_count + 1) &&
+                         (!row.is_observation() || row.term_count <= 2),
+                     "rows");
+  const auto terms = std::span(factor.terms).subspan(row.first_term, row.term_count);
+  for (std::size_t index = 0; const Term& term : terms) {
+    require_consistent(
+        term.variable < factor.variables.size() && std::ranges::count(terms, term.variable, &Term::variable) == 1,
+        "terms");
+    const Variable& variable = factor.variables[term.variable];
+    require_consistent(variable.is_voltage() == (index++ < voltage_count) &&
+                           variable.fragment == factor.variables[terms[0].variable].fragment,
+                       "terms");
+  }
 }
 
-LinearSolution decode_linear_solution(const wire::LinearSolution& message, std::size_t unknown_count) {
-  LinearSolution solution{{message.steps().begin(), message.steps().end()},
-                          decode_matrix<double>(message.covariance_root(), unknown_count)};
-  require_consistent(solution.steps.size() == unknown_count, "steps");
-  require_consistent(solution.covariance_root.size() == unknown_count * unknown_count, "covariance_root");
-  return solution;
+void validate_factor(const BorderFactor& factor) {
+  require_consistent(factor.values.size() == factor.variables.size() && factor.column_count <= factor.variables.size(),
+                     "variables");
+  std::vector<bool> has_voltage(factor.fragments.size());
+  for (const Variable& variable : factor.variables) {
+    require_consistent(variable.fragment < factor.fragments.size() && variable.kind <= VariableKind::kBranchCurrent,
+                       "variables");
+    if (variable.is_voltage()) has_voltage[variable.fragment] = true;
+  }
+  require_consistent(std::ranges::count(has_voltage, false) == 0, "fragments");
+  for (const Row& row : factor.rows) validate_row(factor, row);
 }
 
 }  // namespace
 
 std::string encode_factor(const BorderFactor& factor) {
   wire::BorderFactor message;
-  message.set_has_full_rank(factor.has_full_rank);
-  message.set_has_model_error(factor.has_model_error);
-  message.set_has_missing_flows(factor.has_missing_flows);
-  message.mutable_is_bus_suspect()->Assign(factor.is_bus_suspect.begin(), factor.is_bus_suspect.end());
-  message.mutable_precise_buses()->Assign(factor.precise_buses.begin(), factor.precise_buses.end());
-  message.mutable_bus_ids()->Assign(factor.bus_ids.begin(), factor.bus_ids.end());
-  for (const Complex voltage : factor.voltages) append_complex(message.mutable_voltages(), voltage);
-  for (const Complex voltage : factor.start_voltages) append_complex(message.mutable_start_voltages(), voltage);
-  message.mutable_bus_fragments()->Assign(factor.bus_fragments.begin(), factor.bus_fragments.end());
-  message.mutable_bus_parts()->Assign(factor.bus_parts.begin(), factor.bus_parts.end());
-  for (const Part& part : factor.parts) encode_part(part, *message.add_parts());
-  for (const Part& part : factor.fragments) encode_part(part, *message.add_fragments());
-  const std::size_t size = factor.get_unknown_count();
-  encode_matrix(factor.rows, size + 1, *message.mutable_rows());
-  encode_matrix(factor.damped_rows, size + 1, *message.mutable_damped_rows());
-  encode_matrix(factor.polar_rows, size + 1, *message.mutable_polar_rows());
-  encode_matrix(factor.generic_rows, size, *message.mutable_generic_rows());
-  for (const Measurement& item : factor.deferred.items) {
-    encode_measurement(factor.deferred, item, *message.add_deferred());
-  }
-  for (const IslandFragment& fragment : factor.islands) {
-    wire::IslandFragment& entry = *message.add_islands();
-    entry.mutable_owned_border_buses()->Assign(fragment.owned_border_buses.begin(), fragment.owned_border_buses.end());
-    entry.mutable_overlap_buses()->Assign(fragment.overlap_buses.begin(), fragment.overlap_buses.end());
-    if (fragment.reference_bus) entry.set_reference_bus(*fragment.reference_bus);
-    entry.set_has_phasor(fragment.has_phasor);
-  }
+  encode_records(std::vector{factor.settings}, *message.mutable_settings());
+  encode_records(factor.variables, *message.mutable_variables());
+  encode_records(factor.values, *message.mutable_values());
+  encode_records(factor.fragments, *message.mutable_fragments());
+  encode_records(factor.rows, *message.mutable_rows());
+  encode_records(factor.terms, *message.mutable_terms());
+  message.set_column_count(factor.column_count);
+  message.set_contradiction_count(factor.contradiction_count);
+  encode_matrix(factor.matrix, factor.get_unknown_count() + 1, *message.mutable_matrix());
+  encode_matrix(factor.generic_matrix, factor.get_unknown_count(), *message.mutable_generic_matrix());
   return message.SerializeAsString();
 }
 
 BorderFactor decode_factor(std::string_view bytes) {
   const auto message = parse_message<wire::BorderFactor>(bytes);
-  const std::size_t size = kUnknownsPerBus * message.bus_ids_size();
-  BorderFactor factor{.bus_ids = {message.bus_ids().begin(), message.bus_ids().end()},
-                      .bus_fragments = {message.bus_fragments().begin(), message.bus_fragments().end()},
-                      .bus_parts = {message.bus_parts().begin(), message.bus_parts().end()},
-                      .rows = decode_matrix<double>(message.rows(), size + 1),
-                      .damped_rows = decode_matrix<double>(message.damped_rows(), size + 1),
-                      .polar_rows = decode_matrix<double>(message.polar_rows(), size + 1),
-                      .generic_rows = decode_matrix<Residue>(message.generic_rows(), size),
-                      .has_full_rank = message.has_full_rank(),
-                      .has_model_error = message.has_model_error(),
-                      .has_missing_flows = message.has_missing_flows(),
-                      .is_bus_suspect = {message.is_bus_suspect().begin(), message.is_bus_suspect().end()}};
-  std::ranges::transform(message.parts(), std::back_inserter(factor.parts), decode_part);
-  std::ranges::transform(message.fragments(), std::back_inserter(factor.fragments), decode_part);
-  require_consistent(!factor.is_group() || factor.is_bus_suspect.size() == factor.bus_ids.size(), "is_bus_suspect");
-  require_consistent(factor.bus_parts.size() == factor.bus_ids.size(), "bus_parts");
-  require_consistent(factor.bus_fragments.size() == factor.bus_ids.size(), "bus_fragments");
-  for (int bus = 0; bus < message.bus_ids_size(); ++bus) {
-    require_consistent(factor.bus_parts[bus] < factor.parts.size(), "bus_parts");
-    require_consistent(factor.bus_fragments[bus] < factor.fragments.size(), "bus_fragments");
-    factor.voltages.push_back(get_complex(message.voltages(), bus));
-    factor.start_voltages.push_back(get_complex(message.start_voltages(), bus));
-  }
-  for (const Index position : message.precise_buses()) {
-    require_consistent(position < factor.bus_ids.size(), "precise_buses");
-    factor.precise_buses.push_back(position);
-  }
-  for (const wire::Measurement& item : message.deferred()) decode_measurement(item, factor);
-  for (const wire::IslandFragment& entry : message.islands()) {
-    factor.islands.push_back({{entry.owned_border_buses().begin(), entry.owned_border_buses().end()},
-                              {entry.overlap_buses().begin(), entry.overlap_buses().end()},
-                              entry.has_reference_bus() ? std::optional(entry.reference_bus()) : std::nullopt,
-                              entry.has_phasor()});
-  }
+  const auto settings = decode_records<PassSettings>(message.settings());
+  require_consistent(settings.size() == 1, "settings");
+  BorderFactor factor{.settings = settings[0],
+                      .variables = decode_records<Variable>(message.variables()),
+                      .values = decode_records<Complex>(message.values()),
+                      .fragments = decode_records<Fragment>(message.fragments()),
+                      .column_count = message.column_count(),
+                      .rows = decode_records<Row>(message.rows()),
+                      .terms = decode_records<Term>(message.terms()),
+                      .contradiction_count = message.contradiction_count()};
+  validate_factor(factor);
+  factor.matrix = decode_matrix<double>(message.matrix(), factor.get_unknown_count() + 1);
+  factor.generic_matrix = decode_matrix<Residue>(message.generic_matrix(), factor.get_unknown_count());
   return factor;
 }
 
 std::string encode_correction(const Correction& correction) {
   wire::Correction message;
-  message.set_has_suspect_neighbor(correction.has_suspect_neighbor);
-  for (const BusSolution& bus : correction.buses) {
-    wire::BusSolution& entry = *message.add_buses();
-    entry.set_voltage_real(bus.voltage.real());
-    entry.set_voltage_imaginary(bus.voltage.imag());
-    entry.set_magnitude_sigma(bus.magnitude_sigma);
-    entry.set_angle_sigma(bus.angle_sigma);
-    entry.set_null_magnitude(bus.null_magnitude.value);
-    entry.set_null_angle(bus.null_angle.value);
-    entry.set_is_suspect(bus.is_suspect);
-    entry.set_reason_if_undetermined(static_cast<std::uint32_t>(bus.reason_if_undetermined));
-  }
-  encode_linear_solution(correction.exact, *message.mutable_exact());
-  if (correction.polar != correction.exact) encode_linear_solution(correction.polar, *message.mutable_polar());
-  for (const Verdict& verdict : correction.verdicts) {
-    wire::Verdict& entry = *message.add_verdicts();
-    entry.set_state(static_cast<std::uint32_t>(verdict.state));
-    entry.set_cause(static_cast<std::uint32_t>(verdict.cause));
-    entry.set_first_residual_variance(verdict.residual_variances[0]);
-    entry.set_second_residual_variance(verdict.residual_variances[1]);
-    entry.set_linear_cost(verdict.linear_cost);
-    entry.set_chi_square(verdict.chi_square);
-  }
+  encode_records(correction.variables, *message.mutable_variables());
+  encode_records(correction.verdicts, *message.mutable_verdicts());
+  message.mutable_steps()->Assign(correction.columns.steps.begin(), correction.columns.steps.end());
+  encode_matrix(correction.columns.covariance_root, correction.columns.steps.size(),
+                *message.mutable_covariance_root());
   return message.SerializeAsString();
 }
 
 Correction decode_correction(std::string_view bytes) {
   const auto message = parse_message<wire::Correction>(bytes);
-  Correction correction{.has_suspect_neighbor = message.has_suspect_neighbor()};
-  for (const wire::BusSolution& entry : message.buses()) {
-    correction.buses.push_back({Complex(entry.voltage_real(), entry.voltage_imaginary()), entry.magnitude_sigma(),
-                                entry.angle_sigma(), Residue{entry.null_magnitude()}, Residue{entry.null_angle()},
-                                static_cast<StatusReason>(entry.reason_if_undetermined()), entry.is_suspect()});
-  }
-  const std::size_t size = kUnknownsPerBus * correction.buses.size();
-  correction.exact = decode_linear_solution(message.exact(), size);
-  correction.polar = message.has_polar() ? decode_linear_solution(message.polar(), size) : correction.exact;
-  for (const wire::Verdict& entry : message.verdicts()) {
-    correction.verdicts.push_back({static_cast<MeasurementState>(entry.state()), static_cast<FaultCause>(entry.cause()),
-                                   std::array{entry.first_residual_variance(), entry.second_residual_variance()},
-                                   entry.linear_cost(), entry.chi_square()});
-  }
+  const std::size_t size = message.steps_size();
+  Correction correction{
+      decode_records<VariableSolution>(message.variables()),
+      {{message.steps().begin(), message.steps().end()}, decode_matrix<double>(message.covariance_root(), size)},
+      decode_records<Verdict>(message.verdicts())};
+  require_consistent(correction.columns.covariance_root.size() == size * size, "covariance_root");
   return correction;
 }
 

@@ -1,36 +1,213 @@
 #include "estimation/feeder_estimator.h"
 
+#include <numeric>
+
 #include "common/input_error.h"
-#include "estimation/feeder_step.h"
-#include "estimation/report/feeder_report.h"
+#include "estimation/error_model/constants.h"
+#include "estimation/level/frame_alignment.h"
+#include "estimation/level/level.h"
+#include "estimation/report/diagnosis.h"
+#include "estimation/report/disagreement.h"
+#include "estimation/rows/start_point.h"
+#include "estimation/rows/zone_problems.h"
 
 namespace gridse::estimation {
 
+struct FeederPass {
+  std::vector<grid::Reading> readings;
+  // Of the zones that are not stale.
+  std::vector<Index> zone_indices;
+  std::vector<Level> zones;
+  // Empty, or for each zone a factor that defers all its rows.
+  std::vector<BorderFactor> stacked_zones;
+  std::optional<Level> level;
+  double largest_step = 0;
+};
+
+namespace {
+
+// Returns how far the voltages of a child are from its linearization point, apart from a common factor.
+double compute_distortion(const Problem& problem, const Child& child) {
+  boost::container::small_vector<Complex, 4> first_ratios(child.factor->fragments.size());
+  double largest_square = 0;
+  for (std::size_t position = 0; position < child.factor->column_count; ++position) {
+    const Variable& variable = child.factor->variables[position];
+    if (!variable.is_voltage()) continue;
+    const Complex ratio = problem.values[child.variables[position]] / child.factor->values[position];
+    if (first_ratios[variable.fragment] == Complex()) first_ratios[variable.fragment] = ratio;
+    largest_square = std::max(largest_square, compute_squared_magnitude(ratio - first_ratios[variable.fragment]));
+  }
+  return std::sqrt(largest_square);
+}
+
+BorderFactor defer_all_rows(Problem problem) {
+  for (Row& row : problem.rows) row.is_deferred = true;
+  for (Fragment& fragment : problem.fragments) fragment.has_frame = false;
+  std::vector<Index> variables(problem.variables.size());
+  std::iota(variables.begin(), variables.end(), 0);
+  return extract_border(problem, variables);
+}
+
+Problem solve_borders(const FeederPass& pass, PartitionCache& cache) {
+  std::vector<const BorderFactor*> factors;
+  factors.reserve(pass.zones.size());
+  for (const Level& zone : pass.zones)
+    factors.push_back(has_stacked_rows(pass) ? &pass.stacked_zones[factors.size()] : &zone.get_factor());
+  Problem problem = stack_factors(factors);
+  run_sweeps(problem, cache.get_partition(problem, Scope::kLocal));
+  return problem;
+}
+
+// A factor holds only near its linearization point. A zone in a heavily loaded mesh may not have found that by itself.
+void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_rows) {
+  Problem problem = solve_borders(pass, model.feeder_partitions);
+  const auto is_distant = [&](const Child& child) { return compute_distortion(problem, child) > 2 * kLinearStep; };
+  if (must_stack_rows || std::ranges::any_of(problem.children, is_distant)) {
+    for (const Level& zone : pass.zones) pass.stacked_zones.push_back(defer_all_rows(zone.get_problem()));
+    problem = solve_borders(pass, model.feeder_partitions);
+  }
+  pass.level = reduce_problem(std::move(problem), model.feeder_partitions);
+}
+
+double compute_linearization_distance(const BorderFactor& factor, const LinearSolution& columns) {
+  double square_sum = 0;
+  double voltage_count = 0;
+  for (std::size_t position = 0; position < factor.column_count; ++position) {
+    if (!factor.variables[position].is_voltage()) continue;
+    square_sum += compute_squared_magnitude(get_step(columns.steps, position) / factor.values[position]);
+    ++voltage_count;
+  }
+  return std::sqrt(square_sum / std::max(voltage_count, 1.0));
+}
+
+std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass& pass, const Correction& correction) {
+  if (!correction.matches_factor(get_border_factor(pass))) {
+    throw InputError("the correction for feeder {} does not match its factor", model.plan->id);
+  }
+  LevelSolution feeder = pass.level->solve(correction);
+  std::vector<ZoneSolution> solutions;
+  solutions.reserve(pass.zones.size());
+  for (std::size_t child = 0; child < pass.zones.size(); ++child) {
+    const Index zone = pass.zone_indices[child];
+    Correction own = feeder.take_correction(pass.level->get_problem(), child);
+    const BorderFactor& factor = has_stacked_rows(pass) ? get_border_factor(pass) : pass.zones[child].get_factor();
+    const LinearSolution& columns = has_stacked_rows(pass) ? correction.columns : own.columns;
+    LevelSolution solution =
+        has_stacked_rows(pass) ? LevelSolution{own.variables, own.verdicts} : pass.zones[child].solve(own);
+    solutions.push_back({zone, &model.plan->zones[zone], &model.circuits[zone],
+                         model.select_readings(pass.readings, zone), std::move(solution.variables),
+                         std::move(solution.verdicts), compute_disagreement(factor.get_matrix(), columns),
+                         compute_linearization_distance(factor, columns)});
+  }
+  return solutions;
+}
+
+// Rejections hide where a wrong switch state acts. So this solves all rows of the feeder once more with the weights of
+// the first sweep, and returns the chi-square of each vertex's balance.
+std::vector<double> test_balances(const std::shared_ptr<const FeederModel>& model, const FeederPass& pass) {
+  std::vector<Problem> problems = build_zone_problems(model, pass.readings, pass.level->get_problem().settings);
+  set_start_point(*model, problems);
+  std::vector<BorderFactor> zones;
+  std::vector<const BorderFactor*> factors;
+  zones.reserve(problems.size());
+  factors.reserve(problems.size());
+  for (Problem& problem : problems) factors.push_back(&zones.emplace_back(defer_all_rows(std::move(problem))));
+  Problem problem = stack_factors(factors);
+  prepare_sweeps(problem);
+  const auto partition = std::make_shared<const Partition>(problem, Scope::kLocal);
+  const Level level(std::move(problem), partition);
+  const LevelSolution solution = level.solve({});
+  std::vector<double> chi_squares(model->tree.vertices.size());
+  for (std::size_t zone = 0; zone < zones.size(); ++zone) {
+    for (const Index* row = level.get_problem().children[zone].rows.data();
+         const RowSource& source : model->circuits[zone].rows) {
+      double& chi_square = chi_squares[model->tree.bus_vertices[zone][source.bus]];
+      if (source.kind == RowKind::kInjection)
+        chi_square = std::fmax(chi_square, solution.verdicts[*row].remaining_chi_square);
+      ++row;
+    }
+  }
+  return chi_squares;
+}
+
+}  // namespace
+
 FeederEstimator::FeederEstimator(std::shared_ptr<const grid::FeederPlan> plan, const EstimatorOptions& options)
-    : model_(std::make_shared<FeederModel>(std::move(plan), options)) {}
+    : model_(std::make_shared<FeederModel>(std::move(plan))), is_plain_(!options.reject_bad_data) {}
 
 const grid::FeederPlan& FeederEstimator::get_plan() const { return *model_->plan; }
 
 std::size_t FeederEstimator::get_sensor_count() const { return model_->first_sensors.back(); }
 
-std::shared_ptr<const ZonePass> FeederEstimator::estimate_zone(Index zone_index,
-                                                               std::span<const grid::Reading> feeder_readings) const {
-  return std::make_shared<ZonePass>(run_zone_step(*model_, zone_index, feeder_readings));
+std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<const grid::Reading> readings,
+                                                                  const grid::Tolerances& tolerances,
+                                                                  std::span<const Id> stale_zone_ids) const {
+  const auto pass = std::make_shared<FeederPass>();
+  pass->readings.assign(readings.begin(), readings.end());
+  for (Index zone = 0; zone < get_plan().zones.size(); ++zone) {
+    if (std::ranges::count(stale_zone_ids, get_plan().zones[zone].id) == 0) {
+      pass->zone_indices.push_back(zone);
+    } else {
+      std::fill_n(pass->readings.data() + model_->first_sensors[zone], get_plan().zones[zone].sensors.size(),
+                  grid::Reading());
+    }
+  }
+  PassSettings settings{tolerances, is_plain_};
+  if (settings.is_plain) settings.tolerances.values.fill(0);
+  std::vector<Problem> problems = build_zone_problems(model_, pass->readings, settings);
+  set_start_point(*model_, problems);
+  pass->zones.reserve(problems.size());
+  for (const Index zone : pass->zone_indices) {
+    PartitionCache& cache = model_->zone_partitions[zone];
+    run_sweeps(problems[zone], cache.get_partition(problems[zone], Scope::kLocal));
+    pass->zones.push_back(reduce_problem(std::move(problems[zone]), cache));
+  }
+  combine_zones(*model_, *pass, false);
+  return pass;
 }
 
-std::shared_ptr<const FeederPass> FeederEstimator::combine_zones(
-    std::vector<std::shared_ptr<const ZonePass>> zones) const {
-  std::erase(zones, nullptr);
-  return std::make_shared<FeederPass>(run_feeder_step(*model_, std::move(zones)));
+std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass& pass,
+                                                               const Correction& correction) const {
+  const auto next = std::make_shared<FeederPass>(FeederPass{pass.readings, pass.zone_indices});
+  for (const ZoneSolution& solution : solve_zones(*model_, pass, correction)) {
+    Problem problem = pass.zones[next->zones.size()].get_problem();
+    problem.settings.is_repetition = true;
+    problem.linearization_error = 0;
+    for (std::size_t index = 0; const VariableSolution& variable : solution.variables) {
+      if (problem.variables[index].is_voltage())
+        next->largest_step = std::max(next->largest_step, compute_magnitude(variable.value - problem.values[index]));
+      problem.values[index++] = variable.value;
+    }
+    next->zones.push_back(reduce_problem(std::move(problem), model_->zone_partitions[solution.zone]));
+  }
+  combine_zones(*model_, *next, has_stacked_rows(pass));
+  return next;
 }
 
 FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Correction& correction) const {
-  if (!correction.matches_factor(pass.factor)) {
-    throw InputError("the correction for feeder {} does not match its factor", model_->plan->id);
+  const std::vector<ZoneSolution> solutions = solve_zones(*model_, pass, correction);
+  std::optional<Suspicion> suspicion =
+      diagnose_feeder(model_->tree, solutions, pass.level->get_problem().settings.tolerances);
+  if (suspicion && suspicion->reason != SuspectReason::kSwitchState) {
+    if (const auto id = find_wrong_switch(model_->tree, solutions, test_balances(model_, pass)))
+      suspicion = {SuspectReason::kSwitchState, id};
   }
-  return build_feeder_result(*model_, pass, correction);
+  FeederResult result{.id = get_plan().id};
+  result.zones.reserve(get_plan().zones.size());
+  for (const grid::ZonePlan& zone : get_plan().zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
+  for (std::size_t child = 0; const ZoneSolution& solution : solutions) {
+    const Problem& problem = pass.zones[child++].get_problem();
+    result.zones[solution.zone] = build_zone_result(solution, problem.settings);
+    result.zones[solution.zone].suspicion = suspicion;
+    add_evidence(solution, problem, suspicion.has_value(), result.evidence);
+  }
+  return result;
 }
 
-const BorderFactor& get_border_factor(const FeederPass& pass) { return pass.factor; }
+const BorderFactor& get_border_factor(const FeederPass& pass) { return pass.level->get_factor(); }
+
+bool has_stacked_rows(const FeederPass& pass) { return !pass.stacked_zones.empty(); }
+
+double get_largest_step(const FeederPass& pass) { return pass.largest_step; }
 
 }  // namespace gridse::estimation

@@ -2,7 +2,7 @@
 
 // The zone and feeder steps of the pass, for one feeder under one topology version:
 //
-//   estimate_zone (in parallel) -> combine_zones -> solve_substation -> apply_correction
+//   estimate_zones -> solve_substation -> apply_correction
 //
 // Every result is a pure function of the plan and the arguments. All const methods are thread-safe. A numerical failure
 // is a status in the result, never an exception.
@@ -11,13 +11,13 @@
 
 #include "estimation/border_factor.h"
 #include "estimation/options.h"
+#include "estimation/result.h"
 #include "grid/plan.h"
 #include "grid/reading.h"
 
 namespace gridse::estimation {
 
 struct FeederModel;
-struct ZonePass;
 struct FeederPass;
 
 class FeederEstimator {
@@ -27,20 +27,27 @@ class FeederEstimator {
   [[nodiscard]] const grid::FeederPlan& get_plan() const;
   [[nodiscard]] std::size_t get_sensor_count() const;
 
-  // `feeder_readings` has get_sensor_count() entries, in the order of grid::FeederPlan. The pass copies what it needs.
-  [[nodiscard]] std::shared_ptr<const ZonePass> estimate_zone(Index zone_index,
-                                                              std::span<const grid::Reading> feeder_readings) const;
-
-  // `zones` has one entry per zone. A null entry comes out stale.
-  [[nodiscard]] std::shared_ptr<const FeederPass> combine_zones(
-      std::vector<std::shared_ptr<const ZonePass>> zones) const;
+  // Estimates each zone by itself, and then the borders between them. `readings` has get_sensor_count() entries, in the
+  // order of grid::FeederPlan. The zones of `stale_zone_ids` are left out.
+  [[nodiscard]] std::shared_ptr<const FeederPass> estimate_zones(std::span<const grid::Reading> readings,
+                                                                 const grid::Tolerances& tolerances,
+                                                                 std::span<const Id> stale_zone_ids = {}) const;
 
   [[nodiscard]] FeederResult apply_correction(const FeederPass& pass, const Correction& correction) const;
 
+  // Returns the pass that starts from the corrected values of `pass`, with the weights that its zones have found.
+  [[nodiscard]] std::shared_ptr<const FeederPass> repeat_pass(const FeederPass& pass,
+                                                              const Correction& correction) const;
+
  private:
   std::shared_ptr<const FeederModel> model_;
+  bool is_plain_;
 };
 
 const BorderFactor& get_border_factor(const FeederPass& pass);
+// Whether the feeder coordinator had to take all rows of its zones in place of their factors.
+bool has_stacked_rows(const FeederPass& pass);
+// For a result of repeat_pass: how far a voltage has moved at most, in pu.
+double get_largest_step(const FeederPass& pass);
 
 }  // namespace gridse::estimation

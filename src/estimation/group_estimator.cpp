@@ -1,16 +1,14 @@
 #include "estimation/group_estimator.h"
 
 #include "common/input_error.h"
-#include "estimation/level/structure.h"
-#include "estimation/substation_solver.h"
+#include "estimation/level/level.h"
 
 namespace gridse::estimation {
 
 struct GroupPass {
-  // Null for a feeder of a group whose zones are all stale, unless no feeder has a zone.
   std::vector<std::shared_ptr<const FeederPass>> feeders;
   // Empty if the plan has one feeder.
-  std::optional<ReducedFactors> reduced;
+  std::optional<Level> level;
 };
 
 namespace {
@@ -41,16 +39,16 @@ std::unordered_set<Id> find_border_ids(const grid::FeederPlan& plan) {
 
 GroupEstimator::GroupEstimator(std::shared_ptr<const grid::FeederPlan> plan, const EstimatorOptions& options)
     : plan_(std::move(plan)),
-      options_(options),
+
       feeders_{{FeederEstimator(plan_, options)}},
       sensor_count_(feeders_.front().estimator.get_sensor_count()),
       border_ids_(find_border_ids(*plan_)) {}
 
 GroupEstimator::GroupEstimator(std::span<const std::shared_ptr<const GroupEstimator>> members)
-    : options_(members.front()->options_), structure_cache_(std::make_shared<StructureCache>()) {
+    : partitions_(std::make_shared<PartitionCache>()) {
   grid::FeederPlan plan{members.front()->plan_->id};
   for (const std::shared_ptr<const GroupEstimator>& member : members) {
-    feeders_.push_back({member->feeders_.front().estimator, static_cast<Index>(plan.zones.size()), sensor_count_});
+    feeders_.push_back({member->feeders_.front().estimator, sensor_count_});
     std::ranges::copy(member->plan_->zones, std::back_inserter(plan.zones));
     sensor_count_ += member->sensor_count_;
   }
@@ -58,49 +56,43 @@ GroupEstimator::GroupEstimator(std::span<const std::shared_ptr<const GroupEstima
   plan_ = std::make_shared<const grid::FeederPlan>(std::move(plan));
 }
 
-std::shared_ptr<const ZonePass> GroupEstimator::estimate_zone(Index zone_index, std::span<const grid::Reading> readings,
-                                                              const grid::Tolerances& /*tolerances*/) const {
-  const Feeder& feeder = *std::prev(std::ranges::upper_bound(feeders_, zone_index, {}, &Feeder::first_zone));
-  return feeder.estimator.estimate_zone(zone_index - feeder.first_zone,
-                                        readings.subspan(feeder.first_sensor, feeder.estimator.get_sensor_count()));
-}
-
-std::shared_ptr<const GroupPass> GroupEstimator::combine_zones(
-    const std::vector<std::shared_ptr<const ZonePass>>& zones) const {
-  const auto has_pass = [](const auto& passes) { return std::ranges::count(passes, nullptr) < std::ssize(passes); };
+std::shared_ptr<const GroupPass> GroupEstimator::estimate_zones(std::span<const grid::Reading> readings,
+                                                                const grid::Tolerances& tolerances,
+                                                                std::span<const Id> stale_zone_ids,
+                                                                const std::stop_token& stop) const {
   const auto pass = std::make_shared<GroupPass>();
   std::vector<const BorderFactor*> factors;
-  for (const Feeder& feeder : feeders_) {
-    const auto feeder_zones = std::span(zones).subspan(feeder.first_zone, feeder.estimator.get_plan().zones.size());
-    pass->feeders.emplace_back();
-    if (has_pass(feeder_zones) || !has_pass(zones)) {
-      pass->feeders.back() = feeder.estimator.combine_zones({feeder_zones.begin(), feeder_zones.end()});
-      factors.push_back(&get_border_factor(*pass->feeders.back()));
-    }
+  for (const auto& [estimator, first_sensor] : feeders_) {
+    if (stop.stop_requested()) return nullptr;
+    pass->feeders.push_back(estimator.estimate_zones(readings.subspan(first_sensor, estimator.get_sensor_count()),
+                                                     tolerances, stale_zone_ids));
+    factors.push_back(&get_border_factor(*pass->feeders.back()));
   }
-  if (feeders_.size() > 1) pass->reduced = reduce_factors(factors, border_ids_, options_, *structure_cache_);
+  if (feeders_.size() == 1) return pass;
+  Problem problem = stack_factors(factors);
+  run_sweeps(problem, partitions_->get_partition(problem, Scope::kLocal));
+  pass->level = reduce_problem(std::move(problem), *partitions_);
   return pass;
 }
 
 FeederResult GroupEstimator::apply_correction(const GroupPass& pass, const Correction& correction) const {
-  if (!pass.reduced) return feeders_.front().estimator.apply_correction(*pass.feeders.front(), correction);
-  if (!correction.matches_factor(pass.reduced->factor)) {
+  if (!pass.level) return feeders_.front().estimator.apply_correction(*pass.feeders.front(), correction);
+  if (!correction.matches_factor(pass.level->get_factor())) {
     throw InputError("the correction for the group of feeder {} does not match its factor", plan_->id);
   }
-  const std::vector<Correction> corrections = expand_correction(*pass.reduced, correction);
-  auto next_correction = corrections.begin();
+  LevelSolution solution = pass.level->solve(correction);
   FeederResult result{plan_->id};
-  for (const grid::ZonePlan& zone : plan_->zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
   for (std::size_t index = 0; index < feeders_.size(); ++index) {
-    if (!pass.feeders[index]) continue;
-    std::ranges::move(feeders_[index].estimator.apply_correction(*pass.feeders[index], *next_correction++).zones,
-                      result.zones.begin() + feeders_[index].first_zone);
+    FeederResult member = feeders_[index].estimator.apply_correction(
+        *pass.feeders[index], solution.take_correction(pass.level->get_problem(), index));
+    std::ranges::move(member.zones, std::back_inserter(result.zones));
+    result.evidence += member.evidence;
   }
   return result;
 }
 
 const BorderFactor& get_border_factor(const GroupPass& pass) {
-  return pass.reduced ? pass.reduced->factor : get_border_factor(*pass.feeders.front());
+  return pass.level ? pass.level->get_factor() : get_border_factor(*pass.feeders.front());
 }
 
 }  // namespace gridse::estimation

@@ -2,18 +2,19 @@
 
 // The steps that a worker runs on one plan, which has one feeder or a group of feeders (grid/plan.h):
 //
-//   estimate_zone (in parallel) -> combine_zones -> solve_substation -> apply_correction
+//   estimate_zones -> solve_substation -> apply_correction
 //
 // Each feeder has its own FeederEstimator. The factors of a group are then reduced to one, on the buses that the group
 // shares with other plans. A plan with one feeder gives the bits of its FeederEstimator.
 
+#include <stop_token>
 #include <unordered_set>
 
 #include "estimation/feeder_estimator.h"
 
 namespace gridse::estimation {
 
-class StructureCache;
+class PartitionCache;
 struct GroupPass;
 
 class GroupEstimator {
@@ -25,10 +26,11 @@ class GroupEstimator {
 
   // These have the contracts of FeederEstimator's methods.
   [[nodiscard]] const grid::FeederPlan& get_plan() const { return *plan_; }
-  [[nodiscard]] std::shared_ptr<const ZonePass> estimate_zone(Index zone_index, std::span<const grid::Reading> readings,
-                                                              const grid::Tolerances& tolerances = {}) const;
-  [[nodiscard]] std::shared_ptr<const GroupPass> combine_zones(
-      const std::vector<std::shared_ptr<const ZonePass>>& zones) const;
+  // Returns nullptr once `stop` is requested.
+  [[nodiscard]] std::shared_ptr<const GroupPass> estimate_zones(std::span<const grid::Reading> readings,
+                                                                const grid::Tolerances& tolerances,
+                                                                std::span<const Id> stale_zone_ids = {},
+                                                                const std::stop_token& stop = {}) const;
   [[nodiscard]] FeederResult apply_correction(const GroupPass& pass, const Correction& correction) const;
 
   // Includes every bus that another plan holds.
@@ -37,16 +39,16 @@ class GroupEstimator {
  private:
   struct Feeder {
     FeederEstimator estimator;
-    Index first_zone = 0;
+
     std::size_t first_sensor = 0;
   };
 
   std::shared_ptr<const grid::FeederPlan> plan_;
-  EstimatorOptions options_;
+
   std::vector<Feeder> feeders_;
   std::size_t sensor_count_ = 0;
   std::unordered_set<Id> border_ids_;
-  std::shared_ptr<StructureCache> structure_cache_;
+  std::shared_ptr<PartitionCache> partitions_;
 };
 
 const BorderFactor& get_border_factor(const GroupPass& pass);

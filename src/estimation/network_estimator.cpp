@@ -3,10 +3,21 @@
 #include <unordered_map>
 
 #include "common/parallel_for.h"
-#include "estimation/convergence.h"
 #include "estimation/substation_solver.h"
 
 namespace gridse::estimation {
+
+struct NetworkPass {
+  std::vector<std::shared_ptr<const FeederPass>> feeders;
+  std::vector<Correction> corrections;
+
+  void solve_borders() {
+    std::vector<const BorderFactor*> factors;
+    factors.reserve(feeders.size());
+    for (const auto& feeder : feeders) factors.push_back(&get_border_factor(*feeder));
+    corrections = solve_substation(factors);
+  }
+};
 
 NetworkEstimator::NetworkEstimator(const std::vector<std::shared_ptr<const grid::FeederPlan>>& plans,
                                    const EstimatorOptions& options, unsigned thread_count)
@@ -26,19 +37,19 @@ void NetworkEstimator::update_plans(const std::vector<std::shared_ptr<const grid
   for (auto& feeder : compiled) feeders_.push_back(std::move(*feeder));
 }
 
-NetworkPass NetworkEstimator::run_pass(std::span<const std::vector<grid::Reading>> readings) const {
+NetworkPass NetworkEstimator::run_pass(std::span<const std::vector<grid::Reading>> readings,
+                                       const grid::Tolerances& tolerances) const {
   NetworkPass pass;
   pass.feeders.resize(feeders_.size());
-  std::vector<const BorderFactor*> factors(feeders_.size());
   visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t feeder) {
-    std::vector<std::shared_ptr<const ZonePass>> zones(feeders_[feeder].get_plan().zones.size());
-    for (Index zone = 0; zone < zones.size(); ++zone) {
-      zones[zone] = feeders_[feeder].estimate_zone(zone, readings[feeder]);
+    const grid::FeederPlan& plan = feeders_[feeder].get_plan();
+    std::vector<Id> stale_zone_ids;
+    if (std::ranges::count(options_.stale_feeder_ids, plan.id) > 0) {
+      std::ranges::transform(plan.zones, std::back_inserter(stale_zone_ids), &grid::ZonePlan::id);
     }
-    pass.feeders[feeder] = feeders_[feeder].combine_zones(std::move(zones));
-    factors[feeder] = &get_border_factor(*pass.feeders[feeder]);
+    pass.feeders[feeder] = feeders_[feeder].estimate_zones(readings[feeder], tolerances, stale_zone_ids);
   });
-  pass.corrections = solve_substation(factors, options_);
+  pass.solve_borders();
   return pass;
 }
 
@@ -54,13 +65,24 @@ std::vector<FeederResult> NetworkEstimator::apply_corrections(NetworkPass pass) 
 }
 
 std::vector<FeederResult> NetworkEstimator::estimate(std::span<const std::vector<grid::Reading>> readings,
-                                                     const grid::Tolerances& /*tolerances*/) const {
-  return apply_corrections(run_pass(readings));
+                                                     const grid::Tolerances& tolerances) const {
+  return apply_corrections(run_pass(readings, tolerances));
 }
 
 std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
-    std::span<const std::vector<grid::Reading>> readings, const grid::Tolerances& /*tolerances*/) const {
-  return apply_corrections(repeat_until_converged(run_pass(readings), options_, thread_count_));
+    std::span<const std::vector<grid::Reading>> readings, const grid::Tolerances& tolerances) const {
+  constexpr int kPassLimit = 50;
+  constexpr double kConvergedStep = 1e-7;
+  NetworkPass pass = run_pass(readings, tolerances);
+  const auto has_converged = [](const auto& feeder) { return get_largest_step(*feeder) < kConvergedStep; };
+  for (int count = 1; count < kPassLimit; ++count) {
+    visit_in_parallel(feeders_.size(), thread_count_, [&](std::size_t feeder) {
+      pass.feeders[feeder] = feeders_[feeder].repeat_pass(*pass.feeders[feeder], pass.corrections[feeder]);
+    });
+    pass.solve_borders();
+    if (std::ranges::all_of(pass.feeders, has_converged)) break;
+  }
+  return apply_corrections(std::move(pass));
 }
 
 }  // namespace gridse::estimation

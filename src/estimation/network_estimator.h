@@ -20,12 +20,13 @@ class NetworkEstimator {
   [[nodiscard]] std::vector<FeederResult> estimate(std::span<const std::vector<grid::Reading>> readings,
                                                    const grid::Tolerances& tolerances = {}) const;
 
-  // Repeats the pass, without the readings that the first one rejected, until it reaches the centralized optimum.
+  // Repeats the pass, with the weights that the first one gave its zones, until it reaches the centralized optimum.
   [[nodiscard]] std::vector<FeederResult> estimate_until_converged(std::span<const std::vector<grid::Reading>> readings,
                                                                    const grid::Tolerances& tolerances = {}) const;
 
  private:
-  [[nodiscard]] NetworkPass run_pass(std::span<const std::vector<grid::Reading>> readings) const;
+  [[nodiscard]] NetworkPass run_pass(std::span<const std::vector<grid::Reading>> readings,
+                                     const grid::Tolerances& tolerances) const;
   [[nodiscard]] std::vector<FeederResult> apply_corrections(NetworkPass pass) const;
 
   std::vector<FeederEstimator> feeders_;

@@ -1,12 +1,16 @@
 #pragma once
 
+#include <vector>
+
+#include "grid/types.h"
+
 namespace gridse::estimation {
 
 struct EstimatorOptions {
-  // When false, no reading is rejected; zones are still marked suspect.
+  // When false, the estimate is plain weighted least squares: no tolerances, no faults and no priors.
   bool reject_bad_data = true;
-  // A magnitude in pu, or an angle in rad, with a larger standard deviation is not published.
-  double sigma_limit_pu = 0.2;
+  // NetworkEstimator leaves these feeders out, as a cluster does those that miss the deadline.
+  std::vector<Id> stale_feeder_ids;
 };
 
 }  // namespace gridse::estimation

@@ -103,7 +103,7 @@ struct FeederResult {
   std::vector<ZoneResult> zones;  // one per FeederPlan::zones
   Evidence evidence;              // not part of the stored estimate
 
-  bool operator==(const FeederResult&) const = default;
+  bool operator==(const FeederResult& other) const { return id == other.id && zones == other.zones; }
 };
 
 }  // namespace gridse::estimation

@@ -11,6 +11,8 @@ namespace gridse::grid {
 
 // The numeric values are stored. Append only: a shorter stored list continues with the starting values.
 enum class Tolerance : std::uint8_t {
+  // The relative error that the resistances of all lines share, such as that of their temperature.
+  kResistance,
   // Relative standard deviations.
   kImpedance,
   kRatio,
@@ -22,6 +24,7 @@ enum class Tolerance : std::uint8_t {
   // Probabilities.
   kSensorFault,
   kTapFault,
+  kShuntFault,
 };
 
 struct ToleranceDefinition {
@@ -33,6 +36,7 @@ struct ToleranceDefinition {
 
 // By Tolerance.
 inline constexpr auto kToleranceDefinitions = std::to_array<ToleranceDefinition>({
+    {"resistance", 0, 0.5, -0.5},
     {"impedance", 0.12, 1},
     {"ratio", 0.003, 0.05},
     {"instrument", 0.003, 0.05},
@@ -42,6 +46,7 @@ inline constexpr auto kToleranceDefinitions = std::to_array<ToleranceDefinition>
     {"common_generation", 0.25, 2},
     {"sensor_fault", 0.01, 0.25},
     {"tap_fault", 0.01, 0.25},
+    {"shunt_fault", 0.01, 0.25},
 });
 inline constexpr std::size_t kToleranceCount = kToleranceDefinitions.size();
 

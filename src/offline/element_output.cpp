@@ -83,7 +83,9 @@ ZoneOutputs compute_zone_outputs(const ZoneEstimate& zone) {
                       results::compute_residuals(zone.plan, zone.result, zone.readings)};
   outputs.nodes.reserve(outputs.flows.nodes.size());
   for (std::size_t index = 0; const grid::PlanNode& node : zone.plan.get_owned_nodes()) {
-    outputs.nodes.push_back({node.id, zone.plan.buses[node.bus].is_energized, node.u_rated, zone.result.buses[node.bus],
+    outputs.nodes.push_back({node.id, zone.plan.buses[node.bus].is_energized, node.u_rated,
+                             zone.result.buses.empty() ? estimation::BusEstimate{estimation::BusStatus::kStale}
+                                                       : zone.result.buses[node.bus],
                              outputs.flows.nodes[index++].power});
   }
   return outputs;

@@ -29,14 +29,9 @@ struct StoredEstimate {
 std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::GroupEstimator& estimator,
                                                          const FeederManifest& feeder, const FeederInputs& inputs) {
   const std::vector<grid::Reading> readings = assemble_readings(inputs, estimator.get_plan().zones);
-  const std::vector<grid::ZonePlan>& zones = estimator.get_plan().zones;
-  std::vector<std::shared_ptr<const estimation::ZonePass>> zone_passes(zones.size());
-  for (Index zone = 0; zone < zones.size(); ++zone) {
-    if (std::ranges::count(feeder.stale_zones(), zones[zone].id, &StaleZone::zone_id) == 0) {
-      zone_passes[zone] = estimator.estimate_zone(zone, readings, decode_tolerances(inputs.tolerances()));
-    }
-  }
-  return estimator.combine_zones(zone_passes);
+  std::vector<Id> stale_zone_ids;
+  std::ranges::transform(feeder.stale_zones(), std::back_inserter(stale_zone_ids), &StaleZone::zone_id);
+  return estimator.estimate_zones(readings, decode_tolerances(inputs.tolerances()), stale_zone_ids);
 }
 
 AuditReport recompute_estimate(const StoredEstimate& stored) {

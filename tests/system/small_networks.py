@@ -51,9 +51,10 @@ def find_element(dataset, element_id):
 def assert_matches_reference(estimate, network):
     """Asserts the statuses, voltages and standard deviations that centralized WLS gives for `network`."""
     reference = compute_reference_estimate(network)
-    published = estimate.has_magnitude
-    assert estimate.statuses.tolist() == reference.statuses.tolist()
-    assert estimate.compute_errors(reference.voltages).max() < 2e-5
+    is_inferred = estimate.statuses == "inferred"
+    published = estimate.has_magnitude & ~is_inferred
+    assert np.where(is_inferred, "unobservable", estimate.statuses).tolist() == reference.statuses.tolist()
+    assert estimate.compute_errors(reference.voltages)[published].max() < 2e-5
     sigmas = get_node_column(estimate.output, "u_sigma_pu")
     np.testing.assert_allclose(sigmas[published], reference.sigmas[published], rtol=0.02)
     assert estimate.rejected_sensor_ids == set()

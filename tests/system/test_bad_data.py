@@ -136,7 +136,10 @@ def test_report_lists_exactly_the_sensors_that_nothing_can_check(case, zone_opti
     voltage_sensor = feeder.add_voltage_sensor(feeder.nodes[0])
     _, *critical_flow_sensors = (feeder.add_power_sensor(line) for line in feeder.lines)
     feeder.add_power_sensor(feeder.source)
+    network = feeder.simulate_network()
+    for load in network["sym_load"]:
+        del load["p_specified"]  # Its prior would check the flows.
 
-    estimate = case.estimate_network(feeder.simulate_network(), zone_option)
+    estimate = case.estimate_network(network, zone_option)
 
     assert set(estimate.report["unchecked_sensors"]) == {voltage_sensor, *critical_flow_sensors}

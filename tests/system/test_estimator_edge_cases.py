@@ -15,6 +15,8 @@ from small_networks import (
     find_element,
 )
 
+pytestmark = pytest.mark.usefixtures("exact_model")
+
 
 def estimate_and_check_batch(case, feeder, snapshots, zone_option):
     case.write_files(feeder.simulate_network(), snapshots)
@@ -27,6 +29,11 @@ def estimate_and_check_batch(case, feeder, snapshots, zone_option):
 def estimate_and_check(case, feeder, zone_option):
     (estimate,) = estimate_and_check_batch(case, feeder, [feeder.simulate_snapshot()], zone_option)
     return estimate
+
+
+def get_undetermined_status(estimate, leaf):
+    """The leaf has no sensor, so a zone that consists of it delivers no reading."""
+    return "unobservable" if any(zone["node_ids"] == [leaf] for zone in estimate.report["zones"]) else "inferred"
 
 
 def test_unmetered_leaf_load_is_observable_from_upstream(case, zone_option):
@@ -127,7 +134,7 @@ def test_infinite_sigma_equals_an_absent_reading(case, zone_option, sigma):
 
     with_disabled, with_absent = estimate_and_check_batch(case, feeder, [disabled, absent], zone_option)
 
-    assert with_absent.statuses.tolist() == ["estimated"] * 3 + ["unobservable"]
+    assert with_absent.statuses.tolist() == ["estimated"] * 3 + [get_undetermined_status(with_absent, feeder.nodes[-1])]
     assert with_disabled.output["node"] == with_absent.output["node"]
 
 
@@ -191,7 +198,7 @@ def test_dependent_readings_do_not_determine_a_node(case, zone_option):
 
     estimate = estimate_and_check(case, feeder, zone_option)
 
-    assert estimate.statuses.tolist() == ["estimated", "estimated", "unobservable"]
+    assert estimate.statuses.tolist() == ["estimated", "estimated", get_undetermined_status(estimate, feeder.nodes[-1])]
     assert "p_from" not in estimate.elements[feeder.lines[1]]
 
 
@@ -214,6 +221,7 @@ def test_diverging_zone_leaves_no_wrong_value_unflagged(case, zone_option, power
 
 @pytest.mark.parametrize("power", [1e8, 1e11, 1e200])
 def test_inconsistent_readings_do_not_affect_the_rest_of_the_feeder(case, zone_option, power):
+    case.tolerances = {}
     feeder = MeteredFeeder()
 
     estimate = case.estimate_network(simulate_inconsistent_powers(feeder, power), zone_option)

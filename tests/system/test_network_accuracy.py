@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from gridse_check.case import Case
+from gridse_check.case import EXACT_MODEL, Case
 from gridse_check.estimate import get_node_voltages
 from gridse_check.reference.dataset import read_dataset
 from gridse_check.reference.estimator import compute_reference_estimate
@@ -22,6 +22,8 @@ def network(request, gridse_binary, tmp_path_factory):
     else:
         directory = request.getfixturevalue("reference_data") / "networks" / request.param
         shutil.copyfile(directory / "input.json", case.directory / "input.json")
+        if request.param == "case533mt":
+            case.tolerances = EXACT_MODEL  # Its readings are too few to show that.
         optimum = get_node_voltages(read_dataset(directory / "wls.json"))
     return SimpleNamespace(case=case, optimum=optimum, truth=get_node_voltages(read_dataset(directory / "truth.json")))
 

@@ -5,6 +5,8 @@ import math
 
 import pytest
 
+from gridse_check.case import EXACT_MODEL
+
 SOURCE_NODE, BUSBAR, MIDDLE_NODE, LEAF_NODE = 7, 2, 9, 4
 TRANSFORMER, HEAD_LINE, LEAF_LINE = 10, 12, 11
 VOLTAGE_SENSOR, MIDDLE_SENSOR, LEAF_SENSOR = 30, 31, 32
@@ -18,7 +20,8 @@ READINGS = {
 
 
 def make_dataset(dataset_type, data):
-    return {"version": "1.0", "type": dataset_type, "is_batch": isinstance(data, list), "attributes": {}, "data": data}
+    header = {"version": "1.0", "type": dataset_type, "is_batch": isinstance(data, list), "attributes": {}}
+    return header | {"data": data} | ({"gridse": {"tolerances": EXACT_MODEL}} if dataset_type == "input" else {})
 
 
 @pytest.fixture
@@ -219,7 +222,9 @@ def test_validate_reports_observability_with_and_without_values(network, run_com
     network["sym_power_sensor"] = [network["sym_power_sensor"][0] | head_flow]
     lines = run_command("validate").stdout.splitlines()
     assert "  estimated: 3" in lines
-    assert any("unobservable (" in line and line.endswith(f"node {LEAF_NODE}") for line in lines)
+    # Only real values can be combined with a prior.
+    status = "unobservable (" if removed_suffixes else "inferred"
+    assert any(status in line and line.endswith(f"node {LEAF_NODE}") for line in lines)
 
 
 def test_validate_warns_of_probable_mistakes(network, run_command):

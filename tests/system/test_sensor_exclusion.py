@@ -8,6 +8,8 @@ from gridse_check.case import CommandError
 from gridse_check.reference.dataset import remove_elements
 from small_networks import MeteredFeeder, assert_matches_reference, find_element
 
+pytestmark = pytest.mark.usefixtures("exact_model")
+
 
 def estimate_with_exclusions(case, network, sensor_ids, *options):
     case.write_files(network)

@@ -1,7 +1,8 @@
-"""A wrongly reported switch state or tap position marks zones suspect and names the element."""
+"""A wrongly reported switch state marks zones suspect and names the element. A wrong tap position is absorbed."""
 
 import pytest
 
+from gridse_check.simulation import PowerFlow
 from small_networks import MeteredFeeder, assert_inaccurate_nodes_are_suspect, find_element
 
 
@@ -24,7 +25,7 @@ def test_wrong_tie_state_is_named(case, zone_option, true_status):
 
 
 @pytest.mark.parametrize("reported_position", [-2, 1])
-def test_wrong_tap_position_is_named(case, zone_option, reported_position):
+def test_wrong_tap_position_is_absorbed(case, zone_option, reported_position):
     feeder = MeteredFeeder()
     busbar = feeder.add_node(400)
     transformer = feeder.add_transformer(feeder.nodes[6], busbar, rating=630e3)
@@ -37,5 +38,7 @@ def test_wrong_tap_position_is_named(case, zone_option, reported_position):
 
     estimate = case.estimate_network(network, zone_option)
 
-    assert_inaccurate_nodes_are_suspect(estimate, feeder)
-    assert_names_element(estimate, "tap_position", transformer)
+    assert set(estimate.statuses) == {"estimated"}
+    assert estimate.compute_errors(PowerFlow(feeder.dataset).node_voltages).max() < 2e-3
+    assert estimate.rejected_sensor_ids == set()
+    assert estimate.suspect_zones == []

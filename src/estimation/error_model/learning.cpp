@@ -1,14 +1,108 @@
+// A tolerance s adds t B to the covariance of each of its rows, with t = s^2. For the weighted residual y of a row and
+// its covariance P, the derivative of the log marginal likelihood by t is half the sum of
+//
+//   observed - expected = y' B y - trace(P B)
+//
+// Newton's step divides that sum by the information, which is half its variance. The rows' own trace((P B)^2) bound the
+// information from below, and expected / t from above. Between those, the scatter of the zones estimates it.
+//
+// For a probability, `observed` counts the rejected rows and `expected` the tested ones.
+
 #include "estimation/error_model/learning.h"
 
+#include "estimation/error_model/constants.h"
+#include "estimation/linear/complex_math.h"
+
 namespace gridse::estimation {
+namespace {
+
+// The evidence is the mean of about this many snapshots.
+constexpr double kPooledSnapshotCount = 8;
+// A variance changes only by more than the first factor, and in one step by at most the second.
+constexpr double kSmallestChange = 1.25;
+constexpr double kLargestChange = 16;
+// The smallest learned probability.
+constexpr double kRarestFault = 1e-5;
+
+enum Sum : std::size_t { kObserved, kExpected, kInformation, kObservedSquares, kProducts, kExpectedSquares };
+using Sums = std::span<const double, Evidence::kSumsPerTolerance>;
+
+double learn_variance(Sums sums, double variance, double starting_variance, bool is_zero_refuted, bool may_explore) {
+  if (!(sums[kInformation] > 0 && sums[kExpected] > 0)) return variance;
+  const double ratio = std::max(sums[kObserved] / sums[kExpected], 1 / kLargestChange);
+  const double scatter =
+      ((sums[kObservedSquares] / square(ratio)) - (2 * sums[kProducts] / ratio) + sums[kExpectedSquares]) / 2;
+  const double information = std::max(sums[kInformation], std::min(scatter, sums[kExpected] / variance));
+  const double optimum = variance + ((sums[kObserved] - sums[kExpected]) / information);
+  const double margin = kVisibleSigmaCount * std::sqrt(2 / information);
+  // The readings exclude the starting value and cannot tell the present one from zero, so the model may be exact.
+  const bool may_be_exact = may_explore && variance > 0 && variance < margin && variance + margin < starting_variance;
+  if (may_be_exact && optimum < (is_zero_refuted ? -variance : margin / 2)) return 0;
+  if (may_be_exact && optimum < variance / 2 && variance * sums[kExpected] > 1) return std::max(optimum, variance / 4);
+  if (std::abs(optimum - variance) < (variance > 0 ? margin / 2 : margin)) return variance;
+  if (optimum * kSmallestChange > variance && optimum < variance * kSmallestChange) return variance;
+  // One wrong switch state must not pass for a tolerance. So beyond the starting value, it takes many measurable
+  // errors.
+  const bool may_exceed_start =
+      variance >= starting_variance && variance * sums[kExpected] > square(kVisibleSigmaCount);
+  return std::clamp(optimum, variance / kLargestChange,
+                    may_exceed_start ? variance * kLargestChange : std::max(variance, starting_variance));
+}
+
+// Here `observed` is the derivative of the log likelihood itself.
+double learn_mean(Sums sums, double mean) {
+  const double information = std::max(sums[kInformation], sums[kObservedSquares]);
+  const double sigma = 1 / std::sqrt(information);
+  const double optimum = mean + (sums[kObserved] / information);
+  if (!(std::abs(optimum) > (mean == 0 ? kVisibleSigmaCount - 1 : 1) * sigma)) return information > 0 ? 0 : mean;
+  return std::abs(optimum - mean) > std::max(sigma / 2, std::abs(mean) * (kSmallestChange - 1) / 2) ? optimum : mean;
+}
+
+// The starting value counts as one tested row.
+double learn_probability(Sums sums, double probability, double starting_probability) {
+  const double optimum = std::max((sums[kObserved] + starting_probability) / (sums[kExpected] + 1), kRarestFault);
+  // Chance rejects a good row now and then.
+  const bool is_higher = optimum > 2 * probability && sums[kObserved] > 1;
+  const bool may_exceed_start = probability >= starting_probability && sums[kObserved] > kVisibleSigmaCount;
+  if (is_higher) return may_exceed_start ? optimum : std::max(probability, std::min(optimum, starting_probability));
+  return optimum < probability / 2 ? optimum : probability;
+}
+
+}  // namespace
+
+void Evidence::add_zone(grid::Tolerance tolerance, double observed, double expected, double information) {
+  if (!std::isfinite(observed + expected + information)) return;
+  double* sum = &sums[kSumsPerTolerance * static_cast<std::size_t>(tolerance)];
+  for (const double term : {observed, expected, information, square(observed), observed * expected, square(expected)})
+    *sum++ += term;
+}
 
 std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Tolerances& used, const Evidence& evidence) {
-  snapshot_count_ = used == used_ ? snapshot_count_ + 1 : 1;
+  snapshot_count_ = used == used_ ? std::min(snapshot_count_ + 1, kPooledSnapshotCount) : 1;
   used_ = used;
   for (std::size_t index = 0; index < evidence.sums.size(); ++index) {
-    mean_evidence_.sums[index] += (evidence.sums[index] - mean_evidence_.sums[index]) / snapshot_count_;
+    mean_evidence_.sums[index] = std::lerp(mean_evidence_.sums[index], evidence.sums[index], 1 / snapshot_count_);
   }
-  const grid::Tolerances proposal = grid::apply_fixed_tolerances(fixed_, used);
+  // Later, a step that is not significant needs pooled evidence, so that noise causes no stream of changes.
+  const bool may_explore = round_count_ < kRoundLimit || snapshot_count_ == kPooledSnapshotCount;
+  round_count_ = std::min(round_count_ + 1, kRoundLimit);
+  grid::Tolerances proposal;
+  for (std::size_t index = 0; const grid::ToleranceDefinition& definition : grid::kToleranceDefinitions) {
+    const Sums sums(&mean_evidence_.sums[Evidence::kSumsPerTolerance * index], Evidence::kSumsPerTolerance);
+    const auto tolerance = static_cast<grid::Tolerance>(index);
+    double value = used[tolerance];
+    if (tolerance == grid::Tolerance::kResistance) {
+      value = learn_mean(sums, value);
+    } else if (tolerance < grid::Tolerance::kSensorFault) {
+      value = std::sqrt(
+          learn_variance(sums, square(value), square(definition.starting_value), is_zero_refuted_[index], may_explore));
+      is_zero_refuted_[index] |= used[tolerance] == 0 && value > 0;
+    } else {
+      value = learn_probability(sums, value, definition.starting_value);
+    }
+    proposal.values[index++] = std::clamp(value, definition.minimum, definition.maximum);
+  }
+  proposal = grid::apply_fixed_tolerances(fixed_, proposal);
   return proposal == used ? std::nullopt : std::optional(proposal);
 }
 

@@ -15,6 +15,8 @@ struct Evidence {
 
   std::array<double, kSumsPerTolerance * grid::kToleranceCount> sums{};
 
+  // Adds the sums of one zone's scores. Those of different zones are taken as independent.
+  void add_zone(grid::Tolerance tolerance, double observed, double expected, double information);
   void operator+=(const Evidence& other) { std::ranges::transform(sums, other.sums, sums.begin(), std::plus()); }
   bool operator==(const Evidence&) const = default;
 };
@@ -35,6 +37,9 @@ class ToleranceLearner {
   grid::Tolerances used_;
   Evidence mean_evidence_;
   double snapshot_count_ = 0;
+  int round_count_ = 0;
+  // By tolerance: whether zero has been tried and found wrong.
+  std::array<bool, grid::kToleranceCount> is_zero_refuted_{};
 };
 
 }  // namespace gridse::estimation

@@ -1,56 +1,55 @@
 #pragma once
 
-// A factor is linear in rectangular steps, which is accurate for any flow through its buses but not for a rotation.
-// So the rotation of each of its parts is taken out exactly. For voltages X, with V0 the factor's linearization
-// point:
+// A factor is linear in rectangular steps, which is accurate for any flow through it but not for a rotation. So the
+// rotation of each fragment without a phasor is taken out exactly. For values u, with u0 the factor's linearization
+// point and a the fragment's first voltage:
 //
-//   alpha = arg(sum of X / V0 over the part)     w = exp(-j alpha) X / V0     step = w - 1 + j alpha
+//   alpha = arg(u[a] / u0[a])        step = exp(-j alpha) u - u0
 //
-// The term j alpha leaves rotation-invariant rows unchanged and is exact for angle readings, so the same map serves
-// factors with and without phasors.
+// If that voltage has k times its magnitude, loads of constant power draw 1 / k times their currents, and not 2 - k
+// times as the factor has it. So a current's u0 is multiplied by 1 + (k - 1)^2 / k.
 //
-// Its derivative mixes angles into magnitudes in proportion to w - 1, so an undetermined angle would spoil the standard
-// deviation of a determined magnitude. Covariances therefore use Linearization::kPolarFactors, which maps each bus's
-// magnitude and angle to its own, and so preserves every null vector.
+// A common rotation then changes no step, wherever the receiver linearizes. Values, residuals and covariances all come
+// from this one map.
 
 #include <boost/container/small_vector.hpp>
 
-#include "estimation/border_factor.h"
+#include "estimation/level/problem.h"
 
 namespace gridse::estimation {
 
+// Returns the position in `variables` of each fragment's first voltage, or kNoIndex if it has none or has a frame.
+boost::container::small_vector<Index, 4> find_anchors(std::span<const Variable> variables,
+                                                      std::span<const Fragment> fragments);
+
 class FrameAlignment {
  public:
-  // The factor's bus i has the voltage voltages[buses[i]].
-  FrameAlignment(const BorderFactor& factor, std::span<const Index> buses, std::span<const Complex> voltages,
-                 Linearization linearization);
+  FrameAlignment(const Child& child, std::span<const Complex> values);
 
-  // Writes the factor's rows `source` in the receiver's unknowns.
-  void linearize_factor(MatrixView<const double> source, MatrixView<double> rows) const;
-
-  // Replaces each column, a change of the receiver's unknowns, by the change of the factor's.
-  void transform_directions(MatrixView<double> directions) const;
-  // Replaces a step from the receiver's linearization point by the step from the factor's.
-  void transform_step(std::span<double> values) const;
-  // Returns the largest distance between the two linearization points, without the rotation.
-  [[nodiscard]] double compute_distance() const;
+  // Writes the factor's matrix in the receiver's steps.
+  void linearize_factor(MatrixView<double> rows) const;
+  // Replaces the receiver's steps and their covariance root by the factor's.
+  void transform_solution(LinearSolution& solution) const;
 
  private:
-  struct Frame {
-    Complex sum;  // of X / V0
-    double bus_count = 0;
-    double angle = 0;      // alpha
-    double ratio_sum = 0;  // the sum of w, which is real
-
-    [[nodiscard]] double get_scale() const { return ratio_sum / bus_count; }
+  struct Column {
+    Complex value;
+    Complex rotor{1};  // exp(-j alpha)
+    Complex origin;    // u0
+    Index anchor = kNoIndex;
   };
 
-  [[nodiscard]] Complex get_offset(std::size_t bus) const;
+  [[nodiscard]] Complex get_offset(std::size_t column) const {
+    return (columns_[column].rotor * columns_[column].value) - columns_[column].origin;
+  }
+  void transform_directions(MatrixView<double> directions) const;
 
   const BorderFactor* factor_;
-  Linearization linearization_;
-  boost::container::small_vector<Complex, 16> ratios_;  // w, by bus
-  boost::container::small_vector<Frame, 4> frames_;     // by part
+  boost::container::small_vector<Column, 16> columns_;
 };
+
+inline Complex get_step(std::span<const double> steps, std::size_t variable) {
+  return {steps[kUnknownsPerVariable * variable], steps[(kUnknownsPerVariable * variable) + 1]};
+}
 
 }  // namespace gridse::estimation

@@ -1,185 +1,161 @@
 #include "estimation/level/level.h"
 
-#include "estimation/level/gross_error_model.h"
-#include "estimation/level/start_point.h"
+#include "estimation/error_model/faults.h"
+#include "estimation/level/frame_alignment.h"
 
 namespace gridse::estimation {
 namespace {
 
-constexpr double kPlausibilitySigma = 0.3;
-// Bounds the size of null vectors, whose rounding errors would otherwise reach determined unknowns.
-constexpr double kUndeterminedSigma = 1000;
+double compute_trace(const Matrix2& matrix) { return sum_entries(matrix.get_diagonal()); }
 
-// Appends the index that `group` has among the border's groups, and its counts if it is new there.
-void append_border_group(Index group, std::span<const Part> counts, std::vector<Index>& known_groups,
-                         std::vector<Index>& border_groups, std::vector<Part>& border_counts) {
-  border_groups.push_back(std::ranges::find(known_groups, group) - known_groups.begin());
-  if (border_groups.back() < known_groups.size()) return;
-  known_groups.push_back(group);
-  border_counts.push_back(counts[group]);
+Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& statistics) {
+  const Vector2 estimate = row.get_target() - statistics.residual;
+  const Matrix2 weight = problem.compute_weight(row);
+  const Vector2 multiplier = weight * statistics.residual;
+  const Prediction prediction = predict_row(statistics, weight);
+  const Matrix2 remainder = Matrix2::create_identity() - statistics.covariance * weight;
+  const double chi_square = sum_entries(multiplier * prediction.error);
+  Verdict verdict{
+      .estimate = {estimate[0], estimate[1]},
+      .is_used = (row.is_delivered(0) || row.is_delivered(1)) && !row.is_weightless() && !row.is_rejected(),
+      .is_rejected = row.is_rejected(),
+      .is_checked = row.is_checked,
+      .cost = static_cast<float>(sum_entries(multiplier * statistics.residual)),
+      .redundancy = static_cast<float>(sum_entries(weight.get_diagonal() > 0 ? remainder.get_diagonal() : Vector2{})),
+      .remaining_chi_square = static_cast<float>(chi_square)};
+  // Flows that a coordinator added may have overruled an injection that its zone could not check.
+  if (row.kind == RowKind::kInjection && !row.is_checked && row.prior_odds > 0 && verdict.redundancy > 1 &&
+      compute_fault_odds(problem, row, prediction) > 1) {
+    verdict.is_rejected = true;
+    verdict.is_used = false;
+  }
+  if (verdict.is_rejected) verdict.chi_square = static_cast<float>(compute_chi_square(row, prediction));
+  for (std::size_t index = 0; index < verdict.scores.size(); ++index) {
+    if (row.error_sizes[index] == 0 || !verdict.is_used) continue;
+    const Matrix2 shape = get_error_shape(row, index, problem.get_terms(row), problem.values);
+    const Matrix2 product = weight * remainder * shape;
+    // A row that contradicts the model counts like one that barely fits.
+    const double observed = shape.compute_quadratic_form(multiplier) *
+                            (chi_square > kSuspectChiSquare ? kSuspectChiSquare / chi_square : 1);
+    verdict.scores[index] = {static_cast<float>(observed), static_cast<float>(compute_trace(product)),
+                             static_cast<float>(compute_trace(product * product))};
+  }
+  if (row.error_classes[1] == grid::Tolerance::kResistance && row.kind == RowKind::kDrop &&
+      chi_square < kSuspectChiSquare) {
+    const Vector2 derivative = get_resistive_drop(row, problem.get_terms(row), problem.values);
+    verdict.scores[1] = {static_cast<float>(sum_entries(derivative * multiplier)), 0,
+                         static_cast<float>((weight * remainder).compute_quadratic_form(derivative))};
+  }
+  return verdict;
+}
+
+// Whether the level of `verdict` has kept the row, although it could have seen the error that this level suspects.
+bool is_confirmed(const Row& row, const Verdict& verdict) {
+  return !verdict.is_rejected &&
+         verdict.redundancy * sum_entries(row.suspected_error_squares / row.variance) > 2 * kSuspectChiSquare;
+}
+
+void count_contradictions(const Problem& problem, LevelSolution& solution) {
+  const auto is_contradicted = [&](Index index) {
+    if (index == kNoIndex || problem.rows[index].is_deferred || problem.rows[index].is_balance()) return false;
+    const Verdict& verdict = solution.verdicts[index];
+    return problem.rows[index].is_observation() ? verdict.is_rejected
+                                                : verdict.remaining_chi_square > kSuspectChiSquare;
+  };
+  for (const Child& child : problem.children) {
+    const auto count = child.factor->contradiction_count + std::ranges::count_if(child.rows, is_contradicted);
+    for (const Index variable : child.variables) solution.variables[variable].contradiction_count += count;
+  }
 }
 
 }  // namespace
 
-Level::Level(Problem problem, StructureCache& cache)
-    : problem_(std::move(problem)), structure_(cache.analyze_problem(problem_)) {
-  get_partition().prefetch_data();
-  get_tree().prefetch_data();
-  fit_voltages_to_readings(problem_);
-  start_voltages_ = problem_.voltages;
-  find_missing_rows();
+Correction LevelSolution::take_correction(const Problem& problem, std::size_t child) {
+  Correction correction{.columns = std::move(child_columns[child])};
+  correction.variables.reserve(problem.children[child].variables.size());
+  correction.verdicts.reserve(problem.children[child].rows.size());
+  for (const Index variable : problem.children[child].variables) correction.variables.push_back(variables[variable]);
+  for (const Index row : problem.children[child].rows)
+    correction.verdicts.push_back(row == kNoIndex ? Verdict() : verdicts[row]);
+  return correction;
 }
 
-void Level::prefetch_data() const {
-  prefetch_arrays(problem_.voltages, problem_.bus_parts, problem_.parts, problem_.measurements.items);
-  get_partition().prefetch_data();
-  get_tree().prefetch_data();
-  elimination_.prefetch_data();
-  blocks_.rows.prefetch_data();
-  blocks_.laterals.prefetch_data();
-  if (problem_.measurements.terms) prefetch_arrays(*problem_.measurements.terms);
+Level::Level(Problem problem, std::shared_ptr<const Partition> partition)
+    : problem_(std::move(problem)),
+      observability_(problem_, *partition),
+      factor_(extract_border(problem_, partition->border)) {
+  factor_.column_count = partition->get_columns().size();
+  factor_.generic_matrix = observability_.get_border_rows(*partition);
+  system_.eliminate(problem_, std::move(partition));
+  factor_.matrix = system_.get_border_rows();
+  factor_.contradiction_count =
+      problem_.contradicted_drop_count + std::ranges::count_if(problem_.rows, [&](const Row& row) {
+        return row.is_rejected() && !row.is_deferred &&
+               (problem_.children.empty() ? row.is_flow() : row.is_observation());
+      });
 }
 
-void Level::find_missing_rows() {
-  has_missing_flows_ = std::ranges::any_of(
-      problem_.children, [](const ChildFactor& child) { return child.factor->has_missing_flows || child.weight < 1; });
-  has_unmeasured_injections_ = std::ranges::any_of(
-      problem_.children, [](const ChildFactor& child) { return !child.factor->damped_rows.empty(); });
-  for (const Measurement& item : problem_.measurements.items) {
-    if (item.get_row_count() == 1 || !item.has_missing_row()) continue;
-    has_missing_flows_ = true;
-    has_unmeasured_injections_ = has_unmeasured_injections_ || item.is_unmeasured_injection();
+LevelSolution Level::solve(const Correction& correction) const {
+  thread_local Posterior storage;
+  Posterior& posterior = storage;
+  const Partition& partition = system_.get_partition();
+  prefetch_arrays(problem_.rows, problem_.values, *problem_.terms);
+  system_.solve(problem_, correction.columns, Detail::kAll, posterior);
+
+  // The inverse of the map of level/frame_alignment.h.
+  boost::container::small_vector<Complex, 4> rotors;
+  for (const Index anchor : find_anchors(std::span(factor_.variables).first(factor_.column_count), factor_.fragments)) {
+    rotors.push_back(anchor == kNoIndex ? 1
+                                        : correction.variables[anchor].value /
+                                              (factor_.values[anchor] + get_step(correction.columns.steps, anchor)));
   }
-}
+  std::vector<Fragment> fragments = problem_.fragments;
+  for (std::size_t position = 0; const Variable& variable : factor_.variables)
+    fragments[variable.fragment] = correction.variables[position++].fragment;
 
-void Level::set_measurement_state(std::size_t index, MeasurementState state, FaultCause cause) {
-  Measurement& item = problem_.measurements.items[index];
-  item.state = state;
-  item.cause = cause;
-
-  structure_.lazy = std::make_shared<LazyAnalysis>();
-  find_missing_rows();
-}
-
-void Level::set_measurement_weight(std::size_t index, double weight) {
-  problem_.measurements.items[index].weights.fill(weight);
-}
-
-void Level::set_child_weight(std::size_t child, double weight) {
-  problem_.children[child].weight = weight;
-  find_missing_rows();
-}
-
-void Level::defer_to_parent(std::span<const std::size_t> indices) {
-  for (const std::size_t index : indices) problem_.measurements.items[index].needs_substation = true;
-  problem_.voltages = start_voltages_;
-  StructureCache cache;
-  *this = Level(std::move(problem_), cache);
-}
-
-void Level::remove_injection_priors() {
-  const auto has_prior = [&](const LateralBus& lateral) {
-    return problem_.measurements.items[lateral.injection].has_missing_row();
+  LevelSolution solution{.child_columns = std::move(posterior.children)};
+  solution.variables.resize(problem_.variables.size());
+  const auto solve_variable = [&](Index index) {
+    const Variable& variable = problem_.variables[index];
+    const Complex value = problem_.values[index] + to_complex(posterior.steps[index]);
+    const double squared_magnitude = compute_squared_magnitude(problem_.values[index]);
+    const Matrix2& covariance = posterior.covariances[index];
+    const double variance =
+        squared_magnitude > 0 ? covariance.compute_quadratic_form(to_vector(problem_.values[index])) / squared_magnitude
+                              : compute_trace(covariance);
+    solution.variables[index] = {rotors[variable.fragment] * value,
+                                 std::sqrt(std::abs(variance)),
+                                 {},
+                                 fragments[variable.fragment],
+                                 variable.has_live_owner};
   };
-  if (!has_unmeasured_injections_ || std::ranges::none_of(get_partition().lateral_buses, has_prior)) return;
-  structure_.symbolic = structure_.lazy->get_exact_analysis(problem_, *structure_.symbolic);
-  eliminate_undamped();
-}
-
-FrameAlignment Level::align_child(std::size_t child) const {
-  return {*problem_.children[child].factor, problem_.children[child].buses, problem_.voltages, linearization_};
-}
-
-void Level::eliminate_blocks(Linearization linearization, double prior_weight, Damping damping) {
-  linearization_ = linearization;
-  linearize_problem(problem_, get_partition(), linearization, prior_weight, damping, blocks_);
-  elimination_.eliminate_interior(get_tree(), blocks_.rows, blocks_.is_active, prior_weight > 0);
-}
-
-LinearSteps Level::substitute_back(std::span<const double> border_steps) const {
-  const Partition& partition = get_partition();
-  const std::vector<double> trunk_steps = elimination_.substitute_back(border_steps);
-  const std::size_t lateral_count = partition.lateral_buses.size();
-
-  LinearSteps result{ScratchVector<double>(kUnknownsPerBus * problem_.bus_ids.size()),
-                     ScratchVector<NodeSolution>(lateral_count + partition.junction_count)};
-  const auto set_step = [&](Index bus, Vector2 step) {
-    result.steps[kUnknownsPerBus * bus] = step[0];
-    result.steps[(kUnknownsPerBus * bus) + 1] = step[1];
-  };
-  for (std::size_t index = 0; const Index bus : partition.trunk_buses)
-    set_step(bus, to_vector(get_bus_step(trunk_steps, index++)));
-  for (std::size_t junction = 0; junction < partition.junction_count; ++junction) {
-    const std::size_t block = partition.get_junction_block(junction);
-    const auto terms = partition.get_terms(partition.get_junctions()[junction]);
-    const Vector2 residuals =
-        blocks_.is_active[block] != 0 ? compute_linear_residuals(blocks_.rows[block], terms, result.steps) : Vector2{};
-    result.nodes[lateral_count + junction] = {
-        to_vector(get_bus_step(result.steps, terms[0].bus)),
-        blocks_.laterals.get_junction(junction).row_weights.transpose() * residuals};
+  std::ranges::for_each(partition.trunk_variables, solve_variable);
+  for (const LateralNode& node : partition.nodes) {
+    solve_variable(node.voltage);
+    solve_variable(node.current);
   }
-  blocks_.laterals.substitute_back(partition, result.nodes);
-  for (std::size_t node = 0; node < lateral_count; ++node)
-    set_step(partition.lateral_buses[node].bus, result.nodes[node].step);
-  return result;
-}
+  for (std::size_t position = 0; const Index variable : partition.border)
+    solution.variables[variable] = correction.variables[position++];
+  observability_.extend_null_vector(problem_, partition, solution.variables);
 
-void Level::scale_fragments(std::span<const Complex> multipliers) {
-  for (std::size_t bus = 0; bus < problem_.voltages.size(); ++bus) {
-    problem_.voltages[bus] *= multipliers[problem_.bus_fragments[bus]];
-    start_voltages_[bus] *= multipliers[problem_.bus_fragments[bus]];
-  }
-}
-
-void Level::eliminate_undamped(Linearization linearization) {
-  eliminate_blocks(linearization, has_unmeasured_injections_ ? 1 / kUndeterminedSigma : 0, {});
-  elimination_.eliminate_border(1 / kLocalBorderSigma);
-}
-
-void Level::eliminate_at_start() {
-  problem_.voltages = start_voltages_;
-  eliminate_blocks(Linearization::kWithoutCurrents, 1 / kPlausibilitySigma, {});
-  elimination_.eliminate_border(1 / kLocalBorderSigma);
-}
-
-void Level::set_voltages(std::vector<Complex> voltages) {
-  start_voltages_ = voltages;
-  problem_.voltages = std::move(voltages);
-}
-
-BorderFactor Level::build_numerical_factor() const {
-  BorderFactor factor{.has_model_error = has_model_error(problem_), .has_missing_flows = has_missing_flows_};
-  std::vector<Index> border_positions(problem_.bus_ids.size());
-  std::vector<Index> border_parts;
-  std::vector<Index> border_fragments;
-  const std::vector<Index>& border = get_border();
-  [&](auto&... vectors) { (vectors.reserve(border.size()), ...); }(
-      factor.bus_ids, factor.voltages, factor.start_voltages, factor.bus_parts, factor.bus_fragments);
-  for (const Index bus : border) {
-    border_positions[bus] = static_cast<Index>(factor.bus_ids.size());
-    factor.bus_ids.push_back(problem_.bus_ids[bus]);
-    factor.voltages.push_back(problem_.voltages[bus]);
-    factor.start_voltages.push_back(start_voltages_[bus]);
-    append_border_group(problem_.bus_fragments[bus], problem_.fragments, border_fragments, factor.bus_fragments,
-                        factor.fragments);
-    append_border_group(problem_.bus_parts[bus], problem_.parts, border_parts, factor.bus_parts, factor.parts);
-  }
-  factor.rows = elimination_.get_border_rows();
-  for (const Measurement& item : problem_.measurements.items) {
-    if (item.state == MeasurementState::kDeferred) [[unlikely]] {
-      factor.deferred.append_copy(problem_.measurements, item, border_positions);
+  solution.verdicts.reserve(problem_.rows.size());
+  run_vectorized<4>([&]<std::size_t>() {
+    auto deferred = correction.verdicts.begin();
+    for (const Row& row : problem_.rows) {
+      solution.verdicts.push_back(row.is_deferred ? *deferred++
+                                                  : judge_row(problem_, row, posterior.rows[solution.verdicts.size()]));
+      Verdict& verdict = solution.verdicts.back();
+      verdict.is_overruled |= row.is_disputed && is_confirmed(row, verdict);
     }
-  }
-  return factor;
+  });
+  count_contradictions(problem_, solution);
+  return solution;
 }
 
-BorderFactor Level::build_factor() const {
-  BorderFactor factor = build_numerical_factor();
-  const auto generic_rows = get_rank_analysis().get_border_rows();
-  factor.has_full_rank = generic_rows.row_count == generic_rows.column_count;
-  if (!factor.has_full_rank) factor.generic_rows.assign(generic_rows.data, generic_rows[generic_rows.row_count]);
-  if (has_unmeasured_injections_) factor.damped_rows = compute_damped_rows();
-  return factor;
+Level reduce_problem(Problem problem, PartitionCache& cache) {
+  defer_rows(problem, cache);
+  auto partition = cache.get_partition(problem, Scope::kFactor);
+  return {std::move(problem), std::move(partition)};
 }
 
 }  // namespace gridse::estimation

@@ -1,193 +1,215 @@
 #include "estimation/level/partition.h"
 
-#include <ranges>
+#include "estimation/linear/incidence.h"
 
 namespace gridse::estimation {
 namespace {
 
-// Removes leaves until only the trunk remains.
+constexpr std::size_t kCachedPartitionCount = 6;
+
 class PartitionBuilder {
  public:
-  PartitionBuilder(const Problem& problem, Partition& partition)
-      : problem_(&problem),
-        items_(problem.measurements.items),
-        partition_(&partition),
-        buses_(problem.bus_ids.size()),
-        measurements_(items_.size()) {}
+  PartitionBuilder(const Problem& problem, Scope scope, Partition& partition)
+      : problem_(problem),
+        partition_(partition),
+        usages_(problem.variables.size()),
+        is_trunk_row_(problem.rows.size()) {
+    std::vector<std::pair<Index, Index>> observations;
+    for (Index index = 0; index < problem.rows.size(); ++index) {
+      const Row& row = problem.rows[index];
+      const auto terms = problem.get_terms(row);
+      is_trunk_row_[index] = scope == Scope::kLocal || !row.is_deferred;
+      for (const Term& term : terms)
+        (is_trunk_row_[index] ? usages_[term.variable].is_used : usages_[term.variable].is_border) = true;
+      usages_[terms.back().variable].is_disputed |= row.is_disputed;
+      if (!is_trunk_row_[index]) continue;
+      if (row.is_observation()) observations.emplace_back(terms.back().variable, index);
+      if (row.is_balance()) usages_[terms[0].variable].balances.add_row(index);
+      if (row.kind != RowKind::kDrop) continue;
+      for (const Term& term : terms.first(2)) usages_[term.variable].drops.add_row(index);
+    }
+    observations_ = Incidence<Index>(usages_.size(), observations);
+    pin_variables(scope);
+  }
 
-  void build_partition(UnmeasuredInjections unmeasured) {
-    if (problem_->children.empty()) {
-      count_measurements(unmeasured);
-      find_laterals();
+  void peel_laterals() {
+    for (Index first = 0; first < usages_.size(); ++first) {
+      for (Index voltage = first; voltage != kNoIndex;) voltage = peel_leaf(voltage);
     }
-    list_trunk_buses();
-    list_measurements();
-    for (LateralBus& lateral : partition_->lateral_buses) {
-      lateral.parent_node = measurements_[buses_[lateral.bus].foreign_sum].node;
+    for (LateralNode& node : partition_.nodes) {
+      Usage& parent = usages_[node.parent_voltage];
+      if (parent.node == kNoIndex) {
+        parent.node = partition_.nodes.size() + junction_rows_.size();
+        junction_rows_.push_back(parent.balances.row);
+        is_trunk_row_[parent.balances.row] = false;
+      }
+      node.parent = parent.node;
     }
+  }
+
+  void analyze_trunk() {
+    SparsityPattern pattern = list_trunk_variables();
+    for (Index row = 0; row < is_trunk_row_.size(); ++row) {
+      if (is_trunk_row_[row]) partition_.trunk_rows.push_back(row);
+    }
+    partition_.trunk_rows.insert(partition_.trunk_rows.end(), junction_rows_.begin(), junction_rows_.end());
+    partition_.junction_count = junction_rows_.size();
+    for (const Index row : partition_.trunk_rows) {
+      for (const Term& term : get_terms(row)) {
+        if (partition_.is_in_trunk(term)) pattern.block_variables.append_index(partition_.trunk_indices[term.variable]);
+      }
+      pattern.block_variables.finish_list();
+    }
+    for (const Child& child : problem_.children) {
+      for (const Index variable : child.get_columns())
+        pattern.block_variables.append_index(partition_.trunk_indices[variable]);
+      pattern.block_variables.finish_list();
+    }
+    partition_.tree = std::make_unique<const EliminationTree>(std::move(pattern));
   }
 
  private:
-  struct BusState {
-    // Of the remaining injections at this bus, and of those at other buses that depend on it. A sum of
-    // indices names the measurement if the count is 1.
-    Index own_count = 0;
-    Index own_sum = 0;
-    Index foreign_count = 0;
-    Index foreign_sum = 0;
-    bool stays_in_trunk = false;
-    bool is_lateral = false;
-  };
-  struct MeasurementEntry {
-    Index lateral_term_count = 0;
-    Index node = 0;
+  // A set of rows that can name its member if it has only one.
+  struct RowSet {
+    Index count = 0;
+    Index row = 0;
+
+    void add_row(Index index, int change = 1) {
+      count += change;
+      row ^= index;
+    }
   };
 
-  void count_measurements(UnmeasuredInjections unmeasured) {
-    for (Index index = 0; index < items_.size(); ++index) {
-      const auto terms = problem_->measurements.get_terms(items_[index]);
-      BusState& own = buses_[terms[0].bus];
-      const bool fits = is_lateral_measurement(items_[index]) &&
-                        (unmeasured == UnmeasuredInjections::kInLaterals || !items_[index].is_unmeasured_injection());
-      own.stays_in_trunk = own.stays_in_trunk || !fits;
-      if (fits && !items_[index].is_injection()) continue;
-      ++own.own_count;
-      own.own_sum += index;
-      for (const Term& term : terms.subspan(1)) {
-        ++buses_[term.bus].foreign_count;
-        buses_[term.bus].foreign_sum += index;
-      }
+  struct Usage {
+    RowSet balances;
+    RowSet drops;  // not yet peeled
+    Index node = kNoIndex;
+    bool is_used = false;  // by the trunk
+    bool is_border = false;
+    bool is_pinned = false;
+    bool is_disputed = false;
+
+    [[nodiscard]] bool is_column() const { return is_used && is_border && !is_disputed; }
+  };
+
+  [[nodiscard]] std::span<const Term> get_terms(Index row) const { return problem_.get_terms(problem_.rows[row]); }
+
+  void pin_variables(Scope scope) {
+    for (const Child& child : problem_.children) {
+      for (const Index variable : child.get_columns()) usages_[variable].is_used = usages_[variable].is_pinned = true;
     }
+    std::vector<Index> roots(problem_.fragments.size(), kNoIndex);
+    for (Index index = 0; index < usages_.size(); ++index) {
+      const Variable& variable = problem_.variables[index];
+      if (variable.is_angle_reference && scope == Scope::kFactor) usages_[index].is_border = true;
+      if (variable.is_angle_reference || (variable.is_voltage() && roots[variable.fragment] == kNoIndex))
+        roots[variable.fragment] = index;
+    }
+    if (scope == Scope::kFactor) return;
+    for (const Index root : roots) usages_[root].is_used = usages_[root].is_pinned = true;
+    partition_.roots = std::move(roots);
   }
 
-  void find_laterals() {
-    std::vector<LateralBus>& laterals = partition_->lateral_buses;
-    laterals.reserve(buses_.size());
-    // Breadth first, so that consecutive buses are independent and the CPU overlaps their arithmetic.
-    for (Index bus = 0; bus < buses_.size(); ++bus) append_if_leaf(bus);
-    for (std::size_t next = 0; next < laterals.size();) {
-      const LateralBus lateral = laterals[next++];
-      --buses_[lateral.parent_bus].foreign_count;
-      buses_[lateral.parent_bus].foreign_sum -= lateral.injection;
-      ++measurements_[buses_[lateral.bus].foreign_sum].lateral_term_count;
-      append_if_leaf(lateral.parent_bus);
-    }
+  // Returns the parent of `voltage`, or kNoIndex if it is no leaf.
+  Index peel_leaf(Index voltage) {
+    const auto is_free = [&](Index variable) { return !usages_[variable].is_border && !usages_[variable].is_pinned; };
+    Usage& usage = usages_[voltage];
+    if (usage.drops.count != 1 || usage.balances.count != 1 || !is_free(voltage)) return kNoIndex;
+    const Index drop_row = usage.drops.row;
+    const auto drop = get_terms(drop_row);
+    const Term& own = drop[drop[0].variable == voltage ? 0 : 1];
+    const Term& parent = drop[drop[0].variable == voltage ? 1 : 0];
+    const Index current = drop[2].variable;
+    if (!is_free(current) || usages_[parent.variable].balances.count != 1) return kNoIndex;
+
+    const auto balance = get_terms(usage.balances.row);
+    const Complex current_scale = std::ranges::find(balance, current, &Term::variable)->coefficient;
+    LateralNode& node =
+        partition_.nodes.emplace_back(LateralNode{.voltage = voltage,
+                                                  .current = current,
+                                                  .balance_row = usage.balances.row,
+                                                  .drop_row = drop_row,
+                                                  .parent_voltage = parent.variable,
+                                                  .first_row = static_cast<Index>(partition_.lateral_rows.size()),
+                                                  .current_scale = current_scale,
+                                                  .drop_scale = 1.0 / own.coefficient,
+                                                  .impedance = -drop[2].coefficient / (own.coefficient * current_scale),
+                                                  .ratio = -parent.coefficient / own.coefficient});
+    node.first_flow_row = take_observations(voltage);
+    node.end_row = take_observations(current);
+    is_trunk_row_[node.balance_row] = is_trunk_row_[drop_row] = false;
+    usage.node = partition_.nodes.size() - 1;
+    usage.drops = {};
+    usages_[parent.variable].drops.add_row(drop_row, -1);
+    return parent.variable;
   }
 
-  void append_if_leaf(Index bus) {
-    BusState& state = buses_[bus];
-    if (state.foreign_count != 1 || state.own_count != 1 || state.stays_in_trunk || problem_->is_border[bus]) return;
-    const auto terms = problem_->measurements.get_terms(items_[state.own_sum]);
-    if (terms.size() != measurements_[state.own_sum].lateral_term_count + 2) return;
-    const Measurement& parent_item = items_[state.foreign_sum];
-    if (!parent_item.is_injection()) return;
-    const auto parent_terms = problem_->measurements.get_terms(parent_item);
-    const auto parent = std::ranges::find(terms, parent_terms[0].bus, &Term::bus);
-    if (parent == terms.end() || buses_[parent->bus].is_lateral || parent->admittance == Complex()) return;
-
-    Complex shunt;
-    for (const Term& term : terms) shunt += term.admittance;
-    state.is_lateral = true;
-    measurements_[state.own_sum].node = partition_->lateral_buses.size();
-    partition_->lateral_buses.push_back(
-        {.bus = bus,
-         .parent_bus = parent->bus,
-         .injection = state.own_sum,
-         .shunt = shunt,
-         .admittance = parent->admittance,
-         .parent_admittance = std::ranges::find(parent_terms, bus, &Term::bus)->admittance});
+  Index take_observations(Index variable) {
+    usages_[variable].is_used = false;
+    for (const Index row : observations_[variable]) {
+      partition_.lateral_rows.push_back(row);
+      is_trunk_row_[row] = false;
+    }
+    return partition_.lateral_rows.size();
   }
 
-  void list_trunk_buses() {
-    std::vector<Index>& indices = partition_->trunk_indices;
-    indices.resize(buses_.size());
-    partition_->trunk_buses.reserve(buses_.size() - partition_->lateral_buses.size());
-    for (Index bus = 0; bus < buses_.size(); ++bus) {
-      if (buses_[bus].is_lateral) continue;
-      indices[bus] = partition_->trunk_buses.size();
-      partition_->trunk_buses.push_back(bus);
-      if (problem_->is_border[bus]) partition_->border.push_back(bus);
+  SparsityPattern list_trunk_variables() {
+    SparsityPattern pattern;
+    partition_.trunk_indices.resize(usages_.size(), kNoIndex);
+    for (Index variable = 0; variable < usages_.size(); ++variable) {
+      if (usages_[variable].is_border) partition_.border.push_back(variable);
+      if (!usages_[variable].is_used) continue;
+      const Index index = partition_.trunk_indices[variable] = pattern.variable_count++;
+      partition_.trunk_variables.push_back(variable);
+      pattern.block_variables.append_list({&index, 1});
+      if (usages_[variable].is_column()) pattern.border.push_back(index);
     }
-    for (const LateralBus& lateral : std::views::reverse(partition_->lateral_buses)) {
-      indices[lateral.bus] = indices[lateral.parent_bus];
-    }
+    std::ranges::stable_partition(partition_.border, [&](Index variable) { return usages_[variable].is_column(); });
+    return pattern;
   }
 
-  void list_measurements() {
-    std::vector<VoltageReading>& voltages = partition_->voltages;
-    std::vector<Index> flows;
-    flows.reserve(items_.size());
-    voltages.reserve(std::ranges::count(items_, 1, &Measurement::get_row_count));
-    for (Index index = 0; index < items_.size(); ++index) {
-      const Index bus = items_[index].bus;
-      if (items_[index].get_row_count() == 1) {
-        const Index unknown = (kUnknownsPerBus * bus) + (items_[index].kind == MeasurementKind::kMagnitude ? 0 : 1);
-        voltages.push_back({index, unknown});
-      } else if (items_[index].is_injection() ? !buses_[bus].is_lateral : !append_if_lateral_flow(index)) {
-        flows.push_back(index);
-      }
-    }
-    partition_->trunk_measurements.reserve(flows.size());
-    partition_->trunk_terms.reserve(3 * flows.size());
-    for (const Index index : flows) {
-      if (measurements_[index].lateral_term_count == 0) append_trunk_measurement(index);
-    }
-    for (const Index index : flows) {
-      if (measurements_[index].lateral_term_count == 0) continue;
-      measurements_[index].node = partition_->lateral_buses.size() + partition_->junction_count++;
-      append_trunk_measurement(index);
-    }
-  }
-
-  bool append_if_lateral_flow(Index index) {
-    const auto terms = problem_->measurements.get_terms(items_[index]);
-    std::optional<Index> child;
-    for (const Term& term : terms) {
-      if (!buses_[term.bus].is_lateral) continue;
-      const Index node = measurements_[buses_[term.bus].own_sum].node;
-      child = std::min(node, child.value_or(node));
-    }
-    if (child) partition_->lateral_flows.push_back({index, *child, {terms[0], terms[1]}});
-    return child.has_value();
-  }
-
-  void append_trunk_measurement(Index index) {
-    std::vector<Term>& terms = partition_->trunk_terms;
-    const auto first = static_cast<Index>(terms.size());
-    for (const Term& term : problem_->measurements.get_terms(items_[index])) {
-      if (buses_[term.bus].is_lateral) {
-        terms[first].add_coefficients(term);
-      } else {
-        terms.push_back(term);
-      }
-    }
-    partition_->trunk_measurements.push_back({index, first, static_cast<Index>(terms.size() - first)});
-  }
-
-  const Problem* problem_;
-  std::span<const Measurement> items_;
-  Partition* partition_;
-  std::vector<BusState> buses_;
-  std::vector<MeasurementEntry> measurements_;
+  const Problem& problem_;
+  Partition& partition_;
+  std::vector<Usage> usages_;
+  std::vector<bool> is_trunk_row_;
+  Incidence<Index> observations_;  // by the variable of their last term
+  std::vector<Index> junction_rows_;
 };
+
+// A zone's rows never change, so its deferred rows identify a partition. A coordinator's depend on its children.
+void describe_structure(const Problem& problem, Scope scope, std::vector<std::uint64_t>& key) {
+  key.assign(1, static_cast<std::uint64_t>(scope));
+  for (Index index = 0; index < problem.rows.size() && scope == Scope::kFactor; ++index) {
+    if (problem.rows[index].is_deferred) key.push_back((2 * index) + (problem.rows[index].is_disputed ? 1 : 0));
+  }
+  for (const Child& child : problem.children) {
+    const BorderFactor& factor = *child.factor;
+    key.insert(key.end(), {kNoIndex, factor.column_count, factor.variables.size(), factor.rows.size()});
+    for (const Variable& variable : factor.variables) key.push_back(variable.get_key());
+    for (const Row& row : factor.rows) key.insert(key.end(), {static_cast<std::uint64_t>(row.kind), row.term_count});
+    for (const Term& term : factor.terms) key.push_back(term.variable);
+  }
+}
 
 }  // namespace
 
-Partition::Partition(const Problem& problem, UnmeasuredInjections unmeasured) {
-  PartitionBuilder(problem, *this).build_partition(unmeasured);
+Partition::Partition(const Problem& problem, Scope scope) {
+  PartitionBuilder builder(problem, scope, *this);
+  builder.peel_laterals();
+  builder.analyze_trunk();
 }
 
-SparsityPattern Partition::build_pattern(const Problem& problem) const {
-  SparsityPattern pattern{.bus_count = static_cast<Index>(trunk_buses.size())};
-  const auto append_block = [&](const auto& entries, auto get_bus) {
-    for (const auto& entry : entries) pattern.block_buses.append_index(trunk_indices[std::invoke(get_bus, entry)]);
-    pattern.block_buses.finish_list();
-  };
-  for (const Index bus : trunk_buses) append_block(std::array{bus}, std::identity());
-  for (const TrunkMeasurement& entry : trunk_measurements) append_block(get_terms(entry), &Term::bus);
-  for (const ChildFactor& child : problem.children) append_block(child.buses, std::identity());
-  for (const Index bus : border) pattern.border.push_back(trunk_indices[bus]);
-  return pattern;
+std::shared_ptr<const Partition> PartitionCache::get_partition(const Problem& problem, Scope scope) {
+  thread_local std::vector<std::uint64_t> key;
+  describe_structure(problem, scope, key);
+  const std::scoped_lock lock(mutex_);
+  auto entry = std::ranges::find_if(entries_, [](const auto& candidate) { return candidate.first == key; });
+  if (entry == entries_.end()) {
+    if (entries_.size() == kCachedPartitionCount) entries_.pop_back();
+    entry = entries_.emplace(entries_.end(), key, std::make_shared<const Partition>(problem, scope));
+  }
+  std::rotate(entries_.begin(), entry, entry + 1);
+  return entries_.front().second;
 }
 
 }  // namespace gridse::estimation

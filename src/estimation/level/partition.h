@@ -1,99 +1,71 @@
 #pragma once
 
-// Divides a problem into laterals and a trunk. A lateral is a radial subtree without a border bus. Laterals are
-// eliminated by level/lateral_elimination.h, and the trunk by QR.
+// Splits a problem between two solvers. A lateral is a radial subtree without a border variable, which a Kalman
+// smoother eliminates. The remaining variables, the trunk, go to the multifrontal QR.
+
+#include <mutex>
 
 #include "estimation/level/problem.h"
 
 namespace gridse::estimation {
 
-// Whether the weights of `item` keep a lateral well conditioned.
-inline bool is_lateral_measurement(const Measurement& item) {
-  constexpr double kLargestWeight = 1e6;
-  constexpr double kLargestVoltageDropSigma = 0.3;
-  if (!item.is_injection())
-    return std::max(item.weights[0], item.weights[1]) < kLargestWeight && item.term_count == item.get_row_count();
-  return std::ranges::all_of(item.weights, [&](double weight) {
-    return item.path_impedance < kLargestVoltageDropSigma * weight || weight == 0;
-  });
-}
+// One bus of a lateral, with the branch to its parent. J = current_scale * current flows from the bus into the branch:
+//   V - impedance J - ratio * parent's V = 0
+struct LateralNode {
+  Index voltage = 0;
+  Index current = 0;
+  Index balance_row = 0;
+  Index drop_row = 0;
+  Index parent_voltage = 0;
+  Index parent = 0;  // a later node, or the node count plus the index of a junction
+  // The observations of the voltage, and then those of the current, in Partition::lateral_rows.
+  Index first_row = 0;
+  Index first_flow_row = 0;
+  Index end_row = 0;
+  Complex current_scale;
+  Complex drop_scale;  // from the sum of the drop row's terms to the equation above
+  Complex impedance;
+  Complex ratio;
 
-// An unmeasured injection in a lateral needs a prior, but the partition then does not depend on which are unmeasured.
-enum class UnmeasuredInjections : std::uint8_t { kInLaterals, kInTrunk };
-
-struct LateralBus {
-  Index bus = 0;
-  Index parent_bus = 0;
-  Index parent_node = 0;
-  Index injection = 0;
-  // The bus's current is shunt * V + admittance * (parent's V - V), plus parent_admittance * (child's V - V) of each
-  // child.
-  Complex shunt;
-  Complex admittance;
-  Complex parent_admittance;
+  // Whether the parent's unknowns enter its equations unchanged.
+  [[nodiscard]] bool is_plain() const { return first_flow_row == end_row && ratio == 1.0; }
 };
 
-struct VoltageReading {
-  Index measurement = 0;
-  Index unknown = 0;
+// kLocal has all rows and no border. kFactor leaves out the deferred rows, and has their variables as its border.
+enum class Scope : std::uint8_t { kLocal, kFactor };
 
-  [[nodiscard]] Index get_bus() const { return unknown / kUnknownsPerBus; }
-};
-
-// A reading on the branch from a lateral bus to its parent.
-struct LateralFlow {
-  Index measurement = 0;
-  Index node = 0;
-  std::array<Term, 2> terms;
-};
-
-struct TrunkMeasurement {
-  Index measurement = 0;
-  Index first_term = 0;
-  Index term_count = 0;
-};
-
-// A junction is a measurement of the trunk that includes the current into one or more laterals. The nodes are the
-// lateral buses, then the junctions. The trunk's blocks are, in this order:
-//   for each trunk bus, what its voltage readings and its laterals' readings say about it
-//   the trunk's measurements with two rows, ending with the junctions
-//   the children's factors
+// The blocks of `tree` are one prior per trunk variable, then trunk_rows, then the children.
 struct Partition {
-  Partition(const Problem& problem, UnmeasuredInjections unmeasured);
+  Partition(const Problem& problem, Scope scope);
 
-  [[nodiscard]] std::span<const Term> get_terms(const TrunkMeasurement& entry) const {
-    return {trunk_terms.data() + entry.first_term, entry.term_count};
-  }
-  [[nodiscard]] std::span<const TrunkMeasurement> get_junctions() const {
-    return std::span(trunk_measurements).last(junction_count);
-  }
-
-  // `index` refers to trunk_measurements.
-  [[nodiscard]] std::size_t get_measurement_block(std::size_t index) const { return trunk_buses.size() + index; }
-  [[nodiscard]] std::size_t get_junction_block(std::size_t junction) const {
-    return get_child_block(junction) - junction_count;
-  }
-  [[nodiscard]] std::size_t get_child_block(std::size_t child) const {
-    return get_measurement_block(trunk_measurements.size() + child);
-  }
-  // Returns the pattern of the trunk's blocks, whose buses are indices into trunk_buses.
-  [[nodiscard]] SparsityPattern build_pattern(const Problem& problem) const;
-  void prefetch_data() const {
-    prefetch_arrays(lateral_buses, lateral_flows, voltages, trunk_measurements, trunk_terms, trunk_buses, border);
+  [[nodiscard]] std::span<const Index> get_junction_rows() const { return std::span(trunk_rows).last(junction_count); }
+  [[nodiscard]] bool is_in_trunk(const Term& term) const { return trunk_indices[term.variable] != kNoIndex; }
+  [[nodiscard]] std::span<const Index> get_columns() const {
+    return std::span(border).first(tree->pattern.border.size());
   }
 
-  std::vector<LateralBus> lateral_buses;  // children before parents
-  std::vector<LateralFlow> lateral_flows;
-  std::vector<VoltageReading> voltages;
-  std::vector<TrunkMeasurement> trunk_measurements;
-  // A junction's terms are those without current into its laterals.
-  std::vector<Term> trunk_terms;
-  std::vector<Index> trunk_buses;
-  std::vector<Index> border;
-  // By bus: its index into trunk_buses, or that of the bus where its lateral is attached.
-  std::vector<Index> trunk_indices;
-
+  std::vector<LateralNode> nodes;  // children before parents
+  std::vector<Index> lateral_rows;
+  std::vector<Index> trunk_variables;
+  std::vector<Index> trunk_indices;  // by variable; kNoIndex outside the trunk
+  // Ends with the junctions: the balances that laterals add to.
+  std::vector<Index> trunk_rows;
   std::size_t junction_count = 0;
+  // First the columns: the border variables that an eliminated row depends on.
+  std::vector<Index> border;
+  // Under kLocal: one trunk voltage for each fragment.
+  std::vector<Index> roots;
+  std::unique_ptr<const EliminationTree> tree;
+};
+
+// The recent partitions of problems that have the same plan. Thread-safe.
+class PartitionCache {
+ public:
+  std::shared_ptr<const Partition> get_partition(const Problem& problem, Scope scope);
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::pair<std::vector<std::uint64_t>, std::shared_ptr<const Partition>>> entries_;  // newest first
 };
 
 }  // namespace gridse::estimation

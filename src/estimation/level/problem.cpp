@@ -1,147 +1,172 @@
 #include "estimation/level/problem.h"
 
-#include <utility>
+#include <boost/unordered/unordered_flat_map.hpp>
 
-#include "common/disjoint_sets.h"
+#include "estimation/linear/incidence.h"
 
 namespace gridse::estimation {
 namespace {
 
-// Two readings can show that one of them is wrong, but it takes three to say which.
-constexpr Index kIdentifiableCount = 3;
-
-void defer_measurement(Problem& problem, Measurement& item) {
-  item.state = MeasurementState::kDeferred;
-  for (const Term& term : problem.measurements.get_terms(item)) problem.is_border[term.bus] = true;
+void merge_variables(Problem& problem) {
+  boost::unordered_flat_map<std::uint64_t, Index> indices;
+  for (Child& child : problem.children) {
+    child.variables.reserve(child.factor->variables.size());
+    for (const Variable& variable : child.factor->variables) {
+      const auto [entry, is_new] = indices.try_emplace(variable.get_key(), problem.variables.size());
+      if (is_new) problem.variables.emplace_back(variable).fragment = kNoIndex;
+      problem.variables[entry->second].has_live_owner |= variable.has_live_owner;
+      child.variables.push_back(entry->second);
+    }
+  }
+  problem.values.resize(problem.variables.size());
 }
 
-bool is_checkable(const Measurement& item, const Part& part) {
-  switch (item.kind) {
-    case MeasurementKind::kMagnitude:
-      return part.magnitude_count >= kIdentifiableCount;
-    case MeasurementKind::kAngle:
-    case MeasurementKind::kGlobalCurrent:
-      return part.angle_count >= kIdentifiableCount;
-    default:
-      return true;
+// Both sides of a branch send its drop row and a boundary row. Where they meet, one drop row remains.
+void merge_rows(Problem& problem) {
+  const auto get_current = [](const Child& child, const Row& row) {
+    return child.variables[child.factor->terms[row.first_term + row.term_count - 1].variable];
+  };
+  std::vector<int> side_counts(problem.variables.size());
+  std::size_t row_count = 0;
+  for (const Child& child : problem.children) {
+    row_count += child.factor->rows.size();
+    for (const Row& row : child.factor->rows)
+      side_counts[get_current(child, row)] += row.kind == RowKind::kBoundary ? 1 : 0;
+  }
+  const auto terms = std::make_shared<std::vector<Term>>();
+  problem.terms = terms;
+  problem.rows.reserve(row_count);
+  std::vector<Index> drop_rows(problem.variables.size(), kNoIndex);
+  for (Child& child : problem.children) {
+    for (const Row& row : child.factor->rows) {
+      const Index current = get_current(child, row);
+      Index& index = child.rows.emplace_back(row.kind == RowKind::kDrop ? drop_rows[current] : kNoIndex);
+      if (index != kNoIndex || (row.kind == RowKind::kBoundary && side_counts[current] > 1)) continue;
+      index = problem.rows.size();
+      if (row.kind == RowKind::kDrop) drop_rows[current] = index;
+      Row& copy = problem.rows.emplace_back(row);
+      copy.is_deferred = copy.is_disputed = false;
+      copy.first_term = terms->size();
+      for (const Term& term : std::span(child.factor->terms).subspan(row.first_term, row.term_count)) {
+        terms->emplace_back(term).variable = child.variables[term.variable];
+      }
+    }
   }
 }
 
-// Adds the counts of a child's groups to the groups that contain them.
-void add_child_counts(std::vector<Part> child_groups, std::span<const Index> child_bus_groups, const ChildFactor& child,
-                      std::span<const Index> bus_groups, std::vector<Part>& groups) {
-  for (std::size_t bus = 0; bus < child.buses.size(); ++bus) {
-    groups[bus_groups[child.buses[bus]]].add_counts(std::exchange(child_groups[child_bus_groups[bus]], {}));
+// Joins the children's fragments at their common voltages, breadth first, and turns each to match its predecessor.
+class FragmentTracer {
+ public:
+  explicit FragmentTracer(Problem& problem) : problem_(problem) {
+    std::vector<std::pair<Index, Member>> members;
+    for (const Child& child : problem.children) {
+      for (Index position = 0; position < child.variables.size(); ++position) {
+        const auto part = static_cast<Index>(is_visited_.size() + child.factor->variables[position].fragment);
+        members.emplace_back(child.variables[position], Member{&child, position, part});
+      }
+      is_visited_.resize(is_visited_.size() + child.factor->fragments.size());
+    }
+    members_ = Incidence<Member>(problem.variables.size(), members);
   }
-}
 
-void count_measurements(Problem& problem) {
-  std::ranges::fill(problem.parts, Part{});
-  std::ranges::fill(problem.fragments, Part{});
-  for (const Measurement& item : problem.measurements.items) {
-    if (!item.is_active() || item.is_constraint()) continue;
-    const Part counts{item.kind == MeasurementKind::kMagnitude ? 1U : 0U,
-                      item.kind == MeasurementKind::kAngle ? 1U : 0U, 1};
-    const Index bus = item.bus;
-    problem.parts[problem.bus_parts[bus]].add_counts(counts);
-    problem.fragments[problem.bus_fragments[bus]].add_counts(counts);
+  // Returns, for each child in the phasors' frame, the rotor that would bring the new fragment into that frame.
+  std::vector<Complex> trace_fragment(Index first_voltage) {
+    problem_.fragments.emplace_back();
+    std::vector<Complex> frame_rotors;
+    queue_.assign(1, first_voltage);
+    for (std::size_t next = 0; next < queue_.size(); ++next) {  // NOLINT(modernize-loop-convert): the queue grows
+      const Index voltage = queue_[next];
+      for (const auto [child, position, part] : members_[voltage]) {
+        if (is_visited_[part]) continue;
+        is_visited_[part] = true;
+        const Complex rotor = normalize(problem_.values[voltage] * std::conj(child->factor->values[position]));
+        const Index fragment = child->factor->variables[position].fragment;
+        add_child_fragment(*child, fragment, rotor);
+        if (child->factor->fragments[fragment].has_frame) frame_rotors.push_back(std::conj(rotor));
+      }
+    }
+    return frame_rotors;
   }
-  for (const ChildFactor& child : problem.children) {
-    add_child_counts(child.factor->parts, child.factor->bus_parts, child, problem.bus_parts, problem.parts);
-    add_child_counts(child.factor->fragments, child.factor->bus_fragments, child, problem.bus_fragments,
-                     problem.fragments);
+
+ private:
+  struct Member {
+    const Child* child;
+    Index position;
+    Index part;  // numbers the fragments of all children
+  };
+
+  void add_child_fragment(const Child& child, Index fragment, Complex rotor) {
+    const Fragment& source = child.factor->fragments[fragment];
+    Fragment& target = problem_.fragments.back();
+    target = {target.has_voltage_reading || source.has_voltage_reading, target.has_phasor || source.has_phasor,
+              target.has_frame || source.has_frame};
+    for (std::size_t position = 0; position < child.variables.size(); ++position) {
+      Variable& variable = problem_.variables[child.variables[position]];
+      if (child.factor->variables[position].fragment != fragment || variable.fragment != kNoIndex) continue;
+      variable.fragment = problem_.fragments.size() - 1;
+      problem_.values[child.variables[position]] = rotor * child.factor->values[position];
+      if (variable.is_voltage()) queue_.push_back(child.variables[position]);
+    }
   }
+
+  Problem& problem_;
+  Incidence<Member> members_;
+  std::vector<bool> is_visited_;
+  std::vector<Index> queue_;
+};
+
+void join_fragments(Problem& problem) {
+  FragmentTracer tracer(problem);
+  std::vector<std::vector<Complex>> frame_rotors;
+  for (Index index = 0; index < problem.variables.size(); ++index) {
+    const Variable& variable = problem.variables[index];
+    if (variable.is_voltage() && variable.fragment == kNoIndex) frame_rotors.push_back(tracer.trace_fragment(index));
+  }
+  if (problem.settings.is_repetition) return;
+  for (const Row& row : problem.rows) {
+    if (!row.is_phasor() || row.is_rejected()) continue;
+    const Complex voltage = problem.values[problem.get_terms(row)[0].variable];
+    frame_rotors[problem.get_fragment(row)].push_back(create_rotor(row.value[1]) * std::conj(normalize(voltage)));
+  }
+  std::vector<Complex> rotors(frame_rotors.size());
+  std::ranges::transform(frame_rotors, rotors.begin(), compute_median_rotor);
+  for (std::size_t index = 0; index < problem.values.size(); ++index)
+    problem.values[index] *= rotors[problem.variables[index].fragment];
 }
 
 }  // namespace
 
-std::vector<Index> ProblemBuilder::add_measurements(std::span<const Id> bus_ids, const MeasurementSet& measurements) {
-  std::vector<Index> buses;
-  buses.reserve(bus_ids.size());
-  for (const Id id : bus_ids) {
-    const auto [entry, is_new] = bus_indices_.try_emplace(id, problem_.bus_ids.size());
-    if (is_new) problem_.bus_ids.push_back(id);
-    buses.push_back(entry->second);
+Problem stack_factors(std::span<const BorderFactor* const> factors) {
+  Problem problem;
+
+  for (const BorderFactor* factor : factors) {
+    problem.children.push_back({factor});
+    if (!factor->variables.empty()) problem.settings = factor->settings;
   }
-  for (const Measurement& item : measurements.items) {
-    Measurement& copy = problem_.measurements.append_copy(measurements, item, buses);
-    if (copy.state == MeasurementState::kDeferred) copy.state = MeasurementState::kActive;
-  }
-  return buses;
+  merge_variables(problem);
+  merge_rows(problem);
+  join_fragments(problem);
+  return problem;
 }
 
-void ProblemBuilder::add_factor(const BorderFactor& factor) {
-  const auto first_measurement = static_cast<Index>(problem_.measurements.items.size());
-  problem_.children.push_back({&factor, add_measurements(factor.bus_ids, factor.deferred), first_measurement});
-}
-
-Problem ProblemBuilder::take_problem() {
-  problem_.is_border.resize(problem_.bus_ids.size());
-  problem_.voltages.resize(problem_.bus_ids.size());
-  problem_.bus_fragments.resize(problem_.bus_ids.size());
-  return std::move(problem_);
-}
-
-void find_parts(Problem& problem) {
-  const std::size_t bus_count = problem.bus_ids.size();
-  DisjointSets sets(bus_count);
-  for (const Measurement& item : problem.measurements.items) {
-    if (!item.is_active() || item.term_count == 1) continue;
-    const auto terms = problem.measurements.get_terms(item);
-    for (const Term& term : terms.subspan(1)) sets.merge_sets(terms[0].bus, term.bus);
+BorderFactor extract_border(const Problem& problem, std::span<const Index> variables) {
+  BorderFactor factor{.settings = problem.settings, .fragments = problem.fragments};
+  UninitializedVector<Index> positions(problem.variables.size());
+  factor.variables.reserve(variables.size());
+  factor.values.reserve(variables.size());
+  factor.rows.reserve(variables.size());
+  factor.terms.reserve(2 * variables.size());
+  for (const Index variable : variables) {
+    positions[variable] = factor.variables.size();
+    factor.variables.push_back(problem.variables[variable]);
+    factor.values.push_back(problem.values[variable]);
   }
-  for (const ChildFactor& child : problem.children) {
-    std::vector<Index> members(child.factor->parts.size());
-    for (std::size_t bus = 0; bus < child.buses.size(); ++bus) members[child.factor->bus_parts[bus]] = child.buses[bus];
-    for (std::size_t bus = 0; bus < child.buses.size(); ++bus) {
-      sets.merge_sets(members[child.factor->bus_parts[bus]], child.buses[bus]);
-    }
+  for (const Row& row : problem.rows) {
+    if (!row.is_deferred) continue;
+    factor.rows.emplace_back(row).first_term = factor.terms.size();
+    for (const Term& term : problem.get_terms(row)) factor.terms.emplace_back(term).variable = positions[term.variable];
   }
-  problem.bus_parts.resize(bus_count);
-  Index part_count = 0;
-  for (Index bus = 0; bus < bus_count; ++bus) {
-    if (sets.find_root(bus) == bus) problem.bus_parts[bus] = part_count++;
-  }
-  for (Index bus = 0; bus < bus_count; ++bus) problem.bus_parts[bus] = problem.bus_parts[sets.find_root(bus)];
-  problem.parts.resize(part_count);
-  problem.fragments.resize(bus_count == 0 ? 0 : std::ranges::max(problem.bus_fragments) + 1);
-  count_measurements(problem);
-}
-
-void defer_measurements(Problem& problem) {
-  const bool has_border = std::ranges::find(problem.is_border, true) != problem.is_border.end();
-  for (Measurement& item : problem.measurements.items) {
-    if (has_border && item.is_active() && item.needs_substation) defer_measurement(problem, item);
-  }
-  find_parts(problem);
-  std::vector<bool> part_has_border(problem.parts.size());
-  for (std::size_t bus = 0; bus < problem.bus_ids.size(); ++bus) {
-    if (problem.is_border[bus]) part_has_border[problem.bus_parts[bus]] = true;
-  }
-  bool is_changed = false;
-  bool has_lost_connection = false;
-  for (Measurement& item : problem.measurements.items) {
-    const Index part = problem.bus_parts[item.bus];
-    if (!item.is_active() || is_checkable(item, problem.parts[part])) continue;
-    if (part_has_border[part]) {
-      defer_measurement(problem, item);
-    } else if (item.kind == MeasurementKind::kGlobalCurrent && problem.parts[part].angle_count == 0) {
-      item.state = MeasurementState::kUnused;  // no voltage phasor relates its frame to the voltages
-    }
-    is_changed = is_changed || !item.is_active();
-    has_lost_connection = has_lost_connection || (!item.is_active() && item.term_count > 1);
-  }
-  if (has_lost_connection) {
-    find_parts(problem);
-  } else if (is_changed) {
-    count_measurements(problem);
-  }
-}
-
-void add_reference_angle(Problem& problem, Index bus) {
-  const Term term{.bus = bus};
-  problem.measurements.append_measurement({.kind = MeasurementKind::kReferenceAngle, .weights = {kConstraintWeight, 0}},
-                                          {&term, 1}, {});
+  return factor;
 }
 
 }  // namespace gridse::estimation

@@ -1,56 +1,79 @@
 #pragma once
 
-// The least-squares problem of one level. A zone has measurements only; a coordinator has its children's factors and
-// the measurements that they deferred.
-
-#include <boost/unordered/unordered_flat_map.hpp>
+// What one level of the pass solves: its own rows, and the factors of the levels below it.
 
 #include "estimation/border_factor.h"
 
 namespace gridse::estimation {
 
-struct ChildFactor {
+struct Child {
   const BorderFactor* factor = nullptr;
-  std::vector<Index> buses;     // this problem's index of each of the factor's buses
-  Index first_measurement = 0;  // where its deferred measurements begin in this problem's
-  double weight = 1;            // below 1 if it contradicts the others
+  // This problem's index for each of the factor's variables, and for each of its rows. A boundary that has closed has
+  // none.
+  std::vector<Index> variables;
+  std::vector<Index> rows;
+
+  [[nodiscard]] std::span<const Index> get_columns() const { return std::span(variables).first(factor->column_count); }
 };
 
 struct Problem {
-  std::vector<Id> bus_ids;
-  std::vector<bool> is_border;
-  std::vector<Complex> voltages;
-  std::vector<Index> bus_fragments;  // equal for buses that closed branches connect
-  MeasurementSet measurements;
-  std::vector<ChildFactor> children;
-  // Set by find_parts.
-  std::vector<Index> bus_parts;
-  std::vector<Part> parts;
-  std::vector<Part> fragments;
-};
+  PassSettings settings;
+  std::vector<Variable> variables;
+  std::vector<Complex> values;  // the linearization point
+  std::vector<Fragment> fragments;
+  // By fragment, without a border: the prior of its root's magnitude around its present value. It only damps a step.
+  std::vector<double> level_sigmas;
+  std::vector<Row> rows;
+  std::shared_ptr<const std::vector<Term>> terms;
+  std::vector<Child> children;
+  // The relative error that the linearization may leave in a power.
+  double linearization_error = 0;
+  Index contradicted_drop_count = 0;  // in the last sweep of a coordinator
+  // No level lies above it. Only then `references` has, for each fragment, the voltage whose angle is 0, or kNoIndex.
+  bool is_root = false;
+  std::vector<Index> references;
 
-// Joins the problems or factors of a lower level at their common buses. No bus is a border, and no voltage is set.
-class ProblemBuilder {
- public:
-  // Returns the problem's index of each bus.
-  std::vector<Index> add_measurements(std::span<const Id> bus_ids, const MeasurementSet& measurements);
-  // The factor must outlive the problem.
-  void add_factor(const BorderFactor& factor);
-  Problem take_problem();
+  [[nodiscard]] std::span<const Term> get_terms(const Row& row) const {
+    return {terms->data() + row.first_term, row.term_count};
+  }
+  [[nodiscard]] Index get_fragment(const Row& row) const { return variables[get_terms(row)[0].variable].fragment; }
+
+  [[nodiscard]] Linearization linearize(const Row& row) const {
+    Linearization result = linearize_row(row, get_terms(row), values);
+    if (row.kind == RowKind::kDrop)
+      result.residual +=
+          get_resistive_drop(row, get_terms(row), values) * -settings.tolerances[grid::Tolerance::kResistance];
+    // In plain least squares a prior only damps the step.
+    if (settings.is_plain && row.kind == RowKind::kInjection)
+      result.residual = row.variance < kInfinity ? result.residual : Vector2{};
+    return result;
+  }
+
+  // For a balance or a drop.
+  [[nodiscard]] Matrix2 compute_covariance(const Row& row) const {
+    if (row.kind != RowKind::kDrop) return Matrix2::create_diagonal(get_variances(row));
+    return Matrix2::create_diagonal(row.total_variance) +
+           get_error_shape(row, 0, get_terms(row), values) * square(settings.tolerances[grid::Tolerance::kImpedance]) +
+           get_error_shape(row, 1, get_terms(row), values) * square(settings.tolerances[grid::Tolerance::kRatio]);
+  }
+
+  // Returns the inverse of the row's covariance.
+  [[nodiscard]] Matrix2 compute_weight(const Row& row) const {
+    return row.kind == RowKind::kDrop ? compute_covariance(row).invert()
+                                      : Matrix2::create_diagonal(1 / get_variances(row));
+  }
 
  private:
-  Problem problem_;
-  boost::unordered_flat_map<Id, Index> bus_indices_;
+  [[nodiscard]] Vector2 get_variances(const Row& row) const {
+    if (row.kind == RowKind::kVoltage || row.is_rejected()) return row.total_variance;
+    return row.total_variance + (square(linearization_error) * sum_entries(row.value * row.value));
+  }
 };
 
-// Groups the buses that active measurements and the children's parts connect.
-void find_parts(Problem& problem);
+// Stacks `factors`, which must outlive the result, and turns their linearization points into one angle frame.
+Problem stack_factors(std::span<const BorderFactor* const> factors);
 
-// Marks the measurements that only a higher level can check as deferred, makes their buses borders, and finds the
-// parts.
-void defer_measurements(Problem& problem);
-
-// Fixes the angle of `bus` at 0.
-void add_reference_angle(Problem& problem, Index bus);
+// Returns a factor without eliminated rows: `variables`, and the deferred rows, which must have no other variables.
+BorderFactor extract_border(const Problem& problem, std::span<const Index> variables);
 
 }  // namespace gridse::estimation

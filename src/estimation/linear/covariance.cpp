@@ -2,7 +2,6 @@
 
 #include <cmath>
 #include <functional>
-#include <numeric>
 
 #include "estimation/linear/panel.h"
 
@@ -55,36 +54,36 @@ void reduce_root(MatrixView<double> root, MatrixView<double> target) {
 template <std::size_t kLaneCount, bool kIsNarrow>
 class FrontRoot {
  public:
-  FrontRoot(const EliminationTree& tree, const Front& front, std::span<double> roots, std::span<double> variances)
+  FrontRoot(const EliminationTree& tree, const Front& front, std::span<double> roots, std::span<Matrix2> covariances)
       : front_(&front),
         members_(tree.get_members(front)),
         length_(kIsNarrow ? kRootPanelSize : front.root_length),
         roots_(roots.data()),
-        variances_(variances.data()) {}
+        covariances_(covariances.data()) {}
 
   // Requires the rows of the parent's root.
   void compute_rows(const Elimination& elimination, std::span<const double> border_root) const {
     const EliminationTree& tree = elimination.get_tree();
-    std::size_t pivot_count = front_->pivot_count;
     if (front_ != &tree.fronts.back()) {
       if (!front_->shares_parent_root) reduce_parent_root(tree);
-    } else if (border_root.empty()) {
-      pivot_count = front_->member_count;
     } else {
       copy_border(border_root);
     }
-    for (std::size_t pivot = pivot_count; pivot-- > 0;)
+    for (std::size_t pivot = front_->pivot_count; pivot-- > 0;)
       substitute_pivot(pivot, elimination.get_conditional(members_[pivot]));
   }
 
   void copy_border(std::span<const double> border_root) const {
-    const std::size_t size = kUnknownsPerBus * members_.size();
+    const std::size_t size = kUnknownsPerVariable * members_.size();
     for (std::size_t unknown = 0; unknown < size; ++unknown) {
       const auto source = border_root.subspan(unknown * size, size);
       double* const row = roots_ + members_[0].root_offset + (unknown * length_);
       std::fill(std::ranges::copy(source, row).out, row + length_, 0.0);
-      variances_[(kUnknownsPerBus * members_[unknown / kUnknownsPerBus].bus) + (unknown % kUnknownsPerBus)] =
-          std::inner_product(source.begin(), source.end(), source.begin(), 0.0);
+      if (unknown % kUnknownsPerVariable == 0) continue;
+      const double* const real = row - length_;
+      covariances_[members_[unknown / kUnknownsPerVariable].variable] = Matrix2::create_symmetric(
+          multiply_vectors<Row>(real, real, length_), multiply_vectors<Row>(real, row, length_),
+          multiply_vectors<Row>(row, row, length_));
     }
   }
 
@@ -93,65 +92,61 @@ class FrontRoot {
     const Front& parent = tree.fronts[front_->parent];
     const auto members = members_.subspan(front_->pivot_count);
     if (members.empty()) return;
-    const std::size_t size = kUnknownsPerBus * members.size();
+    const std::size_t size = kUnknownsPerVariable * members.size();
     const auto selected = select_rows(tree, parent, members, &FrontMember::position_in_parent);
     const MatrixView<double> target{roots_ + members[0].root_offset, size, length_};
     std::ranges::fill(target.get_entries(), 0.0);
     reduce_root<kLaneCount>(selected, target);
   }
 
-  void substitute_pivot(std::size_t pivot, BusConditional<const double> conditional) const {
+  void substitute_pivot(std::size_t pivot, Conditional<const double> conditional) const {
     const FrontMember& member = members_[pivot];
     // The later pivots have the earlier columns, so the row ends with its own errors.
-    const std::size_t error = front_->pivot_count == 0
-                                  ? kUnknownsPerBus * (members_.size() - 1 - pivot)
-                                  : front_->first_pivot_error + (kUnknownsPerBus * (front_->pivot_count - 1 - pivot));
-    Row magnitude_squares;
-    Row angle_squares;
+    const std::size_t error = front_->first_pivot_error + (kUnknownsPerVariable * (front_->pivot_count - 1 - pivot));
+    Row real_squares;
+    Row imaginary_squares;
+    Row products;
     for (std::size_t first = 0; first < length_; first += kRowPanelSize) {
       RowPair sums{load_unit_row(error, first) * -conditional.get_error_sigmas()[0],
                    load_unit_row(error + 1, first) * -conditional.get_error_sigmas()[1]};
       for (std::size_t index = first <= error ? members_.size() - pivot - 1 : 0; index-- > 0;) {
         const double* const entries = conditional.get_coefficients(index);
-        add_bus_terms(members_[pivot + 1 + index], first, std::array{entries[0], entries[2]}.data(),
-                      std::array{entries[1], entries[3]}.data(), sums);
+        add_variable_terms(members_[pivot + 1 + index], first, std::array{entries[0], entries[2]}.data(),
+                           std::array{entries[1], entries[3]}.data(), sums);
       }
-      const Row angle = Row() - sums.second;
-      const Row magnitude = sums.second * conditional.get_angle_coefficient() - sums.first;
-      magnitude.store(roots_ + member.root_offset + first);
-      angle.store(roots_ + member.root_offset + length_ + first);
-      magnitude_squares = magnitude_squares + magnitude * magnitude;
-      angle_squares = angle_squares + angle * angle;
+      const Row imaginary = Row() - sums.second;
+      const Row real = sums.second * conditional.get_imaginary_coefficient() - sums.first;
+      real.store(roots_ + member.root_offset + first);
+      imaginary.store(roots_ + member.root_offset + length_ + first);
+      real_squares = real_squares + real * real;
+      imaginary_squares = imaginary_squares + imaginary * imaginary;
+      products = products + real * imaginary;
     }
-    variances_[kUnknownsPerBus * member.bus] = magnitude_squares.sum_entries();
-    variances_[(kUnknownsPerBus * member.bus) + 1] = angle_squares.sum_entries();
+    covariances_[member.variable] =
+        Matrix2::create_symmetric(real_squares.sum_entries(), products.sum_entries(), imaginary_squares.sum_entries());
   }
 
   // Also adds to `cross`, unless it is null.
-  [[nodiscard]] RowCovariance compute_row_covariance(MatrixView<const double> rows, std::span<const Index> positions,
-                                                     CrossCovariance* cross) const {
-    RowCovariance result{};
-    const std::size_t error_count = front_->first_pivot_error + (kUnknownsPerBus * front_->pivot_count);
+  [[nodiscard]] Matrix2 compute_row_covariance(MatrixView<const double> rows, std::span<const Index> positions,
+                                               Matrix2* cross) const {
+    Matrix2 result{};
+    const auto multiply = [](const Row& left, const Row& right) { return (left * right).sum_entries(); };
+    const std::size_t error_count = front_->first_pivot_error + (kUnknownsPerVariable * front_->pivot_count);
     for (std::size_t first = 0; first < error_count; first += kRowPanelSize) {
       RowPair sums;
-      for (std::size_t bus = 0; bus < positions.size(); ++bus) {
-        add_bus_terms(members_[positions[bus]], first, rows[0] + (kUnknownsPerBus * bus),
-                      rows[rows.row_count - 1] + (kUnknownsPerBus * bus), sums);
+      for (std::size_t variable = 0; variable < positions.size(); ++variable) {
+        add_variable_terms(members_[positions[variable]], first, rows[0] + (kUnknownsPerVariable * variable),
+                           rows[1] + (kUnknownsPerVariable * variable), sums);
       }
-      result.first_variance += (sums.first * sums.first).sum_entries();
-      result.second_variance += (sums.second * sums.second).sum_entries();
-      result.covariance += (sums.first * sums.second).sum_entries();
+      result += Matrix2::create_symmetric(multiply(sums.first, sums.first), multiply(sums.first, sums.second),
+                                          multiply(sums.second, sums.second));
       if (cross == nullptr) continue;
-      const double* const magnitude = roots_ + members_[positions[0]].root_offset + first;
-      const auto add_products = [&](const double* unknown, std::array<double, 2>& products) {
-        products[0] += (Row::load(unknown) * sums.first).sum_entries();
-        products[1] += (Row::load(unknown) * sums.second).sum_entries();
-      };
-      add_products(magnitude, cross->magnitude_with_rows);
-      add_products(magnitude + length_, cross->angle_with_rows);
-      cross->magnitude_with_angle += (Row::load(magnitude) * Row::load(magnitude + length_)).sum_entries();
+      const double* const root = roots_ + members_[positions[0]].root_offset + first;
+      const RowPair own{Row::load(root), Row::load(root + length_)};
+      *cross += {Matrix2::Entries{multiply(sums.first, own.first), multiply(sums.second, own.first),
+                                  multiply(sums.first, own.second), multiply(sums.second, own.second)}};
     }
-    return rows.row_count == 1 ? RowCovariance{result.first_variance, 0, 0} : result;
+    return result;
   }
 
   [[nodiscard]] std::vector<double> compute_block_root(const EliminationTree& tree,
@@ -173,12 +168,12 @@ class FrontRoot {
   template <typename Item, typename Projection>
   [[nodiscard]] MatrixView<double> select_rows(const EliminationTree& tree, const Front& front,
                                                std::span<const Item> items, Projection get_position) const {
-    const std::size_t row_count = kUnknownsPerBus * items.size();
+    const std::size_t row_count = kUnknownsPerVariable * items.size();
     const MatrixView<double> selected{reserve_entries(get_workspace().selected_rows, row_count * front.root_length),
                                       row_count, front.root_length};
     for (double* target = selected.data; const Item& item : items) {
       const double* const source = roots_ + tree.get_members(front)[std::invoke(get_position, item)].root_offset;
-      for (std::size_t first = 0; first < kUnknownsPerBus * front.root_length;
+      for (std::size_t first = 0; first < kUnknownsPerVariable * front.root_length;
            first += kRowPanelSize, target += kRowPanelSize) {
         Row::load(source + first).store(target);
       }
@@ -191,9 +186,9 @@ class FrontRoot {
     return Row::load(&kUnitWindow[kRowPanelSize - std::min(column - first, kRowPanelSize)]);
   }
 
-  void add_bus_terms(const FrontMember& member, std::size_t first, const double* first_coefficients,
-                     const double* second_coefficients, RowPair& sums) const {
-    for (std::size_t part = 0; part < kUnknownsPerBus; ++part) {
+  void add_variable_terms(const FrontMember& member, std::size_t first, const double* first_coefficients,
+                          const double* second_coefficients, RowPair& sums) const {
+    for (std::size_t part = 0; part < kUnknownsPerVariable; ++part) {
       const Row row = Row::load(roots_ + member.root_offset + (part * length_) + first);
       sums.first = sums.first + row * first_coefficients[part];
       sums.second = sums.second + row * second_coefficients[part];
@@ -204,16 +199,16 @@ class FrontRoot {
   std::span<const FrontMember> members_;
   std::size_t length_;
   double* roots_;
-  double* variances_;
+  Matrix2* covariances_;
 };
 
 }  // namespace
 
 Covariance::Covariance(const Elimination& elimination, std::span<const double> border_root,
                        const MatrixList<double>& blocks, BlockRanges ranges)
-    : variances_(kUnknownsPerBus * elimination.get_tree().pattern.bus_count),
-      row_covariances_(ranges.first_factor),
-      cross_covariances_(ranges.cross_count, CrossCovariance{}),
+    : variable_covariances_(elimination.get_tree().pattern.variable_count),
+      row_covariances_(ranges.first_factor - ranges.first_measurement),
+      cross_covariances_(ranges.cross_count, Matrix2{}),
       block_roots_(elimination.get_tree().block_fronts.size() - ranges.first_factor) {
   const EliminationTree& tree = elimination.get_tree();
   const std::span roots(reserve_entries(get_workspace().roots, tree.root_size), tree.root_size);
@@ -224,9 +219,10 @@ Covariance::Covariance(const Elimination& elimination, std::span<const double> b
       const auto positions = tree.positions_in_front[block];
       if (block < ranges.first_factor) {
         const std::size_t first_cross = ranges.first_factor - ranges.cross_count;
-        row_covariances_[block] = root.compute_row_covariance(
-            blocks[block], positions, block < first_cross ? nullptr : &cross_covariances_[block - first_cross]);
-      } else {
+        row_covariances_[block - ranges.first_measurement] =
+            root.compute_row_covariance(blocks[block - ranges.first_measurement], positions,
+                                        block < first_cross ? nullptr : &cross_covariances_[block - first_cross]);
+      } else if (ranges.needs_factor_roots) {
         block_roots_[block - ranges.first_factor] = root.compute_block_root(tree, positions);
       }
     }
@@ -235,20 +231,12 @@ Covariance::Covariance(const Elimination& elimination, std::span<const double> b
     for (Index index = tree.fronts.size(); index-- > 0;) {
       const Front& front = tree.fronts[index];
       if (front.root_length == kRootPanelSize) {
-        propagate_to_front(index, FrontRoot<kLaneCount, true>(tree, front, roots, variances_));
+        propagate_to_front(index, FrontRoot<kLaneCount, true>(tree, front, roots, variable_covariances_));
       } else {
-        propagate_to_front(index, FrontRoot<kLaneCount, false>(tree, front, roots, variances_));
+        propagate_to_front(index, FrontRoot<kLaneCount, false>(tree, front, roots, variable_covariances_));
       }
     }
   });
-}
-
-void triangularize_root(MatrixView<double> root) {
-  const std::size_t length = round_up(root.column_count, kRootPanelSize);
-  std::vector<double> entries(root.row_count * length);
-  const MatrixView<double> padded{entries.data(), root.row_count, length};
-  for (std::size_t row = 0; row < root.row_count; ++row) std::swap_ranges(root[row], root[row + 1], padded[row]);
-  run_vectorized([&]<std::size_t kLaneCount>() { reduce_root<kLaneCount>(padded, root); });
 }
 
 }  // namespace gridse::estimation

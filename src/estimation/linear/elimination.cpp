@@ -1,6 +1,5 @@
 #include "estimation/linear/elimination.h"
 
-#include <numeric>
 #include <ranges>
 
 #include "estimation/linear/householder.h"
@@ -8,17 +7,14 @@
 namespace gridse::estimation {
 namespace {
 
-// A pivot below kWeakPivot gets a prior with a standard deviation of 100 pu. That is one prior per null dimension, so
-// it says nothing about the determined unknowns, and no undetermined one consumes a row through rounding errors.
-constexpr double kWeakPivot = 10;
-constexpr double kRegularizationWeight = 1e-2;
-constexpr double kNegligibleWeight = 1e-5;
+// A smaller pivot gets a prior of this weight, so that no division fails.
+constexpr double kNegligibleWeight = 1e-9;
 // A smaller column counts as zero, since its products underflow.
 constexpr double kNegligibleSquaredNorm = 1e-200;
 // A small front leaves up to this many more rows than unknowns. Carrying them costs less than reducing them each time.
 constexpr std::size_t kSurplusRowLimit = 6;
 
-using Pair = Panel<kUnknownsPerBus, kUnknownsPerBus>;
+using Pair = Panel<kUnknownsPerVariable, kUnknownsPerVariable>;
 
 struct Workspace {
   Buffer<double> stack;  // the rows of the fronts whose parent is still to come, in that parent's columns
@@ -62,42 +58,41 @@ class FrontMatrix {
     if (row < block.row_count) append_rows<1>(block[row], positions);
   }
 
-  // Moves two rows for each of the first `bus_count` members to its conditional. A weak pivot's prior has at least
-  // `weak_weight`.
-  void eliminate_buses(std::size_t bus_count, double prior_weight, double weak_weight, std::span<double> conditionals) {
-    const std::size_t row_count = kUnknownsPerBus * bus_count;
+  // Moves two rows for each pivot to its conditional.
+  void eliminate_pivots(std::span<double> conditionals) {
+    const std::size_t variable_count = front_->pivot_count;
+    const std::size_t row_count = kUnknownsPerVariable * variable_count;
     const MatrixView<double> rows{reserve_entries(workspace_->triangle, row_count * matrix_.column_count), row_count,
                                   matrix_.column_count};
     Reflection reflection(workspace_->reflections);
     reflection.select_column(matrix_, get_column(0));
-    for (std::size_t pivot = 0; pivot < bus_count; ++pivot) {
-      const BusConditional<double> conditional{&conditionals[members_[pivot].conditional_offset]};
-      for (std::size_t part = 0; part < kUnknownsPerBus; ++part) {
-        const bool is_weak = reflection.get_squared_norm() < kWeakPivot * kWeakPivot;
-        if (prior_weight > 0 || is_weak) {
-          reflection.add_row(matrix_, std::max(prior_weight, is_weak ? weak_weight : 0));
+    for (std::size_t pivot = 0; pivot < variable_count; ++pivot) {
+      const Conditional<double> conditional{&conditionals[members_[pivot].conditional_offset]};
+      for (std::size_t part = 0; part < kUnknownsPerVariable; ++part) {
+        if (reflection.get_squared_norm() < kNegligibleWeight * kNegligibleWeight) {
+          reflection.add_row(matrix_, kNegligibleWeight);
         }
         const double variance = 1 / reflection.get_squared_norm();
         conditional.get_error_sigmas()[part] = std::sqrt(reflection.get_squared_norm()) * variance;
-        const std::size_t unknown = (kUnknownsPerBus * pivot) + part;
+        const std::size_t unknown = (kUnknownsPerVariable * pivot) + part;
         reflection.extract_row(matrix_, variance, rows[unknown], get_column(unknown + 1));
       }
     }
     reflection.apply_pending_reflections(matrix_);
-    for (std::size_t pivot = 0; pivot < bus_count; ++pivot) {
-      write_conditional({rows[kUnknownsPerBus * pivot], kUnknownsPerBus, rows.column_count}, pivot,
+    for (std::size_t pivot = 0; pivot < variable_count; ++pivot) {
+      write_conditional({rows[kUnknownsPerVariable * pivot], kUnknownsPerVariable, rows.column_count}, pivot,
                         {&conditionals[members_[pivot].conditional_offset]});
     }
   }
 
   // Reduces the rows to at most one per unknown after the pivots.
   void triangularize() {
-    const std::size_t unknown_count = kUnknownsPerBus * front_->member_count;
+    const std::size_t unknown_count = kUnknownsPerVariable * front_->member_count;
     MatrixView<double> triangle{reserve_entries(workspace_->triangle, unknown_count * matrix_.column_count), 0,
                                 matrix_.column_count};
     Reflection reflection(workspace_->reflections);
-    reflection.select_column(matrix_, get_column(kUnknownsPerBus * front_->pivot_count));
-    for (std::size_t unknown = kUnknownsPerBus * front_->pivot_count; unknown < unknown_count; ++unknown) {
+    reflection.select_column(matrix_, get_column(kUnknownsPerVariable * front_->pivot_count));
+    for (std::size_t unknown = kUnknownsPerVariable * front_->pivot_count; unknown < unknown_count; ++unknown) {
       if (reflection.get_squared_norm() < kNegligibleSquaredNorm) {
         reflection.select_column(matrix_, get_column(unknown + 1));
       } else {
@@ -114,7 +109,7 @@ class FrontMatrix {
   std::size_t pass_to_parent() {
     const auto members = members_.subspan(front_->pivot_count);
     if (front_->shares_parent_columns) {
-      if (matrix_.row_count > (kUnknownsPerBus * members.size()) + kSurplusRowLimit) triangularize();
+      if (matrix_.row_count > (kUnknownsPerVariable * members.size()) + kSurplusRowLimit) triangularize();
       return offset_ + matrix_.get_entries().size();
     }
     triangularize();
@@ -125,8 +120,8 @@ class FrontMatrix {
     for (std::size_t row = 0; row < triangle.row_count; ++row, target += parent.row_length) {
       clear_panels(target, parent.row_length);
       for (const FrontMember& member : members) {
-        copy_bus_entries(triangle[row] + member.column,
-                         target + tree_->get_members(parent)[member.position_in_parent].column);
+        copy_variable_entries(triangle[row] + member.column,
+                              target + tree_->get_members(parent)[member.position_in_parent].column);
       }
       target[parent.row_length - 1] = triangle[row][triangle.column_count - 1];
     }
@@ -135,7 +130,7 @@ class FrontMatrix {
 
   // For the border's front, whose columns are consecutive.
   void copy_rows(std::vector<double>& rows) const {
-    const std::size_t unknown_count = kUnknownsPerBus * front_->member_count;
+    const std::size_t unknown_count = kUnknownsPerVariable * front_->member_count;
     rows.resize(matrix_.row_count * (unknown_count + 1));
     for (std::size_t row = 0; row < matrix_.row_count; ++row) {
       // Adding 0 turns -0 into 0, which the wire format leaves out.
@@ -147,33 +142,33 @@ class FrontMatrix {
  private:
   using Reflection = std::conditional_t<kIsNarrow, NarrowReflection<kLaneCount>, WideReflection<kLaneCount>>;
 
-  static void copy_bus_entries(const double* source, double* target) { Pair::load(source).store(target); }
+  static void copy_variable_entries(const double* source, double* target) { Pair::load(source).store(target); }
   static void clear_panels(double* row, std::size_t length) {
     for (std::size_t first = 0; first < length; first += kRowPanelSize)
       Panel<kLaneCount, kRowPanelSize>().store(row + first);
   }
 
   [[nodiscard]] std::size_t get_column(std::size_t unknown) const {
-    if (unknown == kUnknownsPerBus * members_.size()) return matrix_.column_count - 1;
-    return members_[unknown / kUnknownsPerBus].column + (unknown % kUnknownsPerBus);
+    if (unknown == kUnknownsPerVariable * members_.size()) return matrix_.column_count - 1;
+    return members_[unknown / kUnknownsPerVariable].column + (unknown % kUnknownsPerVariable);
   }
 
-  void write_conditional(MatrixView<double> rows, std::size_t pivot, BusConditional<double> conditional) const {
+  void write_conditional(MatrixView<double> rows, std::size_t pivot, Conditional<double> conditional) const {
     conditional.get_right_sides()[0] = rows[0][rows.column_count - 1];
     conditional.get_right_sides()[1] = rows[1][rows.column_count - 1];
-    conditional.get_angle_coefficient() = rows[0][members_[pivot].column + 1];
+    conditional.get_imaginary_coefficient() = rows[0][members_[pivot].column + 1];
     for (std::size_t index = 0; const FrontMember& member : members_.subspan(pivot + 1)) {
       const auto first = Pair::load(rows[0] + member.column).lanes;
       const auto second = Pair::load(rows[1] + member.column).lanes;
       double* const coefficients = conditional.get_coefficients(index++);
       Pair{{first[0], second[0]}}.store(coefficients);
-      Pair{{first[1], second[1]}}.store(coefficients + kUnknownsPerBus);
+      Pair{{first[1], second[1]}}.store(coefficients + kUnknownsPerVariable);
     }
   }
 
   template <std::size_t kRowCount>
   void append_rows(const double* source, std::span<const Index> positions) {
-    const std::size_t length = (kUnknownsPerBus * positions.size()) + 1;
+    const std::size_t length = (kUnknownsPerVariable * positions.size()) + 1;
     std::array<double*, kRowCount> rows{};
     for (std::size_t row = 0; row < kRowCount; ++row) {
       rows[row] = append_zero_row();
@@ -181,8 +176,9 @@ class FrontMatrix {
     }
     for (const Index position : positions) {
       const Index column = members_[position].column;
-      for (std::size_t row = 0; row < kRowCount; ++row) copy_bus_entries(source + (row * length), rows[row] + column);
-      source += kUnknownsPerBus;
+      for (std::size_t row = 0; row < kRowCount; ++row)
+        copy_variable_entries(source + (row * length), rows[row] + column);
+      source += kUnknownsPerVariable;
     }
   }
 
@@ -211,8 +207,7 @@ void visit_front_matrix(const EliminationTree& tree, const Front& front, const F
 
 }  // namespace
 
-void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks,
-                                     std::span<const std::uint8_t> is_block_active, bool has_priors) {
+void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks) {
   Workspace& workspace = get_workspace();
   tree_ = &tree;
   if (conditionals_.size() != tree.conditional_size) {
@@ -221,13 +216,11 @@ void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixLi
   }
   // Returns the end of the stack.
   const auto eliminate_front = [&](Index index, auto& matrix) -> std::size_t {
-    const Front& front = tree.fronts[index];
     for (const Index block : tree.front_blocks[index]) {
-      if (is_block_active[block] != 0) matrix.append_block(blocks[block], tree.positions_in_front[block]);
+      matrix.append_block(blocks[block], tree.positions_in_front[block]);
     }
     if (index != tree.get_border_front()) {
-      matrix.eliminate_buses(front.pivot_count, 0, has_priors ? kNegligibleWeight : kRegularizationWeight,
-                             conditionals_);
+      matrix.eliminate_pivots(conditionals_);
       return matrix.pass_to_parent();
     }
     matrix.triangularize();
@@ -239,8 +232,8 @@ void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixLi
     *offsets = 0;
     for (Index index = 0; index < tree.fronts.size(); ++index) {
       const Front& front = tree.fronts[index];
-      const FrontStorage storage{&workspace, *(offsets - front.child_count), *offsets,
-                                 (tree.front_blocks[index].size() * blocks.get_largest_row_count()) + 1};
+      FrontStorage storage{&workspace, *(offsets - front.child_count), *offsets, 1};
+      for (const Index block : tree.front_blocks[index]) storage.new_row_count += blocks[block].row_count;
       offsets = offsets - front.child_count + 1;
       visit_front_matrix<kLaneCount>(tree, front, storage,
                                      [&](auto matrix) { *offsets = eliminate_front(index, matrix); });
@@ -248,39 +241,24 @@ void Elimination::eliminate_interior(const EliminationTree& tree, const MatrixLi
   });
 }
 
-void Elimination::eliminate_border(double prior_weight) {
-  const Front& front = tree_->fronts.back();
-  const std::size_t length = (kUnknownsPerBus * front.member_count) + 1;
-  const MatrixView<const double> rows{border_rows_.data(), border_rows_.size() / length, length};
-  std::vector<Index> positions(front.member_count);
-  std::iota(positions.begin(), positions.end(), 0);
-  const FrontStorage storage{&get_workspace(), 0, 0, rows.row_count + 1};
-  run_vectorized([&]<std::size_t kLaneCount>() {
-    visit_front_matrix<kLaneCount>(*tree_, front, storage, [&](auto matrix) {
-      matrix.append_block(rows, positions);
-      matrix.eliminate_buses(front.member_count, prior_weight, kRegularizationWeight, conditionals_);
-    });
-  });
-}
-
 std::vector<double> Elimination::substitute_back(std::span<const double> border_values) const {
-  std::vector<double> values(kUnknownsPerBus * tree_->pattern.bus_count);
+  std::vector<double> values(kUnknownsPerVariable * tree_->pattern.variable_count);
   for (std::size_t column = 0; column < border_values.size(); ++column) {
     values[get_unknown(tree_->pattern.border, column)] = border_values[column];
   }
   for (const Front& front : std::views::reverse(tree_->fronts)) {
     const auto members = tree_->get_members(front);
-    const bool is_local_border = front.pivot_count == 0 && border_values.empty();
-    for (std::size_t pivot = is_local_border ? members.size() : front.pivot_count; pivot-- > 0;) {
+    for (std::size_t pivot = front.pivot_count; pivot-- > 0;) {
       const auto conditional = get_conditional(members[pivot]);
       Pair sums = Pair::load(conditional.get_right_sides());
       for (std::size_t index = members.size() - pivot - 1; index-- > 0;) {
-        const double* const known = &values[kUnknownsPerBus * members[pivot + 1 + index].bus];
+        const double* const known = &values[kUnknownsPerVariable * members[pivot + 1 + index].variable];
         const double* const coefficients = conditional.get_coefficients(index);
-        sums = sums - (Pair::load(coefficients) * known[0] + Pair::load(coefficients + kUnknownsPerBus) * known[1]);
+        sums =
+            sums - (Pair::load(coefficients) * known[0] + Pair::load(coefficients + kUnknownsPerVariable) * known[1]);
       }
-      double* const unknowns = &values[kUnknownsPerBus * members[pivot].bus];
-      unknowns[0] = sums.lanes[0] - (conditional.get_angle_coefficient() * sums.lanes[1]);
+      double* const unknowns = &values[kUnknownsPerVariable * members[pivot].variable];
+      unknowns[0] = sums.lanes[0] - (conditional.get_imaginary_coefficient() * sums.lanes[1]);
       unknowns[1] = sums.lanes[1];
     }
   }

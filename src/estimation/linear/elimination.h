@@ -5,23 +5,23 @@
 //   Q' [A_i A_b | r]  =  [R_ii R_ib | d_i]   the conditional, which stays here
 //                        [ 0   R_bb | d_b]   the border rows, which go up
 //
-// A row holds kUnknownsPerBus entries for each of its buses, then its right side. No gain matrix is formed.
+// A row holds kUnknownsPerVariable entries for each of its variables, then its right side. No gain matrix is formed.
 
 #include "estimation/linear/matrix_list.h"
 
 namespace gridse::estimation {
 
-// Gives one bus's magnitude and angle from the unknowns of the later members of its front. All entries are pairs, for
-// the magnitude and the angle:
-//   x = right sides - sum of coefficients * later unknown - own angle's coefficient * angle + independent errors
+// Gives one variable's real and imaginary part from the unknowns of the later members of its front. All entries are
+// pairs, for those two parts:
+//   x = right sides - sum of coefficients * later unknown - coefficient * imaginary part + independent errors
 template <typename Scalar>
-struct BusConditional {
+struct Conditional {
   Scalar* data;
 
   [[nodiscard]] Scalar* get_right_sides() const { return data; }
   [[nodiscard]] Scalar* get_error_sigmas() const { return data + 2; }
-  [[nodiscard]] Scalar& get_angle_coefficient() const { return data[4]; }
-  // Those of a later member's magnitude, then those of its angle.
+  [[nodiscard]] Scalar& get_imaginary_coefficient() const { return data[4]; }
+  // Those of a later member's real part, then those of its imaginary part.
   [[nodiscard]] Scalar* get_coefficients(std::size_t later_index) const {
     return data + get_conditional_size(later_index);
   }
@@ -29,22 +29,17 @@ struct BusConditional {
 
 class Elimination {
  public:
-  // Regularizes weak pivots, and almost not at all if `has_priors` says that the blocks bound every unknown.
-  void eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks,
-                          std::span<const std::uint8_t> is_block_active, bool has_priors = false);
-  // Prepares the local solution: that of the border rows alone, with the row prior_weight * x = 0 for each unknown x.
-  // It can be repeated.
-  void eliminate_border(double prior_weight);
+  void eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks);
 
   void prefetch_data() const { prefetch_arrays(conditionals_); }
   [[nodiscard]] const EliminationTree& get_tree() const { return *tree_; }
   // [R_bb | d_b], row-major.
   [[nodiscard]] const std::vector<double>& get_border_rows() const { return border_rows_; }
-  [[nodiscard]] BusConditional<const double> get_conditional(const FrontMember& pivot) const {
+  [[nodiscard]] Conditional<const double> get_conditional(const FrontMember& pivot) const {
     return {&conditionals_[pivot.conditional_offset]};
   }
 
-  // Returns the values of all unknowns, given those of the border. Without those, returns the local solution.
+  // Returns the values of all unknowns, given those of the border.
   [[nodiscard]] std::vector<double> substitute_back(std::span<const double> border_values) const;
 
  private:

@@ -22,38 +22,38 @@ void sort_unique(Values& values, std::ptrdiff_t first = 0) {
   values.erase(std::unique(values.begin() + first, values.end()), values.end());
 }
 
-// Returns the buses in a fill-reducing order that ends with pattern.border.
-std::vector<Index> order_buses(const SparsityPattern& pattern) {
-  if (pattern.border.size() == pattern.bus_count) return pattern.border;
-  std::vector<Indices> bus_blocks(pattern.bus_count);
-  for (Index block = 0; block < pattern.block_buses.size(); ++block) {
-    if (pattern.block_buses[block].size() < 2) continue;
-    for (const Index bus : pattern.block_buses[block]) bus_blocks[bus].push_back(block);
+// Returns the variables in a fill-reducing order that ends with pattern.border.
+std::vector<Index> order_variables(const SparsityPattern& pattern) {
+  if (pattern.border.size() == pattern.variable_count) return pattern.border;
+  std::vector<Indices> variable_blocks(pattern.variable_count);
+  for (Index block = 0; block < pattern.block_variables.size(); ++block) {
+    if (pattern.block_variables[block].size() < 2) continue;
+    for (const Index variable : pattern.block_variables[block]) variable_blocks[variable].push_back(block);
   }
   std::vector<int> offsets{0};
   std::vector<int> neighbors;
-  for (Index bus = 0; bus < pattern.bus_count; ++bus) {
-    neighbors.push_back(static_cast<int>(bus));
-    for (const Index block : bus_blocks[bus]) {
-      neighbors.insert(neighbors.end(), pattern.block_buses[block].begin(), pattern.block_buses[block].end());
+  for (Index variable = 0; variable < pattern.variable_count; ++variable) {
+    neighbors.push_back(static_cast<int>(variable));
+    for (const Index block : variable_blocks[variable]) {
+      neighbors.insert(neighbors.end(), pattern.block_variables[block].begin(), pattern.block_variables[block].end());
     }
     sort_unique(neighbors, offsets.back());
     offsets.push_back(static_cast<int>(neighbors.size()));
   }
-  std::vector<int> constraints(pattern.bus_count, 0);
-  for (const Index bus : pattern.border) constraints[bus] = 1;
-  std::vector<int> permutation(pattern.bus_count);
-  if (camd_order(static_cast<int>(pattern.bus_count), offsets.data(), neighbors.data(), permutation.data(), nullptr,
-                 nullptr, constraints.data()) == CAMD_OUT_OF_MEMORY) {
+  std::vector<int> constraints(pattern.variable_count, 0);
+  for (const Index variable : pattern.border) constraints[variable] = 1;
+  std::vector<int> permutation(pattern.variable_count);
+  if (camd_order(static_cast<int>(pattern.variable_count), offsets.data(), neighbors.data(), permutation.data(),
+                 nullptr, nullptr, constraints.data()) == CAMD_OUT_OF_MEMORY) {
     throw std::bad_alloc();
   }
-  std::erase_if(permutation, [&](int bus) { return constraints[bus] == 1; });
+  std::erase_if(permutation, [&](int variable) { return constraints[variable] == 1; });
   std::vector<Index> order(permutation.begin(), permutation.end());
   order.insert(order.end(), pattern.border.begin(), pattern.border.end());
   return order;
 }
 
-// A front under construction. Buses are named by their rank in the elimination order.
+// A front under construction. Variables are named by their rank in the elimination order.
 struct Supernode {
   Indices pivots;
   boost::container::small_vector<Index, 18> separator;
@@ -63,23 +63,23 @@ struct Supernode {
 
 // Returns one entry per eliminated rank and one for the border. An entry that was merged into its parent has no pivots.
 std::vector<Supernode> find_supernodes(const SparsityPattern& pattern, std::span<const Index> ranks) {
-  const auto interior_count = static_cast<Index>(pattern.bus_count - pattern.border.size());
+  const auto interior_count = static_cast<Index>(pattern.variable_count - pattern.border.size());
   std::vector<Supernode> nodes(interior_count + 1);
-  for (Index block = 0; block < pattern.block_buses.size(); ++block) {
+  for (Index block = 0; block < pattern.block_variables.size(); ++block) {
     Index first = interior_count;
-    for (const Index bus : pattern.block_buses[block]) first = std::min(first, ranks[bus]);
+    for (const Index variable : pattern.block_variables[block]) first = std::min(first, ranks[variable]);
     nodes[first].blocks.push_back(block);
-    for (const Index bus : pattern.block_buses[block]) nodes[first].separator.push_back(ranks[bus]);
+    for (const Index variable : pattern.block_variables[block]) nodes[first].separator.push_back(ranks[variable]);
   }
   for (Index rank = 0; rank < interior_count; ++rank) {
     Supernode& node = nodes[rank];
     sort_unique(node.separator);
     if (!node.separator.empty() && node.separator[0] == rank) node.separator.erase(node.separator.begin());
-    const auto same_buses = std::ranges::find_if(
+    const auto same_variables = std::ranges::find_if(
         node.children, [&](Index child) { return nodes[child].separator.size() == node.separator.size() + 1; });
-    if (same_buses != node.children.end()) {
-      Supernode child = std::exchange(nodes[*same_buses], {});
-      node.children.erase(same_buses);
+    if (same_variables != node.children.end()) {
+      Supernode child = std::exchange(nodes[*same_variables], {});
+      node.children.erase(same_variables);
       node.pivots = std::move(child.pivots);
       node.blocks.insert(node.blocks.end(), child.blocks.begin(), child.blocks.end());
       node.children.insert(node.children.end(), child.children.begin(), child.children.end());
@@ -113,27 +113,27 @@ std::span<FrontMember> get_mutable_members(EliminationTree& tree, const Front& f
 void assign_columns(EliminationTree& tree, Front& front) {
   const Front& parent = tree.fronts[front.parent];
   const auto members = get_mutable_members(tree, front);
-  front.row_length = round_up((kUnknownsPerBus * members.size()) + 1, kRowPanelSize);
+  front.row_length = round_up((kUnknownsPerVariable * members.size()) + 1, kRowPanelSize);
   front.shares_parent_columns = &parent != &front && std::max(front.row_length, parent.row_length) == kRowPanelSize;
   const std::size_t new_count = front.shares_parent_columns ? front.pivot_count : members.size();
   const auto inherited = members.subspan(new_count);
   for (FrontMember& member : inherited) member.column = tree.get_members(parent)[member.position_in_parent].column;
   Index column = 0;
   for (FrontMember& member : members.first(new_count)) {
-    while (std::ranges::count(inherited, column, &FrontMember::column) > 0) column += kUnknownsPerBus;
-    member.column = std::exchange(column, column + kUnknownsPerBus);
+    while (std::ranges::count(inherited, column, &FrontMember::column) > 0) column += kUnknownsPerVariable;
+    member.column = std::exchange(column, column + kUnknownsPerVariable);
   }
 }
 
 void assign_root_rows(EliminationTree& tree, Front& front) {
   const Front& parent = tree.fronts[front.parent];
   const auto members = get_mutable_members(tree, front);
-  const Index inherited_count = parent.first_pivot_error + (kUnknownsPerBus * parent.pivot_count);
+  const Index inherited_count = parent.first_pivot_error + (kUnknownsPerVariable * parent.pivot_count);
   // Spare columns let the descendants go without a reduction.
-  front.root_length = round_up((kUnknownsPerBus + 1) * members.size(), kRootPanelSize);
-  front.first_pivot_error = kUnknownsPerBus * (members.size() - front.pivot_count);
+  front.root_length = round_up((kUnknownsPerVariable + 1) * members.size(), kRootPanelSize);
+  front.first_pivot_error = kUnknownsPerVariable * (members.size() - front.pivot_count);
   front.shares_parent_root = &parent != &front && parent.root_length <= 2 * front.root_length &&
-                             inherited_count + (kUnknownsPerBus * front.pivot_count) <= parent.root_length;
+                             inherited_count + (kUnknownsPerVariable * front.pivot_count) <= parent.root_length;
   if (front.shares_parent_root) {
     front.root_length = parent.root_length;
     front.first_pivot_error = inherited_count;
@@ -145,7 +145,7 @@ void assign_root_rows(EliminationTree& tree, Front& front) {
   // The way down finishes one subtree before the next, so siblings use the same storage.
   front.root_end = parent.root_end;
   for (FrontMember& member : members.first(new_count)) {
-    member.root_offset = std::exchange(front.root_end, front.root_end + (kUnknownsPerBus * front.root_length));
+    member.root_offset = std::exchange(front.root_end, front.root_end + (kUnknownsPerVariable * front.root_length));
   }
   tree.root_size = std::max<std::size_t>(tree.root_size, front.root_end);
 }
@@ -154,9 +154,8 @@ void assign_storage(EliminationTree& tree) {
   for (Front& front : std::views::reverse(tree.fronts)) {
     assign_columns(tree, front);
     assign_root_rows(tree, front);
-    // The way down reads these in ascending order. The border has a conditional for its local solution.
-    const std::size_t bus_count = &front == &tree.fronts.back() ? front.member_count : front.pivot_count;
-    for (std::size_t pivot = bus_count; pivot-- > 0;) {
+    // The way down reads these in ascending order.
+    for (std::size_t pivot = front.pivot_count; pivot-- > 0;) {
       tree.members[front.first_member + pivot].conditional_offset = tree.conditional_size;
       tree.conditional_size += get_conditional_size(front.member_count - pivot - 1);
     }
@@ -166,14 +165,14 @@ void assign_storage(EliminationTree& tree) {
 }  // namespace
 
 EliminationTree::EliminationTree(SparsityPattern sparsity)
-    : pattern(std::move(sparsity)), block_fronts(pattern.block_buses.size()) {
-  const std::vector<Index> order = order_buses(pattern);
+    : pattern(std::move(sparsity)), block_fronts(pattern.block_variables.size()) {
+  const std::vector<Index> order = order_variables(pattern);
   std::vector<Index> ranks(order.size());
   for (Index rank = 0; rank < order.size(); ++rank) ranks[order[rank]] = rank;
-  const auto find_position = [&](Index bus, Index front) {
+  const auto find_position = [&](Index variable, Index front) {
     const auto candidates = get_members(fronts[front]);
-    const auto get_rank = [&](const FrontMember& member) { return ranks[member.bus]; };
-    return static_cast<Index>(std::ranges::lower_bound(candidates, ranks[bus], {}, get_rank) - candidates.begin());
+    const auto get_rank = [&](const FrontMember& member) { return ranks[member.variable]; };
+    return static_cast<Index>(std::ranges::lower_bound(candidates, ranks[variable], {}, get_rank) - candidates.begin());
   };
 
   const std::vector<Supernode> nodes = find_supernodes(pattern, ranks);
@@ -192,15 +191,15 @@ EliminationTree::EliminationTree(SparsityPattern sparsity)
       Front& child = fronts[node_fronts[child_node]];
       child.parent = front;
       for (FrontMember& member : get_mutable_members(*this, child).subspan(child.pivot_count)) {
-        member.position_in_parent = find_position(member.bus, front);
+        member.position_in_parent = find_position(member.variable, front);
       }
     }
     front_blocks.append_list(node.blocks);
     for (const Index block : node.blocks) block_fronts[block] = front;
   }
   for (Index block = 0; block < block_fronts.size(); ++block) {
-    for (const Index bus : pattern.block_buses[block]) {
-      positions_in_front.append_index(find_position(bus, block_fronts[block]));
+    for (const Index variable : pattern.block_variables[block]) {
+      positions_in_front.append_index(find_position(variable, block_fronts[block]));
     }
     positions_in_front.finish_list();
   }

@@ -1,8 +1,8 @@
 #pragma once
 
-// Symbolic analysis of a sparse least-squares problem whose rows come in dense blocks over a few buses.
-// A front eliminates its pivot buses from its blocks and from the rows that its children leave, and leaves rows on its
-// remaining buses to its parent. The last front has no pivots: it collects the rows on the border.
+// Symbolic analysis of a sparse least-squares problem whose rows come in dense blocks over a few variables.
+// A front eliminates its pivot variables from its blocks and from the rows that its children leave, and leaves rows on
+// its remaining variables to its parent. The last front has no pivots: it collects the rows on the border.
 
 #include <span>
 #include <vector>
@@ -12,11 +12,11 @@
 
 namespace gridse::estimation {
 
-inline constexpr std::size_t kUnknownsPerBus = 2;
+inline constexpr std::size_t kUnknownsPerVariable = 2;
 
-// Returns the index among all unknowns of one column of a matrix over `buses`.
-inline std::size_t get_unknown(std::span<const Index> buses, std::size_t column) {
-  return (kUnknownsPerBus * buses[column / kUnknownsPerBus]) + (column % kUnknownsPerBus);
+// Returns the index among all unknowns of one column of a matrix over `variables`.
+inline std::size_t get_unknown(std::span<const Index> variables, std::size_t column) {
+  return (kUnknownsPerVariable * variables[column / kUnknownsPerVariable]) + (column % kUnknownsPerVariable);
 }
 
 // A list of index lists in one allocation.
@@ -41,9 +41,9 @@ class IndexLists {
 };
 
 struct SparsityPattern {
-  Index bus_count = 0;
-  IndexLists block_buses;     // distinct within a block
-  std::vector<Index> border;  // the buses that are not eliminated
+  Index variable_count = 0;
+  IndexLists block_variables;  // distinct within a block
+  std::vector<Index> border;   // the variables that are not eliminated
 
   bool operator==(const SparsityPattern&) const = default;
 };
@@ -52,16 +52,16 @@ struct SparsityPattern {
 inline constexpr std::size_t kRowPanelSize = 16;
 inline constexpr std::size_t kRootPanelSize = 32;
 
-// Returns the number of doubles in the conditional of a bus that depends on `bus_count` others.
-constexpr std::size_t get_conditional_size(std::size_t bus_count) { return 5 + (4 * bus_count); }
+// Returns the number of doubles in the conditional of a variable that depends on `variable_count` others.
+constexpr std::size_t get_conditional_size(std::size_t variable_count) { return 5 + (4 * variable_count); }
 
-// One bus of one front.
+// One variable of one front.
 struct FrontMember {
-  Index bus = 0;
+  Index variable = 0;
   Index position_in_parent = 0;  // unless it is a pivot
   Index column = 0;              // of its first unknown in the front's rows
   Index root_offset = 0;         // of its first unknown's row among all rows of covariance roots
-  Index conditional_offset = 0;  // if it is a pivot, or in the border's front
+  Index conditional_offset = 0;  // if it is a pivot
 };
 
 struct Front {
@@ -74,9 +74,9 @@ struct Front {
   Index root_length = 0;
   Index root_end = 0;           // of its own and its ancestors' rows
   Index first_pivot_error = 0;  // the column of the root at which the pivots' own errors begin
-  // Its buses keep their columns in the parent, so the rows that it leaves need no copy.
+  // Its variables keep their columns in the parent, so the rows that it leaves need no copy.
   bool shares_parent_columns = false;
-  // Its buses keep their rows of the parent's root, so those need no reduction to fewer columns.
+  // Its variables keep their rows of the parent's root, so those need no reduction to fewer columns.
   bool shares_parent_root = false;
 };
 

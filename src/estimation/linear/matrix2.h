@@ -12,14 +12,22 @@ namespace gridse::estimation {
 using Vector2 = double __attribute__((vector_size(2 * sizeof(double))));
 
 inline Vector2 to_vector(Complex value) { return Vector2{value.real(), value.imag()}; }
+inline Complex to_complex(Vector2 vector) { return {vector[0], vector[1]}; }
+inline double sum_entries(Vector2 vector) { return vector[0] + vector[1]; }
 
 struct alignas(4 * sizeof(double)) Matrix2 {
   using Entries = double __attribute__((vector_size(4 * sizeof(double))));
 
   Entries entries;  // column-major
 
-  static Matrix2 create_diagonal(double first, double second) { return {Entries{first, 0, 0, second}}; }
-  static Matrix2 create_identity() { return create_diagonal(1, 1); }
+  static Matrix2 create_symmetric(double first, double mixed, double second) {
+    return {Entries{first, mixed, mixed, second}};
+  }
+  static Matrix2 create_diagonal(Vector2 diagonal) { return create_symmetric(diagonal[0], 0, diagonal[1]); }
+  static Matrix2 create_identity() { return create_symmetric(1, 0, 1); }
+  static Matrix2 create_outer_product(Vector2 column, Vector2 row) {
+    return {__builtin_shufflevector(column, column, 0, 1, 0, 1) * __builtin_shufflevector(row, row, 0, 0, 1, 1)};
+  }
   // The maps from a complex x to `factor` * x and to `factor` * conj(x).
   static Matrix2 create_product(Vector2 factor) { return {Entries{factor[0], factor[1], -factor[1], factor[0]}}; }
   static Matrix2 create_conjugate_product(Vector2 factor) {
@@ -31,6 +39,7 @@ struct alignas(4 * sizeof(double)) Matrix2 {
   Matrix2 operator+(const Matrix2& other) const { return {entries + other.entries}; }
   Matrix2 operator-(const Matrix2& other) const { return {entries - other.entries}; }
   void operator+=(const Matrix2& other) { entries += other.entries; }
+  Matrix2 operator*(double factor) const { return {entries * factor}; }
   Matrix2 operator*(const Matrix2& other) const {
     return {(select_entries<0, 1, 0, 1>().entries * other.select_entries<0, 0, 2, 2>().entries) +
             (select_entries<2, 3, 2, 3>().entries * other.select_entries<1, 1, 3, 3>().entries)};
@@ -41,10 +50,13 @@ struct alignas(4 * sizeof(double)) Matrix2 {
   }
 
   [[nodiscard]] Matrix2 transpose() const { return select_entries<0, 2, 1, 3>(); }
-  // Multiplies both the rows and the columns by `factors`.
-  [[nodiscard]] Matrix2 scale_symmetrically(Vector2 factors) const {
-    return {entries * __builtin_shufflevector(factors, factors, 0, 1, 0, 1) *
-            __builtin_shufflevector(factors, factors, 0, 0, 1, 1)};
+  [[nodiscard]] Vector2 get_diagonal() const { return __builtin_shufflevector(entries, entries, 0, 3); }
+  [[nodiscard]] double compute_determinant() const { return (entries[0] * entries[3]) - (entries[1] * entries[2]); }
+  // Returns x' M x.
+  [[nodiscard]] double compute_quadratic_form(Vector2 vector) const { return sum_entries(vector * (*this * vector)); }
+  // Returns the covariance of M x, given that of x.
+  [[nodiscard]] Matrix2 transform_covariance(const Matrix2& covariance) const {
+    return *this * covariance * transpose();
   }
   [[nodiscard]] Matrix2 invert() const {
     const Matrix2 products{entries * select_entries<3, 2, 1, 0>().entries};

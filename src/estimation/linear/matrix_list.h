@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "estimation/linear/elimination_tree.h"
-#include "estimation/linear/scratch_vector.h"
 
 namespace gridse::estimation {
 
@@ -74,15 +73,6 @@ class MatrixList {
     const MatrixView<Scalar> rows = append_entries(row_count, shapes_.back().column_count);
     std::ranges::fill(rows.get_entries(), Scalar{});
     return rows;
-  }
-
-  // Appends rows [first_row, end_row) of `source` from `first_column` on.
-  void append_submatrix(MatrixView<Scalar> source, std::size_t first_row, std::size_t end_row,
-                        std::size_t first_column) {
-    const MatrixView<Scalar> copy = append_matrix(end_row - first_row, source.column_count - first_column);
-    for (std::size_t row = 0; row < copy.row_count; ++row) {
-      std::copy_n(source[first_row + row] + first_column, copy.column_count, copy[row]);
-    }
   }
 
   MatrixView<Scalar> operator[](std::size_t index) {

@@ -96,13 +96,15 @@ template <typename Kernel>
   kernel.template operator()<2>();
 }
 
-// Calls kernel<kLaneCount>(), compiled for the widest registers of this CPU. The kernel must not multiply complex
-// numbers, which g++ fuses even under -ffp-contract=off.
-template <typename Kernel>
+// Calls kernel<kLaneCount>(), compiled for the widest registers of this CPU that have at most kLaneCountLimit lanes.
+// With 8 lanes the kernel must not multiply complex numbers, which g++ then fuses even under -ffp-contract=off.
+template <std::size_t kLaneCountLimit = 8, typename Kernel>
 void run_vectorized(const Kernel& kernel) {
 #ifdef __x86_64__
-  if (lane_count_limit >= 8 && __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512dq")) {
-    return run_with_avx512(kernel);
+  if constexpr (kLaneCountLimit >= 8) {
+    if (lane_count_limit >= 8 && __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512dq")) {
+      return run_with_avx512(kernel);
+    }
   }
   if (lane_count_limit >= 4 && __builtin_cpu_supports("avx2")) return run_with_avx2(kernel);
 #endif

@@ -1,29 +1,54 @@
 #pragma once
 
-// Exact Gaussian elimination over the same tree as the numerical one. The way up finds the free unknowns: one per
-// dimension of the null space. The way down draws one random null vector; an unknown is determined if and only if its
-// entry is zero, with an error probability near 2^-61. Rows have no right side.
+// Exact sparse Gaussian elimination, in the order of the columns. The way up leaves rows on the last columns, the
+// border. The way down draws one random null vector; an unknown is determined if and only if its entry is zero, with an
+// error probability near 2^-61.
 
-#include "estimation/linear/matrix_list.h"
+#include <span>
+#include <vector>
+
 #include "estimation/linear/residue.h"
+#include "grid/types.h"
 
 namespace gridse::estimation {
 
 class RankAnalysis {
  public:
-  void eliminate_interior(const EliminationTree& tree, const MatrixList<Residue>& blocks);
+  struct Entry {
+    Index column = 0;
+    Residue value;
+  };
 
-  [[nodiscard]] MatrixView<const Residue> get_border_rows() const { return conditionals_[tree_->get_border_front()]; }
-  [[nodiscard]] const std::vector<std::size_t>& get_free_unknowns() const { return free_unknowns_; }
+  explicit RankAnalysis(std::size_t column_count = 0) : pivots_(column_count) {}
 
-  // Extends the border's part of the null vector to all unknowns. `bus_ids` seed the free unknowns.
-  [[nodiscard]] std::vector<Residue> extend_null_vector(std::span<const Residue> border_values,
-                                                        std::span<const Id> bus_ids) const;
+  // `row` has distinct columns in any order, and is destroyed. Adding rows with one entry first saves work.
+  void add_row(std::vector<Entry>& row);
+
+  // Returns the rows on the last `column_count` columns, dense and row-major.
+  [[nodiscard]] std::vector<Residue> get_border_rows(std::size_t column_count) const;
+
+  // `values` has a random number for each column before the last `border_count`, and a null vector's entries for those.
+  // Completes that null vector.
+  void extend_null_vector(std::span<Residue> values, std::size_t border_count) const;
 
  private:
-  const EliminationTree* tree_ = nullptr;
-  MatrixList<Residue> conditionals_;  // in echelon form
-  std::vector<std::size_t> free_unknowns_;
+  struct Pivot {
+    Index first_entry = 0;
+    Index entry_count = 0;
+  };
+
+  [[nodiscard]] std::span<const Entry> get_pivot_row(std::size_t column) const {
+    return std::span(entries_).subspan(pivots_[column].first_entry, pivots_[column].entry_count);
+  }
+  // Leaving out the entries of an unknown that has a row of its own keeps the null space.
+  [[nodiscard]] bool is_redundant(const Entry& entry) const {
+    return entry.value.is_zero() || pivots_[entry.column].entry_count == 1;
+  }
+  void eliminate_first_entry(std::span<const Entry> row, std::span<const Entry> pivot,
+                             std::vector<Entry>& result) const;
+
+  std::vector<Pivot> pivots_;  // by the first column of the row
+  std::vector<Entry> entries_;
 };
 
 }  // namespace gridse::estimation

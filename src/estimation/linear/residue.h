@@ -13,13 +13,12 @@ struct Residue {
 
   // Returns a pseudo-random element that depends only on `key` and `salt`.
   static Residue draw_generic(std::int32_t key, std::uint32_t salt) {
-    Residue state{(std::uint64_t{salt} << 32U) + static_cast<std::uint32_t>(key)};
+    std::uint64_t state = (std::uint64_t{salt} << 32U) + static_cast<std::uint32_t>(key);
     for (int round = 0; round < 3; ++round) {
-      state = state + Residue{0x0123'4567'89ab'cdefU};
-      state = state * state * state;
-      state.value = (state.value ^ (state.value >> 29U)) % kModulus;
+      state = (state + 0x0123'4567'89ab'cdefU) * 0x9e37'79b9'7f4a'7c15U;
+      state ^= state >> 29U;
     }
-    return state;
+    return {state >> 4U};
   }
 
   [[nodiscard]] bool is_zero() const { return value == 0; }

@@ -1,168 +1,141 @@
 #include "estimation/report/zone_report.h"
 
-#include "estimation/level/bad_data.h"
-#include "estimation/level/gross_error_model.h"
-#include "estimation/report/origin_shares.h"
+#include "estimation/error_model/constants.h"
 
 namespace gridse::estimation {
 namespace {
 
-// Below this residual variance, an error would have to exceed 4,000 sigma to be noticed.
-constexpr double kUncheckedVariance = 1e-6;
-// The relative error of a flow that one linearization may leave, however precise its sensor is.
-constexpr double kFlowTolerance = 0.01;
-// A kept measurement makes its zone suspect above this multiple of the rejection threshold.
-constexpr double kSuspectThresholdMultiple = 1.5;
+// With less redundancy, an error would have to exceed 400 standard deviations to be visible.
+constexpr double kUncheckedRedundancy = 1e-4;
+// Plain least squares withholds only what says nothing at all.
+constexpr double kPlainSigmaLimit = 0.2;
 
-BusEstimate classify_bus(const BusSolution& bus, const EstimatorOptions& options) {
-  if (!bus.null_magnitude.is_zero()) return {BusStatus::kUnobservable, bus.reason_if_undetermined};
-  if (bus.magnitude_sigma > options.sigma_limit_pu) return {BusStatus::kUnobservable, StatusReason::kSigmaAboveLimit};
-  const double magnitude = compute_magnitude(bus.voltage);
+// Keeps a published statistic finite.
+double limit_statistic(double value) { return std::fmax(std::fmin(value, 1e30), 0); }
+
+BusEstimate classify_bus(const VariableSolution& bus, bool is_plain) {
+  const bool is_determined = bus.null_entries[0].is_zero();
+  if (!is_determined) {
+    if (!bus.has_live_owner) return {BusStatus::kUnobservable, StatusReason::kNoReadings};
+    if (!bus.fragment.has_voltage_reading) return {BusStatus::kUnobservable, StatusReason::kNoVoltageReading};
+    if (is_plain) return {BusStatus::kUnobservable, StatusReason::kUnderdetermined};
+  }
+  const double magnitude = compute_magnitude(bus.value);
   if (!std::isfinite(magnitude + bus.magnitude_sigma)) return {BusStatus::kUnobservable, StatusReason::kDiverged};
+  if (bus.magnitude_sigma > (is_plain ? kPlainSigmaLimit : kSigmaLimit))
+    return {BusStatus::kUnobservable, StatusReason::kSigmaAboveLimit};
+  const bool has_angle = is_determined ? bus.null_entries[1].is_zero() : bus.fragment.has_frame;
+  const BusStatus status = has_angle ? BusStatus::kEstimated : BusStatus::kMagnitudeOnly;
+  return {is_determined ? status : BusStatus::kInferred,
+          has_angle ? StatusReason::kNone : StatusReason::kNoAngleReference, magnitude, compute_angle(bus.value),
+          bus.magnitude_sigma};
+}
 
-  BusEstimate estimate{BusStatus::kMagnitudeOnly, StatusReason::kNone, magnitude, compute_angle(bus.voltage),
-                       bus.magnitude_sigma};
-  if (!bus.null_angle.is_zero()) {
-    estimate.reason = StatusReason::kNoAngleReference;
-  } else if (!(bus.angle_sigma <= options.sigma_limit_pu)) {
-    estimate.reason = StatusReason::kSigmaAboveLimit;
-  } else {
-    estimate.status = BusStatus::kEstimated;
+void report_branches(const ZoneSolution& solution, ZoneResult& result) {
+  result.branch_errors.resize(solution.plan->branches.size());
+  for (const RowSource& source : solution.circuit->rows) {
+    if (source.kind != RowKind::kDrop || source.branch == kNoIndex) continue;
+    const auto terms = std::span(solution.circuit->terms).subspan(source.first_term, source.term_count);
+    const auto has_value = [&](const Term& term) {
+      return result.buses[solution.circuit->variable_buses[term.variable]].status != BusStatus::kUnobservable;
+    };
+    if (!has_value(terms[0]) || !has_value(terms[1])) continue;
+    const VariableSolution& current = solution.variables[terms[2].variable];
+    if (current.null_entries != std::array<Residue, 2>{}) result.undetermined_branches.push_back(source.branch);
+    Complex drop_error;
+    for (const Term& term : terms) drop_error += term.coefficient * solution.variables[term.variable].value;
+    result.branch_errors[source.branch] = {std::complex<float>(-drop_error / terms[2].coefficient),
+                                           static_cast<float>(current.magnitude_sigma)};
   }
-  return estimate;
 }
 
-bool is_determined(const Measurement& item, const ZoneSolution& solution) {
-  const auto terms = solution.measurements->get_terms(item);
-  const Residue rotation = solution.buses[terms[0].bus].null_angle;
-  const bool needs_frame = item.kind == MeasurementKind::kAngle || item.kind == MeasurementKind::kGlobalCurrent;
-  return (!needs_frame || rotation.is_zero()) && std::ranges::all_of(terms, [&](const Term& term) {
-           return solution.buses[term.bus].null_magnitude.is_zero() && solution.buses[term.bus].null_angle == rotation;
-         });
-}
-
-// Of the sensors that add up to a rejected injection, returns the one whose fault matches the error, or else all.
-std::span<const Contribution> find_faulty_contributions(std::span<const Contribution> contributions, Complex error) {
-  double smallest_misfit = compute_magnitude(error) / 4;
-  std::span<const Contribution> faulty = contributions;
-  for (const Contribution& contribution : contributions) {
-    for (const double ratio : kFaultRatios) {
-      const double misfit = compute_magnitude(error - (1 - ratio) * contribution.value);
-      if (misfit >= smallest_misfit) continue;
-      smallest_misfit = misfit;
-      faulty = {&contribution, 1};
-    }
-  }
-  return faulty;
-}
-
-void report_rejection(const ZoneSolution& solution, const Measurement& item, const Verdict& verdict, Complex residual,
+void report_rejection(const RowSource& source, const grid::Reading& reading, const Verdict& verdict,
                       ZoneResult& result) {
-  const bool has_expected = is_determined(item, solution) && std::isfinite(residual.real() + residual.imag());
-  for (const Contribution& source :
-       find_faulty_contributions(solution.measurements->get_contributions(item), residual)) {
-    const grid::PlanSensor& sensor = solution.plan->sensors[source.sensor];
-    const bool is_load = sensor.kind == grid::SensorKind::kAppliancePower &&
-                         solution.plan->appliances[sensor.object].kind == grid::ApplianceKind::kLoad;
-    for (std::size_t row = 0; row < item.get_row_count(); ++row) {
-      if (item.weights[row] == 0) continue;
-      const auto component = static_cast<std::uint8_t>(item.kind == MeasurementKind::kAngle ? 1 : row);
-      const double measured = solution.readings[source.sensor].value[component];
-      const double error = (is_load ? -1 : 1) * (row == 0 ? residual.real() : residual.imag());
-      result.rejected_values.push_back({source.sensor, component, measured,
-                                        has_expected ? std::optional(measured - error) : std::nullopt,
-                                        std::sqrt(limit_statistic(verdict.chi_square))});
-    }
+  const bool has_estimate = result.buses[source.bus].status != BusStatus::kUnobservable &&
+                            std::isfinite(verdict.estimate[0] + verdict.estimate[1]);
+  for (std::uint8_t component = 0; component < 2; ++component) {
+    if (!reading.is_usable(component)) continue;
+    const double expected = source.sign * verdict.estimate[component];
+    RejectedValue& value = result.rejected_values.emplace_back(RejectedValue{
+        source.sensor, component, reading.value[component], {}, std::sqrt(limit_statistic(verdict.chi_square))});
+    if (has_estimate)
+      value.expected = source.kind == RowKind::kVoltage && component == 1 ? wrap_angle(expected) : expected;
   }
 }
 
-void report_measurements(const ZoneSolution& solution, ZoneResult& result) {
-  const std::vector<Complex> voltages = extract_voltages(solution.buses);
-  const auto is_published = [&](const Term& term) {
-    const StatusReason reason = result.buses[term.bus].reason;
-    return reason == StatusReason::kNone || reason == StatusReason::kNoAngleReference;
-  };
-  const bool are_all_estimated =
-      std::ranges::all_of(result.buses, [](const BusEstimate& bus) { return bus.status == BusStatus::kEstimated; });
-  double linear_cost = 0;
-  double linearization_cost = 0;
-  bool has_failed_measurement = false;
+// The leverage of a reading is the derivative of its estimate by its value. So the share of an origin is near 0 where
+// better readings make it redundant, and 1 where nothing else determines the zone.
+void report_readings(const ZoneSolution& solution, ZoneResult& result) {
+  std::array<double, grid::kOriginNames.size()> leverages{};
   for (std::size_t index = 0; index < solution.verdicts.size(); ++index) {
-    const Measurement& item = solution.measurements->items[index];
+    const RowSource& source = solution.circuit->rows[index];
+    if (source.sensor == kNoIndex) continue;
     const Verdict& verdict = solution.verdicts[index];
-    if (item.is_constraint() || verdict.state == MeasurementState::kUnused ||
-        verdict.cause == FaultCause::kClosedSwitch)
-      continue;
-    const auto terms = solution.measurements->get_terms(item);
-    const Complex residual = compute_residual(item, terms, voltages);
-    if (verdict.state != MeasurementState::kActive) {
-      report_rejection(solution, item, verdict, residual, result);
-      continue;
-    }
-    // The voltages of unpublished buses are arbitrary, so only the linear residuals next to them have a meaning.
-    const bool is_evaluable =
-        are_all_estimated || (std::ranges::all_of(terms, is_published) && is_determined(item, solution));
-    const double cost =
-        compute_squared_magnitude({item.weights[0] * residual.real(), item.weights[1] * residual.imag()});
-    result.cost += is_evaluable ? cost : verdict.linear_cost;
-    linear_cost += verdict.linear_cost;
-    const bool is_close = item.get_row_count() == 2 &&
-                          compute_squared_magnitude(residual) < compute_squared_magnitude(kFlowTolerance * item.value);
-    if (is_evaluable && !is_close) linearization_cost += cost;
-    const double variance = verdict.sum_residual_variances(item);
-    result.degrees_of_freedom += variance;
-    if (variance < kUncheckedVariance) {
-      for (const Contribution& source : solution.measurements->get_contributions(item)) {
-        result.unchecked_sensors.push_back(source.sensor);
-      }
-    } else if (verdict.chi_square > kSuspectThresholdMultiple * get_rejection_threshold(item)) {
-      has_failed_measurement = true;
-    }
+    const grid::Reading& reading = solution.readings[source.sensor];
+    if (verdict.is_rejected) report_rejection(source, reading, verdict, result);
+    if (!verdict.is_used) continue;
+    result.cost += verdict.cost;
+    result.degrees_of_freedom += verdict.redundancy;
+    leverages[static_cast<std::size_t>(reading.origin)] +=
+        std::fmax(0, (reading.is_usable(0) && reading.is_usable(1) ? 2.0 : 1.0) - verdict.redundancy);
+    if (verdict.redundancy < kUncheckedRedundancy) result.unchecked_sensors.push_back(source.sensor);
   }
   std::ranges::sort(result.unchecked_sensors);
-  result.unchecked_sensors.erase(std::ranges::unique(result.unchecked_sensors).begin(), result.unchecked_sensors.end());
-
   result.cost = limit_statistic(result.cost);
   result.degrees_of_freedom = limit_statistic(result.degrees_of_freedom);
-  // One linearization may leave each measurement about one standard deviation from where a converged one would.
-  const auto tolerated_cost = result.degrees_of_freedom + static_cast<double>(solution.verdicts.size());
-  if (has_failed_measurement || ChiSquare{linear_cost, result.degrees_of_freedom}.exceeds(kSuspectSigmaCount)) {
-    result.suspicion = {SuspectReason::kResiduals};
-  } else if (ChiSquare{linearization_cost, tolerated_cost}.exceeds(kSuspectSigmaCount)) {
-    result.suspicion = {SuspectReason::kLinearization};
-  }
+  const auto get_share = [&](grid::Origin origin) {
+    return std::fmax(0, leverages[static_cast<std::size_t>(origin)] / (leverages[0] + leverages[1] + leverages[2]));
+  };
+  result.held_share = get_share(grid::Origin::kHeld);
+  result.pseudo_share = get_share(grid::Origin::kPseudo);
 }
 
 }  // namespace
 
-ZoneResult build_zone_result(const ZoneSolution& solution, const EstimatorOptions& options) {
+ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& settings) {
   const grid::ZonePlan& plan = *solution.plan;
-  ZoneResult result{.id = plan.id, .status = ZoneStatus::kDeenergized};
+  ZoneResult result{.id = plan.id,
+                    .status = ZoneStatus::kDeenergized,
+                    .border_disagreement_sigma = std::sqrt(limit_statistic(solution.border_chi_square))};
   result.buses.resize(plan.buses.size(), {BusStatus::kDeenergized});
-  const auto has_magnitude = [&](Index bus) { return result.buses[bus].status <= BusStatus::kMagnitudeOnly; };
   for (Index bus = 0; bus < plan.buses.size(); ++bus) {
-    if (!plan.buses[bus].is_energized) continue;
-    result.buses[bus] = classify_bus(solution.buses[bus], options);
+    const Index variable = solution.circuit->bus_variables[bus];
+    if (variable == kNoIndex) continue;
+    result.buses[bus] = classify_bus(solution.variables[variable], settings.is_plain);
     if (bus < plan.owned_bus_count && result.status != ZoneStatus::kFresh) {
-      result.status = has_magnitude(bus) ? ZoneStatus::kFresh : ZoneStatus::kUnobservable;
+      result.status =
+          result.buses[bus].status == BusStatus::kUnobservable ? ZoneStatus::kUnobservable : ZoneStatus::kFresh;
     }
   }
-  const bool has_all_angles = std::ranges::count(result.buses, BusStatus::kMagnitudeOnly, &BusEstimate::status) == 0;
-  for (Index index = 0; index < plan.branches.size() && !has_all_angles; ++index) {
-    const std::optional<Index> from = plan.branches[index].ends[0].bus;
-    const std::optional<Index> to = plan.branches[index].ends[1].bus;
-    if (!from || !to || !plan.branches[index].is_closed() || !has_magnitude(*from) || !has_magnitude(*to)) continue;
-    const double sigma_difference = std::abs(solution.buses[*from].angle_sigma - solution.buses[*to].angle_sigma);
-    if (solution.buses[*from].null_angle != solution.buses[*to].null_angle ||
-        sigma_difference > options.sigma_limit_pu) {
-      result.undetermined_branches.push_back(index);
-    }
-  }
-  report_measurements(solution, result);
-  if (!solution.has_substitutes) return result;
-  result.held_share = compute_origin_share(solution, grid::Origin::kHeld);
-  result.pseudo_share = compute_origin_share(solution, grid::Origin::kPseudo);
+  report_branches(solution, result);
+  report_readings(solution, result);
   return result;
+}
+
+void add_evidence(const ZoneSolution& solution, const Problem& problem, bool is_suspect, Evidence& evidence) {
+  std::array<std::array<double, 3>, grid::kToleranceCount> sums{};
+  const auto add_score = [&](grid::Tolerance tolerance, const Score& score) {
+    auto& [observed, expected, information] = sums[static_cast<std::size_t>(tolerance)];
+    observed += score.observed;
+    expected += score.expected;
+    information += score.information;
+  };
+  for (std::size_t index = 0; const Row& row : problem.rows) {
+    const Verdict& verdict = solution.verdicts[index++];
+    for (std::size_t slot = 0; slot < verdict.scores.size(); ++slot) {
+      add_score(row.error_classes[slot], verdict.scores[slot]);
+    }
+    // The prior of an appliance tests its reading, too.
+    const bool is_tested =
+        verdict.is_checked || (row.kind == RowKind::kInjection && row.fault_class == grid::Tolerance::kSensorFault);
+    if (row.prior_odds > 0 && is_tested) add_score(row.fault_class, {verdict.is_rejected ? 1.0F : 0.0F, 1});
+  }
+  for (std::size_t index = 0; const auto& [observed, expected, information] : sums) {
+    if (!is_suspect || problem.settings.tolerances.values[index] < grid::kToleranceDefinitions[index].starting_value) {
+      evidence.add_zone(static_cast<grid::Tolerance>(index), observed, expected, information);
+    }
+    ++index;
+  }
 }
 
 }  // namespace gridse::estimation

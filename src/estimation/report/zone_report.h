@@ -1,24 +1,29 @@
 #pragma once
 
-// Turns a zone's solution into what is published: statuses, rejected and unchecked sensors, and the self-check.
-
-#include "estimation/border_factor.h"
-#include "estimation/options.h"
-#include "grid/plan.h"
+#include "estimation/level/problem.h"
+#include "estimation/result.h"
+#include "estimation/rows/circuit.h"
 #include "grid/reading.h"
 
 namespace gridse::estimation {
 
+// The final state of one zone's circuit.
 struct ZoneSolution {
+  Index zone = 0;
   const grid::ZonePlan* plan = nullptr;
+  const Circuit* circuit = nullptr;
   std::span<const grid::Reading> readings;
-  const MeasurementSet* measurements = nullptr;
-  bool has_substitutes = false;    // a held or pseudo reading
-  std::vector<BusSolution> buses;  // one per bus of the plan
-  std::vector<Verdict> verdicts;   // one per measurement
+  std::vector<VariableSolution> variables;
+  std::vector<Verdict> verdicts;
+  double border_chi_square = 0;
+  // The largest relative change of a border voltage from the zone's linearization point.
+  double linearization_distance = 0;
 };
 
-// Leaves border_disagreement_sigma, and the suspicions that need more than this zone's residuals, to the caller.
-ZoneResult build_zone_result(const ZoneSolution& solution, const EstimatorOptions& options);
+// Everything but the suspicion.
+ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& settings);
+
+// The contradictions of a suspect zone cannot raise a tolerance beyond its starting value.
+void add_evidence(const ZoneSolution& solution, const Problem& problem, bool is_suspect, Evidence& evidence);
 
 }  // namespace gridse::estimation

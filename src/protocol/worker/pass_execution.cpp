@@ -35,16 +35,12 @@ UpwardResult run_upward_pass(const estimation::GroupEstimator& estimator, const 
                              const std::vector<std::string>& stores, const std::stop_token& stop_token) {
   const grid::FeederPlan& plan = estimator.get_plan();
   const std::vector<grid::Reading> readings = assemble_readings(inputs, plan.zones);
-  const grid::Tolerances tolerances = decode_tolerances(inputs.tolerances());
-  std::vector<std::shared_ptr<const estimation::ZonePass>> zones(plan.zones.size());
-  for (Index zone = 0; zone < zones.size(); ++zone) {
-    zones[zone] = estimator.estimate_zone(zone, readings, tolerances);
-    if (stop_token.stop_requested()) {
-      return {};
-    }
+  auto pass = estimator.estimate_zones(readings, decode_tolerances(inputs.tolerances()), {}, stop_token);
+  if (!pass) {
+    return {};
   }
-  UpwardResult result{make_blob(inputs.SerializeAsString(), inputs.snapshot_id(), stores),
-                      estimator.combine_zones(zones), describe_inputs(plan.id, inputs)};
+  UpwardResult result{make_blob(inputs.SerializeAsString(), inputs.snapshot_id(), stores), std::move(pass),
+                      describe_inputs(plan.id, inputs)};
   result.report.set_factor(estimation::encode_factor(estimation::get_border_factor(*result.pass)));
   result.report.set_pass_digest(compute_digest(result.inputs.reference().digest() + result.report.SerializeAsString()));
   return result;

@@ -165,18 +165,20 @@ EstimateChecker::FeederPass EstimateChecker::repeat_upward_pass(int feeder_index
 
   const grid::Tolerances tolerances =
       protocol::decode_tolerances(history_.versions.at(recomputation.estimate.topology_version).tolerances());
-  std::vector<std::shared_ptr<const estimation::ZonePass>> zone_passes(zones.size());
+  std::vector<Id> stale_zone_ids;
   for (Index zone = 0; zone < zones.size(); ++zone) {
     const bool is_stale = std::ranges::count(label.stale_zones(), zones[zone].id, &protocol::StaleZone::zone_id) > 0;
     check_property(is_stale == published.zones[zone].buses.empty(), kExplicitGaps,
                    "snapshot {}: zone {} has {} values, and its stale flag is {}", snapshot_id, zones[zone].id,
                    published.zones[zone].buses.size(), is_stale);
-    zone_passes[zone] = is_stale ? nullptr : get_estimator(feeder).estimate_zone(zone, readings, tolerances);
+    if (is_stale) {
+      stale_zone_ids.push_back(zones[zone].id);
+    }
   }
   recomputation.estimate.stale_zone_count += label.stale_zones_size();
   context_.log.increment_counter(label.has_shard() ? "published: feeder partly stale" : "published: feeder stale",
                                  label.stale_zones_size() > 0);
-  return label.has_shard() ? get_estimator(feeder).combine_zones(zone_passes) : nullptr;
+  return label.has_shard() ? get_estimator(feeder).estimate_zones(readings, tolerances, stale_zone_ids) : nullptr;
 }
 
 std::vector<grid::Reading> EstimateChecker::collect_sent_readings(const grid::PlannedFeeder& feeder,

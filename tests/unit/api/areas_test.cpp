@@ -27,7 +27,9 @@ class GeneratedCluster : public ServiceCluster {
       : generator_({.scale = static_cast<double>(area_count) * area_size / kPresetBusCount}) {
     cluster = protocol::describe_test_cluster(protocol::kDefaultPeriod, 6 * area_count, 2 * area_count,
                                               std::max(3, 2 * area_count));
-    start_services(generator_.get_network(), {.target_area_size = static_cast<Index>(area_size)});
+    grid::Network network = generator_.get_network();
+    network.tolerances.fill(0);
+    start_services(network, {.target_area_size = static_cast<Index>(area_size)});
     areas = get_json("/v1/areas").at("areas");
     for (synthetic::EncodedFrame& frame :
          synthetic::encode_frames(grid::SensorCatalog(generator_.get_network()),

@@ -1,183 +1,168 @@
+#include "estimation/level/level.h"
+
 #include <gtest/gtest.h>
 
-#include <Eigen/QR>
-#include <numeric>
+#include <Eigen/Dense>
 #include <random>
 
 #include "common/input_error.h"
+#include "estimation/error_model/learning.h"
 #include "estimation/factor_codec.h"
-#include "estimation/level/error_regions.h"
-#include "estimation/level/posterior.h"
 #include "estimation/median.h"
 
 namespace gridse::estimation {
 namespace {
 
-constexpr Index kBusCount = 40;
-
-// Returns a random tree with every kind of measurement. Two of its branches are borders, and every 13th reading is
-// rejected.
-Problem create_radial_problem(unsigned seed) {
-  using enum MeasurementKind;
+// A random tree with transformers and one loop. Flows are measured at either end of some branches.
+Problem create_random_problem(unsigned seed) {
+  constexpr Index kBusCount = 30;
   std::mt19937 random(seed);
-  const auto draw_complex = [&](double scale) {
-    std::uniform_real_distribution distribution(scale / 10, scale);
-    return Complex{distribution(random), -distribution(random)};
+  const auto draw = [&] { return std::uniform_real_distribution(-1.0, 1.0)(random); };
+  const auto draw_complex = [&](double size) { return size * Complex{draw(), draw()}; };
+  const auto terms = std::make_shared<std::vector<Term>>();
+  Problem problem{.fragments = {{true, true}}, .level_sigmas = {1e3}, .terms = terms};
+  const auto add_row = [&](RowKind kind, const std::vector<Term>& row_terms, Complex value, Vector2 variance) {
+    problem.rows.push_back({.value = to_vector(value),
+                            .variance = variance,
+                            .total_variance = variance,
+                            .error_sizes = {1, 1},
+                            .kind = kind,
+                            .first_term = static_cast<Index>(terms->size()),
+                            .term_count = static_cast<Index>(row_terms.size())});
+    terms->insert(terms->end(), row_terms.begin(), row_terms.end());
   };
-  Problem problem{.bus_ids = std::vector<Id>(kBusCount),
-                  .is_border = std::vector<bool>(kBusCount),
-                  .bus_fragments = std::vector<Index>(kBusCount)};
-  std::iota(problem.bus_ids.begin(), problem.bus_ids.end(), 1);
-  const auto append_reading = [&](Measurement item, std::span<const Term> terms) {
-    if (!item.is_constraint() && problem.measurements.items.size() % 13 == 0) item.state = MeasurementState::kRejected;
-    problem.measurements.append_measurement(item, terms, {});
-  };
-  std::vector<std::vector<Term>> injections;
+  std::vector<std::vector<Term>> balances;
   for (Index bus = 0; bus < kBusCount; ++bus) {
-    problem.voltages.push_back(1.0 + draw_complex(1e-4));
-    injections.push_back({{bus, draw_complex(1e-3)}});
-    append_reading({.kind = kMagnitude, .value = 1 + draw_complex(0.01).real(), .weights = {300, 0}}, injections[bus]);
-    append_reading({.kind = kAngle, .value = draw_complex(0.01).real(), .weights = {200, 0}}, injections[bus]);
-    if (bus == 0) continue;
-    const auto parent = static_cast<Index>(random() % bus);
-    const Complex admittance = draw_complex(300);
-    for (const auto& [near, far] : {std::pair(bus, parent), std::pair(parent, bus)}) {
-      injections[near][0].admittance += admittance;
-      injections[near].push_back({far, -admittance});
-      if (random() % 6 != 0) continue;
-      append_reading({.kind = std::array{kPower, kLocalCurrent, kGlobalCurrent}[bus % 3],
-                      .value = draw_complex(0.1),
-                      .weights = {70, 90}},
-                     std::array{Term{near, admittance}, Term{far, -admittance}});
+    problem.variables.push_back({static_cast<Id>(bus)});
+    problem.values.push_back(std::polar(1.0, 0.7) + draw_complex(0.05));
+    balances.push_back({{bus, 0, draw_complex(0.1)}});
+    if (bus % 3 != 1) add_row(RowKind::kVoltage, {{bus}}, {1, 0.7}, Vector2{1e-4, bus % 5 == 0 ? 1e-4 : kInfinity});
+  }
+  for (Index branch = 1; branch <= kBusCount; ++branch) {
+    std::array<Index, 2> ends{std::min(branch, kBusCount - 1),
+                              static_cast<Index>(random() % std::min(branch, kBusCount - 1))};
+    std::ranges::shuffle(ends, random);
+    const auto current = static_cast<Index>(problem.variables.size());
+    problem.variables.push_back({static_cast<Id>(current), VariableKind::kBranchCurrent});
+    problem.values.push_back(draw_complex(0.5));
+    const Complex ratio = branch % 4 == 0 ? 1.0 + draw_complex(0.05) : 1;
+    add_row(RowKind::kDrop, {{ends[1], 0, 1}, {ends[0], 0, -1.0 / ratio}, {current, 1, draw_complex(0.05)}}, 0,
+            Vector2{1e-6, 1e-6});
+    balances[ends[0]].push_back({current, 1, 1.0 / std::conj(ratio)});
+    balances[ends[1]].push_back({current, -1, -1});
+    for (const Index end : ends) {
+      if (random() % 4 == 0)
+        add_row(RowKind::kPower, {{end, 0, draw_complex(0.1)}, balances[end].back()}, draw_complex(0.5),
+                Vector2{1e-2, 2e-2});
     }
-    if (bus == 1 || bus == kBusCount - 1) problem.is_border[bus] = problem.is_border[parent] = true;
   }
-  for (const std::vector<Term>& terms : injections) {
-    append_reading(
-        random() % 4 == 0
-            ? Measurement{.kind = kZeroInjection, .weights = {1e6, 1e6}}
-            : Measurement{.kind = kPower, .value = draw_complex(0.05), .weights = {500, 800}, .path_impedance = 0.01},
-        terms);
-  }
+  for (const auto& balance : balances) add_row(RowKind::kInjection, balance, draw_complex(0.2), Vector2{1e-2, 3e-3});
   return problem;
 }
 
-// Returns [A | r], with two rows.
-Eigen::MatrixXd linearize_densely(const Problem& problem, const Measurement& item) {
-  const auto terms = problem.measurements.get_terms(item);
-  Eigen::Matrix<double, 2, Eigen::Dynamic, Eigen::RowMajor> block =
-      Eigen::MatrixXd::Zero(2, (2 * std::ssize(terms)) + 1);
-  linearize_measurement(item, terms, problem.voltages, Linearization::kExact,
-                        {block.data(), item.get_row_count(), (2 * terms.size()) + 1});
-  Eigen::MatrixXd rows = Eigen::MatrixXd::Zero(2, (2 * kBusCount) + 1);
-  for (Eigen::Index position = 0; const Term& term : terms)
-    rows.middleCols(2L * term.bus, 2) = block.middleCols(2 * position++, 2);
-  rows.rightCols(1) = block.rightCols(1);
-  return rows;
+Eigen::Matrix2d convert_matrix(const Matrix2& matrix) {
+  return Eigen::Matrix2d{{matrix(0, 0), matrix(0, 1)}, {matrix(1, 0), matrix(1, 1)}};
 }
+Eigen::Vector2d convert_vector(Vector2 vector) { return {vector[0], vector[1]}; }
 
-// Returns [R | d] for the active measurements and the priors of a local solution.
-Eigen::MatrixXd factorize_densely(const Problem& problem) {
-  constexpr Eigen::Index kSize = 2L * kBusCount;
-  Eigen::MatrixXd rows = Eigen::MatrixXd::Zero(kSize + (2 * std::ssize(problem.measurements.items)), kSize + 1);
-  for (Eigen::Index unknown = 0; unknown < kSize; ++unknown)
-    rows(unknown, unknown) = problem.is_border[unknown / 2] ? 5 : 0;
-  for (Eigen::Index index = kBusCount; const Measurement& item : problem.measurements.items) {
-    if (item.is_active()) rows.middleRows(2 * index++, 2) = linearize_densely(problem, item);
-  }
-  return rows.householderQr().matrixQR().topRows(kSize).triangularView<Eigen::Upper>();
-}
+TEST(LinearSystem, MatchesDenseLeastSquaresAndCovariances) {
+  for (unsigned seed = 0; seed < 20; ++seed) {
+    const Problem problem = create_random_problem(seed);
+    const auto size = 2 * std::ssize(problem.variables);
+    std::vector<Eigen::MatrixXd> jacobians;
+    Eigen::MatrixXd information = Eigen::MatrixXd::Zero(size, size);
+    Eigen::VectorXd gradient = Eigen::VectorXd::Zero(size);
+    for (const Row& row : problem.rows) {
+      Eigen::MatrixXd& jacobian = jacobians.emplace_back(Eigen::MatrixXd::Zero(2, size));
+      for (std::size_t index = 0; const Term& term : problem.get_terms(row)) {
+        jacobian.middleCols<2>(2L * term.variable) =
+            convert_matrix(problem.linearize(row).differentiate(problem.get_terms(row), index++));
+      }
+      const Eigen::MatrixXd weighted = jacobian.transpose() * convert_matrix(problem.compute_weight(row));
+      information += weighted * jacobian;
+      gradient += weighted * convert_vector(problem.linearize(row).residual);
+    }
+    const Eigen::MatrixXd covariance = information.inverse();
+    const Eigen::VectorXd steps = covariance * gradient;
 
-Level eliminate_radial_problem(unsigned seed) {
-  StructureCache cache;
-  Level level(create_radial_problem(seed), cache);
-  level.eliminate_undamped();
-  level.remove_injection_priors();
-  return level;
-}
+    const auto partition = std::make_shared<const Partition>(problem, Scope::kLocal);
+    ASSERT_GT(partition->nodes.size(), 10);
+    LinearSystem system;
+    system.eliminate(problem, partition);
+    Posterior posterior;
+    system.solve(problem, {}, Detail::kAll, posterior);
 
-TEST(LateralElimination, MatchesDenseLeastSquaresAndResidualCovariances) {
-  for (unsigned seed = 0; seed < 30; ++seed) {
-    SCOPED_TRACE(seed);
-    const Level level = eliminate_radial_problem(seed);
-    ASSERT_GT(level.get_partition().lateral_buses.size(), kBusCount / 3);
-    const Posterior posterior = Posterior::solve_locally(level);
-    const Eigen::MatrixXd factor = factorize_densely(level.get_problem());
-    const Eigen::Index size = factor.rows();
-    const Eigen::MatrixXd root =
-        factor.leftCols(size).triangularView<Eigen::Upper>().solve(Eigen::MatrixXd::Identity(size, size));
-    const Eigen::VectorXd steps = root * factor.rightCols(1);
-    EXPECT_TRUE(steps.isApprox(Eigen::VectorXd::Map(posterior.get_steps().data(), size), 1e-6));
-    EXPECT_TRUE(
-        root.rowwise().squaredNorm().isApprox(Eigen::VectorXd::Map(posterior.get_variances().data(), size), 1e-6));
-    for (std::size_t index = 0; const Measurement& item : level.get_problem().measurements.items) {
-      const ResidualStatistics& statistics = posterior.get_residual_statistics(index++);
-      if (item.is_constraint()) continue;
-      const Eigen::MatrixXd rows = linearize_densely(level.get_problem(), item);
-      const Eigen::MatrixXd responses = rows.leftCols(size) * root;
-      const Eigen::Matrix2d covariance =
-          Eigen::Matrix2d::Identity() + (item.is_active() ? -1 : 1) * responses * responses.transpose();
-      EXPECT_LT((statistics.residuals - rows.rightCols(1) + rows.leftCols(size) * steps).norm(),
-                1e-5 * (1 + statistics.residuals.norm()))
-          << index;
-      EXPECT_LT((statistics.covariance - covariance).norm(), 1e-8 + (1e-5 * covariance.norm())) << index;
+    // The tolerances cover the prior of the root's angle.
+    for (Eigen::Index index = 0; index < size / 2; ++index) {
+      EXPECT_LT((convert_vector(posterior.steps[index]) - steps.segment<2>(2 * index)).norm(), 1e-5);
+      EXPECT_TRUE(
+          convert_matrix(posterior.covariances[index]).isApprox(covariance.block<2, 2>(2 * index, 2 * index), 1e-4));
+    }
+    for (std::size_t index = 0; const Eigen::MatrixXd& jacobian : jacobians) {
+      const Eigen::Vector2d residual =
+          convert_vector(problem.linearize(problem.rows[index]).residual) - jacobian * steps;
+      EXPECT_LT((convert_vector(posterior.rows[index].residual) - residual).norm(), 1e-5) << "row " << index;
+      EXPECT_TRUE(
+          convert_matrix(posterior.rows[index].covariance).isApprox(jacobian * covariance * jacobian.transpose(), 1e-4))
+          << "row " << index;
+      ++index;
     }
   }
 }
 
-TEST(LateralElimination, InjectionPriorsHardlyChangeTheResidualTests) {
-  for (unsigned seed = 0; seed < 30; ++seed) {
-    StructureCache cache;
-    Level level(create_radial_problem(seed), cache);
-    level.eliminate_undamped();
-    const Level exact_level = eliminate_radial_problem(seed);
-    const Posterior actual = Posterior::solve_locally(level);
-    const Posterior expected = Posterior::solve_locally(exact_level);
-    for (std::size_t index = 0; index < level.get_problem().measurements.items.size(); ++index) {
-      const double chi_square = expected.get_residual_statistics(index).compute_chi_square();
-      if (level.get_problem().measurements.items[index].is_constraint()) continue;
-      EXPECT_NEAR(actual.get_residual_statistics(index).compute_chi_square(), chi_square, 0.1 + (0.02 * chi_square));
-    }
+TEST(FactorCodec, RefusesSizesAndIndicesThatDoNotMatchTheVariables) {
+  const BorderFactor valid{.variables = {{-7}},
+                           .values = {{1, 0.5}},
+                           .fragments = {{}},
+                           .column_count = 1,
+                           .matrix = {1, 2, 3},
+                           .rows = {{.term_count = 1}},
+                           .terms = {{0}}};
+  EXPECT_EQ(encode_factor(decode_factor(encode_factor(valid))), encode_factor(valid));
+  EXPECT_EQ(decode_factor(encode_factor(valid)).variables[0].id, -7);
+  std::vector<BorderFactor> invalid(5, valid);
+  invalid[0].values.clear();
+  invalid[1].variables[0].fragment = 1;
+  invalid[2].terms[0].variable = 1;
+  invalid[3].rows[0].term_count = 2;
+  invalid[4].rows[0].kind = RowKind::kDrop;
+  for (const BorderFactor& factor : invalid) EXPECT_THROW(decode_factor(encode_factor(factor)), InputError);
+}
+
+// The evidence of `zone_count` zones, each with one ratio error of ±`error` that its readings measure to 1e-3.
+Evidence simulate_evidence(const grid::Tolerances& tolerances, double error, int zone_count) {
+  const double precision = 1 / (1e-6 + square(tolerances[grid::Tolerance::kRatio]));
+  Evidence evidence;
+  for (int zone = 0; zone < zone_count; ++zone) {
+    evidence.add_zone(grid::Tolerance::kRatio, (1e-6 + square(error)) * square(precision), precision,
+                      square(precision));
   }
+  return evidence;
 }
 
-TEST(LateralElimination, GivesTheSameBitsAtEverySimdWidth) {
-  const auto solve_problem = [](unsigned seed, std::size_t lane_count) {
-    lane_count_limit = lane_count;
-    const Level level = eliminate_radial_problem(seed);
-    const Posterior posterior = Posterior::solve_locally(level);
-    std::vector<double> values = level.get_elimination().get_border_rows();
-    values.insert(values.end(), posterior.get_steps().begin(), posterior.get_steps().end());
-    values.insert(values.end(), posterior.get_variances().begin(), posterior.get_variances().end());
-    for (std::size_t index = 0; index < level.get_problem().measurements.items.size(); ++index) {
-      values.push_back(posterior.get_residual_statistics(index).compute_chi_square());
-    }
-    return values;
-  };
-  for (unsigned seed = 0; seed < 30; ++seed) {
-    const std::vector<double> expected = solve_problem(seed, 2);
-    for (const std::size_t lane_count : {4, 8}) EXPECT_EQ(solve_problem(seed, lane_count), expected) << "seed " << seed;
+double learn_ratio(double error, int zone_count, const grid::FixedTolerances& fixed = {}) {
+  ToleranceLearner learner(fixed);
+  grid::Tolerances tolerances;
+  for (int round = 0; round < 100; ++round) {
+    const auto proposal = learner.add_snapshot(tolerances, simulate_evidence(tolerances, error, zone_count));
+    EXPECT_TRUE(!proposal || round < ToleranceLearner::kRoundLimit) << "round " << round;
+    tolerances = proposal.value_or(tolerances);
   }
+  return tolerances[grid::Tolerance::kRatio];
 }
 
-TEST(ErrorRegions, SeparatesOnlyDistantMaxima) {
-  Problem chain{.bus_ids = std::vector<Id>(14)};
-  for (Index bus = 0; bus < 13; ++bus) chain.children.push_back({.buses = {bus, bus + 1}});
-  // The third score is near a larger one, and the last is below 1% of the largest.
-  const std::vector<double> scores{9000, 0, 8000, 0, 0, 0, 0, 500, 0, 0, 0, 0, 60};
-  const std::vector<std::vector<Index>> expected{{0, 1, 2, 3}, {4, 5, 6, 7, 8, 9, 10, 11, 12}};
-  EXPECT_EQ(find_error_regions(chain, scores), expected);
-  EXPECT_TRUE(find_error_regions(chain, std::vector<double>(scores.size())).empty());
+TEST(ToleranceLearner, FindsTheTrueValueAndThenProposesNothing) {
+  EXPECT_EQ(learn_ratio(0, 700), 0);
+  EXPECT_NEAR(learn_ratio(0.001, 700), 0.001, 1e-4);
+  EXPECT_NEAR(learn_ratio(0.02, 700), 0.02, 2e-3);
 }
 
-TEST(FactorCodec, RefusesSizesThatDoNotMatchTheBuses) {
-  const auto decode_root = [](std::vector<double> root) {
-    const LinearSolution solution{{0, 0}, std::move(root)};
-    return decode_correction(encode_correction({{BusSolution{}}, solution, solution})).exact.covariance_root;
-  };
-  EXPECT_EQ(decode_root({1, 2, 0, 0}), (std::vector<double>{1, 2, 0, 0}));
-  EXPECT_THROW(decode_root({1, 2}), InputError);
-  EXPECT_THROW(decode_factor(encode_factor({.is_bus_suspect = {true}})), InputError);
+TEST(ToleranceLearner, KeepsTheStartingValueUnderWeakEvidenceAndAFixedValueUnderAny) {
+  EXPECT_EQ(learn_ratio(0.02, 3), 0.003);
+  EXPECT_EQ(learn_ratio(0, 3), 0.003);
+  grid::FixedTolerances fixed;
+  fixed[static_cast<std::size_t>(grid::Tolerance::kRatio)] = 0.01;
+  EXPECT_EQ(learn_ratio(0, 700, fixed), 0.01);
 }
 
 TEST(Median, MatchesSortingWithAndWithoutTies) {

@@ -110,7 +110,7 @@ TEST(NetworkJson, NamesTheElementAndFieldOfEachViolation) {
       {"/gridse/tolerances/impedance", 12, "gridse.tolerances: impedance: expected a number from 0 to 1, got 12"},
       {"/gridse/tolerances/ratio", -0.01, "gridse.tolerances: ratio: expected a number from 0"},
       {"/gridse/tolerances/ratio", "1%", "gridse.tolerances: ratio: expected a number"},
-      {"/gridse/tolerances/length", 0, R"(gridse.tolerances: "length": unknown key; expected one of impedance, )"},
+      {"/gridse/tolerances/length", 0, R"(gridse.tolerances: "length": unknown key; expected one of resistance, )"},
       {"/gridse/zones/north", {1}, R"(gridse.zones: "north": expected a 32-bit signed integer)"},
       {"/gridse/zones/7", {1}, "node 2: gridse.zones: not listed in any zone"},
       {"/gridse/zones/7", {1, 2, 3}, "node 3: gridse.zones: listed in zone -8 and again in zone 7"},

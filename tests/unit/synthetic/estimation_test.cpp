@@ -46,14 +46,13 @@ std::map<Id, ZoneResult> estimate_in_groups(const grid::NetworkPlan& plan, const
   std::vector<const BorderFactor*> factors;
   for (const auto& [id, input] : inputs) {
     const GroupEstimator& group = groups.emplace_back(input.first);
-    std::vector<std::shared_ptr<const ZonePass>> zones(group.get_plan().zones.size());
-    for (Index zone = 0; zone < zones.size(); ++zone) zones[zone] = group.estimate_zone(zone, input.second);
-    passes.push_back(group.combine_zones(zones));
+    passes.push_back(group.estimate_zones(input.second, {}));
     factors.push_back(&received_factors.emplace_back(decode_factor(encode_factor(get_border_factor(*passes.back())))));
   }
   std::map<Id, ZoneResult> results;
   for (std::size_t index = 0; const Correction& correction : solve_substation(factors)) {
-    const FeederResult result = groups[index].apply_correction(*passes[index], correction);
+    const FeederResult result =
+        groups[index].apply_correction(*passes[index], decode_correction(encode_correction(correction)));
     for (const ZoneResult& zone : result.zones) results[zone.id] = zone;
     ++index;
   }
@@ -74,7 +73,7 @@ Differences compare_with_groups(const synthetic::GeneratorOptions& options) {
     for (const ZoneResult& zone : feeder.zones) {
       for (auto next = grouped.at(zone.id).buses.begin(); const BusEstimate& expected : zone.buses) {
         const BusEstimate& actual = *next++;
-        if (std::max(expected.status, actual.status) > BusStatus::kMagnitudeOnly) continue;
+        if (expected.u_sigma_pu == 0 || actual.u_sigma_pu == 0) continue;
         largest.magnitude_pu = std::max(largest.magnitude_pu, std::abs(actual.u_pu - expected.u_pu));
         largest.relative_sigma =
             std::max(largest.relative_sigma, std::abs((actual.u_sigma_pu / expected.u_sigma_pu) - 1));

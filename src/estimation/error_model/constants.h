@@ -1,0 +1,74 @@
+#pragma once
+
+// Every number that shapes an estimate, except the learned ones of grid/tolerances.h. Voltages are per unit.
+
+namespace gridse::estimation {
+
+// ---- The grid
+
+// Below this voltage a bus is dead, and above that one no equipment lasts. Readings outside are faulty.
+inline constexpr double kDeadVoltage = 0.05;
+inline constexpr double kHighestVoltage = 1.5;
+// The current, in A, that a branch without a rating can carry, and that no rating exceeds.
+inline constexpr double kDefaultAmpacity = 1000;
+inline constexpr double kHighestAmpacity = 30'000;
+// A transformer's impedance is measured at the factory, so it has this fraction of a line's tolerance.
+inline constexpr double kTransformerImpedanceShare = 0.5;
+// The standard deviation of P and Q in a closed tie, as a fraction of its capacity.
+inline constexpr double kTypicalTieFlow = 0.05;
+// The power of an appliance as a fraction of its specified power, and the standard deviation of that fraction, where no
+// neighbor is metered. However alike the neighbors are, the deviation is at least kSmallestLoadSpread.
+inline constexpr double kDefaultLoadLevel = 0.7;
+inline constexpr double kDefaultLoadSpread = 1;
+inline constexpr double kSmallestLoadSpread = 0.25;
+// Readings that deviate by this multiple of their specified powers show that those are arbitrary.
+inline constexpr double kArbitraryLoadRatio = 4;
+// How much the power of a shunt varies with its voltage.
+inline constexpr double kShuntPowerSpread = 0.1;
+
+// ---- Faults
+
+// A sensor's range, in standard deviations of its readings.
+inline constexpr double kSensorRange = 50;
+// The size of a small fault of a voltage sensor, in pu and rad.
+inline constexpr double kVoltageFaultSize = 0.05;
+// An error of this fraction of a reading is no fault, however precise the sensor claims to be.
+inline constexpr double kFaultResolution = 1e-3;
+// The probability that the state of a switch is wrong.
+inline constexpr double kSwitchFaultProbability = 1e-4;
+// A sensor with lower odds of being faulty keeps its full weight.
+inline constexpr double kNegligibleFaultOdds = 0.05;
+// A difference of this many standard deviations is visible.
+inline constexpr double kVisibleSigmaCount = 4;
+
+// ---- The linearization point. These do not enter a factor.
+
+// In the first sweep, a reading is uncertain by this fraction of its distance from the start point.
+inline constexpr double kStartUncertainty = 0.1;
+// What a zone or a feeder assumes of its voltage level, and of the flow through a tie as a fraction of its capacity.
+inline constexpr double kVoltageLevelSigma = 0.05;
+inline constexpr double kTieFlowSigma = 0.25;
+// The sweeps of a level end when no voltage moves by more than this and no verdict changes, or at the limit.
+inline constexpr double kLinearStep = 0.01;
+inline constexpr int kSweepLimit = 6;
+// No linearization holds for a larger change of a voltage.
+inline constexpr double kNonlinearStep = 0.25;
+
+// ---- Publication
+
+// With a larger standard deviation, the 95% interval is wider than the usual voltage band of ±10%.
+inline constexpr double kSigmaLimit = 0.05;
+// A good row exceeds this leave-one-out chi-square once in 500 million tests.
+inline constexpr double kSuspectChiSquare = 40;
+
+// ---- Arithmetic
+
+// The smallest standard deviations: of a voltage reading, and as fractions of a capacity, of a power reading, of a zero
+// injection and of the current in Ohm's law. They keep the residual of each row above its rounding error.
+inline constexpr double kReadingFloor = 1e-6;
+inline constexpr double kBalanceFloor = 1e-5;
+inline constexpr double kDropFloor = 1e-4;
+// The rounding error of a leverage.
+inline constexpr double kLeverageError = 1e-8;
+
+}  // namespace gridse::estimation

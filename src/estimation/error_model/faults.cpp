@@ -1,0 +1,185 @@
+#include "estimation/error_model/faults.h"
+
+#include "estimation/error_model/constants.h"
+
+namespace gridse::estimation {
+namespace {
+
+// At these odds a rejected observation has lost all influence.
+constexpr double kCertainOdds = 1e4;
+
+// Approximates exp(exponent) with the same bits on every CPU. The result is between 1e-38 and 1e38.
+double approximate_exponential(double exponent) {
+  const double fraction = std::min(std::abs(exponent), 128.0) / 64;
+  double power = 1 + (fraction * (1 + (fraction / 2)));
+  for (int count = 0; count < 6; ++count) power *= power;
+  return exponent < 0 ? 1 / power : power;
+}
+
+Vector2 get_maximum(Vector2 left, Vector2 right) { return left > right ? left : right; }
+
+// A normal density in the delivered components of a row's error.
+struct Likelihood {
+  double determinant;
+  double chi_square;
+
+  [[nodiscard]] double compute_density() const {
+    return approximate_exponential(-chi_square / 2) / std::sqrt(determinant);
+  }
+
+  Likelihood(const Row& row, Vector2 error, const Matrix2& covariance) {
+    if (row.is_delivered(0) && row.is_delivered(1)) {
+      determinant = std::max(covariance.compute_determinant(), kLeverageError * covariance(0, 0) * covariance(1, 1));
+      chi_square = covariance.compute_quadratic_form(Vector2{error[1], -error[0]}) / determinant;
+    } else {
+      determinant = row.is_delivered(0) ? covariance(0, 0) : covariance(1, 1);
+      chi_square = square(row.is_delivered(0) ? error[0] : error[1]) / determinant;
+    }
+  }
+};
+
+Matrix2 compute_good_covariance(const Problem& problem, const Row& row) {
+  if (row.kind == RowKind::kDrop) {
+    return problem.compute_covariance(row) +
+           Matrix2::create_diagonal(row.variance - row.total_variance + square(kFaultResolution));
+  }
+  const double squared_size = row.kind == RowKind::kVoltage ? 1 : sum_entries(row.value * row.value);
+  return Matrix2::create_diagonal(row.variance +
+                                  (square(kFaultResolution + problem.linearization_error) * squared_size));
+}
+
+// The second moment, about its target, of an injection that is its reading if that is good and else its fallback.
+Vector2 compute_injection_variance(const Row& row) {
+  const Vector2 distance = row.value - row.fallback;
+  const Vector2 variance = row.is_rejected()
+                               ? row.fault_variance + ((1 - row.fault_probability) * distance * distance)
+                               : row.variance + (row.fault_probability * ((distance * distance) + row.fault_variance));
+  return row.variance < kInfinity ? variance : row.fault_variance;
+}
+
+// The prediction for an injection or a tap may rest on one faulty observation, which can explain an error of any size.
+// So such a row is not blamed for an error that its own fault would not explain.
+double compute_rival_density(const Problem& problem, const Row& row, Vector2 error, const Matrix2& covariance) {
+  const double squared_size = sum_entries(error * error);
+  const Vector2 variance = row.kind == RowKind::kDrop
+                               ? Vector2{squared_size + square(kVoltageFaultSize), 0}
+                               : squared_size + (square(kVisibleSigmaCount) * covariance.get_diagonal());
+  return problem.settings.tolerances[grid::Tolerance::kSensorFault] /
+         std::sqrt(Likelihood(row, error, covariance + Matrix2::create_diagonal(variance)).determinant);
+}
+
+// Two rows that contradict each other are both weakened, and then neither contradicts anything. So a row stays in doubt
+// until the others could see the error that it was suspected of.
+void keep_doubt(Row& row, Vector2 error, const Matrix2& covariance) {
+  if (!row.is_rejected() && sum_entries(row.suspected_error_squares) > 0) {
+    const double visibility = sum_entries(row.suspected_error_squares / covariance.get_diagonal());
+    row.total_variance = get_maximum(
+        row.total_variance, row.suspected_error_squares * approximate_exponential(-visibility / kVisibleSigmaCount));
+  }
+  if (row.is_rejected() || (row.kind == RowKind::kDrop && row.fault_probability > kNegligibleFaultOdds)) {
+    if (row.kind == RowKind::kInjection) error = row.value - row.fallback;
+    const Vector2 squares =
+        row.fault_variance > 0 && error * error > covariance.get_diagonal() ? error * error : Vector2{};
+    row.suspected_error_squares = get_maximum(row.suspected_error_squares, row.fault_probability * squares);
+  }
+}
+
+bool test_row(const Problem& problem, Row& row, const Prediction& prediction) {
+  const Vector2 error = prediction.error + row.value - row.get_target();
+  const Matrix2 good_covariance = compute_good_covariance(problem, row);
+  const Matrix2 covariance = prediction.covariance + good_covariance;
+  const double odds = compute_fault_odds(problem, row, prediction);
+  if (std::isnan(odds)) return false;
+
+  const bool was_rejected = row.is_rejected();
+  const Vector2 old_variance = row.total_variance;
+  const Vector2 other_variance = row.variance < kInfinity ? prediction.covariance.get_diagonal() : Vector2{};
+  row.fault_probability = odds / (1 + odds);
+  if (row.kind == RowKind::kInjection) {
+    row.total_variance = compute_injection_variance(row);
+    const Vector2 distance = row.value - row.fallback;
+    row.is_checked = Likelihood(row, distance, covariance).chi_square > square(kVisibleSigmaCount);
+  } else {
+    const double share =
+        row.kind == RowKind::kDrop ? row.fault_probability : std::min(odds - kNegligibleFaultOdds, kCertainOdds);
+    row.total_variance = row.variance;
+    if (share > 0) {
+      const Vector2 variance = covariance.get_diagonal();
+      const Vector2 gain = row.fault_variance / (row.fault_variance + variance);
+      row.total_variance +=
+          share * gain * ((gain * error * error) + (variance < row.fault_variance ? variance : row.fault_variance));
+    }
+    row.is_bounded = other_variance[0] < square(2 * kVoltageLevelSigma);
+    const Vector2 ratios = other_variance / good_covariance.get_diagonal();
+    row.is_checked = row.kind == RowKind::kDrop ? row.fault_variance[0] > square(kVisibleSigmaCount) * other_variance[0]
+                                                : std::max(ratios[0], ratios[1]) < square(kVisibleSigmaCount);
+  }
+  keep_doubt(row, error, covariance);
+  const auto has_gained_weight = old_variance > 2 * row.total_variance;
+  return row.is_rejected() != was_rejected ||
+         (row.is_observation() && (has_gained_weight[0] | has_gained_weight[1]) != 0);
+}
+
+// The specified power of an appliance without a sensor may be arbitrary. Then only its capacity bounds it.
+bool widen_prior(Row& row, const Prediction& prediction) {
+  const Matrix2 covariance = prediction.covariance + Matrix2::create_diagonal(row.total_variance);
+  const double variance = std::min(sum_entries(prediction.error * prediction.error), square(row.capacity));
+  if (!(covariance.invert().compute_quadratic_form(prediction.error) > square(kVisibleSigmaCount) &&
+        variance > row.fault_variance[0]))
+    return false;
+  row.total_variance = row.fault_variance = Vector2{variance, variance};
+  return true;
+}
+
+}  // namespace
+
+double compute_chi_square(const Row& row, const Prediction& prediction) {
+  return Likelihood(row, prediction.error + row.value - row.get_target(),
+                    prediction.covariance + Matrix2::create_diagonal(row.variance))
+      .chi_square;
+}
+
+double compute_fault_odds(const Problem& problem, const Row& row, const Prediction& prediction) {
+  const Vector2 error = prediction.error + row.value - row.get_target();
+  const Matrix2 covariance = prediction.covariance + compute_good_covariance(problem, row);
+  const Likelihood good(row, error, covariance);
+  const Likelihood faulty(row, prediction.error + row.fallback - row.get_target(),
+                          covariance + Matrix2::create_diagonal(row.fault_variance));
+  if (row.is_observation()) {
+    return row.prior_odds * std::sqrt(good.determinant / faulty.determinant) *
+           approximate_exponential((good.chi_square - faulty.chi_square) / 2);
+  }
+  const double rival = compute_rival_density(problem, row, error, covariance);
+  return row.prior_odds * (faulty.compute_density() + rival) / (good.compute_density() + rival);
+}
+
+void reset_row(Row& row, Vector2 start_residual) {
+  row.fault_probability = 1 - (1 / (1 + row.prior_odds));
+  row.suspected_error_squares = Vector2{};
+  row.is_checked = row.prior_odds == kInfinity;
+  if (row.kind == RowKind::kInjection) {
+    row.total_variance = compute_injection_variance(row);
+  } else if (!row.is_observation()) {
+    row.total_variance = row.variance + (row.fault_probability * row.fault_variance);
+  } else if (row.is_rejected()) {
+    row.total_variance = Vector2{kInfinity, kInfinity};
+  } else {
+    row.total_variance =
+        row.variance + (row.prior_odds > 0 ? square(kStartUncertainty) : 0) * start_residual * start_residual;
+  }
+}
+
+bool reweight_rows(Problem& problem, const Posterior& posterior) {
+  bool has_changed = false;
+  run_vectorized<4>([&]<std::size_t>() {
+    for (std::size_t index = 0; index < problem.rows.size(); ++index) {
+      Row& row = problem.rows[index];
+      if (row.prior_odds == 0 ? !row.has_soft_prior : row.prior_odds == kInfinity || row.is_weightless()) continue;
+      const Prediction prediction = predict_row(posterior.rows[index], problem.compute_weight(row));
+      has_changed |= row.has_soft_prior ? widen_prior(row, prediction) : test_row(problem, row, prediction);
+    }
+  });
+  return has_changed;
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,34 @@
+#pragma once
+
+// A row is good, or with its prior odds faulty. Each sweep compares it with what all other rows predict, and from that
+// computes the probability of a fault and the row's new variance. Nothing else reacts to bad data.
+
+#include "estimation/error_model/constants.h"
+#include "estimation/level/posterior.h"
+
+namespace gridse::estimation {
+
+// What all other rows say about a row.
+struct Prediction {
+  Vector2 error;       // the row's target minus the predicted value
+  Matrix2 covariance;  // of the predicted value
+};
+
+inline Prediction predict_row(const RowStatistics& statistics, const Matrix2& weight) {
+  const Matrix2 inflation =
+      (Matrix2::create_identity() * (1 + kLeverageError) - statistics.covariance * weight).invert();
+  return {inflation * statistics.residual, inflation * statistics.covariance};
+}
+
+// Returns the chi-square of the row's error under the hypothesis that it is good.
+double compute_chi_square(const Row& row, const Prediction& prediction);
+
+double compute_fault_odds(const Problem& problem, const Row& row, const Prediction& prediction);
+
+// Gives a row the state that it has before any test. An observation is `start_residual` from the start point.
+void reset_row(Row& row, Vector2 start_residual = Vector2{});
+
+// Tests every row that can be faulty. Returns whether a row has changed so much that the others' tests are void.
+bool reweight_rows(Problem& problem, const Posterior& posterior);
+
+}  // namespace gridse::estimation

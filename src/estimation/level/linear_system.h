@@ -1,0 +1,30 @@
+#pragma once
+
+// One linearization of a problem, eliminated down to its border.
+
+#include "estimation/level/lateral_smoother.h"
+#include "estimation/linear/elimination.h"
+
+namespace gridse::estimation {
+
+class LinearSystem {
+ public:
+  void eliminate(const Problem& problem, std::shared_ptr<const Partition> partition);
+  // `problem` must not have changed since `eliminate`.
+  void solve(const Problem& problem, const LinearSolution& columns, Detail detail, Posterior& posterior) const;
+
+  [[nodiscard]] const Partition& get_partition() const { return *partition_; }
+  [[nodiscard]] const std::vector<double>& get_border_rows() const { return elimination_.get_border_rows(); }
+
+ private:
+  void append_row(const Problem& problem, const Row& row, const NodeState* laterals, MatrixList<double>& blocks);
+
+  std::shared_ptr<const Partition> partition_;
+  LateralSmoother laterals_;
+  Elimination elimination_;
+  // The unweighted blocks of the trunk's rows. A junction's include its laterals, and so does its weight.
+  MatrixList<double> jacobians_;
+  std::vector<Matrix2> junction_weights_;
+};
+
+}  // namespace gridse::estimation

@@ -1,0 +1,133 @@
+#include "estimation/level/observability.h"
+
+#include <ranges>
+
+namespace gridse::estimation {
+namespace {
+
+enum class Draw : std::uint32_t { kImpedance, kCurrent, kNullVector };
+
+std::array<Residue, 2> draw_pair(const Variable& variable, Draw draw) {
+  const std::uint32_t salt = (8 * variable.get_kind_code()) + (2 * static_cast<std::uint32_t>(draw));
+  return {Residue::draw_generic(variable.id, salt), Residue::draw_generic(variable.id, salt + 1)};
+}
+
+bool is_measured(const Row& row, int component) {
+  if (row.kind >= RowKind::kBoundary) return row.kind == RowKind::kDrop;
+  // A magnitude leaves the direction of a current open.
+  return row.kind != RowKind::kCurrentMagnitude && row.is_delivered(component) && !row.is_rejected() &&
+         !row.is_weightless();
+}
+
+std::vector<RankAnalysis::Entry>& get_empty_row() {
+  thread_local std::vector<RankAnalysis::Entry> entries;
+  entries.clear();
+  return entries;
+}
+
+}  // namespace
+
+void Observability::number_variables(const Problem& problem, const Partition& partition) {
+  positions_.assign(problem.variables.size(), kNoIndex);
+  const auto append_variable = [&](Index variable) {
+    positions_[variable] = ordered_variables_.size();
+    ordered_variables_.push_back(variable);
+  };
+  std::vector<bool> carries_current(partition.nodes.size() + partition.junction_count);
+  for (std::size_t index = 0; const LateralNode& node : partition.nodes) {
+    const Row& balance = problem.rows[node.balance_row];
+    if (!carries_current[index++] && is_measured(balance, 0) && is_measured(balance, 1)) continue;
+    carries_current[node.parent] = true;
+    append_variable(node.voltage);
+    append_variable(node.current);
+  }
+  for (const Front& front : partition.tree->fronts) {
+    for (const FrontMember& member : partition.tree->get_members(front).first(front.pivot_count))
+      append_variable(partition.trunk_variables[member.variable]);
+  }
+  std::ranges::for_each(partition.get_columns(), append_variable);
+  for (const LateralNode& node : std::views::reverse(partition.nodes)) {
+    if (positions_[node.voltage] == kNoIndex) positions_[node.voltage] = positions_[node.parent_voltage];
+  }
+}
+
+void Observability::add_row(const Problem& problem, const Row& row) {
+  const auto terms = problem.get_terms(row);
+  for (int component = 0; component < 2; ++component) {
+    if (!is_measured(row, component)) continue;
+    std::vector<RankAnalysis::Entry>& entries = get_empty_row();
+    const auto add_entry = [&](const Term& term, int part, Residue value) {
+      const Index position = positions_[term.variable];
+      if (position != kNoIndex)
+        entries.push_back(
+            {static_cast<Index>((kUnknownsPerVariable * position) + part), term.sign < 0 ? -value : value});
+    };
+    if (row.kind == RowKind::kVoltage || row.kind == RowKind::kDrop) add_entry(terms[0], component, {1});
+    if (row.kind == RowKind::kDrop) {
+      const auto [resistance, reactance] = draw_pair(problem.variables[terms[2].variable], Draw::kImpedance);
+      add_entry(terms[1], component, -Residue{1});
+      add_entry(terms[2], component, resistance);
+      add_entry(terms[2], 1 - component, component == 0 ? -reactance : reactance);
+    } else {
+      for (const Term& term : terms.subspan(1)) add_entry(term, component, {1});
+    }
+    // A global current turns with the voltages.
+    if (row.kind == RowKind::kGlobalCurrent) {
+      add_entry({terms[0].variable, terms.back().sign}, 1,
+                draw_pair(problem.variables[terms.back().variable], Draw::kCurrent)[component]);
+    }
+    analysis_.add_row(entries);
+  }
+}
+
+void Observability::add_child(const Child& child) {
+  const std::span matrix(child.factor->generic_matrix);
+  for (std::size_t offset = 0; offset < matrix.size();) {
+    std::vector<RankAnalysis::Entry>& entries = get_empty_row();
+    for (const Index variable : child.get_columns()) {
+      for (Index part = 0; part < kUnknownsPerVariable; ++part) {
+        entries.push_back({static_cast<Index>((kUnknownsPerVariable * positions_[variable]) + part), matrix[offset++]});
+      }
+    }
+    analysis_.add_row(entries);
+  }
+}
+
+Observability::Observability(const Problem& problem, const Partition& partition) {
+  number_variables(problem, partition);
+  analysis_ = RankAnalysis(kUnknownsPerVariable * ordered_variables_.size());
+  for (const Index reference : problem.references) {
+    std::vector<RankAnalysis::Entry>& entries = get_empty_row();
+    if (reference != kNoIndex)
+      entries.push_back({static_cast<Index>((kUnknownsPerVariable * positions_[reference]) + 1), {1}});
+    analysis_.add_row(entries);
+  }
+  const auto has_position = [&](const Term& term) { return positions_[term.variable] != kNoIndex; };
+  for (const Row& row : problem.rows) {
+    if (row.is_deferred) continue;
+    if (row.is_observation() ||
+        std::ranges::any_of(problem.get_terms(row).subspan(row.kind == RowKind::kDrop ? 2 : 1), has_position))
+      add_row(problem, row);
+  }
+  for (const Child& child : problem.children) add_child(child);
+}
+
+void Observability::extend_null_vector(const Problem& problem, const Partition& partition,
+                                       std::span<VariableSolution> variables) const {
+  const std::size_t interior_count = ordered_variables_.size() - partition.get_columns().size();
+  std::vector<Residue> values(kUnknownsPerVariable * ordered_variables_.size());
+  for (std::size_t position = 0; const Index variable : ordered_variables_) {
+    std::ranges::copy(position < interior_count ? draw_pair(problem.variables[variable], Draw::kNullVector)
+                                                : variables[variable].null_entries,
+                      &values[kUnknownsPerVariable * position]);
+    ++position;
+  }
+  analysis_.extend_null_vector(values, kUnknownsPerVariable * partition.get_columns().size());
+  for (std::size_t variable = 0; variable < variables.size(); ++variable) {
+    if (positions_[variable] != kNoIndex)
+      std::copy_n(&values[kUnknownsPerVariable * positions_[variable]], kUnknownsPerVariable,
+                  variables[variable].null_entries.begin());
+  }
+}
+
+}  // namespace gridse::estimation

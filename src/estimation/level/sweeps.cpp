@@ -1,0 +1,162 @@
+#include <boost/container/small_vector.hpp>
+
+#include "estimation/error_model/faults.h"
+#include "estimation/level/level.h"
+
+namespace gridse::estimation {
+namespace {
+
+// Where nothing lies beyond a fragment, its readings alone set its voltage level.
+constexpr double kFreeLevelSigma = 100;
+
+std::vector<int> count_boundaries(const Problem& problem) {
+  std::vector<int> counts(problem.fragments.size());
+  for (const Row& row : problem.rows) {
+    if (row.kind == RowKind::kBoundary) ++counts[problem.get_fragment(row)];
+  }
+  return counts;
+}
+
+// Takes as much of the step as a linearization can be trusted for. Returns the largest relative change of a voltage.
+// A common rotation is applied exactly, and does not count.
+double apply_step(Problem& problem, std::span<const Index> roots, Posterior& posterior) {
+  boost::container::small_vector<std::pair<double, Complex>, 4> rotations;
+  for (const Index root : roots) {
+    const double angle = (to_complex(posterior.steps[root]) / problem.values[root]).imag();
+    rotations.emplace_back(angle, create_rotor(angle));
+  }
+  double largest_square = 0;
+  double square_sum = 0;
+  for (std::size_t index = 0; index < problem.values.size(); ++index) {
+    posterior.steps[index] -=
+        to_vector(problem.values[index] * Complex(0, rotations[problem.variables[index].fragment].first));
+    const double step_square = sum_entries(posterior.steps[index] * posterior.steps[index]);
+    const double value_square = compute_squared_magnitude(problem.values[index]);
+    square_sum += step_square;
+    if (problem.variables[index].is_voltage() && step_square > largest_square * value_square)
+      largest_square = step_square / value_square;
+  }
+  if (!std::isfinite(square_sum)) return 0;
+  const double distance = std::sqrt(largest_square);
+  const double scale = std::min(1.0, 2 * kNonlinearStep / distance);
+  for (std::size_t index = 0; index < problem.values.size(); ++index) {
+    problem.values[index] = rotations[problem.variables[index].fragment].second *
+                            (problem.values[index] + to_complex(posterior.steps[index] * scale));
+  }
+  return distance;
+}
+
+Index count_contradicted_drops(const Problem& problem, const Partition& partition, const Posterior& posterior) {
+  return std::ranges::count_if(partition.trunk_rows, [&](Index index) {
+    if (problem.rows[index].kind != RowKind::kDrop) return false;
+    const Matrix2 weight = problem.compute_weight(problem.rows[index]);
+    return sum_entries((weight * posterior.rows[index].residual) * predict_row(posterior.rows[index], weight).error) >
+           kSuspectChiSquare;
+  });
+}
+
+// On the trunk, such a verdict may rest on the priors of the boundaries.
+bool is_convicted_injection(const Row& row) {
+  return row.kind == RowKind::kInjection && row.is_rejected() && row.prior_odds < 1;
+}
+
+// Whether a higher level has more to say about a row that this level has left unchecked.
+bool is_checkable_above(const Problem& problem, const Row& row, const Partition& partition, int boundary_count) {
+  if (row.kind == RowKind::kVoltage) return true;
+  if (row.is_checked) return partition.is_in_trunk(problem.get_terms(row)[0]);
+  if (row.kind == RowKind::kInjection) {
+    const Vector2 distance = row.value - row.fallback;
+    return row.is_rejected() ||
+           sum_entries(distance * distance / (row.fault_variance + row.variance)) > square(kVisibleSigmaCount);
+  }
+  // Only a flow between two boundaries depends on what lies beyond them.
+  return (boundary_count > 1 && partition.is_in_trunk(problem.get_terms(row).back())) ||
+         (row.kind == RowKind::kDrop && row.is_bounded);
+}
+
+}  // namespace
+
+void prepare_sweeps(Problem& problem) {
+  for (std::size_t fragment = 0; const int count : count_boundaries(problem)) {
+    const bool is_complete = count == 0 || problem.is_root;
+    problem.level_sigmas.push_back(
+        problem.fragments[fragment++].has_voltage_reading && is_complete ? kFreeLevelSigma : kVoltageLevelSigma);
+  }
+  for (Row& row : problem.rows) {
+    if (row.is_observation()) {
+      // A row that a lower level has rejected must not move this one before it is tested again.
+      const Vector2 suspected_variance = row.is_rejected() ? row.fault_variance : Vector2{};
+      reset_row(row, problem.linearize(row).residual);
+      row.total_variance += suspected_variance;
+    } else if (!problem.children.empty()) {
+      reset_row(row);
+    }
+    // Only a voltage phasor relates the frame of a current to the voltages.
+    if (row.kind == RowKind::kGlobalCurrent && !problem.fragments[problem.get_fragment(row)].has_phasor)
+      row.total_variance = Vector2{kInfinity, kInfinity};
+  }
+}
+
+void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partition, const std::stop_token& stop) {
+  thread_local LinearSystem system;
+  thread_local Posterior posterior;
+  const std::vector<Complex> start_values = problem.settings.is_repetition ? problem.values : std::vector<Complex>();
+  prepare_sweeps(problem);
+  for (int sweep = 0; sweep < kSweepLimit && !stop.stop_requested(); ++sweep) {
+    system.eliminate(problem, partition);
+    system.solve(problem, {}, Detail::kFaultTests, posterior);
+    const bool has_changed = reweight_rows(problem, posterior);
+    if (apply_step(problem, partition->roots, posterior) < kLinearStep && !has_changed) break;
+  }
+  if (problem.is_root) return;
+  if (!problem.children.empty())
+    problem.contradicted_drop_count = count_contradicted_drops(problem, *partition, posterior);
+  if (problem.settings.is_repetition) {
+    problem.values = start_values;
+    return;
+  }
+  // A power is a product, so its error is the square of that of the voltage level.
+  for (const Index root : partition->roots) {
+    const double variance =
+        posterior.covariances[root].compute_quadratic_form(to_vector(normalize(problem.values[root])));
+    problem.linearization_error = std::max(problem.linearization_error, std::min(variance, square(kVoltageLevelSigma)));
+  }
+}
+
+void mark_frames(Problem& problem) {
+  for (const Row& row : problem.rows) {
+    if (row.is_phasor() && !row.is_deferred && !row.is_rejected())
+      problem.fragments[problem.get_fragment(row)].has_frame = true;
+  }
+}
+
+void defer_rows(Problem& problem, PartitionCache& cache) {
+  std::vector<bool> is_boundary_current(problem.variables.size());
+  for (Row& row : problem.rows) {
+    row.is_deferred = row.kind == RowKind::kBoundary;
+    if (row.is_deferred) is_boundary_current[problem.get_terms(row).back().variable] = true;
+  }
+  std::vector<Row*> candidates;
+  for (Row& row : problem.rows) {
+    if (row.kind == RowKind::kDrop) row.is_deferred = is_boundary_current[problem.get_terms(row).back().variable];
+    if (row.is_observation() && is_boundary_current[problem.get_terms(row).back().variable]) {
+      row.is_deferred = row.prior_odds > 0;
+      row.is_disputed = row.is_rejected() && row.is_checked && row.prior_odds < kInfinity && !problem.children.empty();
+    }
+    if (!row.is_deferred && (!row.is_checked || is_convicted_injection(row)) && row.prior_odds > 0)
+      candidates.push_back(&row);
+  }
+  const std::vector<int> boundary_counts = count_boundaries(problem);
+  const auto partition = cache.get_partition(problem, Scope::kFactor);
+  for (Row* const row : candidates) {
+    const int boundary_count = boundary_counts[problem.get_fragment(*row)];
+    row->is_deferred = boundary_count > 0 && is_checkable_above(problem, *row, *partition, boundary_count);
+  }
+  mark_frames(problem);
+  for (Row& row : problem.rows) {
+    if (row.kind == RowKind::kGlobalCurrent || row.is_phasor())
+      row.is_deferred |= row.is_delivered(0) && !problem.fragments[problem.get_fragment(row)].has_frame;
+  }
+}
+
+}  // namespace gridse::estimation

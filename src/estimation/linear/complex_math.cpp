@@ -1,0 +1,56 @@
+#include "estimation/linear/complex_math.h"
+
+#include <array>
+#include <numbers>
+#include <numeric>
+#include <vector>
+
+#include "estimation/median.h"
+
+namespace gridse::estimation {
+
+double compute_angle(Complex value) {
+  // atan(k / 8), for k from 0 to 8.
+  static constexpr std::array kAnchors{0.0,
+                                       0.12435499454676144,
+                                       0.24497866312686414,
+                                       0.35877067027057225,
+                                       0.4636476090008061,
+                                       0.5585993153435624,
+                                       0.6435011087932844,
+                                       0.7188299996216245,
+                                       0.7853981633974483};
+  const double real = std::abs(value.real());
+  const double imaginary = std::abs(value.imag());
+  const auto [smaller, larger] = std::minmax(real, imaginary);
+  const double ratio = smaller / larger;
+  if (std::isnan(ratio)) return larger == 0 ? 0 : ratio;
+  const auto anchor = static_cast<int>((16 * ratio) + 1) / 2;
+  // The tangent of the remaining angle is at most 1/16.
+  const double tangent = ((8 * smaller) - (anchor * larger)) / ((8 * larger) + (anchor * smaller));
+  double series = 0;
+  for (const double coefficient : {1.0 / 11, 1.0 / 9, 1.0 / 7, 1.0 / 5, 1.0 / 3, 1.0})
+    series = coefficient - (series * (tangent * tangent));
+  double angle = kAnchors[anchor] + (series * tangent);
+  if (imaginary > real) angle = (std::numbers::pi / 2) - angle;
+  return std::copysign(value.real() < 0 ? std::numbers::pi - angle : angle, value.imag());
+}
+
+Complex create_rotor(double angle) {
+  const Complex exponent(0, wrap_angle(angle) / 8);
+  Complex rotor = 1;
+  for (int order = 14; order > 0; --order) rotor = 1.0 + rotor * exponent / static_cast<double>(order);
+  for (int count = 0; count < 3; ++count) rotor *= rotor;
+  return rotor;
+}
+
+double wrap_angle(double angle) { return std::remainder(angle, 2 * std::numbers::pi); }
+
+Complex compute_median_rotor(std::span<const Complex> rotors) {
+  const Complex center = normalize(std::accumulate(rotors.begin(), rotors.end(), Complex()));
+  std::vector<double> angles;
+  for (const Complex rotor : rotors) angles.push_back(compute_angle(rotor * std::conj(center)));
+  return angles.empty() ? center : center * create_rotor(compute_median(angles));
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,211 @@
+#include "estimation/report/diagnosis.h"
+
+#include "estimation/error_model/constants.h"
+
+namespace gridse::estimation {
+namespace {
+
+// A frozen sensor in a dead subtree still reads a voltage.
+constexpr int kDeadToLiveRatio = 4;
+// About so many readings of the two sides of a border reach a coordinator.
+constexpr int kReadingsPerBorder = 8;
+
+bool is_visible(double power, const grid::Reading& reading) {
+  return square(power / kVisibleSigmaCount) > reading.variance[0];
+}
+
+// What the readings of a subtree say about its supply.
+struct SupplyEvidence {
+  int live_count = 0;  // voltages and loads that are not zero
+  int dead_count = 0;  // zero voltages
+  int idle_count = 0;  // zero loads
+  bool is_energized = true;
+
+  void add_appliance(const grid::PlanAppliance& appliance, const grid::Reading& reading) {
+    if (!is_energized) return;
+    if (is_visible(reading.value[0], reading)) {
+      ++live_count;
+    } else if (is_visible(kSmallestLoadSpread * appliance.specified_power.value_or(0).real(), reading)) {
+      ++idle_count;
+    }
+  }
+
+  void add_evidence(const SupplyEvidence& other) {
+    live_count += other.live_count;
+    dead_count += other.dead_count;
+    idle_count += other.idle_count;
+    is_energized = is_energized && other.is_energized;
+  }
+};
+
+// Returns a branch that is reported open and has an end at a vertex for which `is_selected` is true.
+template <typename Predicate>
+std::optional<Id> find_open_branch(const FeederTree& tree, std::span<const ZoneSolution> zones,
+                                   const Predicate& is_selected) {
+  for (const ZoneSolution& zone : zones) {
+    for (const grid::PlanBranch& branch : zone.plan->branches) {
+      const auto is_selected_end = [&](const grid::BranchEnd& end) {
+        return end.bus && is_selected(tree.bus_vertices[zone.zone][*end.bus]);
+      };
+      if (!branch.is_closed() && std::ranges::any_of(branch.ends, is_selected_end)) return branch.id;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<SupplyEvidence> collect_supply_evidence(const FeederTree& tree, std::span<const ZoneSolution> zones) {
+  std::vector<SupplyEvidence> evidence(tree.vertices.size());
+  for (const ZoneSolution& zone : zones) {
+    for (const grid::Reading* next = zone.readings.data(); const grid::PlanSensor& sensor : zone.plan->sensors) {
+      const grid::Reading& reading = *next++;
+      const bool is_voltage = sensor.kind == grid::SensorKind::kVoltage;
+      if (!reading.is_usable(0) || reading.origin != grid::Origin::kMeasured ||
+          !(is_voltage || sensor.kind == grid::SensorKind::kAppliancePower))
+        continue;
+      const Index bus = zone.plan->nodes[is_voltage ? sensor.object : zone.plan->appliances[sensor.object].node].bus;
+      SupplyEvidence& entry = evidence[tree.bus_vertices[zone.zone][bus]];
+      entry.is_energized = zone.plan->buses[bus].is_energized;
+      if (is_voltage) {
+        ++(reading.value[0] < kDeadVoltage ? entry.dead_count : entry.live_count);
+      } else {
+        entry.add_appliance(zone.plan->appliances[sensor.object], reading);
+      }
+    }
+  }
+  for (std::size_t vertex = evidence.size(); vertex-- > 0;) {
+    if (tree.vertices[vertex].parent != kNoIndex) evidence[tree.vertices[vertex].parent].add_evidence(evidence[vertex]);
+  }
+  return evidence;
+}
+
+// Whether a wrong switch state is more likely than `count` faulty sensors where `expected_count` are usual.
+bool exceeds_chance(int count, double expected_count) {
+  double probability = 1;
+  for (int factor = count; factor > 0; --factor) probability *= expected_count / factor;
+  return probability < kSwitchFaultProbability;
+}
+
+bool may_have_dead_bus(const ZoneSolution& zone) {
+  if (std::ranges::count(zone.circuit->bus_variables, kNoIndex) > 0) return true;
+  return std::ranges::any_of(zone.verdicts, [](const Verdict& verdict) { return verdict.is_rejected; });
+}
+
+std::optional<Suspicion> find_wrong_energization(const FeederTree& tree, std::span<const ZoneSolution> zones,
+                                                 double fault_probability) {
+  if (std::ranges::none_of(zones, may_have_dead_bus)) return std::nullopt;
+  for (Index index = 0;
+       const auto [live_count, dead_count, idle_count, is_energized] : collect_supply_evidence(tree, zones)) {
+    const FeederTree::Vertex& vertex = tree.vertices[index++];
+    if (is_energized &&
+        exceeds_chance(dead_count + std::min(idle_count, dead_count) - (kDeadToLiveRatio * live_count),
+                       fault_probability) &&
+        vertex.is_owned) {
+      return Suspicion{SuspectReason::kSwitchState,
+                       vertex.branch == nullptr ? std::nullopt : std::optional(vertex.branch->id)};
+    }
+    if (!is_energized && vertex.parent == kNoIndex && live_count > dead_count) {
+      return Suspicion{SuspectReason::kSwitchState, find_open_branch(tree, zones, [&](Index other) {
+                         return tree.vertices[other].root == vertex.root;
+                       })};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Id> find_flow_in_open_branch(std::span<const ZoneSolution> zones) {
+  for (const ZoneSolution& zone : zones) {
+    for (const grid::Reading* next = zone.readings.data(); const grid::PlanSensor& sensor : zone.plan->sensors) {
+      const grid::Reading& reading = *next++;
+      if (sensor.kind != grid::SensorKind::kBranchPower || zone.plan->branches[sensor.object].is_closed()) continue;
+      if (is_visible(reading.value[0], reading)) return zone.plan->branches[sensor.object].id;
+    }
+  }
+  return std::nullopt;
+}
+
+// The drops of a loop do not add up, and one of its branches carries no current.
+std::optional<Id> find_idle_branch_in_loop(std::span<const ZoneSolution> zones) {
+  std::optional<Id> id;
+  double smallest_ratio = 2 * kVisibleSigmaCount;
+  for (const ZoneSolution& zone : zones) {
+    for (const Verdict* verdict = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
+      if (verdict++->remaining_chi_square < kSuspectChiSquare || source.kind != RowKind::kDrop ||
+          source.branch == kNoIndex)
+        continue;
+      const VariableSolution& current = zone.variables[zone.circuit->branch_variables[source.branch]];
+      const double ratio = compute_magnitude(current.value) / current.magnitude_sigma;
+      if (ratio < smallest_ratio)
+        std::tie(smallest_ratio, id) = std::pair(ratio, zone.plan->branches[source.branch].id);
+    }
+  }
+  return id;
+}
+
+// Several rejected flows close together more likely have one cause in the model. So does a majority of rejected
+// voltages.
+bool has_rejection_cluster(std::span<const ZoneSolution> zones, double fault_probability) {
+  int flow_count = 0;
+  int rejected_flow_count = 0;
+  Index border_count = 0;
+  for (const ZoneSolution& zone : zones) {
+    int voltage_majority = 0;
+    for (const Verdict* verdict = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
+      if (source.kind == RowKind::kVoltage) {
+        voltage_majority += static_cast<int>(verdict->is_rejected) - static_cast<int>(verdict->is_used);
+      } else if (source.kind < RowKind::kInjection) {
+        ++flow_count;
+        rejected_flow_count += static_cast<int>(verdict->is_rejected);
+      } else if (source.kind == RowKind::kBoundary) {
+        border_count =
+            std::max(border_count, zone.variables[zone.circuit->branch_variables[source.branch]].contradiction_count);
+      }
+      ++verdict;
+    }
+    if (exceeds_chance(voltage_majority - 1, fault_probability)) return true;
+  }
+  const auto is_cluster = [&](int count, int candidate_count) {
+    return count > 1 && exceeds_chance(count, candidate_count * fault_probability);
+  };
+  return is_cluster(rejected_flow_count, flow_count) || is_cluster(static_cast<int>(border_count), kReadingsPerBorder);
+}
+
+}  // namespace
+
+std::optional<Suspicion> diagnose_feeder(const FeederTree& tree, std::span<const ZoneSolution> zones,
+                                         const grid::Tolerances& tolerances) {
+  const double fault_probability = tolerances[grid::Tolerance::kSensorFault];
+  if (const auto suspicion = find_wrong_energization(tree, zones, fault_probability)) return suspicion;
+  std::optional<Suspicion> suspicion;
+  if (has_rejection_cluster(zones, fault_probability)) suspicion = {SuspectReason::kResiduals};
+  for (const ZoneSolution& zone : zones) {
+    if (!(zone.linearization_distance < kNonlinearStep)) return Suspicion{SuspectReason::kLinearization};
+    for (const Verdict& verdict : zone.verdicts) {
+      if (verdict.is_overruled) return Suspicion{SuspectReason::kBorderDisagreement};
+      if (!(verdict.remaining_chi_square < kSuspectChiSquare)) suspicion = {SuspectReason::kResiduals};
+    }
+  }
+  return suspicion;
+}
+
+// A wrong state of a branch looks like an unknown injection at each of its ends.
+std::optional<Id> find_wrong_switch(const FeederTree& tree, std::span<const ZoneSolution> zones,
+                                    std::span<const double> chi_squares) {
+  if (const auto id = find_flow_in_open_branch(zones)) return id;
+  std::optional<Id> best_id;
+  double best_score = std::max(square(kVisibleSigmaCount), std::ranges::max(chi_squares) / 2);
+  for (const ZoneSolution& zone : zones) {
+    for (std::size_t index = 0; const grid::PlanBranch& branch : zone.plan->branches) {
+      const Index lower = tree.branch_vertices[zone.zone][index++];
+      if (lower != kNoIndex && tree.vertices[lower].is_owned && !tree.vertices[lower].is_in_loop) continue;
+      double score = kInfinity;
+      for (const grid::BranchEnd& end : branch.ends) {
+        const Index vertex = end.bus ? tree.bus_vertices[zone.zone][*end.bus] : kNoIndex;
+        if (vertex != kNoIndex && tree.vertices[vertex].is_owned) score = std::min(score, chi_squares[vertex]);
+      }
+      if (score > best_score) std::tie(best_score, best_id) = std::pair(score, branch.id);
+    }
+  }
+  return best_id ? best_id : find_idle_branch_in_loop(zones);
+}
+
+}  // namespace gridse::estimation

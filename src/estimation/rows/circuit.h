@@ -1,0 +1,59 @@
+#pragma once
+
+// The variables and rows of one zone. No reading changes them.
+
+#include <vector>
+
+#include "estimation/rows/row.h"
+#include "grid/plan.h"
+
+namespace gridse::estimation {
+
+// What the plan says about one row. Indices refer to the ZonePlan.
+struct RowSource {
+  RowKind kind = RowKind::kVoltage;
+  // From the sensor's convention to the row's, in which an injection is positive.
+  std::int8_t sign = 1;
+  bool has_instrument_transformer = false;
+  // For an injection, except a zero injection. Appliances without a sensor share one row.
+  std::optional<grid::ApplianceKind> appliance_kind;
+  bool is_transformer = false;
+  bool has_specified_power = false;
+  float capacity = 0;
+  float tap_step = 0;
+  Index first_term = 0;
+  Index term_count = 0;
+  Index bus = 0;
+  Index sensor = kNoIndex;
+  Index branch = kNoIndex;
+  // As an injection. For a shunt, the injection that stands for the opposite of its status.
+  Complex specified_power;
+};
+
+struct Circuit {
+  explicit Circuit(const grid::ZonePlan& plan);
+
+  std::vector<Variable> variables;
+  std::vector<Term> terms;
+  std::vector<RowSource> rows;
+  Index fragment_count = 0;
+  // kNoIndex for a bus that is not energized, and for a branch that joins no two energized buses.
+  std::vector<Index> bus_variables;
+  std::vector<Index> branch_variables;
+  // By variable: the bus of a voltage, or of a terminal's voltage.
+  std::vector<Index> variable_buses;
+};
+
+// Returns the series impedance of a closed branch, at its to end.
+inline Complex compute_series_impedance(const grid::PlanBranch& branch) {
+  return -1.0 / (branch.admittance[1][0] * branch.ratio);
+}
+
+inline bool is_transformer(const grid::PlanBranch& branch) {
+  return branch.kind >= grid::BranchKind::kTransformer || branch.ratio != 1.0;
+}
+
+// Returns the power, in pu, that `branch` can carry.
+double compute_capacity(const grid::PlanBranch& branch);
+
+}  // namespace gridse::estimation

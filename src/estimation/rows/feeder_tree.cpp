@@ -1,0 +1,127 @@
+#include "estimation/rows/feeder_tree.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "estimation/error_model/constants.h"
+#include "estimation/linear/incidence.h"
+
+namespace gridse::estimation {
+namespace {
+
+struct Edge {
+  Index neighbor = 0;
+  const grid::PlanBranch* branch = nullptr;
+  bool is_neighbor_at_to_end = false;
+};
+
+struct Bus {
+  bool is_reference = false;
+  bool is_head = false;
+  double u_rated = 0;
+  bool is_foreign = true;
+
+  // The larger one more likely supplies the other.
+  auto operator<=>(const Bus&) const = default;
+};
+
+struct Graph {
+  std::vector<Bus> buses;
+  Incidence<Edge> edges;
+  std::vector<std::vector<Index>> zone_buses;
+};
+
+Graph build_graph(const grid::FeederPlan& plan) {
+  Graph graph;
+  boost::unordered_flat_map<Id, Index> indices;
+  std::vector<std::pair<Index, Edge>> edges;
+  for (const grid::ZonePlan& zone : plan.zones) {
+    std::vector<Index>& buses = graph.zone_buses.emplace_back();
+    for (const grid::PlanBus& bus : zone.buses) {
+      const auto [entry, is_new] = indices.try_emplace(bus.id, graph.buses.size());
+      if (is_new) graph.buses.push_back({bus.is_angle_reference});
+      graph.buses[entry->second].is_foreign &= buses.size() >= zone.owned_bus_count;
+      buses.push_back(entry->second);
+    }
+    for (const grid::PlanNode& node : zone.nodes) graph.buses[buses[node.bus]].u_rated = node.u_rated;
+    for (const grid::PlanBranch& branch : zone.branches) {
+      if (!branch.is_closed() || branch.ends[0].bus == branch.ends[1].bus) continue;
+      for (std::size_t end = 0; end < 2; ++end) {
+        edges.emplace_back(buses[*branch.ends[end].bus], Edge{buses[*branch.ends[1 - end].bus], &branch, end == 0});
+        graph.buses[edges.back().first].is_head |= branch.id == plan.id;
+      }
+    }
+  }
+  graph.edges = Incidence<Edge>(graph.buses.size(), edges);
+  return graph;
+}
+
+FeederTree::Vertex create_child(const FeederTree& tree, Index parent, const Edge& edge) {
+  const Complex ratio = edge.branch->ratio;
+  const Complex impedance = compute_series_impedance(*edge.branch);
+  return {.parent = parent,
+          .root = tree.vertices[parent].root,
+          .section =
+              is_transformer(*edge.branch) ? static_cast<Index>(tree.vertices.size()) : tree.vertices[parent].section,
+          .branch = edge.branch,
+          .ratio = edge.is_neighbor_at_to_end ? 1.0 / ratio : ratio,
+          .impedance = edge.is_neighbor_at_to_end ? impedance : impedance * compute_squared_magnitude(ratio),
+          .current_factor = edge.is_neighbor_at_to_end ? -1 : std::conj(ratio)};
+}
+
+bool is_same_branch(const grid::PlanBranch* left, const grid::PlanBranch& right) {
+  return left != nullptr && left->id == right.id && left->kind == right.kind;
+}
+
+// Returns the vertex of each of the graph's buses.
+std::vector<Index> span_graph(const Graph& graph, FeederTree& tree) {
+  std::vector<Index> bus_vertices(graph.buses.size(), kNoIndex);
+  std::vector<Index> roots(graph.buses.size());
+  std::iota(roots.begin(), roots.end(), 0);
+  std::ranges::stable_sort(roots, std::greater(), [&](Index bus) -> const Bus& { return graph.buses[bus]; });
+  std::vector<Index> vertex_buses;
+  const auto add_vertex = [&](Index bus, const FeederTree::Vertex& vertex) {
+    bus_vertices[bus] = vertex_buses.size();
+    vertex_buses.push_back(bus);
+    tree.vertices.emplace_back(vertex).is_owned = !graph.buses[bus].is_foreign;
+  };
+  Index next = 0;
+  for (const Index root : roots) {
+    if (bus_vertices[root] == kNoIndex) add_vertex(root, {.root = next, .section = next});
+    for (; next < vertex_buses.size(); ++next) {
+      for (const Edge& edge : graph.edges[vertex_buses[next]]) {
+        const bool is_new = bus_vertices[edge.neighbor] == kNoIndex;
+        if (is_new) add_vertex(edge.neighbor, create_child(tree, next, edge));
+        FeederTree::Vertex& vertex = tree.vertices[next];
+        if (!vertex.is_owned || !(is_new || is_same_branch(vertex.branch, *edge.branch))) {
+          vertex.tie_variance += square(kTieFlowSigma * compute_capacity(*edge.branch));
+        }
+      }
+    }
+  }
+  return bus_vertices;
+}
+
+}  // namespace
+
+FeederTree::FeederTree(const grid::FeederPlan& plan) {
+  Graph graph = build_graph(plan);
+  const std::vector<Index> graph_vertices = span_graph(graph, *this);
+  bus_vertices = std::move(graph.zone_buses);
+  for (std::size_t zone = 0; zone < plan.zones.size(); ++zone) {
+    for (Index& bus : bus_vertices[zone]) bus = graph_vertices[bus];
+    branch_vertices.emplace_back();
+    for (const grid::PlanBranch& branch : plan.zones[zone].branches) {
+      Index& vertex = branch_vertices.back().emplace_back(kNoIndex);
+      if (!branch.is_closed()) continue;
+      Index lower = bus_vertices[zone][*branch.ends[0].bus];
+      Index upper = bus_vertices[zone][*branch.ends[1].bus];
+      if (is_same_branch(vertices[std::max(lower, upper)].branch, branch)) vertex = std::max(lower, upper);
+      for (; vertex == kNoIndex && lower != upper; lower = vertices[lower].parent) {
+        if (lower < upper) std::swap(lower, upper);
+        vertices[lower].is_in_loop = true;
+      }
+    }
+  }
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,177 @@
+#pragma once
+
+// The equations. A variable is a complex number: the voltage of a bus, or the current through the series impedance of a
+// branch. A row is a complex equation with an uncertain error: a reading, the balance of a bus, or Ohm's law.
+
+#include <array>
+#include <limits>
+#include <span>
+
+#include "estimation/linear/complex_math.h"
+#include "estimation/linear/matrix2.h"
+#include "grid/tolerances.h"
+
+namespace gridse::estimation {
+
+inline constexpr Index kNoIndex = std::numeric_limits<Index>::max();
+inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+// A terminal is a bus without an impedance to a real one. It gives an appliance, or all of a bus's, a balance of its
+// own.
+enum class VariableKind : std::uint8_t { kBusVoltage, kTerminalVoltage, kTerminalCurrent, kBranchCurrent };
+
+struct Variable {
+  Id id = 0;  // of its bus, appliance or branch
+  VariableKind kind = VariableKind::kBusVoltage;
+  std::uint8_t branch_kind = 0;
+  bool is_angle_reference = false;
+  // The zone that owns the bus has delivered a reading.
+  bool has_live_owner = false;
+  Index fragment = 0;
+
+  [[nodiscard]] bool is_voltage() const { return kind <= VariableKind::kTerminalVoltage; }
+  [[nodiscard]] std::uint32_t get_kind_code() const { return (4U * branch_kind) + static_cast<std::uint32_t>(kind); }
+  // Equal in every zone that has the variable.
+  [[nodiscard]] std::uint64_t get_key() const {
+    return (std::uint64_t{get_kind_code()} << 32U) + static_cast<std::uint32_t>(id);
+  }
+};
+
+// V is the voltage of the first term, and I the sum of coefficient * variable over the terms.
+enum class RowKind : std::uint8_t {
+  kVoltage,           // |V| and arg V
+  kPower,             // V conj(I)
+  kLocalCurrent,      // V conj(I) / |V|
+  kGlobalCurrent,     // I
+  kCurrentMagnitude,  // |I|
+  kInjection,         // V conj(I), for all currents that leave a bus
+  kBoundary,          // the same for one branch, at the end whose zone is not part of the problem
+  kDrop,              // conj(V) I = 0, whose terms are the to voltage, the from voltage and the current
+};
+
+struct Term {
+  Index variable = 0;
+  std::int8_t sign = 0;  // of a current, in the observability model
+  Complex coefficient;
+};
+
+// Each Vector2 has an entry for both components of the equation.
+struct Row {
+  Vector2 value{};
+  // If the row is good, with the tolerances of a reading. Infinite for a component that was not delivered.
+  Vector2 variance{kInfinity, kInfinity};
+  // The mean and the variance that replace those if the row is faulty, or if it is an injection without a reading.
+  Vector2 fallback{};
+  Vector2 fault_variance{};
+  double prior_odds = 0;  // of a fault
+
+  // The state of the sweeps (error_model/faults.h).
+  double fault_probability = 0;
+  Vector2 total_variance{kInfinity, kInfinity};
+  Vector2 suspected_error_squares{};
+
+  // Each tolerance adds its square times an error size to the variance. Drop rows have other shapes (get_error_shape).
+  std::array<float, 2> error_sizes{};
+  std::array<grid::Tolerance, 2> error_classes{};
+  grid::Tolerance fault_class = grid::Tolerance::kSensorFault;
+  RowKind kind = RowKind::kVoltage;
+  float capacity = 0;  // the power that its branch or bus can carry
+  Index first_term = 0;
+  Index term_count = 0;
+  // An injection that never has a sensor, and whose prior rests on a specified power.
+  bool has_soft_prior = false;
+  // The other rows of its level would reveal a fault.
+  bool is_checked = false;
+  // For a drop: voltage readings would check it if the voltage level were known.
+  bool is_bounded = false;
+  // It goes to the next level beside the factor.
+  bool is_deferred = false;
+  // A flow at a boundary that this level has rejected. The factor then says nothing about that current, so that the
+  // other side judges the sensor independently, and a wrong switch state here cannot spread.
+  bool is_disputed = false;
+
+  [[nodiscard]] bool is_balance() const { return kind == RowKind::kInjection || kind == RowKind::kBoundary; }
+  // Unlike a balance or a drop, it may be left out without leaving a variable undetermined.
+  [[nodiscard]] bool is_observation() const { return kind < RowKind::kInjection; }
+  [[nodiscard]] bool is_flow() const { return is_observation() && kind != RowKind::kVoltage; }
+  [[nodiscard]] bool is_rejected() const { return fault_probability > 0.5; }
+  [[nodiscard]] bool is_delivered(int component) const { return variance[component] < kInfinity; }
+  [[nodiscard]] bool is_weightless() const { return total_variance[0] == kInfinity && total_variance[1] == kInfinity; }
+  [[nodiscard]] bool is_phasor() const { return kind == RowKind::kVoltage && total_variance[1] < kInfinity; }
+  // The value that the solution should give.
+  [[nodiscard]] Vector2 get_target() const {
+    return is_rejected() ? fallback : Vector2{variance < kInfinity ? value : fallback};
+  }
+};
+
+struct Linearization {
+  Vector2 residual;  // target minus computed
+  Matrix2 by_sum;
+  Matrix2 by_voltage;  // other than through the sum
+
+  [[nodiscard]] Matrix2 differentiate(std::span<const Term> terms, std::size_t index) const {
+    const Matrix2 derivative = by_sum * Matrix2::create_product(to_vector(terms[index].coefficient));
+    return index == 0 ? derivative + by_voltage : derivative;
+  }
+};
+
+inline Complex sum_terms(std::span<const Term> terms, std::span<const Complex> values) {
+  Complex sum;
+  for (const Term& term : terms) sum += term.coefficient * values[term.variable];
+  return sum;
+}
+
+inline Linearization linearize_row(const Row& row, std::span<const Term> terms, std::span<const Complex> values) {
+  const Complex voltage = values[terms[0].variable];
+  const Vector2 target = row.get_target();
+  if (row.kind == RowKind::kVoltage) {
+    const double magnitude = compute_magnitude(voltage);
+    const double scale = 1 / magnitude;
+    const Complex unit = voltage * scale;
+    return {Vector2{target[0] - magnitude, row.is_delivered(1) ? wrap_angle(target[1] - compute_angle(voltage)) : 0},
+            Matrix2{},
+            {Matrix2::Entries{unit.real(), -unit.imag() * scale, unit.imag(), unit.real() * scale}}};
+  }
+  const Complex sum = sum_terms(terms, values);
+  switch (row.kind) {
+    case RowKind::kLocalCurrent: {
+      const Complex unit = normalize(voltage);
+      const Complex current = unit * std::conj(sum);
+      return {target - to_vector(current), Matrix2::create_conjugate_product(to_vector(unit)),
+              Matrix2::create_outer_product(to_vector(Complex(0, 1) * current),
+                                            to_vector(Complex(0, 1) / std::conj(voltage)))};
+    }
+    case RowKind::kGlobalCurrent:
+      return {target - to_vector(sum), Matrix2::create_identity(), Matrix2{}};
+    case RowKind::kCurrentMagnitude:
+      return {Vector2{target[0] - compute_magnitude(sum), 0},
+              Matrix2::create_outer_product(Vector2{1, 0}, to_vector(normalize(sum))), Matrix2{}};
+    case RowKind::kDrop:
+      return {target - to_vector(std::conj(voltage) * sum), Matrix2::create_product(to_vector(std::conj(voltage))),
+              Matrix2{}};
+    default:
+      return {target - to_vector(voltage * std::conj(sum)), Matrix2::create_conjugate_product(to_vector(voltage)),
+              Matrix2::create_product(to_vector(std::conj(sum)))};
+  }
+}
+
+// For a drop row: its derivative by the relative error of a line's resistance.
+inline Vector2 get_resistive_drop(const Row& row, std::span<const Term> terms, std::span<const Complex> values) {
+  const double resistance = row.error_sizes[1] > 0 ? 0 : terms[2].coefficient.real();
+  return to_vector(std::conj(values[terms[0].variable]) * values[terms[2].variable]) * resistance;
+}
+
+// Returns the covariance that row.error_classes[index] adds per squared unit. An impedance is a third as uncertain in
+// its angle as in its magnitude.
+inline Matrix2 get_error_shape(const Row& row, std::size_t index, std::span<const Term> terms,
+                               std::span<const Complex> values) {
+  const double size = row.error_sizes[index];
+  if (row.kind != RowKind::kDrop) return Matrix2::create_identity() * size;
+  const Complex voltage = values[terms[0].variable];
+  if (index == 1) return Matrix2::create_symmetric(size * square(compute_squared_magnitude(voltage)), 0, 0);
+  const Complex drop = std::conj(voltage) * terms[2].coefficient * values[terms[2].variable];
+  return Matrix2::create_outer_product(to_vector(drop), to_vector(drop) * (size * (8.0 / 9))) +
+         Matrix2::create_identity() * (compute_squared_magnitude(drop) * size * (1.0 / 9));
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,169 @@
+#include "estimation/rows/start_point.h"
+
+#include "estimation/error_model/constants.h"
+#include "estimation/median.h"
+
+namespace gridse::estimation {
+namespace {
+
+struct Gaussian {
+  Complex mean;
+  double variance = 0;
+};
+
+struct VertexState {
+  // What the subtree injects: by the rows inside it, and then with the reading of the flow above it.
+  Gaussian inner;
+  Gaussian power;
+  Gaussian reading{0, kInfinity};
+  double injection_variance = 0;  // without any reading of a flow
+  Complex voltage{1};
+  Complex current;
+};
+
+// Calls visit(row, source, zone).
+template <typename Visitor>
+void visit_rows(const FeederModel& model, std::span<Problem> problems, const Visitor& visit) {
+  for (std::size_t zone = 0; zone < problems.size(); ++zone) {
+    for (const RowSource* source = model.circuits[zone].rows.data(); Row & row : problems[zone].rows)
+      visit(row, *source++, zone);
+  }
+}
+
+void collect_powers(const FeederModel& model, std::span<Problem> problems, std::span<VertexState> states) {
+  visit_rows(model, problems, [&](const Row& row, const RowSource& source, std::size_t zone) {
+    if (source.kind == RowKind::kInjection) {
+      VertexState& state = states[model.tree.bus_vertices[zone][source.bus]];
+      state.inner.mean += to_complex(row.get_target()) - std::conj(problems[zone].get_terms(row)[0].coefficient);
+      state.injection_variance = state.inner.variance += sum_entries(row.total_variance) / 2;
+    } else if ((source.kind == RowKind::kPower || source.kind == RowKind::kLocalCurrent) && source.branch != kNoIndex) {
+      const Index vertex = model.tree.branch_vertices[zone][source.branch];
+      const double variance = sum_entries(row.total_variance) / 2;
+      if (vertex == kNoIndex || variance >= states[vertex].reading.variance) return;
+      states[vertex].reading = {
+          to_complex(vertex == model.tree.bus_vertices[zone][source.bus] ? row.value : -row.value), variance};
+    }
+  });
+}
+
+// A Kalman smoother for lossless flows, in which a reading loses its weight as it becomes visibly wrong.
+void smooth_powers(const FeederTree& tree, std::span<VertexState> states) {
+  for (std::size_t index = states.size(); index-- > 0;) {
+    const FeederTree::Vertex& vertex = tree.vertices[index];
+    VertexState& state = states[index];
+    state.inner.variance += vertex.tie_variance;
+    state.injection_variance += vertex.tie_variance;
+    state.power = state.inner;
+    if (state.reading.variance < kInfinity) {
+      const Complex error = state.reading.mean - state.inner.mean;
+      const double variance = state.inner.variance + state.reading.variance;
+      const double gain = state.inner.variance / variance /
+                          (1 + square(compute_squared_magnitude(error) / variance / square(kVisibleSigmaCount)));
+      state.power = {state.inner.mean + gain * error, (1 - gain) * state.inner.variance};
+    }
+    if (vertex.parent == kNoIndex) continue;
+    VertexState& parent = states[vertex.parent];
+    parent.inner = {parent.inner.mean + state.power.mean, parent.inner.variance + state.power.variance};
+    parent.injection_variance += state.injection_variance;
+  }
+  for (std::size_t index = 0; index < states.size(); ++index) {
+    const FeederTree::Vertex& vertex = tree.vertices[index];
+    if (vertex.parent == kNoIndex) continue;
+    const VertexState& parent = states[vertex.parent];
+    VertexState& state = states[index];
+    const double share = state.power.variance / parent.inner.variance;
+    state.power.mean += share * (parent.power.mean - parent.inner.mean);
+    state.power.variance = ((1 - share) * state.power.variance) + (square(share) * parent.power.variance);
+    const Complex source = vertex.ratio * parent.voltage;
+    state.current = std::conj(state.power.mean / source);
+    const double squared_drop = compute_squared_magnitude(vertex.impedance * state.current);
+    const double limit = square(kNonlinearStep) * compute_squared_magnitude(source);
+    if (squared_drop > limit) state.current *= std::sqrt(limit / squared_drop);
+    state.voltage = source + vertex.impedance * state.current;
+  }
+}
+
+// Fewer than three readings cannot outvote a faulty one, so they count only within the usual voltage band.
+double select_scale(std::vector<double>& squares) {
+  if (squares.size() < 3)
+    std::erase_if(squares, [](double value) { return std::abs(std::sqrt(value) - 1) > 2 * kVoltageLevelSigma; });
+  return squares.empty() ? 1 : std::sqrt(compute_median(squares));
+}
+
+// Scales and turns each tree to the median of its voltage readings.
+void fit_voltages(const FeederModel& model, std::span<Problem> problems, std::span<VertexState> states) {
+  std::vector<std::pair<Index, const Row*>> readings;
+  readings.reserve(states.size());
+  visit_rows(model, problems, [&](const Row& row, const RowSource& source, std::size_t zone) {
+    if (source.kind == RowKind::kVoltage && !row.is_weightless())
+      readings.emplace_back(model.tree.bus_vertices[zone][source.bus], &row);
+  });
+  std::vector<double> squared_scales;
+  for (Index root = 0, end = 0; root < states.size(); root = end) {
+    while (end < states.size() && model.tree.vertices[end].root == root) ++end;
+    squared_scales.clear();
+    std::vector<Complex> rotors;
+    for (const auto& [vertex, row] : readings) {
+      if (vertex < root || vertex >= end) continue;
+      squared_scales.push_back(square(row->value[0]) / compute_squared_magnitude(states[vertex].voltage));
+      if (row->is_phasor())
+        rotors.push_back(create_rotor(row->value[1]) * std::conj(normalize(states[vertex].voltage)));
+    }
+    const double scale = select_scale(squared_scales);
+    const Complex rotor = compute_median_rotor(rotors);
+    for (VertexState& state : states.subspan(root, end - root)) {
+      state.voltage *= rotor * scale;
+      state.current *= rotor / scale;
+    }
+  }
+}
+
+// The error of an impedance also acts on the part of its current that no zone knows, such as one between two ties.
+void add_flow_uncertainty(const Problem& problem, double flow_variance, Row& row) {
+  const double variance = square(problem.settings.tolerances[grid::Tolerance::kImpedance]) * row.error_sizes[0] *
+                          compute_squared_magnitude(problem.get_terms(row)[2].coefficient) *
+                          std::min(flow_variance, square(kTypicalTieFlow * row.capacity));
+  row.variance += variance;
+  row.total_variance += variance;
+}
+
+void set_zone_values(const FeederModel& model, std::size_t zone, std::span<const VertexState> states,
+                     Problem& problem) {
+  const Circuit& circuit = model.circuits[zone];
+  problem.values.reserve(circuit.variables.size());
+  for (const Index bus : circuit.variable_buses)
+    problem.values.push_back(bus == kNoIndex ? 0 : states[model.tree.bus_vertices[zone][bus]].voltage);
+  for (std::size_t branch = 0; branch < circuit.branch_variables.size(); ++branch) {
+    const Index vertex = model.tree.branch_vertices[zone][branch];
+    if (vertex == kNoIndex || circuit.branch_variables[branch] == kNoIndex) continue;
+    problem.values[circuit.branch_variables[branch]] =
+        states[vertex].current * model.tree.vertices[vertex].current_factor;
+  }
+}
+
+}  // namespace
+
+void set_start_point(const FeederModel& model, std::span<Problem> problems) {
+  std::vector<VertexState> states(model.tree.vertices.size());
+  collect_powers(model, problems, states);
+  smooth_powers(model.tree, states);
+  fit_voltages(model, problems, states);
+  for (std::size_t zone = 0; zone < problems.size(); ++zone) set_zone_values(model, zone, states, problems[zone]);
+  visit_rows(model, problems, [&](Row& row, const RowSource& source, std::size_t zone) {
+    if (source.kind < RowKind::kBoundary || source.branch == kNoIndex) return;
+    const Index vertex = model.tree.branch_vertices[zone][source.branch];
+    if (source.kind == RowKind::kDrop) {
+      if (vertex != kNoIndex) add_flow_uncertainty(problems[zone], states[vertex].power.variance, row);
+      return;
+    }
+    // What supplies the zone follows from its own rows, so a prior there would count them twice.
+    const bool is_downstream = vertex == model.tree.bus_vertices[zone][source.bus];
+    const double variance =
+        std::min(square(kTieFlowSigma * row.capacity), is_downstream ? states[vertex].injection_variance : kInfinity);
+    row.value = -problems[zone].linearize(row).residual;
+    row.total_variance = row.variance =
+        Vector2{} + variance + (square(kStartUncertainty) * sum_entries(row.value * row.value));
+  });
+}
+
+}  // namespace gridse::estimation

@@ -1,0 +1,304 @@
+#include "estimation/rows/zone_problems.h"
+
+#include <map>
+
+#include "estimation/error_model/faults.h"
+#include "estimation/error_model/load_profile.h"
+
+namespace gridse::estimation {
+namespace {
+
+using grid::ApplianceKind;
+using grid::Origin;
+using grid::Reading;
+using grid::Tolerance;
+
+// Larger values overflow the arithmetic of other zones, so even plain least squares rejects them.
+constexpr double kVoltageLimit = 10;
+constexpr double kFlowLimit = 1e7;
+// Plain least squares tests no exact row, so its floors are lower and its priors wider.
+constexpr double kPlainFloorFactor = 1e-4;
+constexpr double kPlainPriorFactor = 30;
+constexpr double kSmallestDropSigma = 1e-12;
+
+bool is_delivered(const Reading& reading) { return reading.is_usable(0) || reading.is_usable(1); }
+bool is_generator(const RowSource& source) { return source.appliance_kind == ApplianceKind::kGenerator; }
+bool is_load_or_generator(const RowSource& source) {
+  return is_generator(source) || source.appliance_kind == ApplianceKind::kLoad;
+}
+
+// A held voltage is off by what the injections have moved it since. Replaces the variance of each vertex's injection by
+// the standard deviation of the voltage drop that they all cause there.
+void compute_voltage_drifts(const FeederTree& tree, std::span<double> values) {
+  for (std::size_t index = values.size(); index-- > 0;) {
+    if (tree.vertices[index].parent != kNoIndex) values[tree.vertices[index].parent] += values[index];
+  }
+  for (std::size_t index = 0; const FeederTree::Vertex& vertex : tree.vertices) {
+    values[index] =
+        vertex.parent == kNoIndex
+            ? 0
+            : values[vertex.parent] + std::sqrt(compute_squared_magnitude(vertex.impedance) * values[index]);
+    ++index;
+  }
+}
+
+// power-grid-model takes the complex mean of the phasors at a bus, which differs from separate rows in second order.
+void average_phasors(Problem& problem) {
+  std::map<Index, std::vector<Row*>> phasors;
+  for (Row& row : problem.rows) {
+    if (row.is_phasor()) phasors[problem.get_terms(row)[0].variable].push_back(&row);
+  }
+  for (const auto& [voltage, rows] : phasors) {
+    Complex sum;
+    double precision = 0;
+    for (const Row* const row : rows) {
+      sum += create_rotor(row->value[1]) * (row->value[0] / row->variance[0]);
+      precision += 1 / row->variance[0];
+    }
+    for (Row* const row : rows) row->value = Vector2{compute_magnitude(sum) / precision, compute_angle(sum)};
+  }
+}
+
+class ProblemBuilder {
+ public:
+  ProblemBuilder(const FeederModel& model, std::span<const Reading> readings, const PassSettings& settings)
+      : model_(model),
+        readings_(readings),
+        settings_(settings),
+        floor_factor_(settings.is_plain ? kPlainFloorFactor : 1),
+        section_sizes_(kGroupsPerSection * model.tree.vertices.size()) {
+    if (!settings.is_plain) fit_profiles();
+  }
+
+  void fill_problem(std::size_t zone, Problem& problem) {
+    const Circuit& circuit = model_.circuits[zone];
+    const auto readings = model_.select_readings(readings_, zone);
+    problem.settings = settings_;
+    problem.variables = circuit.variables;
+    problem.fragments.resize(circuit.fragment_count);
+    problem.rows.reserve(circuit.rows.size());
+    const Index live_bus_count =
+        std::ranges::any_of(readings, is_delivered) ? model_.plan->zones[zone].owned_bus_count : 0;
+    for (std::size_t index = 0; Variable & variable : problem.variables)
+      variable.has_live_owner = circuit.variable_buses[index++] < live_bus_count;
+    const Reading absent;
+    for (const RowSource& source : circuit.rows) {
+      Row& row = problem.rows.emplace_back();
+      row.kind = source.kind;
+      row.capacity = source.capacity;
+      row.first_term = source.first_term;
+      row.term_count = source.term_count;
+      const Reading& reading = source.sensor == kNoIndex ? absent : readings[source.sensor];
+      if (row.kind == RowKind::kDrop) {
+        fill_drop(source, problem.get_terms(row)[2].coefficient, row);
+      } else if (row.kind == RowKind::kInjection) {
+        fill_injection(source, reading, model_.tree.bus_vertices[zone][source.bus], row);
+      } else if (row.kind == RowKind::kVoltage && reading.is_usable(0)) {
+        fill_voltage(source, reading, problem.fragments[problem.get_fragment(row)], row);
+        if (reading.origin == Origin::kHeld)
+          share_error(row, model_.tree.bus_vertices[zone][source.bus], kHeldVoltages, 1);
+      } else if (row.kind != RowKind::kVoltage && is_delivered(reading)) {
+        fill_flow(source, reading, row);
+      }
+    }
+  }
+
+  // An error that the injections of a section share would join all their rows. Each row gets its part of the variance
+  // of their sum instead, which is exact for that sum and too large for their differences.
+  void add_common_errors() const {
+    std::vector<double> drifts;
+    for (const auto [row, vertex, group, size] : shared_rows_) {
+      const double product = size * section_sizes_[get_section_index(vertex, group)];
+      if (group <= kSubstitutedGenerators) {
+        add_tolerance(1, group == kSubstitutedLoads ? Tolerance::kCommonLoad : Tolerance::kCommonGeneration, product,
+                      *row);
+        drifts.resize(model_.tree.vertices.size());
+        drifts[vertex] += std::min(row->variance[0], row->variance[1]);
+      } else if (group <= kMissingGenerators) {
+        row->fault_variance += square(profiles_[group - kMissingLoads].level_sigma) * product;
+      }
+      reset_row(*row);
+    }
+    if (drifts.empty() || settings_.is_plain) return;
+    compute_voltage_drifts(model_.tree, drifts);
+    for (const auto [row, vertex, group, size] : shared_rows_) {
+      if (group == kHeldVoltages)
+        row->variance += square(drifts[vertex]) * section_sizes_[get_section_index(vertex, group)];
+    }
+  }
+
+ private:
+  // The rows of one section that err together.
+  enum Group : std::size_t {
+    kSubstitutedLoads,
+    kSubstitutedGenerators,
+    kMissingLoads,
+    kMissingGenerators,
+    kHeldVoltages,
+    kGroupsPerSection
+  };
+
+  struct SharedRow {
+    Row* row;
+    Index vertex;
+    std::size_t group;
+
+    double size;
+  };
+
+  void fit_profiles() {
+    thread_local std::array<std::vector<Complex>, 2> storage;
+    auto& ratios = storage;
+    for (auto& list : ratios) list.clear();
+    for (std::size_t zone = 0; zone < model_.circuits.size(); ++zone) {
+      const auto readings = model_.select_readings(readings_, zone);
+      for (const RowSource& source : model_.circuits[zone].rows) {
+        if (source.sensor == kNoIndex || !source.has_specified_power) continue;
+        const Reading& reading = readings[source.sensor];
+        if (!reading.is_usable(0) || reading.origin == Origin::kPseudo) continue;
+        const Complex specified = source.specified_power * static_cast<double>(source.sign);
+        const Complex ratio = reading.is_usable(1) ? Complex(reading.value[0], reading.value[1]) / specified
+                                                   : reading.value[0] / specified.real();
+        if (std::isfinite(compute_squared_magnitude(ratio))) ratios[is_generator(source) ? 1 : 0].push_back(ratio);
+      }
+    }
+    profiles_ = {fit_load_profile(ratios[0]), fit_load_profile(ratios[1])};
+  }
+
+  [[nodiscard]] std::size_t get_section_index(Index vertex, std::size_t group) const {
+    return (kGroupsPerSection * model_.tree.vertices[vertex].section) + group;
+  }
+
+  void share_error(Row& row, Index vertex, std::size_t group, double size) {
+    shared_rows_.push_back({&row, vertex, group, size});
+    section_sizes_[get_section_index(vertex, group)] += size;
+  }
+
+  void add_tolerance(std::size_t index, Tolerance tolerance, double size, Row& row) const {
+    row.error_classes[index] = tolerance;
+    row.error_sizes[index] = static_cast<float>(size);
+    row.variance += square(settings_.tolerances[tolerance]) * size;
+  }
+
+  void set_fault_class(Tolerance tolerance, Row& row) const {
+    row.fault_class = tolerance;
+    row.prior_odds = settings_.tolerances[tolerance];
+  }
+
+  void set_reading(const RowSource& source, const Reading& reading, double scale, Row& row) const {
+    for (int component = 0; component < 2; ++component) {
+      if (!reading.is_usable(component)) continue;
+      row.value[component] = std::clamp(source.sign * reading.value[component], -kFlowLimit, kFlowLimit);
+      row.variance[component] =
+          std::clamp(reading.variance[component], square(floor_factor_ * kReadingFloor * scale), square(kFlowLimit));
+    }
+    row.fallback = row.value;
+    set_fault_class(Tolerance::kSensorFault, row);
+    if (reading.origin == Origin::kPseudo) row.prior_odds = 0;
+  }
+
+  void fill_voltage(const RowSource& source, const Reading& reading, Fragment& fragment, Row& row) const {
+    set_reading(source, reading, 1, row);
+    row.fault_variance = square(kVoltageFaultSize) + Vector2{square(row.value[0] - 1), 0};
+    if (source.has_instrument_transformer) add_tolerance(0, Tolerance::kInstrument, 1, row);
+
+    if (reading.origin == Origin::kHeld) add_tolerance(1, Tolerance::kHeldVoltage, 1, row);
+    if (row.value[0] < kDeadVoltage || row.value[0] > (settings_.is_plain ? kVoltageLimit : kHighestVoltage)) {
+      row.prior_odds = kInfinity;
+    } else {
+      fragment.has_voltage_reading = true;
+      fragment.has_phasor |= row.is_delivered(1);
+    }
+    reset_row(row);
+  }
+
+  // Returns the square of the sensor's range.
+  double set_power_reading(const RowSource& source, const Reading& reading, Row& row) const {
+    set_reading(source, reading, row.capacity, row);
+    const double squared_size = sum_entries(row.value * row.value);
+    const double squared_range = squared_size + (square(kSensorRange) * std::min(row.variance[0], row.variance[1]));
+    if (squared_size >= square(kFlowLimit)) row.prior_odds = kInfinity;
+    if (source.has_instrument_transformer) add_tolerance(0, Tolerance::kInstrument, squared_size, row);
+    return squared_range;
+  }
+
+  void fill_flow(const RowSource& source, const Reading& reading, Row& row) const {
+    if (row.kind != RowKind::kPower && std::isnan(reading.value[1])) row.kind = RowKind::kCurrentMagnitude;
+    row.fault_variance += set_power_reading(source, reading, row);
+    if (reading.origin == Origin::kHeld)
+      add_tolerance(1, Tolerance::kHeldPower, sum_entries(row.value * row.value), row);
+    reset_row(row);
+  }
+
+  void fill_appliance(const RowSource& source, const Reading& reading, Index vertex, Row& row) {
+    const double squared_capacity = square(row.capacity * (settings_.is_plain ? kPlainPriorFactor : 1));
+    const double squared_range = is_delivered(reading) ? set_power_reading(source, reading, row) : kInfinity;
+    const LoadProfile& profile = profiles_[is_generator(source) ? 1 : 0];
+    const bool has_rating =
+        source.has_specified_power && profile.is_usable &&
+        compute_squared_magnitude(source.specified_power) < square(kArbitraryLoadRatio) * squared_capacity;
+    const double squared_size =
+        has_rating ? compute_squared_magnitude(source.specified_power) : sum_entries(row.value * row.value);
+    const double prior_variance = has_rating ? square(profile.spread) * squared_size : squared_capacity;
+    row.fallback = has_rating ? to_vector(source.specified_power) * profile.level : Vector2{};
+    row.fault_variance += has_rating || settings_.is_plain ? prior_variance : std::min(squared_capacity, squared_range);
+    row.has_soft_prior = has_rating && source.sensor == kNoIndex;
+    // Good readings far from the prior are rare, but much less so than in a normal distribution.
+    const double plausible_variance = has_rating ? prior_variance : squared_capacity / square(kVisibleSigmaCount);
+    const Vector2 distance = row.variance < kInfinity ? row.value - row.fallback : Vector2{};
+    row.prior_odds *= square(1 + (sum_entries(distance * distance / (plausible_variance + row.variance)) / 8));
+    if (!is_load_or_generator(source) || (is_delivered(reading) && reading.origin == Origin::kMeasured)) return;
+    if (reading.origin == Origin::kHeld) add_tolerance(0, Tolerance::kHeldPower, squared_size, row);
+    share_error(row, vertex,
+                (is_delivered(reading) ? kSubstitutedLoads : kMissingLoads) + (is_generator(source) ? 1 : 0),
+                std::sqrt(squared_size));
+  }
+
+  void fill_injection(const RowSource& source, const Reading& reading, Index vertex, Row& row) {
+    if (source.appliance_kind.value_or(ApplianceKind::kShunt) != ApplianceKind::kShunt) {
+      fill_appliance(source, reading, vertex, row);
+    } else {
+      row.variance = Vector2{} + square(floor_factor_ * kBalanceFloor * row.capacity);
+      row.fallback = to_vector(source.specified_power);
+      row.fault_variance = square(kShuntPowerSpread) * row.fallback * row.fallback + row.variance;
+      if (source.appliance_kind) set_fault_class(Tolerance::kShuntFault, row);
+    }
+    reset_row(row);
+  }
+
+  void fill_drop(const RowSource& source, Complex impedance, Row& row) const {
+    row.variance = Vector2{} + square(kSmallestDropSigma) +
+                   (square(floor_factor_ * kDropFloor * row.capacity) * compute_squared_magnitude(impedance));
+    row.error_classes = {Tolerance::kImpedance, source.is_transformer ? Tolerance::kRatio : Tolerance::kResistance};
+    row.error_sizes = source.is_transformer ? std::array<float, 2>{square(kTransformerImpedanceShare), 1}
+                                            : std::array<float, 2>{1, 0};
+    row.fault_variance[0] = square(source.tap_step);
+    if (source.tap_step != 0) set_fault_class(Tolerance::kTapFault, row);
+    reset_row(row);
+  }
+
+  const FeederModel& model_;
+  std::span<const Reading> readings_;
+  const PassSettings& settings_;
+  double floor_factor_;
+  std::array<LoadProfile, 2> profiles_;  // of loads and of generators
+  std::vector<double> section_sizes_;
+  std::vector<SharedRow> shared_rows_;
+};
+
+}  // namespace
+
+std::vector<Problem> build_zone_problems(const std::shared_ptr<const FeederModel>& model,
+                                         std::span<const Reading> readings, const PassSettings& settings) {
+  ProblemBuilder builder(*model, readings, settings);
+  std::vector<Problem> problems(model->circuits.size());
+  for (std::size_t zone = 0; zone < problems.size(); ++zone) {
+    problems[zone].terms = {model, &model->circuits[zone].terms};
+    builder.fill_problem(zone, problems[zone]);
+    if (settings.is_plain) average_phasors(problems[zone]);
+  }
+  builder.add_common_errors();
+  return problems;
+}
+
+}  // namespace gridse::estimation
