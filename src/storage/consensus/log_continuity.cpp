@@ -87,6 +87,12 @@ bool LogContinuity::verify_log(const protocol::LogSummary& log) {
   return true;
 }
 
+void LogContinuity::check_files() const {
+  if (read_identity() != identity_) {
+    throw std::runtime_error("the files in " + options_.data_directory.string() + " have been replaced");
+  }
+}
+
 void LogContinuity::record_progress(std::uint64_t term, std::uint64_t index) {
   try {
     if (identity_.empty()) {

@@ -22,6 +22,8 @@ class LogContinuity {
   // Returns whether `log` is current. If so, its exact end becomes the least that a later call accepts. Call only while
   // etcd is stopped.
   bool verify_log(const protocol::LogSummary& log);
+  // Throws std::runtime_error if the files have been replaced since verify_log accepted them.
+  void check_files() const;
   // Declares the log current, as long as it reaches `term` and `index`. On an I/O error it is not current.
   void record_progress(std::uint64_t term, std::uint64_t index);
   // The log is not current until the next record_progress, even after a power loss. Throws std::system_error.

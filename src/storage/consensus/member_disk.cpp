@@ -50,11 +50,11 @@ LogSummary MemberDisk::summarize_log() const {
 void MemberDisk::prepare_log(const LogSummary& log, const LogTarget& target) {
   switch (choose_log_action(log, target)) {
     case LogAction::kKeep:
-      raise_log_term(get_etcd_directory(), target.minimum_term);
+      raise_log_term(get_etcd_directory(), log, target.minimum_term);
       return;
     case LogAction::kChangeHistory:
       // The term comes first, so that no log has a fork's cluster ID with a term from before the fork.
-      raise_log_term(get_etcd_directory(), target.minimum_term);
+      raise_log_term(get_etcd_directory(), log, target.minimum_term);
       change_log_history(get_etcd_directory(), target.history, target.member_id);
       return;
     case LogAction::kDelete:

@@ -52,6 +52,8 @@ void MemberRun::start_etcd() {
       disk_.prepare_log(order_.log, order_.target);
     } else if (order_.kind == Kind::kBootstrap) {
       disk_.delete_log();  // On a log without entries, etcd would ignore the initial cluster.
+    } else {
+      continuity_.check_files();
     }
     if (order_.kind == Kind::kRejoin) {
       continuity_.record_progress(order_.target.minimum_term, 0);

@@ -52,22 +52,18 @@ void replace_log(const fs::path& etcd_directory, const std::function<void(const 
 
 }  // namespace
 
-void raise_log_term(const fs::path& etcd_directory, std::uint64_t minimum_term) {
+void raise_log_term(const fs::path& etcd_directory, const protocol::LogSummary& log, std::uint64_t minimum_term) {
   const std::vector<fs::path> paths = list_files(get_wal_directory(etcd_directory), ".wal");
   if (paths.empty()) {
     throw std::runtime_error("the log in " + etcd_directory.string() + " has been deleted");
   }
-  wal::State state;  // etcd repeats it at the start of each file.
-  WalEnd end = read_wal_file(paths.back(), [&state](const wal::Record& record) {
-    if (record.type() == wal::Record::STATE) {
-      state = parse_record_data<wal::State>(record);
-    }
-  });
-  if (state.term() >= minimum_term) {
-    sync_path(paths.back());
+  if (log.term() >= minimum_term) {
     return;
   }
+  WalEnd end = read_wal_file(paths.back(), [](const wal::Record&) {});
+  wal::State state;
   state.set_term(minimum_term);
+  state.set_commit_index(log.committed_index());
   const std::string bytes = encode_wal_record(wal::Record::STATE, state.SerializeAsString(), end.checksum);
   // The rest of a torn record may follow. Zeros mark the end of the log, and let a torn write be recognized.
   overwrite_durably(paths.back(), end.file_offset, std::string(bytes.size() + sizeof(std::uint64_t), '\0'));

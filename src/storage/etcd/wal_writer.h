@@ -11,7 +11,8 @@
 namespace gridse::storage {
 
 // Afterwards the member ignores leaders and candidates of terms below `minimum_term`.
-void raise_log_term(const std::filesystem::path& etcd_directory, std::uint64_t minimum_term);
+void raise_log_term(const std::filesystem::path& etcd_directory, const protocol::LogSummary& log,
+                    std::uint64_t minimum_term);
 
 // Creates a log without entries where there is none. etcd then learns its peers from the leader.
 void create_empty_log(const std::filesystem::path& etcd_directory, const protocol::LogHistory& history,

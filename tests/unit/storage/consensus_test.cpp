@@ -31,7 +31,13 @@ enum class DiskFault { kEmpty, kOld, kCorruptLog, kCorruptDatabase, kCorruptValu
 
 class ConsensusTest : public testing::Test {
  protected:
-  explicit ConsensusTest(int member_count = 3) : cluster_(member_count) {}
+  explicit ConsensusTest(int member_count = 3) : member_count_(member_count), cluster_(member_count) {}
+
+  [[nodiscard]] Members list_members() const {
+    Members members(member_count_);
+    std::iota(members.begin(), members.end(), 0);
+    return members;
+  }
 
   void start_members(const Members& members) {
     std::ranges::for_each(members, [this](int index) { cluster_.start_member(index); });
@@ -146,6 +152,7 @@ exec '{}/libexec/etcd' "$@"
     cluster_.run_until([] { return false; }, 300ms);
   }
 
+  int member_count_;
   EtcdCluster cluster_;
   EtcdClient client_{cluster_.get_loop(), cluster_.get_client_options()};
   std::map<std::string, std::string> acknowledged_values_;
@@ -352,6 +359,18 @@ TEST_F(ConsensusTest, DiskThatIsRestoredWithoutARebootDoesNotResume) {
   expect_acknowledged_values();
 }
 
+TEST_F(ConsensusTest, DiskThatIsLostWhileItsMemberWaitsDoesNotResume) {
+  start_and_wait({0, 1, 2});
+  cluster_.kill_process(2);
+  write_keys(1);
+  cluster_.kill_process(1);
+  kill_members({0});
+  start_members({1});
+  inject_fault(1, DiskFault::kEmpty);
+  start_members({2});
+  EXPECT_FALSE(accepts_writes());
+}
+
 TEST_F(ConsensusTest, TwoOfThreeResumeAfterARebootIfDisksAreNeverRestored) {
   cluster_.set_disks_never_restored();
   start_and_wait({0, 1, 2});
@@ -432,8 +451,7 @@ class ColdStartTest : public testing::WithParamInterface<std::tuple<int, DiskFau
 
 // Only members 0, 1 and 2 have the last writes. The first stays down, and the second has a faulty disk.
 TEST_P(ColdStartTest, RecoversWithoutOneMemberAndWithOneFaultyDisk) {
-  Members members(std::get<int>(GetParam()));
-  std::iota(members.begin(), members.end(), 0);
+  const Members members = list_members();
   start_members(members);
   wait_until_voting(members);
   back_up_disk(1);
@@ -451,20 +469,26 @@ TEST_P(ColdStartTest, RecoversWithoutOneMemberAndWithOneFaultyDisk) {
 INSTANTIATE_TEST_SUITE_P(FourAndFiveMembers, ColdStartTest,
                          testing::Combine(testing::Values(4, 5), testing::Values(DiskFault::kEmpty, DiskFault::kOld)));
 
+class RandomCrashTest : public testing::WithParamInterface<int>, public ConsensusTest {
+ protected:
+  RandomCrashTest() : ConsensusTest(GetParam()) {}
+};
+
 // --gtest_shuffle --gtest_repeat=N runs other histories.
-TEST_F(ConsensusTest, RandomCrashesDuringRecoveryLoseNothing) {
+TEST_P(RandomCrashTest, RandomCrashesDuringRecoveryLoseNothing) {
   std::mt19937 random_generator(GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0);
-  start_and_wait({0, 1, 2});
-  for (int index = 0; index < 3; ++index) {
+  start_members(list_members());
+  wait_until_voting(list_members());
+  for (int index = 0; index < GetParam(); ++index) {
     back_up_disk(index);
   }
   for (int round = 0; round < 4; ++round) {
     write_keys(5);
     const auto faulty_step = random_generator() % 4;
     for (unsigned step = 0; step < 4; ++step) {
-      Members members{0, 1, 2};
+      Members members = list_members();
       std::ranges::shuffle(members, random_generator);
-      members.resize(1 + random_generator() % 3);
+      members.resize(1 + random_generator() % members.size());
       kill_members(members);
       if (step == 0 && members.size() == 1) {
         write_keys(5);
@@ -475,10 +499,12 @@ TEST_F(ConsensusTest, RandomCrashesDuringRecoveryLoseNothing) {
       start_members(members);
       cluster_.run_until([] { return false; }, 1ms * (random_generator() % 700));
     }
-    wait_until_voting({0, 1, 2});
+    wait_until_voting(list_members());
     expect_acknowledged_values();
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(ThreeAndFiveMembers, RandomCrashTest, testing::Values(3, 5));
 
 }  // namespace
 }  // namespace gridse::storage

@@ -48,7 +48,9 @@ class EtcdCluster::Node final : public protocol::Environment {
     });
   }
 
-  [[nodiscard]] std::int64_t get_wall_time_ms() const override { throw_unsupported(); }
+  [[nodiscard]] std::int64_t get_wall_time_ms() const override {
+    return std::chrono::system_clock::now().time_since_epoch() / protocol::Duration(1);
+  }
   [[nodiscard]] protocol::Duration get_monotonic_time() const override { throw_unsupported(); }
   void set_timer(protocol::Duration, protocol::Callback) override { throw_unsupported(); }
   void run_compute_task(protocol::Callback, protocol::Callback) override { throw_unsupported(); }
