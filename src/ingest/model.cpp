@@ -1,5 +1,7 @@
 #include "ingest/model.h"
 
+#include <algorithm>
+
 #include "common/error_context.h"
 #include "common/parse_number.h"
 #include "ingest/mqtt/connection.h"
