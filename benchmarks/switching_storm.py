@@ -44,8 +44,8 @@ class Report:
     status: int
     effective_time_ms: int = 0
     due_time_ms: float = 0
-    # Until the reply, or over MQTT until the first version that has this report or a later one. None if it failed.
-    latency_ms: float | None = None
+    # Until the reply, or over MQTT until its version's recorded_time_ms. None if it needs no version.
+    latency_ms: float | None = float("inf")
 
 
 def list_switches(network_file: Path) -> list[list[Switch]]:
@@ -162,12 +162,12 @@ def set_latencies_from_log(reports: list[Report], changes: list[Any]) -> None:
     for report in reports:
         entries = logged[report.switch[1][-1]]
         if final_statuses[report.switch] == (entries[-1][1] if entries else 1):
-            times_ms = (
-                change["recorded_time_ms"]
+            latencies = (
+                change["recorded_time_ms"] - report.due_time_ms
                 for change, _ in entries
                 if change["effective_time_ms"] == report.effective_time_ms
             )
-            report.latency_ms = next(times_ms, report.due_time_ms) - report.due_time_ms
+            report.latency_ms = next(latencies, None)
 
 
 def write_telemetry_files(directory: Path, reports: list[Report], port: int) -> Path:
@@ -245,7 +245,7 @@ def run_storm(options: argparse.Namespace, directory: Path, processes: contextli
     changes = read_changes(cluster)
     if options.mqtt:
         set_latencies_from_log(reports, changes)
-    latencies = sorted(float("inf") if report.latency_ms is None else report.latency_ms for report in reports)
+    latencies = sorted(report.latency_ms for report in reports if report.latency_ms is not None)
     failed_count = latencies.count(float("inf"))
     print(f"reports: {len(reports)}, failed {failed_count}, versions {len(changes)}")
     p50, p99 = (latencies[len(latencies) * percent // 100] for percent in (50, 99))

@@ -256,7 +256,7 @@ paths:
         default: *problem
     get:
       operationId: listTopologyChanges
-      summary: Up to 1,000 changes after a version
+      summary: Up to 1,000 changes after a version, or about 1 MiB of them
       parameters:
         - {name: after, in: query, schema: {type: integer, default: 1}}
       responses:
@@ -665,6 +665,10 @@ components:
         snapshot_id: *snapshot_id
         status: {const: skipped}
         reason: {type: string}
+        too_late_for: &too_late_for
+          type: object
+          description: The earlier snapshots that lack a change which was reported late
+          properties: {first_snapshot_id: *snapshot_id, last_snapshot_id: *snapshot_id}
 
     Publication:
       type: object
@@ -675,6 +679,7 @@ components:
         status: {enum: [published, expired], description: Only an event can have the status `expired`}
         missing_streams: &strings {$ref: "#/components/schemas/Strings"}
         conflicting_streams: *strings
+        too_late_for: *too_late_for
 
     Zone:
       type: object
@@ -807,9 +812,7 @@ components:
           type: object
           description: By name (tolerances.md). In a list of versions, only in those that set them
           additionalProperties: {type: number}
-        too_late_for:
-          type: object
-          properties: {first_snapshot_id: *snapshot_id, last_snapshot_id: *snapshot_id}
+        too_late_for: *too_late_for
 
     ModelDifference:
       type: object

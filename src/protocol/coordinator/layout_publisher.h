@@ -5,7 +5,7 @@
 //
 // New plans expire with a snapshot that is one to two renewal intervals ahead, and no later snapshot may use them.
 // Those that are still in use half an interval before that are stored again. So a plan outlives the last estimate that
-// uses it by at most two intervals (journal/switching-storms.md).
+// uses it by at most 2.5 intervals (journal/switching-storms.md).
 
 #include "protocol/coordinator/planner_driver.h"
 

@@ -5,7 +5,7 @@ import tarfile
 
 import pytest
 
-from .release_fixture import FIXTURE_DIRECTORY, PRESET, compute_response_digest, run_cluster
+from .release_fixture import CHANGE_COUNT, FIXTURE_DIRECTORY, PRESET, compute_response_digest, run_cluster
 from .test_watch_and_export import check_case
 
 
@@ -34,3 +34,24 @@ def test_model_of_the_first_release_is_compiled_again(gridse_binary, run_gridse,
         assert cluster.read_estimate("latest").json()["topology_version"] >= upgraded["topology_version"]
         run_gridse("export", *access, "--snapshot=latest", "--output", tmp_path / "case")
     check_case(run_gridse, tmp_path / "case")
+
+
+def test_topology_log_of_format_1_continues_and_recognizes_its_requests(gridse_binary, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "0.1.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        changes = cluster.send_request("GET", "/v1/topology/changes").json()["changes"]
+        (archived,) = (change for change in changes if change["request_id"] == "fixture-0")
+        repeated, new = (
+            cluster.send_request(
+                "POST", "/v1/topology/changes", json={"request_id": request_id, "update": archived["update"]}
+            ).json()
+            for request_id in ("fixture-0", "new")
+        )
+        assert repeated == archived
+        assert new["topology_version"] > changes[-1]["topology_version"] > CHANGE_COUNT
+        old_zones, new_zones = (
+            cluster.send_request("GET", f"/v1/topology/{change['topology_version']}").json()["zones"]
+            for change in (archived, new)
+        )
+        assert new_zones == old_zones

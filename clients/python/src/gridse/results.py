@@ -25,13 +25,17 @@ class _Record:
 
 @dataclass(frozen=True, eq=False)
 class Estimate(_Record):
-    """A published snapshot. Each table is indexed by `id`, and has NaN where a value is not known."""
+    """A published snapshot. Each table is indexed by `id`, and has NaN where a value is not known.
+
+    `too_late_for` has the first and last earlier snapshot that lack a change which was reported late.
+    """
 
     snapshot_id: int
     topology_version: int
     missing_streams: list[str]
     conflicting_streams: list[str]
     tables: dict[str, pd.DataFrame] = field(repr=False)
+    too_late_for: dict[str, int] | None = None
 
     @property
     def buses(self) -> pd.DataFrame:
@@ -44,10 +48,11 @@ class Estimate(_Record):
 
 @dataclass(frozen=True)
 class Skip(_Record):
-    """A snapshot that has no estimate."""
+    """A snapshot that has no estimate. `too_late_for` is as in Estimate."""
 
     snapshot_id: int
     reason: str
+    too_late_for: dict[str, int] | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True)
