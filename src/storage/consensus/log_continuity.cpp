@@ -73,18 +73,16 @@ bool LogContinuity::verify_log(const protocol::LogSummary& log) {
     return false;
   }
   std::istringstream record(BootRecordFile(options_.boot_record_path, O_RDONLY).read_record());
-  if (record.view().empty()) {
-    return options_.are_disks_never_restored;
-  }
   std::string identity;
   std::uint64_t term = 0;
   std::uint64_t index = 0;
-  if (!(record >> identity >> term >> index) || identity != read_identity() || log.term() < term ||
-      log.last_index() < index) {
-    return false;
+  const bool is_current = record >> identity >> term >> index
+                              ? identity == read_identity() && log.term() >= term && log.last_index() >= index
+                              : options_.are_disks_never_restored;
+  if (is_current) {
+    record_progress(log.term(), log.last_index());
   }
-  record_progress(log.term(), log.last_index());
-  return true;
+  return is_current;
 }
 
 void LogContinuity::check_files() const {
