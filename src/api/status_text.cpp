@@ -2,8 +2,6 @@
 
 #include <fmt/chrono.h>
 
-#include "api/stream_status.h"
-
 namespace gridse::api {
 namespace {
 
@@ -79,11 +77,6 @@ std::string format_status_text(const Json& status) {
   add_line("Health", status.at("healthy") ? "healthy" : "DEGRADED");
   for (const Json& problem : status.at("problems")) {
     add_line("Problem", problem);
-  }
-  if (status.contains("streams")) {
-    for (const std::string& warning : list_stream_warnings(status["streams"])) {
-      add_line("Warning", warning);
-    }
   }
   for (const Json& warning : status.value("warnings", Json::array())) {
     add_line("Warning", warning);

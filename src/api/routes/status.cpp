@@ -173,6 +173,7 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
     json["published_snapshot_id"] = commit->record.last_publication().snapshot_id();
   }
   if (std::optional<Json> streams = describe_streams(status)) {
+    std::ranges::move(list_stream_warnings(*streams), std::back_inserter(json["warnings"]));
     json["streams"] = std::move(*streams);
   }
   json["redundancy"] = describe_redundancy(status);

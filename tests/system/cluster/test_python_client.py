@@ -13,6 +13,8 @@ import pytest
 from gridse.frames import encode_frame
 from power_grid_model import ComponentType, initialize_array
 
+from gridse_check.reference.dataset import write_dataset
+
 from .harness import TIMEOUT_S, wait_until
 
 PERIOD_MS = 1000
@@ -205,3 +207,13 @@ def test_table_with_several_origins_becomes_one_block_for_each():
     measured_block = struct.pack("<HHII2i2d", 0, 0, 2, 1, 1, 3, 10, 30)
     pseudo_block = struct.pack("<HHIIid", 0, 2, 1, 1, 2, 20)
     assert frame == struct.pack("<4sII", b"GSEF", 1, 2) + measured_block + pseudo_block
+
+
+def test_bus_of_a_rated_load_without_a_reading_is_inferred(start_cluster, tmp_path):
+    rated_load = ELEMENTS["sym_load"][0] | {"p_specified": 1e5, "q_specified": 2e4}
+    write_dataset(tmp_path / "network.json", ELEMENTS | {"sym_load": [rated_load]})
+    cluster = start_cluster("--period-ms", PERIOD_MS, "--workers", 2, network=tmp_path / "network.json")
+    with gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=TIMEOUT_S) as client:
+        buses = publish_frame(client, {"sym_voltage_sensor": {"id": [6], "u_measured": [1e4]}}).buses
+    assert buses.status.to_dict() == {1: "estimated", 2: "inferred"}
+    assert buses.u_pu[2] == pytest.approx(1, abs=1e-3)

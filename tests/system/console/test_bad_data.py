@@ -125,7 +125,7 @@ def test_bad_sensors_have_one_row_each_a_stable_order_and_a_filter(console):
     residuals = {first_id: 10, second_id: 20}
 
     def replace_readings(document):
-        reading = document["rejected"][0]
+        reading = {"zone_id": 0, "measured": 9e4, "expected": 5e4}
         document["rejected"] = [
             reading | {"id": sensor_id, "quantity": quantity, "normalized_residual": residual}
             for sensor_id, residual in residuals.items()
