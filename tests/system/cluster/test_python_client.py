@@ -75,7 +75,10 @@ def test_results_equal_the_json_responses(cluster, client):
     assert estimate.buses.reset_index().astype(object).replace({np.nan: None}).to_dict("list") == expected["buses"]
     assert estimate.buses.u_pu[1] == pytest.approx(1.02)
     assert list(client.get_latest_estimate(bus=np.array([2])).buses.index) == [2]
-    assert client.get_latest_estimate("flows").tables["branches"].loading[3] == pytest.approx(0.5)
+    branches = client.get_latest_estimate("flows").tables["branches"]
+    expected_branches = cluster.send_request("GET", "/v1/estimates/latest/flows").json()["branches"]
+    assert list(branches.loading) == expected_branches["loading"]
+    assert branches.loading[3] == pytest.approx(0.5, abs=1e-4)  # 1% of its standard deviation
     assert list(client.get_latest_estimate("inputs").tables["readings"].index) == [6, 7, 7, 8, 8]
     assert client.get_latest_estimate("sensors").tables["rejected"].empty
     history = client.get_history(2, estimate.snapshot_id, estimate.snapshot_id)
