@@ -24,7 +24,7 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
   monitor_.record_message(source, arrival_time_ms);
   Arrival arrival{source, message, group, arrival_time_ms};
   if (const auto* options = std::get_if<mqtt::ClientOptions>(&model_.config.sources[source].options)) {
-    arrival.metadata.emplace(message, group, *options);
+    arrival.metadata.emplace(message, *options);
   }
 
   std::vector<SwitchReport> reports;
@@ -76,13 +76,14 @@ void Collector::confirm_unchanged_values(const Arrival& arrival) {
   }
 }
 
-std::vector<Collector::Match> Collector::match_samples(const Arrival& arrival) {
-  const auto& [source, message, group, arrival_time_ms, metadata] = arrival;
+std::vector<Collector::Match> Collector::match_samples(Arrival& arrival) {
+  auto& [source, message, group, arrival_time_ms, metadata] = arrival;
   std::vector<Match> matches;
   matches.reserve(message.samples.size());
   for (const Sample& sample : message.samples) {
     const auto entry = group.points_by_key.find(sample.key);
     if (entry == group.points_by_key.end()) {
+      if (metadata) metadata->add_unmapped_sample(sample);
       if (handlers_.on_unmapped_sample) handlers_.on_unmapped_sample(source, message.group, sample);
       continue;
     }
@@ -90,6 +91,8 @@ std::vector<Collector::Match> Collector::match_samples(const Arrival& arrival) {
     // A message's points are scattered over the map, and each would otherwise stall on its own cache miss.
     __builtin_prefetch(&model_.map.points[entry->second].kind);
     __builtin_prefetch(&model_.map.points[entry->second].pseudo);
+    monitor_.prefetch_point(entry->second);
+    assembler_.prefetch_point(entry->second);
   }
   for (Match& match : matches) {
     ++point_states_[match.point].match_count;

@@ -56,7 +56,7 @@ class Collector {
   };
 
   // Returns one entry per mapped sample.
-  std::vector<Match> match_samples(const Arrival& arrival);
+  std::vector<Match> match_samples(Arrival& arrival);
   // Throws InputError.
   void convert_match(const Arrival& arrival, Match& match);
   void record_point_error(Index point, std::string_view error);

@@ -23,6 +23,7 @@ class DeliveryMonitor {
   // The first two arguments must outlive this object.
   DeliveryMonitor(const TelemetryModel& model, const std::vector<SourceStatus>& statuses, Milliseconds period);
 
+  void prefetch_point(Index point) const { __builtin_prefetch(&states_[point]); }
   void record_message(Index source, std::int64_t arrival_time_ms) { message_times_ms_[source] = arrival_time_ms; }
   // Returns false if the measurement had expired when it arrived.
   bool record_measurement(Index point, std::int64_t time_ms, std::int64_t arrival_time_ms);

@@ -78,19 +78,19 @@ FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& s
       timing_(timing),
       on_frame_(std::move(on_frame)),
       streams_(model.network.catalog.get_stream_names().size()),
-      locations_(model.map.points.size()),
-      cadences_(model.map.points.size()),
+      entries_(model.map.points.size()),
       first_open_snapshot_id_(timing.get_next_snapshot_id(time_ms)) {
   for (Index index = 0; index < model.map.points.size(); ++index) {
     const Point& point = model.map.points[index];
     if (!point.is_measurement()) continue;
     const Index stream_index = model.network.get_sensor(point.element_id).stream;
     Stream& stream = streams_[stream_index];
-    locations_[index] = {stream_index, static_cast<Index>(stream.points.size())};
+    entries_[index] = {stream_index, static_cast<Index>(stream.points.size())};
     stream.points.push_back(index);
     if (const std::optional<Index> source = model.point_sources[index]) {
       ++stream.awaited_count;
-      cadences_[index] = {first_open_snapshot_id_ - timing.period.count(), timing.period.count()};
+      entries_[index].last_snapshot_id = first_open_snapshot_id_ - timing.period.count();
+      entries_[index].interval_ms = timing.period.count();
       stream.sources.insert(*source);
     }
   }
@@ -99,12 +99,12 @@ FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& s
 FrameAssembler::Outcome FrameAssembler::add_value(Index point, std::int64_t snapshot_id,
                                                   const std::optional<PointValue>& value) {
   if (snapshot_id < first_open_snapshot_id_) return Outcome::kLate;
-  const auto [stream, slot] = locations_[point];
+  auto& [stream, slot, last_snapshot_id, interval_ms] = entries_[point];
   PendingFrame& frame = get_pending_frame(snapshot_id, stream);
-  if (Cadence& cadence = cadences_[point]; snapshot_id > cadence.last_snapshot_id) {
+  if (snapshot_id > last_snapshot_id) {
     // A slow point with a hold is not worth a wait in every snapshot: the next one uses its value.
-    if (!model_.map.points[point].hold) cadence.interval_ms = snapshot_id - cadence.last_snapshot_id;
-    cadence.last_snapshot_id = snapshot_id;
+    if (!model_.map.points[point].hold) interval_ms = snapshot_id - last_snapshot_id;
+    last_snapshot_id = snapshot_id;
   }
   const std::size_t awaited_count = streams_[stream].awaited_count;
   if (frame.is_released) return frame.arrived_count == awaited_count ? Outcome::kDuplicate : Outcome::kLate;
@@ -146,8 +146,9 @@ FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t sna
   if (frame.is_released || !frame.slots.empty()) return frame;
   frame.slots.reserve(streams_[stream].points.size());
   for (const Index point : streams_[stream].points) {
-    const auto [last_snapshot_id, interval_ms] = cadences_[point];
-    frame.slots.push_back({.is_expected = snapshot_id <= last_snapshot_id + kMissedIntervalLimit * interval_ms});
+    const PointEntry& entry = entries_[point];
+    frame.slots.push_back(
+        {.is_expected = snapshot_id <= entry.last_snapshot_id + kMissedIntervalLimit * entry.interval_ms});
     if (frame.slots.back().is_expected) frame.outstanding_count = frame.outstanding_count.value_or(0) + 1;
   }
   return frame;

@@ -52,6 +52,7 @@ class FrameAssembler {
   FrameAssembler(const TelemetryModel& model, const Substitutes& substitutes, const std::vector<SourceStatus>& statuses,
                  Timing timing, std::int64_t time_ms, FrameHandler on_frame);
 
+  void prefetch_point(Index point) const { __builtin_prefetch(&entries_[point]); }
   // Records that a measurement point has arrived; without `value`, as invalid. The first arrival stands.
   Outcome add_value(Index point, std::int64_t snapshot_id, const std::optional<PointValue>& value);
   // Releases the frames that are due. Returns the time at which to call it again.
@@ -75,11 +76,9 @@ class FrameAssembler {
     Milliseconds saved_wait{0};
     bool is_released = false;
   };
-  struct Location {
+  struct PointEntry {
     Index stream = 0;
     Index slot = 0;
-  };
-  struct Cadence {
     std::int64_t last_snapshot_id = 0;  // for which the point arrived
     std::int64_t interval_ms = 0;
   };
@@ -95,8 +94,7 @@ class FrameAssembler {
   Timing timing_;
   FrameHandler on_frame_;
   std::vector<Stream> streams_;      // by the catalog's stream index
-  std::vector<Location> locations_;  // by point index
-  std::vector<Cadence> cadences_;    // by point index
+  std::vector<PointEntry> entries_;  // by point index
   std::int64_t first_open_snapshot_id_;
   std::map<std::int64_t, std::vector<PendingFrame>> pending_frames_;  // by snapshot ID, then by stream
 };

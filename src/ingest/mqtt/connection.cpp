@@ -13,6 +13,8 @@ namespace {
 constexpr int kKeepAliveSeconds = 5;
 constexpr int kPollTimeoutMs = 100;
 constexpr Milliseconds kReconnectDelay{250};
+constexpr Milliseconds kMinResendDelay{500};
+constexpr Milliseconds kMaxResendDelay{16'000};
 constexpr int kQualityOfService = 0;
 constexpr int kSubscriptionFailure = 0x80;
 
@@ -111,7 +113,10 @@ void Connection::run_network_loop(const std::stop_token& stop_token) {
       if (stop_token.stop_requested()) return;
       result = mosquitto_loop(client_.get(), kPollTimeoutMs, 1);
       // A broker with a full queue drops acknowledgements too.
-      if (subscriptions_ && std::chrono::steady_clock::now() > resend_time_) send_batch();
+      if (subscriptions_ && std::chrono::steady_clock::now() > resend_time_) {
+        resend_delay_ = std::min(2 * resend_delay_, kMaxResendDelay);
+        send_batch();
+      }
       // If the TCP connection fails during the TLS handshake, mosquitto_loop returns success without waiting.
       if (result == MOSQ_ERR_SUCCESS && options_.tls && has_socket_failed(client_.get())) result = MOSQ_ERR_CONN_LOST;
     }
@@ -126,6 +131,7 @@ void Connection::handle_connect(int return_code) {
     return;
   }
   subscriptions_.emplace(options_);
+  resend_delay_ = kMinResendDelay;
   start_next_batch();
 }
 
@@ -164,7 +170,7 @@ void Connection::send_batch() {
   const int result = mosquitto_subscribe_multiple(client_.get(), &request_id_, static_cast<int>(filters.size()),
                                                   filters.data(), kQualityOfService, 0, nullptr);
   if (result != MOSQ_ERR_SUCCESS) refusal_ = mosquitto_strerror(result);
-  resend_time_ = std::chrono::steady_clock::now() + std::chrono::seconds(kKeepAliveSeconds);
+  resend_time_ = std::chrono::steady_clock::now() + resend_delay_;
 }
 
 }  // namespace gridse::ingest::mqtt

@@ -50,6 +50,7 @@ class Connection {
   std::optional<SubscriptionQueue> subscriptions_;  // until all are acknowledged
   std::vector<std::string> batch_;
   int request_id_ = 0;
+  Milliseconds resend_delay_{};
   std::chrono::steady_clock::time_point resend_time_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
   std::jthread thread_;  // last, so that it is joined first

@@ -14,33 +14,36 @@ void require_good_value(const Sample& sample, const ValueSet& good_values) {
                    format_value_set(good_values));
 }
 
+std::optional<std::int64_t> find_unix_time_ms(const Timestamp& timestamp, const ClientOptions& options) {
+  if (!timestamp.has_zone && !options.utc_offset) return std::nullopt;
+  const Milliseconds offset = timestamp.has_zone ? Milliseconds(0) : *options.utc_offset;
+  return std::max<std::int64_t>(0, timestamp.time_ms - offset.count());
+}
+
+std::int64_t require_unix_time_ms(const Sample& sample, const ClientOptions& options) {
+  const std::optional<Timestamp> timestamp = parse_timestamp(sample);
+  if (!timestamp) throw InputError("{}: expected ISO 8601 or Unix time, got {}", sample.key, describe_value(sample));
+  if (const std::optional<std::int64_t> time_ms = find_unix_time_ms(*timestamp, options)) return *time_ms;
+  throw InputError("{} is {}, without a time zone; set utc_offset_minutes", sample.key, describe_value(sample));
+}
+
 }  // namespace
 
-MessageMetadata::MessageMetadata(const Message& message, const PointGroup& group, const ClientOptions& options)
-    : message_(message), options_(options) {
-  for (const Sample& sample : message.samples) {
-    if (!group.points_by_key.contains(sample.key)) unmapped_samples_.emplace(normalize_keyword(sample.key), &sample);
-  }
+void MessageMetadata::add_unmapped_sample(const Sample& sample) {
+  unmapped_samples_.emplace(normalize_keyword(sample.key), &sample);
 }
 
 std::optional<std::int64_t> MessageMetadata::find_time_ms(const Point& point, std::int64_t arrival_time_ms) const {
+  if (unmapped_samples_.empty() && !point.encoding) return message_.time_ms;
   const std::string& key = point.get_encoding().time_key;
   if (key == kNoKey) return std::nullopt;
   if (key == kTimeKey && message_.time_ms) return message_.time_ms;
-  for (const Sample* sample :
-       key.empty() ? find_enclosing_samples(point, {kTimeKey, "timestamp", "time", "datetime", "ts", "t"})
-                   : std::vector{&get_sample(key)}) {
-    if (key.empty() && message_.time_ms && sample->key.find('.') == std::string::npos) break;
+  if (!key.empty()) return require_unix_time_ms(get_sample(key), options_);
+  for (const Sample* sample : find_enclosing_samples(point, {kTimeKey, "timestamp", "time", "datetime", "ts", "t"})) {
+    if (message_.time_ms && sample->key.find('.') == std::string::npos) break;
     const std::optional<Timestamp> timestamp = parse_timestamp(*sample);
-    if (!timestamp && key.empty()) continue;  // It may be an uptime or a temperature.
-    if (!timestamp)
-      throw InputError("{}: expected ISO 8601 or Unix time, got {}", sample->key, describe_value(*sample));
-    if (timestamp->has_zone || options_.utc_offset) {
-      const Milliseconds offset = timestamp->has_zone ? Milliseconds(0) : *options_.utc_offset;
-      return std::max<std::int64_t>(0, timestamp->time_ms - offset.count());
-    }
-    if (!key.empty())
-      throw InputError("{} is {}, without a time zone; set utc_offset_minutes", sample->key, describe_value(*sample));
+    if (!timestamp) continue;  // It may be an uptime or a temperature.
+    if (const std::optional<std::int64_t> time_ms = find_unix_time_ms(*timestamp, options_)) return time_ms;
     if (Milliseconds(std::abs(timestamp->time_ms - arrival_time_ms)) > kMaxUtcOffset) {
       throw InputError("{} is {}, which is not the present in any time zone", sample->key, describe_value(*sample));
     }
@@ -49,6 +52,7 @@ std::optional<std::int64_t> MessageMetadata::find_time_ms(const Point& point, st
 }
 
 void MessageMetadata::check_quality(const Point& point) const {
+  if (unmapped_samples_.empty() && !point.encoding) return;
   static const ValueSet good_words{.words = {"good", "ok", "valid", "true"}};
   static const ValueSet true_values{{1}, {"true", "yes"}};
   static const ValueSet false_values{{0}, {"false", "no"}};
@@ -79,7 +83,6 @@ const Sample& MessageMetadata::get_sample(const std::string& key) const {
 std::vector<const Sample*> MessageMetadata::find_enclosing_samples(
     const Point& point, std::initializer_list<std::string_view> names) const {
   std::vector<const Sample*> samples;
-  if (unmapped_samples_.empty()) return samples;
   for (std::string prefix = normalize_keyword(point.address->key) + '.'; !prefix.empty();) {
     prefix.pop_back();
     prefix.resize(prefix.rfind('.') + 1);

@@ -10,7 +10,10 @@ namespace gridse::ingest::mqtt {
 class MessageMetadata {
  public:
   // All arguments must outlive this object.
-  MessageMetadata(const Message& message, const PointGroup& group, const ClientOptions& options);
+  MessageMetadata(const Message& message, const ClientOptions& options) : message_(message), options_(options) {}
+
+  // Call it first, for each sample of the message that no row maps.
+  void add_unmapped_sample(const Sample& sample);
 
   // Returns nothing if the arrival time applies. Throws InputError if the time is invalid, or is required and absent.
   [[nodiscard]] std::optional<std::int64_t> find_time_ms(const Point& point, std::int64_t arrival_time_ms) const;
@@ -19,7 +22,7 @@ class MessageMetadata {
 
  private:
   [[nodiscard]] const Sample& get_sample(const std::string& key) const;
-  // Returns the samples with `name` in the objects that enclose the point's value, innermost first.
+  // Returns the samples with one of `names` in the objects that enclose the point's value, innermost first.
   [[nodiscard]] std::vector<const Sample*> find_enclosing_samples(const Point& point,
                                                                   std::initializer_list<std::string_view> names) const;
 

@@ -50,6 +50,7 @@ void append_samples(std::string key, grid::JsonValue value, std::vector<Sample>&
 Message decode_json(std::string_view payload) {
   const grid::JsonDocument document(payload);
   Message message;
+  if (const auto object = grid::get_as<grid::JsonObject>(document.get_root())) message.samples.reserve(object->size());
   if (const std::optional<grid::JsonValue> time = grid::find_member(document.get_root(), kTimeKey)) {
     const Sample sample = convert_value(*time);
     const std::optional<Timestamp> timestamp = parse_timestamp(sample);

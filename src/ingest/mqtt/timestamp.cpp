@@ -1,5 +1,6 @@
 #include "ingest/mqtt/timestamp.h"
 
+#include <algorithm>
 #include <cmath>
 #include <ctime>
 
@@ -22,8 +23,12 @@ std::optional<Timestamp> convert_unix_time(double number) {
 std::optional<Timestamp> parse_iso_time(std::string text) {
   constexpr std::size_t kDateSize = 10;
   if (text.size() > kDateSize && text[kDateSize] == ' ') text[kDateSize] = 'T';
+  std::ranges::replace(text, ',', '.');
   std::tm fields{};
-  const char* end = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
+  const char* end = nullptr;
+  for (const char* format : {"%Y-%m-%dT%H:%M:%S", "%Y-%m-%dT%H:%M", "%Y%m%dT%H%M%S"}) {
+    if (end == nullptr) end = strptime(text.c_str(), format, &fields);
+  }
   if (end == nullptr) return std::nullopt;
   const std::string rest = end;
   const std::size_t fraction_size =

@@ -69,13 +69,13 @@ struct Point {
   bool is_inverted = false;
   // Whether it is an angle in the phasor units' frame, which is valid at one instant only.
   bool is_synchronized = false;
-  double scale = 1;  // positive
+  std::shared_ptr<const PointEncoding> encoding;  // null for the default, which nearly all rows have
+  double scale = 1;                               // positive
   double angle_offset = 0;
   double sigma = 0;  // 0 for a status, a tap and a voltage angle
   std::optional<HoldRule> hold;
   std::optional<PseudoRule> pseudo;
-  std::vector<SwitchAttribute> attributes;        // those that a status or a tap sets
-  std::shared_ptr<const PointEncoding> encoding;  // null for the default, which nearly all rows have
+  std::vector<SwitchAttribute> attributes;  // those that a status or a tap sets
 
   [[nodiscard]] const PointEncoding& get_encoding() const;
   [[nodiscard]] bool is_power() const { return kind == PointKind::kActivePower || kind == PointKind::kReactivePower; }

@@ -6,6 +6,7 @@
 
 #include "common/input_error.h"
 #include "ingest/mqtt/payload.h"
+#include "ingest/mqtt/timestamp.h"
 #include "unit/ingest/sample_model.h"
 
 namespace gridse::ingest {
@@ -332,6 +333,13 @@ TEST(PayloadTest, ReadsNumbersThatJsonForbids) {
     EXPECT_THAT(sample.key, testing::StartsWith("a\" b."));
   }
   EXPECT_THAT(values, ElementsAre(std::nullopt, std::nullopt, -1.5, 2, 1, std::nullopt));
+}
+
+TEST(TimestampTest, ReadsEveryNotationOfOneInstant) {
+  for (const char* text : {"2027-01-15T08:00:00Z", "2027-01-15T03:00-05", "20270115T090000+0100",
+                           "2027-01-15 07:59:59,9999+00:00", "1800000000", "1800000000000000000"}) {
+    EXPECT_EQ(mqtt::parse_timestamp(mqtt::decode_payload(text).samples.at(0)).value().time_ms, kSnapshotId) << text;
+  }
 }
 
 TEST(PayloadTest, RejectsATimeThatIsNotInMilliseconds) {

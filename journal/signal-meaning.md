@@ -1,0 +1,57 @@
+# What a device's value means
+
+## Problem
+
+Release 0.1.0 took any number that arrived as a valid, current value. A double-point breaker in transit (0) de-energized 676
+buses, a reading marked invalid and stamped a year ago counted as new, and a digital bit that its mask marks invalid opened a line.
+
+## Status values
+
+Columns for the open and closed values are the complete fix, but a user who omits them would still get the wrong answer: 1 is
+closed in one encoding and open in the other. Requiring the columns would stop every existing map. So the default stays 0 and 1,
+plus three pairs of words, and a row without the columns stops at its first 2. Most breakers are closed, so the dry run shows
+this at once. A double-point switch that has only ever been open is still misread; nothing in its messages can reveal it.
+
+## Quality and time
+
+| Option | Verdict |
+|---|---|
+| Only columns that name the keys | The default would still use a reading that says it is invalid |
+| Keys per source | One broker carries several vendors' payloads |
+| Conventional names in the enclosing objects, with columns to override | Chosen |
+
+Numeric quality is never guessed, because 0 is good in IEC 61850 and bad in OPC DA. A time without a zone is not taken as UTC:
+a meter that sends local time, and worked by arrival time, would become hours early or late. It only has to be the present in some zone.
+
+Parsing an invalid payload again with its bare tokens quoted handles `nan` and `06.000` in one rule, because numeric strings were
+already values. Accepting plain text introduced an error that no test caught: `offline` became a valid message, and so confirmed
+the topic's report-by-exception values. It now interrupts them.
+
+CPU time of a gateway's telemetry thread per Cuvara snapshot, in ms. The runs alternate, on 32 cores with a load of about 60,
+and include the [tracking of lost points](lost-telemetry.md):
+
+| Version | 0.1.0 | New |
+|---|---|---|
+| First | 88, 83, 73 | 117, 119, 134 |
+| Prefetching the new per-point state (one run, under `perf`) | | 121 |
+| Also one lookup per key, and no search for metadata if every key is mapped | 89, 91, 94 | 107, 102, 100 |
+
+Cache misses were the first guess, and prefetching alone showed no gain. The remaining cost is 13%.
+
+## C37.118
+
+The standard's own text was not available. Two independent implementations, SADF and PhasorToolBox, quote its CFG-3 table: the scale
+is 1 for floats only if they are already scaled, so it must be applied. SADF also quotes the formula, in which the angle offset is subtracted.
+Wireshark subtracts too, but only for integers, so it cannot judge scaled floats. The Grid Protection Alliance's library calls the offset an adder.
+
+Two of the three public captures have a DIGUNIT mask of 0, like our own encoder had. Treating that as "all valid" would bring the
+fault back, so it is an option, and the error message names it.
+
+An unsolicited stream keeps its configuration after an invalid frame. A changed layout still fails the size check in every frame,
+and one of equal size sets the change bit.
+
+## asym_line
+
+The first test compared voltages with power-grid-model's, and differed by 2e-5 pu. That library (1.12.110 and 1.13.220) averages the
+six off-diagonal admittances with bc three times and ac once, so its result depends on the phases' names. For the test's untransposed
+line it gives 0.6268 + 0.4817j ohm, and the positive sequence is 0.6369 + 0.5050j. gridse uses the latter.
