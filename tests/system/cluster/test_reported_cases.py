@@ -9,21 +9,15 @@ import pytest
 
 from .broker import write_broker_config
 
-ESTIMATE_CASES = [
-    "asym-line",
-    "current-magnitude-only",
-    "json-root-keys",
-    "missing-phase-voltage",
-    "msgpack",
-    "zero-phase-voltage",
-]
-MQTT_CASES = [
-    "mqtt-active-power-only",
-    "mqtt-bare-nan",
-    "mqtt-import-export",
-    "mqtt-leading-zero",
-    "mqtt-on-off-status",
-]
+
+def pytest_generate_tests(metafunc):
+    """Give the cases with messages to the test with a broker, and the others to the other test."""
+    names = [None]
+    if data_directory := metafunc.config.getoption("--reference-data"):
+        directories = sorted(path.parent for path in data_directory.glob("reported-cases/*/expected.json"))
+        has_broker = "broker" in metafunc.fixturenames
+        names = [directory.name for directory in directories if (directory / "messages.json").exists() == has_broker]
+    metafunc.parametrize("name", names)
 
 
 @pytest.fixture
@@ -35,7 +29,6 @@ def expected(reference_data, name, tmp_path, monkeypatch):
     return json.loads((tmp_path / "expected.json").read_text())
 
 
-@pytest.mark.parametrize("name", ESTIMATE_CASES)
 def test_estimate_has_the_expected_voltages(run_gridse, expected, tmp_path):
     arguments = expected.get("arguments", [])
     if "--updates" not in arguments and (tmp_path / "updates.json").exists():
@@ -53,7 +46,6 @@ def test_estimate_has_the_expected_voltages(run_gridse, expected, tmp_path):
             assert len(snapshot["rejected_sensors"]) <= limit
 
 
-@pytest.mark.parametrize("name", MQTT_CASES)
 def test_dry_run_accepts_the_messages(gridse_binary, expected, broker, tmp_path):
     messages = json.loads((tmp_path / "messages.json").read_text())
     options = ["--telemetry", write_broker_config(tmp_path, broker.port), "--period-ms", "500", *expected["arguments"]]
