@@ -16,7 +16,7 @@ std::optional<Index> find_node(const grid::ElementIndex& index, Id id) {
   return element && element->component == grid::Component::kNode ? std::optional(element->index) : std::nullopt;
 }
 
-bool is_withheld(const ReceivedBus& bus) { return !bus.u_pu || !bus.u_angle; }
+bool is_withheld(const ReceivedBus& bus) { return !bus.u_pu; }
 
 Index count_unmeasured_buses(std::span<const ReceivedBus> buses, const grid::ElementIndex& index,
                              const std::vector<bool>& lacks_reading) {

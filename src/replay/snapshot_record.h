@@ -52,7 +52,7 @@ struct SnapshotRecord {
   Index stale_zone_count = 0;
   Index suspect_zone_count = 0;
   Index bus_count = 0;
-  Index withheld_bus_count = 0;    // absent, or without a magnitude or an angle
+  Index withheld_bus_count = 0;    // absent, or without a magnitude
   Index unmeasured_bus_count = 0;  // withheld, in a zone without any reading
 
   // Over the energized buses, in per unit.

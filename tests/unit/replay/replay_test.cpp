@@ -58,12 +58,14 @@ TEST_F(EstimateAssessment, MissesWithAnAbsentBus) {
   EXPECT_EQ(assess_snapshot(20).withheld_bus_count, 1);
   EXPECT_FALSE(assess_snapshot(20).is_hit);
   EXPECT_FALSE(assess_snapshot(20, {.allow_unobservable = true}).is_hit);
-  estimate_.buses[0].u_angle.reset();
+  estimate_.buses[0].u_pu.reset();
   EXPECT_EQ(assess_snapshot(20).withheld_bus_count, 2);
 }
 
 TEST_F(EstimateAssessment, MissesWithAWithheldBusUnlessAllowed) {
   estimate_.buses[0].u_angle.reset();
+  EXPECT_TRUE(assess_snapshot(20).is_hit);
+  estimate_.buses[0].u_pu.reset();
   EXPECT_EQ(assess_snapshot(20).withheld_bus_count, 1);
   EXPECT_FALSE(assess_snapshot(20).is_hit);
   EXPECT_TRUE(assess_snapshot(20, {.allow_unobservable = true}).is_hit);
