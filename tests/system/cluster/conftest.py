@@ -1,12 +1,15 @@
 """Fixtures for tests that need a running cluster."""
 
 import contextlib
+import json
 import shutil
 
 import pytest
 
+from gridse_check.case import EXACT_MODEL
+
 from .broker import BROKER_PORT_OFFSET, Broker
-from .harness import SMALL_PRESET, ClusterClient, Supervisor, reserve_ports, wait_until
+from .harness import SMALL_PRESET, ClusterClient, Supervisor, reserve_ports, wait_until, write_with_tolerances
 
 HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 
@@ -17,6 +20,15 @@ def network_file(run_gridse, tmp_path_factory):
     output_directory = tmp_path_factory.mktemp("network")
     run_gridse("generate", *SMALL_PRESET, "--snapshots", 0, "--output", output_directory)
     return output_directory / "input.json"
+
+
+@pytest.fixture(scope="session")
+def exact_network_file(run_gridse, network_file):
+    """The same with every tolerance fixed, so that only requests create topology versions."""
+    output_file = network_file.with_name("output.json")
+    run_gridse("estimate", network_file, "--output", output_file)
+    (report,) = json.loads(output_file.read_text())["gridse"]["snapshots"]
+    return write_with_tolerances(network_file, report["tolerances"] | EXACT_MODEL, network_file.with_name("exact.json"))
 
 
 @pytest.fixture

@@ -81,6 +81,13 @@ def read_next_hits(cluster, replay, count):
     return estimates
 
 
+def write_with_tolerances(network_file, tolerances, output_file):
+    document = json.loads(network_file.read_text())
+    document["gridse"]["tolerances"] = tolerances
+    output_file.write_text(json.dumps(document))
+    return output_file
+
+
 class ClusterClient:
     """A client of the cluster that `directory`/cluster.json describes."""
 

@@ -14,7 +14,7 @@ import pytest
 
 from gridse_check.reference.dataset import parse_scenarios, read_dataset, read_scenarios
 
-from .harness import SMALL_PRESET, Supervisor, reserve_ports
+from .harness import SMALL_PRESET, Supervisor, reserve_ports, write_with_tolerances
 
 PERIOD_MS = 2000
 BINARY_MEDIA_TYPE = "application/vnd.gridse.columns"
@@ -116,18 +116,22 @@ def estimate_path(client, inputs):
 
 
 @pytest.fixture
-def estimate_offline(run_gridse, inputs, tmp_path):
-    def run_estimate(readings):
+def estimate_offline(run_gridse, client, inputs, tmp_path):
+    def run_estimate(readings, published):
+        tolerances = client.get_json(f"/v1/topology/{published['topology_version']}")["tolerances"]
+        network_file = write_with_tolerances(inputs.network_file, tolerances, tmp_path / "input.json")
         update_file, output_file = tmp_path / "updates.json", tmp_path / "output.json"
         update_file.write_text(json.dumps(make_update([readings])))
-        run_gridse("estimate", inputs.network_file, "--updates", update_file, "--output", output_file)
+        run_gridse("estimate", network_file, "--updates", update_file, "--output", output_file)
         return json.loads(output_file.read_text())["data"][0]
 
     return run_estimate
 
 
 def test_voltages_equal_offline_estimate(client, inputs, estimate_path, estimate_offline):
-    expected = select_columns(estimate_offline(inputs.readings)["node"], VOLTAGE_COLUMNS)
+    expected = select_columns(
+        estimate_offline(inputs.readings, client.get_json(estimate_path))["node"], VOLTAGE_COLUMNS
+    )
     assert select_columns(client.get_json(estimate_path)["buses"], VOLTAGE_COLUMNS) == expected
     assert client.send_request("GET", estimate_path, 0).content == client.send_request("GET", estimate_path, 1).content
 
@@ -142,15 +146,16 @@ def test_voltages_equal_offline_estimate(client, inputs, estimate_path, estimate
     ],
 )
 def test_flows_equal_offline_estimate(client, inputs, estimate_path, estimate_offline, component, table, columns):
-    expected = select_columns(estimate_offline(inputs.readings)[component], columns)
+    expected = select_columns(estimate_offline(inputs.readings, client.get_json(estimate_path))[component], columns)
     assert expected
     assert expected.items() <= select_columns(client.get_json(f"{estimate_path}/flows")[table], columns).items()
 
 
 def test_bad_reading_is_rejected_and_stored(client, inputs, estimate_path):
     sensor_id, measured = inputs.bad_reading["id"], inputs.bad_reading["u_measured"]
-    (rejected,) = client.get_json(f"{estimate_path}/sensors")["rejected"]
-    assert (rejected["id"], rejected["quantity"]) == (sensor_id, "u")
+    rows = client.get_json(f"{estimate_path}/sensors")["rejected"]
+    assert [(row["id"], row["quantity"]) for row in rows] == [(sensor_id, "u"), (sensor_id, "u_angle")]
+    rejected = rows[0]
     assert rejected["measured"] == pytest.approx(measured)
     assert rejected["expected"] == pytest.approx(measured / 1.2, rel=0.02)
 
@@ -163,8 +168,10 @@ def test_bad_reading_is_rejected_and_stored(client, inputs, estimate_path):
 
 def test_unobservable_buses_have_reason_and_no_value(client, inputs, estimate_offline):
     readings = {"sym_voltage_sensor": inputs.readings["sym_voltage_sensor"][:50]}
-    buses = client.publish_readings(inputs.streams, readings)["buses"]
-    assert select_columns(buses, VOLTAGE_COLUMNS) == select_columns(estimate_offline(readings)["node"], VOLTAGE_COLUMNS)
+    estimate = client.publish_readings(inputs.streams, readings)
+    buses, expected = estimate["buses"], estimate_offline(readings, estimate)["node"]
+    assert select_columns(buses, VOLTAGE_COLUMNS) == select_columns(expected, VOLTAGE_COLUMNS)
+    assert {row["u_sigma_pu"] > 0 for row in list_rows(buses) if row["status"] == "inferred"} == {True}
     unobservable = [row for row in list_rows(buses) if row["status"] == "unobservable"]
     assert unobservable
     assert all(row["reason"] and row["u_pu"] is None for row in unobservable)
@@ -231,10 +238,11 @@ def test_topology_change_is_idempotent_and_versioned(client, inputs, estimate_of
     assert set_status(0, sort_keys=True, indent=2) == opened
     conflicting = {"request_id": opened["request_id"], "update": closed["update"]}
     assert client.send_request("POST", "/v1/topology/changes", json=conflicting).status_code == 409
-    assert client.get_json("/v1/topology/changes", gateway_index=1)["changes"] == [opened, closed]
+    changes = client.get_json("/v1/topology/changes", gateway_index=1)["changes"]
+    assert [change for change in changes if change["author"] != "gridse"] == [opened, closed]
 
     assert estimate["topology_version"] == opened["topology_version"]
-    expected = estimate_offline(inputs.readings | opened["update"])["node"]
+    expected = estimate_offline(inputs.readings | opened["update"], estimate)["node"]
     assert select_columns(estimate["buses"], VOLTAGE_COLUMNS) == select_columns(expected, VOLTAGE_COLUMNS)
     for status, change in enumerate([opened, closed]):
         (network,) = parse_scenarios(client.get_json(f"/v1/topology/{change['topology_version']}/network"))

@@ -19,7 +19,7 @@ def run_demo(base_port, tmp_path):
     def run_installed_demo(executable, data_directory):
         summary_file = tmp_path / "summary.json"
         options = ("--snapshots", 2, "--summary", summary_file, "--data-dir", data_directory, "--base-port", base_port)
-        run_command(executable, "up", "--demo", *SMALL_SCALE, "--conditions=clean", *options, cwd=tmp_path, env={})
+        run_command(executable, "up", "--demo", *SMALL_SCALE, *options, cwd=tmp_path, env={})
         assert json.loads(summary_file.read_text())["hit_count"] == 2
 
     return run_installed_demo

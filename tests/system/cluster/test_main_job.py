@@ -8,7 +8,7 @@ from .harness import SMALL_SCALE
 
 def test_demo_publishes_every_snapshot_while_ties_switch(run_gridse, base_port, tmp_path):
     summary_file = tmp_path / "summary.json"
-    demo_arguments = ("--demo", *SMALL_SCALE, "--conditions=clean", "--snapshots", 8, "--summary", summary_file)
+    demo_arguments = ("--demo", *SMALL_SCALE, "--snapshots", 8, "--summary", summary_file)
     output = run_gridse("up", *demo_arguments, "--data-dir", tmp_path, "--base-port", base_port).stdout
     lines = re.findall(r"snapshot (\d+) +hit .* topology (\d+)", output)
     assert len(lines) == 8, output

@@ -30,7 +30,7 @@ def test_model_of_the_first_release_is_compiled_again(gridse_binary, run_gridse,
         stored_id = cluster.read_estimate("latest").json()["snapshot_id"]
         assert "release 0.1.0" in run_gridse("audit", *access, stored_id, check=False).stderr
 
-        run_gridse("replay", *access, *PRESET, "--snapshots=1", "--deadline-ms=7000")
+        run_gridse("replay", *access, *PRESET, "--snapshots=1", "--deadline-ms=7000", "--sensor-dropout=0.3")
         assert cluster.read_estimate("latest").json()["topology_version"] >= upgraded["topology_version"]
         run_gridse("export", *access, "--snapshot=latest", "--output", tmp_path / "case")
     check_case(run_gridse, tmp_path / "case")

@@ -66,9 +66,9 @@ def add_mapping_errors(point_map_file):
     return findings
 
 
-def test_every_snapshot_is_a_hit_while_gateways_are_killed_and_paused(start_cluster, config_file):
+def test_every_snapshot_is_a_hit_while_gateways_are_killed_and_paused(start_cluster, config_file, exact_network_file):
     config_file.write_text(config_file.read_text().replace("stream_id = 2", 'stream_id = 2\ntransport = "udp"'))
-    cluster = start_cluster("--telemetry", config_file)
+    cluster = start_cluster("--telemetry", config_file, network=exact_network_file)
     with cluster.start_replay("--telemetry", config_file, "--snapshots", 7, "--switch-every", 1) as replayer:
         for index in range(7):
             line = replayer.stdout.readline()
@@ -114,11 +114,11 @@ def test_gateways_receive_unsolicited_udp_and_udp_commanded_over_tcp(start_clust
 
 
 @pytest.mark.parametrize("uses_telemetry", [False, True])
-def test_simulated_grid_follows_an_operators_switching(start_cluster, config_file, network_file, uses_telemetry):
+def test_simulated_grid_follows_an_operators_switching(start_cluster, config_file, exact_network_file, uses_telemetry):
     options = ["--telemetry", config_file] if uses_telemetry else []
-    cluster = start_cluster(*options)
+    cluster = start_cluster(*options, network=exact_network_file)
     tap_id = int(re.search(r",(\d+),tap,", config_file.with_name("points.csv").read_text())[1])
-    transformer = find_element(read_dataset(network_file), tap_id)
+    transformer = find_element(read_dataset(exact_network_file), tap_id)
     change = {"request_id": "manual", "update": {"transformer": [{"id": tap_id, "tap_pos": transformer["tap_max"]}]}}
     with cluster.start_replay(*options) as replayer:
         replayer.stdout.readline()

@@ -26,6 +26,7 @@ def test_tutorial_runs(gridse_binary, base_port, tmp_path, pytestconfig):
                 os.killpg(process.pid, signal.SIGKILL)
     print(output)
     assert process.returncode == 0
-    history = re.findall(r"\+00:00 +(\d) +(\w+)", output)
-    assert history[:3] == [("1", "estimated")] * 3
-    assert history[-1] == ("2", "deenergized")
+    history = re.findall(r"\+00:00 +(\d+) +(\w+)", output)
+    versions, statuses = zip(*history, strict=True)
+    assert (*statuses[:3], statuses[-1]) == ("estimated", "estimated", "estimated", "deenergized")
+    assert int(versions[-1]) > int(versions[2]) >= int(versions[0]) == 1

@@ -56,6 +56,27 @@ class ModelsTest : public ServiceTest {
   grid::Network revision = network.get_network();
 };
 
+TEST_F(ModelsTest, ActivationKeepsTheLearnedTolerancesThatItsFileDoesNotFix) {
+  revision = ThreeFeederNetwork(false).get_network();
+  const Json starting = activate_revision("learning").at("tolerances");
+  publish_snapshot();
+  publish_snapshot();
+  open_line(ThreeFeederNetwork::get_line_id(0, 100));
+  Json expected = get_json("/v1/topology/latest").at("tolerances");
+  EXPECT_NE(expected, starting);
+  const Json changes = get_json("/v1/topology/changes?after=2").at("changes");
+  EXPECT_EQ(changes.front().at("author"), "gridse");
+  EXPECT_EQ(changes.front().at("update"), Json::object());
+  EXPECT_TRUE(changes.front().contains("tolerances"));
+  EXPECT_FALSE(changes.back().contains("tolerances"));
+  EXPECT_FALSE(get_json("/v1/topology/latest/network").at("gridse").contains("tolerances"));
+
+  expected["ratio"] = revision.tolerances[static_cast<std::size_t>(grid::Tolerance::kRatio)].emplace(0.02);
+  const Json activation = activate_revision("fixing");
+  EXPECT_EQ(activation.at("tolerances"), expected);
+  EXPECT_EQ(activation.at("difference").at("settings"), Json::array({"tolerances"}));
+}
+
 TEST_F(ModelsTest, DryRunReportsTheDifferenceAndChangesNothing) {
   const Id line_id = ThreeFeederNetwork::get_line_id(0, 100);
   open_line(line_id);

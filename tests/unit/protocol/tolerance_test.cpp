@@ -14,9 +14,9 @@ class ToleranceTest : public ClusterTest {
   }
 
   // Publishes a snapshot, compares it with the estimator's result under its version, and returns its tolerances.
-  ToleranceRecord check_next_snapshot(Duration maximum_wait = kPromptWait) {
+  ToleranceRecord check_next_snapshot() {
     const SnapshotOutcome outcome = run_snapshot();
-    expect_complete_estimate(outcome, maximum_wait);
+    expect_complete_estimate(outcome);
     EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, testing::IsEmpty());
     return read_topology(outcome.manifest.topology_version()).tolerances();
   }
@@ -42,6 +42,34 @@ TEST_F(ToleranceTest, StoredInputsHaveThoseOfTheModel) {
   EXPECT_THAT(decode_tolerances(decode_record<FeederInputs>(read_blob(shard.inputs())).tolerances()).values,
               testing::Each(0.001));
   EXPECT_EQ(check_next_snapshot().version(), kInitialTopologyVersion);
+}
+
+TEST_F(ToleranceTest, LearnedValuesAreAVersionThatSurvivesARestart) {
+  start_cluster();
+  EXPECT_EQ(decode_tolerances(check_next_snapshot()), grid::Tolerances());
+  simulation.run_for(cluster.period);
+  start_cluster();
+  const ToleranceRecord learned = check_next_snapshot();
+  EXPECT_TRUE(is_tolerance_change(read_topology(learned.version())));
+  EXPECT_LT(decode_tolerances(learned)[grid::Tolerance::kInstrument], grid::Tolerances()[grid::Tolerance::kInstrument]);
+}
+
+TEST_F(ToleranceTest, FramesSentBeforeTheChangeAreEstimatedAgain) {
+  start_cluster();
+  const SnapshotId first_id = begin_snapshot();
+  const SnapshotId second_id = first_id + cluster.period.count();
+  send_frames(second_id);
+  send_frames(first_id);
+  const SnapshotOutcome outcome = wait_for_outcome(second_id);
+  EXPECT_TRUE(is_tolerance_change(read_topology(outcome.manifest.topology_version())));
+  expect_complete_estimate(outcome);
+}
+
+TEST_F(ToleranceTest, OneCoordinatorLearnsAlone) {
+  start_cluster();
+  simulation.get_node("coordinator-0").kill();
+  check_next_snapshot();
+  EXPECT_EQ(check_next_snapshot().version(), kInitialTopologyVersion + 1);
 }
 
 }  // namespace
