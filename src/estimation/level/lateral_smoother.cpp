@@ -109,6 +109,7 @@ std::span<const NodeState> LateralSmoother::eliminate_laterals(const Problem& pr
   const std::span<NodeState> states = get_node_states(partition);
   conditionals_.resize(partition.nodes.size());
   couplings_.clear();
+prefetch_data();
   run_vectorized<4>([&]<std::size_t>() {
     std::ranges::fill(states, NodeState{});
     for (std::size_t index = 0; index < partition.nodes.size(); ++index) {

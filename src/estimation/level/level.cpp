@@ -99,7 +99,8 @@ LevelSolution Level::solve(const Correction& correction) const {
   thread_local Posterior storage;
   Posterior& posterior = storage;
   const Partition& partition = system_.get_partition();
-  prefetch_arrays(problem_.rows, problem_.values, *problem_.terms);
+  system_.prefetch_data();
+prefetch_arrays(problem_.variables, problem_.rows, problem_.values, *problem_.terms);
   system_.solve(problem_, correction.columns, Detail::kAll, posterior);
 
   // The inverse of the map of level/frame_alignment.h.

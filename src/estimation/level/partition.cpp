@@ -209,7 +209,8 @@ std::shared_ptr<const Partition> PartitionCache::get_partition(const Problem& pr
     entry = entries_.emplace(entries_.end(), key, std::make_shared<const Partition>(problem, scope));
   }
   std::rotate(entries_.begin(), entry, entry + 1);
-  return entries_.front().second;
+  entries_.front().second->prefetch_data();
+return entries_.front().second;
 }
 
 }  // namespace gridse::estimation

@@ -44,7 +44,12 @@ struct Partition {
     return std::span(border).first(tree->pattern.border.size());
   }
 
-  std::vector<LateralNode> nodes;  // children before parents
+  void prefetch_data() const {
+prefetch_arrays(nodes, lateral_rows, trunk_variables, trunk_indices, trunk_rows, border);
+tree->prefetch_data();
+}
+
+std::vector<LateralNode> nodes;  // children before parents
   std::vector<Index> lateral_rows;
   std::vector<Index> trunk_variables;
   std::vector<Index> trunk_indices;  // by variable; kNoIndex outside the trunk

@@ -73,7 +73,8 @@ class ProblemBuilder {
   void fill_problem(std::size_t zone, Problem& problem) {
     const Circuit& circuit = model_.circuits[zone];
     const auto readings = model_.select_readings(readings_, zone);
-    problem.settings = settings_;
+    prefetch_arrays(circuit.rows, circuit.terms, circuit.variable_buses);
+problem.settings = settings_;
     problem.variables = circuit.variables;
     problem.fragments.resize(circuit.fragment_count);
     problem.rows.reserve(circuit.rows.size());
