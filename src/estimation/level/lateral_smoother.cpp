@@ -109,17 +109,22 @@ std::span<const NodeState> LateralSmoother::eliminate_laterals(const Problem& pr
   const std::span<NodeState> states = get_node_states(partition);
   conditionals_.resize(partition.nodes.size());
   couplings_.clear();
-prefetch_data();
+  thread_local Buffer<NodeState> branch_storage;
+  NodeState* const branches = reserve_entries(branch_storage, partition.nodes.size());
+  prefetch_data();
   run_vectorized<4>([&]<std::size_t>() {
     std::ranges::fill(states, NodeState{});
+    for (std::size_t index = 0; const LateralNode& node : partition.nodes)
+      add_bus_rows(problem, partition, node, states[index++]);
+    for (std::size_t index = 0; const LateralNode& node : partition.nodes)
+      branches[index++] = linearize_branch(problem, node);
     for (std::size_t index = 0; index < partition.nodes.size(); ++index) {
       const LateralNode& node = partition.nodes[index];
-      NodeState bus = states[index];
       NodeState& parent = states[node.parent];
-      add_bus_rows(problem, partition, node, bus);
-      NodeState branch = linearize_branch(problem, node);
-      if (!node.is_plain()) couplings_.push_back(add_flow_observations(problem, partition, node, bus, branch, parent));
-
+      if (!node.is_plain())
+        couplings_.push_back(add_flow_observations(problem, partition, node, states[index], branches[index], parent));
+      const NodeState& bus = states[index];
+      const NodeState& branch = branches[index];
       NodeConditional& own = conditionals_[index];
       own.gain = (Matrix4::create_identity() - branch.matrix * bus.matrix).invert();
       own.admittance = bus.matrix * own.gain;

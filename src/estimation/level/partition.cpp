@@ -33,8 +33,14 @@ class PartitionBuilder {
   }
 
   void peel_laterals() {
-    for (Index first = 0; first < usages_.size(); ++first) {
-      for (Index voltage = first; voltage != kNoIndex;) voltage = peel_leaf(voltage);
+    // Breadth first, so that consecutive nodes rarely depend on each other and the CPU can overlap them.
+    std::vector<Index> queue;
+    for (Index variable = 0; variable < usages_.size(); ++variable) {
+      if (usages_[variable].drops.count == 1) queue.push_back(variable);
+    }
+    for (std::size_t next = 0; next < queue.size(); ++next) {
+      const Index parent = peel_leaf(queue[next]);
+      if (parent != kNoIndex && usages_[parent].drops.count == 1) queue.push_back(parent);
     }
     for (LateralNode& node : partition_.nodes) {
       Usage& parent = usages_[node.parent_voltage];
@@ -210,7 +216,7 @@ std::shared_ptr<const Partition> PartitionCache::get_partition(const Problem& pr
   }
   std::rotate(entries_.begin(), entry, entry + 1);
   entries_.front().second->prefetch_data();
-return entries_.front().second;
+  return entries_.front().second;
 }
 
 }  // namespace gridse::estimation

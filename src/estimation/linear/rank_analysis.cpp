@@ -1,6 +1,7 @@
 #include "estimation/linear/rank_analysis.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace gridse::estimation {
 
@@ -46,12 +47,27 @@ std::vector<Residue> RankAnalysis::get_border_rows(std::size_t column_count) con
 }
 
 void RankAnalysis::extend_null_vector(std::span<Residue> values, std::size_t border_count) const {
-  for (std::size_t column = values.size() - border_count; column-- > 0;) {
+  const std::size_t interior_count = values.size() - border_count;
+  const auto is_free = [](const Pivot& pivot) { return pivot.entry_count == 0; };
+  if (std::ranges::all_of(values.last(border_count), &Residue::is_zero) &&
+      std::ranges::none_of(std::span(pivots_).first(interior_count), is_free)) {
+    std::ranges::fill(values, Residue{});
+    return;
+  }
+  // One inversion serves all pivots. Until its turn, a column holds the product of the pivots before it.
+  Residue product{1};
+  for (std::size_t column = 0; column < interior_count; ++column) {
+    if (pivots_[column].entry_count > 1)
+      values[column] = std::exchange(product, product * get_pivot_row(column)[0].value);
+    if (pivots_[column].entry_count == 1) values[column] = {};
+  }
+  Residue inverse = product.compute_inverse();
+  for (std::size_t column = interior_count; column-- > 0;) {
     const auto row = get_pivot_row(column);
-    if (row.empty()) continue;
+    if (row.size() < 2) continue;
     Residue sum;
     for (const Entry& entry : row.subspan(1)) sum = sum - entry.value * values[entry.column];
-    values[column] = sum.is_zero() ? sum : sum * row[0].value.compute_inverse();
+    values[column] = sum * values[column] * std::exchange(inverse, inverse * row[0].value);
   }
 }
 
