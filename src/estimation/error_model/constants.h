@@ -36,6 +36,8 @@ inline constexpr double kVoltageFaultSize = 0.05;
 inline constexpr double kFaultResolution = 1e-3;
 // The probability that the state of a switch is wrong.
 inline constexpr double kSwitchFaultProbability = 1e-4;
+// The smallest change of a flow that a sensor can show, as a fraction of the capacity of its branch.
+inline constexpr double kVisibleFlow = 0.01;
 // A sensor with lower odds of being faulty keeps its full weight.
 inline constexpr double kNegligibleFaultOdds = 0.05;
 // A difference of this many standard deviations is visible.

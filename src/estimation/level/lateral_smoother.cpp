@@ -192,7 +192,9 @@ void LateralSmoother::solve_laterals(const Problem& problem, const Partition& pa
       solve_bus(problem, partition, node, states[index], posterior);
       posterior.steps[node.current] =
           get_current_map(node) * (own.branch_offset - own.admittance * input.vector).bottom;
-      if (detail == Detail::kAll || coupling != nullptr || problem.rows[node.drop_row].prior_odds > 0) {
+      posterior.covariances[node.current] = Matrix2{};
+      if ((detail == Detail::kAll && node.impedance != 0.0) || coupling != nullptr ||
+          problem.rows[node.drop_row].prior_odds > 0) {
         solve_branch(problem, partition, node, own, coupling, states[node.parent], input, posterior);
       }
     }

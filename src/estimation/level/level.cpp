@@ -9,6 +9,8 @@ namespace {
 double compute_trace(const Matrix2& matrix) { return sum_entries(matrix.get_diagonal()); }
 
 Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& statistics) {
+  // A missing observation and the drop of a terminal have nothing to report.
+  if (row.kind == RowKind::kDrop ? row.capacity == 0 : row.is_weightless() && !row.is_rejected()) return {};
   const Vector2 estimate = row.get_target() - statistics.residual;
   const Matrix2 weight = problem.compute_weight(row);
   const Vector2 multiplier = weight * statistics.residual;
@@ -100,7 +102,7 @@ LevelSolution Level::solve(const Correction& correction) const {
   Posterior& posterior = storage;
   const Partition& partition = system_.get_partition();
   system_.prefetch_data();
-prefetch_arrays(problem_.variables, problem_.rows, problem_.values, *problem_.terms);
+  prefetch_arrays(problem_.variables, problem_.rows, problem_.values, *problem_.terms);
   system_.solve(problem_, correction.columns, Detail::kAll, posterior);
 
   // The inverse of the map of level/frame_alignment.h.

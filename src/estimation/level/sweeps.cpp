@@ -9,12 +9,20 @@ namespace {
 // Where nothing lies beyond a fragment, its readings alone set its voltage level.
 constexpr double kFreeLevelSigma = 100;
 
-std::vector<int> count_boundaries(const Problem& problem) {
-  std::vector<int> counts(problem.fragments.size());
+struct Boundaries {
+  int count = 0;
+  double smallest_capacity = kInfinity;
+};
+
+// By fragment.
+std::vector<Boundaries> count_boundaries(const Problem& problem) {
+  std::vector<Boundaries> boundaries(problem.fragments.size());
   for (const Row& row : problem.rows) {
-    if (row.kind == RowKind::kBoundary) ++counts[problem.get_fragment(row)];
+    if (row.kind != RowKind::kBoundary) continue;
+    Boundaries& entry = boundaries[problem.get_fragment(row)];
+    entry = {entry.count + 1, std::min<double>(entry.smallest_capacity, row.capacity)};
   }
-  return counts;
+  return boundaries;
 }
 
 // Takes as much of the step as a linearization can be trusted for. Returns the largest relative change of a voltage.
@@ -61,24 +69,28 @@ bool is_convicted_injection(const Row& row) {
 }
 
 // Whether a higher level has more to say about a row that this level has left unchecked.
-bool is_checkable_above(const Problem& problem, const Row& row, const Partition& partition, int boundary_count) {
+bool is_checkable_above(const Problem& problem, const Row& row, const Partition& partition,
+                        const Boundaries& boundaries) {
+  if (boundaries.count == 0) return false;
   if (row.kind == RowKind::kVoltage) return true;
   if (row.is_checked) return partition.is_in_trunk(problem.get_terms(row)[0]);
   if (row.kind == RowKind::kInjection) {
     const Vector2 distance = row.value - row.fallback;
+    // A smaller error disappears in the flows of the next level.
+    if (sum_entries(distance * distance) < square(kVisibleFlow * boundaries.smallest_capacity)) return false;
     return row.is_rejected() ||
            sum_entries(distance * distance / (row.fault_variance + row.variance)) > square(kVisibleSigmaCount);
   }
   // Only a flow between two boundaries depends on what lies beyond them.
-  return (boundary_count > 1 && partition.is_in_trunk(problem.get_terms(row).back())) ||
+  return (boundaries.count > 1 && partition.is_in_trunk(problem.get_terms(row).back())) ||
          (row.kind == RowKind::kDrop && row.is_bounded);
 }
 
 }  // namespace
 
 void prepare_sweeps(Problem& problem) {
-  for (std::size_t fragment = 0; const int count : count_boundaries(problem)) {
-    const bool is_complete = count == 0 || problem.is_root;
+  for (std::size_t fragment = 0; const Boundaries& boundaries : count_boundaries(problem)) {
+    const bool is_complete = boundaries.count == 0 || problem.is_root;
     problem.level_sigmas.push_back(
         problem.fragments[fragment++].has_voltage_reading && is_complete ? kFreeLevelSigma : kVoltageLevelSigma);
   }
@@ -146,11 +158,10 @@ void defer_rows(Problem& problem, PartitionCache& cache) {
     if (!row.is_deferred && (!row.is_checked || is_convicted_injection(row)) && row.prior_odds > 0)
       candidates.push_back(&row);
   }
-  const std::vector<int> boundary_counts = count_boundaries(problem);
+  const std::vector<Boundaries> boundaries = count_boundaries(problem);
   const auto partition = cache.get_partition(problem, Scope::kFactor);
   for (Row* const row : candidates) {
-    const int boundary_count = boundary_counts[problem.get_fragment(*row)];
-    row->is_deferred = boundary_count > 0 && is_checkable_above(problem, *row, *partition, boundary_count);
+    row->is_deferred = is_checkable_above(problem, *row, *partition, boundaries[problem.get_fragment(*row)]);
   }
   mark_frames(problem);
   for (Row& row : problem.rows) {

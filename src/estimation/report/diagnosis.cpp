@@ -87,7 +87,9 @@ bool exceeds_chance(int count, double expected_count) {
 
 bool may_have_dead_bus(const ZoneSolution& zone) {
   if (std::ranges::count(zone.circuit->bus_variables, kNoIndex) > 0) return true;
-  return std::ranges::any_of(zone.verdicts, [](const Verdict& verdict) { return verdict.is_rejected; });
+  const auto& rows = zone.circuit->rows;
+  return std::any_of(rows.begin(), std::ranges::upper_bound(rows, RowKind::kVoltage, {}, &RowSource::kind),
+                     [&](const RowSource& source) { return zone.readings[source.sensor].value[0] < kDeadVoltage; });
 }
 
 std::optional<Suspicion> find_wrong_energization(const FeederTree& tree, std::span<const ZoneSolution> zones,

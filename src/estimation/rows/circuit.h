@@ -35,7 +35,7 @@ struct Circuit {
 
   std::vector<Variable> variables;
   std::vector<Term> terms;
-  std::vector<RowSource> rows;
+  std::vector<RowSource> rows;  // ordered by kind
   Index fragment_count = 0;
   // kNoIndex for a bus that is not energized, and for a branch that joins no two energized buses.
   std::vector<Index> bus_variables;
