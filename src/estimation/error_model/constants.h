@@ -15,7 +15,7 @@ inline constexpr double kHighestAmpacity = 30'000;
 // A transformer's impedance is measured at the factory, so it has this fraction of a line's tolerance.
 inline constexpr double kTransformerImpedanceShare = 0.5;
 // The standard deviation of P and Q in a closed tie, as a fraction of its capacity.
-inline constexpr double kTypicalTieFlow = 0.05;
+inline constexpr double kTypicalTieFlow = 0.1;
 // The power of an appliance as a fraction of its specified power, and the standard deviation of that fraction, where no
 // neighbor is metered. However alike the neighbors are, the deviation is at least kSmallestLoadSpread.
 inline constexpr double kDefaultLoadLevel = 0.7;

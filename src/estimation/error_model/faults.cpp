@@ -94,14 +94,19 @@ bool test_row(const Problem& problem, Row& row, const Prediction& prediction) {
   const bool was_rejected = row.is_rejected();
   const Vector2 old_variance = row.total_variance;
   const Vector2 other_variance = row.variance < kInfinity ? prediction.covariance.get_diagonal() : Vector2{};
+  row.predicted_variance = static_cast<float>(prediction.covariance(0, 0));
   row.fault_probability = odds / (1 + odds);
   if (row.kind == RowKind::kInjection) {
     row.total_variance = compute_injection_variance(row);
     const Vector2 distance = row.value - row.fallback;
     row.is_checked = Likelihood(row, distance, covariance).chi_square > square(kVisibleSigmaCount);
   } else {
-    const double share =
-        row.kind == RowKind::kDrop ? row.fault_probability : std::min(odds - kNegligibleFaultOdds, kCertainOdds);
+    const Vector2 ratios = other_variance / good_covariance.get_diagonal();
+    row.is_checked = row.kind == RowKind::kDrop ? row.fault_variance[0] > square(kVisibleSigmaCount) * other_variance[0]
+                                                : std::max(ratios[0], ratios[1]) < square(kVisibleSigmaCount);
+    const double share = row.kind == RowKind::kDrop
+                             ? row.fault_probability - (row.is_checked ? kNegligibleFaultOdds : 0)
+                             : std::min(odds - kNegligibleFaultOdds, kCertainOdds);
     row.total_variance = row.variance;
     if (share > 0) {
       const Vector2 variance = covariance.get_diagonal();
@@ -109,10 +114,6 @@ bool test_row(const Problem& problem, Row& row, const Prediction& prediction) {
       row.total_variance +=
           share * gain * ((gain * error * error) + (variance < row.fault_variance ? variance : row.fault_variance));
     }
-    row.is_bounded = other_variance[0] < square(2 * kVoltageLevelSigma);
-    const Vector2 ratios = other_variance / good_covariance.get_diagonal();
-    row.is_checked = row.kind == RowKind::kDrop ? row.fault_variance[0] > square(kVisibleSigmaCount) * other_variance[0]
-                                                : std::max(ratios[0], ratios[1]) < square(kVisibleSigmaCount);
   }
   keep_doubt(row, error, covariance);
   const auto has_gained_weight = old_variance > 2 * row.total_variance;

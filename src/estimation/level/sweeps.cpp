@@ -74,16 +74,19 @@ bool is_checkable_above(const Problem& problem, const Row& row, const Partition&
   if (boundaries.count == 0) return false;
   if (row.kind == RowKind::kVoltage) return true;
   if (row.is_checked) return partition.is_in_trunk(problem.get_terms(row)[0]);
+  // A smaller error disappears in the flows of the next level.
+  const double visible_square = square(kVisibleFlow * boundaries.smallest_capacity);
+  const double large_square = square(kVisibleSigmaCount) * visible_square;
   if (row.kind == RowKind::kInjection) {
-    const Vector2 distance = row.value - row.fallback;
-    // A smaller error disappears in the flows of the next level.
-    if (sum_entries(distance * distance) < square(kVisibleFlow * boundaries.smallest_capacity)) return false;
-    return row.is_rejected() ||
-           sum_entries(distance * distance / (row.fault_variance + row.variance)) > square(kVisibleSigmaCount);
+    const Vector2 squares = (row.value - row.fallback) * (row.value - row.fallback);
+    const bool is_unusual =
+        row.is_rejected() || sum_entries(squares / (row.fault_variance + row.variance)) > square(kVisibleSigmaCount);
+    return (is_unusual && sum_entries(squares) > visible_square) || row.fault_variance[0] > large_square;
   }
-  // Only a flow between two boundaries depends on what lies beyond them.
-  return (boundaries.count > 1 && partition.is_in_trunk(problem.get_terms(row).back())) ||
-         (row.kind == RowKind::kDrop && row.is_bounded);
+  if (boundaries.count > 1 && partition.is_in_trunk(problem.get_terms(row).back())) return true;
+  // On a lateral, a tap needs voltage readings beyond it, and a flow a large unmetered injection.
+  return row.kind == RowKind::kDrop ? row.predicted_variance < square(2 * kVoltageLevelSigma)
+                                    : row.predicted_variance > large_square;
 }
 
 }  // namespace

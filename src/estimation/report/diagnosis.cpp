@@ -9,6 +9,8 @@ namespace {
 constexpr int kDeadToLiveRatio = 4;
 // About so many readings of the two sides of a border reach a coordinator.
 constexpr int kReadingsPerBorder = 8;
+// A switch is named only if it explains this share of what the best unknown injection does.
+constexpr double kExplainedShare = 0.9;
 
 bool is_visible(double power, const grid::Reading& reading) {
   return square(power / kVisibleSigmaCount) > reading.variance[0];
@@ -194,7 +196,7 @@ std::optional<Id> find_wrong_switch(const FeederTree& tree, std::span<const Zone
                                     std::span<const double> chi_squares) {
   if (const auto id = find_flow_in_open_branch(zones)) return id;
   std::optional<Id> best_id;
-  double best_score = std::max(square(kVisibleSigmaCount), std::ranges::max(chi_squares) / 2);
+  double best_score = std::max(square(kVisibleSigmaCount), kExplainedShare * std::ranges::max(chi_squares));
   for (const ZoneSolution& zone : zones) {
     for (std::size_t index = 0; const grid::PlanBranch& branch : zone.plan->branches) {
       const Index lower = tree.branch_vertices[zone.zone][index++];

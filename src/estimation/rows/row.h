@@ -75,15 +75,14 @@ struct Row {
   std::array<grid::Tolerance, 2> error_classes{};
   grid::Tolerance fault_class = grid::Tolerance::kSensorFault;
   RowKind kind = RowKind::kVoltage;
-  float capacity = 0;  // the power that its branch or bus can carry
+  float predicted_variance = 0;  // of its first component, by the other rows
+  float capacity = 0;            // the power that its branch or bus can carry
   Index first_term = 0;
   Index term_count = 0;
   // An injection that never has a sensor, and whose prior rests on a specified power.
   bool has_soft_prior = false;
   // The other rows of its level would reveal a fault.
   bool is_checked = false;
-  // For a drop: voltage readings would check it if the voltage level were known.
-  bool is_bounded = false;
   // It goes to the next level beside the factor.
   bool is_deferred = false;
   // A flow at a boundary that this level has rejected. The factor then says nothing about that current, so that the
