@@ -77,10 +77,10 @@ void keep_doubt(Row& row, Vector2 error, const Matrix2& covariance) {
         row.total_variance, row.suspected_error_squares * approximate_exponential(-visibility / kVisibleSigmaCount));
   }
   if (row.is_rejected() || (row.kind == RowKind::kDrop && row.fault_probability > kNegligibleFaultOdds)) {
-    if (row.kind == RowKind::kInjection) error = row.value - row.fallback;
-    const Vector2 squares =
-        row.fault_variance > 0 && error * error > covariance.get_diagonal() ? error * error : Vector2{};
-    row.suspected_error_squares = get_maximum(row.suspected_error_squares, row.fault_probability * squares);
+    const Vector2 distance = row.value - row.fallback;
+Vector2 squares = row.fault_variance > 0 && error * error > covariance.get_diagonal() ? error * error : Vector2{};
+if (row.kind == RowKind::kInjection) squares = (distance * distance) + row.fault_variance;
+row.suspected_error_squares = get_maximum(row.suspected_error_squares, row.fault_probability * squares);
   }
 }
 

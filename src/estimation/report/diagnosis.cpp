@@ -10,7 +10,7 @@ constexpr int kDeadToLiveRatio = 4;
 // About so many readings of the two sides of a border reach a coordinator.
 constexpr int kReadingsPerBorder = 8;
 // A switch is named only if it explains this share of what the best unknown injection does.
-constexpr double kExplainedShare = 0.9;
+constexpr double kExplainedShare = 0.5;
 
 bool is_visible(double power, const grid::Reading& reading) {
   return square(power / kVisibleSigmaCount) > reading.variance[0];

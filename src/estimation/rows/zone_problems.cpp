@@ -217,7 +217,7 @@ problem.settings = settings_;
   double set_power_reading(const RowSource& source, const Reading& reading, Row& row) const {
     set_reading(source, reading, row.capacity, row);
     const double squared_size = sum_entries(row.value * row.value);
-    const double squared_range = squared_size + (square(kSensorRange) * std::min(row.variance[0], row.variance[1]));
+    const double squared_range = squared_size + (square(kSensorRange) * sum_entries(row.variance < kInfinity ? row.variance : Vector2{}) / 2);
     if (squared_size >= square(kFlowLimit)) row.prior_odds = kInfinity;
     if (source.has_instrument_transformer) add_tolerance(0, Tolerance::kInstrument, squared_size, row);
     return squared_range;
