@@ -1,13 +1,12 @@
 #include "estimation/feeder_estimator.h"
 
-#include <numeric>
-
 #include "common/input_error.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/level/frame_alignment.h"
 #include "estimation/level/level.h"
 #include "estimation/report/diagnosis.h"
 #include "estimation/report/disagreement.h"
+#include "estimation/report/switch_search.h"
 #include "estimation/rows/start_point.h"
 #include "estimation/rows/zone_problems.h"
 
@@ -38,14 +37,6 @@ double compute_distortion(const Problem& problem, const Child& child) {
     largest_square = std::max(largest_square, compute_squared_magnitude(ratio - first_ratios[variable.fragment]));
   }
   return std::sqrt(largest_square);
-}
-
-BorderFactor defer_all_rows(Problem problem) {
-  for (Row& row : problem.rows) row.is_deferred = true;
-  for (Fragment& fragment : problem.fragments) fragment.has_frame = false;
-  std::vector<Index> variables(problem.variables.size());
-  std::iota(variables.begin(), variables.end(), 0);
-  return extract_border(problem, variables);
 }
 
 Problem solve_borders(const FeederPass& pass, PartitionCache& cache) {
@@ -100,34 +91,6 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
                          compute_linearization_distance(factor, columns)});
   }
   return solutions;
-}
-
-// Rejections hide where a wrong switch state acts. So this solves all rows of the feeder once more with the weights of
-// the first sweep, and returns the chi-square of each vertex's balance.
-std::vector<double> test_balances(const std::shared_ptr<const FeederModel>& model, const FeederPass& pass) {
-  std::vector<Problem> problems = build_zone_problems(model, pass.readings, pass.level->get_problem().settings);
-  set_start_point(*model, problems);
-  std::vector<BorderFactor> zones;
-  std::vector<const BorderFactor*> factors;
-  zones.reserve(problems.size());
-  factors.reserve(problems.size());
-  for (Problem& problem : problems) factors.push_back(&zones.emplace_back(defer_all_rows(std::move(problem))));
-  Problem problem = stack_factors(factors);
-  prepare_sweeps(problem);
-  const auto partition = std::make_shared<const Partition>(problem, Scope::kLocal);
-  const Level level(std::move(problem), partition);
-  const LevelSolution solution = level.solve({});
-  std::vector<double> chi_squares(model->tree.vertices.size());
-  for (std::size_t zone = 0; zone < zones.size(); ++zone) {
-    for (const Index* row = level.get_problem().children[zone].rows.data();
-         const RowSource& source : model->circuits[zone].rows) {
-      double& chi_square = chi_squares[model->tree.bus_vertices[zone][source.bus]];
-      if (source.kind == RowKind::kInjection)
-        chi_square = std::fmax(chi_square, solution.verdicts[*row].remaining_chi_square);
-      ++row;
-    }
-  }
-  return chi_squares;
 }
 
 }  // namespace
@@ -186,10 +149,10 @@ std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass&
 
 FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Correction& correction) const {
   const std::vector<ZoneSolution> solutions = solve_zones(*model_, pass, correction);
-  std::optional<Suspicion> suspicion =
-      diagnose_feeder(model_->tree, solutions, pass.level->get_problem().settings.tolerances);
+  const PassSettings& settings = pass.level->get_problem().settings;
+  std::optional<Suspicion> suspicion = diagnose_feeder(model_->tree, solutions, settings.tolerances);
   if (suspicion && suspicion->reason != SuspectReason::kSwitchState) {
-    if (const auto id = find_wrong_switch(model_->tree, solutions, test_balances(model_, pass)))
+    if (const auto id = find_wrong_switch(model_, solutions, pass.readings, settings))
       suspicion = {SuspectReason::kSwitchState, id};
   }
   FeederResult result{.id = get_plan().id};

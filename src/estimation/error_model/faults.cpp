@@ -78,9 +78,9 @@ void keep_doubt(Row& row, Vector2 error, const Matrix2& covariance) {
   }
   if (row.is_rejected() || (row.kind == RowKind::kDrop && row.fault_probability > kNegligibleFaultOdds)) {
     const Vector2 distance = row.value - row.fallback;
-Vector2 squares = row.fault_variance > 0 && error * error > covariance.get_diagonal() ? error * error : Vector2{};
-if (row.kind == RowKind::kInjection) squares = (distance * distance) + row.fault_variance;
-row.suspected_error_squares = get_maximum(row.suspected_error_squares, row.fault_probability * squares);
+    Vector2 squares = row.fault_variance > 0 && error * error > covariance.get_diagonal() ? error * error : Vector2{};
+    if (row.kind == RowKind::kInjection) squares = (distance * distance) + row.fault_variance;
+    row.suspected_error_squares = get_maximum(row.suspected_error_squares, row.fault_probability * squares);
   }
 }
 
@@ -162,7 +162,7 @@ void reset_row(Row& row, Vector2 start_residual) {
     row.total_variance = compute_injection_variance(row);
   } else if (!row.is_observation()) {
     row.total_variance = row.variance + (row.fault_probability * row.fault_variance);
-  } else if (row.is_rejected()) {
+  } else if (row.prior_odds == kInfinity) {
     row.total_variance = Vector2{kInfinity, kInfinity};
   } else {
     row.total_variance =

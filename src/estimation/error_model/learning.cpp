@@ -38,7 +38,9 @@ double learn_variance(Sums sums, double variance, double starting_variance, bool
   // The readings exclude the starting value and cannot tell the present one from zero, so the model may be exact.
   const bool may_be_exact = may_explore && variance > 0 && variance < margin && variance + margin < starting_variance;
   if (may_be_exact && optimum < (is_zero_refuted ? -variance : margin / 2)) return 0;
-  if (may_be_exact && optimum < variance / 2 && variance * sums[kExpected] > 1) return std::max(optimum, variance / 4);
+  // A tolerance that absorbs less than one degree of freedom gains nothing by shrinking.
+  if (optimum < variance && variance * sums[kExpected] < 1) return variance;
+  if (may_be_exact && optimum < variance / 2) return std::max(optimum, variance / 4);
   if (std::abs(optimum - variance) < (variance > 0 ? margin / 2 : margin)) return variance;
   if (optimum * kSmallestChange > variance && optimum < variance * kSmallestChange) return variance;
   // One wrong switch state must not pass for a tolerance. So beyond the starting value, it takes many measurable

@@ -32,9 +32,9 @@ class LateralSmoother {
   void solve_laterals(const Problem& problem, const Partition& partition, std::span<const NodeState> junctions,
                       Detail detail, Posterior& posterior) const;
 
- void prefetch_data() const { prefetch_arrays(conditionals_, couplings_); }
+  void prefetch_data() const { prefetch_arrays(conditionals_, couplings_); }
 
-private:
+ private:
   // n = node_offset + N F' p and b = branch_offset - K N F' p.
   struct NodeConditional {
     Matrix4 gain;        // N

@@ -14,12 +14,12 @@ class LinearSystem {
   void solve(const Problem& problem, const LinearSolution& columns, Detail detail, Posterior& posterior) const;
 
   void prefetch_data() const {
-partition_->prefetch_data();
-elimination_.prefetch_data();
-jacobians_.prefetch_data();
-laterals_.prefetch_data();
-}
-[[nodiscard]] const Partition& get_partition() const { return *partition_; }
+    partition_->prefetch_data();
+    elimination_.prefetch_data();
+    jacobians_.prefetch_data();
+    laterals_.prefetch_data();
+  }
+  [[nodiscard]] const Partition& get_partition() const { return *partition_; }
   [[nodiscard]] const std::vector<double>& get_border_rows() const { return elimination_.get_border_rows(); }
 
  private:

@@ -45,11 +45,11 @@ struct Partition {
   }
 
   void prefetch_data() const {
-prefetch_arrays(nodes, lateral_rows, trunk_variables, trunk_indices, trunk_rows, border);
-tree->prefetch_data();
-}
+    prefetch_arrays(nodes, lateral_rows, trunk_variables, trunk_indices, trunk_rows, border);
+    tree->prefetch_data();
+  }
 
-std::vector<LateralNode> nodes;  // children before parents
+  std::vector<LateralNode> nodes;  // children before parents
   std::vector<Index> lateral_rows;
   std::vector<Index> trunk_variables;
   std::vector<Index> trunk_indices;  // by variable; kNoIndex outside the trunk

@@ -163,10 +163,22 @@ BorderFactor extract_border(const Problem& problem, std::span<const Index> varia
   }
   for (const Row& row : problem.rows) {
     if (!row.is_deferred) continue;
-    factor.rows.emplace_back(row).first_term = factor.terms.size();
+    Row& copy = factor.rows.emplace_back(row);
+    copy.first_term = factor.terms.size();
+    if (row.is_observation() && row.is_rejected()) copy.fault_variance += row.suspected_error_squares;
+    // The rejection stands unless the other side confirms the reading.
+    if (row.is_disputed) copy.prior_odds = 2;
     for (const Term& term : problem.get_terms(row)) factor.terms.emplace_back(term).variable = positions[term.variable];
   }
   return factor;
+}
+
+BorderFactor defer_all_rows(Problem problem) {
+  for (Row& row : problem.rows) row.is_deferred = true;
+  for (Fragment& fragment : problem.fragments) fragment.has_frame = false;
+  std::vector<Index> variables(problem.variables.size());
+  std::iota(variables.begin(), variables.end(), 0);
+  return extract_border(problem, variables);
 }
 
 }  // namespace gridse::estimation

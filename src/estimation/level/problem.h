@@ -76,4 +76,7 @@ Problem stack_factors(std::span<const BorderFactor* const> factors);
 // Returns a factor without eliminated rows: `variables`, and the deferred rows, which must have no other variables.
 BorderFactor extract_border(const Problem& problem, std::span<const Index> variables);
 
+// Returns a factor with all variables and rows of `problem`.
+BorderFactor defer_all_rows(Problem problem);
+
 }  // namespace gridse::estimation

@@ -99,8 +99,9 @@ void prepare_sweeps(Problem& problem) {
   }
   for (Row& row : problem.rows) {
     if (row.is_observation()) {
-      // A row that a lower level has rejected must not move this one before it is tested again.
-      const Vector2 suspected_variance = row.is_rejected() ? row.fault_variance : Vector2{};
+      // A row that a lower level has rejected must not move this one before it is tested again. Disputed flows
+      // may, because those at the two ends of a wrong tie confirm each other.
+      const Vector2 suspected_variance = row.is_rejected() && row.prior_odds < 1 ? row.fault_variance : Vector2{};
       reset_row(row, problem.linearize(row).residual);
       row.total_variance += suspected_variance;
     } else if (!problem.children.empty()) {

@@ -9,12 +9,6 @@ namespace {
 constexpr int kDeadToLiveRatio = 4;
 // About so many readings of the two sides of a border reach a coordinator.
 constexpr int kReadingsPerBorder = 8;
-// A switch is named only if it explains this share of what the best unknown injection does.
-constexpr double kExplainedShare = 0.5;
-
-bool is_visible(double power, const grid::Reading& reading) {
-  return square(power / kVisibleSigmaCount) > reading.variance[0];
-}
 
 // What the readings of a subtree say about its supply.
 struct SupplyEvidence {
@@ -100,13 +94,13 @@ std::optional<Suspicion> find_wrong_energization(const FeederTree& tree, std::sp
   for (Index index = 0;
        const auto [live_count, dead_count, idle_count, is_energized] : collect_supply_evidence(tree, zones)) {
     const FeederTree::Vertex& vertex = tree.vertices[index++];
-    if (is_energized &&
-        exceeds_chance(dead_count + std::min(idle_count, dead_count) - (kDeadToLiveRatio * live_count),
-                       fault_probability) &&
-        vertex.is_owned) {
-      return Suspicion{SuspectReason::kSwitchState,
-                       vertex.branch == nullptr ? std::nullopt : std::optional(vertex.branch->id)};
-    }
+    const int majority = dead_count - (kDeadToLiveRatio * live_count);
+    if (is_energized && vertex.branch != nullptr && exceeds_chance(majority, fault_probability))
+      return Suspicion{SuspectReason::kSwitchState, vertex.branch->id};
+    // A meter that reads neither voltage nor power may just be off.
+    if (is_energized && vertex.is_owned &&
+        exceeds_chance(majority + std::min(idle_count, dead_count), fault_probability))
+      return Suspicion{SuspectReason::kSwitchState};
     if (!is_energized && vertex.parent == kNoIndex && live_count > dead_count) {
       return Suspicion{SuspectReason::kSwitchState, find_open_branch(tree, zones, [&](Index other) {
                          return tree.vertices[other].root == vertex.root;
@@ -114,35 +108,6 @@ std::optional<Suspicion> find_wrong_energization(const FeederTree& tree, std::sp
     }
   }
   return std::nullopt;
-}
-
-std::optional<Id> find_flow_in_open_branch(std::span<const ZoneSolution> zones) {
-  for (const ZoneSolution& zone : zones) {
-    for (const grid::Reading* next = zone.readings.data(); const grid::PlanSensor& sensor : zone.plan->sensors) {
-      const grid::Reading& reading = *next++;
-      if (sensor.kind != grid::SensorKind::kBranchPower || zone.plan->branches[sensor.object].is_closed()) continue;
-      if (is_visible(reading.value[0], reading)) return zone.plan->branches[sensor.object].id;
-    }
-  }
-  return std::nullopt;
-}
-
-// The drops of a loop do not add up, and one of its branches carries no current.
-std::optional<Id> find_idle_branch_in_loop(std::span<const ZoneSolution> zones) {
-  std::optional<Id> id;
-  double smallest_ratio = 2 * kVisibleSigmaCount;
-  for (const ZoneSolution& zone : zones) {
-    for (const Verdict* verdict = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
-      if (verdict++->remaining_chi_square < kSuspectChiSquare || source.kind != RowKind::kDrop ||
-          source.branch == kNoIndex)
-        continue;
-      const VariableSolution& current = zone.variables[zone.circuit->branch_variables[source.branch]];
-      const double ratio = compute_magnitude(current.value) / current.magnitude_sigma;
-      if (ratio < smallest_ratio)
-        std::tie(smallest_ratio, id) = std::pair(ratio, zone.plan->branches[source.branch].id);
-    }
-  }
-  return id;
 }
 
 // Several rejected flows close together more likely have one cause in the model. So does a majority of rejected
@@ -189,27 +154,6 @@ std::optional<Suspicion> diagnose_feeder(const FeederTree& tree, std::span<const
     }
   }
   return suspicion;
-}
-
-// A wrong state of a branch looks like an unknown injection at each of its ends.
-std::optional<Id> find_wrong_switch(const FeederTree& tree, std::span<const ZoneSolution> zones,
-                                    std::span<const double> chi_squares) {
-  if (const auto id = find_flow_in_open_branch(zones)) return id;
-  std::optional<Id> best_id;
-  double best_score = std::max(square(kVisibleSigmaCount), kExplainedShare * std::ranges::max(chi_squares));
-  for (const ZoneSolution& zone : zones) {
-    for (std::size_t index = 0; const grid::PlanBranch& branch : zone.plan->branches) {
-      const Index lower = tree.branch_vertices[zone.zone][index++];
-      if (lower != kNoIndex && tree.vertices[lower].is_owned && !tree.vertices[lower].is_in_loop) continue;
-      double score = kInfinity;
-      for (const grid::BranchEnd& end : branch.ends) {
-        const Index vertex = end.bus ? tree.bus_vertices[zone.zone][*end.bus] : kNoIndex;
-        if (vertex != kNoIndex && tree.vertices[vertex].is_owned) score = std::min(score, chi_squares[vertex]);
-      }
-      if (score > best_score) std::tie(best_score, best_id) = std::pair(score, branch.id);
-    }
-  }
-  return best_id ? best_id : find_idle_branch_in_loop(zones);
 }
 
 }  // namespace gridse::estimation

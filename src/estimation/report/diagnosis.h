@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimation/error_model/constants.h"
 #include "estimation/report/zone_report.h"
 #include "estimation/rows/feeder_tree.h"
 
@@ -10,9 +11,9 @@ namespace gridse::estimation {
 std::optional<Suspicion> diagnose_feeder(const FeederTree& tree, std::span<const ZoneSolution> zones,
                                          const grid::Tolerances& tolerances);
 
-// Returns the switch whose wrong state best explains the contradiction, if the readings single one out. `chi_squares`
-// has, for each vertex, how much of the feeder's cost an unknown injection there would remove.
-std::optional<Id> find_wrong_switch(const FeederTree& tree, std::span<const ZoneSolution> zones,
-                                    std::span<const double> chi_squares);
+// Whether the sensor of `reading` could tell the active power `power` from zero.
+inline bool is_visible(double power, const grid::Reading& reading) {
+  return square(power / kVisibleSigmaCount) > reading.variance[0];
+}
 
 }  // namespace gridse::estimation

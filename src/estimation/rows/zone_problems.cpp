@@ -74,7 +74,7 @@ class ProblemBuilder {
     const Circuit& circuit = model_.circuits[zone];
     const auto readings = model_.select_readings(readings_, zone);
     prefetch_arrays(circuit.rows, circuit.terms, circuit.variable_buses);
-problem.settings = settings_;
+    problem.settings = settings_;
     problem.variables = circuit.variables;
     problem.fragments.resize(circuit.fragment_count);
     problem.rows.reserve(circuit.rows.size());
@@ -217,7 +217,8 @@ problem.settings = settings_;
   double set_power_reading(const RowSource& source, const Reading& reading, Row& row) const {
     set_reading(source, reading, row.capacity, row);
     const double squared_size = sum_entries(row.value * row.value);
-    const double squared_range = squared_size + (square(kSensorRange) * sum_entries(row.variance < kInfinity ? row.variance : Vector2{}) / 2);
+    const double squared_range =
+        squared_size + (square(kSensorRange) * sum_entries(row.variance < kInfinity ? row.variance : Vector2{}) / 2);
     if (squared_size >= square(kFlowLimit)) row.prior_odds = kInfinity;
     if (source.has_instrument_transformer) add_tolerance(0, Tolerance::kInstrument, squared_size, row);
     return squared_range;

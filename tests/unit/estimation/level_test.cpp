@@ -157,6 +157,21 @@ TEST(ToleranceLearner, FindsTheTrueValueAndThenProposesNothing) {
   EXPECT_NEAR(learn_ratio(0.02, 700), 0.02, 2e-3);
 }
 
+TEST(ToleranceLearner, SettlesOnReadingsWithoutNoise) {
+  ToleranceLearner learner({});
+  grid::Tolerances tolerances;
+  int change_count = 0;
+  for (int round = 0; round < 100; ++round) {
+    Evidence evidence = simulate_evidence(tolerances, 0, 20);
+    evidence.sums[Evidence::kSumsPerTolerance * static_cast<std::size_t>(grid::Tolerance::kRatio)] = 0;
+    const auto proposal = learner.add_snapshot(tolerances, evidence);
+    change_count += proposal ? 1 : 0;
+    tolerances = proposal.value_or(tolerances);
+  }
+  EXPECT_GT(change_count, 0);
+  EXPECT_LT(change_count, 5);
+}
+
 TEST(ToleranceLearner, KeepsTheStartingValueUnderWeakEvidenceAndAFixedValueUnderAny) {
   EXPECT_EQ(learn_ratio(0.02, 3), 0.003);
   EXPECT_EQ(learn_ratio(0, 3), 0.003);
