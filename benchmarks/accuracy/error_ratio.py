@@ -20,9 +20,6 @@ from harness import (
 from gridse_check.case import GeneratedSnapshot
 from gridse_check.estimate import Estimate, get_node_column, get_node_voltages
 from gridse_check.reference.arrays import FloatArray
-from gridse_check.reference.dataset import remove_elements
-from gridse_check.reference.estimator import compute_reference_estimate, evaluate_true_voltages
-from gridse_check.reference.observability import BusStatus
 
 
 class Variant(NamedTuple):
@@ -30,7 +27,7 @@ class Variant(NamedTuple):
     generator_options: tuple[str, ...]
     max_ratio: float = 1.1
     max_distance_pu: float = math.inf
-    max_wrong_node_count: float = 0
+    max_outlier_share: float = 0
 
 
 VARIANTS = (
@@ -46,7 +43,7 @@ VARIANTS = (
 
 
 class Comparison(NamedTuple):
-    """Each squared error is the pair (gridse, reference), summed over the values that both determine."""
+    """Each squared error is the pair (gridse, baseline), summed over the published values."""
 
     squared_magnitude_errors: FloatArray
     squared_phasor_errors: FloatArray
@@ -57,28 +54,21 @@ class Comparison(NamedTuple):
 
 
 def compare_snapshot(estimate: Estimate, snapshot: GeneratedSnapshot) -> Comparison:
-    """The reference is given only the sensors that have no gross error.
-
-    A status must be the reference's at its solution or at the truth, because the sigma limit depends on the voltages.
-    """
-    dataset = remove_elements(snapshot.dataset, snapshot.bad_sensor_ids)
-    reference = compute_reference_estimate(dataset)
-    has_wrong_status = estimate.find_status_mismatches(reference)
-    if has_wrong_status.any():
-        has_wrong_status &= estimate.find_status_mismatches(evaluate_true_voltages(dataset, snapshot.true_voltages))
-    has_magnitude = estimate.has_magnitude & (reference.statuses != BusStatus.UNOBSERVABLE)
-    has_equal_status = estimate.statuses == reference.statuses
-    has_phasor = has_equal_status & (reference.statuses == BusStatus.ESTIMATED)
+    """The baseline is WLS of the sensors without a gross error, with a prior for each appliance without a reading."""
+    reference = snapshot.compute_baseline()
+    wrong_statuses = estimate.compare_with_reference(snapshot.dataset).find_wrong_statuses()
+    has_magnitude, has_phasor = estimate.has_magnitude, np.isfinite(get_node_voltages(estimate.output))
     magnitudes = np.array([get_node_column(estimate.output, "u_pu"), abs(reference.voltages)])
     phasors = np.array([get_node_voltages(estimate.output), reference.voltages])
     truth = snapshot.true_voltages
+    is_outlier = estimate.compute_normalized_errors(np.abs(truth)) > OUTLIER_THRESHOLD
     return Comparison(
         squared_magnitude_errors=np.sum((magnitudes - abs(truth))[:, has_magnitude] ** 2, axis=1),
         squared_phasor_errors=np.sum(abs(phasors - truth)[:, has_phasor] ** 2, axis=1),
         magnitude_count=int(has_magnitude.sum()),
-        status_mismatch_count=int(has_wrong_status.sum()),
-        outlier_count=int(np.sum(estimate.compute_normalized_errors(np.abs(truth)) > OUTLIER_THRESHOLD)),
-        max_distance_pu=estimate.compute_errors(reference.voltages)[has_equal_status].max(),
+        status_mismatch_count=int(wrong_statuses.sum()),
+        outlier_count=int(is_outlier.sum()),
+        max_distance_pu=estimate.compute_errors(reference.voltages).max(),
     )
 
 
@@ -89,6 +79,7 @@ def compute_rms_ratio(squared_errors: FloatArray) -> float:
 def summarize_comparisons(variant: Variant, comparisons: list[Comparison]) -> list[Metric]:
     total = Comparison._make(map(sum, zip(*comparisons, strict=True)))
     max_distance = max(comparison.max_distance_pu for comparison in comparisons)
+    outlier_share = total.outlier_count / total.magnitude_count
     metrics = [
         Metric("RMS magnitude error, pu", math.sqrt(total.squared_magnitude_errors[0] / total.magnitude_count)),
         Metric(
@@ -96,8 +87,8 @@ def summarize_comparisons(variant: Variant, comparisons: list[Comparison]) -> li
         ),
         Metric("RMS phasor error ratio", compute_rms_ratio(total.squared_phasor_errors), maximum=variant.max_ratio),
         Metric("largest distance from centralized, pu", max_distance, maximum=variant.max_distance_pu),
-        Metric("nodes with a different status", total.status_mismatch_count, maximum=variant.max_wrong_node_count),
-        Metric(f"errors above {OUTLIER_THRESHOLD} sigma", total.outlier_count, maximum=variant.max_wrong_node_count),
+        Metric("nodes with a different status", total.status_mismatch_count, maximum=0),
+        Metric(f"share of errors above {OUTLIER_THRESHOLD} sigma", outlier_share, maximum=variant.max_outlier_share),
     ]
     return [metric._replace(name=f"{variant.name}: {metric.name}") for metric in metrics]
 

@@ -14,9 +14,9 @@ from typing import NamedTuple
 import numpy as np
 from harness import Options, create_preset_parser, generate_case, map_seeds
 
+from gridse_check.case import GeneratedSnapshot
 from gridse_check.estimate import Estimate, get_node_column
 from gridse_check.reference.arrays import BoolArray, FloatArray
-from gridse_check.reference.dataset import read_scenarios
 
 INTERVAL_HALF_WIDTH = statistics.NormalDist().inv_cdf(0.975)
 # A value is misleading if its error exceeds both limits and its zone is not suspect.
@@ -38,6 +38,7 @@ class SnapshotScore:
     """The arrays have one entry per energized bus with a published magnitude."""
 
     errors: FloatArray
+    baseline_errors: FloatArray
     sigmas: FloatArray
     is_suspect: BoolArray
     energized_count: int
@@ -46,14 +47,16 @@ class SnapshotScore:
     solve_ms: float
 
 
-def score_snapshot(estimate: Estimate, true_magnitudes: FloatArray, wrong_ids: set[int]) -> SnapshotScore:
-    """`wrong_ids` are the faulty sensors, and the elements whose state in the model is wrong."""
+def score_snapshot(estimate: Estimate, snapshot: GeneratedSnapshot, wrong_element_ids: list[int]) -> SnapshotScore:
+    """`wrong_element_ids` are the elements whose state in the model is wrong."""
+    true_magnitudes, wrong_ids = abs(snapshot.true_voltages), snapshot.bad_sensor_ids.union(wrong_element_ids)
     errors = abs(get_node_column(estimate.output, "u_pu") - true_magnitudes)
     is_energized = true_magnitudes > 0
     is_answered = is_energized & np.isfinite(errors)
     named_ids = {zone.get("suspect_element_id") for zone in estimate.report["zones"]} - {None}
     return SnapshotScore(
         errors=errors[is_answered],
+        baseline_errors=abs(abs(snapshot.compute_baseline().voltages) - true_magnitudes)[is_answered],
         sigmas=get_node_column(estimate.output, "u_sigma_pu")[is_answered],
         is_suspect=np.isin(get_node_column(estimate.output, "id"), list(estimate.suspect_node_ids))[is_answered],
         energized_count=int(is_energized.sum()),
@@ -66,25 +69,22 @@ def score_snapshot(estimate: Estimate, true_magnitudes: FloatArray, wrong_ids: s
 def score_network(variant: Variant, options: Options, seed: int) -> list[SnapshotScore]:
     with generate_case(options, seed, *(f"--{name}={value}" for name, value in variant._asdict().items())) as case:
         estimates = case.estimate_files(*options.estimate_option, thread_count=1)
-        injected_errors = json.loads((case.directory / "errors.json").read_bytes())
-        truths = read_scenarios(case.directory / "truth.json")
-    return [
-        score_snapshot(
-            estimate,
-            get_node_column(truth, "u_pu"),
-            {*injected_errors["wrong_element_ids"], *(error["sensor_id"] for error in errors["gross_errors"])},
-        )
-        for estimate, truth, errors in zip(estimates, truths, injected_errors["snapshots"], strict=True)
-    ]
+        wrong_element_ids = json.loads((case.directory / "errors.json").read_bytes())["wrong_element_ids"]
+        return [
+            score_snapshot(estimate, snapshot, wrong_element_ids)
+            for estimate, snapshot in zip(estimates, case.iterate_generated_snapshots(), strict=True)
+        ]
 
 
 def pool_scores(scores: list[SnapshotScore]) -> dict[str, float]:
     errors = np.concatenate([score.errors for score in scores])
+    baseline_errors = np.concatenate([score.baseline_errors for score in scores])
     sigmas = np.concatenate([score.sigmas for score in scores])
     is_suspect = np.concatenate([score.is_suspect for score in scores])
     is_misleading = (errors > np.maximum(MISLEADING_SIGMA_COUNT * sigmas, MISLEADING_ERROR_PU)) & ~is_suspect
     return {
         "rms_error_pu": float(np.sqrt(np.mean(errors**2))),
+        "baseline_ratio": float(np.linalg.norm(errors) / np.linalg.norm(baseline_errors)),
         "max_error_pu": float(errors.max(initial=0)),
         "coverage": float(np.mean(errors <= INTERVAL_HALF_WIDTH * sigmas)),
         "answered_share": len(errors) / sum(score.energized_count for score in scores),

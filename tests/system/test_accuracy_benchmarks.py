@@ -27,15 +27,6 @@ COMMANDS = [
 ]
 
 
-# The limit that random network 55 misses (docs/estimator.md). A second network that misses it fails the test.
-EXPECTED_MISS = "repeated noise: withheld magnitude, networks"
-
-
-def is_expected_miss(line):
-    metric, value = line.partition("FAILED")[0].rsplit(maxsplit=1)
-    return metric == EXPECTED_MISS and value == "1"
-
-
 @pytest.mark.parametrize("command", COMMANDS)
 def test_benchmark_meets_its_limits(pytestconfig, gridse_binary, tmp_path, command):
     script_name, *options = command.split()
@@ -44,7 +35,4 @@ def test_benchmark_meets_its_limits(pytestconfig, gridse_binary, tmp_path, comma
 
     process = subprocess.run([sys.executable, script, *options], capture_output=True, text=True)
 
-    failures = [line for line in process.stdout.splitlines() if "FAILED" in line]
-    if failures and all(is_expected_miss(line) for line in failures):
-        pytest.xfail("\n".join(failures))
     assert process.returncode == 0, process.stdout + process.stderr

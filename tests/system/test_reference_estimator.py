@@ -1,16 +1,21 @@
 """Checks the reference estimator, which the other tests trust."""
 
+import copy
+
 import numpy as np
 import pytest
+from scipy import linalg
 
 from gridse_check.estimate import get_node_voltages
 from gridse_check.random_network import generate_random_network
 from gridse_check.reference.dataset import apply_update, read_dataset
+from gridse_check.reference.error_model import WLS_WITH_PRIORS, ErrorModel, Tolerances
 from gridse_check.reference.estimator import compute_reference_estimate
+from gridse_check.reference.network import Network
+from gridse_check.reference.null_space import find_determined_voltages
 from gridse_check.reference.problem import Problem
-from gridse_check.reference.solver import AugmentedSystem, solve_wls
 from gridse_check.simulation import PowerFlow
-from small_networks import MeteredFeeder
+from small_networks import Feeder
 
 
 @pytest.mark.parametrize("name", ["case533mt", "mv-oberrhein", "simbench-hv1"])
@@ -31,26 +36,69 @@ def test_power_flow_matches_the_generator(case):
 
 @pytest.mark.parametrize("seed", range(20))
 def test_jacobian_matches_central_differences(seed):
-    problem = Problem(generate_random_network(seed))
-    offset, direction = np.random.default_rng(seed).standard_normal((2, problem.network.bus_count, 2)) @ [1, 1j]
-    voltages = problem.flat_start + 0.01 * offset
-    step = 1e-6 * direction * voltages / abs(voltages)
+    dataset = generate_random_network(seed)
+    for sensor in dataset.get("sym_current_sensor", [])[::2]:
+        del sensor["i_angle_measured"]
+    problem = Problem(dataset, Network(dataset), WLS_WITH_PRIORS)
+    offset, direction = np.random.default_rng(seed).standard_normal((2, problem.network.state_size, 2)) @ [1, 1j]
+    state = problem.flat_start + 0.01 * offset
+    step = 1e-7 * direction * problem.get_directions(state)
 
-    derivatives = problem.compute_jacobian(voltages) @ np.concatenate([direction.real, direction.imag])
+    derivatives = problem.compute_jacobian(state) @ np.concatenate([direction.real, direction.imag])
 
-    expected = (problem.compute_residuals(voltages - step) - problem.compute_residuals(voltages + step)) / 2e-6
+    expected = (problem.compute_residuals(state - step) - problem.compute_residuals(state + step)) / 2e-7
     np.testing.assert_allclose(derivatives, expected, rtol=1e-5, atol=1e-8)
 
 
-def test_standard_deviations_match_the_spread_of_repeated_estimates():
-    network = MeteredFeeder().dataset
-    power_flow, rng = PowerFlow(network), np.random.default_rng(1)
-    problems = [Problem(apply_update(network, power_flow.simulate_readings(rng))) for _ in range(200)]
-    system = AugmentedSystem(problems[0], power_flow.voltages)
-    magnitude_columns = np.arange(len(power_flow.voltages))
+@pytest.mark.parametrize("seed", range(30))
+def test_rank_analysis_matches_the_svd_on_well_scaled_feeders(seed):
+    feeder, rng = Feeder(node_count=6), np.random.default_rng(seed)
+    for line in feeder.lines:
+        feeder.elements[line].update(r1=rng.uniform(1, 5), x1=rng.uniform(1, 5), c1=0)
+    for element in rng.choice([*feeder.lines, *feeder.loads.values()], size=3, replace=False):
+        feeder.add_power_sensor(int(element))
+    for node in rng.choice(feeder.nodes, size=2, replace=False):
+        feeder.add_voltage_sensor(int(node), has_angle=rng.random() < 0.5)
+    dataset = feeder.simulate_network()
+    problem = Problem(dataset, Network(dataset))
 
-    sigmas = system.compute_sigmas(magnitude_columns)
+    is_determined = find_determined_voltages(problem.rows, problem.network)
 
-    magnitudes = [abs(solve_wls(problem, problem.flat_start)) for problem in problems]
-    np.testing.assert_allclose(np.std(magnitudes, axis=0), sigmas, rtol=0.15)
-    np.testing.assert_allclose(system.sample_sigmas(20_000)[magnitude_columns], sigmas, rtol=0.02)
+    null_space = linalg.null_space(problem.compute_jacobian(problem.flat_start).toarray())
+    assert is_determined.tolist() == (np.linalg.norm(null_space, axis=1) < 1e-10).reshape(2, -1)[:, :6].tolist()
+
+
+@pytest.mark.parametrize("impedance", [0, 0.12])
+def test_standard_deviations_match_the_errors_on_grids_drawn_from_the_model(impedance):
+    feeder, rng = Feeder(node_count=6), np.random.default_rng(1)
+    feeder.add_voltage_sensor(feeder.nodes[0], sigma_pu=1e-5)
+    for load in feeder.loads.values():
+        feeder.add_power_sensor(load)
+    errors = []
+    for _ in range(200):
+        grid = copy.deepcopy(feeder.dataset)
+        for line in grid["line"]:
+            actual = complex(line["r1"], line["x1"]) * (1 + impedance * complex(rng.normal(), rng.normal() / 3))
+            line.update(r1=actual.real, x1=actual.imag)
+        truth = PowerFlow(grid)
+        dataset = apply_update(feeder.dataset, truth.simulate_readings(rng))
+        reference = compute_reference_estimate(dataset, ErrorModel(Tolerances(impedance=impedance)))
+        errors.append(abs(reference.voltages) - abs(truth.node_voltages))
+
+    np.testing.assert_allclose(np.sqrt(np.mean(np.square(errors), axis=0)), reference.sigmas, rtol=0.15)
+    np.testing.assert_allclose(reference.sampled_sigmas[0], reference.sigmas, rtol=0.3)
+
+
+def test_unmetered_load_is_inferred_from_its_prior_and_unobservable_in_plain_wls():
+    feeder = Feeder(node_count=2)
+    feeder.add_voltage_sensor(feeder.nodes[0])
+    truth = PowerFlow(feeder.dataset)
+    dataset = apply_update(feeder.dataset, truth.simulate_readings())
+    for name in ("p_specified", "q_specified"):
+        dataset["sym_load"][0][name] /= 0.7
+
+    reference = compute_reference_estimate(dataset, WLS_WITH_PRIORS)
+
+    assert reference.statuses.tolist() == ["estimated", "inferred"]
+    np.testing.assert_allclose(abs(reference.voltages), abs(truth.node_voltages), rtol=1e-8)
+    assert compute_reference_estimate(dataset).statuses.tolist() == ["estimated", "unobservable"]

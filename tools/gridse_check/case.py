@@ -16,8 +16,11 @@ from gridse_check.reference.dataset import (
     parse_scenarios,
     read_dataset,
     read_scenarios,
+    remove_elements,
     write_dataset,
 )
+from gridse_check.reference.error_model import WLS_WITH_PRIORS
+from gridse_check.reference.estimator import ReferenceEstimate, compute_reference_estimate
 
 
 # With these, an estimate of good readings is weighted least squares.
@@ -32,6 +35,10 @@ class GeneratedSnapshot(NamedTuple):
     dataset: Dataset
     true_voltages: ComplexArray
     bad_sensor_ids: set[int]
+
+    def compute_baseline(self) -> ReferenceEstimate:
+        """Returns WLS of only the good sensors, with a prior for each appliance without a reading."""
+        return compute_reference_estimate(remove_elements(self.dataset, self.bad_sensor_ids), WLS_WITH_PRIORS)
 
 
 class Case:

@@ -1,142 +1,165 @@
-"""Compares an estimate of one small network with the reference and the truth.
+"""Compares the published status, voltage and standard deviation of each node with the reference estimate.
 
-Where flows are undetermined, the optimum is not unique, and the results for other nodes depend slightly on which one is
-linearized. The reference is therefore solved twice, from the flat start and from the truth, and its spread is accepted.
-
-In an ill-conditioned network, a standard deviation can differ by orders of magnitude between the optimum and the truth.
-The status at the truth is accepted there too.
+A zone weighs a doubtful row by its own readings, and the reference by all. Downweighting a row whose normalized
+residual is r moves a value by at most r times the root of the variance that it gains. So a voltage may differ by more
+where the two standard deviations differ. journal/reference-error-model.md derives the limits.
 """
 
-from dataclasses import replace
+from collections.abc import Callable, Iterator
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
-from gridse_check.estimate import Estimate, get_node_column
-from gridse_check.reference.arrays import FloatArray
-from gridse_check.reference.cost import Descent, complete_voltages, minimize_cost
-from gridse_check.reference.dataset import Dataset
-from gridse_check.reference.estimator import ReferenceEstimate, compute_reference_estimate, evaluate_true_voltages
+from gridse_check.reference.arrays import BoolArray, FloatArray, IntArray, StringArray
+from gridse_check.reference.error_model import Tolerances
+from gridse_check.reference.estimator import ReferenceEstimate
 from gridse_check.reference.observability import BusStatus
-from gridse_check.reference.problem import Problem
-from gridse_check.reference.solver import AugmentedSystem
-from gridse_check.simulation import PowerFlow
 
-References = tuple[ReferenceEstimate, ReferenceEstimate]
-
-VALUE_ATTRIBUTES = frozenset({"magnitude", "angle"})
-# One linearization leaves an error of (2 sigma)^2 / 2, which equals ONE_PASS.tolerance_pu at this sigma.
-WELL_CONDITIONED_SIGMA = 0.01
+MAX_KEPT_RESIDUAL = 6
+MAX_EXACT_SIGMA_COUNT = 4000
+SMALL_SIGMA_PU = 2e-3
+DOUBTED_TAP_STEP = 0.005
+RARE_FAULT_PROBABILITY = 1e-4
 
 
-class Mode(NamedTuple):
-    """A magnitude or angle agrees within tolerance_pu + tolerance_in_sigmas * (its standard deviation)."""
+class Limits(NamedTuple):
+    """A value agrees within voltage_pu + voltage_sigmas * sigma. The limits of a sigma are relative.
 
-    name: str
-    arguments: tuple[str, ...]
-    tolerance_pu: float
-    tolerance_in_sigmas: float
-    relative_sigma_tolerance: float
-
-
-ONE_PASS = Mode("one-pass", (), 2e-4, 0.1, 0.1)
-CONVERGED = Mode("converged", ("--converge",), 1e-7, 1e-3, 0.01)
-
-
-def get_polar_values(reference: ReferenceEstimate) -> FloatArray:
-    return np.array([abs(reference.voltages), np.angle(reference.voltages)])
-
-
-def get_polar_sigmas(reference: ReferenceEstimate) -> FloatArray:
-    """Returns the rows (magnitude, angle), with NaN where the status has no such value."""
-    has_angle = reference.statuses == BusStatus.ESTIMATED
-    has_magnitude = has_angle | (reference.statuses == BusStatus.MAGNITUDE_ONLY)
-    return np.where([has_magnitude, has_angle], [reference.sigmas, reference.angle_sigmas], np.nan)
-
-
-def compute_polar_distances(values: FloatArray, reference: ReferenceEstimate) -> FloatArray:
-    magnitude_differences, angle_differences = values - get_polar_values(reference)
-    return np.abs([magnitude_differences, np.angle(np.exp(1j * angle_differences))])
-
-
-def compute_published_distances(estimate: Estimate, reference: ReferenceEstimate) -> FloatArray:
-    values = np.array([get_node_column(estimate.output, attribute) for attribute in ("u_pu", "u_angle")])
-    return compute_polar_distances(values, reference)
-
-
-def _find_disagreements(
-    estimate: Estimate, references: References, mode: Mode, *status_references: ReferenceEstimate
-) -> dict[str, str]:
-    """Returns a description of the first disagreeing node, for each attribute that has one."""
-    first, second = references
-    is_comparable = estimate.has_magnitude & (first.statuses != BusStatus.UNOBSERVABLE)
-    has_angle = (estimate.statuses == BusStatus.ESTIMATED) & (first.statuses == BusStatus.ESTIMATED)
-    distances = compute_published_distances(estimate, first)
-    spread = compute_polar_distances(get_polar_values(second), first)
-    is_close = distances <= mode.tolerance_pu + mode.tolerance_in_sigmas * get_polar_sigmas(first) + spread
-    sigmas = get_node_column(estimate.output, "u_sigma_pu")
-    min_sigmas = np.minimum(first.sigmas, second.sigmas) * (1 - mode.relative_sigma_tolerance)
-    max_sigmas = np.maximum(first.sigmas, second.sigmas) * (1 + mode.relative_sigma_tolerance)
-    disagreements = {}
-    for attribute, disagrees in (
-        ("undetermined value", estimate.find_undetermined_values(first)),
-        ("rank deficiency", estimate.find_false_rank_deficiencies(first)),
-        ("status", estimate.find_status_mismatches(*references, *status_references)),
-        ("magnitude", is_comparable & ~is_close[0]),
-        ("angle", has_angle & ~is_close[1]),
-        ("sigma", is_comparable & ~((min_sigmas <= sigmas) & (sigmas <= max_sigmas))),
-    ):
-        for index in np.flatnonzero(disagrees)[:1]:
-            node = estimate.output["node"][index]
-            disagreements[attribute] = (
-                f"{attribute} of {disagrees.sum()} of {len(disagrees)} nodes; node {node['id']} is {node['status']} "
-                f"with sigma {sigmas[index]:.3g}, expected {first.statuses[index]} with {first.sigmas[index]:.3g}, "
-                f"distance {distances[0, index]:.2g} pu and {distances[1, index]:.2g} rad"
-            )
-    return disagreements
-
-
-class NetworkComparison:
-    """Attributes:
-    is_well_conditioned: Whether the reference has an optimum, and no sigma at the truth exceeds WELL_CONDITIONED_SIGMA
-        outside the null space. It does not depend on the estimate.
+    `small_sigma` applies below SMALL_SIGMA_PU if every bus is `estimated`. Counting one zone twice can change the
+    sigmas by less than `sigma`.
     """
 
-    def __init__(self, network: Dataset) -> None:
-        self.truth = PowerFlow(network)
-        self.reference = compute_reference_estimate(network)
-        self.references = self.reference, compute_reference_estimate(network, initial_bus_voltages=self.truth.voltages)
-        self._problem = Problem(network)
-        self._reference_cost = self._problem.compute_cost(self.reference.bus_voltages)
-        self.reference_at_truth = evaluate_true_voltages(network, self.truth.node_voltages)
-        max_sigma = AugmentedSystem(self._problem, self.reference_at_truth.bus_voltages).compute_max_finite_sigma()
-        self.is_well_conditioned = self.reference.is_optimum and max_sigma <= WELL_CONDITIONED_SIGMA
+    voltage_pu: float
+    voltage_sigmas: float
+    small_sigma: float
+    sigma: float
 
-    def _complete_voltages(self, estimate: Estimate) -> Descent:
-        start_points = [self.reference.bus_voltages, self._problem.align_voltages(self.truth.voltages)]
-        return complete_voltages(self._problem, estimate.output["node"], start_points)
 
-    def compute_excess_cost(self, estimate: Estimate) -> float:
-        """Returns the lowest WLS cost found for the published values, minus that of the reference."""
-        return self._complete_voltages(estimate).cost - self._reference_cost
+CONVERGED_LIMITS = Limits(1e-7, 1e-3, 0.01, 0.01)
+EXACT_MODEL_LIMITS = Limits(2e-4, 0.1, 0.02, 0.1)
+INEXACT_MODEL_LIMITS = Limits(2e-4, 1, 0.3, 0.3)
 
-    def _is_at_lower_optimum(self, estimate: Estimate, mode: Mode) -> bool:
-        optimum = minimize_cost(self._problem, self._complete_voltages(estimate).voltages)
-        if not optimum.has_converged or optimum.cost > self._reference_cost:
-            return False
-        reference = replace(self.reference, voltages=optimum.voltages[self._problem.network.node_buses])
-        return VALUE_ATTRIBUTES.isdisjoint(_find_disagreements(estimate, (reference, reference), mode))
 
-    def find_disagreements(self, estimate: Estimate, mode: Mode) -> dict[str, str]:
-        """Returns a description by attribute.
+def select_limits(tolerances: Tolerances) -> Limits:
+    """An impedance tolerance and frequent faults make the weights depend on what each zone knows alone."""
+    is_exact = tolerances.impedance == 0 and tolerances.sensor_fault <= RARE_FAULT_PROBABILITY
+    return EXACT_MODEL_LIMITS if is_exact else INEXACT_MODEL_LIMITS
 
-        A regularized reference is approximate, so the tolerances of ONE_PASS apply to it. Values that differ from it
-        still agree with WLS if they are within the tolerances of `mode` of an optimum with a lower cost.
-        """
-        status_references = () if self.is_well_conditioned else (self.reference_at_truth,)
-        if self.reference.is_optimum:
-            return _find_disagreements(estimate, self.references, mode, *status_references)
-        disagreements = _find_disagreements(estimate, self.references, ONE_PASS, *status_references)
-        if VALUE_ATTRIBUTES.isdisjoint(disagreements) or not self._is_at_lower_optimum(estimate, mode):
-            return disagreements
-        return {attribute: text for attribute, text in disagreements.items() if attribute not in VALUE_ATTRIBUTES}
+
+class PublishedNodes(NamedTuple):
+    """One entry per node, in the dataset's order, with NaN for a withheld value."""
+
+    ids: list[int]
+    statuses: StringArray
+    magnitudes: FloatArray
+    angles: FloatArray
+    sigmas: FloatArray
+
+
+class Deviation(NamedTuple):
+    """`margin` is the largest error divided by its limit; 2 for a wrong status."""
+
+    quantity: str
+    node_count: int
+    margin: float
+    message: str
+
+    @property
+    def is_accepted(self) -> bool:
+        return self.margin <= 1
+
+
+class Comparison:
+    def __init__(self, published: PublishedNodes, reference: ReferenceEstimate) -> None:
+        self.published, self.reference = published, reference
+
+    @cached_property
+    def sigmas(self) -> FloatArray:
+        """The reference's for each node whose sigma is compared, else NaN."""
+        return self._evaluate_nodes(self.reference.compute_sigmas, self._nodes)
+
+    @cached_property
+    def _nodes(self) -> IntArray:
+        """Each sigma costs a solve. Large networks use the nodes farthest off in magnitude or sampled sigma."""
+        nodes = np.flatnonzero(self.published.sigmas > 0)
+        if len(nodes) <= MAX_EXACT_SIGMA_COUNT:
+            return nodes
+        distances = abs(self.published.magnitudes - abs(self.reference.voltages))[nodes]
+        sigma_distances = abs(np.log(self.published.sigmas[nodes] / self.reference.sampled_sigmas[0, nodes]))
+        return np.unique(nodes[np.argsort([distances, sigma_distances])[:, -MAX_EXACT_SIGMA_COUNT // 2 :]])
+
+    def _evaluate_nodes(self, compute_sigmas: Callable[[IntArray], FloatArray], nodes: IntArray) -> FloatArray:
+        sigmas = np.full(len(self.published.ids), np.nan)
+        sigmas[nodes] = compute_sigmas(nodes) if len(nodes) else []
+        return sigmas
+
+    def _summarize_errors(self, quantity: str, errors: FloatArray, limits: FloatArray) -> Deviation:
+        margins = np.nan_to_num(abs(errors) / limits)
+        worst = margins.argmax()
+        message = (
+            f"the {quantity} of {np.sum(margins > 1)} buses differs from the reference's; "
+            f"at bus {self.published.ids[worst]} by {errors[worst]:.2e}, limit {limits[worst]:.2e}"
+        )
+        return Deviation(quantity, int(np.sum(~np.isnan(errors))), margins[worst], message)
+
+    def summarize_statuses(self, is_wrong: BoolArray) -> Deviation:
+        index = is_wrong.argmax()
+        message = (
+            f"the status of {is_wrong.sum()} buses is wrong; bus {self.published.ids[index]} is "
+            f"{self.published.statuses[index]}, expected {self.reference.rank_statuses[index]} "
+            f"with a sigma of about {self.reference.sampled_sigmas[0, index]:.2g}"
+        )
+        return Deviation("status", len(is_wrong), 2.0 * is_wrong.any(), message)
+
+    def find_wrong_statuses(self) -> BoolArray:
+        """A value whose sigma is within a factor of 2 of the limit may be published or withheld."""
+        statuses, expected = self.published.statuses, self.reference.rank_statuses
+        relative_sigmas = self.reference.sampled_sigmas[0] / self.reference.sigma_limit
+        relative_sigmas *= ~np.isin(expected, [BusStatus.STALE, BusStatus.DEENERGIZED])
+        is_rightly_withheld = (statuses == BusStatus.UNOBSERVABLE) & (relative_sigmas > 1 / 2)
+        return np.asarray(~is_rightly_withheld & ((statuses != expected) | (relative_sigmas > 2)))
+
+    def compare_statuses(self) -> Deviation:
+        return self.summarize_statuses(self.find_wrong_statuses())
+
+    def compare_voltages(self, limits: Limits, relative_variances: FloatArray | None = None) -> Iterator[Deviation]:
+        """`relative_variances` is what doubtful rows add to each variance; by default the difference of the two."""
+        published, voltages = self.published, self.reference.voltages
+        if relative_variances is None:
+            relative_variances = abs((published.sigmas / self.sigmas) ** 2 - 1)
+        doubt = MAX_KEPT_RESIDUAL * np.sqrt(np.nan_to_num(relative_variances)) * self.reference.model.has_faults
+        sigmas = self.reference.sampled_sigmas * (voltages != 0)
+        magnitude_limits, angle_limits = limits.voltage_pu + (limits.voltage_sigmas + doubt) * sigmas
+        yield self._summarize_errors("magnitude", published.magnitudes - abs(voltages), magnitude_limits)
+        angle_errors = np.angle(np.exp(1j * published.angles) * voltages.conj()) * (voltages != 0)
+        yield self._summarize_errors("angle", angle_errors, angle_limits)
+
+    def _find_doubted_taps(self) -> BoolArray:
+        """A tap that its zone doubts shows as a step in published sigma / reference sigma across the transformer."""
+        problem = self.reference.problem
+        ratios = np.ones(problem.network.bus_count)
+        ratios[problem.network.node_buses[self._nodes]] = (self.published.sigmas / self.sigmas)[self._nodes]
+        from_ratios, to_ratios = ratios[problem.equipment_errors.fault_buses]
+        return np.asarray(abs(np.log(to_ratios / from_ratios)) > DOUBTED_TAP_STEP)
+
+    def _compute_largest_sigmas(self, nodes: IntArray) -> FloatArray:
+        fault_variances = np.maximum(self.reference.solution.fault_variances, self._find_doubted_taps())
+        return self.reference.compute_sigmas(nodes, fault_variances)
+
+    def compare_sigmas(self, limits: Limits, *, is_upper_bound: bool) -> Deviation:
+        """A sigma may be as small as without any fault, and as large as with the doubted taps unknown."""
+        is_complete = np.isin(self.published.statuses, [BusStatus.ESTIMATED, BusStatus.DEENERGIZED]).all()
+        relative_limits = np.where(is_complete & (self.sigmas < SMALL_SIGMA_PU), limits.small_sigma, limits.sigma)
+        direction = 1 if is_upper_bound else -1
+        excess = (self.published.sigmas / self.sigmas) ** direction - 1
+        compute_bounds = self._compute_largest_sigmas if is_upper_bound else self.reference.compute_fault_free_sigmas
+        bounds = self._evaluate_nodes(compute_bounds, np.flatnonzero(excess > relative_limits / 2))
+        excess = np.fmin(excess, (self.published.sigmas / bounds) ** direction - 1)
+        return self._summarize_errors("relative sigma", direction * np.maximum(excess, 0), relative_limits)
+
+    def find_disagreements(self, limits: Limits) -> dict[str, str]:
+        """Returns a description for each quantity that exceeds its limit."""
+        sigma_deviations = (self.compare_sigmas(limits, is_upper_bound=is_upper) for is_upper in (False, True))
+        deviations = self.compare_statuses(), *self.compare_voltages(limits), *sigma_deviations
+        return {deviation.quantity: deviation.message for deviation in deviations if not deviation.is_accepted}

@@ -5,10 +5,15 @@ from functools import cached_property
 
 import numpy as np
 
+from gridse_check.comparison import Comparison, PublishedNodes
 from gridse_check.reference.arrays import BoolArray, ComplexArray, FloatArray, StringArray
-from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements
-from gridse_check.reference.estimator import ReferenceEstimate
+from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements, remove_elements
+from gridse_check.reference.error_model import ErrorModel, Tolerances
+from gridse_check.reference.estimator import compute_reference_estimate
 from gridse_check.reference.observability import BusStatus
+from gridse_check.reference.readings import GLOBAL_ANGLE
+
+NODE_ATTRIBUTE_BY_TERMINAL = {0: "from_node", 1: "to_node", 6: "node_1", 7: "node_2", 8: "node_3"}
 
 
 def get_node_column(output: Dataset, attribute: str) -> FloatArray:
@@ -18,6 +23,25 @@ def get_node_column(output: Dataset, attribute: str) -> FloatArray:
 
 def get_node_voltages(output: Dataset) -> ComplexArray:
     return get_node_column(output, "u_pu") * np.exp(1j * get_node_column(output, "u_angle"))
+
+
+def _find_sensor_zones(dataset: Dataset, zone_by_node: dict[int, Element]) -> dict[int, Element]:
+    """Returns the zone that owns each sensor with a value, by the rules of docs/zones.md."""
+    elements = {element["id"]: element for element in iterate_elements(dataset, *dataset)}
+
+    def find_zone(sensor: Element) -> Element:
+        element = elements[sensor["measured_object"]]
+        attribute = NODE_ATTRIBUTE_BY_TERMINAL.get(sensor.get("measured_terminal_type", -1), "node")
+        zones = [zone_by_node[element[end]] for end in ("from_node", "to_node") if end in element]
+        if sensor.get("angle_measurement_type") != GLOBAL_ANGLE:
+            # A feeder has the ID of its head branch.
+            for zone in zones:
+                if zone["feeder_id"] == element["id"]:
+                    return zone
+        return zone_by_node[element[attribute if attribute in element else "id"]]
+
+    sensors = iterate_elements(dataset, *SENSORS)
+    return {sensor["id"]: find_zone(sensor) for sensor in sensors if any(key.endswith("_measured") for key in sensor)}
 
 
 @dataclass(frozen=True)
@@ -38,7 +62,7 @@ class Estimate:
 
     @property
     def has_magnitude(self) -> BoolArray:
-        return np.isin(self.statuses, [BusStatus.ESTIMATED, BusStatus.MAGNITUDE_ONLY])
+        return np.isin(self.statuses, [BusStatus.ESTIMATED, BusStatus.MAGNITUDE_ONLY, BusStatus.INFERRED])
 
     @property
     def rejected_sensor_ids(self) -> set[int]:
@@ -63,30 +87,23 @@ class Estimate:
         errors = abs(get_node_column(self.output, "u_pu") - true_magnitudes)
         return errors[self.has_magnitude] / get_node_column(self.output, "u_sigma_pu")[self.has_magnitude]
 
-    def find_status_mismatches(self, *references: ReferenceEstimate) -> BoolArray:
-        """Returns whether each node's status is none of those that `references` give it."""
-        accepted_statuses = np.vstack(
-            [
-                [
-                    reference.statuses,
-                    *reference.borderline_statuses,
-                    reference.borderline_angle_statuses,
-                    reference.no_load_statuses,
-                ]
-                for reference in references
-            ]
+    @property
+    def published_nodes(self) -> PublishedNodes:
+        columns = (get_node_column(self.output, attribute) for attribute in ("u_pu", "u_angle", "u_sigma_pu"))
+        return PublishedNodes([node["id"] for node in self.output["node"]], self.statuses, *columns)
+
+    def compare_with_reference(self, dataset: Dataset) -> Comparison:
+        """Solves `dataset` with this estimate's tolerances, feeders, stale zones and rejected sensors."""
+        zones = {node_id: zone for zone in self.report["zones"] for node_id in zone["node_ids"]}
+        sensor_zones = _find_sensor_zones(dataset, zones)
+        delivering_zone_ids = {zone["id"] for zone in sensor_zones.values()}
+        model = ErrorModel(
+            Tolerances(**self.report["tolerances"] or {}),
+            feeder_by_node={node_id: zone["feeder_id"] for node_id, zone in zones.items()},
+            stale_node_ids={node_id for node_id, zone in zones.items() if zone["status"] == "stale"},
+            silent_node_ids={node_id for node_id, zone in zones.items() if zone["id"] not in delivering_zone_ids},
+            rejected_sensor_ids=self.rejected_sensor_ids,
+            has_priors=self.report["tolerances"] is not None,
         )
-        return np.asarray(np.all(accepted_statuses != self.statuses, axis=0))
-
-    def find_undetermined_values(self, reference: ReferenceEstimate) -> BoolArray:
-        """Returns whether each node has a published value that a null vector of the Jacobian changes."""
-        statuses = reference.null_space_statuses
-        return self.has_magnitude & (statuses != BusStatus.ESTIMATED) & (statuses != self.statuses)
-
-    def find_false_rank_deficiencies(self, reference: ReferenceEstimate) -> BoolArray:
-        """Returns whether each node withholds a value that no null vector changes, other than for its sigma."""
-        is_above_limit = np.array([node.get("reason") == "sigma_above_limit" for node in self.output["node"]])
-        statuses = reference.no_load_null_space_statuses
-        lacks_magnitude = (statuses == BusStatus.MAGNITUDE_ONLY) & ~self.has_magnitude
-        lacks_phasor = (statuses == BusStatus.ESTIMATED) & (self.statuses != statuses)
-        return np.asarray((lacks_magnitude | lacks_phasor) & ~is_above_limit)
+        dataset = remove_elements(dataset, {key for key, zone in sensor_zones.items() if zone["status"] == "stale"})
+        return Comparison(self.published_nodes, compute_reference_estimate(dataset, model))

@@ -8,10 +8,10 @@ from scipy import sparse
 from scipy.sparse.linalg import splu
 
 from gridse_check.reference.arrays import ComplexArray
-from gridse_check.reference.branches import BASE_POWER
+from gridse_check.reference.branches import BASE_POWER, get_base_current
 from gridse_check.reference.dataset import Dataset, Element, iterate_elements
-from gridse_check.reference.network import INJECTION_SIGNS, NODE_TERMINAL, Network, stack_admittance_rows
-from gridse_check.reference.readings import GLOBAL_ANGLE, get_base_current
+from gridse_check.reference.network import INJECTION_SIGNS, NODE_TERMINAL, Network, stack_terms
+from gridse_check.reference.readings import GLOBAL_ANGLE
 from gridse_check.reference.solver import ConvergenceError
 
 MAX_ITERATIONS = 100
@@ -44,7 +44,9 @@ class PowerFlow:
             for appliance in iterate_elements(dataset, component):
                 power = complex(appliance["p_specified"], appliance["q_specified"]) / BASE_POWER
                 self._add_appliance_power(appliance, power, INJECTION_SIGNS[component])
+        self._expansion = self.network.build_expansion_matrix()
         self.voltages = self._solve_voltages()
+        self._state = np.asarray(self._expansion @ self.voltages)
         self.node_voltages = self.voltages[self.network.node_buses]
         for source in self._sources:
             voltage = self._get_voltage(source["node"])
@@ -71,7 +73,7 @@ class PowerFlow:
                 source
             )
         rows = [row if bus in network.source_buses else [] for bus, row in enumerate(network.injections)]
-        admittances = stack_admittance_rows(rows, network.bus_count) + sparse.diags_array(diagonal)
+        admittances = stack_terms(rows, network.state_size) @ self._expansion + sparse.diags_array(diagonal)
         factorization = splu(sparse.csc_array(admittances))
         voltages = no_load_voltages = factorization.solve(currents)
         for _ in range(MAX_ITERATIONS):
@@ -81,7 +83,7 @@ class PowerFlow:
         raise ConvergenceError(f"the power flow did not converge in {MAX_ITERATIONS} iterations")
 
     def _get_terminal_current(self, key: tuple[int, int]) -> complex:
-        return complex(sum(value * self.voltages[bus] for bus, value in self.network.terminals[key].admittances))
+        return complex(sum(value * self._state[index] for index, value in self.network.terminals[key].current))
 
     def _get_power(self, sensor: Element) -> complex:
         element_id, terminal_type = key = sensor["measured_object"], sensor["measured_terminal_type"]

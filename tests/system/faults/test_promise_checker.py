@@ -151,9 +151,12 @@ class RecordEditor:
         return self.record.read_responses(kind, snapshot_id or self.snapshot_id)[0]
 
     def build_dataset(self, topology_version):
-        views = self.estimate, self.read_view(Kind.INPUTS), self.read_view(Kind.SENSORS)
-        frames = read_sent_frames(self.record, self.snapshot_id)
-        return build_dataset(read_grid(self.record), self.log.states[topology_version], frames, *views)
+        frames, inputs = read_sent_frames(self.record, self.snapshot_id), self.read_view(Kind.INPUTS)
+        return build_dataset(read_grid(self.record), self.log.states[topology_version], frames, inputs)
+
+    def recompute_values(self, case, dataset):
+        case.tolerances = self.read_view(Kind.TOPOLOGY)["tolerances"]
+        self.set_bus_values(case.estimate_network(dataset).elements)
 
     def find_violated_checks(self):
         self.record.commit_changes()
@@ -175,7 +178,7 @@ def get_bus_rows(estimate, bus_ids):
 
 def test_recomputed_values_are_accepted(editor, case):
     """The control for the tests that replace the values with those of `gridse estimate` on wrong inputs."""
-    editor.set_bus_values(case.estimate_network(editor.build_dataset(editor.estimate["topology_version"])).elements)
+    editor.recompute_values(case, editor.build_dataset(editor.estimate["topology_version"]))
     assert editor.find_violated_checks() == set()
 
 
@@ -204,7 +207,7 @@ def test_border_value_that_differs_outside_the_scope(editor):
 
 def test_values_from_another_topology_version(editor, case):
     dataset = editor.build_dataset(editor.earlier_estimate["topology_version"])
-    editor.set_bus_values(case.estimate_network(dataset).elements)
+    editor.recompute_values(case, dataset)
     assert Check.VOLTAGES in editor.find_violated_checks()
 
 
@@ -229,8 +232,22 @@ def test_zone_counted_twice(editor, case):
     for sensor in iterate_elements(dataset, *SENSORS):
         if zone_by_sensor.get(sensor["id"]) == editor.zone_id:
             sensor.update({name: value / math.sqrt(2) for name, value in sensor.items() if name.endswith("_sigma")})
-    editor.set_bus_values(case.estimate_network(dataset, "--keep-bad-data").elements)
+    editor.recompute_values(case, dataset)
     assert Check.STANDARD_DEVIATIONS in editor.find_violated_checks()
+
+
+@pytest.mark.parametrize("factor", [0.9, 1.1])
+def test_one_wrong_sigma(editor, factor):
+    """At the bus with the largest sigma, which is far from any transformer."""
+    rows = get_bus_rows(editor.estimate, editor.zone_bus_ids)
+    sigma, bus_id = max((row["u_sigma_pu"], bus_id) for bus_id, row in rows.items())
+    editor.set_bus_values({bus_id: {"u_sigma_pu": factor * sigma}})
+    assert editor.find_violated_checks() == {Check.STANDARD_DEVIATIONS}
+
+
+def test_determined_bus_that_is_labelled_inferred(editor):
+    editor.set_bus_values({editor.zone_bus_ids[0]: {"status": "inferred"}})
+    assert editor.find_violated_checks() == {Check.OBSERVABILITY}
 
 
 @in_all_modes

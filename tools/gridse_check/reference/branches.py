@@ -3,12 +3,15 @@
 import cmath
 import math
 from collections.abc import Iterator
+from enum import Enum, auto
 from typing import NamedTuple
 
 from gridse_check.reference.dataset import Dataset, Element, iterate_elements
 
 BASE_POWER = 1e6
 LINK_ADMITTANCE = 1e8 + 1e8j
+UNRATED_CAPACITY_A = 1e3
+MAX_CAPACITY_A = 30e3
 
 
 class PiModel(NamedTuple):
@@ -16,29 +19,47 @@ class PiModel(NamedTuple):
     shunt: complex = 0
     ratio: complex = 1
 
-    def get_admittances(self, is_closed: tuple[bool, bool]) -> tuple[tuple[complex, complex], ...]:
-        """Returns the matrix that maps the (from, to) voltages to the currents into the branch."""
-        from_scale = 1 / abs(self.ratio) ** 2
-        if all(is_closed):
-            diagonal = self.series + self.shunt / 2
-            return (diagonal * from_scale, -self.series / self.ratio.conjugate()), (-self.series / self.ratio, diagonal)
+    def get_open_admittances(self) -> tuple[complex, complex]:
+        """Returns the admittance at the (from, to) end while the other end is open."""
         charging = 0 if abs(self.shunt) < 1e-8 else self.shunt / 2 + 1 / (1 / self.series + 2 / self.shunt)
-        return (charging * from_scale * is_closed[0], 0), (0, charging * is_closed[1])
+        return charging / abs(self.ratio) ** 2, charging
+
+
+class BranchKind(Enum):
+    LINE = auto()
+    LINK = auto()
+    TRANSFORMER = auto()
 
 
 class Branch(NamedTuple):
-    """A two-terminal branch. The star point of a three-winding transformer is a node with the transformer's ID."""
+    """A two-terminal branch. The star point of a three-winding transformer is a node with the transformer's ID.
+
+    `capacity` is in pu. `tap_step` is the relative change of the ratio by one step, or 0 without a tap changer.
+    """
 
     id: int
     nodes: tuple[int, int]
     is_closed: tuple[bool, bool]
     model: PiModel
+    kind: BranchKind
+    capacity: float
+    tap_step: float = 0
     terminal_types: tuple[int, ...] = (0, 1)
 
 
-def _create_branch(element: Element, model: PiModel) -> Branch:
-    is_closed = bool(element["from_status"]), bool(element["to_status"])
-    return Branch(element["id"], (element["from_node"], element["to_node"]), is_closed, model)
+def get_base_current(rated_voltage: float) -> float:
+    return BASE_POWER / (math.sqrt(3) * rated_voltage)
+
+
+def _get_capacity(element: Element, rated_voltage: float) -> float:
+    base_current = get_base_current(rated_voltage)
+    rating_a: float = element.get("i_n") or element.get("sn", 0) / BASE_POWER * base_current or UNRATED_CAPACITY_A
+    return min(rating_a, MAX_CAPACITY_A) / base_current
+
+
+def _get_tap_step(transformer: Element) -> float:
+    step: float = transformer["tap_size"] / transformer[f"u{transformer['tap_side'] + 1}"]
+    return step if transformer["tap_min"] != transformer["tap_max"] else 0
 
 
 def _apply_tap(transformer: Element, interpolated_names: list[str]) -> Element:
@@ -97,23 +118,41 @@ def _iterate_legs(element: Element, rated_voltages: dict[int, float]) -> Iterato
         node = transformer[f"node_{side}"]
         model = _build_transformer_model(leg, rated_voltages[node], rated_voltages[transformer["node_1"]])
         is_closed = bool(transformer[f"status_{side}"]), True
-        yield Branch(element["id"], (node, element["id"]), is_closed, model, (terminal_type,))
+        yield Branch(
+            element["id"],
+            (node, element["id"]),
+            is_closed,
+            model,
+            BranchKind.TRANSFORMER,
+            _get_capacity(leg, rated_voltages[node]),
+            _get_tap_step(transformer) * (int(side) == transformer["tap_side"] + 1),
+            (terminal_type,),
+        )
 
 
 def iterate_branches(dataset: Dataset, rated_voltages: dict[int, float], frequency_hz: float) -> Iterator[Branch]:
+    def create_branch(element: Element, model: PiModel, kind: BranchKind, tap_step: float = 0) -> Branch:
+        nodes = element["from_node"], element["to_node"]
+        is_closed = bool(element["from_status"]), bool(element["to_status"])
+        capacity = _get_capacity(element, rated_voltages[nodes[1]])
+        return Branch(element["id"], nodes, is_closed, model, kind, capacity, tap_step)
+
     for line in iterate_elements(dataset, "line"):
         base_impedance = rated_voltages[line["to_node"]] ** 2 / BASE_POWER
         shunt = base_impedance * math.tau * frequency_hz * line["c1"] * complex(line["tan1"], 1)
-        yield _create_branch(line, PiModel(base_impedance / complex(line["r1"], line["x1"]), shunt))
+        yield create_branch(line, PiModel(base_impedance / complex(line["r1"], line["x1"]), shunt), BranchKind.LINE)
     for link in iterate_elements(dataset, "link"):
-        yield _create_branch(link, PiModel(LINK_ADMITTANCE))
+        yield create_branch(link, PiModel(LINK_ADMITTANCE), BranchKind.LINK)
     for branch in iterate_elements(dataset, "generic_branch"):
         base_impedance = rated_voltages[branch["to_node"]] ** 2 / BASE_POWER
         series = base_impedance / complex(branch["r1"], branch["x1"])
         shunt = base_impedance * complex(branch["g1"], branch["b1"])
-        yield _create_branch(branch, PiModel(series, shunt, cmath.rect(branch.get("k", 1), branch.get("theta", 0))))
-    for transformer in iterate_elements(dataset, "transformer"):
+        model = PiModel(series, shunt, cmath.rect(branch.get("k", 1), branch.get("theta", 0)))
+        yield create_branch(branch, model, BranchKind.LINE if model.ratio == 1 else BranchKind.TRANSFORMER)
+    for element in iterate_elements(dataset, "transformer"):
+        transformer = _apply_tap(element, ["uk", "pk"])
         voltages = rated_voltages[transformer["from_node"]], rated_voltages[transformer["to_node"]]
-        yield _create_branch(transformer, _build_transformer_model(_apply_tap(transformer, ["uk", "pk"]), *voltages))
+        model = _build_transformer_model(transformer, *voltages)
+        yield create_branch(transformer, model, BranchKind.TRANSFORMER, _get_tap_step(transformer))
     for transformer in iterate_elements(dataset, "three_winding_transformer"):
         yield from _iterate_legs(transformer, rated_voltages)

@@ -1,113 +1,66 @@
 """The reference estimate of one snapshot, by node."""
 
-from dataclasses import dataclass
+from dataclasses import replace
+from functools import cached_property
 
 import numpy as np
 
-from gridse_check.reference.arrays import ComplexArray, FloatArray, StringArray
+from gridse_check.reference.arrays import ComplexArray, FloatArray, IntArray, StringArray
 from gridse_check.reference.dataset import Dataset
+from gridse_check.reference.error_model import PLAIN_WLS, ErrorModel
 from gridse_check.reference.network import Network
-from gridse_check.reference.null_space import find_undetermined_unknowns
-from gridse_check.reference.observability import SIGMA_LIMIT_PU, classify_buses
+from gridse_check.reference.observability import PLAIN_WLS_SIGMA_LIMIT_PU, SIGMA_LIMIT_PU, BusStatus, classify_buses
 from gridse_check.reference.problem import Problem
-from gridse_check.reference.solver import AugmentedSystem, ConvergenceError, solve_regularized_wls, solve_wls
+from gridse_check.reference.solver import AugmentedSystem, solve_problem
 
-MAX_DENSE_BUS_COUNT = 600
-MAX_NULL_SPACE_BUS_COUNT = 2500
-SIGMA_SAMPLE_COUNT = 32
-BORDERLINE_FACTOR = 2
+SIGMA_SAMPLE_COUNT = 64
 
 
-@dataclass(frozen=True)
 class ReferenceEstimate:
-    """One entry per node, in the dataset's order.
+    """The arrays have one entry per node, in the dataset's order. All but `voltages` are computed on first use."""
 
-    Attributes:
-        bus_voltages: The solution by bus instead of by node, as Problem takes it.
-        sigmas: Standard deviations of the magnitudes.
-        borderline_statuses: The statuses with the sigma limit divided, and multiplied, by BORDERLINE_FACTOR.
-        borderline_angle_statuses: The statuses with the limit multiplied for magnitudes and divided for angles.
-        no_load_statuses: The statuses without the unknowns that only losses or shunt currents determine.
-        null_space_statuses: The statuses without the sigma limit.
-        no_load_null_space_statuses: no_load_statuses without the sigma limit.
-        is_optimum: Whether the voltages come from solve_wls.
-    """
+    def __init__(self, dataset: Dataset, network: Network, model: ErrorModel) -> None:
+        self._dataset, self.model, self._buses = dataset, model, network.node_buses
+        self.problem = Problem(dataset, network, model)
+        self.solution = solve_problem(self.problem)
+        self.voltages: ComplexArray = self.solution.state[self._buses] * network.is_energized[self._buses]
+        self.sigma_limit = SIGMA_LIMIT_PU if model.has_priors else PLAIN_WLS_SIGMA_LIMIT_PU
 
-    voltages: ComplexArray
-    bus_voltages: ComplexArray
-    sigmas: FloatArray
-    angle_sigmas: FloatArray
-    statuses: StringArray
-    borderline_statuses: tuple[StringArray, StringArray]
-    borderline_angle_statuses: StringArray
-    no_load_statuses: StringArray
-    null_space_statuses: StringArray
-    no_load_null_space_statuses: StringArray
-    is_optimum: bool
+    def compute_sigmas(self, node_indices: IntArray, fault_variances: FloatArray | None = None) -> FloatArray:
+        """Returns the standard deviations of those nodes' magnitudes. Each costs one solve."""
+        point = self.solution if fault_variances is None else self.solution._replace(fault_variances=fault_variances)
+        return AugmentedSystem(self.problem, point).compute_sigmas(self._buses[node_indices])
 
+    def compute_fault_free_sigmas(self, node_indices: IntArray) -> FloatArray:
+        """Returns those that the magnitudes would have if no row but the rejected ones could be faulty."""
+        tolerances = self.model.tolerances._replace(sensor_fault=0, tap_fault=0, shunt_fault=0)
+        problem = Problem(self._dataset, self.problem.network, replace(self.model, tolerances=tolerances))
+        system = AugmentedSystem(problem, self.solution._replace(fault_variances=np.zeros(0)))
+        return system.compute_sigmas(self._buses[node_indices])
 
-def _compute_sigmas(problem: Problem, voltages: ComplexArray) -> FloatArray:
-    system = AugmentedSystem(problem, voltages)
-    if len(voltages) <= MAX_DENSE_BUS_COUNT:
-        sigmas = system.compute_sigmas(np.arange(2 * len(voltages)))
-    else:
-        sigmas = system.sample_sigmas(SIGMA_SAMPLE_COUNT)
-        # Only COVARIANCE_DAMPING limits the sigma along a null vector, so small sigmas imply full rank.
-        if len(voltages) > MAX_NULL_SPACE_BUS_COUNT or sigmas.max() <= SIGMA_LIMIT_PU:
-            return sigmas
-    return np.where(find_undetermined_unknowns(problem), np.inf, sigmas)
+    @cached_property
+    def sigmas(self) -> FloatArray:
+        return self.compute_sigmas(np.arange(len(self._buses)))
+
+    @cached_property
+    def sampled_sigmas(self) -> FloatArray:
+        """Those of the magnitudes (first row) and of the angles (second row), accurate to about 9%."""
+        sigmas = AugmentedSystem(self.problem, self.solution).sample_sigmas(SIGMA_SAMPLE_COUNT)
+        return sigmas.reshape(2, -1)[:, self._buses]
+
+    @cached_property
+    def rank_statuses(self) -> StringArray:
+        """The statuses without the sigma limit."""
+        return classify_buses(self._dataset, self.problem, self.model)[self._buses]
+
+    @cached_property
+    def statuses(self) -> StringArray:
+        is_withheld = self.problem.is_live[self._buses] & (self.sigmas > self.sigma_limit)
+        return np.where(is_withheld, BusStatus.UNOBSERVABLE, self.rank_statuses)
 
 
 def compute_reference_estimate(
-    dataset: Dataset, frequency_hz: float = 50, initial_bus_voltages: ComplexArray | None = None
+    dataset: Dataset, model: ErrorModel = PLAIN_WLS, frequency_hz: float = 50
 ) -> ReferenceEstimate:
-    """Above MAX_DENSE_BUS_COUNT buses, the standard deviations are sampled, and accurate to about 12%.
-
-    `initial_bus_voltages` replaces the flat start. It matters only where the optimum is not unique.
-    """
-    problem = Problem(dataset, Network(dataset, frequency_hz))
-    start = problem.flat_start if initial_bus_voltages is None else problem.align_voltages(initial_bus_voltages)
-    try:
-        voltages, is_optimum = solve_wls(problem, start), True
-    except ConvergenceError:
-        voltages, is_optimum = solve_regularized_wls(problem, start), False
-    return _evaluate_voltages(dataset, frequency_hz, problem, voltages, is_optimum)
-
-
-def evaluate_true_voltages(
-    dataset: Dataset, node_voltages: ComplexArray, frequency_hz: float = 50
-) -> ReferenceEstimate:
-    """Returns the statuses and standard deviations at the true `node_voltages`: the Cramer-Rao bound."""
-    problem = Problem(dataset, Network(dataset, frequency_hz))
-    bus_voltages = problem.flat_start.copy()
-    bus_voltages[problem.network.node_buses] = node_voltages
-    return _evaluate_voltages(dataset, frequency_hz, problem, problem.align_voltages(bus_voltages), is_optimum=False)
-
-
-def _evaluate_voltages(
-    dataset: Dataset, frequency_hz: float, problem: Problem, voltages: ComplexArray, is_optimum: bool
-) -> ReferenceEstimate:
-    sigmas = _compute_sigmas(problem, voltages)
-    sigmas[len(voltages) :] /= abs(voltages)
-    no_load_problem = Problem(dataset, Network(dataset, frequency_hz, is_idealized=True))
-    no_load_sigmas = _compute_sigmas(no_load_problem, no_load_problem.flat_start)
-    buses = problem.network.node_buses
-
-    def classify_nodes(sigmas: FloatArray) -> StringArray:
-        return classify_buses(problem, sigmas)[buses]
-
-    return ReferenceEstimate(
-        voltages=np.where(problem.network.is_energized, voltages, 0)[buses],
-        bus_voltages=voltages,
-        sigmas=sigmas[buses],
-        angle_sigmas=sigmas[len(voltages) + buses],
-        statuses=classify_nodes(sigmas),
-        borderline_statuses=(classify_nodes(sigmas * BORDERLINE_FACTOR), classify_nodes(sigmas / BORDERLINE_FACTOR)),
-        borderline_angle_statuses=classify_nodes(
-            sigmas * np.repeat([1 / BORDERLINE_FACTOR, BORDERLINE_FACTOR], len(voltages))
-        ),
-        no_load_statuses=classify_nodes(np.maximum(sigmas, no_load_sigmas)),
-        null_space_statuses=classify_nodes(np.where(np.isinf(sigmas), np.inf, 0)),
-        no_load_null_space_statuses=classify_nodes(np.where(np.isinf(sigmas + no_load_sigmas), np.inf, 0)),
-        is_optimum=is_optimum,
-    )
+    """Raises ConvergenceError if no optimum is near the flat start, as in plain WLS on barely determined flows."""
+    return ReferenceEstimate(dataset, Network(dataset, frequency_hz), model)

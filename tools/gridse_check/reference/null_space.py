@@ -1,84 +1,81 @@
-"""The null space of the Jacobian, by dense Gaussian elimination in exact arithmetic.
+"""What the rows determine on the network without load or shunts, and with a random impedance for each branch.
 
-Each admittance is a pair of binary fractions, and so has an exact image in the integers modulo PRIME. With the unknowns
-(r, t) in dU = (r + jt) U, the Jacobian is a polynomial in admittances and voltages. No tolerance is involved. A result
+Sparse Gaussian elimination modulo PRIME gives a random null vector of the Jacobian. No tolerance is involved. A result
 is wrong only if a random value is a root of a minor, with a probability of the order of bus_count / PRIME.
 """
 
+import heapq
+import random
+from collections import defaultdict
+
 import numpy as np
 
-from gridse_check.reference.arrays import BoolArray, IntArray
-from gridse_check.reference.problem import Problem
-from gridse_check.reference.rows import Quantity, Row
+from gridse_check.reference.arrays import BoolArray
+from gridse_check.reference.network import Network
+from gridse_check.reference.rows import Origin, Quantity, Row
 
-# -1 is not a square modulo PRIME, so complex numbers remain a field. A sum of two products fits in an int64.
-PRIME = 2**31 - 1
+PRIME = 2**61 - 1
 
-
-def _convert_admittance(admittance: complex) -> IntArray:
-    """Returns the 2x2 matrix that multiplies a (real, imaginary) column by `admittance`."""
-    ratios = admittance.real.as_integer_ratio(), admittance.imag.as_integer_ratio()
-    real, imaginary = (numerator * pow(denominator, -1, PRIME) % PRIME for numerator, denominator in ratios)
-    return np.array([[real, -imaginary], [imaginary, real]])
+Gradient = dict[int, int]
+"""The non-zero entries by column."""
 
 
-def _write_gradient(row: Row, voltages: IntArray, gradient: IntArray) -> None:
-    """`voltages` holds one 2x2 matrix per bus, whose transpose is the conjugate. `gradient` has the rows (r, t)."""
+def _compute_gradient(row: Row, network: Network, impedances: list[tuple[int, int]]) -> Gradient:
+    size = network.state_size
     if row.quantity in (Quantity.MAGNITUDE, Quantity.ANGLE):
-        gradient[int(row.quantity == Quantity.ANGLE), row.bus] = 1
-    part = int(row.is_imaginary)
-    for bus, admittance in row.admittances:
-        current = _convert_admittance(admittance) @ voltages[bus] % PRIME
-        if row.quantity == Quantity.GLOBAL_CURRENT:
-            gradient[:, bus] += current[part]
-        else:
-            power = voltages[row.bus] @ current.T % PRIME
-            gradient[:, bus] += power[part] * [1, -1]
-            gradient[:, row.bus] += power[part] * [row.quantity == Quantity.POWER, 1]
-        gradient[:, [bus, row.bus]] %= PRIME
+        return {row.bus + size * (row.quantity == Quantity.ANGLE): 1}
+    offset = size * row.is_imaginary
+    gradient: Gradient = defaultdict(int)
+    if row.origin == Origin.BRANCH:
+        (current, _), (from_bus, _), (to_bus, _) = row.terms
+        resistance, reactance = impedances[current - network.bus_count]
+        gradient[current + offset] = resistance
+        gradient[current + size - offset] = reactance if row.is_imaginary else -reactance
+        gradient[from_bus + offset] -= 1
+        gradient[to_bus + offset] += 1
+    elif row.quantity != Quantity.CURRENT_MAGNITUDE:
+        for index, sign in network.list_branch_signs(row.bus, row.terms):
+            gradient[network.bus_count + index + offset] += sign
+    if row.needs_voltage_phasor:
+        # Under any load, a global current turns with its bus's voltage.
+        gradient[size + row.bus] = random.Random(row.terms[0][0] + offset).randrange(PRIME)
+    return {column: entry for column, entry in gradient.items() if entry}
 
 
-def _draw_null_vector(rows: list[Row], voltages: IntArray, rng: np.random.Generator) -> IntArray:
-    """Returns a uniformly random null vector of the Jacobian of `rows`. Both halves have one entry per bus."""
-    column_count = 2 * len(voltages)
-    matrix = np.zeros((len(rows), column_count), dtype=np.int64, order="F")
-    for row, gradient in zip(rows, matrix, strict=True):
-        _write_gradient(row, voltages, gradient.reshape(2, -1))
+def _eliminate_columns(gradients: list[Gradient]) -> dict[int, Gradient]:
+    """Returns the pivot row of each pivot column, scaled to a pivot of 1, in the order of elimination."""
+    rows_by_column = defaultdict(set)
+    for index, gradient in enumerate(gradients):
+        for column in gradient:
+            rows_by_column[column].add(index)
+    queue = sorted((len(gradient), index) for index, gradient in enumerate(gradients))
     pivot_rows = {}
-    # Datasets usually list a bus after its parent, so descending bus order causes little fill-in.
-    for column in np.arange(column_count).reshape(2, -1).T.ravel()[::-1]:
-        indices = np.flatnonzero(matrix[:, column])
-        if len(indices):
-            columns = np.flatnonzero(matrix[indices[0]])
-            entries = matrix[indices[0], columns] * pow(int(matrix[indices[0], column]), -1, PRIME) % PRIME
-            block = np.ix_(indices, columns)
-            matrix[block] = (matrix[block] - np.outer(matrix[indices, column], entries)) % PRIME
-            pivot_rows[column] = columns, entries
-    vector = rng.integers(1, PRIME, column_count)
-    for column, (columns, entries) in reversed(pivot_rows.items()):
-        vector[column] = (vector[column] - np.sum(entries * vector[columns] % PRIME)) % PRIME
-    return vector
+    # The shortest row, at its rarest column, causes little fill-in.
+    while queue:
+        length, index = heapq.heappop(queue)
+        if length == 0 or length != len(gradients[index]):
+            continue
+        pivot = min(gradients[index], key=lambda column: len(rows_by_column[column]))
+        inverse = pow(gradients[index][pivot], -1, PRIME)
+        pivot_rows[pivot] = {column: entry * inverse % PRIME for column, entry in gradients[index].items()}
+        for other in list(rows_by_column[pivot]):
+            gradient, factor = gradients[other], gradients[other][pivot]
+            for column, entry in pivot_rows[pivot].items():
+                if value := (gradient.pop(column, 0) - factor * entry) % PRIME:
+                    gradient[column] = value
+                    rows_by_column[column].add(other)
+                else:
+                    rows_by_column[column].discard(other)
+            heapq.heappush(queue, (len(gradient), other))
+    return pivot_rows
 
 
-def find_undetermined_unknowns(problem: Problem) -> BoolArray:
-    """Returns whether a null vector of the Jacobian changes each unknown: the magnitudes, then the angles.
-
-    An idealized network is linearized at no load, and any other at random voltages that satisfy its zero injections.
-    """
-    rng = np.random.default_rng(0)
-    voltages = np.tile(np.eye(2, dtype=np.int64), (problem.network.bus_count, 1, 1))
-    if not problem.network.is_idealized:
-        zero_injections = [row for row in problem.rows if row.quantity == Quantity.GLOBAL_CURRENT and not row.variance]
-        real, imaginary = np.split(_draw_null_vector(zero_injections, voltages, rng), 2)
-        voltages = np.moveaxis(np.array([[real, -imaginary], [imaginary, real]]), 2, 0)
-    is_undetermined = _draw_null_vector(problem.rows, voltages, rng).astype(np.bool_)
-    rows = problem.rows
-    while problem.network.is_idealized:
-        # At no load, a current does not turn with its bus's voltage. Any load makes it depend on that angle.
-        lacks_angle = is_undetermined[len(voltages) :]
-        usable_rows = [row for row in rows if not (row.needs_voltage_phasor and lacks_angle[row.bus])]
-        if len(usable_rows) == len(rows):
-            break
-        rows = usable_rows
-        is_undetermined = _draw_null_vector(rows, voltages, rng).astype(np.bool_)
-    return is_undetermined
+def find_determined_voltages(rows: list[Row], network: Network) -> BoolArray:
+    """Returns whether `rows` determine each bus's magnitude (first row of the result) and angle (second row)."""
+    rng = random.Random(0)
+    impedances = [(rng.randrange(PRIME), rng.randrange(PRIME)) for _ in network.closed_branches]
+    pivot_rows = _eliminate_columns([_compute_gradient(row, network, impedances) for row in rows])
+    vector = [rng.randrange(1, PRIME) for _ in range(2 * network.state_size)]
+    for pivot, gradient in reversed(pivot_rows.items()):
+        vector[pivot] = (vector[pivot] - sum(entry * vector[column] for column, entry in gradient.items())) % PRIME
+    return np.asarray(np.reshape(vector, (2, -1))[:, : network.bus_count] == 0)

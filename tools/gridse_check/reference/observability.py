@@ -1,27 +1,46 @@
-"""Bus statuses from the standard deviations, which are infinite for undetermined unknowns."""
+"""Bus statuses, from the rank analysis and the standard deviations."""
 
+from dataclasses import replace
 from enum import StrEnum
 
 import numpy as np
 
-from gridse_check.reference.arrays import FloatArray, StringArray
+from gridse_check.reference.arrays import StringArray
+from gridse_check.reference.dataset import Dataset
+from gridse_check.reference.error_model import ErrorModel
+from gridse_check.reference.null_space import find_determined_voltages
 from gridse_check.reference.problem import Problem
+from gridse_check.reference.rows import Origin, RowBuilder
 
-SIGMA_LIMIT_PU = 0.2
+SIGMA_LIMIT_PU = 0.05
+PLAIN_WLS_SIGMA_LIMIT_PU = 0.2
 
 
 class BusStatus(StrEnum):
     ESTIMATED = "estimated"
     MAGNITUDE_ONLY = "magnitude_only"
+    INFERRED = "inferred"
     UNOBSERVABLE = "unobservable"
+    STALE = "stale"
     DEENERGIZED = "deenergized"
 
 
-def classify_buses(problem: Problem, sigmas: FloatArray) -> StringArray:
-    """Returns the BusStatus of each bus. An unknown is determined if its sigma is at most SIGMA_LIMIT_PU."""
-    has_magnitude, has_angle = np.split(sigmas <= SIGMA_LIMIT_PU, 2)
-    return np.select(
-        [~problem.network.is_energized, ~has_magnitude, has_angle & problem.has_angle_reference],
-        [BusStatus.DEENERGIZED, BusStatus.UNOBSERVABLE, BusStatus.ESTIMATED],
-        BusStatus.MAGNITUDE_ONLY,
-    )
+def classify_buses(dataset: Dataset, problem: Problem, model: ErrorModel) -> StringArray:
+    """Returns the BusStatus of each bus, as if no standard deviation exceeded the limit."""
+    network = problem.network
+    measured_rows = RowBuilder(dataset, network, replace(model, has_priors=False)).build_rows()
+    rows = [row for row in measured_rows if row.origin == Origin.BUS]
+    rows += [row for row in problem.rows if row.origin in (Origin.SENSOR, Origin.BRANCH)]
+    rows += [
+        row for row in problem.rows if row.origin == Origin.ANGLE_REFERENCE and problem.has_angle_reference[row.bus]
+    ]
+    has_magnitude, has_angle = find_determined_voltages(rows, network)
+    can_infer = problem.has_voltage_reading & ~network.select_buses(model.silent_node_ids) & model.has_priors
+    conditions = {
+        BusStatus.DEENERGIZED: ~network.is_energized,
+        BusStatus.STALE: ~problem.is_live,
+        BusStatus.ESTIMATED: has_magnitude & has_angle,
+        BusStatus.MAGNITUDE_ONLY: has_magnitude,
+        BusStatus.INFERRED: can_infer,
+    }
+    return np.select(list(conditions.values()), list(conditions), BusStatus.UNOBSERVABLE)

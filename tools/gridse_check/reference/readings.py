@@ -5,7 +5,7 @@ import math
 from statistics import fmean
 from typing import NamedTuple
 
-from gridse_check.reference.branches import BASE_POWER
+from gridse_check.reference.branches import BASE_POWER, get_base_current
 from gridse_check.reference.dataset import Element
 
 GLOBAL_ANGLE = 1
@@ -17,9 +17,16 @@ class Scalar(NamedTuple):
     variance: float
 
 
+ABSENT = Scalar(0, math.inf)
+
+
 class ComplexReading(NamedTuple):
     real: Scalar
     imaginary: Scalar
+
+    @property
+    def value(self) -> complex:
+        return complex(self.real.value, self.imaginary.value)
 
 
 class VoltageReading(NamedTuple):
@@ -39,7 +46,7 @@ def _get_variance(sigmas: list[float], base: float) -> float:
 
 
 def _discard_unusable(reading: ComplexReading) -> ComplexReading | None:
-    return reading if all(0 < scalar.variance < math.inf for scalar in reading) else None
+    return reading if any(0 < scalar.variance < math.inf for scalar in reading) else None
 
 
 def convert_voltage_sensor(sensor: Element, rated_voltage: float) -> VoltageReading | None:
@@ -58,25 +65,29 @@ def convert_voltage_sensor(sensor: Element, rated_voltage: float) -> VoltageRead
 
 
 def _convert_power_part(sensor: Element, prefix: str) -> Scalar:
+    if f"{prefix}_measured" not in sensor:
+        return ABSENT
     values = _get_phases(sensor, f"{prefix}_measured")
     base = BASE_POWER / len(values)
-    if "p_sigma" in sensor and "q_sigma" in sensor:
+    if f"{prefix}_sigma" in sensor:
         return Scalar(fmean(values) / base, _get_variance(_get_phases(sensor, f"{prefix}_sigma"), base))
     return Scalar(fmean(values) / base, _get_variance([sensor["power_sigma"]], base) / 2)
 
 
 def convert_power_sensor(sensor: Element) -> ComplexReading | None:
-    if "p_measured" not in sensor or "q_measured" not in sensor:
-        return None
     return _discard_unusable(ComplexReading(_convert_power_part(sensor, "p"), _convert_power_part(sensor, "q")))
 
 
-def get_base_current(rated_voltage: float) -> float:
-    return BASE_POWER / (math.sqrt(3) * rated_voltage)
+def convert_current_magnitude(sensor: Element, rated_voltage: float) -> ComplexReading | None:
+    if "i_measured" not in sensor:
+        return None
+    values, base = _get_phases(sensor, "i_measured"), get_base_current(rated_voltage)
+    magnitude = Scalar(fmean(values) / base, _get_variance([sensor["i_sigma"]], base) / len(values))
+    return _discard_unusable(ComplexReading(magnitude, ABSENT))
 
 
 def convert_current_sensor(sensor: Element, rated_voltage: float) -> ComplexReading | None:
-    if "i_measured" not in sensor or "i_angle_measured" not in sensor:
+    if "i_measured" not in sensor:
         return None
     values, angles = _get_phases(sensor, "i_measured"), _get_phases(sensor, "i_angle_measured")
     # With the phase count in the base, the sum over the phases is their mean.
@@ -108,16 +119,8 @@ def average_readings(readings: list[ComplexReading]) -> ComplexReading:
     """Returns the inverse-variance mean of each part."""
 
     def average_part(part: int) -> Scalar:
-        variance = 1 / sum(1 / reading[part].variance for reading in readings)
-        return Scalar(variance * sum(reading[part].value / reading[part].variance for reading in readings), variance)
+        weight = sum(1 / reading[part].variance for reading in readings)
+        total = sum(reading[part].value / reading[part].variance for reading in readings)
+        return Scalar(total / weight, 1 / weight) if weight else ABSENT
 
     return ComplexReading(average_part(0), average_part(1))
-
-
-def average_voltages(readings: list[VoltageReading]) -> VoltageReading:
-    """Returns the inverse-variance mean, which has an angle only if every reading has one."""
-    variance = 1 / sum(1 / reading.variance for reading in readings)
-    phasors = [cmath.rect(magnitude / variance, angle) for magnitude, angle, variance in readings if angle is not None]
-    if len(phasors) == len(readings):
-        return VoltageReading(*cmath.polar(variance * sum(phasors)), variance)
-    return VoltageReading(variance * sum(reading.magnitude / reading.variance for reading in readings), None, variance)

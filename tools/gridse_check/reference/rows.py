@@ -1,106 +1,166 @@
-"""Reduces the sensors of a dataset to the scalar rows of the WLS problem."""
+"""Reduces the sensors, buses and branches of a dataset to the scalar rows of the problem."""
 
+import cmath
+import math
 from collections import defaultdict
 from collections.abc import Iterator
-from enum import IntEnum
+from enum import Enum, IntEnum, auto
 from typing import NamedTuple
 
 from gridse_check.reference import readings
+from gridse_check.reference.branches import BranchKind
 from gridse_check.reference.dataset import CURRENT_SENSORS, POWER_SENSORS, VOLTAGE_SENSORS, Dataset, iterate_elements
-from gridse_check.reference.network import NODE_TERMINAL, AdmittanceRow, Network
+from gridse_check.reference.error_model import ErrorModel
+from gridse_check.reference.network import NODE_TERMINAL, SHUNT_TERMINAL, Network, Terms
+from gridse_check.reference.priors import ReadingsBySensor, compute_appliance_powers
 from gridse_check.reference.readings import ComplexReading, Scalar
+
+MAX_DIRECT_VOLTAGE = 1e3
+FIXED_VOLTAGE_SIGMA_PU = 1e-10
+# Fractions of the capacity.
+MIN_BUS_SIGMA = 1e-5
+MIN_BRANCH_SIGMA = 1e-4
 
 
 class Quantity(IntEnum):
-    """A function of the voltage U of a row's bus and the current I that its admittances give."""
+    """A function of the voltage U of a row's bus and the value I of its terms."""
 
     MAGNITUDE = 0  # |U|
     ANGLE = 1  # arg(U)
     POWER = 2  # U conj(I)
     LOCAL_CURRENT = 3  # U conj(I) / |U|
-    GLOBAL_CURRENT = 4  # I
+    LINEAR = 4  # I
+    CURRENT_MAGNITUDE = 5  # |I|
+
+
+class Origin(Enum):
+    SENSOR = auto()
+    BUS = auto()
+    BRANCH = auto()
+    STALE_ZONE = auto()
+    ANGLE_REFERENCE = auto()
 
 
 class Row(NamedTuple):
     """One real equation. A variance of 0 makes it an exact constraint."""
 
+    origin: Origin
     quantity: Quantity
     bus: int
-    admittances: AdmittanceRow
+    terms: Terms
     value: float
     variance: float
     is_imaginary: bool = False
 
     @property
-    def measures_magnitude(self) -> bool:
-        """True for a voltage magnitude, and for the power of a shunt or of a charged line whose ends are one bus."""
-        if self.quantity == Quantity.POWER and all(bus == self.bus for bus, _ in self.admittances):
-            return sum(admittance for _, admittance in self.admittances) != 0
-        return self.quantity == Quantity.MAGNITUDE
-
-    @property
     def needs_voltage_phasor(self) -> bool:
-        return self.quantity == Quantity.GLOBAL_CURRENT and self.variance > 0
+        return self.quantity == Quantity.LINEAR and self.origin == Origin.SENSOR
 
 
-def _split_reading(quantity: Quantity, bus: int, admittances: AdmittanceRow, reading: ComplexReading) -> Iterator[Row]:
-    yield Row(quantity, bus, admittances, *reading.real)
-    yield Row(quantity, bus, admittances, *reading.imaginary, is_imaginary=True)
+def _split_reading(origin: Origin, quantity: Quantity, bus: int, terms: Terms, reading: ComplexReading) -> list[Row]:
+    rows = [Row(origin, quantity, bus, terms, *part, is_imaginary=index == 1) for index, part in enumerate(reading)]
+    return [row for row in rows if math.isfinite(row.variance)]
 
 
-def _iterate_voltage_rows(dataset: Dataset, network: Network) -> Iterator[Row]:
-    readings_by_bus = defaultdict(list)
-    for sensor in iterate_elements(dataset, *VOLTAGE_SENSORS):
-        node = sensor["measured_object"]
-        if reading := readings.convert_voltage_sensor(sensor, network.rated_voltages[node]):
-            readings_by_bus[network.bus_by_node[node]].append(reading)
-    for bus, bus_readings in readings_by_bus.items():
-        magnitude, angle, variance = readings.average_voltages(bus_readings)
-        yield Row(Quantity.MAGNITUDE, bus, [], magnitude, variance)
-        if angle is not None:
-            yield Row(Quantity.ANGLE, bus, [], angle, variance)
+def _create_zero(sigma: float) -> ComplexReading:
+    return ComplexReading(Scalar(0, sigma**2), Scalar(0, sigma**2))
 
 
-def _iterate_terminal_rows(dataset: Dataset, network: Network) -> Iterator[Row]:
-    readings_by_terminal = defaultdict(list)
-    for sensor in iterate_elements(dataset, *POWER_SENSORS, *CURRENT_SENSORS):
-        key = sensor["measured_object"], sensor["measured_terminal_type"]
-        if key not in network.terminals:
-            continue
-        if "angle_measurement_type" in sensor:
-            is_global = sensor["angle_measurement_type"] == readings.GLOBAL_ANGLE
-            quantity = Quantity.GLOBAL_CURRENT if is_global else Quantity.LOCAL_CURRENT
-            reading = readings.convert_current_sensor(sensor, network.terminals[key].rated_voltage)
-        else:
-            quantity, reading = Quantity.POWER, readings.convert_power_sensor(sensor)
-        if reading:
-            readings_by_terminal[key, quantity].append(reading)
-    for (key, quantity), terminal_readings in readings_by_terminal.items():
-        bus, _, admittances = network.terminals[key]
-        yield from _split_reading(quantity, bus, admittances, readings.average_readings(terminal_readings))
+class RowBuilder:
+    """Attributes:
+    is_live: Whether each bus is energized and not stale.
+    branches: The closed branches with a live end. Each has two rows, in this order.
+    """
 
+    def __init__(self, dataset: Dataset, network: Network, model: ErrorModel) -> None:
+        self._dataset, self._network, self._model = dataset, network, model
+        self.is_live = network.is_energized & ~network.select_buses(model.stale_node_ids)
+        self.branches = [item for item in network.closed_branches if any(self.is_live[bus] for bus in item.buses)]
 
-def _iterate_injection_rows(dataset: Dataset, network: Network) -> Iterator[Row]:
-    readings_by_bus, readings_by_element = defaultdict(list), defaultdict(list)
-    for sensor in iterate_elements(dataset, *POWER_SENSORS):
-        if reading := readings.convert_power_sensor(sensor):
-            if sensor["measured_terminal_type"] == NODE_TERMINAL:
-                readings_by_bus[network.bus_by_node[sensor["measured_object"]]].append(reading)
+    def _add_instrument_error(self, reading: ComplexReading) -> ComplexReading:
+        error = _create_zero(self._model.tolerances.instrument * abs(reading.value))
+        return readings.sum_readings([(1, reading), (1, error)])
+
+    def _iterate_voltage_rows(self) -> Iterator[Row]:
+        for sensor in iterate_elements(self._dataset, *VOLTAGE_SENSORS):
+            node = sensor["measured_object"]
+            bus, rated_voltage = self._network.bus_by_node[node], self._network.rated_voltages[node]
+            reading = readings.convert_voltage_sensor(sensor, rated_voltage)
+            if not reading or not self.is_live[bus] or sensor["id"] in self._model.rejected_sensor_ids:
+                continue
+            variance = reading.variance + (rated_voltage > MAX_DIRECT_VOLTAGE) * self._model.tolerances.instrument**2
+            yield Row(Origin.SENSOR, Quantity.MAGNITUDE, bus, [], reading.magnitude, variance)
+            if reading.angle is not None:
+                yield Row(Origin.SENSOR, Quantity.ANGLE, bus, [], reading.angle, variance)
+
+    def _iterate_fixed_rows(self) -> Iterator[Row]:
+        for node_id, voltage in self._model.fixed_voltages.items():
+            if self._network.is_energized[bus := self._network.bus_by_node[node_id]]:
+                yield Row(Origin.SENSOR, Quantity.MAGNITUDE, bus, [], abs(voltage), FIXED_VOLTAGE_SIGMA_PU**2)
+                yield Row(Origin.SENSOR, Quantity.ANGLE, bus, [], cmath.phase(voltage), FIXED_VOLTAGE_SIGMA_PU**2)
+
+    def _iterate_terminal_rows(self) -> Iterator[Row]:
+        for sensor in iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS):
+            terminal = self._network.terminals.get((sensor["measured_object"], sensor["measured_terminal_type"]))
+            if not terminal or sensor["id"] in self._model.rejected_sensor_ids:
+                continue
+            bus, rated_voltage, current = terminal
+            if "angle_measurement_type" not in sensor:
+                quantity, reading = Quantity.POWER, readings.convert_power_sensor(sensor)
+            elif "i_angle_measured" not in sensor:
+                quantity = Quantity.CURRENT_MAGNITUDE
+                reading = readings.convert_current_magnitude(sensor, rated_voltage)
             else:
-                readings_by_element[sensor["measured_object"]].append(reading)
-    for bus, (signs, admittances) in enumerate(zip(network.appliance_signs, network.injections, strict=True)):
-        if not signs:
-            exact_zero = ComplexReading(Scalar(0, 0), Scalar(0, 0))
-            yield from _split_reading(Quantity.GLOBAL_CURRENT, bus, admittances, exact_zero)
-            continue
-        if signs.keys() <= readings_by_element.keys():
-            terms = [(sign, readings.average_readings(readings_by_element[key])) for key, sign in signs.items()]
-            readings_by_bus[bus].append(readings.sum_readings(terms))
-        if readings_by_bus[bus]:
-            yield from _split_reading(Quantity.POWER, bus, admittances, readings.average_readings(readings_by_bus[bus]))
+                is_global = sensor["angle_measurement_type"] == readings.GLOBAL_ANGLE
+                quantity = Quantity.LINEAR if is_global else Quantity.LOCAL_CURRENT
+                reading = readings.convert_current_sensor(sensor, rated_voltage)
+            if reading and self._network.is_energized[bus]:
+                if sensor["measured_terminal_type"] != SHUNT_TERMINAL:
+                    reading = self._add_instrument_error(reading)
+                yield from _split_reading(Origin.SENSOR, quantity, bus, current, reading)
 
+    def _iterate_bus_rows(self) -> Iterator[Row]:
+        """Eliminates the appliances' powers, which leaves their sum with the sum of their variances."""
+        network, model = self._network, self._model
+        source_ids = {appliance.id for appliance in network.appliances if appliance.is_source}
+        readings_by_bus = defaultdict(list)
+        readings_by_element: defaultdict[int, ReadingsBySensor] = defaultdict(dict)
+        for sensor in iterate_elements(self._dataset, *POWER_SENSORS):
+            if not (reading := readings.convert_power_sensor(sensor)):
+                continue
+            element_id = sensor["measured_object"]
+            if sensor["measured_terminal_type"] != NODE_TERMINAL:
+                reading = self._add_instrument_error(reading) if element_id in source_ids else reading
+                readings_by_element[element_id][sensor["id"]] = reading
+            elif sensor["id"] not in model.rejected_sensor_ids:
+                readings_by_bus[network.bus_by_node[element_id]].append(reading)
+        signed_powers = defaultdict(list)
+        powers = compute_appliance_powers(network, model, readings_by_element)
+        for appliance, power in zip(network.appliances, powers, strict=True):
+            # A prior never acts beside a node's reading.
+            if readings_by_bus.get(appliance.bus) and not readings_by_element[appliance.id]:
+                power = ComplexReading(readings.ABSENT, readings.ABSENT)
+            signed_powers[appliance.bus].append((appliance.sign, power))
+        for bus in self.is_live.nonzero()[0].tolist():
+            quantity, total = Quantity.LINEAR, _create_zero(model.has_priors * MIN_BUS_SIGMA * network.capacities[bus])
+            if bus in signed_powers:
+                quantity = Quantity.POWER
+                total = readings.average_readings([readings.sum_readings(signed_powers[bus]), *readings_by_bus[bus]])
+            yield from _split_reading(Origin.BUS, quantity, bus, network.injections[bus], total)
 
-def build_rows(dataset: Dataset, network: Network) -> list[Row]:
-    """Returns the rows of the energized buses, zero injections included."""
-    iterators = _iterate_voltage_rows, _iterate_terminal_rows, _iterate_injection_rows
-    return [row for iterate in iterators for row in iterate(dataset, network) if row.bus in network.source_buses]
+    def _iterate_branch_rows(self) -> Iterator[Row]:
+        for branch, buses, state_index, end_currents in self.branches:
+            impedance = 1 / branch.model.series
+            floor = _create_zero(self._model.has_priors * MIN_BRANCH_SIGMA * branch.capacity * abs(impedance))
+            impedance += (branch.kind == BranchKind.LINE) * self._model.tolerances.resistance * impedance.real
+            terms = [(state_index, impedance), (buses[0], -1 / branch.model.ratio), (buses[1], 1)]
+            yield from _split_reading(Origin.BRANCH, Quantity.LINEAR, buses[1], terms, floor)
+            for bus, current in zip(buses, end_currents, strict=True):
+                if self._model.has_priors and not self.is_live[bus]:
+                    prior = _create_zero(branch.capacity)
+                    yield from _split_reading(Origin.STALE_ZONE, Quantity.POWER, bus, current, prior)
+
+    def build_rows(self) -> list[Row]:
+        """The dataset must have no branch or shunt readings of stale zones."""
+        sensor_rows = [*self._iterate_voltage_rows(), *self._iterate_fixed_rows(), *self._iterate_terminal_rows()]
+        return [*sensor_rows, *self._iterate_bus_rows(), *self._iterate_branch_rows()]

@@ -7,17 +7,24 @@ the cluster, and tests the fixed buses too, within its own standard deviations. 
 between those of the two solves.
 """
 
+import cmath
 import itertools
+from collections.abc import Iterable
+from dataclasses import replace
 from typing import NamedTuple
 
-from gridse_check.promises.bodies import Document
-from gridse_check.promises.checks.findings import Findings
-from gridse_check.promises.checks.values import Bound, Comparison
+import numpy as np
+
+from gridse_check.comparison import select_limits
+from gridse_check.promises.checks.findings import Check, Findings
+from gridse_check.promises.checks.values import DeviationsByCheck, create_comparison
 from gridse_check.promises.checks.zones import BusValue
 from gridse_check.promises.grid import Grid, get_element_nodes
-from gridse_check.reference.dataset import SENSORS, VOLTAGE_SENSORS, Dataset, iterate_elements, remove_elements
+from gridse_check.reference.dataset import SENSORS, Dataset, iterate_elements
+from gridse_check.reference.error_model import ErrorModel
+from gridse_check.reference.observability import BusStatus
 
-FIXED_VOLTAGE_SIGMA_PU = 1e-10
+DETERMINED_STATUSES = [BusStatus.ESTIMATED, BusStatus.MAGNITUDE_ONLY]
 LOCAL_VOLTAGE_TOLERANCE_SIGMAS = 6
 
 
@@ -29,11 +36,11 @@ class _Subnetwork(NamedTuple):
     fixed: set[int]
 
 
-def _select_subnetwork(grid: Grid, estimate: Document) -> _Subnetwork:
-    """A node is internal if the estimate has it, and its branches, appliances and their readings are all known."""
+def _select_subnetwork(grid: Grid, node_ids: Iterable[int]) -> _Subnetwork:
+    """A node is internal if it is in `node_ids`, and its branches, appliances and their readings are all known."""
     assert grid.scope
     foreign_nodes = [grid.get_sensor_nodes(sensor_id) for sensor_id in grid.foreign_sensor_ids]
-    internal = set(estimate["buses"]["id"]).intersection(grid.node_ids)
+    internal = set(node_ids).intersection(grid.node_ids)
     internal.difference_update(grid.scope.border_bus_ids, *(nodes for nodes in foreign_nodes if len(nodes) == 1))
     external = grid.find_neighbors(internal)
     fixed = grid.find_neighbors(external).union(*foreign_nodes) & internal
@@ -61,37 +68,35 @@ def _cut_dataset(dataset: Dataset, subnetwork: _Subnetwork, values: dict[int, Bu
     return result
 
 
-def _fix_voltages(grid: Grid, dataset: Dataset, voltages: dict[int, tuple[float, float]]) -> Dataset:
-    """`voltages` has magnitudes in pu and angles, by node ID."""
-    sensors = iterate_elements(dataset, *VOLTAGE_SENSORS)
-    result = remove_elements(dataset, {sensor["id"] for sensor in sensors if sensor["measured_object"] in voltages})
-    for sensor_id, (node_id, (magnitude, angle)) in zip(_allocate_ids(dataset), voltages.items(), strict=False):
-        u_rated = grid.elements[node_id]["u_rated"]
-        sensor = {"id": sensor_id, "measured_object": node_id, "u_sigma": FIXED_VOLTAGE_SIGMA_PU * u_rated}
-        result["sym_voltage_sensor"].append(sensor | {"u_measured": magnitude * u_rated, "u_angle_measured": angle})
-    return result
-
-
-def check_subnetwork_values(
-    grid: Grid, dataset: Dataset, estimate: Document, values: dict[int, BusValue], findings: Findings
-) -> None:
-    """`values` has the buses of `estimate` and their neighbors."""
-    subnetwork = _select_subnetwork(grid, estimate)
+def compare_subnetwork(
+    grid: Grid, dataset: Dataset, model: ErrorModel, values: dict[int, BusValue], findings: Findings
+) -> DeviationsByCheck:
+    """`values` has the buses of the estimate and their neighbors."""
+    subnetwork, limits = _select_subnetwork(grid, model.feeder_by_node.keys()), select_limits(model.tolerances)
     dataset = _cut_dataset(dataset, subnetwork, values)
-    local = Comparison(dataset, grid.frequency_hz, estimate, values, findings)
-    local.check_voltages(LOCAL_VOLTAGE_TOLERANCE_SIGMAS)
+    local = create_comparison(grid, dataset, model, values)
+    excess_variances = np.maximum((local.published.sigmas / local.sigmas) ** 2 - 1, 0)
+    local_limits = limits._replace(voltage_sigmas=LOCAL_VOLTAGE_TOLERANCE_SIGMAS)
+    voltage_deviations = list(local.compare_voltages(local_limits, excess_variances))
 
     # Fixing a withheld bus at another value moves the solution, but the standard deviations remain lower bounds.
-    voltages = {node_id: local.get_reference_voltage(node_id) for node_id in sorted(subnetwork.fixed)}
-    published = {node_id: voltage for node_id in voltages if (voltage := values[node_id].polar_voltage)}
-    fixed_dataset = _fix_voltages(grid, dataset, voltages | published)
-    conditional = Comparison(fixed_dataset, grid.frequency_hz, estimate, values, findings)
-    conditional.check_observability()
-    conditional.check_sigmas(Bound.LOWER)
-    local.check_sigmas(Bound.UPPER)
-    if len(published) < len(voltages):
+    local_voltages = dict(zip(local.published.ids, local.reference.voltages, strict=True))
+    published = {node: cmath.rect(*voltage) for node in subnetwork.fixed if (voltage := values[node].polar_voltage)}
+    fixed_voltages = {node_id: local_voltages[node_id] for node_id in subnetwork.fixed} | published
+    conditional = create_comparison(grid, dataset, replace(model, fixed_voltages=fixed_voltages), values)
+    if len(published) < len(fixed_voltages):
         findings.coverage["estimates compared only with the local solve: a bus to be fixed has no value"] += 1
-        return
-    conditional.check_optimum()
-    findings.coverage["buses solved"] += len(subnetwork.internal - subnetwork.fixed)
-    findings.coverage["buses fixed at their published values"] += len(subnetwork.fixed)
+    else:
+        voltage_deviations += conditional.compare_voltages(limits, excess_variances)
+        findings.coverage["buses solved"] += len(subnetwork.internal - subnetwork.fixed)
+        findings.coverage["buses fixed at their published values"] += len(subnetwork.fixed)
+    is_overstated = np.isin(conditional.published.statuses, DETERMINED_STATUSES)
+    is_overstated &= ~np.isin(conditional.reference.rank_statuses, DETERMINED_STATUSES)
+    return {
+        Check.VOLTAGES: voltage_deviations,
+        Check.OBSERVABILITY: [conditional.summarize_statuses(is_overstated)],
+        Check.STANDARD_DEVIATIONS: [
+            conditional.compare_sigmas(limits, is_upper_bound=False),
+            local.compare_sigmas(limits, is_upper_bound=True),
+        ],
+    }

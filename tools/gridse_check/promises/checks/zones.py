@@ -7,7 +7,7 @@ from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.record import Run
 
 BUS_STATUSES_BY_ZONE_STATUS = {
-    "fresh": {"estimated", "magnitude_only", "unobservable", "deenergized"},
+    "fresh": {"estimated", "magnitude_only", "inferred", "unobservable", "deenergized"},
     "stale": {"stale", "deenergized"},
     "unobservable": {"unobservable", "deenergized"},
     "deenergized": {"deenergized"},
@@ -28,7 +28,8 @@ class BusValue(NamedTuple):
     def matches_status(self) -> bool:
         if self.status == "deenergized":
             return self.u_pu == self.u_angle == 0
-        has_magnitude, has_angle = self.status in ("estimated", "magnitude_only"), self.status == "estimated"
+        has_magnitude = self.status in ("estimated", "magnitude_only", "inferred")
+        has_angle = self.status == "estimated" or (self.status == "inferred" and self.u_angle is not None)
         return [value is not None for value in self[1:]] == [has_magnitude, has_angle, has_magnitude]
 
 

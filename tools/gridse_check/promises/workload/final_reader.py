@@ -34,6 +34,8 @@ def read_neighbors(estimate: Document, zone_bodies: list[bytes | None], bus_ids:
 
 def read_grid_details(grid: Grid, estimate: Document, read_body: ReadBody) -> None:
     """Reads what the independent solve needs, and a sample of zones."""
+    path = f"/v1/topology/{estimate['topology_version']}?bus={estimate['buses']['id'][0]}"
+    read_body(Request(FINAL_READER, Kind.TOPOLOGY, path, estimate["snapshot_id"]))
     details = [(request.kind, read_body(request)) for request in build_detail_requests(FINAL_READER, estimate)]
     if grid.scope:
         zone_bodies = [body for kind, body in details if kind == Kind.ZONE]

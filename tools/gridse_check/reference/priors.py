@@ -1,0 +1,118 @@
+"""The power of each appliance, as its readings and its prior give it."""
+
+import math
+from collections import defaultdict
+from statistics import median_high
+from typing import NamedTuple
+
+from gridse_check.reference.branches import UNRATED_CAPACITY_A, BranchKind, get_base_current
+from gridse_check.reference.error_model import ErrorModel
+from gridse_check.reference.network import Appliance, Network, label_components
+from gridse_check.reference.readings import ComplexReading, Scalar, average_readings
+
+DEFAULT_LEVEL = 0.7
+MIN_SPREAD, MAX_SPREAD = 0.25, 2
+ARBITRARY_RATIO = 4
+COMMON_ERROR_COUNT = 16
+
+ReadingsBySensor = dict[int, ComplexReading]
+
+
+class Prior(NamedTuple):
+    """`variance` is that of P and of Q. `common_error` is relative, and shared within a section."""
+
+    mean: complex
+    variance: float
+    common_error: float = 0
+
+
+def _fit_relative_prior(ratios: list[complex]) -> Prior | None:
+    """Returns the prior of power / specified power, or None if `ratios` show that specified powers are arbitrary."""
+    level = median_high([DEFAULT_LEVEL, DEFAULT_LEVEL, *(ratio.real for ratio in ratios)])
+    distances = sorted([MAX_SPREAD, *(abs(ratio - level) for ratio in ratios)])
+    if max(distances[int(0.75 * len(distances))], abs(level)) >= ARBITRARY_RATIO:
+        return None
+    spread = min(max(distances[int(0.9 * len(distances))] / 2, MIN_SPREAD), MAX_SPREAD)
+    return Prior(level, spread**2, spread / math.sqrt(len(ratios) + COMMON_ERROR_COUNT))
+
+
+def _compute_priors(network: Network, model: ErrorModel, readings: dict[int, ReadingsBySensor]) -> list[Prior]:
+    def get_group(appliance: Appliance) -> tuple[int | None, int]:
+        return model.feeder_by_node.get(appliance.node), appliance.sign
+
+    ratios: dict[tuple[int | None, int], list[complex]] = {get_group(item): [] for item in network.appliances}
+    for appliance in network.appliances:
+        if appliance.specified_power and readings[appliance.id] and network.is_energized[appliance.bus]:
+            power = average_readings(list(readings[appliance.id].values())).value
+            ratios[get_group(appliance)].append(power / appliance.specified_power)
+    relative_priors = {
+        group: _fit_relative_prior(values) if model.fits_priors else Prior(DEFAULT_LEVEL, 1)
+        for group, values in ratios.items()
+    }
+    capacity_sums = [0.0] * network.bus_count
+    for closed in network.closed_branches:
+        for bus in closed.buses:
+            capacity_sums[bus] += closed.branch.capacity
+
+    def compute_prior(appliance: Appliance) -> Prior:
+        unrated = UNRATED_CAPACITY_A / get_base_current(network.rated_voltages[appliance.node])
+        capacity = capacity_sums[appliance.bus] + unrated if appliance.is_source else network.capacities[appliance.bus]
+        capacity, power = capacity or unrated, appliance.specified_power
+        if 0 < abs(power) <= ARBITRARY_RATIO * capacity and (relative := relative_priors[get_group(appliance)]):
+            return Prior(relative.mean * power, relative.variance * abs(power) ** 2, relative.common_error)
+        return Prior(0, capacity**2)
+
+    return [compute_prior(appliance) for appliance in network.appliances]
+
+
+def _add_fault_variance(reading: ComplexReading, prior: Prior, fault_probability: float) -> ComplexReading:
+    """Uses the prior odds of a fault, which are the posterior odds as long as no other row can check `reading`."""
+    means = prior.mean.real, prior.mean.imag
+    parts = [(part, (part.value - mean) ** 2) for part, mean in zip(reading, means, strict=True)]
+    squared_distance = sum(square / (prior.variance + part.variance) for part, square in parts)
+    odds = fault_probability * (1 + squared_distance / 8) ** 2
+    probability = odds / (1 + odds)
+    return ComplexReading(
+        *(Scalar(part.value, part.variance + probability * (square + prior.variance)) for part, square in parts)
+    )
+
+
+def _label_sections(network: Network, model: ErrorModel) -> list[int]:
+    edges = (
+        buses
+        for branch, buses, *_ in network.closed_branches
+        if branch.kind != BranchKind.TRANSFORMER and len(set(map(model.feeder_by_node.get, branch.nodes))) == 1
+    )
+    return list(label_components(edges, network.bus_count))
+
+
+def compute_appliance_powers(
+    network: Network, model: ErrorModel, readings: defaultdict[int, ReadingsBySensor]
+) -> list[ComplexReading]:
+    """Returns one power for each of `network.appliances`. `readings` is by appliance ID, rejected ones included."""
+
+    def list_good_readings(appliance: Appliance) -> list[ComplexReading]:
+        return [item for key, item in readings[appliance.id].items() if key not in model.rejected_sensor_ids]
+
+    if not model.has_priors:
+        return [average_readings(list_good_readings(appliance)) for appliance in network.appliances]
+    sections = _label_sections(network, model)
+    unmeasured_sizes: dict[tuple[int, int], float] = defaultdict(float)
+    for appliance in network.appliances:
+        if not readings[appliance.id]:
+            unmeasured_sizes[sections[appliance.bus], appliance.sign] += abs(appliance.specified_power)
+
+    def compute_power(appliance: Appliance, prior: Prior) -> ComplexReading:
+        fault_probability, variance = model.tolerances.sensor_fault, prior.variance
+        real, imaginary = average_readings(
+            [_add_fault_variance(reading, prior, fault_probability) for reading in list_good_readings(appliance)]
+        )
+        if not readings[appliance.id]:
+            total_size = unmeasured_sizes[sections[appliance.bus], appliance.sign]
+            variance += prior.common_error**2 * abs(appliance.specified_power) * total_size
+        return ComplexReading(
+            Scalar(prior.mean.real, variance) if math.isinf(real.variance) else real,
+            Scalar(prior.mean.imag, variance) if math.isinf(imaginary.variance) else imaginary,
+        )
+
+    return list(map(compute_power, network.appliances, _compute_priors(network, model, readings)))
