@@ -86,14 +86,18 @@ Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Public
   return find_or_encode(publication, query);
 }
 
-void EstimateEncoder::prefetch_estimate(const protocol::Publication& publication) {
+Future<std::vector<net::SharedBytes>> EstimateEncoder::prefetch_estimate(const protocol::Publication& publication) {
   if (publication.snapshot_id() > newest_snapshot_id_) {
     newest_snapshot_id_ = publication.snapshot_id();
+    std::vector<Future<net::SharedBytes>> bodies;
     for (const auto& [key, query] : std::exchange(live_queries_, {})) {
       const auto slot = is_unfiltered(query) ? Future(std::monostate()) : prefetch_limiter_.wait_for_slot();
-      slot.on_ready([this, publication, query = query](const auto&) { find_or_encode(publication, query); });
+      bodies.push_back(
+          slot.then([this, publication, query = query](std::monostate) { return find_or_encode(publication, query); }));
     }
+    prefetched_bodies_ = join_futures(bodies);
   }
+  return prefetched_bodies_;
 }
 
 bool EstimateEncoder::is_live(const protocol::Publication& publication) const {

@@ -46,8 +46,9 @@ class EstimateEncoder {
 
   Future<net::SharedBytes> encode_estimate(const protocol::Publication& publication, const EstimateQuery& query);
   // Starts the encodings that readers requested of the previous estimate. `publication` need not be committed: they are
-  // cached by manifest digest, so a reader reaches them only through a commit record.
-  void prefetch_estimate(const protocol::Publication& publication);
+  // cached by manifest digest, so a reader reaches them only through a commit record. Returns the newest such
+  // encodings.
+  Future<std::vector<net::SharedBytes>> prefetch_estimate(const protocol::Publication& publication);
 
  private:
   static constexpr std::size_t kPrefetchedQueryLimit = 256;
@@ -62,6 +63,7 @@ class EstimateEncoder {
   // The newest proposed snapshot, and the queries that readers have made of live estimates since its proposal.
   protocol::SnapshotId newest_snapshot_id_ = 0;
   std::map<std::string, EstimateQuery> live_queries_;
+  Future<std::vector<net::SharedBytes>> prefetched_bodies_{std::vector<net::SharedBytes>()};
 };
 
 }  // namespace gridse::api

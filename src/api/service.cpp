@@ -40,7 +40,11 @@ class RoutedService final : public Service {
     services_.backup_blobs.handle_message(sender, message);
     services_.ingest->handle_message(sender, message);
     if (message.has_proposed_publication()) {
-      services_.encoder.prefetch_estimate(message.proposed_publication().publication());
+      const protocol::Publication& publication = message.proposed_publication().publication();
+      services_.encoder.prefetch_estimate(publication)
+          .on_ready([this, snapshot_id = publication.snapshot_id()](const auto&) {
+            services_.ingest->record_delivery(snapshot_id);
+          });
     }
   }
 

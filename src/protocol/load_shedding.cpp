@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <ranges>
 
 #include "protocol/placement.h"
 
@@ -34,14 +35,22 @@ CandidateRange fill_range(const Layout& area, int first_index, double admitted_c
 
 }  // namespace
 
+Duration find_delivery_wait(const DeliveryWaits& waits, const ClusterDescription& cluster) {
+  const bool has_other_gateway = std::ranges::count(cluster.nodes, NodeRole::kGateway, &NodeDescription::role) > 1;
+  return waits.size() < (has_other_gateway ? 2 : 1) ? Duration(0) : std::ranges::min(std::views::values(waits));
+}
+
 LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
-  const bool is_saturated = load.was_interrupted && load.busy_duration > cutoffs.commit / 2;
+  const Duration work_duration = load.busy_duration + load.delivery_duration;
+  const bool was_delivery_slow =
+      load.delivery_wait > cutoffs.commit && load.delivery_duration > cutoffs.get_resend_interval();
+  const bool is_saturated = (load.was_interrupted || was_delivery_slow) && work_duration > cutoffs.commit / 2;
+  const double headroom = std::chrono::duration<double>(cutoffs.factors) / std::max(work_duration, Duration(1));
   double admitted_fraction = 1 - state.shed_fraction();
   if (!is_saturated) {
-    const double headroom = std::chrono::duration<double>(cutoffs.factors) / std::max(load.busy_duration, Duration(1));
     admitted_fraction = std::max(admitted_fraction * headroom, admitted_fraction + kMinimumIncrease);
   } else if (state.is_overloaded()) {
-    admitted_fraction /= 2;
+    admitted_fraction *= std::min(headroom, 0.5);
   }
   LoadShedding next_state;
   next_state.set_shed_fraction(1 - std::clamp(admitted_fraction, kMinimumAdmittedFraction, 1.0));

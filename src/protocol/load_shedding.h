@@ -4,6 +4,8 @@
 // commit record, so gateways and coordinators agree on it, and a node that cannot append cannot change it
 // (journal/overload.md).
 
+#include <map>
+
 #include "protocol/cluster.h"
 #include "protocol/records.pb.h"
 
@@ -17,7 +19,17 @@ struct SnapshotLoad {
   bool was_interrupted = false;
   // From the start of an attempt to its durable manifest, or to the interruption.
   std::optional<Duration> attempt_duration;
+  // Until the gateways had encoded the previous estimate: from its snapshot's time, and from its manifest.
+  Duration delivery_wait{0};
+  Duration delivery_duration{0};
 };
+
+// Heartbeat.delivery_wait_ms by gateway.
+using DeliveryWaits = std::map<std::string, Duration>;
+
+// Returns the shortest, because a reader can use two gateways at once. One faulty gateway must not cause shedding, so
+// the result is zero if only one of several has reported.
+Duration find_delivery_wait(const DeliveryWaits& waits, const ClusterDescription& cluster);
 
 // Returns the state after one outcome.
 LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs);

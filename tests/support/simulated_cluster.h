@@ -57,7 +57,11 @@ struct SimulatedCluster {
         }
       });
     } else if (description.role == NodeRole::kGateway) {
-      gateways[description.name] = &node.add_role(make_ingest(node, cluster));
+      Ingest* ingest = gateways[description.name] = &node.add_role(make_ingest(node, cluster));
+      // Takes the place of the read path.
+      node.add_message_handler([ingest](const std::string&, const Envelope& message) {
+        ingest->record_delivery(message.proposed_publication().publication().snapshot_id());
+      });
     } else {
       node.add_role(make_worker(node, cluster, worker_options));
     }

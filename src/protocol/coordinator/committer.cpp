@@ -54,7 +54,13 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
 
 void Committer::record_busy_worker() {
   for (auto& [snapshot_id, round] : rounds_) {
-    round.record_activity();
+    round.record_busy_worker();
+  }
+}
+
+void Committer::record_delivery_wait(const std::string& gateway, Duration wait) {
+  for (auto& [snapshot_id, round] : rounds_) {
+    round.add_delivery_wait(gateway, wait);
   }
 }
 
@@ -123,7 +129,7 @@ void Committer::add_load_feedback(CommitRecord& record) const {
   if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit) {
     *record.mutable_load_shedding() =
         update_load_shedding(head->record.load_shedding(), load, context_.cluster.cutoffs);
-    record_attempt_duration(head->record, load.attempt_duration, record);
+    record_attempt_duration(head->record, load, record);
   }
 }
 

@@ -19,6 +19,7 @@ class Committer {
   void record_message(const std::string& sender, const Envelope& message);
   // Workers do not report which snapshot they are busy with, so it counts for all.
   void record_busy_worker();
+  void record_delivery_wait(const std::string& gateway, Duration wait);
   // The topology log must have its initial version.
   void advance_committer();
   // Snapshots up to this one are decided or past their commit cutoff.

@@ -8,11 +8,10 @@ constexpr int kAttemptDurationCount = 3;
 
 }  // namespace
 
-void record_attempt_duration(const CommitRecord& previous, std::optional<Duration> attempt_duration,
-                             CommitRecord& record) {
+void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& load, CommitRecord& record) {
   auto& durations_ms = *record.mutable_attempt_durations_ms() = previous.attempt_durations_ms();
-  if (attempt_duration) {
-    durations_ms.Add(std::max(*attempt_duration, Duration(0)).count());
+  if (load.attempt_duration) {
+    durations_ms.Add(std::max(*load.attempt_duration + load.delivery_duration, Duration(0)).count());
   }
   if (durations_ms.size() > kAttemptDurationCount) {
     durations_ms.erase(durations_ms.begin());

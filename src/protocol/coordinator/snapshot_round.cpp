@@ -42,14 +42,14 @@ void SnapshotRound::add_twin_attempt(const std::string& twin, const AttemptNotic
   twin_gaps_[notice.topology_version()][twin] = {notice.stale_zone_count(), notice.missing_slice_count()};
 }
 
-// Of a long interval without activity, most was spent waiting for a source or a cutoff.
-void SnapshotRound::record_activity() {
+void SnapshotRound::record_activity(Duration interval_limit) {
   const std::int64_t time_ms = context_.get_time_ms();
-  busy_duration_ += std::min(Duration(time_ms - std::exchange(activity_time_ms_, time_ms)), get_resend_interval());
+  busy_duration_ += std::min(Duration(time_ms - std::exchange(activity_time_ms_, time_ms)), interval_limit);
 }
 
+// Of a long interval without activity, most was spent waiting for a source or a cutoff.
 void SnapshotRound::record_progress() {
-  record_activity();
+  record_activity(get_resend_interval());
   resend_time_ms_ = activity_time_ms_ + (get_resend_interval() + context_.cluster.get_notice_linger()).count();
 }
 
@@ -123,6 +123,7 @@ void SnapshotRound::send_due_requests() {
   };
   if (!has_passed_input_cutoff_ && context_.check_time_reached(snapshot_id_ + context_.get_cutoffs().inputs.count())) {
     has_passed_input_cutoff_ = true;
+    record_activity(get_resend_interval());
     request_factors(is_pass_due);
   }
   while (context_.check_time_reached(resend_time_ms_)) {
@@ -294,8 +295,8 @@ Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
     return Duration(0);
   }
   const int rank = gaps.stale_zone_count > 0 ? 2 : static_cast<int>(is_better_known);
-  const Cutoffs& cutoffs = context_.cluster.cutoffs;
-  return cutoffs.factors + ((cutoffs.commit - cutoffs.factors) * rank / kRankCount);
+  const Cutoffs& configured = context_.cluster.cutoffs;
+  return context_.get_cutoffs().factors + ((configured.commit - configured.factors) * rank / kRankCount);
 }
 
 SnapshotLoad SnapshotRound::measure_load() const {
@@ -306,6 +307,13 @@ SnapshotLoad SnapshotRound::measure_load() const {
   } else if (idle_duration < 2 * get_resend_interval()) {
     load.was_interrupted = true;
     load.attempt_duration = has_attempts() ? std::optional(attempts_.front().get_duration()) : std::nullopt;
+  }
+  // Delivery waits are of the previous estimate. If this snapshot's frames passed quickly, that overload has ended.
+  if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
+      head && is_published(head->record) && busy_duration_ > 2 * get_resend_interval()) {
+    load.delivery_wait = find_delivery_wait(delivery_waits_, context_.cluster);
+    const Duration manifest_time(head->record.last_publication().statistics().manifest_ms());
+    load.delivery_duration = std::max(load.delivery_wait - std::max(manifest_time, Duration(0)), Duration(0));
   }
   return load;
 }

@@ -26,8 +26,9 @@ class SnapshotRound {
   void add_factor(const std::string& worker, const FactorReport& report);
   void add_shard(const ShardReport& report);
   void add_twin_attempt(const std::string& twin, const AttemptNotice& notice);
-  // Records that the cluster is still working, possibly on this snapshot.
-  void record_activity();
+  void add_delivery_wait(const std::string& gateway, Duration wait) { delivery_waits_[gateway] = wait; }
+  // A saturated worker also sends its heartbeats late, so the whole interval counts.
+  void record_busy_worker() { record_activity(Duration::max()); }
 
   void advance_round();
   // Only for the oldest undecided snapshot, directly after advance_round().
@@ -45,6 +46,8 @@ class SnapshotRound {
   // Returns false for an outdated model. A newer model discards all frames, factors and attempts.
   bool admit_model(TopologyVersion model_version);
   void adopt_topology(Topology topology);
+  // Adds the interval since the last activity, up to `interval_limit`, to the busy duration.
+  void record_activity(Duration interval_limit);
   void record_progress();
   void update_expectations();
   [[nodiscard]] bool is_admitted(const FeederLayout& feeder) const {
@@ -92,6 +95,7 @@ class SnapshotRound {
   std::int64_t resend_time_ms_ = 0;
   std::int64_t activity_time_ms_ = context_.get_time_ms();
   Duration busy_duration_{0};
+  DeliveryWaits delivery_waits_;
   // From the snapshot's time to the last frame before the first attempt.
   Duration frame_time_{0};
 };

@@ -86,6 +86,7 @@ class GatewayIngest final : public Ingest {
     run_periodically(environment_, cluster_.get_heartbeat_interval(), [this] {
       Envelope message;
       message.mutable_heartbeat()->set_probe_id(clock_.start_probe());
+      message.mutable_heartbeat()->set_delivery_wait_ms(get_delivery_wait().count());
       broadcast_message(environment_, coordinators_, message);
     });
   }
@@ -124,6 +125,13 @@ class GatewayIngest final : public Ingest {
       topology_client_.submit_change(request, *time_ms, std::move(callback));
     } else {
       callback({IngestStatus::kUnavailable, kNoCoordinatorReason});
+    }
+  }
+
+  void record_delivery(SnapshotId snapshot_id) override {
+    if (snapshot_id > delivered_snapshot_id_) {
+      delivered_snapshot_id_ = snapshot_id;
+      delivery_wait_ = get_snapshot_age(snapshot_id);
     }
   }
 
@@ -182,6 +190,11 @@ class GatewayIngest final : public Ingest {
 
   [[nodiscard]] Duration get_snapshot_age(SnapshotId snapshot_id) const {
     return Duration(clock_.get_time_ms().value_or(snapshot_id) - snapshot_id);
+  }
+
+  [[nodiscard]] Duration get_delivery_wait() const {
+    const bool is_pending = proposed_snapshot_id_ > delivered_snapshot_id_;
+    return std::max(delivery_wait_, is_pending ? get_snapshot_age(proposed_snapshot_id_) : Duration(0));
   }
 
   [[nodiscard]] SnapshotId get_next_snapshot_id() const {
@@ -381,6 +394,8 @@ class GatewayIngest final : public Ingest {
   // Also read by decoding tasks.
   std::atomic<SnapshotId> expired_snapshot_id_ = 0;
   SnapshotId proposed_snapshot_id_ = 0;
+  SnapshotId delivered_snapshot_id_ = 0;
+  Duration delivery_wait_{0};
   std::size_t decoding_count_ = 0;
   std::size_t decoding_byte_count_ = 0;
 };

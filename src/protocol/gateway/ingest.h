@@ -54,6 +54,8 @@ class Ingest : public Role {
   virtual void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body,
                             FrameCallback callback) = 0;
   virtual void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) = 0;
+  // Called when the responses that readers will request of a proposed estimate are encoded.
+  virtual void record_delivery(SnapshotId snapshot_id) = 0;
   // Returns why a snapshot sent to this gateway now would not be published, or std::nullopt if it would.
   [[nodiscard]] virtual std::optional<std::string> find_unready_reason() const = 0;
   // Empty until a coordinator has answered.

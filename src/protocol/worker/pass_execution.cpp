@@ -80,7 +80,8 @@ PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estim
     : context_(context), estimator_(std::move(estimator)), scope_(context.environment) {
   inputs.set_format_version(kRecordFormatVersion);
   scope_.run_task(
-      [estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_, stop_token = scope_.get_stop_token(),
+      [task_token = context_.task_token, estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_,
+       stop_token = scope_.get_stop_token(),
        stores = select_nodes(context.stores, estimator_->get_plan().id, kCopyCount)] {
         return timer.measure_task([&] { return run_upward_pass(*estimator, inputs, stores, stop_token); });
       },
@@ -130,8 +131,8 @@ bool PassExecution::apply_correction(const std::string& coordinator, const Diges
   store_inputs();
   context_.input_writes.flush_items();
   scope_.run_task(
-      [estimator = estimator_, feeder_pass = feeder_pass_, inputs = inputs_blob_.reference(),
-       plan_digest = factor_report_.plan_digest(), solve_digest, correction] {
+      [task_token = context_.task_token, estimator = estimator_, feeder_pass = feeder_pass_,
+       inputs = inputs_blob_.reference(), plan_digest = factor_report_.plan_digest(), solve_digest, correction] {
         const auto result = estimator->apply_correction(*feeder_pass, estimation::decode_correction(correction));
         return encode_shard(*estimator, result, plan_digest, solve_digest, inputs);
       },

@@ -197,21 +197,17 @@ class Worker final : public Role {
     message.mutable_heartbeat()->set_assignment_digest(assignment_.digest());
     context_.costs.report_costs(context_.options.core_count, *message.mutable_heartbeat());
     message.mutable_heartbeat()->set_has_loaded_plans(has_loaded_plans_);
-    message.mutable_heartbeat()->set_is_busy(std::exchange(has_write_progress_, false) || count_running_passes() > 0);
+    message.mutable_heartbeat()->set_is_busy(std::exchange(has_write_progress_, false) ||
+                                             context_.task_token.use_count() > 1);
     broadcast_message(context_.environment, context_.coordinators, message);
-  }
-
-  [[nodiscard]] std::size_t count_running_passes() const {
-    std::size_t running_count = 0;
-    for (const auto& [snapshot_id, snapshot] : snapshots_) {
-      running_count += snapshot.queue.running_count;
-    }
-    return running_count;
   }
 
   // Older snapshots go first, except those that a coordinator has already solved without the remaining passes.
   void start_waiting_passes() {
-    std::size_t running_count = count_running_passes();
+    std::size_t running_count = 0;
+    for (const auto& [snapshot_id, snapshot] : snapshots_) {
+      running_count += snapshot.queue.running_count;
+    }
     for (const bool has_corrections : {false, true}) {
       for (auto& [snapshot_id, snapshot] : snapshots_) {
         auto& tasks = snapshot.queue.waiting_tasks;

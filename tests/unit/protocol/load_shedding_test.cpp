@@ -37,6 +37,23 @@ TEST(LoadSheddingTest, EndsWithTheFirstFastSnapshot) {
   EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100)}, {}).shed_fraction(), 0);
 }
 
+TEST(LoadSheddingTest, LateDeliveryIsSaturationOnlyIfTheGatewaysWereSlow) {
+  LoadShedding state;
+  state.set_is_overloaded(true);
+  SnapshotLoad load{.busy_duration = Duration(900), .delivery_wait = Duration(1420), .delivery_duration = Duration(30)};
+  EXPECT_EQ(update_load_shedding(state, load, {}).shed_fraction(), 0);
+  load.delivery_duration = Duration(520);
+  EXPECT_EQ(update_load_shedding(state, load, {}).shed_fraction(), 0.5);
+}
+
+TEST(LoadSheddingTest, OneLateGatewayCountsOnlyIfThereIsNoOther) {
+  ClusterDescription cluster{.nodes = {{"a", NodeRole::kGateway}}};
+  EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}}, cluster), Duration(1800));
+  cluster.nodes.push_back({"b", NodeRole::kGateway});
+  EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}}, cluster), Duration(0));
+  EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}, {"b", Duration(90)}}, cluster), Duration(90));
+}
+
 TEST(LoadSheddingTest, AdmitsEveryFeederInTurnWithinTheCostLimit) {
   Layout area;
   for (int index = 0; index < 40; ++index) {
