@@ -75,7 +75,10 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stre
   const auto first_body = std::make_shared<std::string>();
   for (const auto& [gateway, send_time_ms] : deliveries) {
     context_.schedule_at(send_time_ms, [this, snapshot_id, stream, gateway, target, first_body] {
-      const bool is_premature = !context_.models[history_.get_model_index(snapshot_id)].catalog.find_stream(stream);
+      // A gateway may not yet know of an activation that applies from this snapshot.
+      const bool is_premature = std::ranges::any_of(
+          std::array{snapshot_id - context_.scenario.cluster.period.count(), snapshot_id},
+          [&](SnapshotId id) { return !context_.models[history_.get_model_index(id)].catalog.find_stream(stream); });
       if (first_body->empty()) {
         *first_body = draw_body(snapshot_id, stream);
       }
