@@ -4,7 +4,6 @@
 #include "protocol/coordinator/log_archiver.h"
 #include "protocol/coordinator/membership_monitor.h"
 #include "protocol/coordinator/model_upgrader.h"
-#include "protocol/coordinator/progress_relay.h"
 #include "protocol/coordinator/report_relay.h"
 #include "protocol/coordinator/worker_pool.h"
 #include "protocol/membership/membership.h"
@@ -25,7 +24,6 @@ class Coordinator final : public Role {
         archive_record_count_(options.archive_record_count),
         topology_writer_(context_, std::move(options)),
         committer_(context_, topology_writer_),
-        progress_relay_(context_),
         worker_pool_(context_) {}
 
   void start() override {
@@ -64,7 +62,6 @@ class Coordinator final : public Role {
       context_.trigger.schedule_run();
     } else if (has_started_) {
       committer_.record_message(sender, message);
-      progress_relay_.relay_reports(sender, message);
     }
   }
 
@@ -159,7 +156,6 @@ class Coordinator final : public Role {
   TopologyWriter topology_writer_;
   ModelUpgrader model_upgrader_{context_, topology_writer_};
   Committer committer_;
-  ProgressRelay progress_relay_;
   WorkerPool worker_pool_;
   ReportRelay report_relay_{context_.environment, context_.cluster};
   // As of the last heartbeat interval in which it was loaded.
