@@ -851,6 +851,21 @@ components:
       properties:
         healthy: {type: boolean}
         nodes_healthy: {type: boolean}
+        streams:
+          type: object
+          required: [count, input_cutoff_ms, missing_count, missing, late_count, late]
+          properties:
+            count: {type: integer}
+            input_cutoff_ms: {type: integer}
+            missing_count: {type: integer}
+            late_count: {type: integer}
+            missing: &stream_arrivals
+              type: array
+              items:
+                type: object
+                required: [name]
+                properties: {name: {type: string}, last_snapshot_id: {type: integer}, delay_ms: {type: integer}}
+            late: *stream_arrivals
         warnings: {type: array, items: {type: string}}
         telemetry:
           type: array
