@@ -52,15 +52,9 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
   }
 }
 
-void Committer::record_busy_worker() {
+void Committer::record_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
   for (auto& [snapshot_id, round] : rounds_) {
-    round.record_busy_worker();
-  }
-}
-
-void Committer::record_delivery_wait(const std::string& gateway, Duration wait) {
-  for (auto& [snapshot_id, round] : rounds_) {
-    round.add_delivery_wait(gateway, wait);
+    round.add_heartbeat(sender, heartbeat);
   }
 }
 

@@ -17,9 +17,7 @@ class Committer {
 
   // Records frame notices, factors, shards and the twins' notices, and ignores other messages.
   void record_message(const std::string& sender, const Envelope& message);
-  // Workers do not report which snapshot they are busy with, so it counts for all.
-  void record_busy_worker();
-  void record_delivery_wait(const std::string& gateway, Duration wait);
+  void record_heartbeat(const std::string& sender, const Heartbeat& heartbeat);
   // The topology log must have its initial version.
   void advance_committer();
   // Snapshots up to this one are decided or past their commit cutoff.

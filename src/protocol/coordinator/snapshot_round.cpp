@@ -42,12 +42,22 @@ void SnapshotRound::add_twin_attempt(const std::string& twin, const AttemptNotic
   twin_gaps_[notice.topology_version()][twin] = {notice.stale_zone_count(), notice.missing_slice_count()};
 }
 
-void SnapshotRound::record_activity(Duration interval_limit) {
-  const std::int64_t time_ms = context_.get_time_ms();
-  busy_duration_ += std::min(Duration(time_ms - std::exchange(activity_time_ms_, time_ms)), interval_limit);
+void SnapshotRound::add_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
+  if (std::ranges::count(heartbeat.busy_snapshot_ids(), snapshot_id_) > 0) {
+    record_activity();
+  }
+  if (heartbeat.has_delivery_wait_ms()) {
+    delivery_waits_[sender] = Duration(heartbeat.delivery_wait_ms());
+  }
 }
 
-// Of a long interval without activity, most was spent waiting for a source or a cutoff.
+void SnapshotRound::record_activity(Duration interval_limit) {
+  const std::int64_t time_ms = context_.get_time_ms();
+  const Duration interval(time_ms - std::exchange(activity_time_ms_, time_ms));
+  busy_duration_ += interval <= interval_limit ? interval : Duration(0);
+}
+
+// A long interval without activity was spent waiting for a source or a cutoff.
 void SnapshotRound::record_progress() {
   record_activity(get_resend_interval());
   resend_time_ms_ = activity_time_ms_ + (get_resend_interval() + context_.cluster.get_notice_linger()).count();
@@ -62,6 +72,7 @@ void SnapshotRound::advance_round() {
     return;
   }
   if (!std::ranges::all_of(attempts_, &Attempt::is_solved)) {
+    record_activity();
     record_progress();
   }
   update_expectations();
@@ -123,7 +134,7 @@ void SnapshotRound::send_due_requests() {
   };
   if (!has_passed_input_cutoff_ && context_.check_time_reached(snapshot_id_ + context_.get_cutoffs().inputs.count())) {
     has_passed_input_cutoff_ = true;
-    record_activity(get_resend_interval());
+    record_activity(get_resend_interval());  // The wait must not count toward the passes that start now.
     request_factors(is_pass_due);
   }
   while (context_.check_time_reached(resend_time_ms_)) {

@@ -26,9 +26,7 @@ class SnapshotRound {
   void add_factor(const std::string& worker, const FactorReport& report);
   void add_shard(const ShardReport& report);
   void add_twin_attempt(const std::string& twin, const AttemptNotice& notice);
-  void add_delivery_wait(const std::string& gateway, Duration wait) { delivery_waits_[gateway] = wait; }
-  // A saturated worker also sends its heartbeats late, so the whole interval counts.
-  void record_busy_worker() { record_activity(Duration::max()); }
+  void add_heartbeat(const std::string& sender, const Heartbeat& heartbeat);
 
   void advance_round();
   // Only for the oldest undecided snapshot, directly after advance_round().
@@ -46,8 +44,8 @@ class SnapshotRound {
   // Returns false for an outdated model. A newer model discards all frames, factors and attempts.
   bool admit_model(TopologyVersion model_version);
   void adopt_topology(Topology topology);
-  // Adds the interval since the last activity, up to `interval_limit`, to the busy duration.
-  void record_activity(Duration interval_limit);
+  // Adds the interval since the last activity to the busy duration, unless it exceeds `interval_limit`.
+  void record_activity(Duration interval_limit = Duration::max());
   void record_progress();
   void update_expectations();
   [[nodiscard]] bool is_admitted(const FeederLayout& feeder) const {

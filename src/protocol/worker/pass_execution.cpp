@@ -80,8 +80,7 @@ PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estim
     : context_(context), estimator_(std::move(estimator)), scope_(context.environment) {
   inputs.set_format_version(kRecordFormatVersion);
   scope_.run_task(
-      [task_token = context_.task_token, estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_,
-       stop_token = scope_.get_stop_token(),
+      [estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_, stop_token = scope_.get_stop_token(),
        stores = select_nodes(context.stores, estimator_->get_plan().id, kCopyCount)] {
         return timer.measure_task([&] { return run_upward_pass(*estimator, inputs, stores, stop_token); });
       },

@@ -186,8 +186,12 @@ class Worker final : public Role {
     message.mutable_heartbeat()->set_assignment_digest(assignment_.digest());
     context_.costs.report_costs(context_.options.core_count, *message.mutable_heartbeat());
     message.mutable_heartbeat()->set_has_loaded_plans(has_loaded_plans_);
-    message.mutable_heartbeat()->set_is_busy(std::exchange(has_write_progress_, false) ||
-                                             context_.task_token.use_count() > 1);
+    const bool has_progress = std::exchange(has_write_progress_, false) || context_.task_token.use_count() > 1;
+    for (const auto& [snapshot_id, snapshot] : snapshots_) {
+      if (snapshot.queue.running_count > 0 || (snapshot.queue.pending_shard_count > 0 && has_progress)) {
+        message.mutable_heartbeat()->add_busy_snapshot_ids(snapshot_id);
+      }
+    }
     broadcast_message(context_.environment, context_.coordinators, message);
   }
 

@@ -31,7 +31,7 @@ struct WorkerContext {
   bool has_many_workers = cluster.get_nodes(NodeRole::kWorker).size() > cluster.small_role_limit;
   BlobClient blobs;
   CostMeter costs;
-  // Each compute task of a pass holds a copy until it has ended.
+  // The compute task of each downward pass holds a copy until it has ended.
   std::shared_ptr<const void> task_token = std::make_shared<bool>();
   KeepaliveSender keepalives{environment, cluster};
 
