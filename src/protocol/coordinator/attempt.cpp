@@ -23,25 +23,30 @@ Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology t
       partial_feeders_.push_back({&feeder, factor});
     }
   }
-  scope_.run_task([snapshot_id, version = topology_.version,
-                   factors = factors_] { return solve_borders(snapshot_id, version, factors); },
-                  [this, on_solved = std::move(on_solved)](Solution solution) {
-                    solution_ = std::move(solution);
-                    statistics_.set_solve_ms(get_elapsed_ms());
-                    start_downward_pass();
-                    on_solved();
-                    context_.trigger.schedule_run();
-                  });
+  scope_.run_task(
+      [snapshot_id, version = topology_.version, factors = factors_, stop_token = scope_.get_stop_token()] {
+        return solve_borders(snapshot_id, version, factors, stop_token);
+      },
+      [this, on_solved = std::move(on_solved)](Solution solution) {
+        solution_ = std::move(solution);
+        statistics_.set_solve_ms(get_elapsed_ms());
+        start_downward_pass();
+        on_solved();
+        context_.trigger.schedule_run();
+      });
 }
 
 Attempt::Solution Attempt::solve_borders(SnapshotId snapshot_id, TopologyVersion version,
-                                         const FactorSelection& factors) {
+                                         const FactorSelection& factors, const std::stop_token& stop_token) {
   std::vector<const estimation::BorderFactor*> pointers;
   pointers.reserve(factors.size());
   for (const auto& [feeder_id, factor] : factors) {
     pointers.push_back(&factor->content.value());
   }
-  const std::vector<estimation::Correction> corrections = estimation::solve_substation(pointers);
+  const std::vector<estimation::Correction> corrections = estimation::solve_substation(pointers, stop_token);
+  if (stop_token.stop_requested()) {
+    return {};
+  }
 
   Solution solution;
   std::string identity = fmt::format("{} {} ", snapshot_id, version);

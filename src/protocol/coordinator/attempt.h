@@ -58,7 +58,8 @@ class Attempt {
     std::map<Id, std::string> corrections;
   };
 
-  static Solution solve_borders(SnapshotId snapshot_id, TopologyVersion version, const FactorSelection& factors);
+  static Solution solve_borders(SnapshotId snapshot_id, TopologyVersion version, const FactorSelection& factors,
+                                const std::stop_token& stop_token);
   [[nodiscard]] std::vector<std::string> list_workers(Id feeder_id) const;
   void start_downward_pass();
   void send_corrections_to_twins(const std::vector<Id>& feeder_ids) const;
