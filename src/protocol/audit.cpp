@@ -9,13 +9,12 @@
 #include "protocol/plan_cache.h"
 #include "protocol/scheduling.h"
 #include "protocol/slices.h"
+#include "protocol/timeouts.h"
 #include "protocol/tolerance_record.h"
 #include "results/shard_codec.h"
 
 namespace gridse::protocol {
 namespace {
-
-constexpr Duration kReadTimeout{10'000};
 
 // The vectors have one entry per feeder with a shard.
 struct StoredEstimate {
@@ -128,17 +127,18 @@ class Audit : public std::enable_shared_from_this<Audit> {
   }
 
   void read_blobs(std::vector<BlobReference> references, void (Audit::*next_step)(std::vector<std::string>)) {
-    blobs_.get_blobs(std::move(references), kReadTimeout, [self = shared_from_this(), next_step](auto results) {
-      std::vector<std::string> contents;
-      for (std::optional<std::string>& content : results) {
-        if (!content) {
-          self->callback_(std::nullopt);
-          return;
-        }
-        contents.push_back(std::move(*content));
-      }
-      std::invoke(next_step, self, std::move(contents));
-    });
+    blobs_.get_blobs(std::move(references), kBackgroundTransferTimeout,
+                     [self = shared_from_this(), next_step](auto results) {
+                       std::vector<std::string> contents;
+                       for (std::optional<std::string>& content : results) {
+                         if (!content) {
+                           self->callback_(std::nullopt);
+                           return;
+                         }
+                         contents.push_back(std::move(*content));
+                       }
+                       std::invoke(next_step, self, std::move(contents));
+                     });
   }
 
   Environment& environment_;

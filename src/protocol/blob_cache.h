@@ -8,6 +8,7 @@
 #include "common/digest.h"
 #include "protocol/scheduling.h"
 #include "protocol/store/blob_client.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 
@@ -46,7 +47,6 @@ class BlobCache {
   }
 
  private:
-  static constexpr Duration kLoadTimeout{30'000};
   static constexpr Duration kIdleTimeout{10'000};
 
   struct Entry {
@@ -55,7 +55,7 @@ class BlobCache {
   };
 
   void load_blobs(const std::vector<BlobReference>& references) {
-    blobs_.get_blobs(references, kLoadTimeout,
+    blobs_.get_blobs(references, kModelTransferTimeout,
                      scope_.guard_callback([this, references](std::vector<std::optional<std::string>> contents) {
                        for (std::size_t index = 0; index < references.size(); ++index) {
                          decode_blob(references[index].digest(), std::move(contents[index]));

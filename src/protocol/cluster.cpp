@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "common/input_error.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 constexpr Duration kElectionMargin{550};
 constexpr Duration kMinimumFrameLeadLimit{5000};
 constexpr Duration kMinimumHeartbeatInterval{100};
-constexpr Duration kFailureTimeout{2000};
 constexpr int kMinimumMissedHeartbeatLimit = 4;
 
 }  // namespace

@@ -4,10 +4,11 @@
 #include <stdexcept>
 #include <utility>
 
+#include "protocol/timeouts.h"
+
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kArchiveReadTimeout{2000};
 // With one, a read would often wait for two barriers in a row.
 constexpr int kPendingBarrierLimit = 3;
 // etcd limits a range only by count, so each range is sized by the largest record of the previous one. A record has at
@@ -85,7 +86,7 @@ void read_archives(BlobClient& blobs, const std::vector<ArchiveRecord>& archives
                             first_position, limit, callback);
     }
   };
-  blobs.get_blobs(std::move(references), kArchiveReadTimeout, decode_contents);
+  blobs.get_blobs(std::move(references), kForegroundTransferTimeout, decode_contents);
 }
 
 template <typename Record>

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "protocol/environment.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 
@@ -41,10 +42,8 @@ inline Duration draw_random_phase(Environment& environment, Duration interval) {
 // Runs `callback` now and at least once in every `interval`. A long interval, as in a large cluster, gets a random
 // phase.
 inline void run_periodically(Environment& environment, Duration interval, const Callback& callback) {
-  constexpr Duration kMaxFixedPhaseInterval{500};
   callback();
-  run_periodically_after(environment,
-                         interval > kMaxFixedPhaseInterval ? draw_random_phase(environment, interval) : interval,
+  run_periodically_after(environment, interval > kPollInterval ? draw_random_phase(environment, interval) : interval,
                          interval, callback);
 }
 

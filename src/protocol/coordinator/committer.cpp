@@ -5,11 +5,11 @@
 #include "protocol/coordinator/cutoff_adjustment.h"
 #include "protocol/coordinator/log_writer.h"
 #include "protocol/load_shedding.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kRetryDelay{10};
 // Bounds the memory that an outage of etcd takes.
 constexpr std::size_t kPendingSkipLimit = 16;
 

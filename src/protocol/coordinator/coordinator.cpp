@@ -7,13 +7,12 @@
 #include "protocol/coordinator/report_relay.h"
 #include "protocol/coordinator/worker_pool.h"
 #include "protocol/membership/membership.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kViewRefreshInterval{500};
 constexpr Duration kRetentionNoticeInterval{5000};
-constexpr Duration kEtcdContactTimeout{2000};
 // The logs are checked this many times while one archive's worth of snapshots passes.
 constexpr int kArchiveChecksPerArchive = 4;
 
@@ -27,7 +26,7 @@ class Coordinator final : public Role {
         worker_pool_(context_) {}
 
   void start() override {
-    run_periodically(context_.environment, kViewRefreshInterval, [this] { context_.view.refresh_view(); });
+    run_periodically(context_.environment, kPollInterval, [this] { context_.view.refresh_view(); });
     run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { start_interval(); });
     run_periodically(context_.environment, kMembershipCheckInterval, [this] { complete_membership_changes(context_); });
     run_periodically(context_.environment, kRetentionNoticeInterval, [this] { send_retention_notice(); });
@@ -93,7 +92,7 @@ class Coordinator final : public Role {
 
   void advance_parts() {
     has_started_ |= context_.environment.get_membership().get_record() && context_.clock.get_time_ms() &&
-                    context_.view.has_contact(kEtcdContactTimeout);
+                    context_.view.has_contact(kFailureTimeout);
     if (!has_started_) {
       return;
     }
@@ -115,7 +114,7 @@ class Coordinator final : public Role {
     if (!context_.clock.has_quorum()) {
       return "no majority of the stores answers";
     }
-    if (!context_.view.has_contact(kEtcdContactTimeout)) {
+    if (!context_.view.has_contact(kFailureTimeout)) {
       return "etcd does not answer";
     }
     if (!context_.view.get_heads().commit) {

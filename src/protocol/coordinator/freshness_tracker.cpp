@@ -4,11 +4,10 @@
 
 #include "grid/types.h"
 #include "protocol/record_codec.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
-
-constexpr Duration kLoadTimeout{5000};
 
 using ZonesById = std::unordered_map<Id, StaleZone*>;
 
@@ -55,7 +54,7 @@ FreshnessTracker::FreshnessTracker(Environment& environment, BlobClient& blobs, 
 
 void FreshnessTracker::track_publication(const Publication& publication) {
   if (std::exchange(snapshot_id_, publication.snapshot_id()) != publication.snapshot_id()) {
-    load_deadline_ = environment_.get_monotonic_time() + kLoadTimeout;
+    load_deadline_ = environment_.get_monotonic_time() + kForegroundTransferTimeout;
   } else if (is_loaded()) {
     return;
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/timeouts.h"
+
 namespace gridse::protocol {
 namespace {
 
@@ -87,7 +89,7 @@ void LayoutPublisher::store_layout(TopologyVersion version, std::vector<Blob> bl
   planned.set_version(version);
   *planned.mutable_layout() = blobs.back().reference();
   context_.blobs.cache_blob(blobs.back().content());
-  context_.blobs.put_blobs(std::move(blobs), kPlanWriteTimeout, [this, planned](bool is_durable) {
+  context_.blobs.put_blobs(std::move(blobs), kModelTransferTimeout, [this, planned](bool is_durable) {
     if (is_durable) {
       stored_layout_ = planned;
     }
@@ -123,7 +125,7 @@ void LayoutPublisher::list_layout(const PlannedLayout& planned) {
       context_.broadcast_notice(message);
       context_.view.apply_notice(message);
     }
-    finish_step(result ? Duration(0) : kTopologyRetryDelay);
+    finish_step(result ? Duration(0) : kRetryDelay);
   };
   is_step_in_flight_ = true;
   context_.environment.run_transaction({.comparisons = {{kLayoutsKey, view.get_layout_revision()}},

@@ -1,9 +1,10 @@
 #include "protocol/coordinator/log_archiver.h"
 
+#include "protocol/timeouts.h"
+
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kArchiveWriteTimeout{5000};
 constexpr std::size_t kMaxArchiveFanOut = 16;
 
 Transaction make_replacement(const LogKeys& keys, std::span<const KeyValue> records, ArchiveRecord archive) {
@@ -81,7 +82,7 @@ void LogArchiver::replace_records(std::span<const KeyValue> records, std::uint32
   *archive_record.mutable_archive() = blob.reference();
   archive_record.set_level(level);
   const Transaction replacement = make_replacement(keys_, records, std::move(archive_record));
-  context_.blobs.put_blobs({blob}, kArchiveWriteTimeout, [this, replacement](bool is_durable) {
+  context_.blobs.put_blobs({blob}, kBackgroundTransferTimeout, [this, replacement](bool is_durable) {
     is_running_ = is_durable;
     if (!is_durable) {
       return;

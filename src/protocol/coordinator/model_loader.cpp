@@ -1,11 +1,11 @@
 #include "protocol/coordinator/model_loader.h"
 
 #include "protocol/record_codec.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kBlobTimeout{30'000};
 // Bounds the bytes that a hedged read requests twice.
 constexpr std::ptrdiff_t kBlobsPerRead = 16;
 
@@ -53,7 +53,7 @@ void ModelLoader::read_blobs(std::vector<BlobReference> references,
     }
     read_blobs(std::move(references), std::move(callback), std::move(contents));
   };
-  context_.blobs.get_blobs(std::move(batch), kBlobTimeout, scope_.guard_callback(std::move(continue_reading)));
+  context_.blobs.get_blobs(std::move(batch), kModelTransferTimeout, scope_.guard_callback(std::move(continue_reading)));
 }
 
 void ModelLoader::read_model(std::string_view model_record) {

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "protocol/record_codec.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
@@ -39,7 +40,7 @@ void ModelUpgrader::advance_upgrader() {
 
 void ModelUpgrader::read_blobs(std::vector<BlobReference> references,
                                std::function<void(std::vector<std::string>)> callback) {
-  context_.blobs.get_blobs(std::move(references), kPlanWriteTimeout,
+  context_.blobs.get_blobs(std::move(references), kModelTransferTimeout,
                            [this, callback = std::move(callback)](auto results) {
                              std::vector<std::string> contents;
                              for (std::optional<std::string>& content : results) {
@@ -85,7 +86,7 @@ void ModelUpgrader::store_model(std::vector<Blob> blobs) {
   request.set_model_version(model_version_);
   *request.mutable_model() = blobs.back().reference();
   request.set_network_digest(decode_record<Model>(blobs.back().content()).network_digest());
-  context_.blobs.put_blobs(std::move(blobs), kPlanWriteTimeout, [this, request](bool is_durable) {
+  context_.blobs.put_blobs(std::move(blobs), kModelTransferTimeout, [this, request](bool is_durable) {
     if (is_durable) {
       request_ = request;
     } else {

@@ -1,5 +1,7 @@
 #include "protocol/coordinator/planner_driver.h"
 
+#include "protocol/timeouts.h"
+
 namespace gridse::protocol {
 namespace {
 
@@ -51,7 +53,7 @@ void PlannerDriver::read_next_versions() {
   is_reading_ = true;
   const auto keep_records = [this](std::vector<TopologyRecord> records) {
     is_reading_ = false;
-    context_.trigger.schedule_run(records.empty() ? kTopologyRetryDelay : Duration(0));
+    context_.trigger.schedule_run(records.empty() ? kRetryDelay : Duration(0));
     const auto has_other_model = [this](const TopologyRecord& record) {
       return record.model_version() != model_version_;
     };
@@ -98,7 +100,7 @@ void PlannerDriver::store_checkpoint() {
   record_byte_count_ = 0;
   const auto store_blob = [this, version = last_version_](const Blob& blob) {
     checkpoint_byte_count_ = blob.content().size();
-    context_.blobs.put_blobs({blob}, kPlanWriteTimeout,
+    context_.blobs.put_blobs({blob}, kModelTransferTimeout,
                              scope_.guard_callback([this, version, reference = blob.reference()](bool is_durable) {
                                if (is_durable && version > checkpoint_version_) {
                                  checkpoint_ = reference;

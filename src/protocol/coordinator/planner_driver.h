@@ -8,11 +8,6 @@
 
 namespace gridse::protocol {
 
-// Of a write of plans or of a checkpoint.
-inline constexpr Duration kPlanWriteTimeout{30'000};
-// After a read or a write that failed.
-inline constexpr Duration kTopologyRetryDelay{10};
-
 class PlannerDriver {
  public:
   struct Start {

@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "protocol/coordinator/log_writer.h"
+#include "protocol/timeouts.h"
 #include "protocol/tolerance_record.h"
 
 namespace gridse::protocol {
@@ -125,7 +126,7 @@ void TopologyWriter::index_new_versions(const TopologyRecord& head) {
   }
   context_.view.read_versions(next_version, head.version(), [this](const std::vector<TopologyRecord>& records) {
     is_indexing_ = false;
-    context_.trigger.schedule_run(records.empty() ? kTopologyRetryDelay : Duration(0));
+    context_.trigger.schedule_run(records.empty() ? kRetryDelay : Duration(0));
     for (const TopologyRecord& record : records) {
       index_.add_record(record);
       new_byte_count_ += record.ByteSizeLong();
@@ -155,7 +156,7 @@ void TopologyWriter::answer_repeated_requests() {
   context_.view.read_versions(*versions.begin(), *versions.rbegin(),
                               [this](const std::vector<TopologyRecord>& records) {
                                 is_reading_repeated_requests_ = false;
-                                context_.trigger.schedule_run(records.empty() ? kTopologyRetryDelay : Duration(0));
+                                context_.trigger.schedule_run(records.empty() ? kRetryDelay : Duration(0));
                                 requests_.answer_requests(records);
                               });
 }
@@ -262,18 +263,19 @@ void TopologyWriter::store_proposal(TopologyRecord record, std::vector<Blob> blo
     *record.mutable_base_layout() = blobs.back().reference();
     context_.blobs.cache_blob(blobs.back().content());
   }
-  context_.blobs.put_blobs(std::move(blobs), kPlanWriteTimeout, [this, record = std::move(record)](bool is_durable) {
-    if (is_durable) {
-      proposal_ = record;
-    }
-    finish_step(Duration(0));
-  });
+  context_.blobs.put_blobs(std::move(blobs), kModelTransferTimeout,
+                           [this, record = std::move(record)](bool is_durable) {
+                             if (is_durable) {
+                               proposal_ = record;
+                             }
+                             finish_step(Duration(0));
+                           });
 }
 
 // Any answer of etcd changes the view, which starts the next step without the delay.
 void TopologyWriter::append_versions(std::vector<TopologyRecord> records) {
   is_step_in_flight_ = true;
-  append_topologies(context_, std::move(records), [this] { finish_step(kTopologyRetryDelay); });
+  append_topologies(context_, std::move(records), [this] { finish_step(kRetryDelay); });
 }
 
 // The request may have been recorded under a later model, in which it is valid. So the refusal waits for a barrier, and

@@ -11,6 +11,7 @@
 #include "protocol/frame_list.h"
 #include "protocol/gateway/router_pool.h"
 #include "protocol/gateway/topology_client.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
@@ -21,7 +22,6 @@ constexpr std::size_t kFrameByteLimit = 512'000'000;
 constexpr std::size_t kDecodeBacklogThreshold = 8;
 // A task decodes bodies up to this total size, because a typical frame takes less time than a thread switch.
 constexpr std::size_t kDecodeTaskBytes = 65'536;
-constexpr Duration kModelPollInterval{10};
 constexpr const char* kNoCoordinatorReason = "no coordinator answers";
 constexpr const char* kNoModelReason = "the gateway is loading the network model";
 
@@ -336,7 +336,7 @@ class GatewayIngest final : public Ingest {
     const std::optional<std::int64_t> time_ms = clock_.get_time_ms();
     if (time_ms && *time_ms < submission.snapshot_id + cluster_.cutoffs.commit.count()) {
       announce_unrouted_frame(submission);
-      environment_.set_timer(kModelPollInterval, [this, submission] { decode_submission(submission); });
+      environment_.set_timer(kRetryDelay, [this, submission] { decode_submission(submission); });
     } else {
       finish_submission(submission, make_late_result(submission.snapshot_id));
     }

@@ -4,11 +4,11 @@
 #include "protocol/messages.pb.h"
 #include "protocol/record_codec.h"
 #include "protocol/scheduling.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kEtcdPollInterval{500};
 constexpr Duration kFirstRequestInterval{250};
 constexpr Duration kRequestInterval{5000};
 // Both intervals grow with the cluster, which bounds the rate of requests at a coordinator.
@@ -25,7 +25,7 @@ class MembershipFollower final : public Role {
 
   void start() override {
     if (is_coordinator_) {
-      run_periodically(environment_, kEtcdPollInterval, [this] { read_record(); });
+      run_periodically(environment_, kPollInterval, [this] { read_record(); });
     } else {
       request_record();
     }

@@ -10,6 +10,7 @@
 #include "protocol/reader/task_queue.h"
 #include "protocol/scheduling.h"
 #include "protocol/store/blob_client.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 
@@ -19,7 +20,6 @@ using BlobContents = std::vector<std::optional<std::string>>;
 template <typename Decode, typename Result = std::invoke_result_t<Decode, const BlobContents&>>
 Future<Result> read_and_decode_blobs(BlobClient& blobs, TaskQueue& tasks, std::vector<BlobReference> references,
                                      const Decode& decode, const std::optional<ElementFilter>& filter = std::nullopt) {
-  constexpr Duration kReadTimeout{3000};
   Future<Result> result;
   const auto decode_contents = [&tasks, result, decode](BlobContents contents) {
     result.set_result(tasks.run_task([decode, contents = std::move(contents)] {
@@ -32,9 +32,9 @@ Future<Result> read_and_decode_blobs(BlobClient& blobs, TaskQueue& tasks, std::v
     }));
   };
   if (filter) {
-    blobs.get_filtered_blobs(std::move(references), *filter, kReadTimeout, decode_contents);
+    blobs.get_filtered_blobs(std::move(references), *filter, kForegroundTransferTimeout, decode_contents);
   } else {
-    blobs.get_blobs(std::move(references), kReadTimeout, decode_contents);
+    blobs.get_blobs(std::move(references), kForegroundTransferTimeout, decode_contents);
   }
   return result;
 }

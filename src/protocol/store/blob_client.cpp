@@ -9,15 +9,14 @@
 #include "common/digest.h"
 #include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
 
 // A gateway receives a manifest for each of its areas from each coordinator.
 constexpr std::size_t kCachedBlobLimit = 128;
-constexpr Duration kResendDelay{100};
 constexpr Duration kHedgeDelay{25};
-constexpr Duration kForegroundReplyTimeout{100};
 constexpr Duration kTimerLatenessLimit{10};
 constexpr Duration kBackgroundHedgeDelay = kBackgroundReadDelayLimit + Duration(300);
 constexpr Duration kRetryDelayLimit{200};
@@ -312,7 +311,7 @@ class GetBlobsOperation final : public StoreOperation {
         requests[*request_id].push_back(index);
       }
     }
-    set_timer(kForegroundReplyTimeout, [this, requests = std::move(requests)] {
+    set_timer(kResendDelay, [this, requests = std::move(requests)] {
       StoreMessage empty_reply;
       for (const auto& [request_id, indices] : requests) {
         empty_reply.set_request_id(request_id);

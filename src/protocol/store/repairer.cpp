@@ -9,6 +9,7 @@
 #include "protocol/messages.pb.h"
 #include "protocol/store/disk_access.h"
 #include "protocol/store/inventory_scan.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
@@ -17,7 +18,6 @@ constexpr Duration kMinPollInterval{1000};
 // Limits a store to 20 polls per second in a large cluster.
 constexpr Duration kPollIntervalPerPeer{50};
 constexpr int kMaxMissedPolls = 4;
-constexpr Duration kFetchTimeout{10'000};
 constexpr std::size_t kBatchSize = 256;
 // After a batch, repair waits as long as its disk access took, up to this limit.
 constexpr Duration kMaxIdleTime{1000};
@@ -203,7 +203,7 @@ void Repairer::fetch_next_batch() {
     store_batch(std::move(blobs));
   };
   // The only copy of an unacknowledged blob may be lost, and waiting for it would delay every other job.
-  client_.get_blobs(batch, kFetchTimeout, store_contents, ReadPurpose::kCopy);
+  client_.get_blobs(batch, kBackgroundTransferTimeout, store_contents, ReadPurpose::kCopy);
 }
 
 void Repairer::store_batch(std::vector<Blob> blobs) {

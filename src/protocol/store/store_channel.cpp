@@ -3,13 +3,9 @@
 #include <utility>
 
 #include "protocol/messages.pb.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
-namespace {
-
-constexpr Duration kSlowStoreProbeInterval{500};
-
-}  // namespace
 
 void StoreOperation::start(Duration timeout) {
   // Reply handlers own the operation. This one does so even if no request is sent.
@@ -62,7 +58,7 @@ void StoreChannel::handle_message(const std::string& sender, const Envelope& mes
 
 void StoreChannel::mark_slow(const std::string& store) {
   slow_stores_.try_emplace(store);
-  probe_trigger_.schedule_run(kSlowStoreProbeInterval);
+  probe_trigger_.schedule_run(kPollInterval);
 }
 
 void StoreChannel::probe_slow_stores() {
@@ -71,7 +67,7 @@ void StoreChannel::probe_slow_stores() {
   for (auto& [store, probe_count] : slow_stores_) {
     ++probe_count;
     environment_.send_message(store, request);
-    probe_trigger_.schedule_run(kSlowStoreProbeInterval);
+    probe_trigger_.schedule_run(kPollInterval);
   }
 }
 

@@ -14,6 +14,7 @@
 #include "protocol/store/inventory.h"
 #include "protocol/store/repairer.h"
 #include "protocol/store/space_monitor.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
@@ -27,7 +28,6 @@ constexpr std::ptrdiff_t kNeighborDistance = 4;
 // Maintenance runs in the idle phase, once writes have paused for kMaintenanceIdleTime. The intervals apply without
 // writes, and without a pause.
 constexpr Duration kMaintenanceIdleTime{50};
-constexpr Duration kIdleMaintenanceInterval{500};
 constexpr Duration kMaxMaintenanceInterval{3000};
 
 class StoreRole final : public Role {
@@ -204,7 +204,7 @@ class StoreRole final : public Role {
 
   void schedule_maintenance(Duration elapsed_time) {
     const Duration idle_time = writer_.get_idle_time();
-    const bool is_due = idle_time < elapsed_time || elapsed_time >= kIdleMaintenanceInterval;
+    const bool is_due = idle_time < elapsed_time || elapsed_time >= kPollInterval;
     const bool is_idle =
         idle_time >= kMaintenanceIdleTime && is_in_idle_phase(environment_, period_, WorkLength::kShort);
     if ((is_due && is_idle) || elapsed_time >= kMaxMaintenanceInterval) {
