@@ -11,7 +11,7 @@ namespace gridse::protocol {
 namespace {
 
 // Ends the shedding even if jittering sources keep the busy duration long.
-constexpr double kMinimumIncrease = 0.01;
+constexpr double kMinimumGrowth = 1.02;
 constexpr double kMinimumAdmittedFraction = 1.0 / 16;
 // Feeders differ a hundredfold in cost, so a single range can be far from the admitted cost.
 constexpr int kCandidateRangeCount = 4;
@@ -48,7 +48,7 @@ LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad&
   const double headroom = std::chrono::duration<double>(cutoffs.factors) / std::max(work_duration, Duration(1));
   double admitted_fraction = 1 - state.shed_fraction();
   if (!is_saturated) {
-    admitted_fraction = std::max(admitted_fraction * headroom, admitted_fraction + kMinimumIncrease);
+    admitted_fraction *= std::max(headroom, kMinimumGrowth);
   } else if (state.is_overloaded()) {
     admitted_fraction *= std::min(headroom, 0.5);
   }

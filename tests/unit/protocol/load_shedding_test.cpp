@@ -13,7 +13,7 @@ TEST(LoadSheddingTest, StartsAtTheSecondSaturatedSnapshotAndEndsEvenIfEveryPubli
     state = update_load_shedding(state, {.busy_duration = Duration(1300), .was_interrupted = true}, {});
     EXPECT_EQ(state.shed_fraction(), expected_fraction);
   }
-  for (int index = 0; index < 94; ++index) {
+  for (int index = 0; index < 141; ++index) {
     EXPECT_GT(state.shed_fraction(), 0);
     state = update_load_shedding(state, {.busy_duration = Duration(1300)}, {});
   }
