@@ -124,6 +124,18 @@ def test_tolerances_follow_the_severity_of_field_conditions(case, severity):
     assert 0.88 < np.mean(errors < 1.96 * sigmas) < 0.99
 
 
+def test_reported_tolerances_are_those_that_the_snapshot_used(case):
+    case.generate_files("--scale=0.02", "--snapshots=1", "--conditions=field")
+    case.tolerances = {"instrument": 0.001}
+    (learned,) = case.estimate_files()
+    assert learned.report["tolerances"]["instrument"] == 0.001
+
+    case.tolerances = learned.report["tolerances"]
+
+    assert case.estimate_files()[0].output == learned.output
+    assert case.estimate_files("--keep-bad-data")[0].report["tolerances"] is None
+
+
 def test_stale_feeder_has_no_values(case):
     case.generate_files("--scale=0.02", "--snapshots=1")
     feeder_id = case.estimate_files()[0].report["zones"][-1]["feeder_id"]

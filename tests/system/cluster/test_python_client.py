@@ -87,9 +87,9 @@ def test_results_equal_the_json_responses(cluster, client):
     update = {"line": [{"id": np.int32(3), "to_status": 0}]}
     change = client.change_topology(update)
     assert client.change_topology(update, request_id=change.request_id) == change
-    assert client.get_topology()["topology_version"] == change.topology_version == 2
+    assert client.get_topology()["topology_version"] >= change.topology_version > estimate.topology_version
     assert client.get_network(1) != client.get_network()
-    assert client.get_status()["topology_version"] == 2
+    assert client.get_status()["topology_version"] >= change.topology_version
     with pytest.raises(gridse.NotFoundError, match="bus 99 does not exist"):
         client.get_latest_estimate(bus=99)
     with pytest.raises(gridse.RequestError, match="a/b"):

@@ -81,6 +81,16 @@ def test_commands_work_while_a_gateway_is_paused(start_cluster, run_gridse, tmp_
         assert not (tmp_path / "refused").exists()
 
 
+def test_exported_case_has_the_learned_tolerances_and_the_origins(start_cluster, run_gridse, tmp_path):
+    cluster = start_cluster("--period-ms", PERIOD_MS)
+    with cluster.start_replay("--conditions=lines,bias,held,forecast"):
+        cluster.wait_for_first_estimate()
+        wait_until(lambda: cluster.read_estimate("latest").json()["topology_version"] > 1, "tolerances are learned")
+    run_gridse("export", "--cluster", cluster.cluster_file, "--snapshot=latest", "--output", tmp_path / "case")
+    assert json.loads((tmp_path / "case/updates.json").read_text())["gridse"].keys() == {"held", "pseudo"}
+    check_case(run_gridse, tmp_path / "case")
+
+
 def test_expired_estimates_are_reported(start_cluster, run_gridse):
     cluster = start_cluster("--period-ms", PERIOD_MS, "--retention", "3s")
     client = gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=TIMEOUT_S)
