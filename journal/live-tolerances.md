@@ -40,7 +40,9 @@ On an exact model (seed 22), against converged plain WLS of the same readings:
 | 4 | 4 | 0.999 | 95.6% |
 | 16 to 20 | | 0.999 to 1.002 | 96.5% |
 
-FIELD_RESULT
+The demo under field conditions (seed 21, 300 snapshots) appended two tolerance versions in its first three snapshots, and
+none afterwards. All 300 snapshots were hits, with an RMS error of 6.9e-4 pu and a coverage of 95.6%. None of its 55 alarms was
+raised for a bus within its limit. Of 208,095 significant voltage violations, counted per bus and snapshot, one was false.
 
 ## The model of release 0.1.0
 

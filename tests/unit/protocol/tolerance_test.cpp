@@ -1,3 +1,4 @@
+#include "estimation/error_model/learning.h"
 #include "grid/network_json.h"
 #include "protocol/record_codec.h"
 #include "protocol/tolerance_record.h"
@@ -52,6 +53,16 @@ TEST_F(ToleranceTest, LearnedValuesAreAVersionThatSurvivesARestart) {
   const ToleranceRecord learned = check_next_snapshot();
   EXPECT_TRUE(is_tolerance_change(read_topology(learned.version())));
   EXPECT_LT(decode_tolerances(learned)[grid::Tolerance::kInstrument], grid::Tolerances()[grid::Tolerance::kInstrument]);
+}
+
+// The noise of these readings is far below their sigmas.
+TEST_F(ToleranceTest, LearningSettles) {
+  start_cluster();
+  for (int round = 0; round < estimation::ToleranceLearner::kRoundLimit; ++round) {
+    run_snapshot();
+  }
+  const TopologyVersion version = check_next_snapshot().version();
+  EXPECT_EQ(check_next_snapshot().version(), version);
 }
 
 TEST_F(ToleranceTest, FramesSentBeforeTheChangeAreEstimatedAgain) {
