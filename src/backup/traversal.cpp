@@ -12,7 +12,8 @@ namespace {
 namespace protobuf = google::protobuf;
 using References = std::vector<TypedReference>;
 
-constexpr std::size_t kBatchSize = 128;
+// The gateway checks a batch's digests on its main thread.
+constexpr std::size_t kBatchSize = 64;
 
 const protobuf::Descriptor* get_message_type(const std::string& name) {
   const auto* type = protobuf::DescriptorPool::generated_pool()->FindMessageTypeByName("gridse.protocol." + name);

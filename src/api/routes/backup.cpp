@@ -56,20 +56,26 @@ Future<net::HttpResponse> get_checkpoint(Services& services, const Request& requ
       .then([](const Checkpoint& checkpoint) { return make_binary_response(protocol::encode_record(checkpoint)); });
 }
 
+net::HttpResponse make_blob_response(const std::vector<BlobReference>& references, protocol::BlobContents contents) {
+  protocol::GetReply reply;
+  for (std::size_t index = 0; index < contents.size(); ++index) {
+    if (std::optional<std::string>& content = contents[index]) {
+      protocol::Blob& blob = *reply.add_blobs();
+      *blob.mutable_reference() = references[index];
+      blob.set_content(std::move(*content));
+    }
+  }
+  return make_binary_response(reply.SerializeAsString());
+}
+
 Future<net::HttpResponse> read_blobs(Services& services, const Request& request) {
   const auto message = parse_body<protocol::GetRequest>(request);
   const std::vector<BlobReference> references(message.references().begin(), message.references().end());
   Future<net::HttpResponse> response;
-  const auto respond = [response, references](std::vector<std::optional<std::string>> contents) {
-    protocol::GetReply reply;
-    for (std::size_t index = 0; index < contents.size(); ++index) {
-      if (std::optional<std::string>& content = contents[index]) {
-        protocol::Blob& blob = *reply.add_blobs();
-        *blob.mutable_reference() = references[index];
-        blob.set_content(std::move(*content));
-      }
-    }
-    response.set_result(make_binary_response(reply.SerializeAsString()));
+  const auto respond = [&tasks = services.reader.bulk_tasks, response, references](protocol::BlobContents contents) {
+    response.set_result(tasks.run_task([references, contents = std::move(contents)]() mutable {
+      return make_blob_response(references, std::move(contents));
+    }));
   };
   services.backup_blobs.get_blobs(references, kBlobTimeout, respond, protocol::ReadPurpose::kCopy);
   return response;
