@@ -54,8 +54,8 @@ def main() -> None:
     if not options.data_directory.exists():
         with run_cluster(options, options.data_directory):
             pass
-        # The current segment is full too, which is the worst case.
-        end_id = (int(time.time() * 1000) // SEGMENT_SPAN_MS + 1) * SEGMENT_SPAN_MS
+        # The history ends in the future, so that the current segment is full, which is the worst case.
+        end_id = (int(time.time() * 1000) // SEGMENT_SPAN_MS + 5) * SEGMENT_SPAN_MS
         directories = [options.data_directory / "cluster/data" / name for name in STORE_NAMES]
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda path: fill_store(path, end_id, options.hours, options.sparse_days), directories))

@@ -23,6 +23,7 @@ class MemoryBlobDisk final : public BlobDisk {
     }
     ++write_count_;
     for (const Blob* blob : blobs) {
+      changed_segment_ids_.insert(get_segment_id(blob->reference().snapshot_id()));
       references_[make_key(blob->reference())] = blob->reference();
       contents_[make_address(blob->reference())] = blob->content();
     }
@@ -74,6 +75,7 @@ class MemoryBlobDisk final : public BlobDisk {
   }
 
   SegmentSummary summarize_segment(SegmentId id) override {
+    changed_segment_ids_.erase(id);
     SegmentSummary summary;
     summary.set_segment_id(id);
     visit_blobs(id, std::nullopt, [&summary](const BlobReference& reference) {
@@ -83,11 +85,8 @@ class MemoryBlobDisk final : public BlobDisk {
     return summary;
   }
 
-  // Simulates a miss for the permanent segment while the blob count is odd.
   std::optional<SegmentSummary> find_cached_summary(SegmentId id) override {
-    return id == kPermanentSegmentId && references_.size() % 2 == 1
-               ? std::nullopt
-               : std::optional(merge_buckets(summarize_segment(id)));
+    return changed_segment_ids_.contains(id) ? std::nullopt : std::optional(merge_buckets(summarize_segment(id)));
   }
 
   void delete_snapshots_before(std::int64_t snapshot_id) override {
@@ -134,6 +133,8 @@ class MemoryBlobDisk final : public BlobDisk {
 
   std::map<Key, BlobReference> references_;
   std::map<Address, std::string> contents_;
+  // Those written since their last summary, for which the cache misses.
+  std::set<SegmentId> changed_segment_ids_;
   bool is_full_ = false;
   int write_count_ = 0;
   std::uint64_t lost_file_count_ = 0;

@@ -15,6 +15,12 @@ std::int64_t get_urgency(SegmentId id) {
   return id == kPermanentSegmentId ? std::numeric_limits<std::int64_t>::max() : id;
 }
 
+ScanStep make_listing_step(SegmentId previous_id) {
+  ScanStep step;
+  step.mutable_list_segments()->set_previous_segment_id(previous_id);
+  return step;
+}
+
 InventoryReply list_summaries(BlobDisk& disk, const ScanStep::ListSegments& step) {
   std::vector<SegmentId> ids = disk.list_segments();
   std::erase_if(ids, [&step](SegmentId id) {
@@ -22,15 +28,15 @@ InventoryReply list_summaries(BlobDisk& disk, const ScanStep::ListSegments& step
   });
   std::ranges::sort(ids, std::greater(), get_urgency);
   InventoryReply page;
-  if (std::ssize(ids) > kSegmentsPerPage) {
-    ids.resize(kSegmentsPerPage);
-    page.mutable_continuation()->mutable_list_segments()->set_previous_segment_id(ids.back());
-  }
   for (const SegmentId id : ids) {
     if (std::optional<SegmentSummary> summary = disk.find_cached_summary(id)) {
       *page.add_merged_summaries() = std::move(*summary);
     } else {
-      page.add_unsummarized_segment_ids(id);
+      *page.mutable_summary() = disk.summarize_segment(id);
+    }
+    if (id != ids.back() && (page.has_summary() || page.merged_summaries_size() == kSegmentsPerPage)) {
+      *page.mutable_continuation() = make_listing_step(id);
+      break;
     }
   }
   return page;
@@ -52,16 +58,15 @@ InventoryReply list_references(BlobDisk& disk, const ScanStep::ListBlobs& step) 
   return page;
 }
 
-std::vector<SegmentId> find_uncovered_segments(BlobDisk& disk, const InventoryReply& page, bool lists_all_blobs) {
-  std::vector<SegmentId> ids(page.unsummarized_segment_ids().begin(), page.unsummarized_segment_ids().end());
-  for (const SegmentSummary& summary : page.merged_summaries()) {
-    const auto own_summary = lists_all_blobs ? std::nullopt : disk.find_cached_summary(summary.segment_id());
-    if (!own_summary || !find_uncovered_buckets(summary, *own_summary).empty()) {
-      ids.push_back(summary.segment_id());
-    }
+std::vector<int> find_buckets_to_list(BlobDisk& disk, const SegmentSummary& summary, bool lists_all_blobs) {
+  if (lists_all_blobs) {
+    return find_uncovered_buckets(summary, SegmentSummary());
   }
-  std::ranges::sort(ids, std::greater(), get_urgency);
-  return ids;
+  const std::optional<SegmentSummary> cached = disk.find_cached_summary(summary.segment_id());
+  if (cached && find_uncovered_buckets(merge_buckets(summary), *cached).empty()) {
+    return {};
+  }
+  return find_uncovered_buckets(summary, disk.summarize_segment(summary.segment_id()));
 }
 
 }  // namespace
@@ -80,16 +85,23 @@ InventoryReply run_scan_step(BlobDisk& disk, const ScanStep& step) {
 
 std::vector<ScanStep> plan_scan_steps(BlobDisk& disk, const InventoryReply& page, bool lists_all_blobs) {
   std::vector<ScanStep> steps;
-  for (const SegmentId id : find_uncovered_segments(disk, page, lists_all_blobs)) {
-    steps.emplace_back().set_summarize_segment_id(id);
+  for (const SegmentSummary& summary : page.merged_summaries()) {
+    const SegmentId id = summary.segment_id();
+    const std::optional<SegmentSummary> cached = lists_all_blobs ? SegmentSummary() : disk.find_cached_summary(id);
+    const SegmentSummary own_summary = cached ? *cached : merge_buckets(disk.summarize_segment(id));
+    if (!find_uncovered_buckets(summary, own_summary).empty()) {
+      steps.emplace_back().set_summarize_segment_id(id);
+    }
+    if (const bool has_read_segment = !cached && !own_summary.replica_sets().empty(); has_read_segment) {
+      steps.push_back(make_listing_step(id));
+      return steps;
+    }
   }
   if (page.has_summary()) {
-    const SegmentId id = page.summary().segment_id();
-    const std::vector<int> bucket_indices =
-        find_uncovered_buckets(page.summary(), lists_all_blobs ? SegmentSummary() : disk.summarize_segment(id));
+    const std::vector<int> bucket_indices = find_buckets_to_list(disk, page.summary(), lists_all_blobs);
     if (!bucket_indices.empty()) {
       ScanStep::ListBlobs& step = *steps.emplace_back().mutable_list_blobs();
-      step.set_segment_id(id);
+      step.set_segment_id(page.summary().segment_id());
       step.mutable_bucket_indices()->Assign(bucket_indices.begin(), bucket_indices.end());
     }
   }

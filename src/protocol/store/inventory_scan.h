@@ -4,7 +4,8 @@
 // each segment that differs, and lists only the buckets that differ. Both sides derive their hashes from their own
 // disks, so a store need not know whether its disk is intact, old or empty.
 //
-// The functions block on `disk`.
+// The functions block on `disk`. Each ends a listing at the first segment that it has to read, which bounds its
+// duration and lets the next page use the summaries that were cached meanwhile.
 
 #include <vector>
 

@@ -182,10 +182,10 @@ void Segment::visit_blobs(const std::optional<BlobReference>& position,
   std::tuple key(reference.snapshot_id(), reference.digest(), encode_stores(reference));
   auto previous_key = key;
   while (query.executeStep()) {
-    const bool has_valid_types =
-        query.getColumn(0).isInteger() && query.getColumn(1).isBlob() && query.getColumn(2).isBlob();
+    const std::array columns{query.getColumn(0), query.getColumn(1), query.getColumn(2)};
+    const bool has_valid_types = columns[0].isInteger() && columns[1].isBlob() && columns[2].isBlob();
     key.swap(previous_key);
-    key = std::tuple(query.getColumn(0).getInt64(), view_bytes(query.getColumn(1)), view_bytes(query.getColumn(2)));
+    key = std::tuple(columns[0].getInt64(), view_bytes(columns[1]), view_bytes(columns[2]));
     const auto& [snapshot_id, digest, stores] = key;
     // Such an entry hides its neighbors from lookups, and can keep a scan from ending.
     if (!has_valid_types || key >= previous_key || !reference.ParseFromString(stores)) {

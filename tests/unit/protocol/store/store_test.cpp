@@ -382,6 +382,9 @@ TEST_F(StoreTest, RepairsAnOldDisk) {
 TEST_F(StoreTest, RestartListsOnlyTheBucketsThatDiffer) {
   // More segments than fit into one page.
   write_history(4200, 2);
+  for (const auto& [name, disk] : disks_) {
+    std::ranges::for_each(disk->list_segments(), std::bind_front(&BlobDisk::summarize_segment, disk));
+  }
   ASSERT_TRUE(put_blobs(make_blobs(2)));
   simulation_.run_for(3s);
   simulation_.get_node("a").kill();
