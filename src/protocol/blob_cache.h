@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "common/digest.h"
 #include "protocol/scheduling.h"
@@ -19,23 +20,26 @@ class BlobCache {
   // Runs on a compute thread.
   using Decoder = std::function<Pointer(const std::string& content)>;
 
-  // `on_load` runs after each load, whether it succeeded or timed out.
-  BlobCache(Environment& environment, BlobClient& blobs, Decoder decoder, Callback on_load)
+  // `on_load` runs after each load, whether it succeeded or failed. Expiring blobs count as recomputable, and
+  // permanent ones are read with `permanent_purpose`.
+  BlobCache(Environment& environment, BlobClient& blobs, Decoder decoder, Callback on_load,
+            ReadPurpose permanent_purpose = ReadPurpose::kDefault)
       : environment_(environment),
         scope_(environment),
         blobs_(blobs),
         decoder_(std::move(decoder)),
         on_load_(std::move(on_load)),
+        permanent_purpose_(permanent_purpose),
         misses_(environment, Duration(0), [this](const auto& references) { load_blobs(references); }) {}
 
   // Returns nullptr while the blob is loading.
   Pointer find_or_load(const BlobReference& reference) {
-    const auto [entry, is_miss] = entries_.try_emplace(reference.digest());
-    entry->second.last_use_time = environment_.get_monotonic_time();
-    if (is_miss) {
+    Entry& entry = entries_[reference.digest()];
+    entry.last_use_time = environment_.get_monotonic_time();
+    if (!entry.value && entry.loading_snapshot_ids.insert(reference.snapshot_id()).second) {
       misses_.add_item(reference);
     }
-    return entry->second.value;
+    return entry.value;
   }
 
   // Keeps every value that is still referenced.
@@ -52,26 +56,51 @@ class BlobCache {
   struct Entry {
     Pointer value;
     Duration last_use_time{};
+    // A digest may be stored under several snapshot IDs, of which only some are available.
+    std::set<std::int64_t> loading_snapshot_ids;
   };
 
   void load_blobs(const std::vector<BlobReference>& references) {
-    blobs_.get_blobs(references, kModelTransferTimeout,
-                     scope_.guard_callback([this, references](std::vector<std::optional<std::string>> contents) {
-                       for (std::size_t index = 0; index < references.size(); ++index) {
-                         decode_blob(references[index].digest(), std::move(contents[index]));
-                       }
-                     }));
+    std::map<ReadPurpose, std::vector<BlobReference>> batches;
+    for (const BlobReference& reference : references) {
+      const bool is_permanent = reference.snapshot_id() == kPermanentSnapshotId;
+      batches[is_permanent ? permanent_purpose_ : ReadPurpose::kRecomputable].push_back(reference);
+    }
+    for (const auto& [purpose, batch] : batches) {
+      blobs_.get_blobs(batch, kModelTransferTimeout,
+                       scope_.guard_callback(std::bind_front(&BlobCache::decode_batch, this, batch, purpose)), purpose);
+    }
   }
 
-  void decode_blob(const Digest& digest, std::optional<std::string> content) {
+  void decode_batch(const std::vector<BlobReference>& references, ReadPurpose purpose,
+                    std::vector<std::optional<std::string>> contents) {
+    std::vector<BlobReference> unavailable;
+    for (std::size_t index = 0; index < references.size(); ++index) {
+      if (!contents[index] && purpose == ReadPurpose::kRecomputable) {
+        unavailable.push_back(references[index]);
+      }
+      decode_blob(references[index], std::move(contents[index]));
+    }
+    if (!unavailable.empty()) {
+      blobs_.report_unavailable_blobs(unavailable);
+    }
+  }
+
+  void decode_blob(const BlobReference& reference, std::optional<std::string> content) {
     if (!content) {
-      entries_.erase(digest);
+      Entry& entry = entries_[reference.digest()];
+      entry.loading_snapshot_ids.erase(reference.snapshot_id());
+      if (!entry.value && entry.loading_snapshot_ids.empty()) {
+        entries_.erase(reference.digest());
+      }
       on_load_();
       return;
     }
     scope_.run_task([decoder = decoder_, content = std::move(*content)] { return decoder(content); },
-                    [this, digest](Pointer value) {
-                      entries_.at(digest) = {std::move(value), environment_.get_monotonic_time()};
+                    [this, digest = reference.digest()](Pointer value) {
+                      if (Entry& entry = entries_[digest]; !entry.value) {
+                        entry = {std::move(value), environment_.get_monotonic_time()};
+                      }
                       on_load_();
                     });
   }
@@ -81,6 +110,7 @@ class BlobCache {
   BlobClient& blobs_;
   Decoder decoder_;
   Callback on_load_;
+  ReadPurpose permanent_purpose_;
   Batcher<BlobReference> misses_;
   std::map<Digest, Entry> entries_;
 };

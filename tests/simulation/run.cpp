@@ -5,6 +5,7 @@
 #include "simulation/checks/history_checks.h"
 #include "simulation/checks/log_checker.h"
 #include "simulation/faults/fault_injector.h"
+#include "simulation/faults/store_outage.h"
 #include "simulation/workload/frame_source.h"
 #include "simulation/workload/membership_operator.h"
 #include "simulation/workload/readers.h"
@@ -65,6 +66,13 @@ class Run {
     subscribers_.emplace_back(context_, history_, response_checker_, context_.gateways.back());
     subscribers_.emplace_back(context_, history_, response_checker_, std::nullopt);
     std::ranges::for_each(subscribers_, &Subscriber::maintain_connection);
+    // Events have no gaps, so the other subscribers wait at the first estimate that only the failed store holds.
+    schedule_store_outage(context_, context_.random.split_stream(), [this] {
+      subscribers_
+          .emplace_back(context_, history_, response_checker_, context_.gateways.front(),
+                        scenario_.recovery_time_ms - 1)
+          .maintain_connection();
+    });
     run_until_time(scenario_.last_snapshot_id + scenario_.cluster.cutoffs.commit.count());
   }
 

@@ -41,7 +41,12 @@ class Coordinator final : public Role {
     context_.blobs.handle_message(sender, message);
     context_.view.apply_notice(message);
     report_relay_.handle_message(sender, message);
-    if (message.has_store()) {
+    if (message.store().has_unavailable_blobs()) {
+      topology_writer_.replace_blobs(message.store().unavailable_blobs());
+      if (sender == context_.environment.get_node_name()) {
+        context_.freshness.expire_load_deadline();
+      }
+    } else if (message.has_store()) {
       context_.clock.add_reply(message.store().request_id(), sender, message.store().store_time_ms());
     } else if (message.has_heartbeat()) {
       context_.broadcaster.record_heartbeat(sender);

@@ -15,6 +15,8 @@ class FreshnessTracker {
 
   // Loads the newest publication in advance. Idempotent.
   void track_publication(const Publication& publication);
+  // Ends the wait for the tracked publication.
+  void expire_load_deadline() { load_deadline_ = Duration::min(); }
   // Sets the field in every zone that `areas` list. Returns false if that must wait for the load. If the previous
   // estimate cannot be read at all, for example because it has expired, the field stays absent.
   bool add_last_fresh_snapshots(std::span<AreaManifest> areas) const;

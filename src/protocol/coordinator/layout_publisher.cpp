@@ -1,6 +1,9 @@
 #include "protocol/coordinator/layout_publisher.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <set>
 
 #include "protocol/timeouts.h"
 
@@ -12,6 +15,30 @@ constexpr TopologyVersion kVersionCountOfLongestWait = 64;
 // The order of PlannedLayouts.entries.
 std::pair<TopologyVersion, SnapshotId> get_sort_key(const PlannedLayout& planned) {
   return {planned.version(), get_expiry_id(planned.layout())};
+}
+
+// Searches the parts of `layout` that are cached. If another part is unavailable, its load reports that.
+bool refers_to_any(LayoutCache& cache, const BlobReference& layout, const UnavailableBlobs& blobs) {
+  std::set<std::pair<SnapshotId, std::string_view>> addresses;
+  for (const BlobReference& blob : blobs.references()) {
+    addresses.emplace(blob.snapshot_id(), blob.digest());
+  }
+  const auto is_match = [&](const BlobReference& blob) {
+    return addresses.contains({blob.snapshot_id(), blob.digest()});
+  };
+  const auto has_matching_member = [&](const FeederContents& contents) {
+    return std::ranges::any_of(contents.members(), is_match, &FeederContents::Member::plan);
+  };
+  const std::shared_ptr<const LayoutIndex> index = cache.find_index(layout);
+  for (int area_index = 0; index && area_index < index->areas_size(); ++area_index) {
+    const std::shared_ptr<const Layout> area = cache.find_area(*index, area_index);
+    if (is_match(index->areas(area_index).layout()) ||
+        (area && (std::ranges::any_of(area->feeders(), is_match, &FeederLayout::plan) ||
+                  std::ranges::any_of(area->contents(), has_matching_member)))) {
+      return true;
+    }
+  }
+  return is_match(layout);
 }
 
 }  // namespace
@@ -36,6 +63,23 @@ void LayoutPublisher::advance_publisher(const TopologyRecord& topology_head, con
                      std::max({undecided_id, record->effective_snapshot_id(), view.get_requested_snapshot_id()}));
       return;
     }
+  }
+}
+
+void LayoutPublisher::withdraw_layouts_with(const UnavailableBlobs& unavailable) {
+  const auto is_affected = [&](const PlannedLayout& planned) {
+    return planned.has_layout() && refers_to_any(context_.view.get_layouts(), planned.layout(), unavailable);
+  };
+  const bool is_listed = std::ranges::any_of(context_.view.get_planned_layouts().entries(), is_affected);
+  if (is_step_in_flight_ || (!is_listed && !is_affected(stored_layout_))) {
+    return;
+  }
+  stored_layout_.Clear();
+  context_.trigger.schedule_run();
+  if (is_listed) {
+    spdlog::warn("no reachable store has {} blobs of the current layouts; planning them again",
+                 unavailable.references_size());
+    write_list({}, nullptr);
   }
 }
 
@@ -108,11 +152,15 @@ void LayoutPublisher::list_layout(const PlannedLayout& planned) {
     const auto first_key = get_sort_key(select_layout(layouts, *oldest, undecided_id));
     entries.erase(entries.begin(), std::ranges::lower_bound(entries, first_key, {}, get_sort_key));
   }
+  write_list(std::move(layouts), context_.blobs.find_cached_blob(planned.layout()));
+}
+
+void LayoutPublisher::write_list(PlannedLayouts layouts, const std::string* root_blob) {
   Envelope message;
   RecordNotice& notice = *message.mutable_layout_notice();
   notice.set_record(encode_record(std::move(layouts)));
-  if (const std::string* index = context_.blobs.find_cached_blob(planned.layout())) {
-    notice.set_root_blob(*index);
+  if (root_blob != nullptr) {
+    notice.set_root_blob(*root_blob);
   }
   // The loser of a race notifies too, because the winner may have failed before it could.
   const auto announce_layouts = [this, message](const std::optional<TransactionResult>& result) mutable {
@@ -128,7 +176,7 @@ void LayoutPublisher::list_layout(const PlannedLayout& planned) {
     finish_step(result ? Duration(0) : kRetryDelay);
   };
   is_step_in_flight_ = true;
-  context_.environment.run_transaction({.comparisons = {{kLayoutsKey, view.get_layout_revision()}},
+  context_.environment.run_transaction({.comparisons = {{kLayoutsKey, context_.view.get_layout_revision()}},
                                         .on_success = {PutOperation{kLayoutsKey, notice.record()}},
                                         .on_failure = {RangeOperation{kLayoutsKey}}},
                                        announce_layouts);

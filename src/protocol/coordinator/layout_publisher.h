@@ -1,7 +1,7 @@
 #pragma once
 
 // Plans the versions that undecided snapshots use, stores the plans, and lists their layouts in etcd. Every coordinator
-// does this; the first layout of a version stands.
+// does this; the first layout of a version stands while its blobs are available.
 //
 // New plans expire with a snapshot that is one to two renewal intervals ahead, and no later snapshot may use them.
 // Those that are still in use half an interval before that are stored again. So a plan outlives the last estimate that
@@ -18,6 +18,9 @@ class LayoutPublisher {
 
   // Starts the next step unless one is in flight.
   void advance_publisher(const TopologyRecord& topology_head, const CommitRecord& commit_head);
+  // If a known layout has one of these blobs, removes all from the list, so that their versions are planned again from
+  // the base layout. The nodes that need the blobs repeat their reports, so this need not succeed.
+  void withdraw_layouts_with(const UnavailableBlobs& unavailable);
 
  private:
   bool check_planning_due(const TopologyRecord& record, const TopologyRecord& head);
@@ -25,6 +28,8 @@ class LayoutPublisher {
   void advance_layout(const TopologyRecord& record, SnapshotId snapshot_id);
   void store_layout(TopologyVersion version, std::vector<Blob> blobs);
   void list_layout(const PlannedLayout& planned);
+  // `root_blob` is the LayoutIndex that other nodes will need first, or nullptr.
+  void write_list(PlannedLayouts layouts, const std::string* root_blob);
   void finish_step(Duration delay);
 
   CoordinatorContext& context_;

@@ -104,9 +104,12 @@ void TopologyWriter::adopt_model(const TopologyRecord& head) {
   }
   const std::shared_ptr<TopologyPlanner> planner = loader_.find_planner(head.model());
   std::optional<PlannerDriver::Start> start;
-  if (oldest->model_version() == head.model_version() && oldest->has_checkpoint()) {
-    if (const auto checkpoint = checkpoints_.find_or_load(oldest->checkpoint())) {
-      start = {head.model_version(), oldest->checkpoint_version(), checkpoint->update_json()};
+  if (checkpoint_source_.model_version() != head.model_version()) {
+    checkpoint_source_ = *oldest;
+  }
+  if (checkpoint_source_.model_version() == head.model_version() && checkpoint_source_.has_checkpoint()) {
+    if (const auto checkpoint = checkpoints_.find_or_load(checkpoint_source_.checkpoint())) {
+      start = {head.model_version(), checkpoint_source_.checkpoint_version(), checkpoint->update_json()};
     }
   } else if (const auto activation = context_.view.find_activation(head)) {
     start = {head.model_version(), head.model_version(), activation->update_json()};
@@ -117,6 +120,23 @@ void TopologyWriter::adopt_model(const TopologyRecord& head) {
     loader_.discard_model();
     planners_.try_emplace(head.model_version(), context_, planner, *start, options_.archive_record_count);
   }
+}
+
+void TopologyWriter::replace_blobs(const UnavailableBlobs& unavailable) {
+  layouts_.withdraw_layouts_with(unavailable);
+  if (std::ranges::count(unavailable.references(), checkpoint_source_.checkpoint().digest(), &BlobReference::digest) ==
+      0) {
+    return;
+  }
+  // The record of a checkpoint's own version has the previous checkpoint.
+  const TopologyVersion version = checkpoint_source_.checkpoint_version();
+  context_.view.read_versions(version, version, [this, version](const std::vector<TopologyRecord>& records) {
+    if (!records.empty() && checkpoint_source_.checkpoint_version() == version) {
+      spdlog::warn("the checkpoint of topology version {} is unavailable; starting from an earlier one", version);
+      checkpoint_source_ = records.front();
+      context_.trigger.schedule_run();
+    }
+  });
 }
 
 void TopologyWriter::index_new_versions(const TopologyRecord& head) {

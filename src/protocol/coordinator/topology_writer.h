@@ -28,6 +28,8 @@ class TopologyWriter {
   void add_own_request(TopologyRequest request);
   // Starts whatever is due. The view must have been read from etcd at least once.
   void advance_writer();
+  // Continues without those of `unavailable` that are plans or the checkpoint in use.
+  void replace_blobs(const UnavailableBlobs& unavailable);
   void archive_old_records() { archiver_.archive_old_records(); }
   // Whether a change that can still apply to the snapshot, unless that is frozen, is waiting to be appended.
   [[nodiscard]] bool has_pending_change(SnapshotId snapshot_id) const;
@@ -54,7 +56,9 @@ class TopologyWriter {
   RequestIndex index_;
   ModelLoader loader_{context_};
   BlobCache<StateCheckpoint> checkpoints_{context_.environment, context_.blobs, decode_shared_record<StateCheckpoint>,
-                                          [this] { context_.trigger.schedule_run(); }};
+                                          [this] { context_.trigger.schedule_run(); }, ReadPurpose::kRecomputable};
+  // The record whose checkpoint, if it has one, the next planner starts from.
+  TopologyRecord checkpoint_source_;
   // Of the newest model, and of earlier ones that an undecided snapshot uses.
   PlannerDrivers planners_;
   LayoutPublisher layouts_{context_, planners_, context_.cluster.period* options_.plan_renewal_snapshot_count};

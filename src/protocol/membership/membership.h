@@ -32,7 +32,8 @@ class Membership {
     add_observer([this, &cluster] { cluster.nodes = nodes_; });
   }
 
-  // Both are empty before the first update.
+  // These three are empty before the first update.
+  [[nodiscard]] const std::vector<NodeDescription>& get_nodes() const { return nodes_; }
   [[nodiscard]] const std::optional<MembershipRecord>& get_record() const { return record_; }
   [[nodiscard]] const std::vector<NodeDescription>& get_stores() const { return stores_; }
   [[nodiscard]] std::int64_t get_store_version() const { return record_ ? record_->store_version() : 0; }

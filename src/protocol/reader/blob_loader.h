@@ -60,8 +60,15 @@ class BlobLoader {
 
   // Fails with UnavailableError if no store returns the blob.
   Future<Pointer> load_blob(const BlobReference& reference) {
-    return cache_.find_or_load(reference.digest(), [&] {
+    // A digest may be stored under several snapshot IDs, of which only some are available.
+    const Digest& digest = reference.digest();
+    const auto pending = pending_snapshot_ids_.find(digest);
+    const bool has_other_address = pending != pending_snapshot_ids_.end() && pending->second != reference.snapshot_id();
+    return cache_.find_or_load(has_other_address ? digest + std::to_string(reference.snapshot_id()) : digest, [&] {
       Future<SizedValue<Pointer>> future;
+      if (pending_snapshot_ids_.try_emplace(digest, reference.snapshot_id()).second) {
+        future.on_ready([this, digest](const auto&) { pending_snapshot_ids_.erase(digest); });
+      }
       misses_.add_item({reference, future});
       return future;
     });
@@ -138,6 +145,8 @@ class BlobLoader {
   TaskQueue& tasks_;
   Decoder decoder_;
   FutureCache<Pointer> cache_;
+  // Of the loads whose cache key is the digest alone.
+  std::unordered_map<Digest, std::int64_t> pending_snapshot_ids_;
   Batcher<Miss> misses_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <numeric>
+#include <set>
 #include <span>
 #include <utility>
 
@@ -173,6 +174,7 @@ class GetBlobsOperation final : public StoreOperation {
     std::size_t attempt_index = 0;
     std::size_t timer_attempt_index = 0;                 // Of the last attempt that the timer started.
     std::optional<std::uint64_t> unanswered_request_id;  // Of the current attempt.
+    std::set<std::string> stores_without_copy;
     bool is_finished = false;
 
     [[nodiscard]] const std::string& get_store() const { return stores[attempt_index % stores.size()]; }
@@ -240,6 +242,8 @@ class GetBlobsOperation final : public StoreOperation {
         read.stores = order_stores(read.reference);
       }
       read.timer_attempt_index = ++read.attempt_index;
+      read.is_finished |= purpose_ == ReadPurpose::kRecomputable && retry_delay_ >= kRetryDelayLimit &&
+                          read.stores_without_copy.size() >= get_majority_count(read.stores.size());
     }
     retry_delay_ = increase_retry_delay(retry_delay_, timeout_);
     send_requests();
@@ -289,6 +293,9 @@ class GetBlobsOperation final : public StoreOperation {
         continue;
       }
       read.unanswered_request_id.reset();
+      if (!contents_[index] && reply.has_get_reply() && !reply.get_reply().truncated()) {
+        read.stores_without_copy.insert(read.get_store());
+      }
       if (reply.get_reply().truncated()) {
         retry_indices.push_back(index);
       } else if (read.attempt_index + 1 < read.timer_attempt_index + read.stores.size()) {
@@ -425,6 +432,17 @@ void BlobClient::get_filtered_blobs(std::vector<BlobReference> references, Eleme
   std::make_shared<GetBlobsOperation>(channel_, std::move(references), timeout, ReadPurpose::kDefault,
                                       std::move(callback), std::move(filter))
       ->start(timeout);
+}
+
+void BlobClient::report_unavailable_blobs(const std::vector<BlobReference>& references) {
+  Envelope message;
+  message.mutable_store()->mutable_unavailable_blobs()->mutable_references()->Assign(references.begin(),
+                                                                                     references.end());
+  for (const NodeDescription& node : channel_.get_environment().get_membership().get_nodes()) {
+    if (node.role == NodeRole::kCoordinator) {
+      channel_.get_environment().send_message(node.name, message);
+    }
+  }
 }
 
 void BlobClient::cache_blob(std::string content) {

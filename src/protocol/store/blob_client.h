@@ -23,8 +23,14 @@ Blob make_blob(std::string content, std::int64_t snapshot_id, const std::vector<
 // The longest time for which a store postpones a background read. A snapshot's writes normally take less.
 inline constexpr Duration kBackgroundReadDelayLimit{700};
 
-// A read for a repair or a backup runs in the background, and skips a blob that all of its stores report as absent.
-enum class ReadPurpose : std::uint8_t { kDefault, kCopy };
+enum class ReadPurpose : std::uint8_t {
+  kDefault,
+  // For a repair or a backup. Runs in the background, and skips a blob that all of its stores report as absent.
+  kCopy,
+  // Skips a blob that a majority of its stores report as absent, once the others have had about 400 ms to return it.
+  // For an acknowledged blob that takes a lost disk, a missed write and a failed store together.
+  kRecomputable,
+};
 
 class BlobClient {
  public:
@@ -49,6 +55,9 @@ class BlobClient {
   // The same for the parts of the blobs that pass `filter`. Only the stores check the digests.
   void get_filtered_blobs(std::vector<BlobReference> references, ElementFilter filter, Duration timeout,
                           GetCallback callback);
+
+  // Asks the coordinators to replace blobs that a kRecomputable read has skipped.
+  void report_unavailable_blobs(const std::vector<BlobReference>& references);
 
   // Receives the status of each of `stores` that answered within `timeout`, by name.
   void get_store_statuses(const std::vector<std::string>& stores, Duration timeout, StatusCallback callback);

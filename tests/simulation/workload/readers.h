@@ -36,8 +36,13 @@ class PollingReader {
 class Subscriber {
  public:
   // Without `gateway`, the subscriber moves to a random gateway about once per second.
-  Subscriber(Context& context, History& history, ResponseChecker& checker, std::optional<std::string> gateway)
-      : context_(context), history_(history), checker_(checker), gateway_(std::move(gateway)) {}
+  Subscriber(Context& context, History& history, ResponseChecker& checker, std::optional<std::string> gateway,
+             SnapshotId last_event_id = 0)
+      : context_(context),
+        history_(history),
+        checker_(checker),
+        gateway_(std::move(gateway)),
+        last_event_id_(last_event_id) {}
 
   // Repeats until the subscriber has received Scenario::last_snapshot_id.
   void maintain_connection();
@@ -54,8 +59,7 @@ class Subscriber {
   std::weak_ptr<HttpConnection> connection_;
   int connection_count_ = 0;
   std::string buffer_;
-  // 0 before the first event.
-  SnapshotId last_event_id_ = 0;
+  SnapshotId last_event_id_;
 };
 
 }  // namespace gridse::simulation

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "protocol/blob_cache.h"
+#include "protocol/reader/blob_loader.h"
 #include "protocol/store/blob_client.h"
 #include "protocol/store/store_role.h"
 #include "support/memory_blob_disk.h"
@@ -282,6 +284,25 @@ TEST_F(StoreTest, NotFoundIsNotAuthoritative) {
   const auto blobs = make_blobs(1);
   simulation_.schedule_event(200ms, [&] { disks_["b"]->write_blobs({blobs.data()}); });
   EXPECT_EQ(count_readable_blobs(blobs), 1);
+}
+
+TEST_F(StoreTest, PendingLoadOfAnUnavailableBlobDoesNotHideItsDigestUnderAnotherSnapshotId) {
+  const Blob unavailable = make_blob("plan", 2000, replicas_);
+  const Blob stored = make_blob("plan", 4000, replicas_);
+  ASSERT_TRUE(put_blobs({stored}));
+  SimulatedNode& node = simulation_.get_node("client");
+  BlobCache<std::string> cache(
+      node, client_, [](const auto& content) { return std::make_shared<std::string>(content); }, [] {});
+  TaskQueue tasks(node, 1);
+  BlobLoader<std::string> loader(
+      node, client_, tasks, [](std::string_view content) { return std::string(content); }, 0);
+  cache.find_or_load(unavailable.reference());
+  cache.find_or_load(stored.reference());
+  loader.load_blob(unavailable.reference());
+  const auto loaded = loader.load_blob(stored.reference());
+  simulation_.run_for(4s);
+  EXPECT_THAT(cache.find_or_load(stored.reference()), testing::Pointee(stored.content()));
+  EXPECT_EQ(*loaded.get_value(), stored.content());
 }
 
 TEST_F(StoreTest, ContinuesATruncatedReply) {
