@@ -6,6 +6,8 @@ The first run fills DATA_DIRECTORY. Every run starts the cluster anew, so that n
 """
 
 import argparse
+import contextlib
+import json
 import multiprocessing
 import re
 import subprocess
@@ -14,14 +16,19 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from http import HTTPStatus
+from http.client import HTTPConnection
 from itertools import pairwise
 from multiprocessing.connection import Connection as Pipe
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from local_cluster import Cluster, make_parser, run_cluster
 
 HISTORY_LIMIT = 50_000
 EVENT_COUNT = 20
+# Close to the size limit of an update.
+LINES_PER_LARGE_CHANGE = 15_000
 
 
 def get_gateway_directory(cluster: Cluster) -> Path:
@@ -91,6 +98,21 @@ def create_backup(cluster: Cluster) -> int:
         return sum(path.stat().st_size for path in Path(directory).rglob("*"))
 
 
+def post_changes(cluster: Cluster, change_count: int, lines_per_change: int) -> None:
+    """Each change repeats the current states."""
+    description = json.loads(cluster.cluster_file.read_text())
+    network = cluster.connect_gateway().fetch_json("/v1/topology/latest/network")
+    rows = [dict(zip(network["attributes"]["line"], row, strict=True)) for row in network["data"]["line"]]
+    lines = [{"id": row["id"], "from_status": row["from_status"]} for row in rows[:lines_per_change]]
+    for index in range(change_count):
+        body = json.dumps({"request_id": f"{lines_per_change}-{index}", "update": {"line": lines}})
+        headers = {"Authorization": f"Bearer {description['token']}", "Content-Type": "application/json"}
+        with contextlib.closing(HTTPConnection(urlsplit(description["gateways"][0]).netloc)) as connection:
+            connection.request("POST", "/v1/topology/changes", body, headers)
+            if (response := connection.getresponse()).status != HTTPStatus.OK:
+                raise ConnectionError(f"expected status 200, got {response.status}: {response.read()!r}")
+
+
 def measure_reads(cluster: Cluster, options: argparse.Namespace) -> None:
     latest = cluster.connect_gateway(1).fetch_json("/v1/estimates/latest")
     last_id, bus_id = latest["snapshot_id"], latest["buses"]["id"][-1]
@@ -114,6 +136,8 @@ def main() -> None:
     if not options.data_directory.exists():
         with run_cluster(options, options.data_directory) as cluster:
             cluster.replay_snapshots(f"--snapshots={options.snapshots}", f"--switch-every={options.switch_every}")
+            post_changes(cluster, 10, LINES_PER_LARGE_CHANGE)
+            post_changes(cluster, 1000, 1)
     with run_cluster(options, options.data_directory) as cluster:
         cluster.wait_until_healthy()
         measure_reads(cluster, options)

@@ -103,20 +103,31 @@ Future<PlannerSources> NetworkLoader::load_planner_sources(const TopologyRecord&
   });
 }
 
-Future<std::vector<std::string>> NetworkLoader::load_updates(const TopologyRecord& record) {
-  const auto get_update = [](const auto& states) -> std::string { return states->update_json(); };
-  Future<std::string> first_update{std::string()};
-  TopologyVersion first_version = record.model_version();
-  if (record.has_checkpoint()) {
-    first_update = checkpoints_.load_blob(record.checkpoint()).then(get_update);
-    first_version = record.checkpoint_version();
-  } else if (record.has_activation()) {
-    first_update = activations_.load_blob(record.activation()).then(get_update);
+Future<std::pair<TopologyVersion, std::string>> NetworkLoader::load_start_state(const TopologyRecord& record) {
+  const auto make_state = [](TopologyVersion version, const auto& blob) {
+    return std::pair(version, blob->update_json());
+  };
+  if (!record.has_checkpoint()) {
+    return record.has_activation()
+               ? activations_.load_blob(record.activation()).then(std::bind_front(make_state, record.model_version()))
+               : Future(std::pair(record.model_version(), std::string()));
   }
-  const Future<UpdateVersions> changes;
-  read_updates(log_, first_version + 1, record.version(), std::make_shared<UpdateVersions>(), changes);
-  return first_update.then([changes](const std::string& first_json) {
-    return changes.then([first_json](const UpdateVersions& versions) {
+  Future<std::pair<TopologyVersion, std::string>> state;
+  checkpoints_.load_blob(record.checkpoint())
+      .on_ready([=, this, version = record.checkpoint_version()](const auto& blob) {
+        // The record of a checkpoint's own version has the previous checkpoint.
+        state.set_result(blob.get_error()
+                             ? log_.read_topology(version).then(std::bind_front(&NetworkLoader::load_start_state, this))
+                             : blob.then(std::bind_front(make_state, version)));
+      });
+  return state;
+}
+
+Future<std::vector<std::string>> NetworkLoader::load_updates(const TopologyRecord& record) {
+  return load_start_state(record).then([this, last_version = record.version()](const auto& start_state) {
+    const Future<UpdateVersions> changes;
+    read_updates(log_, start_state.first + 1, last_version, std::make_shared<UpdateVersions>(), changes);
+    return changes.then([first_json = start_state.second](const UpdateVersions& versions) {
       std::vector updates{first_json};
       std::ranges::transform(versions, std::back_inserter(updates), &UpdateVersions::value_type::first);
       std::ranges::sort(updates.begin() + 1, updates.end(), {},
