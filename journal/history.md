@@ -61,3 +61,17 @@ log ([blob-engine.md](blob-engine.md)) came in between, and its effect on histor
 
 Smaller area manifests, or digest checks on other threads, would help only the bytes of one blob or only the main thread.
 A transposed copy per feeder and hour would need few reads, but doubles the stored results and needs a writer and its repair.
+
+## A long history stalled the gateway
+
+25,000 snapshots took 580 MB and blocked the main thread for 0.4 s, for a reply of 2.3 MB. Each page returned the future of the
+next one. When the last page arrived, every future of that chain received its own copy of all rows, in one call. The scan now has
+one result, and appends each page to it (`d5a8f46`). With `benchmarks/reads/stalls.py` on the same data, at a load average of 80:
+
+| | Main thread's CPU time between two replies to a probe | Memory |
+|---|---|---|
+| 0.1.0 | 687 and 641 ms | 638 and 601 MB |
+| One result | 6.4 and 6.4 ms | 16 and 1 MB |
+
+Of the other reads, only a backup exceeded 20 ms: 24 ms, probably for a batch of 128 layouts. With batches of 64, encoded on a compute
+thread, it took 8 ms. The two changes were not timed apart, and that run had a third of the snapshots and less load.

@@ -27,6 +27,37 @@ The three parameters were changed together, in one run each. In the second run a
 with a median wait of 420 ms against 514 ms before it; the machine's other load dominates both. After all three disks had
 been replaced and every process killed, the 119 earlier estimates read back byte for byte.
 
+## Restarts
+
+The scan listed every blob, at 43,000 a second on an idle machine: 10 hours for 90 days of Cuvara. A rolling upgrade waits 300 s.
+So the verdict on Merkle trees above was wrong. Its objection is met by deriving the summaries from the index, as a cache.
+
+| Option | Verdict (reasoned, only the last was built) |
+|---|---|
+| Persist each peer's cursor | An old copy of one segment under a current cursor would count as synchronized |
+| Update hashes in each write's transaction | Slows the write path, needs a migration, and a hash that once drifts from the rows stays wrong |
+| One hash per segment only | The current segment always differs, and listing its 123,000 blobs takes 3 s per peer. The permanent one grows for ever |
+| **One cached hash per segment, and 256 buckets computed on demand** | No change to the write path or the stored format |
+
+A cached hash holds while the sizes and modification times of log and index are unchanged. Times are too coarse to show a
+deletion, so a deletion appends one byte to the log. Bit rot changes neither, so the scrub recomputes each hash. A restart
+still costs two `stat` calls and one hash per segment, which did not show beside the rest.
+
+`benchmarks/reads/store_restart.py`, in tmpfs at a load average of 40 to 90 on 32 cores, one run of three restarts per cell.
+The sparse history has the 12,960 segments of 90 days, with three blobs each, and one full hour.
+
+| History | Restart, 0.1.0 | Restart, with hashes | First start, at `933e7c2` | First start, final |
+|---|---|---|---|---|
+| 1 hour, 0.7 million blobs | 79, 61, 65 s | 2.6, 2.6, 4.8 s | 15 s | 2.5 s |
+| 6 hours, 4.4 million | 203, 245, 139 s | 4.0, 5.0, 3.1 s | 86 s | 21 s |
+| 90 days, sparse | | 4.5, 4.9, 5.6 s | 369 s | 130 s |
+
+A first start has no cache. At `933e7c2` a scan planned all of its steps from its first page, so each store read each index
+four times. A listing now ends at the first segment that either side has to read.
+
+Hashes are per replica set, so that they do not depend on the membership. After a drain, the substitutes of one replica set each
+hold a part of it, and their hashes never match. That costs only time, and was left.
+
 ## What failed
 
 - A store can list a blob that nobody has: its index is corrupt, or the only copy of an unacknowledged write is lost. Repair

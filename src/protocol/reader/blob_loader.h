@@ -19,7 +19,8 @@ using BlobContents = std::vector<std::optional<std::string>>;
 // Returns decode(contents), which runs as one of `tasks`. A blob that no store returned has no content.
 template <typename Decode, typename Result = std::invoke_result_t<Decode, const BlobContents&>>
 Future<Result> read_and_decode_blobs(BlobClient& blobs, TaskQueue& tasks, std::vector<BlobReference> references,
-                                     const Decode& decode, const std::optional<ElementFilter>& filter = std::nullopt) {
+                                     const Decode& decode, const std::optional<ElementFilter>& filter = std::nullopt,
+                                     ReadPurpose purpose = ReadPurpose::kDefault) {
   Future<Result> result;
   const auto decode_contents = [&tasks, result, decode](BlobContents contents) {
     result.set_result(tasks.run_task([decode, contents = std::move(contents)] {
@@ -34,7 +35,7 @@ Future<Result> read_and_decode_blobs(BlobClient& blobs, TaskQueue& tasks, std::v
   if (filter) {
     blobs.get_filtered_blobs(std::move(references), *filter, kForegroundTransferTimeout, decode_contents);
   } else {
-    blobs.get_blobs(std::move(references), kForegroundTransferTimeout, decode_contents);
+    blobs.get_blobs(std::move(references), kForegroundTransferTimeout, decode_contents, purpose);
   }
   return result;
 }
@@ -51,10 +52,12 @@ class BlobLoader {
   using Decoder = Value (*)(std::string_view content);
 
   // `capacity_bytes` limits the stored size of the cached blobs.
-  BlobLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, Decoder decoder, std::size_t capacity_bytes)
+  BlobLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, Decoder decoder, std::size_t capacity_bytes,
+             ReadPurpose purpose = ReadPurpose::kDefault)
       : blobs_(blobs),
         tasks_(tasks),
         decoder_(decoder),
+        purpose_(purpose),
         cache_(environment, capacity_bytes),
         misses_(environment, Duration(0), [this](const std::vector<Miss>& misses) { read_blobs(misses); }) {}
 
@@ -119,8 +122,8 @@ class BlobLoader {
   void read_blobs(const std::vector<Miss>& misses) {
     std::vector<BlobReference> references(misses.size());
     std::ranges::transform(misses, references.begin(), &Miss::reference);
-    const Future<Batch> batch =
-        read_and_decode_blobs(blobs_, tasks_, std::move(references), std::bind_front(decode_blobs, decoder_));
+    const Future<Batch> batch = read_and_decode_blobs(blobs_, tasks_, std::move(references),
+                                                      std::bind_front(decode_blobs, decoder_), std::nullopt, purpose_);
     for (std::size_t index = 0; index < misses.size(); ++index) {
       misses[index].future.set_result(batch.then([index, reference = misses[index].reference](const Batch& values) {
         if (!values[index].value) {
@@ -144,6 +147,7 @@ class BlobLoader {
   BlobClient& blobs_;
   TaskQueue& tasks_;
   Decoder decoder_;
+  ReadPurpose purpose_;
   FutureCache<Pointer> cache_;
   // Of the loads whose cache key is the digest alone.
   std::unordered_map<Digest, std::int64_t> pending_snapshot_ids_;

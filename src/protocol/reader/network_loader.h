@@ -49,7 +49,8 @@ class NetworkLoader {
  private:
   // Returns a version up to that of `record`, and the update that leads to it from the model's file. That is the newest
   // available checkpoint, or else the activation.
-  Future<std::pair<TopologyVersion, std::string>> load_start_state(const TopologyRecord& record);
+  Future<std::pair<TopologyVersion, std::string>> load_start_state(const Digest& unavailable_digest,
+                                                                   const TopologyRecord& record);
   Future<std::vector<std::string>> load_updates(const TopologyRecord& record);
   Future<std::vector<TopologyRecord>> append_activations(std::vector<TopologyRecord> records,
                                                          std::optional<TopologyVersion> version, std::size_t limit,
