@@ -27,4 +27,6 @@ The first version passed the case in which only workers restart, and failed 6 of
 - A restarted coordinator waited 5 s for the previous manifest, only for `last_fresh_snapshot_id`. Its own report now ends that wait.
 - An activation's reply compares networks, which needs a checkpoint too. Gateways got the same fallback as coordinators.
 - A chattering contact gives many checkpoints one digest. Going back one per failed read took 400 ms each.
+- Only a gateway's read path lacked a plan, so new estimates were published but unreadable there. It now reports plans too.
+- That made a restarted gateway give up after asking drained stores. "Not found" now counts only once the membership is known.
 - Subscribers with values stop at the first estimate that only the failed store has. That stays: events have no gaps.

@@ -67,7 +67,7 @@ class Run {
     subscribers_.emplace_back(context_, history_, response_checker_, std::nullopt);
     std::ranges::for_each(subscribers_, &Subscriber::maintain_connection);
     // Events have no gaps, so the other subscribers wait at the first estimate that only the failed store holds.
-    schedule_store_outage(context_, context_.random.split_stream(), [this] {
+    schedule_store_outage(context_, history_, context_.random.split_stream(), [this] {
       subscribers_
           .emplace_back(context_, history_, response_checker_, context_.gateways.front(),
                         scenario_.recovery_time_ms - 1)

@@ -80,10 +80,10 @@ std::string describe_absent_id(std::string_view kind, Id id) {
 }
 
 PlanLoader::PlanLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks)
-    : indices_(environment, blobs, tasks, decode_record<LayoutIndex>, kIndexCacheBytes),
+    : indices_(environment, blobs, tasks, decode_record<LayoutIndex>, kIndexCacheBytes, ReadPurpose::kRecomputable),
       directories_(environment, blobs, tasks, decode_record<Directory>, kIndexCacheBytes),
-      layouts_(environment, blobs, tasks, decode_indexed_layout, kLayoutCacheBytes),
-      plans_(environment, blobs, tasks, decode_member_plan, kPlanCacheBytes) {}
+      layouts_(environment, blobs, tasks, decode_indexed_layout, kLayoutCacheBytes, ReadPurpose::kRecomputable),
+      plans_(environment, blobs, tasks, decode_member_plan, kPlanCacheBytes, ReadPurpose::kRecomputable) {}
 
 Future<std::shared_ptr<const Directory>> PlanLoader::load_directory(const BlobReference& layout) {
   return load_index(layout).then([this](const auto& index) { return directories_.load_blob(index->directory()); });

@@ -231,6 +231,17 @@ class GetBlobsOperation final : public StoreOperation {
     });
   }
 
+  // Without a membership record, the stores that were asked may have been drained.
+  [[nodiscard]] bool is_unavailable(const Read& read) const {
+    const Membership& membership = channel_.get_environment().get_membership();
+    if (!membership.get_record() || retry_delay_ < kRetryDelayLimit) {
+      return false;
+    }
+    const std::vector<std::string> stores = membership.locate_copies(read.reference);
+    const auto lacks_copy = [&read](const std::string& store) { return read.stores_without_copy.contains(store); };
+    return std::cmp_greater_equal(std::ranges::count_if(stores, lacks_copy), get_majority_count(stores.size()));
+  }
+
   void hedge_reads() {
     const std::int64_t store_version = channel_.get_environment().get_membership().get_store_version();
     const bool have_stores_changed = std::exchange(store_version_, store_version) != store_version;
@@ -240,10 +251,10 @@ class GetBlobsOperation final : public StoreOperation {
       }
       if (have_stores_changed) {
         read.stores = order_stores(read.reference);
+        read.stores_without_copy.clear();
       }
       read.timer_attempt_index = ++read.attempt_index;
-      read.is_finished |= purpose_ == ReadPurpose::kRecomputable && retry_delay_ >= kRetryDelayLimit &&
-                          read.stores_without_copy.size() >= get_majority_count(read.stores.size());
+      read.is_finished |= purpose_ == ReadPurpose::kRecomputable && is_unavailable(read);
     }
     retry_delay_ = increase_retry_delay(retry_delay_, timeout_);
     send_requests();
