@@ -41,3 +41,21 @@ In a `debootstrap --variant=minbase` chroot, `./run.sh` installed its dependenci
 5 of 5 snapshots, and `scripts/package.sh` built the package. `./test.sh` passed there at f7e41c8. Its earlier attempts found
 no missing dependency, but two unit tests that no longer compiled, a system test that a new route had broken, and a race in
 the eviction of idle connections.
+
+## Debian 13
+
+`./run.sh` stopped at `libboost1.81-dev`, and the package depended on Debian 12's shared libraries.
+
+| Option for the package | Verdict |
+|---|---|
+| One statically linked package | Not built. Every fix of OpenSSL would need a new gridse package |
+| Carry the shared libraries privately | Not built, for the same reason |
+| **One package per release, named in its version** | Each has its release's etcd: 3.4 on Debian 12 and 3.5 on 13 |
+
+The package lists name alternatives, which `apt-get satisfy` resolves, so no script asks for the release. Three things differ:
+Boost's version, `promtool` has a package of its own, and mosquitto needs libwebsockets. Boost.URL is now linked as a library. The pinned
+Python packages work with 3.13, and etcd 3.5 opened the fixture that 3.4 wrote. Members of both etcd versions in one cluster were not tested.
+
+In a `minbase` chroot of Debian 13, the package installed with `apt`, and its demo hit 11 of 11 snapshots. Within an hour of the first
+passing `./test.sh` there, a new file no longer compiled: GCC 14's headers include `<algorithm>` less often. CI builds on one release
+only, so build on the other before each release.
