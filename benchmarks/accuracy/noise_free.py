@@ -11,11 +11,11 @@ import warnings
 from collections.abc import Iterator
 
 import numpy as np
-import pandapower
-import pandapower.networks
+import pandapower  # type: ignore[import-untyped]
+import pandapower.networks  # type: ignore[import-untyped]
 from harness import Metric, Options, create_case, create_parser, map_seeds, report_and_exit, report_failure
 from power_grid_model import PowerGridModel
-from power_grid_model.utils import json_serialize
+from power_grid_model.utils import json_serialize  # type: ignore[attr-defined]
 from power_grid_model_io.converters import PandaPowerConverter
 
 from gridse_check.estimate import get_node_column
@@ -105,7 +105,7 @@ def add_sensors(network: Dataset, result: Dataset, sigmas: tuple[float, float, f
 
 
 def check_network(options: Options, number: int) -> list[tuple[float, int, int, int]]:
-    """Returns the largest error, and the numbers of rejections, suspect zones and withheld values, by set of sensors."""
+    """Returns the largest error and the counts of rejections, suspect zones and withheld values, by sensor set."""
     name, arguments = NETWORKS[number - 1]
     network, result = solve_network(name, arguments)
     placements = [node["id"] for node in network["node"]], [source["node"] for source in network["source"]]

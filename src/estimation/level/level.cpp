@@ -25,12 +25,6 @@ Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& s
       .cost = static_cast<float>(sum_entries(multiplier * statistics.residual)),
       .redundancy = static_cast<float>(sum_entries(weight.get_diagonal() > 0 ? remainder.get_diagonal() : Vector2{})),
       .remaining_chi_square = static_cast<float>(chi_square)};
-  // Flows that a coordinator added may have overruled an injection that its zone could not check.
-  if (row.kind == RowKind::kInjection && !row.is_checked && row.prior_odds > 0 && verdict.redundancy > 1 &&
-      compute_fault_odds(problem, row, prediction) > 1) {
-    verdict.is_rejected = true;
-    verdict.is_used = false;
-  }
   if (verdict.is_rejected) verdict.chi_square = static_cast<float>(compute_chi_square(row, prediction));
   for (std::size_t index = 0; index < verdict.scores.size(); ++index) {
     if (row.error_sizes[index] == 0 || !verdict.is_used) continue;
@@ -49,6 +43,27 @@ Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& s
                          static_cast<float>((weight * remainder).compute_quadratic_form(derivative))};
   }
   return verdict;
+}
+
+// Flows that a coordinator added may outweigh an injection that its zone could not check. It has then lost its
+// influence, and is reported as rejected. Its neighbors may seem faulty for the same reason, so only the most likely
+// one is.
+void reject_overruled_injection(const Problem& problem, const Posterior& posterior, std::span<Verdict> verdicts) {
+  const auto predict = [&](std::size_t index) {
+    return predict_row(posterior.rows[index], problem.compute_weight(problem.rows[index]));
+  };
+  std::pair<double, Index> best{1, kNoIndex};
+  for (Index index = 0; index < verdicts.size(); ++index) {
+    const Row& row = problem.rows[index];
+    if (row.kind != RowKind::kInjection || row.is_deferred || row.is_checked || row.prior_odds == 0) continue;
+    if (verdicts[index].is_used && verdicts[index].redundancy > 1)
+      best = std::max(best, {compute_fault_odds(problem, row, predict(index)), index});
+  }
+  if (best.second == kNoIndex) return;
+  Verdict& verdict = verdicts[best.second];
+  verdict.is_rejected = true;
+  verdict.is_used = false;
+  verdict.chi_square = static_cast<float>(compute_chi_square(problem.rows[best.second], predict(best.second)));
 }
 
 // Whether the level of `verdict` has kept the row, although it could have seen the error that this level suspects.
@@ -152,6 +167,7 @@ LevelSolution Level::solve(const Correction& correction) const {
     }
   });
   count_contradictions(problem_, solution);
+  reject_overruled_injection(problem_, posterior, solution.verdicts);
   return solution;
 }
 

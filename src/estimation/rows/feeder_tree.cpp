@@ -1,6 +1,7 @@
 #include "estimation/rows/feeder_tree.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "estimation/error_model/constants.h"
 #include "estimation/linear/incidence.h"
@@ -33,6 +34,7 @@ struct Graph {
 Graph build_graph(const grid::FeederPlan& plan) {
   Graph graph;
   boost::unordered_flat_map<Id, Index> indices;
+  boost::unordered_flat_set<std::pair<Id, grid::BranchKind>> branches;
   std::vector<std::pair<Index, Edge>> edges;
   for (const grid::ZonePlan& zone : plan.zones) {
     std::vector<Index>& buses = graph.zone_buses.emplace_back();
@@ -44,7 +46,10 @@ Graph build_graph(const grid::FeederPlan& plan) {
     }
     for (const grid::PlanNode& node : zone.nodes) graph.buses[buses[node.bus]].u_rated = node.u_rated;
     for (const grid::PlanBranch& branch : zone.branches) {
-      if (!branch.is_closed() || branch.ends[0].bus == branch.ends[1].bus) continue;
+      // Two zones hold the branch between them.
+      if (!branch.is_closed() || branch.ends[0].bus == branch.ends[1].bus ||
+          !branches.emplace(branch.id, branch.kind).second)
+        continue;
       for (std::size_t end = 0; end < 2; ++end) {
         edges.emplace_back(buses[*branch.ends[end].bus], Edge{buses[*branch.ends[1 - end].bus], &branch, end == 0});
         graph.buses[edges.back().first].is_head |= branch.id == plan.id;
@@ -89,10 +94,10 @@ std::vector<Index> span_graph(const Graph& graph, FeederTree& tree) {
     if (bus_vertices[root] == kNoIndex) add_vertex(root, {.root = next, .section = next});
     for (; next < vertex_buses.size(); ++next) {
       for (const Edge& edge : graph.edges[vertex_buses[next]]) {
-        const bool is_new = bus_vertices[edge.neighbor] == kNoIndex;
-        if (is_new) add_vertex(edge.neighbor, create_child(tree, next, edge));
+        if (bus_vertices[edge.neighbor] == kNoIndex) add_vertex(edge.neighbor, create_child(tree, next, edge));
         FeederTree::Vertex& vertex = tree.vertices[next];
-        if (!vertex.is_owned || !(is_new || is_same_branch(vertex.branch, *edge.branch))) {
+        const Index lower = std::max(next, bus_vertices[edge.neighbor]);
+        if (!vertex.is_owned || !is_same_branch(tree.vertices[lower].branch, *edge.branch)) {
           vertex.tie_variance += square(kTieFlowSigma * compute_capacity(*edge.branch));
         }
       }
