@@ -22,7 +22,6 @@ from gridse_check.reference.dataset import (
 from gridse_check.reference.error_model import WLS_WITH_PRIORS
 from gridse_check.reference.estimator import ReferenceEstimate, compute_reference_estimate
 
-
 # With these, an estimate of good readings is weighted least squares.
 EXACT_MODEL = {"resistance": 0, "impedance": 0, "ratio": 0, "instrument": 0, "sensor_fault": 1e-9, "tap_fault": 0}
 

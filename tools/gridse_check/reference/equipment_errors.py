@@ -48,7 +48,8 @@ class EquipmentErrors:
         self._is_shunt_row_power = [rows[index].quantity == Quantity.POWER for index in self._shunt_rows]
         tap_buses = np.array([closed_branches[index].buses for index in self._taps], dtype=np.int64).reshape(-1, 2)
         self.fault_buses = np.hstack([tap_buses.T, np.tile(self._shunt_buses, (2, 1))])
-        self.fault_odds = np.repeat([tolerances.tap_fault, tolerances.shunt_fault], [len(self._taps), len(shunts)])
+        self.is_tap = np.repeat([True, False], [len(self._taps), len(shunts)])
+        self.fault_odds = np.where(self.is_tap, tolerances.tap_fault, tolerances.shunt_fault)
 
     def _build_columns(self, real_rows: IntArray, errors: ComplexArray) -> sparse.csc_array[np.float64]:
         indices = np.concatenate([real_rows, real_rows + 1]), np.tile(np.arange(len(errors)), 2)

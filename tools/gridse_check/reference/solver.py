@@ -22,6 +22,8 @@ MAX_ITERATIONS = 50
 MAX_DEVIATION_PU = 0.7
 STEP_TOLERANCE_PU = 1e-9
 FAULT_SWEEP_COUNT = 3
+CHECKED_TAP_SIGMAS = 4
+IGNORED_PROBABILITY = 0.05
 BATCH_SIZE = 32
 
 
@@ -82,7 +84,9 @@ class AugmentedSystem:
         information, slopes = abs(forms) * factors, effects.T @ self._solve_residuals() * factors
         variances = 1 / (1 + information)
         log_odds = np.log(errors.fault_odds) + (np.log(variances) + slopes**2 * variances) / 2
-        return np.asarray(special.expit(log_odds) * ((slopes * variances) ** 2 + variances))
+        is_checked_tap = errors.is_tap & (information >= CHECKED_TAP_SIGMAS**2)
+        probabilities = np.maximum(special.expit(log_odds) - IGNORED_PROBABILITY * is_checked_tap, 0)
+        return np.asarray(probabilities * ((slopes * variances) ** 2 + variances))
 
     def compute_sigmas(self, columns: IntArray) -> FloatArray:
         """Returns the standard deviations of the unknowns at `columns`, with one solve for each."""
