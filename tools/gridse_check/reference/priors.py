@@ -14,16 +14,21 @@ DEFAULT_LEVEL = 0.7
 MIN_SPREAD, MAX_SPREAD = 0.25, 2
 ARBITRARY_RATIO = 4
 COMMON_ERROR_COUNT = 16
+FAULT_SIGMAS = 50
 
 ReadingsBySensor = dict[int, ComplexReading]
 
 
 class Prior(NamedTuple):
-    """`variance` is that of P and of Q. `common_error` is relative, and shared within a section."""
+    """`variance` is that of P and of Q. `common_error` is relative, and shared within a section.
+
+    `distance_variance` replaces `variance` in the odds of a fault.
+    """
 
     mean: complex
     variance: float
     common_error: float = 0
+    distance_variance: float | None = None
 
 
 def _fit_relative_prior(ratios: list[complex]) -> Prior | None:
@@ -60,7 +65,9 @@ def _compute_priors(network: Network, model: ErrorModel, readings: dict[int, Rea
         capacity, power = capacity or unrated, appliance.specified_power
         if 0 < abs(power) <= ARBITRARY_RATIO * capacity and (relative := relative_priors[get_group(appliance)]):
             return Prior(relative.mean * power, relative.variance * abs(power) ** 2, relative.common_error)
-        return Prior(0, capacity**2)
+        reading = average_readings(list(readings[appliance.id].values()))
+        fault_variance = abs(reading.value) ** 2 + FAULT_SIGMAS**2 * max(part.variance for part in reading)
+        return Prior(0, min(capacity**2, fault_variance), distance_variance=(capacity / 4) ** 2)
 
     return [compute_prior(appliance) for appliance in network.appliances]
 
@@ -69,7 +76,8 @@ def _add_fault_variance(reading: ComplexReading, prior: Prior, fault_probability
     """Uses the prior odds of a fault, which are the posterior odds as long as no other row can check `reading`."""
     means = prior.mean.real, prior.mean.imag
     parts = [(part, (part.value - mean) ** 2) for part, mean in zip(reading, means, strict=True)]
-    squared_distance = sum(square / (prior.variance + part.variance) for part, square in parts)
+    distance_variance = prior.distance_variance or prior.variance
+    squared_distance = sum(square / (distance_variance + part.variance) for part, square in parts)
     odds = fault_probability * (1 + squared_distance / 8) ** 2
     probability = odds / (1 + odds)
     return ComplexReading(
