@@ -184,10 +184,12 @@ void MemberSupervisor::advance_barrier(const std::vector<std::string>& serving_n
   if (barrier_ && std::ranges::count(serving_names, barrier_->leader_name) == 0) {
     cancel_barrier();
   }
-  if (!barrier_ && !serving_names.empty() && start_delay_tick_count_ == 0 && view_.is_admitted()) {
+  const bool knows_leader_and_successor =
+      serving_names.size() > 1 && view_.get_reports().at(serving_names.front()).is_leader();
+  if (!barrier_ && knows_leader_and_successor && start_delay_tick_count_ == 0 && view_.is_admitted()) {
     barrier_ = {serving_names.front(), view_.get_reports().at(serving_names.front()).log().history()};
     // The successor has the smallest name, because witnesses have the largest.
-    host_.start_barrier(serving_names.front(), serving_names[1 % serving_names.size()]);
+    host_.start_barrier(serving_names.front(), serving_names[1]);
   }
 }
 
