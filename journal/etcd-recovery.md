@@ -1,5 +1,7 @@
 # Restarting etcd members safely
 
+This is the design of 0.1.0, last at 86ca8bd. fd5e55b replaced its learners by a [fixed membership](fixed-membership.md).
+
 Raft assumes that a disk never forgets. Stop member C, commit 50 writes on A and B, kill both, and start B on an empty or
 old disk together with C: they elect a leader and all 50 writes are gone. etcd 3.4 does not notice. A member cannot
 detect an old copy of its own disk, because any marker would be restored with it.

@@ -71,7 +71,7 @@ struct ClusterConfig {
   Index area_size = grid::PlannerOptions().target_area_size;
   // The logs come from a backup, so the coordinators do not create them from `network_path`.
   bool should_await_restore = false;
-  // Lets two of three consensus members resume unattended after a power loss (journal/etcd-recovery.md). It is off
+  // Lets two of three consensus members resume unattended after a power loss (journal/fixed-membership.md). It is off
   // because a disk that is restored from a copy can then lose acknowledged estimates. Turn it on if none ever is.
   bool are_disks_never_restored = false;
   // Shortens the wait by about 9 ms on a large VM whose scheduler packs threads onto few CPUs (journal/latency.md). It

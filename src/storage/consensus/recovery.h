@@ -9,7 +9,7 @@
 // Exactly one quorum starts: the newest log, the second newest too if a member is absent, and any others. Even with the
 // absent member's vote, no leader can then be elected without a log that has every acknowledged entry. The voters start
 // in a new term, so an absent leader cannot commit on the strength of an acknowledgement that a disk has forgotten.
-// See journal/etcd-recovery.md.
+// See journal/fixed-membership.md.
 
 #include <cstddef>
 #include <cstdint>
