@@ -77,6 +77,9 @@ void SnapshotRound::advance_round() {
   }
   update_expectations();
   send_due_requests();
+  // An attempt in the middle of a burst of frames would only compete with the better one that follows.
+  have_frames_ended_ = has_passed_input_cutoff_ &&
+                       context_.check_time_reached(snapshot_id_ + (frame_time_ + (get_resend_interval() / 2)).count());
   const bool is_attempt_due =
       attempts_.empty()
           ? are_all_feeders_settled() || context_.check_time_reached(get_factor_cutoff_time_ms())
@@ -208,7 +211,7 @@ bool SnapshotRound::is_settled(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
   return factor &&
          (slots_.count_gaps(feeder, factor.get(), silent_streams_) == Gaps() ||
-          (has_passed_input_cutoff_ && attempts_.empty() && slots_.has_all_known_frames(feeder, *factor) &&
+          (have_frames_ended_ && attempts_.empty() && slots_.has_all_known_frames(feeder, *factor) &&
            std::ranges::all_of(context_.view.get_workers(feeder.feeder_id()),
                                [&factor](const std::string& worker) { return factor->workers.contains(worker); })));
 }

@@ -5,8 +5,8 @@
 // A factor or an attempt is complete if it has no Gaps, so a silent stream delays nothing. A replica that lacks inputs
 // must not win against one that has them:
 //
-// - A complete factor is used at once. An incomplete one is used after the input cutoff if all workers of the feeder
-//   have reported the same pass and it has every frame that a gateway announced, or else at the factor cutoff.
+// - A complete factor is used at once. An incomplete one is used at the factor cutoff, or earlier if frames have ended
+//   after the input cutoff, all workers of the feeder have reported its pass, and it has every announced frame.
 // - An attempt is published at once if it is complete, or if the twins have announced theirs and nothing better is
 //   known. Any other waits for a fixed time, which is later for a worse attempt.
 
@@ -87,6 +87,7 @@ class SnapshotRound {
   // The index into `admitted_feeders_` at which the last search for an unsettled feeder stopped.
   std::size_t unsettled_index_ = 0;
   bool has_passed_input_cutoff_ = false;
+  bool have_frames_ended_ = false;
 
   // Cluster times.
   std::int64_t adoption_time_ms_ = 0;

@@ -56,6 +56,11 @@ TEST_F(StreamTimingTest, WaitsForLateAndJitteringStreams) {
   }
 }
 
+TEST_F(StreamTimingTest, UsesABurstOfFramesThatExtendsBeyondTheInputCutoff) {
+  start_cluster();
+  expect_complete_estimate(run_delayed_snapshot({900ms, 945ms, 1000ms}), 1000ms + kPromptWait);
+}
+
 TEST_F(StreamTimingTest, SilentStreamAddsNoWaitAfterARestartOrWithAMachineDown) {
   start_with_silent_stream();
   start_cluster();
