@@ -45,6 +45,9 @@ LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad&
   const bool was_delivery_slow =
       load.delivery_wait > cutoffs.commit && load.delivery_duration > cutoffs.get_resend_interval();
   const bool is_saturated = (load.was_interrupted || was_delivery_slow) && work_duration > cutoffs.commit / 2;
+  if (load.is_unfinished && !is_saturated && state.shed_fraction() > 0) {
+    return state;
+  }
   const double headroom = std::chrono::duration<double>(cutoffs.factors) / std::max(work_duration, Duration(1));
   double admitted_fraction = 1 - state.shed_fraction();
   if (!is_saturated) {

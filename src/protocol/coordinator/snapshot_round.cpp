@@ -95,6 +95,7 @@ void SnapshotRound::adopt_topology(Topology topology) {
   slots_.set_tolerance_version(topology_.tolerances.version());
   attempts_.clear();
   shed_fraction_.reset();
+  admitted_feeders_.clear();
   has_passed_input_cutoff_ = false;
   adoption_time_ms_ = context_.get_time_ms();
   record_progress();
@@ -318,9 +319,15 @@ SnapshotLoad SnapshotRound::measure_load() const {
   SnapshotLoad load{.busy_duration = busy_duration_};
   if (const auto finished = std::ranges::find_if(attempts_, &Attempt::is_finished); finished != attempts_.end()) {
     load.attempt_duration = finished->get_duration();
-  } else if (idle_duration < 2 * get_resend_interval()) {
-    load.was_interrupted = true;
-    load.attempt_duration = has_attempts() ? std::optional(attempts_.front().get_duration()) : std::nullopt;
+  } else {
+    load.is_unfinished = has_attempts() || std::ranges::any_of(admitted_feeders_, [this](const FeederLayout* feeder) {
+                           const std::shared_ptr<const Factor> factor = slots_.select_factor(*feeder);
+                           return !factor || !slots_.has_all_known_frames(*feeder, *factor);
+                         });
+    load.was_interrupted = load.is_unfinished && idle_duration < 2 * get_resend_interval();
+    if (load.was_interrupted && has_attempts()) {
+      load.attempt_duration = attempts_.front().get_duration();
+    }
   }
   // Delivery waits are of the previous estimate. If this snapshot's frames passed quickly, that overload has ended.
   if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;

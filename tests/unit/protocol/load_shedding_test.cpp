@@ -31,6 +31,13 @@ TEST(LoadSheddingTest, NeitherAnOutageNorALateStartIsSaturation) {
   }
 }
 
+TEST(LoadSheddingTest, UnfinishedSnapshotWithoutEvidenceChangesNothing) {
+  LoadShedding state;
+  state.set_shed_fraction(0.75);
+  EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100), .is_unfinished = true}, {}).shed_fraction(),
+            0.75);
+}
+
 TEST(LoadSheddingTest, EndsWithTheFirstFastSnapshot) {
   LoadShedding state;
   state.set_shed_fraction(0.9);
