@@ -1,7 +1,7 @@
 """Measures for how long each large read delays a gateway's other requests, and how much memory it takes.
 
-A second process sends trivial requests in a row. The stall is the longest time from one reply to the next. Other load on
-the machine lengthens it, so it is also given as the CPU time of the gateway's main thread between two replies.
+A second process sends trivial requests in a row. The stall is the longest time from one reply to the next. Other load
+on the machine lengthens it, so it is also given as the CPU time of the gateway's main thread between two replies.
 The first run fills DATA_DIRECTORY. Every run starts the cluster anew, so that no cache answers.
 """
 
@@ -72,8 +72,8 @@ def measure_read(cluster: Cluster, name: str, run_read: Callable[[], int]) -> No
     wall_ms, cpu_ms = pipe.recv()
     probe.join()
     print(
-        f"{name:42} {byte_count / 1e6:7.1f} MB in {duration_ms:6.0f} ms; stall {wall_ms:6.1f} ms, CPU {cpu_ms:6.1f} ms; "
-        f"memory +{read_peak_memory_mb(cluster) - start_memory_mb:.0f} MB",
+        f"{name:42} {byte_count / 1e6:7.1f} MB in {duration_ms:6.0f} ms; stall {wall_ms:6.1f} ms, "
+        f"CPU {cpu_ms:6.1f} ms; memory {read_peak_memory_mb(cluster) - start_memory_mb:+.0f} MB",
         flush=True,
     )
 
