@@ -96,6 +96,9 @@ void SnapshotRound::adopt_topology(Topology topology) {
   attempts_.clear();
   shed_fraction_.reset();
   admitted_feeders_.clear();
+  if (topology_.layout) {
+    context_.streams.record_topology(topology_);
+  }
   has_passed_input_cutoff_ = false;
   adoption_time_ms_ = context_.get_time_ms();
   record_progress();

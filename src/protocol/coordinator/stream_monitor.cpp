@@ -12,16 +12,11 @@ constexpr int kReportedStreamLimit = 100;
 }  // namespace
 
 void StreamMonitor::record_arrivals(const FrameNotice& notice, std::int64_t time_ms) {
-  if (notice.model_version() < model_version_) {
-    return;
-  }
-  if (std::exchange(model_version_, notice.model_version()) != notice.model_version()) {
-    arrivals_.clear();
-  }
+  ModelArrivals& model = models_[notice.model_version()];
   const Duration delay = std::max(Duration(time_ms - notice.snapshot_id()), Duration(0));
   for (const auto* streams : {&notice.frames().streams(), &notice.unrouted_streams()}) {
     for (const Index stream : *streams) {
-      Arrivals& arrivals = arrivals_[stream];
+      Arrivals& arrivals = model.streams[stream];
       if (notice.snapshot_id() > arrivals.snapshot_id) {
         arrivals.snapshot_id = notice.snapshot_id();
         arrivals.delay = delay;
@@ -33,9 +28,26 @@ void StreamMonitor::record_arrivals(const FrameNotice& notice, std::int64_t time
   }
 }
 
+void StreamMonitor::record_topology(const Topology& topology) {
+  models_[topology.model_version].directory = topology.network->directory;
+  while (models_.size() > 2) {
+    models_.erase(models_.begin());
+  }
+}
+
 StreamMonitor::Arrivals StreamMonitor::get_arrivals(const Topology& topology, Index stream) const {
-  const auto entry = arrivals_.find(stream);
-  return entry == arrivals_.end() || topology.model_version != model_version_ ? Arrivals() : entry->second;
+  const std::string& name = topology.network->directory->stream_names(static_cast<int>(stream));
+  Arrivals newest;
+  for (const auto& [version, model] : models_) {
+    std::optional<Index> index = stream;
+    if (version != topology.model_version) {
+      index = model.directory ? find_stream(*model.directory, name) : std::nullopt;
+    }
+    if (index && model.streams.contains(*index) && model.streams.at(*index).snapshot_id > newest.snapshot_id) {
+      newest = model.streams.at(*index);
+    }
+  }
+  return newest;
 }
 
 StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const Topology& topology) const {

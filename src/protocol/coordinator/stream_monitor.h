@@ -23,6 +23,8 @@ class StreamMonitor {
 
   // `time_ms` is the cluster time. The notice's snapshot may be decided.
   void record_arrivals(const FrameNotice& notice, std::int64_t time_ms);
+  // Lets the arrivals under this topology's model count under the next model too.
+  void record_topology(const Topology& topology);
 
   // In both, `previous` is the manifest of the newest published estimate.
   [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const Topology& topology) const;
@@ -42,12 +44,17 @@ class StreamMonitor {
     std::int64_t timely_time_ms = 0;
   };
 
+  // Stream indices depend on the model.
+  struct ModelArrivals {
+    std::shared_ptr<const Directory> directory;
+    std::unordered_map<Index, Arrivals> streams;
+  };
+
   [[nodiscard]] Arrivals get_arrivals(const Topology& topology, Index stream) const;
 
   const ClusterDescription& cluster_;
-  // The model whose stream indices are the keys.
-  TopologyVersion model_version_ = 0;
-  std::unordered_map<Index, Arrivals> arrivals_;
+  // Of the two newest models.
+  std::map<TopologyVersion, ModelArrivals> models_;
 };
 
 }  // namespace gridse::protocol
