@@ -116,9 +116,8 @@ bool test_row(const Problem& problem, Row& row, const Prediction& prediction) {
     }
   }
   keep_doubt(row, error, covariance);
-  const auto has_gained_weight = old_variance > 2 * row.total_variance;
-  return row.is_rejected() != was_rejected ||
-         (row.is_observation() && (has_gained_weight[0] | has_gained_weight[1]) != 0);
+  const auto has_new_weight = old_variance > 2 * row.total_variance || row.total_variance > 100 * old_variance;
+  return row.is_rejected() != was_rejected || (row.is_observation() && (has_new_weight[0] | has_new_weight[1]) != 0);
 }
 
 // The specified power of an appliance without a sensor may be arbitrary. Then only its capacity bounds it.
