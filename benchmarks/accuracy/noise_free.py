@@ -116,7 +116,8 @@ def check_network(options: Options, number: int) -> list[tuple[float, int, int, 
             errors = abs(get_node_column(estimate.output, "u_pu") - get_node_column(result, "u_pu"))
             counts = len(estimate.rejected_sensor_ids), len(estimate.suspect_zones), int(np.isnan(errors).sum())
             outcomes.append((float(np.nanmax(errors)), *counts))
-            if outcomes[-1][0] > SOURCE_ONLY_ERROR_LIMIT_PU or any(counts):
+            limit = ERROR_LIMIT_PU if node_ids is placements[0] else SOURCE_ONLY_ERROR_LIMIT_PU
+            if outcomes[-1][0] > limit or any(counts):
                 message = (
                     f"sigmas {sigmas}, {len(node_ids)} voltages: error, rejections, suspects, withheld {outcomes[-1]}"
                 )

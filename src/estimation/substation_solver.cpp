@@ -1,11 +1,12 @@
 #include "estimation/substation_solver.h"
 
+#include "estimation/error_model/constants.h"
 #include "estimation/level/level.h"
 
 namespace gridse::estimation {
 namespace {
 
-// A boundary that is still open leads to a stale zone, which may take whatever its branch can carry. Returns the
+// A boundary that is still open leads to a stale zone, whose flow gets a prior. Returns the
 // fragments that have one.
 std::vector<bool> close_boundaries(Problem& problem) {
   std::vector<bool> has_stale_neighbor(problem.fragments.size());
@@ -13,7 +14,7 @@ std::vector<bool> close_boundaries(Problem& problem) {
     if (row.kind != RowKind::kBoundary) continue;
     has_stale_neighbor[problem.get_fragment(row)] = true;
     row.value = Vector2{};
-    row.variance = Vector2{} + square(row.capacity);
+    row.variance = Vector2{} + square(kTieFlowSigma * row.capacity);
   }
   return has_stale_neighbor;
 }

@@ -21,7 +21,8 @@ void merge_variables(Problem& problem) {
   problem.values.resize(problem.variables.size());
 }
 
-// Both sides of a branch send its drop row and a boundary row. Where they meet, one drop row remains.
+// Both sides of a branch send its drop row and a boundary row. Where they meet, one drop row remains, with the variance
+// of the side that knows its flow better.
 void merge_rows(Problem& problem) {
   const auto get_current = [](const Child& child, const Row& row) {
     return child.variables[child.factor->terms[row.first_term + row.term_count - 1].variable];
@@ -41,6 +42,8 @@ void merge_rows(Problem& problem) {
     for (const Row& row : child.factor->rows) {
       const Index current = get_current(child, row);
       Index& index = child.rows.emplace_back(row.kind == RowKind::kDrop ? drop_rows[current] : kNoIndex);
+      if (index != kNoIndex && row.variance[0] < problem.rows[index].variance[0])
+        problem.rows[index].variance = row.variance;
       if (index != kNoIndex || (row.kind == RowKind::kBoundary && side_counts[current] > 1)) continue;
       index = problem.rows.size();
       if (row.kind == RowKind::kDrop) drop_rows[current] = index;

@@ -66,7 +66,8 @@ struct Problem {
  private:
   [[nodiscard]] Vector2 get_variances(const Row& row) const {
     if (row.kind == RowKind::kVoltage || row.is_rejected()) return row.total_variance;
-    return row.total_variance + (square(linearization_error) * sum_entries(row.value * row.value));
+    const double floor = square(linearization_error) * sum_entries(row.value * row.value);
+    return row.total_variance > floor ? row.total_variance : floor;
   }
 };
 

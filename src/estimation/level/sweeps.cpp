@@ -99,9 +99,10 @@ void prepare_sweeps(Problem& problem) {
   }
   for (Row& row : problem.rows) {
     if (row.is_observation()) {
-      // A row that a lower level has rejected must not move this one before it is tested again. Disputed flows
-      // may, because those at the two ends of a wrong tie confirm each other.
-      const Vector2 suspected_variance = row.is_rejected() && row.prior_odds < 1 ? row.fault_variance : Vector2{};
+      // A row that a lower level has rejected starts three standard deviations off. That is too weak to convict
+      // another, yet the
+      // flows at the two ends of a wrong tie can confirm each other.
+      const Vector2 suspected_variance = row.is_rejected() ? row.fault_variance / 9 : Vector2{};
       reset_row(row, problem.linearize(row).residual);
       row.total_variance += suspected_variance;
     } else if (!problem.children.empty()) {
@@ -131,11 +132,12 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
     problem.values = start_values;
     return;
   }
-  // A power is a product, so its error is the square of that of the voltage level.
+  // A power is a product, so its error is the square of that of the voltage level, here at two standard deviations.
   for (const Index root : partition->roots) {
     const double variance =
         posterior.covariances[root].compute_quadratic_form(to_vector(normalize(problem.values[root])));
-    problem.linearization_error = std::max(problem.linearization_error, std::min(variance, square(kVoltageLevelSigma)));
+    problem.linearization_error =
+        std::max(problem.linearization_error, 4 * std::min(variance, square(kVoltageLevelSigma)));
   }
 }
 

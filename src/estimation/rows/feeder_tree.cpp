@@ -56,6 +56,9 @@ Graph build_graph(const grid::FeederPlan& plan) {
       }
     }
   }
+  // The tree must not depend on how the zones are drawn.
+  std::ranges::stable_sort(
+      edges, {}, [](const auto& edge) { return std::pair(edge.second.branch->id, edge.second.branch->kind); });
   graph.edges = Incidence<Edge>(graph.buses.size(), edges);
   return graph;
 }
