@@ -21,6 +21,7 @@ constexpr double kPooledSnapshotCount = 8;
 // A variance changes only by more than the first factor, and in one step by at most the second.
 constexpr double kSmallestChange = 1.25;
 constexpr double kLargestChange = 16;
+constexpr double kLargestMeanStep = 0.05;
 // The smallest learned probability.
 constexpr double kRarestFault = 1e-5;
 
@@ -51,13 +52,18 @@ double learn_variance(Sums sums, double variance, double starting_variance, bool
                     may_exceed_start ? variance * kLargestChange : std::max(variance, starting_variance));
 }
 
-// Here `observed` is the derivative of the log likelihood itself.
-double learn_mean(Sums sums, double mean) {
-  const double information = std::max(sums[kInformation], sums[kObservedSquares]);
+// Here `observed` is the derivative of the log likelihood itself, and `expected` the root of a row's information. Lines
+// in series measure one sum, so a zone has up to the square of the sum of those. Too little would make the steps
+// diverge. Zones can measure one sum too, which only the change of the derivative over the last step shows.
+double learn_mean(Sums sums, double mean, double secant_information) {
+  const double information =
+      std::max({sums[kInformation], sums[kObservedSquares], sums[kExpectedSquares] / 4, secant_information});
   const double sigma = 1 / std::sqrt(information);
   const double optimum = mean + (sums[kObserved] / information);
   if (!(std::abs(optimum) > (mean == 0 ? kVisibleSigmaCount - 1 : 1) * sigma)) return information > 0 ? 0 : mean;
-  return std::abs(optimum - mean) > std::max(sigma / 2, std::abs(mean) * (kSmallestChange - 1) / 2) ? optimum : mean;
+  return std::abs(optimum - mean) > std::max(sigma / 2, std::abs(mean) * (kSmallestChange - 1) / 2)
+             ? std::clamp(optimum, mean - kLargestMeanStep, mean + kLargestMeanStep)
+             : mean;
 }
 
 // The starting value counts as one tested row.
@@ -94,7 +100,12 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
     const auto tolerance = static_cast<grid::Tolerance>(index);
     double value = used[tolerance];
     if (tolerance == grid::Tolerance::kResistance) {
-      value = learn_mean(sums, value);
+      const double secant =
+          value == previous_mean_ ? 0 : (previous_derivative_ - sums[kObserved]) / (value - previous_mean_);
+      // A shared error would show as a tolerance of the impedances first.
+      if (value != 0 || used[grid::Tolerance::kImpedance] > 0) value = learn_mean(sums, value, secant);
+      if (value != used[tolerance])
+        std::tie(previous_mean_, previous_derivative_) = std::pair(used[tolerance], sums[kObserved]);
     } else if (tolerance < grid::Tolerance::kSensorFault) {
       value = std::sqrt(
           learn_variance(sums, square(value), square(definition.starting_value), is_zero_refuted_[index], may_explore));

@@ -38,6 +38,9 @@ class ToleranceLearner {
   Evidence mean_evidence_;
   double snapshot_count_ = 0;
   int round_count_ = 0;
+  // Of the resistance, before its last change.
+  double previous_mean_ = 0;
+  double previous_derivative_ = 0;
   // By tolerance: whether zero has been tried and found wrong.
   std::array<bool, grid::kToleranceCount> is_zero_refuted_{};
 };

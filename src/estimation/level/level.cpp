@@ -39,8 +39,8 @@ Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& s
   if (row.error_classes[1] == grid::Tolerance::kResistance && row.kind == RowKind::kDrop &&
       chi_square < kSuspectChiSquare) {
     const Vector2 derivative = get_resistive_drop(row, problem.get_terms(row), problem.values);
-    verdict.scores[1] = {static_cast<float>(sum_entries(derivative * multiplier)), 0,
-                         static_cast<float>((weight * remainder).compute_quadratic_form(derivative))};
+    const auto information = static_cast<float>(std::abs((weight * remainder).compute_quadratic_form(derivative)));
+    verdict.scores[1] = {static_cast<float>(sum_entries(derivative * multiplier)), std::sqrt(information), information};
   }
   return verdict;
 }
