@@ -20,6 +20,7 @@ from harness import (
     sum_counters,
 )
 
+from gridse_check.case import EXACT_MODEL
 from gridse_check.estimate import get_node_column
 from gridse_check.reference.dataset import read_scenarios
 
@@ -29,6 +30,7 @@ INTERVAL_HALF_WIDTH = NormalDist().inv_cdf(0.975)
 def count_covered_values(metering: str, options: Options, seed: int) -> Counter[str]:
     counts: Counter[str] = Counter()
     with generate_case(options, seed, f"--metering={metering}") as case:
+        case.tolerances = EXACT_MODEL if options.declare_exact_model else {}
         for estimate, truth in zip(case.estimate_files(), read_scenarios(case.directory / "truth.json"), strict=True):
             normalized_errors = estimate.compute_normalized_errors(get_node_column(truth, "u_pu"))
             counts["values"] += len(normalized_errors)
@@ -50,4 +52,7 @@ def measure_metrics(options: Options) -> Iterator[Metric]:
 
 
 if __name__ == "__main__":
-    report_and_exit(measure_metrics(create_preset_parser(__doc__, seed_count=30, snapshot_count=3).parse_args()))
+    parser = create_preset_parser(__doc__, seed_count=30, snapshot_count=3)
+    description = "fix the tolerances at 0, which a small, sparsely metered network cannot learn"
+    parser.add_argument("--declare-exact-model", action="store_true", help=description)
+    report_and_exit(measure_metrics(parser.parse_args()))

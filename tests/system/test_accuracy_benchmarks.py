@@ -19,7 +19,8 @@ ERROR_RATIO_VARIANTS = [
 ]
 COMMANDS = [
     "random_networks.py --networks=100",
-    "interval_coverage.py --scale=0.02 --networks=20 --snapshots=25",
+    "interval_coverage.py --scale=0.02 --networks=20 --snapshots=25 --declare-exact-model",
+    "interval_coverage.py --scale=0.2 --networks=6 --snapshots=12",
     "gross_errors.py --scale=0.1 --networks=10",
     "false_positives.py --scale=0.1 --networks=10",
     "switch_states.py --scale=0.1 --networks=8",

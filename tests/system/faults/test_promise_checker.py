@@ -41,14 +41,23 @@ def run_checker(*arguments):
     return subprocess.run(command, capture_output=True, text=True)
 
 
+def list_run_arguments(deployment, workload_directory):
+    inputs = workload_directory / "input.json", f"--updates={workload_directory / 'updates.json'}"
+    return (
+        "run",
+        *inputs,
+        f"--cluster={deployment.cluster_file}",
+        f"--record={deployment.record_path}",
+        "--snapshots=16",
+    )
+
+
 @pytest.fixture(scope="module")
 def correct_record_path(gridse_binary, workload_directory, tmp_path_factory):
     with start_deployment(gridse_binary, workload_directory, tmp_path_factory.mktemp("deployment")) as deployment:
-        inputs = workload_directory / "input.json", f"--updates={workload_directory / 'updates.json'}"
-        options = f"--cluster={deployment.cluster_file}", f"--record={deployment.record_path}", "--snapshots=16"
-        process = run_checker("run", *inputs, *options)
+        process = run_checker(*list_run_arguments(deployment, workload_directory))
         assert process.returncode == 0, process.stdout + process.stderr
-        assert "File exists" in run_checker("run", *inputs, *options).stderr
+        assert "File exists" in run_checker(*list_run_arguments(deployment, workload_directory)).stderr
     return deployment.record_path
 
 
@@ -174,6 +183,15 @@ def editor(request, tmp_path):
 def get_bus_rows(estimate, bus_ids):
     buses = estimate["buses"]
     return {bus_id: {name: buses[name][buses["id"].index(bus_id)] for name in VALUE_COLUMNS} for bus_id in bus_ids}
+
+
+def test_cluster_under_field_conditions_passes(gridse_binary, run_gridse, tmp_path):
+    workload, options = tmp_path / "workload", ("--conditions=field", "--snapshots=12", "--switch-every=2")
+    run_gridse("generate", *SMALL_PRESET, *options, "--output", workload)
+    with start_deployment(gridse_binary, workload, tmp_path / "deployment") as deployment:
+        process = run_checker(*list_run_arguments(deployment, workload))
+    assert process.returncode == 0, process.stdout + process.stderr
+    assert "limits of an inexact model" in process.stdout
 
 
 def test_recomputed_values_are_accepted(editor, case):

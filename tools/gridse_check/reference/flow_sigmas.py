@@ -10,6 +10,7 @@ from scipy.sparse.linalg import splu
 
 from gridse_check.reference.arrays import FloatArray
 from gridse_check.reference.error_model import ErrorModel
+from gridse_check.reference.feeder_trees import FeederTree, build_feeder_trees
 from gridse_check.reference.network import Network, Terms, stack_terms
 from gridse_check.reference.rows import Origin, Quantity, Row
 
@@ -37,55 +38,36 @@ class _StartSweep:
                 for branch, _ in network.list_branch_signs(real.bus, real.terms):
                     self._readings[branch].append((real.bus, variance))
 
-    def _get_far_bus(self, branch: int, bus: int) -> int:
-        return sum(self._network.closed_branches[branch].buses) - bus
-
-    def _find_tree(self, buses: set[int], roots: list[int]) -> set[int]:
-        tree, visited = set(), set()
-        for root in [*roots, *sorted(buses)]:
-            queue = [] if root in visited else [root]
-            visited.add(root)
-            for bus in queue:
-                for branch, _ in self._signs[bus]:
-                    if (far_bus := self._get_far_bus(branch, bus)) in buses and far_bus not in visited:
-                        visited.add(far_bus)
-                        queue.append(far_bus)
-                        tree.add(branch)
-        return tree
-
-    def compute_feeder_sigmas(self, feeder_id: int | None, buses: set[int]) -> dict[int, float]:
-        """A feeder has the ID of its head branch. The tree of one without a head starts at its source."""
-        ends = {branch: bus for bus in buses for branch, _ in self._signs[bus]}
-        heads = [branch for branch in ends if self._network.closed_branches[branch].branch.id == feeder_id]
-        sources = [bus for bus in buses if self._network.source_buses.get(bus) == bus]
-        tree = self._find_tree(buses, [ends[branch] for branch in heads] + sources).union(heads)
-        rows: list[Terms] = []
-        for bus in buses:
+    def compute_tree_sigmas(self, tree: FeederTree) -> dict[int, float]:
+        branches, sigmas = tree.branches | tree.heads | tree.ties, {}
+        rows: list[Terms] = [[(tie, 1 / (TIE_SIGMA * self.capacities[tie]))] for tie in tree.ties]
+        for bus in tree.buses:
             variance = self._bus_variances.get(bus, math.inf)
-            variance += sum((TIE_SIGMA * self.capacities[item]) ** 2 for item, _ in self._signs[bus] if item not in tree)
-            rows.append([(branch, sign / math.sqrt(variance)) for branch, sign in self._signs[bus] if branch in tree])
-        for branch in tree:
-            variances = [variance for bus, variance in self._readings[branch] if bus in buses or branch in heads]
+            for branch, _ in self._signs[bus]:
+                if branch not in branches:
+                    sigmas[branch] = 0.0
+                    variance += (TIE_SIGMA * self.capacities[branch]) ** 2
+            rows.append([(item, sign / math.sqrt(variance)) for item, sign in self._signs[bus] if item in branches])
+        for branch in branches:
+            variances = [
+                variance for bus, variance in self._readings[branch] if bus in tree.buses or branch in tree.heads
+            ]
             rows.append([(branch, min(variances, default=math.inf) ** -0.5)])
-        sigmas = dict.fromkeys(ends, 0.0)
-        if branches := sorted(tree):
-            matrix = stack_terms(rows, len(self.capacities))[:, branches].real
-            information = sparse.csc_array(matrix.T @ matrix + sparse.diags_array(self.capacities[branches] ** -2))
-            covariance = splu(information).solve(np.eye(len(branches)))
-            sigmas.update(zip(branches, np.sqrt(abs(covariance.diagonal())), strict=True))
+        if columns := sorted(branches):
+            matrix = stack_terms(rows, len(self.capacities))[:, columns].real
+            information = sparse.csc_array(matrix.T @ matrix + sparse.diags_array(self.capacities[columns] ** -2))
+            covariance = splu(information).solve(np.eye(len(columns)))
+            sigmas.update(zip(columns, np.sqrt(abs(covariance.diagonal())), strict=True))
         return sigmas
 
 
 def compute_flow_sigmas(network: Network, rows: list[Row], model: ErrorModel) -> FloatArray:
-    """Returns one value per closed branch: 0 for a tie."""
-    sigmas = np.zeros(len(network.closed_branches))
+    """Returns one value per closed branch: the smaller one if the branch joins two feeders."""
     if not model.tolerances.impedance:
-        return sigmas
-    sweep, buses_by_feeder = _StartSweep(network, rows), defaultdict(set)
-    for node_id, bus in network.bus_by_node.items():
-        if network.is_energized[bus] and node_id not in model.stale_node_ids:
-            buses_by_feeder[model.feeder_by_node.get(node_id)].add(bus)
-    for feeder_id, buses in buses_by_feeder.items():
-        for branch, sigma in sweep.compute_feeder_sigmas(feeder_id, buses).items():
-            sigmas[branch] = max(sigmas[branch], sigma)
-    return np.minimum(sigmas, MAX_SIGMA * sweep.capacities)
+        return np.zeros(len(network.closed_branches))
+    sweep = _StartSweep(network, rows)
+    sigmas = MAX_SIGMA * sweep.capacities
+    for tree in build_feeder_trees(network, model):
+        for branch, sigma in sweep.compute_tree_sigmas(tree).items():
+            sigmas[branch] = min(sigmas[branch], sigma)
+    return sigmas

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from gridse_check.reference.branches import UNRATED_CAPACITY_A, BranchKind, get_base_current
 from gridse_check.reference.error_model import ErrorModel
+from gridse_check.reference.feeder_trees import build_feeder_trees
 from gridse_check.reference.network import Appliance, Network, label_components
 from gridse_check.reference.readings import ComplexReading, Scalar, average_readings
 
@@ -86,11 +87,10 @@ def _add_fault_variance(reading: ComplexReading, prior: Prior, fault_probability
 
 
 def _label_sections(network: Network, model: ErrorModel) -> list[int]:
-    edges = (
-        buses
-        for branch, buses, *_ in network.closed_branches
-        if branch.kind != BranchKind.TRANSFORMER and len(set(map(model.feeder_by_node.get, branch.nodes))) == 1
+    branches = (
+        network.closed_branches[index] for tree in build_feeder_trees(network, model) for index in tree.branches
     )
+    edges = (closed.buses for closed in branches if closed.branch.kind != BranchKind.TRANSFORMER)
     return list(label_components(edges, network.bus_count))
 
 

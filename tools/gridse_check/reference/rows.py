@@ -20,6 +20,7 @@ FIXED_VOLTAGE_SIGMA_PU = 1e-10
 # Fractions of the capacity.
 MIN_BUS_SIGMA = 1e-5
 MIN_BRANCH_SIGMA = 1e-4
+STALE_FLOW_SIGMA = 0.25
 
 
 class Quantity(IntEnum):
@@ -157,7 +158,7 @@ class RowBuilder:
             yield from _split_reading(Origin.BRANCH, Quantity.LINEAR, buses[1], terms, floor)
             for bus, current in zip(buses, end_currents, strict=True):
                 if self._model.has_priors and not self.is_live[bus]:
-                    prior = _create_zero(branch.capacity)
+                    prior = _create_zero(STALE_FLOW_SIGMA * branch.capacity)
                     yield from _split_reading(Origin.STALE_ZONE, Quantity.POWER, bus, current, prior)
 
     def build_rows(self) -> list[Row]:

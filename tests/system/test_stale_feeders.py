@@ -1,0 +1,70 @@
+"""With any feeders stale, each published sigma is within 10% of that of a dense solve of the remaining rows."""
+
+import itertools
+
+import numpy as np
+import pytest
+from scipy import linalg
+
+from gridse_check.comparison import select_limits
+from gridse_check.reference.error_model import NO_FAULTS, STARTING_TOLERANCES
+
+MAX_RELATIVE_ERROR = 0.1
+EXACT_ROW_VARIANCE = 1e-24
+
+
+def compute_dense_sigmas(reference):
+    """Returns the sigma of each node's magnitude by QR of the whitened Jacobian, or NaN without rows."""
+    problem, solution = reference.problem, reference.solution
+    jacobian, root = problem.compute_jacobian(solution.state).toarray(), problem.compute_covariance_root(*solution)
+    covariance = (root @ root.T).toarray() + EXACT_ROW_VARIANCE * np.eye(len(jacobian))
+    has_rows = jacobian.any(axis=0)
+    whitened = linalg.solve_triangular(linalg.cholesky(covariance), jacobian[:, has_rows], trans="T")
+    inverse_factor = linalg.solve_triangular(np.linalg.qr(whitened, mode="r"), np.eye(has_rows.sum()))
+    sigmas = np.full(len(has_rows), np.nan)
+    sigmas[has_rows] = np.linalg.norm(inverse_factor, axis=1)
+    return sigmas[problem.network.node_buses]
+
+
+def assert_matches_dense_solve(case, network, stale_feeder_ids):
+    """Returns the number of published sigmas."""
+    options = [f"--stale-feeder={feeder_id}" for feeder_id in stale_feeder_ids]
+    comparison = case.estimate_network(network, *options).compare_with_reference(network)
+    assert comparison.find_disagreements(select_limits(comparison.reference.model.tolerances)) == {}, options
+    nodes = np.flatnonzero(comparison.published.sigmas > 0)
+    if len(nodes):
+        expected = compute_dense_sigmas(comparison.reference)[nodes]
+        np.testing.assert_allclose(comparison.sigmas[nodes], expected, rtol=1e-6)
+        np.testing.assert_allclose(
+            comparison.published.sigmas[nodes], expected, MAX_RELATIVE_ERROR, err_msg=str(options)
+        )
+    return len(nodes)
+
+
+def generate_last_snapshot(case, *options):
+    """Returns its network and feeder IDs, and fixes the tolerances that gridse used for it."""
+    case.generate_files("--seed=1", *options)
+    *_, snapshot = case.iterate_generated_snapshots()
+    report = case.estimate_files()[-1].report
+    case.tolerances = report["tolerances"]
+    return snapshot.dataset, {zone["feeder_id"] for zone in report["zones"]}
+
+
+@pytest.mark.parametrize("tolerances", [NO_FAULTS, STARTING_TOLERANCES], ids=["exact", "starting"])
+def test_every_subset_of_stale_feeders(case, tolerances):
+    case.tolerances = tolerances._asdict()
+    network, feeder_ids = generate_last_snapshot(case, "--scale=0.005", "--snapshots=1")
+    assert len(feeder_ids) >= 5
+
+    for count in range(len(feeder_ids)):
+        for stale_feeder_ids in itertools.combinations(feeder_ids, count):
+            assert_matches_dense_solve(case, network, stale_feeder_ids)
+
+
+@pytest.mark.parametrize("tolerances", [{}, STARTING_TOLERANCES._asdict()], ids=["learned", "starting"])
+def test_feeder_whose_substation_and_neighbors_are_stale(case, tolerances):
+    """Its border has a nearly free angle, for which release 0.1.0 published up to 34 times the true sigma."""
+    case.tolerances = tolerances
+    network, feeder_ids = generate_last_snapshot(case, "--scale=0.02", "--switch-every=2", "--snapshots=47")
+
+    assert assert_matches_dense_solve(case, network, feeder_ids - {127408921, 950552033}) > 100
