@@ -49,12 +49,13 @@ class Report:
 
 
 def list_switches(network_file: Path) -> list[list[Switch]]:
-    """Return the switches of each kind of SWITCH_WEIGHTS."""
+    """Return the closed switches of each kind of SWITCH_WEIGHTS."""
     network = json.loads(network_file.read_text())
     lines, transformers = (
         [dict(zip(network["attributes"][component], row, strict=True)) for row in network["data"][component]]
         for component in ("line", "transformer")
     )
+    lines = [line for line in lines if line["from_status"]]
     substations = collections.defaultdict(list)
     highest_voltage = max(transformer["u1"] for transformer in transformers)
     for transformer in transformers:
