@@ -11,8 +11,9 @@ namespace {
 
 // With one, a read would often wait for two barriers in a row.
 constexpr int kPendingBarrierLimit = 3;
-// etcd limits a range only by count, so each range is sized by the largest record of the previous one. A record has at
-// most 500 kB, which bounds the first range to 2 MB, and one that meets large records after small ones to 16 MB.
+// etcd limits a range only by count, so each range is sized by the largest record of the previous one. A record of
+// format 1 has up to 500 kB, which bounds the first range to 2 MB, and one that meets large records after small ones to
+// 16 MB.
 constexpr std::size_t kFirstRangeCount = 4;
 constexpr std::size_t kMaxRangeCount = 32;
 
@@ -205,6 +206,36 @@ void LogReader::read_commits(SnapshotId first_snapshot_id, std::size_t limit,
 void LogReader::read_topologies(TopologyVersion first_version, std::size_t limit,
                                 const EntriesCallback<TopologyRecord>& callback) {
   read_entries<TopologyRecord>(environment_, blobs_, kTopologyLog, first_version, limit, callback);
+}
+
+void LogReader::load_updates(std::vector<TopologyRecord> records,
+                             const std::function<void(std::vector<TopologyRecord>)>& callback) {
+  std::vector<BlobReference> references;
+  auto page_end = records.begin();
+  for (std::size_t byte_count = 0; page_end != records.end() && byte_count < kLogPageBytes; ++page_end) {
+    if (page_end->has_update_blob()) {
+      references.push_back(page_end->update_blob());
+      byte_count += page_end->update_blob_size();
+    }
+  }
+  records.erase(page_end, records.end());
+  if (references.empty()) {
+    callback(std::move(records));
+    return;
+  }
+  auto set_updates = [records = std::move(records),
+                      callback](std::vector<std::optional<std::string>> contents) mutable {
+    if (!std::ranges::all_of(contents, &std::optional<std::string>::has_value)) {
+      records.clear();
+    }
+    for (auto content = contents.begin(); TopologyRecord & record : records) {
+      if (record.has_update_blob()) {
+        record.set_update_json(std::move(**content++));
+      }
+    }
+    callback(std::move(records));
+  };
+  blobs_.get_blobs(std::move(references), kForegroundTransferTimeout, std::move(set_updates));
 }
 
 }  // namespace gridse::protocol

@@ -84,6 +84,10 @@ class LogReader {
   void read_commits(SnapshotId first_snapshot_id, std::size_t limit, const EntriesCallback<CommitRecord>& callback);
   void read_topologies(TopologyVersion first_version, std::size_t limit,
                        const EntriesCallback<TopologyRecord>& callback);
+  // Sets update_json in each of `records` that has an update_blob, and drops those beyond kLogPageBytes of such blobs.
+  // Passes none if the stores did not answer. The callback runs inside the call if there is nothing to read.
+  void load_updates(std::vector<TopologyRecord> records,
+                    const std::function<void(std::vector<TopologyRecord>)>& callback);
 
  private:
   void start_barrier();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/digest.h"
 #include "protocol/cluster_clock.h"
 #include "protocol/messages.pb.h"
 #include "protocol/record_codec.h"
@@ -76,7 +77,10 @@ void extend_range(SnapshotRange& range, const SnapshotRange& addition) {
 }
 
 bool is_record_of_request(const TopologyRecord& record, const TopologyRequest& request) {
-  return record.request_id() == request.request_id() && record.update_json() == request.update_json() &&
+  const bool has_same_update = record.has_update_blob()
+                                   ? record.update_blob().digest() == compute_digest(request.update_json())
+                                   : record.update_json() == request.update_json();
+  return record.request_id() == request.request_id() && has_same_update &&
          (is_activation(record) ? record.network_digest() : "") == request.network_digest();
 }
 
@@ -92,6 +96,8 @@ TopologyRecord make_next_record(const TopologyRecord& previous, const TopologyRe
   if (request.has_tolerances()) {
     set_tolerances(request.tolerances(), record.version(), record);
   }
+  record.clear_update_blob();
+  record.clear_update_blob_size();
   record.set_recorded_time_ms(time_ms);
   record.clear_effective_time_ms();
   if (request.has_effective_time_ms()) {

@@ -27,6 +27,7 @@ Context::Context(std::uint64_t seed, bool traces_messages)
   cluster.set_network(models.front().json, {scenario.zone_size, scenario.area_size});
   cluster.coordinator_options.archive_record_count = scenario.archive_record_count;
   cluster.coordinator_options.plan_renewal_snapshot_count = static_cast<int>(scenario.archive_record_count);
+  cluster.coordinator_options.inline_update_byte_limit = scenario.inline_update_byte_limit;
 
   // Erratic CPU times make the coordinators move feeders.
   cluster.worker_options.read_thread_cpu_time = [stream = random.split_stream(), time = Duration(0)]() mutable {

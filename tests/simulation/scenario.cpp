@@ -114,6 +114,8 @@ Scenario draw_scenario(Random random) {
   if (random.draw_bernoulli(0.25)) {
     scenario.dead_stream_return_ms = random.draw_choice({scenario.fault_end_ms, scenario.last_snapshot_id + 1});
   }
+  // An update of two lines exceeds 60 bytes.
+  scenario.inline_update_byte_limit = random.draw_choice({60, 4096, 4096});
   return scenario;
 }
 

@@ -32,6 +32,7 @@ struct Scenario {
   std::string faulty_machine;
   // Also the renewal interval of plans.
   std::size_t archive_record_count = 0;
+  std::size_t inline_update_byte_limit = 0;
   Index zone_size = 0;
   Index area_size = 0;
   // Upper bounds without a fault: on the duration of one message or task, and on the error of a clock.

@@ -23,6 +23,8 @@ struct CoordinatorOptions {
   std::size_t archive_record_count = 256;
   // The renewal interval of LayoutPublisher, in periods.
   int plan_renewal_snapshot_count = 300;
+  // A larger update is stored in TopologyRecord.update_blob.
+  std::size_t inline_update_byte_limit = 4096;
 };
 
 std::unique_ptr<Role> make_coordinator(Environment& environment, const ClusterDescription& cluster,

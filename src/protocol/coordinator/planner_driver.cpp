@@ -60,8 +60,11 @@ void PlannerDriver::read_next_versions() {
     has_read_next_model_ = std::erase_if(records, has_other_model) > 0;
     read_records_ = std::move(records);
   };
+  const auto load_updates = [this, keep_records](std::vector<TopologyRecord> records) {
+    context_.view.get_log_reader().load_updates(std::move(records), scope_.guard_callback(keep_records));
+  };
   context_.view.read_versions(last_version_ + 1, context_.view.get_topology_version(),
-                              scope_.guard_callback(keep_records));
+                              scope_.guard_callback(load_updates));
 }
 
 void PlannerDriver::add_read_versions() {

@@ -37,10 +37,10 @@ class PlannerDriver {
     is_task_running_ = true;
     run_task(
         context_.environment, [planner = planner_, task = std::move(task)] { return task(*planner); },
-        [this, completion = std::move(completion)](auto result) {
+        [this, completion = std::move(completion)](auto&& result) {
           is_task_running_ = false;
           context_.trigger.schedule_run();
-          completion(std::move(result));
+          completion(std::forward<decltype(result)>(result));
         });
   }
   // The driver must not be destroyed while this holds.

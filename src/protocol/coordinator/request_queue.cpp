@@ -14,6 +14,7 @@ TopologyReply make_reply(const TopologyRecord& record, const TopologyRequest& re
   TopologyReply reply;
   if (is_record_of_request(record, request)) {
     *reply.mutable_record() = record;
+    reply.mutable_record()->set_update_json(request.update_json());
   } else {
     reply.set_conflict_reason(fmt::format("request_id \"{}\" already created topology version {} with a different {}",
                                           record.request_id(), record.version(),

@@ -217,7 +217,37 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
     }
     set_activated_model(*proposal_, records.front());
   }
-  append_versions(std::move(records));
+  if (move_updates_to_blobs(records)) {
+    append_versions(std::move(records));
+  }
+}
+
+bool TopologyWriter::move_updates_to_blobs(std::vector<TopologyRecord>& records) {
+  std::vector<Blob> new_blobs;
+  std::map<Digest, BlobReference> references;
+  for (TopologyRecord& record : records) {
+    if (record.update_json().size() <= options_.inline_update_byte_limit) {
+      continue;
+    }
+    record.set_update_blob_size(record.update_json().size());
+    Blob blob = make_blob(std::exchange(*record.mutable_update_json(), {}), kPermanentSnapshotId,
+                          select_nodes(context_.stores, record.update_blob_size(), kCopyCount));
+    const auto stored = stored_updates_.find(blob.reference().digest());
+    *record.mutable_update_blob() =
+        stored != stored_updates_.end() ? stored->second : new_blobs.emplace_back(std::move(blob)).reference();
+    references[record.update_blob().digest()] = record.update_blob();
+  }
+  if (new_blobs.empty()) {
+    return true;
+  }
+  is_step_in_flight_ = true;
+  context_.blobs.put_blobs(std::move(new_blobs), kModelTransferTimeout, [this, references](bool is_durable) {
+    if (is_durable) {
+      stored_updates_ = references;
+    }
+    finish_step(Duration(0));
+  });
+  return false;
 }
 
 std::vector<const TopologyRequest*> TopologyWriter::select_requests(const TopologyRecord& head) {

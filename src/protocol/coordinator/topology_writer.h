@@ -45,6 +45,8 @@ class TopologyWriter {
   void serve_requests(const TopologyRecord& head, const CommitRecord& commit_head);
   // Returns the requests for the next append: one activation, or valid changes. Refuses the invalid ones among them.
   std::vector<const TopologyRequest*> select_requests(const TopologyRecord& head);
+  // Replaces each large update by its blob. Returns false, and starts to store them, unless all are durable.
+  bool move_updates_to_blobs(std::vector<TopologyRecord>& records);
   void plan_activation(const TopologyRequest& request, const TopologyRecord& head);
   // The last of `blobs`, if any, is the LayoutIndex.
   void store_proposal(TopologyRecord record, std::vector<Blob> blobs);
@@ -70,6 +72,8 @@ class TopologyWriter {
   // The fields that describe the model of the next version, if that is the initial one or an activation. Its blobs are
   // durable.
   std::optional<TopologyRecord> proposal_;
+  // The update blobs that were made durable last, by digest.
+  std::map<Digest, BlobReference> stored_updates_;
   bool is_step_in_flight_ = false;
   bool is_indexing_ = false;
   bool is_reading_repeated_requests_ = false;

@@ -43,6 +43,18 @@ LogReader::EntriesCallback<Record> forward_records(const Future<std::vector<Reco
   };
 }
 
+Future<std::vector<TopologyRecord>> load_updates(LogReader& log_reader, const std::vector<TopologyRecord>& records) {
+  Future<std::vector<TopologyRecord>> future;
+  log_reader.load_updates(records, [future](std::vector<TopologyRecord> loaded) {
+    if (loaded.empty()) {
+      future.set_error(std::make_exception_ptr(UnavailableError("the stores did not return a topology change")));
+    } else {
+      future.set_result(std::move(loaded));
+    }
+  });
+  return future;
+}
+
 // Appends the versions from `first_version` to `last_version` to `records`, which have `byte_count` bytes.
 Future<std::monostate> append_topologies(LogReader& log_reader, TopologyVersion first_version,
                                          TopologyVersion last_version, std::size_t byte_count,
@@ -53,12 +65,13 @@ Future<std::monostate> append_topologies(LogReader& log_reader, TopologyVersion 
   const Future<std::vector<TopologyRecord>> page;
   log_reader.read_topologies(first_version, std::min<std::size_t>(last_version - first_version + 1, kRecordsPerRead),
                              forward_records(page));
-  return page.then([&log_reader, last_version, byte_count, records](const std::vector<TopologyRecord>& versions) {
-    const std::size_t new_byte_count = std::transform_reduce(versions.begin(), versions.end(), byte_count, std::plus(),
-                                                             std::mem_fn(&TopologyRecord::ByteSizeLong));
-    records->insert(records->end(), versions.begin(), versions.end());
-    return append_topologies(log_reader, versions.back().version() + 1, last_version, new_byte_count, records);
-  });
+  return page.then(std::bind_front(load_updates, std::ref(log_reader)))
+      .then([&log_reader, last_version, byte_count, records](const std::vector<TopologyRecord>& versions) {
+        const std::size_t new_byte_count = std::transform_reduce(
+            versions.begin(), versions.end(), byte_count, std::plus(), std::mem_fn(&TopologyRecord::ByteSizeLong));
+        records->insert(records->end(), versions.begin(), versions.end());
+        return append_topologies(log_reader, versions.back().version() + 1, last_version, new_byte_count, records);
+      });
 }
 
 }  // namespace
@@ -130,7 +143,7 @@ Future<TopologyRecord> LogFollower::read_topology(std::optional<TopologyVersion>
     }
     const TopologyRecord& newest = heads.topology->record;
     if (!version || version == newest.version()) {
-      return Future(newest);
+      return load_updates(log_reader_, {newest}).then([](const auto& records) { return records.front(); });
     }
     if (version < kInitialTopologyVersion || version > newest.version()) {
       throw NotFoundError(fmt::format("topology version {} does not exist; the versions are {} to {}", *version,

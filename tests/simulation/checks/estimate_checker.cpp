@@ -62,6 +62,9 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
   for (const auto* chunks : {&model.network_chunks(), &model.planner_chunks()}) {
     std::ranges::for_each(*chunks, std::bind_front(&AcknowledgedBlobs::add_blob, &blobs_));
   }
+  if (record.has_update_blob()) {
+    blobs_.add_blob(record.update_blob());
+  }
   if (record.has_checkpoint()) {
     blobs_.add_blob(record.checkpoint());
   }

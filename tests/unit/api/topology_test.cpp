@@ -8,6 +8,7 @@ struct TopologyRouteTest : testing::Test, ServiceCluster {
     cluster.retention = 2 * cluster.period;
     coordinator_options.plan_renewal_snapshot_count = 2;
     coordinator_options.archive_record_count = 2;
+    coordinator_options.inline_update_byte_limit = 0;
     start_services(network.get_network());
   }
 

@@ -112,7 +112,9 @@ grid::Network ClusterTest::read_network(TopologyVersion version) {
   grid::Network current = network.get_network();
   const grid::ElementIndex index(current);
   for (TopologyVersion next = kInitialTopologyVersion + 1; next <= version; ++next) {
-    if (const std::string update_json = read_topology(next).update_json(); !update_json.empty()) {
+    const TopologyRecord record = read_topology(next);
+    const std::string update_json = record.has_update_blob() ? read_blob(record.update_blob()) : record.update_json();
+    if (!update_json.empty()) {
       grid::apply_topology_change(grid::parse_topology_change(update_json, current, index), index, current);
     }
   }

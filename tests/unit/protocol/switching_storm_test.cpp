@@ -127,7 +127,23 @@ TEST_F(SwitchingStormTest, IdleClusterRenewsNoPlanUntilFramesReturn) {
   EXPECT_GE(get_expiry_id(outcome.manifest.layout()), outcome.record.snapshot_id());
 }
 
-TEST_F(SwitchingStormTest, LargeChangesAreArchivedAndReadInBoundedPages) {
+TEST_F(SwitchingStormTest, LargeUpdatesBypassEtcdAndSurviveARestart) {
+  start_cluster();
+  const std::string update = make_tie_update(true) + std::string(469'000, ' ');
+  EXPECT_EQ(change_topology({"a", std::nullopt, update}).record.update_json(), update);
+  for (const auto& [key, entry] : simulation.get_key_value_store().get_entries()) {
+    EXPECT_LT(entry.value.size(), coordinator_options.inline_update_byte_limit) << key;
+  }
+  start_cluster();
+  EXPECT_EQ(change_topology({"a", std::nullopt, update}).record.version(), 2);
+  EXPECT_EQ(change_topology({"a", std::nullopt, update + ' '}).status, IngestStatus::kConflict);
+  submit_load_change(Duration(0));
+  expect_complete_estimate(run_snapshot());
+}
+
+// Release 0.1.0 wrote such records.
+TEST_F(SwitchingStormTest, LargeRecordsAreArchivedAndReadInBoundedPages) {
+  coordinator_options.inline_update_byte_limit = 500'000;
   start_cluster();
   std::size_t largest_read_count = 0;
   simulation.get_fault_model().get_transaction_delays = [&](auto&&, const Transaction& transaction) {
