@@ -4,8 +4,7 @@
 // does this; the first layout of a version stands while its blobs are available.
 //
 // New plans expire with a snapshot that is one to two renewal intervals ahead, and no later snapshot may use them.
-// Those that are still in use half an interval before that are stored again. So a plan outlives the last estimate that
-// uses it by at most 2.5 intervals (journal/switching-storms.md).
+// Those that are still in use half an interval before that are stored again (journal/switching-storms.md).
 
 #include "protocol/coordinator/planner_driver.h"
 

@@ -2,8 +2,7 @@
 
 // Appends topology versions: the initial one, then one per request. One append takes all pending changes. They are
 // validated, but not planned: LayoutPublisher plans the versions that snapshots use. An activation is appended alone,
-// once its plans are durable. Every coordinator works on every request; one wins, and the others answer from its
-// record.
+// once its plans are durable. Every coordinator works on every request; one wins, and all answer from its record.
 //
 // Changes are appended in order of arrival. They overtake the activation of a model that is still loading.
 

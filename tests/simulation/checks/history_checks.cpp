@@ -7,7 +7,7 @@
 namespace gridse::simulation {
 namespace {
 
-// The longest wait while all frames are punctual.
+// The longest wait while all frames are punctual, once the snapshot's topology version exists.
 constexpr Duration kMaximumWait{750};
 // Otherwise a subscriber must hold the estimate this long after the commit cutoff: 1.5 s at the default period.
 constexpr Duration kDeliveryTime{100};
@@ -63,7 +63,6 @@ bool may_wait_for_stream(const Scenario& scenario, const History& history, Snaps
 
 void check_hit(std::string_view property, const Scenario& scenario, const History& history, SnapshotId snapshot_id,
                bool may_wait) {
-  const Duration maximum_wait = may_wait ? scenario.cluster.cutoffs.commit + kDeliveryTime : kMaximumWait;
   check_property(history.outcomes.contains(snapshot_id), property, "snapshot {} has no outcome", snapshot_id);
   const Outcome& outcome = history.outcomes.at(snapshot_id);
   check_property(outcome.estimate.has_value(), property, "snapshot {} is skipped: {}", snapshot_id,
@@ -76,6 +75,8 @@ void check_hit(std::string_view property, const Scenario& scenario, const Histor
         property, "snapshot {} lacks the punctual frame of {}", snapshot_id, stream);
   }
   check_property(outcome.delivery_time_ms.has_value(), property, "snapshot {} reached no subscriber", snapshot_id);
+  const Duration deadline = scenario.cluster.cutoffs.commit + kDeliveryTime;
+  const Duration maximum_wait = may_wait ? deadline : std::min(outcome.version_delay + kMaximumWait, deadline);
   check_property(*outcome.delivery_time_ms - snapshot_id <= maximum_wait.count(), property,
                  "snapshot {} has a wait of {} ms, expected at most {} ms", snapshot_id,
                  *outcome.delivery_time_ms - snapshot_id, maximum_wait.count());
