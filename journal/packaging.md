@@ -59,3 +59,6 @@ Python packages work with 3.13, and etcd 3.5 opened the fixture that 3.4 wrote. 
 In a `minbase` chroot of Debian 13, the package installed with `apt`, and its demo hit 11 of 11 snapshots. Within an hour of the first
 passing `./test.sh` there, a new file no longer compiled: GCC 14's headers include `<algorithm>` less often. CI builds on one release
 only, so build on the other before each release.
+
+At 8c22bec, in chroots of both releases, `./run.sh` hit 10 of 10 snapshots. `./test.sh` passed every unit test and 781 system tests on each,
+and failed the same 10 tests of the estimator, which was being rewritten.
