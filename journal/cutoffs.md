@@ -1,5 +1,7 @@
 # When to stop waiting
 
+The first sections describe release 0.1.0. [Three late cutoffs](#three-late-cutoffs) replaced that design.
+
 ## The problem
 
 The design gave each stage a fixed cutoff: frames 400 ms, zones 550, feeders 700, shards 850. With all four workers of
@@ -43,3 +45,41 @@ times published all zones and those slowed 25 times over a third. The cutoff now
 - **A silent stream is always waited for.** The design proposed to stop waiting after several snapshots. Then an estimate
   can commit before the returning stream's first frame arrives, and withhold buses that were measured. We pay a wait of
   400 ms while a stream is down, which is within the deadline. This was not built both ways.
+
+## Three late cutoffs
+
+**Problem.** The cutoffs above were counted forward from the snapshot's time, and moved only while frames kept coming. A gap
+between prompt phasor units and late meters ended the wait at 400 ms, with a second of the deadline unused. Early cutoffs
+gain nothing: complete inputs go on at once anyway.
+
+**Design** (`13333c7`). Count backward instead. The commit cutoff stays at 1,400 ms. The solve, the shards and the manifest get
+300 ms, and the last upward pass 150 ms, which gives 1,100 and 950 ms. The rules that moved the cutoffs for frames, pending
+streams and the factors' rate are gone.
+
+Hits of 8, in three alternating runs of a local cluster on a 6-core VM. The new build also has the new estimator.
+
+| Streams | 0.1.0 | Three cutoffs | Median wait with three cutoffs, ms |
+|---|---|---|---|
+| Meters 500 to 900 ms late | 1, 1, 1 | 8, 8, 8 | 1,028; 986; 1,022 |
+| All jitter from 100 to 900 ms | 6, 7, 5 | 8, 8, 8 | 990; 990; 987 |
+
+[docs/performance.md](../docs/performance.md#late-streams-and-failing-machines) has the long runs on separate machines.
+
+**Fixed or measured.** With fixed cutoffs, a cluster whose attempts take over 450 ms skips every snapshot that lacks a stream,
+and so never publishes the three estimates that would make the stream silent. With the adjustment switched off,
+`SlowClusterStopsWaitingInTimeAndWaitsAgainOnceItIsFast` fails. The measurement is in the commit record, because a
+slow coordinator with its own measurement would give up first, and win with the worse estimate. The shortest of three counts, so one fault
+moves nothing. This was not run on a large real cluster.
+
+**Wrong guesses.**
+
+| Guess | Evidence | Result |
+|---|---|---|
+| No cutoff needs to move for a restart | 1 of 4,000 simulator seeds of mode `single` then had stale zones (seed 200488) | A late start gets two resend intervals |
+| That extension needs no limit | Attempts started after 1,360 ms and were skipped (seeds 103227, 112319) | It ends one interval before the commit cutoff |
+| A second attempt should wait while shards arrive | A faulty worker's trickle of shards delayed it beyond the cutoff (seed 101255) | It waits only if it would have a stale zone |
+| The input cutoff can end the wait abruptly | One cluster saw the meters up to 985 ms late, apparently because its clocks led the replayer's by 60 ms. It had 494 hits in 500. Five misses came about when an incomplete attempt's delay ends, and the three that were read back lacked streams | Since `841de0e` no incomplete attempt starts during a burst. The repeated run had other VMs, so it does not isolate this change |
+
+**Left.** On three servers, two snapshots took 927 and 956 ms when a machine failed 144 and 207 ms after their time, which is just before the
+commit. A second round of etcd's election would explain that, but its log does not record elections. A switching storm defers the
+attempt beyond the freeze cutoff, and an election after that exceeds 750 ms too (simulator seed 535744 at `1cf669b`, 870 ms).

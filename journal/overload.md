@@ -199,3 +199,40 @@ the feeders now took 200 ms. The controller assumed that 150 ms of that was fixe
 admitted them, although they needed several seconds. Four skips followed each publication, indefinitely. At a heavier overload the
 sixteenth had been slow enough to hide this. After one failed recovery, the controller now subtracts only the measured delay of
 the frames.
+
+## One rule
+
+**Problem.** Once the cluster counted as overloaded, every skip shed more. A burst of switching restarted three snapshots, which looked like
+late progress, and an idle cluster withheld 94% of the network. The controller had five cases and a quartic term.
+
+**Design** (`13333c7`). Measure how long a snapshot's work was really in progress, since its last restart, and scale the admitted
+fraction by the time available over that. Plain additive increase was rejected on paper: it needs many snapshots to recover from 1/16, and this rule needs one.
+
+`benchmarks/overload.py --duty-cycle 0.1 --capacity 0.5 --snapshots 20` on VMs of 6 or 8 cores. Variants alternated within a VM; the last row had another VM.
+From `d394950` the estimator is the new one, which costs the workers more, so the same scale is a heavier overload.
+
+| Throttled | Code | Published of 20 | Of those, late | Bus values |
+|---|---|---|---|---|
+| Gateways | 0.1.0 | 20, 20, 20 | 2, 2, 2 | 15%, 21%, 10% |
+| | Without the delivery time (`13333c7`) | 20, 20 | 20, 20 | 29%, 46% |
+| | With it (`d394950`) | 19, 20, 20 | 5, 6, 7 | 24%, 23%, 15% |
+| | The same without withheld replies | 20, 20, 20 | 13, 19, 20 | 29%, 17%, 23% |
+| Workers | 0.1.0 | 16, 15, 15; on another VM 16, 12, 15 | 0 | 7% to 25% |
+| | `13333c7` | 13, 11 | 0 | 17%, 16% |
+| | `d394950` | 2, 0, 6 | 0 | 1%, 0%, 3% |
+| | An unfinished snapshot keeps the fraction (`681f983`) | 10, 12, 11 | 0 | 9%, 14%, 13% |
+
+With `--capacity 0.2` the last code published 15, 16 and 14. So the one rule is worse than the five cases under a real overload: it starts a snapshot
+later for gateways. In exchange, outages, late sources and switching do not start it. With the final rule, and in all but one of the other runs, the 4 snapshots
+from the second after the overload were hits.
+
+**Wrong guesses.**
+
+| Guess | Result |
+|---|---|
+| Reports at the coordinator show that workers are busy | Eight passes that share a core end together, after the cutoff. A simulation skipped 40 of 40 without shedding. Heartbeats now say so |
+| A busy worker counts for every open snapshot | With overlapping snapshots the shedding never ended (simulator seed 45). It names them (`be53a14`) |
+| No evidence of saturation means spare capacity | The third row of the workers. Presumably their heartbeats were late too |
+| A minimum increase of 0.01 | At a fraction of 0.25 it caused a skip every five to seven snapshots. It is now 2% |
+
+Coordinators at a duty cycle of 0.01 published nothing with either release, so the effect of cancelling solves was not measured.

@@ -1,0 +1,42 @@
+# Waiting for a stream that may be dead
+
+## Problem
+
+A utility always has a dead stream. In 0.1.0 one raised the median wait from 108 to 148 ms to 457 to 471 ms, and with the
+[later input cutoff](cutoffs.md#three-late-cutoffs) it would cost a second. But not waiting risks an estimate without a frame
+that would have been in time.
+
+## Options
+
+Local cluster on a 4-core VM, `benchmarks/main_job.sh --snapshots 15 --dead-streams Almora-F01-meters`, alternating runs. Both designs are
+`13333c7`; for the first, a temporary switch made `find_silent_streams` return nothing. It has no other code of its own.
+
+| Design | Median wait from the fourth snapshot, ms | Cost |
+|---|---|---|
+| Always wait | 1,007; 1,010 | No time is left for a slow election. With a failed worker the solve starts only at 1,100 ms |
+| **Silent after three estimates** | 145; 135; 166 | A returning stream can miss its first snapshot |
+
+The loss is one snapshot per outage, of readings that the estimates before it lacked as well. The count of three was not varied. A stream
+that sends only every fifth snapshot or less often is always silent when it does; it should send empty frames in between.
+Learning each stream's usual delay was not built: it would only shorten three waits per outage, which are hits anyway.
+
+## Who decides
+
+| Choice | Reason |
+|---|---|
+| The counts are in the manifest, not in a coordinator's memory | A coordinator that hears no gateway would find every stream silent, and publish first. The counts also survive a restart |
+| Not in the commit record | It is kept for ever, and a large network has hundreds of dead streams |
+| An attempt without a silent stream counts as complete | Otherwise it needs both twins' agreement, and one dead stream plus one dead machine waits until the factor cutoff |
+| Gateways announce frames that came too late | A stream that returns 600 ms late would otherwise never be heard, since each snapshot is decided at 150 ms |
+| Only frames before the input cutoff end the silence | A stream that is always 1.6 s late would cost a second for nothing |
+| Coordinators tell the workers in a factor request | Workers read no manifest. The request also replaced the special message for feeders without sensors |
+
+## Bugs that the simulator found
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 128322 | At a period of 200 ms, a timely frame always belonged to a snapshot before the newest estimate, so its stream stayed silent | Compare arrival times, not snapshot IDs |
+| 501457, 529139 | A model activation renumbers the streams, and erased the record of one that had just returned | Keep two models' arrivals (`1cf669b`) |
+
+A faulty coordinator that hears workers but no gateway can still keep a returned stream silent, as long as it commits first.
+The simulator exempts that case.
