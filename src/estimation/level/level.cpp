@@ -55,7 +55,10 @@ void reject_overruled_injection(const Problem& problem, const Posterior& posteri
   std::pair<double, Index> best{1, kNoIndex};
   for (Index index = 0; index < verdicts.size(); ++index) {
     const Row& row = problem.rows[index];
-    if (row.kind != RowKind::kInjection || row.is_deferred || row.is_checked || row.prior_odds == 0) continue;
+    if (row.kind != RowKind::kInjection) continue;
+    // Beside a prior, a reading that seems redundant may still decide a status.
+    if (row.is_rejected() || !row.is_delivered(0) || !row.is_delivered(1)) return;
+    if (row.is_deferred || row.is_checked || row.prior_odds == 0) continue;
     if (verdicts[index].is_used && verdicts[index].redundancy > 1)
       best = std::max(best, {compute_fault_odds(problem, row, predict(index)), index});
   }

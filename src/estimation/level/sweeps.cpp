@@ -132,6 +132,7 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
     problem.values = start_values;
     return;
   }
+  if (problem.settings.is_plain) return;
   // A power is a product, so its error is the square of that of the voltage level, here at two standard deviations.
   for (const Index root : partition->roots) {
     const double variance =
