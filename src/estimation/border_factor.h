@@ -73,7 +73,7 @@ struct Verdict {
   bool is_used = false;
   bool is_rejected = false;
   bool is_checked = false;
-  // A lower level rejected it, and a higher one found it good.
+  // A lower level rejected it, and a higher one did not agree.
   bool is_overruled = false;
   // The weighted squared residual, and its expected value. That is 0 if nothing checks the row.
   float cost = 0;

@@ -115,6 +115,9 @@ bool test_row(const Problem& problem, Row& row, const Prediction& prediction) {
           share * gain * ((gain * error * error) + (variance < row.fault_variance ? variance : row.fault_variance));
     }
   }
+  // A disputed flow has a fallback, which must go on bounding it.
+  if (row.is_flow() && row.is_rejected() && row.prior_odds > 1)
+    row.total_variance = row.variance + (row.fault_variance / 9);
   keep_doubt(row, error, covariance);
   const auto has_new_weight = old_variance > 2 * row.total_variance || row.total_variance > 100 * old_variance;
   return row.is_rejected() != was_rejected || (row.is_observation() && (has_new_weight[0] | has_new_weight[1]) != 0);

@@ -69,10 +69,13 @@ void reject_overruled_injection(const Problem& problem, const Posterior& posteri
   verdict.chi_square = static_cast<float>(compute_chi_square(problem.rows[best.second], predict(best.second)));
 }
 
-// Whether the level of `verdict` has kept the row, although it could have seen the error that this level suspects.
-bool is_confirmed(const Row& row, const Verdict& verdict) {
-  return !verdict.is_rejected &&
-         verdict.redundancy * sum_entries(row.suspected_error_squares / row.variance) > 2 * kSuspectChiSquare;
+// Whether the other side has kept a disputed flow although it could have seen the error, or cannot confirm a large
+// error. That is so for the two heads that a wrong tie joins on one busbar.
+bool is_overruled(const Row& row, const Verdict& verdict) {
+  if (verdict.is_rejected && verdict.chi_square > square(kVisibleSigmaCount)) return false;
+  return sum_entries(row.suspected_error_squares) > square(kVisibleSigmaCount * kVisibleFlow * row.capacity) ||
+         (!verdict.is_rejected &&
+          verdict.redundancy * sum_entries(row.suspected_error_squares / row.variance) > 2 * kSuspectChiSquare);
 }
 
 void count_contradictions(const Problem& problem, LevelSolution& solution) {
@@ -166,7 +169,7 @@ LevelSolution Level::solve(const Correction& correction) const {
       solution.verdicts.push_back(row.is_deferred ? *deferred++
                                                   : judge_row(problem_, row, posterior.rows[solution.verdicts.size()]));
       Verdict& verdict = solution.verdicts.back();
-      verdict.is_overruled |= row.is_disputed && is_confirmed(row, verdict);
+      verdict.is_overruled |= row.is_disputed && is_overruled(row, verdict);
     }
   });
   count_contradictions(problem_, solution);

@@ -21,8 +21,15 @@ void merge_variables(Problem& problem) {
   problem.values.resize(problem.variables.size());
 }
 
-// Both sides of a branch send its drop row and a boundary row. Where they meet, one drop row remains, with the variance
-// of the side that knows its flow better.
+// Keeps the variance of the side that knows the flow better, and a drop that either side has fixed.
+void merge_drop(const Row& row, Row& target, std::span<Term> terms) {
+  if (row.variance[0] < target.variance[0]) target.variance = row.variance;
+  if (to_complex(row.value) == Complex()) return;
+  target.fallback = target.value = row.value;
+  terms[target.first_term + 2].coefficient = 0;
+}
+
+// Both sides of a branch send its drop row and a boundary row. Where they meet, one drop row remains.
 void merge_rows(Problem& problem) {
   const auto get_current = [](const Child& child, const Row& row) {
     return child.variables[child.factor->terms[row.first_term + row.term_count - 1].variable];
@@ -42,8 +49,7 @@ void merge_rows(Problem& problem) {
     for (const Row& row : child.factor->rows) {
       const Index current = get_current(child, row);
       Index& index = child.rows.emplace_back(row.kind == RowKind::kDrop ? drop_rows[current] : kNoIndex);
-      if (index != kNoIndex && row.variance[0] < problem.rows[index].variance[0])
-        problem.rows[index].variance = row.variance;
+      if (index != kNoIndex) merge_drop(row, problem.rows[index], *terms);
       if (index != kNoIndex || (row.kind == RowKind::kBoundary && side_counts[current] > 1)) continue;
       index = problem.rows.size();
       if (row.kind == RowKind::kDrop) drop_rows[current] = index;
@@ -137,6 +143,23 @@ void join_fragments(Problem& problem) {
     problem.values[index] *= rotors[problem.variables[index].fragment];
 }
 
+// The rejection stands unless the other side confirms the reading. Until then the flow keeps this side's value. So does
+// the drop across its branch in any case, or a mismatch of the voltages would drive the current.
+void detach_disputed_flow(Row& flow, BorderFactor& factor) {
+  const auto get_terms = [&](const Row& row) {
+    return std::span(factor.terms).subspan(row.first_term, row.term_count);
+  };
+  flow.prior_odds = 2;
+  flow.fallback -= linearize_row(flow, get_terms(flow), factor.values).residual;
+  for (Row& row : factor.rows) {
+    const std::span<Term> terms = get_terms(row);
+    if (row.kind != RowKind::kDrop || terms[2].variable != get_terms(flow).back().variable) continue;
+    row.value -= to_vector(std::conj(factor.values[terms[0].variable]) * std::exchange(terms[2].coefficient, 0) *
+                           factor.values[terms[2].variable]);
+    row.fallback = row.value;
+  }
+}
+
 }  // namespace
 
 Problem stack_factors(std::span<const BorderFactor* const> factors) {
@@ -169,9 +192,10 @@ BorderFactor extract_border(const Problem& problem, std::span<const Index> varia
     Row& copy = factor.rows.emplace_back(row);
     copy.first_term = factor.terms.size();
     if (row.is_observation() && row.is_rejected()) copy.fault_variance += row.suspected_error_squares;
-    // The rejection stands unless the other side confirms the reading.
-    if (row.is_disputed) copy.prior_odds = 2;
     for (const Term& term : problem.get_terms(row)) factor.terms.emplace_back(term).variable = positions[term.variable];
+  }
+  for (Row& row : factor.rows) {
+    if (row.is_disputed) detach_disputed_flow(row, factor);
   }
   return factor;
 }
