@@ -33,10 +33,14 @@ located the rest.
 | 0.94 to 1.27 on clean input, and up to 2.6 with `tap_fault` 0.01 | A zone sees its tap through few voltages, and kept a variance for an ordinary residual | gridse: a dead band for checked taps. 0.996 to 1.001 |
 | 0.40 to 1.08 with `impedance` 0.12 alone | The reference summed injection variances from the leaves for `v`, and ignored flow readings | Reference: a lossless flow problem per feeder. 0.94 to 1.18 |
 | Up to 1.44 at the starting tolerances after the cap on `v` was doubled, but 1.005 with one zone per feeder | Two wrong guesses about ties came first. The feeder had no tie: gridse counted each branch between two zones as a loop | gridse: fixed. 0.97 to 1.07. At 40,000 buses under field conditions the median had been 1.20 |
-| 9 buses `estimated` instead of `magnitude_only` behind two rejected loads | gridse's rank analysis | gridse: fixed |
+| 9 buses `estimated` instead of `magnitude_only` behind two rejected loads | A marginally rejected load still counted in gridse's rank analysis: without that sensor, gridse agrees | gridse: one verdict for both |
 | 0.53 to 1.47 on random networks | The reference counted de-energized loads in the priors | Reference: fixed |
 | `magnitude_only` instead of `estimated` in 2 of 100 random networks | Under load, a global current fixes its bus's angle | Reference: a random coefficient for that angle. No status differs in 300 networks |
+| Up to 1.68 behind a head branch on random networks | gridse took `v` from the substation, to which the branch is a tie | gridse: the smaller `v` of both feeders. None of 800 networks misses 30% |
 | Up to 2.2 with stale feeders on a dense mesh of 200 buses, and 1.00 to 1.05 with `--converge` | The linearization point of one pass | gridse: the prior of a flow into a stale zone is a quarter of the capacity. 82 of 765 subsets missed 10% before, and 8 after |
+
+Over 5,100 subsets of stale feeders on ten new seeds, 39 still have a sigma that is off by 10 to 17%. In five of the six networks, the worst subset agrees
+once `tap_fault` is 0, so the cause is a zone's own doubt of a tap. In the sixth it agrees with `--converge`.
 
 ## Limits of the comparison
 

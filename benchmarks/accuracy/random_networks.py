@@ -64,7 +64,7 @@ def check_network(options: Options, seed: int) -> Counter[str]:
     true_magnitudes = np.abs(PowerFlow(network).node_voltages)
     modes = MODES + PLAIN_WLS_MODES * is_well_determined(network)
     with create_case(options) as case:
-        for mode, zone_size in ((mode, size) for mode in modes for size in mode.zone_sizes):
+        for mode, zone_size in ((item, size) for item in modes for size in item.zone_sizes):
             case.tolerances = mode.tolerances._asdict()
             estimate = case.estimate_network(network, f"--zone-size={zone_size}", *mode.arguments)
             violations = estimate.compare_with_reference(network).find_disagreements(mode.limits)

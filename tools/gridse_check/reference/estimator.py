@@ -14,6 +14,9 @@ from gridse_check.reference.problem import Problem
 from gridse_check.reference.solver import AugmentedSystem, solve_problem
 
 SIGMA_SAMPLE_COUNT = 64
+# A covariance that depends on the state makes the convergence linear.
+STEP_TOLERANCE_PU = 1e-7
+PLAIN_WLS_STEP_TOLERANCE_PU = 1e-9
 
 
 class ReferenceEstimate:
@@ -22,7 +25,9 @@ class ReferenceEstimate:
     def __init__(self, dataset: Dataset, network: Network, model: ErrorModel) -> None:
         self._dataset, self.model, self._buses = dataset, model, network.node_buses
         self.problem = Problem(dataset, network, model)
-        self.solution = solve_problem(self.problem)
+        self.solution = solve_problem(
+            self.problem, STEP_TOLERANCE_PU if model.has_priors else PLAIN_WLS_STEP_TOLERANCE_PU
+        )
         self.voltages: ComplexArray = self.solution.state[self._buses] * network.is_energized[self._buses]
         self.sigma_limit = SIGMA_LIMIT_PU if model.has_priors else PLAIN_WLS_SIGMA_LIMIT_PU
 

@@ -20,7 +20,6 @@ STEP_DAMPING = 1.0
 COVARIANCE_DAMPING = 1e-6
 MAX_ITERATIONS = 50
 MAX_DEVIATION_PU = 0.7
-STEP_TOLERANCE_PU = 1e-9
 FAULT_SWEEP_COUNT = 3
 CHECKED_TAP_SIGMAS = 4
 IGNORED_PROBABILITY = 0.05
@@ -102,7 +101,7 @@ class AugmentedSystem:
         return np.sqrt(np.mean(self._factorization.solve(noise)[self._row_count :] ** 2, axis=1))
 
 
-def solve_problem(problem: Problem) -> Solution:
+def solve_problem(problem: Problem, step_tolerance_pu: float) -> Solution:
     """The voltage of an unobservable or de-energized bus is arbitrary."""
     point, buses = Solution(problem.flat_start, problem.equipment_errors.fault_odds), slice(problem.network.bus_count)
     # Residuals show faults only after two steps have removed the error of the flat start.
@@ -115,6 +114,6 @@ def solve_problem(problem: Problem) -> Solution:
             raise ConvergenceError(f"a voltage is more than {MAX_DEVIATION_PU} pu from the flat start")
         variances = system.compute_fault_variances() if iteration in fault_sweeps else point.fault_variances
         point = Solution(state, variances)
-        if step < STEP_TOLERANCE_PU and iteration >= fault_sweeps.stop:
+        if step < step_tolerance_pu and iteration >= fault_sweeps.stop:
             return point
     raise ConvergenceError(f"the step is {step:.1e} pu after {MAX_ITERATIONS} iterations")
