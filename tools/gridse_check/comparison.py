@@ -145,7 +145,7 @@ class Comparison:
 
     def _compute_largest_sigmas(self, nodes: IntArray) -> FloatArray:
         fault_variances = np.maximum(self.reference.solution.fault_variances, self._find_doubted_taps())
-        return self.reference.compute_sigmas(nodes, fault_variances)
+        return self.reference.compute_largest_sigmas(nodes, fault_variances)
 
     def compare_sigmas(self, limits: Limits, *, is_upper_bound: bool) -> Deviation:
         """A sigma may be as small as without any fault, and as large as with the doubted taps unknown."""

@@ -30,6 +30,7 @@ class ErrorModel:
     """By default there are no tolerances, and the network is one feeder.
 
     `silent_node_ids` are the nodes of the zones that delivered no reading. `fixed_voltages` are exact, by node ID.
+    `injection_doubt` is the probability that a rejected injection is good, and that one far from its prior is faulty.
     Without `fits_priors`, the prior of a specified power S is 0.7 S, with the standard deviation |S|.
     """
 
@@ -39,6 +40,7 @@ class ErrorModel:
     silent_node_ids: Set[int] = frozenset()
     rejected_sensor_ids: Set[int] = frozenset()
     fixed_voltages: Mapping[int, complex] = field(default_factory=dict)
+    injection_doubt: float = 0
     has_priors: bool = True
     fits_priors: bool = True
 

@@ -36,6 +36,12 @@ class ReferenceEstimate:
         point = self.solution if fault_variances is None else self.solution._replace(fault_variances=fault_variances)
         return AugmentedSystem(self.problem, point).compute_sigmas(self._buses[node_indices])
 
+    def compute_largest_sigmas(self, node_indices: IntArray, fault_variances: FloatArray) -> FloatArray:
+        """Returns those that the magnitudes would have if each rejected or unusual injection had even odds."""
+        problem = Problem(self._dataset, self.problem.network, replace(self.model, injection_doubt=0.5))
+        system = AugmentedSystem(problem, self.solution._replace(fault_variances=fault_variances))
+        return system.compute_sigmas(self._buses[node_indices])
+
     def compute_fault_free_sigmas(self, node_indices: IntArray) -> FloatArray:
         """Returns those that the magnitudes would have if no row but the rejected ones could be faulty."""
         tolerances = self.model.tolerances._replace(sensor_fault=0, tap_fault=0, shunt_fault=0)

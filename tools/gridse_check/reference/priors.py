@@ -16,6 +16,7 @@ MIN_SPREAD, MAX_SPREAD = 0.25, 2
 ARBITRARY_RATIO = 4
 COMMON_ERROR_COUNT = 16
 FAULT_SIGMAS = 50
+UNUSUAL_DISTANCE = 2
 
 ReadingsBySensor = dict[int, ComplexReading]
 
@@ -73,14 +74,14 @@ def _compute_priors(network: Network, model: ErrorModel, readings: dict[int, Rea
     return [compute_prior(appliance) for appliance in network.appliances]
 
 
-def _add_fault_variance(reading: ComplexReading, prior: Prior, fault_probability: float) -> ComplexReading:
+def _add_fault_variance(reading: ComplexReading, prior: Prior, model: ErrorModel) -> ComplexReading:
     """Uses the prior odds of a fault, which are the posterior odds as long as no other row can check `reading`."""
     means = prior.mean.real, prior.mean.imag
     parts = [(part, (part.value - mean) ** 2) for part, mean in zip(reading, means, strict=True)]
     distance_variance = prior.distance_variance or prior.variance
     squared_distance = sum(square / (distance_variance + part.variance) for part, square in parts)
-    odds = fault_probability * (1 + squared_distance / 8) ** 2
-    probability = odds / (1 + odds)
+    odds = model.tolerances.sensor_fault * (1 + squared_distance / 8) ** 2
+    probability = max(odds / (1 + odds), model.injection_doubt * (squared_distance > UNUSUAL_DISTANCE**2))
     return ComplexReading(
         *(Scalar(part.value, part.variance + probability * (square + prior.variance)) for part, square in parts)
     )
@@ -111,10 +112,12 @@ def compute_appliance_powers(
             unmeasured_sizes[sections[appliance.bus], appliance.sign] += abs(appliance.specified_power)
 
     def compute_power(appliance: Appliance, prior: Prior) -> ComplexReading:
-        fault_probability, variance = model.tolerances.sensor_fault, prior.variance
+        variance = prior.variance
         real, imaginary = average_readings(
-            [_add_fault_variance(reading, prior, fault_probability) for reading in list_good_readings(appliance)]
+            [_add_fault_variance(reading, prior, model) for reading in list_good_readings(appliance)]
         )
+        for sensor_id in readings[appliance.id].keys() & model.rejected_sensor_ids:
+            variance += model.injection_doubt * abs(readings[appliance.id][sensor_id].value - prior.mean) ** 2
         if not readings[appliance.id]:
             total_size = unmeasured_sizes[sections[appliance.bus], appliance.sign]
             variance += prior.common_error**2 * abs(appliance.specified_power) * total_size
