@@ -12,8 +12,10 @@ from pathlib import Path
 import requests
 
 from cluster.harness import TIMEOUT_S, ClusterClient, Supervisor, delete_boot_records, reserve_ports, wait_until
+from gridse_check.comparison import EXACT_MODEL_LIMITS, select_limits
 from gridse_check.promises.checks.runner import check_record
 from gridse_check.promises.workload.runner import GridOptions, WorkloadOptions, run_workload
+from gridse_check.reference.error_model import Tolerances
 
 HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 PERIOD_MS = 500
@@ -108,6 +110,16 @@ class Deployment(ClusterClient):
 
         wait_until(is_latest_complete, "a complete estimate is published")
 
+    def _wait_for_exact_model(self):
+        """The checker's limits are several times wider until the cluster has learned that its model is exact."""
+
+        def has_exact_limits():
+            version = self._read_document("/v1/estimates/latest").get("topology_version", 1)
+            tolerances = self._read_document(f"/v1/topology/{version}").get("tolerances")
+            return tolerances and select_limits(Tolerances(**tolerances)) == EXACT_MODEL_LIMITS
+
+        wait_until(has_exact_limits, "an estimate has the tolerances of an exact model")
+
     def wait_for_recovery(self):
         self.wait_until_ready()
         self.wait_for_complete_estimate()
@@ -120,6 +132,7 @@ class Deployment(ClusterClient):
         Each of `expected_situations` is a key of the checker's coverage that the body's faults must have caused.
         """
         with run_workload(self._options, self._grid_options):
+            self._wait_for_exact_model()
             self.wait_for_recovery()
             yield
             self.wait_for_recovery()
