@@ -744,7 +744,9 @@ components:
             properties:
               id: {type: integer}
               zone_id: {type: integer}
-              quantity: {enum: [u, u_angle, p, q, i_real, i_imag]}
+              quantity:
+                enum: [u, u_angle, p, q, i_real, i_imag]
+                description: For a current without an angle, i_real is its magnitude.
               measured: {type: number}
               expected: *number
               normalized_residual: *number
