@@ -18,7 +18,7 @@ enum class StatusReason : std::uint8_t {
   kNoReadings,        // no reading depends on its voltage
   kNoVoltageReading,  // no chain of readings connects it to a voltage sensor
   kUnderdetermined,   // the readings around it are too few or dependent
-  kSigmaAboveLimit,   // its standard deviation exceeds EstimatorOptions::sigma_limit_pu
+  kSigmaAboveLimit,   // its standard deviation exceeds kSigmaLimit
   kNoAngleReference,  // no chain of readings connects it to a phasor or to the source
   kDiverged,          // its zone's readings fit no plausible voltages
 };
@@ -26,7 +26,7 @@ enum class StatusReason : std::uint8_t {
 struct BusEstimate {
   BusStatus status = BusStatus::kUnobservable;
   StatusReason reason = StatusReason::kNone;
-  // All 0 unless the status is kEstimated or kMagnitudeOnly.
+  // All 0 unless the status is kEstimated, kMagnitudeOnly or kInferred.
   double u_pu = 0;
   // Under kMagnitudeOnly the frame is arbitrary: valid for branch flows, never for publication.
   double u_angle = 0;
@@ -84,7 +84,7 @@ struct ZoneResult {
   // Weighted sum of squared residuals at the published voltages, and its expected value.
   double cost = 0;
   double degrees_of_freedom = 0;
-  // From 0 to 1: how much the zone rests on readings of these origins (estimation/report/origin_shares.h).
+  // From 0 to 1: how much the zone rests on readings of these origins.
   double held_share = 0;
   double pseudo_share = 0;
   std::vector<RejectedValue> rejected_values;

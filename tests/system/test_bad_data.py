@@ -67,6 +67,23 @@ def test_error_that_cannot_be_located_leaves_no_wrong_value_unflagged(case, zone
     assert_inaccurate_nodes_are_suspect(case.estimate_network(network, zone_option), feeder)
 
 
+def test_overload_that_no_other_reading_contradicts_is_kept(case, zone_option):
+    feeder = Feeder(31)
+    for load in feeder.loads.values():
+        feeder.elements[load] |= {"p_specified": 70e3, "q_specified": 0}
+        feeder.add_power_sensor(load)
+    feeder.add_voltage_sensor(feeder.nodes[0])
+    overloaded_load = feeder.loads[feeder.nodes[-1]]
+    feeder.elements[overloaded_load]["p_specified"] = 500e3
+    network = feeder.simulate_network()
+    find_element(network, overloaded_load)["p_specified"] = 70e3
+
+    estimate = case.estimate_network(network, zone_option)
+
+    assert estimate.rejected_sensor_ids == set()
+    assert estimate.elements[overloaded_load]["p"] == pytest.approx(500e3, rel=0.05)
+
+
 def test_frozen_value_is_rejected_once_the_load_has_changed(case, zone_option):
     feeder = MeteredFeeder()
     node = feeder.nodes[6]

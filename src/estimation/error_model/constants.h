@@ -40,6 +40,8 @@ inline constexpr double kSwitchFaultProbability = 1e-4;
 inline constexpr double kVisibleFlow = 0.01;
 // A sensor with lower odds of being faulty keeps its full weight.
 inline constexpr double kNegligibleFaultOdds = 0.05;
+// The highest odds of a fault that a physically possible reading has before any other reading contradicts it.
+inline constexpr double kHighestPriorOdds = 0.5;
 // A difference of this many standard deviations is visible.
 inline constexpr double kVisibleSigmaCount = 4;
 

@@ -58,8 +58,9 @@ Vector2 compute_injection_variance(const Row& row) {
 }
 
 // The prediction for an injection or a tap may rest on one faulty observation, which can explain an error of any size.
-// So such a row is not blamed for an error that its own fault would not explain.
-double compute_rival_density(const Problem& problem, const Row& row, Vector2 error, const Matrix2& covariance) {
+// So such a row is not rejected for an error that its own fault would not explain.
+double compute_alternative_fault_density(const Problem& problem, const Row& row, Vector2 error,
+                                         const Matrix2& covariance) {
   const double squared_size = sum_entries(error * error);
   const Vector2 variance = row.kind == RowKind::kDrop
                                ? Vector2{squared_size + square(kVoltageFaultSize), 0}
@@ -70,7 +71,7 @@ double compute_rival_density(const Problem& problem, const Row& row, Vector2 err
 
 // Two rows that contradict each other are both weakened, and then neither contradicts anything. So a row stays in doubt
 // until the others could see the error that it was suspected of.
-void keep_doubt(Row& row, Vector2 error, const Matrix2& covariance) {
+void retain_fault_variance(Row& row, Vector2 error, const Matrix2& covariance) {
   if (!row.is_rejected() && sum_entries(row.suspected_error_squares) > 0) {
     const double visibility = sum_entries(row.suspected_error_squares / covariance.get_diagonal());
     row.total_variance = get_maximum(
@@ -118,7 +119,7 @@ bool test_row(const Problem& problem, Row& row, const Prediction& prediction) {
   // A disputed flow has a fallback, which must go on bounding it.
   if (row.is_flow() && row.is_rejected() && row.prior_odds > 1)
     row.total_variance = row.variance + (row.fault_variance / 9);
-  keep_doubt(row, error, covariance);
+  retain_fault_variance(row, error, covariance);
   const auto has_new_weight = old_variance > 2 * row.total_variance || row.total_variance > 100 * old_variance;
   return row.is_rejected() != was_rejected || (row.is_observation() && (has_new_weight[0] | has_new_weight[1]) != 0);
 }
@@ -152,8 +153,9 @@ double compute_fault_odds(const Problem& problem, const Row& row, const Predicti
     return row.prior_odds * std::sqrt(good.determinant / faulty.determinant) *
            approximate_exponential((good.chi_square - faulty.chi_square) / 2);
   }
-  const double rival = compute_rival_density(problem, row, error, covariance);
-  return row.prior_odds * (faulty.compute_density() + rival) / (good.compute_density() + rival);
+  const double alternative_density = compute_alternative_fault_density(problem, row, error, covariance);
+  return row.prior_odds * (faulty.compute_density() + alternative_density) /
+         (good.compute_density() + alternative_density);
 }
 
 void reset_row(Row& row, Vector2 start_residual) {

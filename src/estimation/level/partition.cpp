@@ -193,7 +193,9 @@ void describe_structure(const Problem& problem, Scope scope, std::vector<std::ui
     key.insert(key.end(), {kNoIndex, factor.column_count, factor.variables.size(), factor.rows.size()});
     for (const Variable& variable : factor.variables) key.push_back(variable.get_key());
     for (const Row& row : factor.rows) key.insert(key.end(), {static_cast<std::uint64_t>(row.kind), row.term_count});
-    for (const Term& term : factor.terms) key.push_back(term.variable);
+    // A lateral's node holds coefficients. They are constant, except that a dispute sets one to zero.
+    for (const Term& term : factor.terms)
+      key.push_back((2 * std::uint64_t{term.variable}) + (term.coefficient == 0.0 ? 1 : 0));
   }
 }
 

@@ -64,7 +64,7 @@ Index count_contradicted_drops(const Problem& problem, const Partition& partitio
 }
 
 // On the trunk, such a verdict may rest on the priors of the boundaries.
-bool is_convicted_injection(const Row& row) {
+bool is_contradicted_injection(const Row& row) {
   return row.kind == RowKind::kInjection && row.is_rejected() && row.prior_odds < 1;
 }
 
@@ -99,7 +99,7 @@ void prepare_sweeps(Problem& problem) {
   }
   for (Row& row : problem.rows) {
     if (row.is_observation()) {
-      // A row that a lower level has rejected starts three standard deviations off. That is too weak to convict
+      // A row that a lower level has rejected starts three standard deviations off. That is too weak to reject
       // another, yet the
       // flows at the two ends of a wrong tie can confirm each other.
       const Vector2 suspected_variance = row.is_rejected() ? row.fault_variance / 9 : Vector2{};
@@ -162,7 +162,7 @@ void defer_rows(Problem& problem, PartitionCache& cache) {
       row.is_deferred = row.prior_odds > 0;
       row.is_disputed = row.is_rejected() && row.is_checked && row.prior_odds < kInfinity && !problem.children.empty();
     }
-    if (!row.is_deferred && (!row.is_checked || is_convicted_injection(row)) && row.prior_odds > 0)
+    if (!row.is_deferred && (!row.is_checked || is_contradicted_injection(row)) && row.prior_odds > 0)
       candidates.push_back(&row);
   }
   const std::vector<Boundaries> boundaries = count_boundaries(problem);

@@ -50,6 +50,7 @@ std::optional<Id> find_flow_in_open_branch(std::span<const ZoneSolution> zones) 
     for (const grid::Reading* next = zone.readings.data(); const grid::PlanSensor& sensor : zone.plan->sensors) {
       const grid::Reading& reading = *next++;
       if (sensor.kind != grid::SensorKind::kBranchPower || zone.plan->branches[sensor.object].is_closed()) continue;
+      if (reading.origin != grid::Origin::kMeasured || !reading.is_usable(0)) continue;
       if (is_visible(reading.value[0], reading)) return zone.plan->branches[sensor.object].id;
     }
   }

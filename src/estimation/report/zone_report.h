@@ -16,7 +16,7 @@ struct ZoneSolution {
   std::vector<VariableSolution> variables;
   std::vector<Verdict> verdicts;
   double border_chi_square = 0;
-  // The largest relative change of a border voltage from the zone's linearization point.
+  // The RMS relative change of the border voltages from the zone's linearization point.
   double linearization_distance = 0;
 };
 

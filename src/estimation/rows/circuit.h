@@ -15,7 +15,7 @@ struct RowSource {
   // From the sensor's convention to the row's, in which an injection is positive.
   std::int8_t sign = 1;
   bool has_instrument_transformer = false;
-  // For an injection, except a zero injection. Appliances without a sensor share one row.
+  // For an injection, except a zero injection.
   std::optional<grid::ApplianceKind> appliance_kind;
   bool is_transformer = false;
   bool has_specified_power = false;

@@ -249,6 +249,9 @@ class ProblemBuilder {
     const double plausible_variance = has_rating ? prior_variance : squared_capacity / square(kVisibleSigmaCount);
     const Vector2 distance = row.variance < kInfinity ? row.value - row.fallback : Vector2{};
     row.prior_odds *= square(1 + (sum_entries(distance * distance / (plausible_variance + row.variance)) / 8));
+    // An overload is far from its prior too. So only other readings may reject one that the bus's branches can carry.
+    if (sum_entries(row.value * row.value) < squared_capacity)
+      row.prior_odds = std::min(row.prior_odds, kHighestPriorOdds);
     if (!is_load_or_generator(source) || (is_delivered(reading) && reading.origin == Origin::kMeasured)) return;
     if (reading.origin == Origin::kHeld) add_tolerance(0, Tolerance::kHeldPower, squared_size, row);
     share_error(row, vertex,
