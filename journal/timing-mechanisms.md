@@ -23,7 +23,7 @@ all snapshots were hits. Two variants lost one of their three runs to the schedu
 | Mechanism | Without it | Decision |
 |---|---|---|
 | Correction hedge | 20 to 50 ms slower on one-core machines, and no faster with a paused worker | Kept |
-| Progress relay, and two of four priorities | No difference above. In the capacity test, which charges only workers, a failure raises the wait from 87 to 123 ms instead of 108 | Deleted (`ad8e157`); that test's limit went from 1.4 to 1.6 times |
+| Progress relay, and two of four priorities | No difference above. In the capacity test, which charges only workers, a failure raises the wait from 87 to 123 ms instead of 108 | Deleted in `ad8e157`, with that test's limit raised from 1.4 to 1.6 times. Restored after review, with the old limit: a fault test that fails is a reason to keep a mechanism |
 | Measured costs | No difference on equal machines | Kept for [unequal ones](placement.md#measuring), for which only a unit test is evidence |
 | Restart with one task per zone, the tracking of stalled zones, and the injected sleep | Not timed. The twin covers a stalled worker. A zone stalled on both twins now costs its feeder | Deleted (`13333c7`) |
 | Moving cutoffs | See [cutoffs.md](cutoffs.md#three-late-cutoffs) | Three of four deleted; one measured shift added |

@@ -4,6 +4,7 @@
 #include "protocol/coordinator/log_archiver.h"
 #include "protocol/coordinator/membership_monitor.h"
 #include "protocol/coordinator/model_upgrader.h"
+#include "protocol/coordinator/progress_relay.h"
 #include "protocol/coordinator/report_relay.h"
 #include "protocol/coordinator/worker_pool.h"
 #include "protocol/membership/membership.h"
@@ -23,6 +24,7 @@ class Coordinator final : public Role {
         archive_record_count_(options.archive_record_count),
         topology_writer_(context_, std::move(options)),
         committer_(context_, topology_writer_),
+        progress_relay_(context_),
         worker_pool_(context_) {}
 
   void start() override {
@@ -61,6 +63,7 @@ class Coordinator final : public Role {
       context_.trigger.schedule_run();
     } else if (has_started_) {
       committer_.record_message(sender, message);
+      progress_relay_.relay_reports(sender, message);
     }
   }
 
@@ -155,6 +158,7 @@ class Coordinator final : public Role {
   TopologyWriter topology_writer_;
   ModelUpgrader model_upgrader_{context_, topology_writer_};
   Committer committer_;
+  ProgressRelay progress_relay_;
   WorkerPool worker_pool_;
   ReportRelay report_relay_{context_.environment, context_.cluster};
   // As of the last heartbeat interval in which it was loaded.

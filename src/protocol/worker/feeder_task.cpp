@@ -4,6 +4,33 @@
 
 namespace gridse::protocol {
 
+void PassQueue::lower_priorities(const google::protobuf::RepeatedField<Id>& feeder_ids, TaskPriority priority) {
+  for (const Id feeder_id : feeder_ids) {
+    lowered_priorities[feeder_id] = std::max(lowered_priorities[feeder_id], priority);
+  }
+}
+
+// A task whose priority was lowered while it waited is reinserted when it reaches the front.
+FeederTask& PassQueue::take_most_urgent_task() {
+  while (true) {
+    auto entry = waiting_tasks.extract(waiting_tasks.begin());
+    const TaskPriority priority = entry.mapped()->get_priority();
+    if (priority <= entry.key().first) {
+      return *entry.mapped();
+    }
+    entry.key().first = priority;
+    waiting_tasks.insert(std::move(entry));
+  }
+}
+
+TaskPriority FeederTask::get_priority() const {
+  if (const auto entry = queue_.lowered_priorities.find(feeder_.feeder_id());
+      entry != queue_.lowered_priorities.end()) {
+    return entry->second;
+  }
+  return is_backup_ ? TaskPriority::kBackup : TaskPriority::kPrimary;
+}
+
 void FeederTask::add_slice(const std::string& gateway, const Slice& slice, bool is_backup) {
   gateways_.insert(gateway);
   is_backup_ = is_backup;

@@ -14,8 +14,8 @@ using EstimatorCache = PlanCache<estimation::GroupEstimator>;
 
 class FeederTask;
 
-// In descending order of urgency. Twins compute different feeders first.
-enum class TaskPriority : std::uint8_t { kPrimary, kBackup };
+// In descending order of urgency. Twins compute different feeders first, and then those of a failed or slow primary.
+enum class TaskPriority : std::uint8_t { kPrimary, kBackup, kPrimaryHasFactor, kPrimaryHasShard };
 
 // The upward passes of one snapshot on one worker.
 struct PassQueue {
@@ -23,11 +23,17 @@ struct PassQueue {
   Trigger& trigger;
   // The random number lets an overloaded worker serve other feeders in each snapshot.
   std::multimap<std::pair<TaskPriority, std::uint64_t>, FeederTask*> waiting_tasks;
+  // By feeder ID, from the coordinators' progress notices.
+  std::map<Id, TaskPriority> lowered_priorities;
   std::size_t running_count = 0;
   // The tasks that have started a pass.
   std::size_t started_task_count = 0;
   // Shards that are being computed or written. The commit waits for them, so no pass starts meanwhile.
   std::size_t pending_shard_count = 0;
+
+  void lower_priorities(const google::protobuf::RepeatedField<Id>& feeder_ids, TaskPriority priority);
+  // `waiting_tasks` must not be empty.
+  FeederTask& take_most_urgent_task();
 };
 
 class FeederTask {
@@ -48,9 +54,7 @@ class FeederTask {
     advance_task();
   }
   [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
-  [[nodiscard]] TaskPriority get_priority() const {
-    return is_backup_ ? TaskPriority::kBackup : TaskPriority::kPrimary;
-  }
+  [[nodiscard]] TaskPriority get_priority() const;
   [[nodiscard]] std::int64_t get_cost() const { return static_cast<std::int64_t>(feeder_.cost()); }
   // Repeats the newest factor, if there is one.
   void request_factor(const google::protobuf::RepeatedField<Index>& optional_streams);

@@ -41,6 +41,9 @@ class Worker final : public Role {
       case Envelope::kCorrectionBatch:
         handle_corrections(sender, message.correction_batch());
         break;
+      case Envelope::kProgressNotice:
+        handle_progress_notice(message.progress_notice());
+        break;
       case Envelope::kHeartbeatReply:
         handle_heartbeat_reply(message.heartbeat_reply());
         break;
@@ -165,6 +168,14 @@ class Worker final : public Role {
     }
   }
 
+  void handle_progress_notice(const ProgressNotice& notice) {
+    if (admit_snapshot(notice.snapshot_id())) {
+      PassQueue& queue = snapshots_.at(notice.snapshot_id()).queue;
+      queue.lower_priorities(notice.feeder_ids_with_factor(), TaskPriority::kPrimaryHasFactor);
+      queue.lower_priorities(notice.feeder_ids_with_shard(), TaskPriority::kPrimaryHasShard);
+    }
+  }
+
   void handle_heartbeat_reply(const HeartbeatReply& reply) {
     expired_snapshot_id_ = std::max(expired_snapshot_id_, reply.expired_snapshot_id());
     snapshots_.erase(snapshots_.begin(), snapshots_.upper_bound(expired_snapshot_id_));
@@ -206,7 +217,7 @@ class Worker final : public Role {
         auto& tasks = snapshot.queue.waiting_tasks;
         const bool is_eligible = snapshot.has_corrections == has_corrections && snapshot.queue.pending_shard_count == 0;
         for (; is_eligible && !tasks.empty() && running_count < context_.options.running_pass_limit; ++running_count) {
-          tasks.extract(tasks.begin()).mapped()->start_pass();
+          snapshot.queue.take_most_urgent_task().start_pass();
         }
       }
     }

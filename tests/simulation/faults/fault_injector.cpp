@@ -13,11 +13,12 @@ constexpr Duration kMaximumElectionTime{460};
 constexpr Duration kElectionTimeAfterInputCutoff{200};
 constexpr Duration kMaximumDelay{4000};
 
-constexpr std::array kMessageTypes{
-    Envelope::kStore,         Envelope::kCommitNotice,    Envelope::kTopologyNotice,  Envelope::kPlacementNotice,
-    Envelope::kHeartbeat,     Envelope::kHeartbeatReply,  Envelope::kFrameNotice,     Envelope::kSliceBatch,
-    Envelope::kFactorBatch,   Envelope::kFactorRequest,   Envelope::kCorrectionBatch, Envelope::kShardBatch,
-    Envelope::kAttemptNotice, Envelope::kTopologyRequest, Envelope::kTopologyReply,   Envelope::kAssignment};
+constexpr std::array kMessageTypes{Envelope::kStore,           Envelope::kCommitNotice,    Envelope::kTopologyNotice,
+                                   Envelope::kPlacementNotice, Envelope::kHeartbeat,       Envelope::kHeartbeatReply,
+                                   Envelope::kFrameNotice,     Envelope::kSliceBatch,      Envelope::kFactorBatch,
+                                   Envelope::kFactorRequest,   Envelope::kCorrectionBatch, Envelope::kShardBatch,
+                                   Envelope::kAttemptNotice,   Envelope::kTopologyRequest, Envelope::kTopologyReply,
+                                   Envelope::kAssignment,      Envelope::kProgressNotice};
 
 }  // namespace
 

@@ -86,7 +86,7 @@ class CapacityTest : public ClusterTest {
   std::map<std::string, double> busy_end_times_ms_;
 };
 
-TEST_F(CapacityTest, FailedWorkerAddsAtMostTheSurvivorsBackups) {
+TEST_F(CapacityTest, SurvivorsRunTheFeedersOfAFailedWorkerBeforeOtherBackups) {
   worker_options.running_pass_limit = 1;
   start_cluster();
   run_generated_snapshot();
@@ -96,8 +96,8 @@ TEST_F(CapacityTest, FailedWorkerAddsAtMostTheSurvivorsBackups) {
   simulation.get_node("worker-0").kill();
   const SnapshotOutcome outcome = run_generated_snapshot();
   EXPECT_TRUE(is_complete(outcome));
-  // The backups double the upward pass, and the downward pass grows by a quarter.
-  EXPECT_LT(outcome.wait.count(), normal_wait.count() * 8 / 5);
+  // Each survivor has 1.25 times its usual work. Running all of its backups would double it.
+  EXPECT_LT(outcome.wait.count(), normal_wait.count() * 7 / 5);
 }
 
 // In both tests a complete snapshot would take about 7 s, which is five times the commit cutoff.

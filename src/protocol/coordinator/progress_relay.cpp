@@ -1,0 +1,48 @@
+#include "protocol/coordinator/progress_relay.h"
+
+namespace gridse::protocol {
+namespace {
+
+constexpr Duration kNoticeLinger{5};
+// A worker with this few feeders starts all of them nearly at once, so their order does not matter.
+constexpr std::size_t kMinFeedersPerWorker = 8;
+
+}  // namespace
+
+void ProgressRelay::relay_reports(const std::string& sender, const Envelope& message) {
+  // A worker starts up to one more pass for each millisecond that the notices linger.
+  const std::size_t started_count = kMinFeedersPerWorker + context_.cluster.get_notice_linger().count();
+  if (const Placement& placement = context_.view.get_placement();
+      kTwinCount * placement.feeders_size() <= started_count * placement.workers_size()) {
+    return;
+  }
+  for (const FactorReport& report : message.factor_batch().reports()) {
+    if (ProgressNotice* notice = find_or_add_notice(sender, report.snapshot_id(), report.feeder_id())) {
+      notice->add_feeder_ids_with_factor(report.feeder_id());
+    }
+  }
+  for (const ShardReport& report : message.shard_batch().reports()) {
+    if (ProgressNotice* notice = find_or_add_notice(sender, report.snapshot_id(), report.feeder_id())) {
+      notice->add_feeder_ids_with_shard(report.feeder_id());
+    }
+  }
+}
+
+ProgressNotice* ProgressRelay::find_or_add_notice(const std::string& sender, SnapshotId snapshot_id, Id feeder_id) {
+  const std::vector<std::string> workers = context_.view.get_workers(feeder_id);
+  if (workers.size() < kTwinCount || workers.front() != sender) {
+    return nullptr;
+  }
+  trigger_.schedule_run(kNoticeLinger + context_.cluster.get_notice_linger());
+  ProgressNotice* notice = unsent_notices_[{workers.back(), snapshot_id}].mutable_progress_notice();
+  notice->set_snapshot_id(snapshot_id);
+  return notice;
+}
+
+void ProgressRelay::send_notices() {
+  for (const auto& [key, message] : std::exchange(unsent_notices_, {})) {
+    context_.environment.send_message(key.first, message);
+  }
+}
+
+}  // namespace gridse::protocol

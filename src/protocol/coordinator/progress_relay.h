@@ -1,0 +1,29 @@
+#pragma once
+
+// Tells the backup worker of each feeder what the primary has delivered. A backup then runs the feeders of a failed or
+// slow primary before the others, without a failure detector. The notices affect only the order of work.
+
+#include "protocol/coordinator/coordinator_context.h"
+
+namespace gridse::protocol {
+
+class ProgressRelay {
+ public:
+  explicit ProgressRelay(CoordinatorContext& context)
+      : context_(context), trigger_(context.environment, [this] { send_notices(); }) {}
+
+  // Ignores a message without factor or shard reports.
+  void relay_reports(const std::string& sender, const Envelope& message);
+
+ private:
+  // Returns the unsent notice to the feeder's backup, or nullptr unless `sender` is the feeder's primary.
+  ProgressNotice* find_or_add_notice(const std::string& sender, SnapshotId snapshot_id, Id feeder_id);
+  void send_notices();
+
+  CoordinatorContext& context_;
+  Trigger trigger_;
+  // By recipient and snapshot.
+  std::map<std::pair<std::string, SnapshotId>, Envelope> unsent_notices_;
+};
+
+}  // namespace gridse::protocol
