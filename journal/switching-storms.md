@@ -70,6 +70,7 @@ The last gain is within the noise here. It stays because nothing else bounds how
 One of 12,000 seeds (11956 at 625b6f6) delivered a complete estimate after 856 ms. A storm held the snapshot until its freeze, and an etcd election of 446 ms followed.
 To stay within 750 ms the freeze would have to be near 100 ms, and more estimates would lack a switch report that arrived in good time for the deadline.
 The freeze stays, and the simulator counts the 750 ms from the append of the snapshot's version if that is later than the snapshot's time, never beyond the deadline.
+At first any append counted, so a slow one extended its own limit up to the deadline. It now counts only up to the freeze cutoff, which gives at most 1,130 ms at the default period.
 It no longer excuses a miss after a switch in flight with late frames.
 
 ## Not done

@@ -76,7 +76,9 @@ void check_hit(std::string_view property, const Scenario& scenario, const Histor
   }
   check_property(outcome.delivery_time_ms.has_value(), property, "snapshot {} reached no subscriber", snapshot_id);
   const Duration deadline = scenario.cluster.cutoffs.commit + kDeliveryTime;
-  const Duration maximum_wait = may_wait ? deadline : std::min(outcome.version_delay + kMaximumWait, deadline);
+  // An append after the freeze cutoff is the cluster's own delay, which must not extend its limit.
+  const Duration version_delay = std::min(outcome.version_delay, scenario.cluster.cutoffs.get_freeze_cutoff());
+  const Duration maximum_wait = may_wait ? deadline : std::min(version_delay + kMaximumWait, deadline);
   check_property(*outcome.delivery_time_ms - snapshot_id <= maximum_wait.count(), property,
                  "snapshot {} has a wait of {} ms, expected at most {} ms", snapshot_id,
                  *outcome.delivery_time_ms - snapshot_id, maximum_wait.count());
