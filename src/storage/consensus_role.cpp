@@ -54,6 +54,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
 
   void start() override {
     create_durable_directory(options_.data_directory);
+    disk_.check_member_count(options_.members.size());
     disk_.remove_exclusion_request();  // It was meant for an earlier outage.
     std::vector<std::string> member_names;
     std::ranges::transform(options_.members, std::back_inserter(member_names), &ConsensusMember::name);

@@ -7,6 +7,7 @@
 #include <iterator>
 
 #include "common/file_io.h"
+#include "common/input_error.h"
 #include "storage/etcd/wal_reader.h"
 #include "storage/etcd/wal_writer.h"
 
@@ -19,6 +20,7 @@ using protocol::LogSummary;
 constexpr const char* kRedundantMarkerName = "etcd.redundant";
 constexpr const char* kUnusedMarkerName = "etcd.unused";
 constexpr const char* kLostDirectoryPrefix = "etcd.lost-";
+constexpr std::string_view kMemberCountPrefix = "member-count-";
 constexpr const char* kExclusionRequestName = "continue-without";
 constexpr const char* kExclusionAcceptanceName = "continue-without.accepted";
 
@@ -104,6 +106,25 @@ std::optional<fs::path> MemberDisk::find_lost_log() const {
     }
   }
   return std::nullopt;
+}
+
+void MemberDisk::record_member_count(std::size_t member_count) {
+  const fs::path path = directory_ / fmt::format("{}{}", kMemberCountPrefix, member_count);
+  if (!fs::exists(path)) {
+    set_marker(path, true);
+  }
+}
+
+void MemberDisk::check_member_count(std::size_t member_count) const {
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(kMemberCountPrefix) && name != fmt::format("{}{}", kMemberCountPrefix, member_count)) {
+      throw InputError(
+          "cluster.toml has {} consensus nodes, but {} belongs to a cluster with {}; the number cannot change: revert "
+          "cluster.toml, or restore a backup into a new cluster",
+          member_count, directory_.string(), name.substr(kMemberCountPrefix.size()));
+    }
+  }
 }
 
 void MemberDisk::write_exclusion_request(const std::vector<std::string>& member_names) {

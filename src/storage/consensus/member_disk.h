@@ -10,6 +10,7 @@
 //   etcd.superseded/   the last etcd-v2/ whose final entries a forced recovery dropped
 //   etcd.lost-ID/      each etcd-v2/ whose committed entries a forced recovery dropped; only the operator deletes it
 //   etcd.log           etcd's output; etcd.log.1 is that of the previous run
+//   member-count-N     empty; N is the number of consensus nodes with which the member has voted
 //   continue-without   an operator's request, which the node accepts by adding the suffix .accepted
 
 #include <filesystem>
@@ -39,6 +40,10 @@ class MemberDisk {
   void mark_redundant();
   void set_unused(bool is_unused);
   [[nodiscard]] std::optional<std::filesystem::path> find_lost_log() const;
+
+  void record_member_count(std::size_t member_count);
+  // Throws InputError if a count other than `member_count` is recorded.
+  void check_member_count(std::size_t member_count) const;
 
   void write_exclusion_request(const std::vector<std::string>& member_names);
   // Returns no names if there is no request.

@@ -120,6 +120,7 @@ void MemberRun::scrub_values() {
     }
     is_verified_ = true;
     disk_.set_unused(false);
+    disk_.record_member_count(options_.members.size());
     scrub_timer_.start(scrub_ && scrub_->is_conclusive() ? kScrubInterval : kScrubRetryDelay,
                        [this] { scrub_values(); });
   });

@@ -1,9 +1,11 @@
 """Rolling restarts, and the peers and data of other releases."""
 
 import os
+import re
 import signal
 import socket
 import struct
+import subprocess
 import tomllib
 
 import pytest
@@ -74,3 +76,16 @@ def test_data_of_another_format_is_refused_and_left_unchanged(cluster, run_grids
         assert process.returncode == 2
         assert f"{path} has an unsupported format version" in process.stderr
     assert list_modification_times() == expected_times
+
+
+def test_changed_consensus_node_count_is_refused(cluster, run_gridse, gridse_binary):
+    run_gridse("status", "--cluster", cluster.cluster_file, "--wait-s", TIMEOUT_S)
+    cluster.stop_process()
+    cluster.wait_for_node_exits()
+    config_file = cluster.directory / "cluster.toml"
+    tables = re.split(r"(?m)^(?=\[)", config_file.read_text())
+    config_file.write_text("".join(table for table in tables if not re.search("consensus-[12]", table)))
+    command = [gridse_binary, "node", "--config", config_file, "--name", "consensus-0"]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert process.returncode == 2
+    assert re.search("has 1 consensus nodes, but .* belongs to a cluster with 3", process.stderr)
