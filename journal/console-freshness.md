@@ -39,6 +39,14 @@ The page may connect to two more origins, and gateways answer cross-origin reque
 proxy or a tunnel, `http://127.0.0.1:7401` would be a port of the operator's own PC. So the console fails over only if its own
 address is in the gateways' list.
 
+That check alone leaked the token: a tunnel with the same port number passes it, and a local server with permissive CORS on the
+next port received the hedged requests. Refusing loopback addresses would have removed failover from `gridse up`. Instead, each
+hedged request first compares the cluster ID without the token, at the cost of one round trip. The result is not cached, because
+another process can take over a port.
+
+Only the first selection of an attempt counts. An attempt aborted while it read a 4xx body used to report a refusal, select
+itself, and abort the winner's download.
+
 ## Measurements
 
 The 40,000-bus demo in Chromium, whose own throttling limited the link and added 30 ms. The mode and the displayed snapshot's

@@ -69,7 +69,7 @@ std::unique_ptr<protocol::Role> make_gateway(net::EventLoop& loop, protocol::Env
   for (const protocol::NodeDescription& gateway : cluster.get_nodes(protocol::NodeRole::kGateway)) {
     options.server.allowed_origins.insert(format_origin(gateway.url));
   }
-  std::unique_ptr<Service> service = make_service(environment, cluster, options.tokens);
+  std::unique_ptr<Service> service = make_service(environment, cluster, options.tokens, options.cluster_id);
   if (options.telemetry) {
     service->start_telemetry(loop, *options.telemetry);
   }

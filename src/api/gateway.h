@@ -8,6 +8,7 @@ namespace gridse::api {
 using TokenReloader = std::function<std::optional<std::vector<AccessToken>>()>;
 
 struct GatewayOptions {
+  std::string cluster_id;
   net::HttpServerOptions server;
   std::vector<AccessToken> tokens;
   TokenReloader reload_tokens;  // called every second, on a disk thread

@@ -10,7 +10,7 @@ namespace {
 class RoutedService final : public Service {
  public:
   RoutedService(protocol::Environment& environment, const protocol::ClusterDescription& cluster,
-                const std::vector<AccessToken>& tokens)
+                const std::vector<AccessToken>& tokens, const std::string& cluster_id)
       : services_(environment, cluster), router_(services_.access) {
     services_.access.set_tokens(tokens);
     environment.get_membership().track_nodes(services_.cluster);
@@ -27,6 +27,10 @@ class RoutedService final : public Service {
     add_telemetry_routes(router_, services_);
     add_topology_routes(router_, services_);
     add_console_routes(router_, services_);
+    // The console compares this ID before it sends its token to a failover address.
+    const Route::Handler get_cluster_id =
+        [response = make_json_response({{"cluster_id", cluster_id}})](const Request&) { return Future(response); };
+    router_.add_route({"GET", "/console/identity.json", std::nullopt, {}, get_cluster_id});
   }
 
   void start() override {
@@ -77,8 +81,8 @@ class RoutedService final : public Service {
 }  // namespace
 
 std::unique_ptr<Service> make_service(protocol::Environment& environment, const protocol::ClusterDescription& cluster,
-                                      const std::vector<AccessToken>& tokens) {
-  return std::make_unique<RoutedService>(environment, cluster, tokens);
+                                      const std::vector<AccessToken>& tokens, const std::string& cluster_id) {
+  return std::make_unique<RoutedService>(environment, cluster, tokens, cluster_id);
 }
 
 }  // namespace gridse::api

@@ -21,6 +21,6 @@ class Service : public protocol::Role {
 };
 
 std::unique_ptr<Service> make_service(protocol::Environment& environment, const protocol::ClusterDescription& cluster,
-                                      const std::vector<AccessToken>& tokens);
+                                      const std::vector<AccessToken>& tokens, const std::string& cluster_id = {});
 
 }  // namespace gridse::api

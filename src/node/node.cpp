@@ -39,8 +39,10 @@ api::GatewayOptions make_gateway_options(const ClusterConfig& config, const Node
   if (config.tls) {  // Without an authority, because clients authenticate with the token.
     server.tls = {.certificate = config.tls->certificate, .private_key = config.tls->private_key};
   }
-  api::GatewayOptions options{
-      .server = std::move(server), .tokens = config.list_tokens(), .reload_tokens = make_token_reloader(config.path)};
+  api::GatewayOptions options{.cluster_id = config.cluster_id,
+                              .server = std::move(server),
+                              .tokens = config.list_tokens(),
+                              .reload_tokens = make_token_reloader(config.path)};
   if (config.telemetry_path) {
     options.telemetry = {*config.telemetry_path, node.name};
   }

@@ -12,6 +12,9 @@ const PAGE_GATEWAY_URL = new URL(".", location.href).href;
 /** The gateways that the console may use, each with a final slash. The one that answered last is first. */
 export const gatewayUrls = signal([PAGE_GATEWAY_URL]);
 
+/** The cluster ID of the gateway that served the page. Set by enableFailover. */
+let expectedClusterId = "";
+
 interface RequestOptions extends Pick<RequestInit, "method" | "body"> {
   headers?: Record<string, string>;
   /** The time for which a healthy gateway may hold the request. */
@@ -41,9 +44,11 @@ export function isRefusal(error: unknown): boolean {
 }
 
 /** Ignores `urls` if the page's address is not among them: behind a proxy or tunnel, they may name unrelated hosts. */
-export function enableFailover(urls: string[]): void {
+export async function enableFailover(urls: string[]): Promise<void> {
   const normalizedUrls = urls.map((url) => new URL(url).href);
-  if (normalizedUrls.includes(PAGE_GATEWAY_URL)) gatewayUrls.value = normalizedUrls;
+  if (!normalizedUrls.includes(PAGE_GATEWAY_URL)) return;
+  expectedClusterId = await new Attempt(PAGE_GATEWAY_URL).fetchClusterId();
+  gatewayUrls.value = normalizedUrls;
 }
 
 /** One request to one gateway. It fails on a lack of progress, however long it takes in total. */
@@ -51,6 +56,22 @@ class Attempt {
   readonly controller = new AbortController();
 
   constructor(readonly gatewayUrl: string) {}
+
+  /** Sends no token. Never throws ApiError, because the status of an unverified server is not a refusal. */
+  async fetchClusterId(): Promise<string> {
+    const url = `${this.gatewayUrl}console/identity.json`;
+    const request = fetch(url, { cache: "no-store", redirect: "error", signal: this.controller.signal });
+    const response = await this.applyTimeout(request, IDLE_TIMEOUT_MS);
+    if (!response.ok) throw new Error(`${url} returned HTTP status ${response.status}`);
+    return (await this.applyTimeout(response.json(), IDLE_TIMEOUT_MS)).cluster_id;
+  }
+
+  /** Through a tunnel, a gateway's loopback address is a port of the browser's host, where any server may listen. */
+  async verifyClusterId(): Promise<void> {
+    if ((await this.fetchClusterId()) !== expectedClusterId) {
+      throw new Error(`${this.gatewayUrl} is not a gateway of cluster ${expectedClusterId}`);
+    }
+  }
 
   /** Resolves when the headers have arrived. Throws ApiError unless the status is 2xx. */
   async fetchResponse(path: string, { waitMs = 0, ...options }: RequestOptions): Promise<Response> {
@@ -95,8 +116,12 @@ export function fetchBody(path: string, options: RequestOptions = {}): Promise<U
   const unstartedAttempts = [...attempts];
   const errors: unknown[] = [];
   let hedgeTimer: number | undefined;
+  let hasSelectedAttempt = false;
   return new Promise((resolve, reject) => {
     const selectAttempt = (selected: Attempt) => {
+      // An attempt that is aborted while it reads a 4xx body still reports a refusal.
+      if (hasSelectedAttempt) return;
+      hasSelectedAttempt = true;
       unstartedAttempts.length = 0;
       const others = attempts.filter((attempt) => attempt !== selected);
       for (const other of others) other.controller.abort();
@@ -108,6 +133,7 @@ export function fetchBody(path: string, options: RequestOptions = {}): Promise<U
       if (!attempt) return;
       hedgeTimer = setTimeout(startNextAttempt, (options.waitMs ?? 0) + HEDGE_DELAY_MS);
       try {
+        if (attempt !== attempts[0]) await attempt.verifyClusterId();
         const response = await attempt.fetchResponse(path, options);
         selectAttempt(attempt);
         resolve(attempt.readBody(response));

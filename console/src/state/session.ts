@@ -65,7 +65,7 @@ export async function startSession(): Promise<void> {
   session.value = { phase: "loading" };
   while (session.value.phase === "loading") {
     try {
-      enableFailover((await refreshSession()).gateways);
+      await enableFailover((await refreshSession()).gateways);
       session.value = { phase: "ready", model: await loadModel() };
     } catch (error) {
       if (hasStatus(error, 401) || hasStatus(error, 403)) {

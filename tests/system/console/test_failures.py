@@ -138,3 +138,21 @@ def test_console_at_an_unlisted_address_contacts_no_other_gateway(console):
     console.page.reload()
     console.open_tab("Cluster")
     expect(console.get_region("Cluster health")).to_contain_text("Failover gatewaysNone")
+
+
+@pytest.mark.parametrize(("status", "body"), [(200, '{"cluster_id": "other"}'), (200, "<html>"), (404, "{}")])
+def test_unrelated_server_at_a_failover_address_receives_no_token(console, cluster, status, body):
+    authorizations = []
+
+    def respond_as_unrelated_server(route):
+        authorizations.append(route.request.headers.get("authorization"))
+        route.fulfill(status=status, body=body, headers={"Access-Control-Allow-Origin": "*"})
+
+    console.page.goto("about:blank")
+    console.page.route(cluster.read_cluster_file()["gateways"][1] + "/**", respond_as_unrelated_server)
+    console.page.goto(f"{console.url}#token={console.token}")
+    expect(console.mode).to_have_text("Live")
+    with pause_nodes(cluster, "gateway-0"):
+        expect(console.mode).to_have_text("Service lost")
+    assert set(authorizations) == {None}
+    expect(console.mode).to_have_text("Live")
