@@ -51,6 +51,11 @@ A rank analysis in the replayer would be a second estimator. Chosen: the replaye
 it sent nothing. It is lenient in two cases: a bus of such a zone that its neighbours determine, and a zone whose only reading is the
 feeder head's, which is measured at the substation's busbar.
 
+Requiring only a magnitude (9f78d42) was too weak: a cluster that lost a meter frame published `inferred` buses and scored a hit.
+So a snapshot whose readings were all sent without a delay also needs every angle and no `inferred` bus. That rule cannot apply
+under `field`, where 2.9% of the buses are `inferred` and 0.3% have no angle (scale 0.1, 8 snapshots), so a lost frame still
+goes unnoticed there. It is too strict when a rejected gross error leaves a bus undetermined: 2 of 32,000 with `--gross-errors 0.02`.
+
 ## A power flow without a solution
 
 Opening both transformers of one substation of the demo leaves it on its closed ties. The iteration diverged, the replayer exited,

@@ -19,7 +19,7 @@ from gridse_check.estimate import Estimate, get_node_column
 from gridse_check.reference.arrays import BoolArray, FloatArray
 
 INTERVAL_HALF_WIDTH = statistics.NormalDist().inv_cdf(0.975)
-# A value is misleading if its error exceeds both limits and its zone is not suspect.
+# `misleading_share` counts the magnitudes outside suspect zones with an error above the larger of these thresholds.
 MISLEADING_SIGMA_COUNT = 6
 MISLEADING_ERROR_PU = 0.005
 

@@ -27,6 +27,10 @@ std::vector<ReceivedBus> decode_json_buses(grid::JsonValue columns) {
   const std::vector<Id> zone_ids = read_id_column(columns, "zone_id");
   std::vector<ReceivedBus> buses;
   for (const Id id : read_id_column(columns, "id")) buses.push_back({.id = id, .zone_id = zone_ids.at(buses.size())});
+  for (std::size_t row = 0; const grid::JsonValue status : read_member<grid::JsonArray>(columns, "status")) {
+    buses.at(row++).is_inferred =
+        grid::require_type<std::string_view>(status, "buses.status", "a string") == "inferred";
+  }
   const auto read_column = [&](std::string_view name, std::optional<double> ReceivedBus::* member) {
     const auto values = read_member<grid::JsonArray>(columns, name);
     auto bus = buses.begin();
@@ -60,14 +64,15 @@ ReceivedEstimate decode_json_estimate(std::string_view body) {
 std::vector<ReceivedBus> decode_binary_buses(const api::Table& table) {
   const auto& ids = table.get_column<api::IdColumn>("id");
   const auto& zone_ids = table.get_column<api::IdColumn>("zone_id");
+  const auto& statuses = table.get_column<api::LabelColumn>("status");
   const auto& magnitudes = table.get_column<api::NumberColumn>("u_pu");
   const auto& angles = table.get_column<api::NumberColumn>("u_angle");
   const auto& sigmas = table.get_column<api::NumberColumn>("u_sigma_pu");
   const auto decode_number = [](double value) { return std::isnan(value) ? std::nullopt : std::optional(value); };
   std::vector<ReceivedBus> buses(table.row_count);
   for (std::size_t row = 0; row < buses.size(); ++row) {
-    buses[row] = {ids[row], decode_number(magnitudes[row]), decode_number(angles[row]), decode_number(sigmas[row]),
-                  zone_ids[row]};
+    buses[row] = {ids[row],      decode_number(magnitudes[row]), decode_number(angles[row]), decode_number(sigmas[row]),
+                  zone_ids[row], statuses[row] == "inferred"};
   }
   return buses;
 }

@@ -15,6 +15,7 @@ struct ReceivedBus {
   Id id = 0;
   std::optional<double> u_pu, u_angle, u_sigma_pu;
   Id zone_id = 0;
+  bool is_inferred = false;
 };
 
 // What the replayer uses of the answer to GET /v1/estimates/{id}.

@@ -56,6 +56,8 @@ class Replayer {
         control_client_(loop_, cluster, kAttemptTimeout),
         topology_sender_(control_client_, source.get_network(), index_,
                          scope_ ? std::optional(scope_->switched_ids) : std::nullopt) {
+    // With --part, a pattern may match only the streams of another part.
+    if (!scope_) validate_stream_patterns(options.stream_timing, catalog_.get_stream_names());
     if (options.telemetry_path) devices_.emplace(loop_, *options.telemetry_path, source.get_network(), period_);
   }
 
@@ -152,9 +154,9 @@ class Replayer {
     for (const std::string& stream : catalog_.get_stream_names()) {
       if (const auto delay = draw_frame_delay(options_.stream_timing, stream, index)) delays[stream] = *delay;
     }
-    PreparedSnapshot snapshot{
-        .topology = std::move(scenario.topology_change),
-        .truth = {std::move(true_voltages), find_nodes_without_readings(scenario.sensors, delays)}};
+    PreparedSnapshot snapshot{.topology = std::move(scenario.topology_change),
+                              .truth = {std::move(true_voltages), find_nodes_without_readings(scenario.sensors, delays),
+                                        has_all_readings(scenario.sensors, delays)}};
     if (devices_) {
       snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
     } else {
@@ -163,6 +165,21 @@ class Replayer {
                               delays, options_.frames_per_request, *routed_client_);
     }
     return snapshot;
+  }
+
+  [[nodiscard]] bool has_all_readings(std::span<const grid::SensorUpdate> updates, const FrameDelays& delays) const {
+    return updates.size() == count_replayed_sensors() && delays.size() == catalog_.get_stream_names().size() &&
+           std::ranges::all_of(delays, [](const auto& entry) { return entry.second == milliseconds(0); });
+  }
+
+  [[nodiscard]] std::size_t count_replayed_sensors() const {
+    const grid::Network& network = source_.get_network();
+    if (!scope_) return network.sensors.size();
+    std::size_t sensor_count = 0;
+    for (const synthetic::SubstationScope& substation : scope_->substations) {
+      for (const std::string& stream : substation.streams) sensor_count += network.streams.at(stream).size();
+    }
+    return sensor_count;
   }
 
   [[nodiscard]] std::vector<bool> find_nodes_without_readings(std::span<const grid::SensorUpdate> updates,

@@ -16,17 +16,21 @@ std::optional<Index> find_node(const grid::ElementIndex& index, Id id) {
   return element && element->component == grid::Component::kNode ? std::optional(element->index) : std::nullopt;
 }
 
-bool is_withheld(const ReceivedBus& bus) { return !bus.u_pu; }
+// A cluster that loses a frame still publishes magnitudes from its priors, so a magnitude alone does not prove a hit.
+bool is_withheld(const ReceivedBus& bus, const SnapshotTruth& truth) {
+  return !bus.u_pu || (truth.has_all_readings && (bus.is_inferred || !bus.u_angle));
+}
 
 Index count_unmeasured_buses(std::span<const ReceivedBus> buses, const grid::ElementIndex& index,
-                             const std::vector<bool>& lacks_reading) {
+                             const SnapshotTruth& truth) {
   std::set<Id> measured_zone_ids;
   for (const ReceivedBus& bus : buses) {
     const std::optional<Index> node = find_node(index, bus.id);
-    if (!node || lacks_reading.empty() || !lacks_reading[*node]) measured_zone_ids.insert(bus.zone_id);
+    if (!node || truth.lacks_reading.empty() || !truth.lacks_reading[*node]) measured_zone_ids.insert(bus.zone_id);
   }
-  return static_cast<Index>(std::ranges::count_if(
-      buses, [&](const ReceivedBus& bus) { return is_withheld(bus) && !measured_zone_ids.contains(bus.zone_id); }));
+  return static_cast<Index>(std::ranges::count_if(buses, [&](const ReceivedBus& bus) {
+    return is_withheld(bus, truth) && !measured_zone_ids.contains(bus.zone_id);
+  }));
 }
 
 void add_voltage_errors(const ReceivedBus& bus, Complex true_voltage, SnapshotRecord& record) {
@@ -111,7 +115,7 @@ SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms,
                         .suspect_zone_count = static_cast<Index>(estimate.suspect_zone_ids.size()),
                         .bus_count = static_cast<Index>(estimate.buses.size())};
   for (const ReceivedBus& bus : estimate.buses) {
-    if (is_withheld(bus)) ++record.withheld_bus_count;
+    if (is_withheld(bus, truth)) ++record.withheld_bus_count;
     if (bus.u_pu > 0.0) record.suspect_share.add_sample(estimate.suspect_zone_ids.contains(bus.zone_id));
     const std::optional<Index> node = find_node(index, bus.id);
     if (!node) continue;
@@ -119,7 +123,7 @@ SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms,
     if (!truth.voltages.empty()) add_voltage_errors(bus, truth.voltages[*node], record);
   }
   if (record.withheld_bus_count > 0) {
-    record.unmeasured_bus_count = count_unmeasured_buses(estimate.buses, index, truth.lacks_reading);
+    record.unmeasured_bus_count = count_unmeasured_buses(estimate.buses, index, truth);
   }
   record.is_hit = wait_ms <= criteria.deadline_ms && record.stale_zone_count == 0 &&
                   (record.withheld_bus_count == record.unmeasured_bus_count || criteria.allow_unobservable);

@@ -52,7 +52,7 @@ struct SnapshotRecord {
   Index stale_zone_count = 0;
   Index suspect_zone_count = 0;
   Index bus_count = 0;
-  Index withheld_bus_count = 0;    // absent, or without a magnitude
+  Index withheld_bus_count = 0;    // absent, or less determined than the sent readings allow
   Index unmeasured_bus_count = 0;  // withheld, in a zone without any reading
 
   // Over the energized buses, in per unit.
@@ -74,6 +74,7 @@ struct HitCriteria {
 struct SnapshotTruth {
   std::vector<Complex> voltages;
   std::vector<bool> lacks_reading;  // no reading of a terminal at this node was sent before the deadline
+  bool has_all_readings = false;    // every replayed sensor's reading was sent without a delay
 };
 
 // Assesses the buses that `estimate` has. A bus that `index` lacks has no truth.

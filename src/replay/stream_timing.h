@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,9 @@ struct StreamTiming {
   std::vector<StreamDuration> jitters;  // the maxima of uniform delays
   std::vector<std::string> dead_patterns;
 };
+
+// Throws InputError if a pattern of `timing` matches none of `streams`.
+void validate_stream_patterns(const StreamTiming& timing, std::span<const std::string> streams);
 
 // Returns how long after the snapshot's time the frame is sent, or std::nullopt for a dead stream. A pure function.
 std::optional<std::chrono::milliseconds> draw_frame_delay(const StreamTiming& timing, const std::string& stream,

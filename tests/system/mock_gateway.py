@@ -27,13 +27,13 @@ class MockCluster:
 
     def get_estimate(self, snapshot_id):
         time.sleep(self.estimate_delay_s)
-        ones = [1] * len(self.bus_ids)
+        row = {"u_pu": 1, "u_angle": 1, "u_sigma_pu": 1, "zone_id": 1, "status": "estimated"}
         return {
             "snapshot_id": snapshot_id,
             "topology_version": 0,
             "status": "published",
             "zones": [{"id": 1, "status": "fresh", "suspect": False}],
-            "buses": {"id": self.bus_ids, "u_pu": ones, "u_angle": ones, "u_sigma_pu": ones, "zone_id": ones},
+            "buses": {"id": self.bus_ids, **{key: [value] * len(self.bus_ids) for key, value in row.items()}},
         } | self.estimate_overrides
 
 

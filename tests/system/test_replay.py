@@ -110,10 +110,33 @@ def test_withheld_zone_is_a_miss_unless_none_of_its_readings_was_sent(
     names = json.loads((dataset / "input.json").read_text())["gridse"]["names"]
     zone_ids = [int(names[str(bus_id)].startswith("Belvara")) for bus_id in mock_cluster.bus_ids]
     columns = {key: [None if zone_id else 1 for zone_id in zone_ids] for key in ("u_pu", "u_angle", "u_sigma_pu")}
+    columns["status"] = ["unobservable" if zone_id else "estimated" for zone_id in zone_ids]
     mock_cluster.estimate_overrides = {"buses": {"id": mock_cluster.bus_ids, "zone_id": zone_ids, **columns}}
     summary = run_replay(*GENERATOR_ARGUMENTS, "--snapshots", 1, "--dead-streams", dead_pattern)
     assert summary["withheld_bus_count"] == sum(zone_ids) > 0
     assert (summary["hit_count"], summary["unmeasured_bus_count"]) == (hit_count, hit_count * sum(zone_ids))
+
+
+@pytest.mark.parametrize(("status", "angle"), [("inferred", 0), ("magnitude_only", None)])
+@pytest.mark.parametrize(("dropout_fraction", "hit_count"), [(0, 0), (0.1, 1)])
+def test_undetermined_bus_is_a_miss_if_every_reading_was_sent(
+    run_replay, mock_cluster, status, angle, dropout_fraction, hit_count
+):
+    row = {"zone_id": 1, "status": status, "u_pu": 1, "u_angle": angle, "u_sigma_pu": 0.01}
+    columns = {key: [value] * len(mock_cluster.bus_ids) for key, value in row.items()}
+    mock_cluster.estimate_overrides = {"buses": {"id": mock_cluster.bus_ids, **columns}}
+    summary = run_replay(*GENERATOR_ARGUMENTS, "--snapshots", 1, "--sensor-dropout", dropout_fraction)
+    assert (summary["hit_count"], summary["withheld_bus_count"]) == (hit_count, 0 if hit_count else 200)
+
+
+@pytest.mark.parametrize(
+    ("option", "value"),
+    [("--dead-streams", "*-metres"), ("--stream-delay-ms", "*-metres=5"), ("--stream-jitter-ms", "*-metres=5")],
+)
+def test_pattern_without_a_matching_stream_is_an_error(run_gridse, replay_command, option, value):
+    process = run_gridse(*replay_command, *GENERATOR_ARGUMENTS, "--snapshots", 1, option, value, check=False)
+    assert process.returncode == 2
+    assert f"{option}: the pattern '*-metres' matches no stream" in process.stderr
 
 
 def test_slow_estimates_do_not_reduce_the_load(run_replay, mock_cluster, gateways):

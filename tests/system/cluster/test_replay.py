@@ -50,3 +50,19 @@ def test_benchmark_prints_its_figures_last_and_removes_its_files(gridse_binary, 
     assert hit_rate_line.endswith("of 2)")
     assert wait_line.startswith("wait: p50")
     assert not list(tmp_path.iterdir())
+
+
+def test_inferred_buses_count_as_withheld_if_every_reading_was_sent(start_cluster, network_file, tmp_path):
+    document = json.loads(network_file.read_text())
+    document["gridse"]["excluded_sensors"] = document["gridse"]["streams"]["Almora-F01-meters"]
+    (tmp_path / "excluded.json").write_text(json.dumps(document))
+    cluster = start_cluster(network=tmp_path / "excluded.json")
+    summary_file = cluster.directory / "summary.json"
+    for option in ("--estimates=binary", "--estimates=json", "--part=0/1"):
+        with cluster.start_replay("--snapshots=1", "--summary", summary_file, option) as replayer:
+            replayer.communicate()
+        assert replayer.returncode == 0
+        statuses = cluster.send_request("GET", "/v1/estimates/latest").json()["buses"]["status"]
+        assert "inferred" in statuses
+        summary = json.loads(summary_file.read_text())
+        assert (summary["hit_count"], summary["withheld_bus_count"]) == (0, len(statuses) - statuses.count("estimated"))
