@@ -40,14 +40,28 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
     } else if (is_measurement) {
       status.increment_counter("retained_values_without_time");
     } else if (match.value) {
-      monitor_.record_switch_state(match.point);
-      reports.push_back({match.point, static_cast<int>(match.value->value), time_ms});
+      add_switch_report({match.point, static_cast<int>(match.value->value), time_ms}, reports);
     } else {
       monitor_.record_invalid_value(match.point);
     }
   }
   confirm_unchanged_values(arrival);
   if (!reports.empty()) handlers_.on_switch_reports(std::move(reports));
+}
+
+void Collector::add_switch_report(const SwitchReport& report, std::vector<SwitchReport>& reports) {
+  SwitchReport& newest = newest_switch_reports_.try_emplace(report.point, report).first->second;
+  // It is either a replay or a change after the device's clock was set back, so neither state is certain.
+  if (report.time_ms < newest.time_ms && report.value != newest.value) {
+    monitor_.record_invalid_value(report.point);
+    record_point_error(report.point,
+                       fmt::format("the state {} is {} ms older than the previous state {}; check the device's clock",
+                                   report.value, newest.time_ms - report.time_ms, newest.value));
+    return;
+  }
+  if (report.time_ms >= newest.time_ms) newest = report;
+  monitor_.record_switch_state(report.point);
+  reports.push_back(report);
 }
 
 void Collector::confirm_unchanged_values(const Arrival& arrival) {

@@ -61,6 +61,7 @@ class Collector {
   void convert_match(const Arrival& arrival, Match& match);
   void record_point_error(Index point, std::string_view error);
   void add_measurement(const Arrival& arrival, const Match& match);
+  void add_switch_report(const SwitchReport& report, std::vector<SwitchReport>& reports);
   void confirm_unchanged_values(const Arrival& arrival);
 
   const TelemetryModel& model_;
@@ -68,6 +69,7 @@ class Collector {
   Handlers handlers_;
   std::vector<SourceStatus> statuses_;
   std::vector<PointState> point_states_;
+  boost::unordered_flat_map<Index, SwitchReport> newest_switch_reports_;  // by point index
   DeliveryMonitor monitor_;
   Substitutes substitutes_;
   FrameAssembler assembler_;

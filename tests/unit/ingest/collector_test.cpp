@@ -251,6 +251,29 @@ TEST_F(CollectorTest, DoublePointStatusWithoutAMappingIsNotReadAsSinglePoint) {
   for (const char* payload : {"2", "0", "1"}) EXPECT_EQ(publish_status(payload), std::nullopt) << payload;
 }
 
+TEST_F(CollectorTest, ConflictingStatusWithAnEarlierTimeMakesTheStateUnknown) {
+  start_collector("", "mq/t#s,10,status");
+  EXPECT_EQ(publish_status(R"({"s": 1, "timestamp": "2027-01-15T07:59:50Z"})"), 1);
+  publish_status(R"({"s": 1, "timestamp": "1970-01-01T00:00:05Z"})");
+  EXPECT_EQ(get_delivery().unknown_switch_count, 0);
+  EXPECT_EQ(publish_status(R"({"s": 0, "timestamp": "1970-01-01T00:00:09Z"})"), std::nullopt);
+  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
+  EXPECT_THAT(collector_->get_statuses()[kBroker].get_last_error(), testing::HasSubstr("device's clock"));
+  EXPECT_EQ(publish_status(R"({"s": 0, "timestamp": "2027-01-15T07:59:50Z"})"), 0);
+  EXPECT_EQ(get_delivery().unknown_switch_count, 0);
+}
+
+TEST_F(CollectorTest, MeterThatIsLaterThanTheWaitIsHeldOrReportedAsMissing) {
+  start_collector("hold_s", "mq/t#u,20,V,4\nmq/t#p,1022,W");
+  publish_payload(900, R"({"u": 7, "p": 1})", 0);
+  advance_time(2500);
+  ASSERT_EQ(frames_.at(2000).size(), 1);
+  EXPECT_EQ(get_values(2000).measured[0], 7);
+  EXPECT_EQ(get_origin(2000), kHeld);
+  EXPECT_EQ(get_counter("late_values"), 1);
+  EXPECT_THAT(get_delivery().missing_points, ElementsAre(1));
+}
+
 TEST_F(CollectorTest, HonorsConventionalQualityAndTimeKeys) {
   start_collector("", "mq/t#u.value,20,V");
   for (const auto& [members, is_used] :
