@@ -37,5 +37,5 @@ all snapshots were hits. Two variants lost one of their three runs to the schedu
 
 So the reading was wrong about most of the large ones: they are idle until a machine is small or saturated.
 
-Named durations in `src/protocol` went from 58 to 43, not to 29. Most of that is `timeouts.h` (`0bf35ae`), where 21 constants
+Named durations in `src/protocol` went from 58 to 44, not to 29. Most of that is `timeouts.h` (`0bf35ae`), where 21 constants
 became 7, which removes no mechanism.

@@ -29,18 +29,25 @@ void merge_drop(const Row& row, Row& target, std::span<Term> terms) {
   terms[target.first_term + 2].coefficient = 0;
 }
 
-// Both sides of a branch send its drop row and a boundary row. Where they meet, one drop row remains.
-void merge_rows(Problem& problem) {
-  const auto get_current = [](const Child& child, const Row& row) {
-    return child.variables[child.factor->terms[row.first_term + row.term_count - 1].variable];
-  };
+Index get_current(const Child& child, const Row& row) {
+  return child.variables[child.factor->terms[row.first_term + row.term_count - 1].variable];
+}
+
+// By variable: the number of children that have a boundary row for that current.
+std::vector<int> count_boundary_sides(const Problem& problem) {
   std::vector<int> side_counts(problem.variables.size());
-  std::size_t row_count = 0;
   for (const Child& child : problem.children) {
-    row_count += child.factor->rows.size();
     for (const Row& row : child.factor->rows)
       side_counts[get_current(child, row)] += row.kind == RowKind::kBoundary ? 1 : 0;
   }
+  return side_counts;
+}
+
+// Both sides of a branch send its drop row and a boundary row. Where they meet, one drop row remains.
+void merge_rows(Problem& problem) {
+  const std::vector<int> side_counts = count_boundary_sides(problem);
+  std::size_t row_count = 0;
+  for (const Child& child : problem.children) row_count += child.factor->rows.size();
   const auto terms = std::make_shared<std::vector<Term>>();
   problem.terms = terms;
   problem.rows.reserve(row_count);
