@@ -164,6 +164,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     result.zones[solution.zone].suspicion = suspicion;
     add_evidence(solution, problem, suspicion.has_value(), result.evidence);
   }
+  if (!solutions.empty()) result.evidence.count_feeder(suspicion && suspicion->reason == SuspectReason::kResiduals);
   return result;
 }
 

@@ -155,3 +155,12 @@ def test_noise_free_readings_give_the_exact_voltages_of_public_networks(pytestco
     process = subprocess.run([sys.executable, script, *options], capture_output=True, text=True)
 
     assert process.returncode == 0, process.stdout + process.stderr
+
+
+def test_tolerances_are_learned_when_the_starting_values_make_every_zone_suspect(case):
+    case.generate_files("--seed=208", "--scale=0.2", "--snapshots=1", "--conditions=field", "--severity=3")
+
+    (estimate,) = case.estimate_files()
+
+    assert estimate.report["tolerances"]["impedance"] > 0.24
+    assert len(estimate.suspect_zones) < len(estimate.report["zones"]) / 10

@@ -24,6 +24,8 @@ constexpr double kLargestChange = 16;
 constexpr double kLargestMeanStep = 0.05;
 // The smallest learned probability.
 constexpr double kRarestFault = 1e-5;
+// Wrong switch states do not explain that the suspect feeders outnumber the others by this many.
+constexpr double kSuspectMajority = 4;
 
 enum Sum : std::size_t { kObserved, kExpected, kInformation, kObservedSquares, kProducts, kExpectedSquares };
 using Sums = std::span<const double, Evidence::kSumsPerTolerance>;
@@ -78,9 +80,10 @@ double learn_probability(Sums sums, double probability, double starting_probabil
 
 }  // namespace
 
-void Evidence::add_zone(grid::Tolerance tolerance, double observed, double expected, double information) {
+void Evidence::add_zone(grid::Tolerance tolerance, double observed, double expected, double information,
+                        bool is_suspect) {
   if (!std::isfinite(observed + expected + information)) return;
-  double* sum = &sums[kSumsPerTolerance * static_cast<std::size_t>(tolerance)];
+  double* sum = &sums[(is_suspect ? kSumsPerSet : 0) + (kSumsPerTolerance * static_cast<std::size_t>(tolerance))];
   for (const double term : {observed, expected, information, square(observed), observed * expected, square(expected)})
     *sum++ += term;
 }
@@ -88,8 +91,11 @@ void Evidence::add_zone(grid::Tolerance tolerance, double observed, double expec
 std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Tolerances& used, const Evidence& evidence) {
   snapshot_count_ = used == used_ ? std::min(snapshot_count_ + 1, kPooledSnapshotCount) : 1;
   used_ = used;
-  for (std::size_t index = 0; index < evidence.sums.size(); ++index) {
-    mean_evidence_.sums[index] = std::lerp(mean_evidence_.sums[index], evidence.sums[index], 1 / snapshot_count_);
+  // Tolerances that are far too small make every feeder suspect, and then only suspect feeders can show it.
+  const bool uses_suspect_set = evidence.sums.back() >= kSuspectMajority;
+  for (std::size_t index = 0; index < Evidence::kSumsPerSet; ++index) {
+    const double sum = evidence.sums[index] + (uses_suspect_set ? evidence.sums[Evidence::kSumsPerSet + index] : 0);
+    mean_evidence_.sums[index] = std::lerp(mean_evidence_.sums[index], sum, 1 / snapshot_count_);
   }
   // Later, a step that is not significant needs pooled evidence, so that noise causes no stream of changes.
   const bool may_explore = round_count_ < kRoundLimit || snapshot_count_ == kPooledSnapshotCount;

@@ -12,11 +12,15 @@ namespace gridse::estimation {
 // Sums over rows, whose meaning is private to the estimator. Those of disjoint sets of zones add up.
 struct Evidence {
   static constexpr std::size_t kSumsPerTolerance = 6;
+  static constexpr std::size_t kSumsPerSet = kSumsPerTolerance * grid::kToleranceCount;
 
-  std::array<double, kSumsPerTolerance * grid::kToleranceCount> sums{};
+  // The trusted set, the suspect set, and the feeders that have suspect residuals minus the other feeders.
+  std::array<double, (2 * kSumsPerSet) + 1> sums{};
 
   // Adds the sums of one zone's scores. Those of different zones are taken as independent.
-  void add_zone(grid::Tolerance tolerance, double observed, double expected, double information);
+  void add_zone(grid::Tolerance tolerance, double observed, double expected, double information,
+                bool is_suspect = false);
+  void count_feeder(bool has_suspect_residuals) { sums.back() += has_suspect_residuals ? 1 : -1; }
   void operator+=(const Evidence& other) { std::ranges::transform(sums, other.sums, sums.begin(), std::plus()); }
   bool operator==(const Evidence&) const = default;
 };

@@ -131,9 +131,10 @@ void add_evidence(const ZoneSolution& solution, const Problem& problem, bool is_
     if (row.prior_odds > 0 && is_tested) add_score(row.fault_class, {verdict.is_rejected ? 1.0F : 0.0F, 1});
   }
   for (std::size_t index = 0; const auto& [observed, expected, information] : sums) {
-    if (!is_suspect || problem.settings.tolerances.values[index] < grid::kToleranceDefinitions[index].starting_value) {
-      evidence.add_zone(static_cast<grid::Tolerance>(index), observed, expected, information);
-    }
+    const bool is_below_start =
+        problem.settings.tolerances.values[index] < grid::kToleranceDefinitions[index].starting_value;
+    evidence.add_zone(static_cast<grid::Tolerance>(index), observed, expected, information,
+                      is_suspect && !is_below_start);
     ++index;
   }
 }

@@ -23,7 +23,7 @@ struct ZoneSolution {
 // Everything but the suspicion.
 ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& settings);
 
-// The contradictions of a suspect zone cannot raise a tolerance beyond its starting value.
+// The contradictions of a suspect zone raise a tolerance beyond its starting value only if most feeders are suspect.
 void add_evidence(const ZoneSolution& solution, const Problem& problem, bool is_suspect, Evidence& evidence);
 
 }  // namespace gridse::estimation
