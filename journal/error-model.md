@@ -1,0 +1,63 @@
+# One error model in place of the special cases
+
+## Problem
+
+Release 0.1.0 took the network model as exact and removed bad readings one at a time. Under field conditions at 40,000 buses its 95% intervals
+covered 40%, 87% of the buses were suspect, and a snapshot took 345 ms instead of 51. Every error of the model had to be some
+sensor's fault, and each removal changed the problem's structure. [bad-data.md](bad-data.md), [observability.md](observability.md) and
+[correction-step.md](correction-step.md) describe that design, which `de20872` deleted.
+
+Unless stated, figures are from development seeds of an independent generator: two networks of 40,000 buses for `field`, six for urban meshing, and
+four of 8,000 buses for a single effect. "WLS" is weighted least squares given only the good sensors. [docs/estimator.md](../docs/estimator.md#accuracy) has the figures of unused seeds.
+
+## Branch currents as unknowns
+
+With voltages alone, an impedance error enters every flow and injection row at both ends of its branch, so the errors of those rows are correlated.
+With the series current as an unknown, it is the noise of one row, Ohm's law. All rows are then independent, with 2 by 2 covariances, and a wrong tap is a fault of
+that row like any other. No coefficient is a large admittance any more. The price is twice the unknowns: [error-model-speed.md](error-model-speed.md).
+
+## What each change gained
+
+| Change | Before | After |
+|---|---|---|
+| A bug zeroed the border's covariance on the way down | Coverage 0.71 | |
+| One relative resistance error that all lines share. Independent errors average out along a feeder, and temperature does not | Coverage 0.88, 0.80, 0.79 at normal, dense, urban meshing; RMS 6.75e-4 | 0.957, 0.926, 0.897; 6.22e-4 |
+| A branch's row includes the variance of its flow. Between two ties a zone sees about no current, and so took the impedance as exact | Urban coverage 0.897 | 0.913 with a cap of 0.05 of the capacity, 0.935 with 0.1. `--converge` gave 0.925 |
+| No prior at a zone's upstream border, where it counted the loads a second time | `capacitors` 0.86 times WLS | 0.13 |
+| An injection or tap competes with "some observation is faulty", which explains an error of any size | Sparse metering, largest error 0.28 pu | 0.04 |
+| A cluster of rejections is judged by its Poisson probability | 2.5% of buses suspect | 0.1% |
+| The flow into a stale zone has a prior of a quarter of the capacity, not all of it | Sigma 0.41 to 2.16 times the reference's | [reference-error-model.md](reference-error-model.md) |
+
+Zones that choose their weights alone cost little. With all rows of a feeder in one problem, the RMS error in 1e-4 pu was 6.69 instead of 6.75
+under `field`, 1.27 instead of 1.30 under `faulty`, and 21.4 instead of 21.5 under `harsh`. So a feeder coordinator takes its zones' rows only for a bad linearization, never for bad data.
+
+## Held readings
+
+Old readings are wrong together, and together they outvote a fresh sensor or move a tap. RMS error as a multiple of WLS's:
+
+| Variance of a held voltage | `held` | `harsh` |
+|---|---|---|
+| An independent drift | 2.07 | |
+| A common drift per section of 0.002, 0.005, 0.01, 0.02 pu | 2.39, 1.72, 1.26, 0.84 | 0.69, 0.78, 0.95, 0.98 |
+| The drift that the held injections would cause through the impedances above the bus (chosen) | 0.84 | 0.67 |
+
+No fixed value suits both, because the drift is near zero at a busbar and large at the end of a lateral. A common error as a further unknown
+would be exact, but couples all rows of a section and so ends the tree structure. The diagonal form is exact for the sum of the rows.
+
+## What failed
+
+- **Two rows that contradict each other** were both weakened. Then neither contradicted anything, both returned, and the sweeps oscillated. A row now keeps its
+  variance until the others could see the error that it was suspected of.
+- **A disputed flow at a feeder's head** was first left free, so that its error could not spread. It went to 158 MW. It now falls back on the feeder's own value.
+- **Prior odds that grow without bound** with a reading's distance from its prior reject a thousandfold load that nothing else measures. Review showed that they also reject a real
+  overload: a meter at five times its neighbors' level was dropped, and its bus was published at 0.953 ± 0.012 pu instead of 0.934. The odds now end at 0.5 for a
+  reading that the branches could carry. Under sparse metering that raises the largest error on ten networks from 0.044 to 0.088 pu, and the RMS error from 3.69e-3 to 3.77e-3.
+  Dense metering is unaffected. An error bar that covers both explanations was preferred to a hidden overload.
+- **The feeder's tree counted a branch between two zones twice**, and so as a loop. No accuracy figure showed it. The independent reference did.
+
+## Left
+
+- Under sparse metering, a wrong tap with no voltage sensor behind it is invisible, and the learned tap probability comes from about 30 taps that can be checked. 0.2 to 0.3% of the values are then
+  over 6 σ and 0.005 pu off. That taps cause those is an inference from their size, and was not tested.
+- An absorbed wrong tap or shunt is named in no output.
+- `src/estimation` went from 9,009 to 7,090 lines, a fifth less and not a third. `constants.h` has 31 constants.
