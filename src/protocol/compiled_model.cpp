@@ -112,6 +112,10 @@ grid::PlanningModel decode_planner_chunks(std::span<const std::string_view> chun
   });
 }
 
+bool is_too_large_to_load(const Model& model) {
+  return model.network_chunks_size() * kNetworkChunkBytes > kLoadableNetworkMib << 20;
+}
+
 std::string join_network_chunks(std::span<const std::string> chunks) {
   std::string network_json;
   for (const std::string& chunk : chunks) {

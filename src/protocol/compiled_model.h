@@ -12,6 +12,8 @@ namespace gridse::protocol {
 
 // The uncompressed size of each of Model.network_chunks except the last.
 inline constexpr std::size_t kNetworkChunkBytes = std::size_t{4} << 20;
+// Parsing a network file takes several times its size in memory, so nodes do not load a larger one from the stores.
+inline constexpr std::size_t kLoadableNetworkMib = 256;
 
 // The contents of a Model's blobs, before stores are chosen for them. `model` and `directory` lack their references.
 struct CompiledModel {
@@ -38,8 +40,11 @@ std::vector<Blob> make_model_blobs(CompiledModel compiled, std::span<const NodeD
 // Plans the model with the states of its file. The last blob is the LayoutIndex.
 InitialVersion plan_initial_version(CompiledModel compiled, const std::vector<NodeDescription>& stores);
 
-// Returns the network file, given the contents of Model.network_chunks.
 grid::PlanningModel decode_planner_chunks(std::span<const std::string_view> chunks);
+
+// Whether the network file of `model` exceeds kLoadableNetworkMib.
+bool is_too_large_to_load(const Model& model);
+// Returns the network file, given the contents of Model.network_chunks.
 std::string join_network_chunks(std::span<const std::string> chunks);
 
 }  // namespace gridse::protocol

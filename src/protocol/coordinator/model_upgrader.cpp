@@ -8,12 +8,6 @@
 #include "protocol/timeouts.h"
 
 namespace gridse::protocol {
-namespace {
-
-// Parsing takes several times the file's size in memory, for which a coordinator's machine is not sized.
-constexpr std::size_t kNetworkSizeLimitMib = 256;
-
-}  // namespace
 
 void ModelUpgrader::advance_upgrader() {
   const std::optional<TopologyEntry>& head = context_.view.get_heads().topology;
@@ -55,8 +49,8 @@ void ModelUpgrader::read_blobs(std::vector<BlobReference> references,
 }
 
 void ModelUpgrader::read_network(const Model& model) {
-  if (model.network_chunks_size() * kNetworkChunkBytes > kNetworkSizeLimitMib << 20) {
-    cancel_upgrade(fmt::format("its file exceeds {} MiB", kNetworkSizeLimitMib));
+  if (is_too_large_to_load(model)) {
+    cancel_upgrade(fmt::format("its file exceeds {} MiB", kLoadableNetworkMib));
     return;
   }
   using BlobsOrError = std::variant<std::vector<Blob>, std::string>;

@@ -2,7 +2,6 @@
 
 #include "grid/network_json.h"
 #include "grid/topology_change.h"
-#include "protocol/compiled_model.h"
 
 namespace gridse::protocol {
 namespace {
@@ -30,10 +29,6 @@ void read_updates(LogFollower& log, TopologyVersion first_version, TopologyVersi
 }
 
 }  // namespace
-
-bool is_too_large_to_load(const Model& model) {
-  return model.network_chunks_size() * kNetworkChunkBytes > kLoadableNetworkMib << 20;
-}
 
 std::unique_ptr<grid::IncrementalPlanner> PlannerSources::build_planner() const {
   std::vector<std::string_view> contents(chunks.size());

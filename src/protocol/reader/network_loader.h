@@ -4,14 +4,11 @@
 
 #include "grid/network.h"
 #include "grid/planning/incremental_planner.h"
+#include "protocol/compiled_model.h"
 #include "protocol/reader/blob_loader.h"
 #include "protocol/reader/log_follower.h"
 
 namespace gridse::protocol {
-
-// Parsing a network file takes several times its size in memory, which a viewer must not be able to exhaust.
-inline constexpr std::size_t kLoadableNetworkMib = 256;
-bool is_too_large_to_load(const Model& model);
 
 // What the network of one topology version is built from.
 struct NetworkSources {
