@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "protocol/coordinator/log_writer.h"
+#include "protocol/request_id.h"
 #include "protocol/timeouts.h"
 #include "protocol/tolerance_record.h"
 
@@ -33,6 +34,7 @@ void set_activated_model(const TopologyRecord& proposal, TopologyRecord& record)
 }  // namespace
 
 void TopologyWriter::add_own_request(TopologyRequest request) {
+  request.set_request_id(make_reserved_request_id(request.request_id()));
   request.set_call_id(std::hash<std::string>()(request.request_id()));
   request.set_author("gridse");
   requests_.add_request("", request);

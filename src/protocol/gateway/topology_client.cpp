@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/cluster_clock.h"
+#include "protocol/request_id.h"
 #include "protocol/scheduling.h"
 
 namespace gridse::protocol {
@@ -10,7 +11,6 @@ namespace {
 
 constexpr std::size_t kCallCountLimit = 2048;
 constexpr std::size_t kCallByteLimit = 64'000'000;
-constexpr std::size_t kRequestIdSizeLimit = 256;
 // An append carries the record twice, and etcd refuses requests above 1.5 MiB.
 constexpr std::size_t kUpdateSizeLimit = 500'000;
 constexpr Duration kCallTimeout{5000};

@@ -76,6 +76,18 @@ TEST_F(ToleranceTest, FramesSentBeforeTheChangeAreEstimatedAgain) {
   expect_complete_estimate(outcome);
 }
 
+TEST_F(ToleranceTest, RequestIdOfAClientCannotBlockLearning) {
+  start_cluster();
+  const std::string update = fmt::format(R"({{"line":[{{"id":{},"from_status":1}}]}})", ThreeFeederNetwork::kTieId);
+  const TopologyChangeResult change = change_topology({.request_id = "gridse-tolerances-1", .update_json = update});
+  ASSERT_EQ(change.record.version(), kInitialTopologyVersion + 1);
+  check_next_snapshot();
+  const TopologyVersion learned_version = check_next_snapshot().version();
+  ASSERT_EQ(learned_version, kInitialTopologyVersion + 2);
+  EXPECT_EQ(change_topology({.request_id = read_topology(learned_version).request_id(), .update_json = update}).status,
+            IngestStatus::kInvalid);
+}
+
 TEST_F(ToleranceTest, OneCoordinatorLearnsAlone) {
   start_cluster();
   simulation.get_node("coordinator-0").kill();
