@@ -126,12 +126,13 @@ def main() -> None:
     parser.add_argument("--gridse", default=str(Path(__file__).parents[1] / "build/release/gridse"))
     parser.add_argument("--snapshots", default="100")
     parser.add_argument("--scale", default="1")
+    parser.add_argument("--conditions", default="clean")
     parser.add_argument("--pause-worker", action="store_true", help="pause one worker during each snapshot")
     for name in ("--period-ms", "--workers", "--base-port"):
         parser.add_argument(name, action="append", dest="up_options", type=f"{name}={{}}".format, metavar="N")
     parser.add_argument("--pin-threads", action="append_const", dest="up_options", const="--pin-threads")
     options, replay_options = parser.parse_known_args()
-    preset = ["--preset", "cuvara", "--scale", options.scale]
+    preset = ["--preset", "cuvara", "--scale", options.scale, "--conditions", options.conditions]
     with tempfile.TemporaryDirectory(prefix="gridse-latency.") as directory:
         cluster_file = Path(directory, "cluster/cluster.json")
         generate_command = [options.gridse, "generate", *preset, "--snapshots", "0", "--output", directory]
