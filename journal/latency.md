@@ -165,3 +165,59 @@ host in the three rounds, far less than after round 2, so **the lower p99 is not
 
 Three more binary runs of 1,000 snapshots, at `5c303a3` on another idle VM, gave a p50 of 53, 38 and 46 ms and a p99 of 85, 56
 and 60 ms. They miss the goal too.
+
+## The estimator of 0.2.0 against 0.1.0
+
+The sections above are of 0.1.0 (`86ca8bd`). These are alternating runs on one idle VM with 32 vCPUs: 100 snapshots at a period of
+250 ms, all of them hits within 1.5 s. 0.2.0 is `af90c84`. The field runs have a switch in every fifth snapshot.
+
+| Runs 1, 2, 3 | 0.1.0, clean | 0.2.0, clean | 0.2.0, JSON | 0.2.0, field |
+|---|---|---|---|---|
+| p50, ms | 48.5, 53.0, 51.6 | 60.1, 67.5, 63.5 | 92.5, 96.3, 100.1 | 71.1, 71.0, 73.6 |
+| p99, ms | 56.5, 66.3, 58.8 | 68.9, 82.4, 73.4 | 108.8, 114.3, 119.6 | 295.8, 307.3, 298.9 |
+| First snapshot, ms | 122, 123, 122 | 168, 168, 166 | 216, 210, 227 | 320, 323, 319 |
+| Cluster's CPU ms | 480, 531, 512 | 658, 725, 687 | 748, 754, 769 | 750, 758, 775 |
+| Workers' CPU ms | 211, 227, 221 | 343, 370, 358 | 346, 347, 354 | 398, 400, 407 |
+| Memory, MB | 922, 927, 963 | 1,149, 1,097, 1,099 | 1,227, 1,217, 1,211 | 1,213, 1,227, 1,223 |
+| RMS error, pu | 9.35e-5 | 1.11e-4 | 1.11e-4 | 6.98e-4 |
+
+The three slowest field snapshots of a run spend 218 to 220 ms in `factors`. The roofline below was estimated for 0.1.0, and not again.
+
+| Stage, clean | 0.1.0, ms | 0.2.0, ms | Roofline, ms | Bound |
+|---|---|---|---|---|
+| `frames` | 16.0 | 17.8 | 4 | 218 sends of 19 µs from one client thread |
+| `factors` | 6.4 | 9.6 | 1 | Two messages and the last feeder's pass; the others overlap the frames |
+| `solve` | 5.5 | 9.4 | 2 | The elimination kernels on one core |
+| `shards` | 12.7 | 14.9 | 4.5 | Back-substitution, SHA-256 of 1.2 MB at 1.5 GB/s, one write and fsync of 2.5 ms |
+| `manifest` | 2.2 | 2.4 | 1 | One round trip and fsync |
+| `commit` | 3.7 | 3.8 | 1 | Two round trips and one fsync |
+| `delivery` | 2.4 | 2.4 | 1.5 | Copying and decoding 1.4 MB |
+
+Warm `solve_ms` on one thread, in alternating runs with `fd51c17`:
+
+| Input | 0.1.0 | 0.2.0 |
+|---|---|---|
+| Preset, clean | 53, 51, 48 | 105, 98, 167 |
+| Preset, field | 345, 340, 354 | 127, 128, 171 |
+| Dense, clean | 67, 69, 68 | 137, 140, 138 |
+| Dense, 10% gross errors | 1,888, 1,871, 1,831 | 269, 269, 411 |
+| Urban, clean | 83, 83, 85 | 165, 160, 226 |
+| Sparse, clean | 36, 34, 34 | 82, 86, 137 |
+
+The next figures do not alternate: those of 0.1.0 are its published medians, from other VMs.
+
+| Case | 0.1.0 | 0.2.0, `e9cf942` |
+|---|---|---|
+| File to file, preset, 1 thread, s | 0.39 | 0.84, 0.82, 0.87 |
+| The same with 32 threads | 0.21 | 0.31, 0.31, 0.35 |
+| power-grid-model's time over gridse's, preset | 10.0 | 5.11, 4.66, 4.72 |
+| The same with voltage sensors only at the sources (reduced) | 1.7 | 0.74, 0.51, 0.74 |
+| RMS error, preset, reduced, pu | 3.7e-4 | 1.9e-3 |
+| RMS error, dense, reduced, pu | 2.2e-4 | 1.2e-3 |
+| RMS error, `simbench-hv1`, reduced, pu | 1.0e-3 | **3.8e-2** |
+| Factors of 4 million buses, clean, MB | 5.7 | 37.9 |
+| Their border solve, ms | 155 | **1,775** |
+| With 1% of the streams missing | 1,400 | 1,985 |
+| With 2% gross errors | 6,200 | 5,032 |
+
+The causes of the larger errors and of the slower border solve were not investigated in these runs.
