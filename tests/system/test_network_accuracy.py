@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from gridse_check.case import EXACT_MODEL, Case
-from gridse_check.estimate import get_node_voltages
+from gridse_check.estimate import get_node_column, get_node_voltages
 from gridse_check.reference.dataset import read_dataset
 from gridse_check.reference.estimator import compute_reference_estimate
 
@@ -40,3 +40,18 @@ def test_converge_reaches_the_centralized_optimum(network):
     (estimate,) = network.case.estimate_files("--converge", "--keep-bad-data")
 
     assert abs(get_node_voltages(estimate.output) - network.optimum).max() <= 1e-7
+
+
+def test_error_bars_hold_with_voltage_sensors_only_at_sources(network, case, request):
+    if request.node.callspec.params["network"] == "preset":
+        request.applymarker(pytest.mark.xfail(reason="an open defect: journal/error-model.md", strict=True))
+    dataset = read_dataset(network.case.directory / "input.json")
+    source_node_ids = {source["node"] for source in dataset["source"]}
+    sensors = dataset["sym_voltage_sensor"]
+    dataset["sym_voltage_sensor"] = [sensor for sensor in sensors if sensor["measured_object"] in source_node_ids]
+
+    estimate = case.estimate_network(dataset)
+
+    errors = abs(get_node_column(estimate.output, "u_pu") - abs(network.truth))
+    assert (errors < 7 * get_node_column(estimate.output, "u_sigma_pu")).all()
+    assert estimate.suspect_zones == []

@@ -23,6 +23,8 @@ struct Problem {
   std::vector<Fragment> fragments;
   // By fragment, without a border: the prior of its root's magnitude around its present value. It only damps a step.
   std::vector<double> level_sigmas;
+  // Empty, or by fragment: how far the mean of that prior is from the present value instead.
+  std::vector<double> level_offsets;
   std::vector<Row> rows;
   std::shared_ptr<const std::vector<Term>> terms;
   std::vector<Child> children;

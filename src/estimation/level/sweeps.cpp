@@ -8,6 +8,9 @@ namespace {
 
 // Where nothing lies beyond a fragment, its readings alone set its voltage level.
 constexpr double kFreeLevelSigma = 100;
+// For a coordinator without a voltage reading. Factors that were linearized at different levels only seem to measure
+// it.
+constexpr double kFixedLevelSigma = kLinearStep / 10;
 
 struct Boundaries {
   int count = 0;
@@ -54,6 +57,16 @@ double apply_step(Problem& problem, std::span<const Index> roots, Posterior& pos
   return distance;
 }
 
+// Without a voltage reading, the prior of the level keeps its first mean. One that followed the present value would let
+// the noise of the measured losses move the level further in each sweep.
+void update_level_offsets(Problem& problem, std::span<const Index> roots, std::span<const double> start_levels) {
+  for (std::size_t fragment = 0; fragment < roots.size() && !problem.is_root; ++fragment) {
+    if (problem.fragments[fragment].has_voltage_reading) continue;
+    problem.level_offsets.resize(roots.size());
+    problem.level_offsets[fragment] = start_levels[fragment] - compute_magnitude(problem.values[roots[fragment]]);
+  }
+}
+
 Index count_contradicted_drops(const Problem& problem, const Partition& partition, const Posterior& posterior) {
   return std::ranges::count_if(partition.trunk_rows, [&](Index index) {
     if (problem.rows[index].kind != RowKind::kDrop) return false;
@@ -94,8 +107,10 @@ bool is_checkable_above(const Problem& problem, const Row& row, const Partition&
 void prepare_sweeps(Problem& problem) {
   for (std::size_t fragment = 0; const Boundaries& boundaries : count_boundaries(problem)) {
     const bool is_complete = boundaries.count == 0 || problem.is_root;
-    problem.level_sigmas.push_back(
-        problem.fragments[fragment++].has_voltage_reading && is_complete ? kFreeLevelSigma : kVoltageLevelSigma);
+    const double measured_sigma = is_complete ? kFreeLevelSigma : kVoltageLevelSigma;
+    const double unmeasured_sigma = problem.children.empty() || problem.is_root ? kVoltageLevelSigma : kFixedLevelSigma;
+    problem.level_sigmas.push_back(problem.fragments[fragment++].has_voltage_reading ? measured_sigma
+                                                                                     : unmeasured_sigma);
   }
   for (Row& row : problem.rows) {
     if (row.is_observation()) {
@@ -119,7 +134,10 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   thread_local Posterior posterior;
   const std::vector<Complex> start_values = problem.settings.is_repetition ? problem.values : std::vector<Complex>();
   prepare_sweeps(problem);
+  boost::container::small_vector<double, 4> start_levels;
+  for (const Index root : partition->roots) start_levels.push_back(compute_magnitude(problem.values[root]));
   for (int sweep = 0; sweep < kSweepLimit && !stop.stop_requested(); ++sweep) {
+    update_level_offsets(problem, partition->roots, {start_levels.data(), start_levels.size()});
     system.eliminate(problem, partition);
     system.solve(problem, {}, Detail::kFaultTests, posterior);
     const bool has_changed = reweight_rows(problem, posterior);
@@ -135,8 +153,10 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   if (problem.settings.is_plain) return;
   // A power is a product, so its error is the square of that of the voltage level, here at two standard deviations.
   for (const Index root : partition->roots) {
+    const bool is_fixed = problem.level_sigmas[problem.variables[root].fragment] == kFixedLevelSigma;
     const double variance =
-        posterior.covariances[root].compute_quadratic_form(to_vector(normalize(problem.values[root])));
+        is_fixed ? kInfinity
+                 : posterior.covariances[root].compute_quadratic_form(to_vector(normalize(problem.values[root])));
     problem.linearization_error =
         std::max(problem.linearization_error, 4 * std::min(variance, square(kVoltageLevelSigma)));
   }
