@@ -85,9 +85,20 @@ void retain_fault_variance(Row& row, Vector2 error, const Matrix2& covariance) {
   }
 }
 
-bool test_row(const Problem& problem, Row& row, const Prediction& prediction) {
-  const Vector2 error = prediction.error + row.value - row.get_target();
+// The angle across a transformer holds at any tap. Without it, the buses beyond could turn freely, and their uncertain
+// angle would seem to be an uncertain ratio.
+Prediction condition_on_angle(const Prediction& prediction, const Matrix2& good_covariance) {
+  const Matrix2 covariance = prediction.covariance + good_covariance;
+  const double gain = covariance(0, 1) / covariance(1, 1);
+  const double variance = std::max(covariance(0, 0) - (gain * covariance(1, 0)), good_covariance(0, 0));
+  return {Vector2{prediction.error[0] - (gain * prediction.error[1]), 0},
+          Matrix2::create_symmetric(variance, 0, covariance(1, 1)) - good_covariance};
+}
+
+bool test_row(const Problem& problem, Row& row, Prediction prediction) {
   const Matrix2 good_covariance = compute_good_covariance(problem, row);
+  if (row.kind == RowKind::kDrop) prediction = condition_on_angle(prediction, good_covariance);
+  const Vector2 error = prediction.error + row.value - row.get_target();
   const Matrix2 covariance = prediction.covariance + good_covariance;
   const double odds = compute_fault_odds(problem, row, prediction);
   if (std::isnan(odds)) return false;
