@@ -67,8 +67,8 @@ each step, so feeders drifted to 0.82 pu.
 | The prior keeps its first mean | 2.8e-2 | Passes |
 | That in zones, and a fixed level in coordinators, whose linear factors cannot measure it (chosen) | 1.2e-3 | Passes |
 
-**Open:** the preset with those sensors still fails `test_error_bars_hold_with_voltage_sensors_only_at_sources`, which requires errors below 7 σ and no
-suspect zone. It is marked as an expected failure, and is not diagnosed. The three public networks pass.
+The preset then still failed `test_error_bars_hold_with_voltage_sensors_only_at_sources`. That was a bug of the test, which required `0 < 7 · 0` of the
+101 de-energized buses. The largest error of the others is 3.2 σ. Their RMS error of 1.35e-3 pu is the noise of the two voltage sensors: converged WLS has 1.42e-3.
 
 ## Left
 

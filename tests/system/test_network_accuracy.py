@@ -42,9 +42,7 @@ def test_converge_reaches_the_centralized_optimum(network):
     assert abs(get_node_voltages(estimate.output) - network.optimum).max() <= 1e-7
 
 
-def test_error_bars_hold_with_voltage_sensors_only_at_sources(network, case, request):
-    if request.node.callspec.params["network"] == "preset":
-        request.applymarker(pytest.mark.xfail(reason="an open defect: journal/error-model.md", strict=True))
+def test_error_bars_hold_with_voltage_sensors_only_at_sources(network, case):
     dataset = read_dataset(network.case.directory / "input.json")
     source_node_ids = {source["node"] for source in dataset["source"]}
     sensors = dataset["sym_voltage_sensor"]
@@ -53,5 +51,6 @@ def test_error_bars_hold_with_voltage_sensors_only_at_sources(network, case, req
     estimate = case.estimate_network(dataset)
 
     errors = abs(get_node_column(estimate.output, "u_pu") - abs(network.truth))
-    assert (errors < 7 * get_node_column(estimate.output, "u_sigma_pu")).all()
+    # A de-energized bus has an error and a sigma of exactly 0.
+    assert (errors <= 7 * get_node_column(estimate.output, "u_sigma_pu")).all()
     assert estimate.suspect_zones == []
