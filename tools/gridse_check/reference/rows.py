@@ -52,6 +52,7 @@ class Row(NamedTuple):
     value: float
     variance: float
     is_imaginary: bool = False
+    sensor_id: int | None = None
 
     @property
     def needs_voltage_phasor(self) -> bool:
@@ -90,9 +91,9 @@ class RowBuilder:
             if not reading or not self.is_live[bus] or sensor["id"] in self._model.rejected_sensor_ids:
                 continue
             variance = reading.variance + (rated_voltage > MAX_DIRECT_VOLTAGE) * self._model.tolerances.instrument**2
-            yield Row(Origin.SENSOR, Quantity.MAGNITUDE, bus, [], reading.magnitude, variance)
+            yield Row(Origin.SENSOR, Quantity.MAGNITUDE, bus, [], reading.magnitude, variance, sensor_id=sensor["id"])
             if reading.angle is not None:
-                yield Row(Origin.SENSOR, Quantity.ANGLE, bus, [], reading.angle, variance)
+                yield Row(Origin.SENSOR, Quantity.ANGLE, bus, [], reading.angle, variance, sensor_id=sensor["id"])
 
     def _iterate_fixed_rows(self) -> Iterator[Row]:
         for node_id, voltage in self._model.fixed_voltages.items():
@@ -118,7 +119,8 @@ class RowBuilder:
             if reading and self._network.is_energized[bus]:
                 if sensor["measured_terminal_type"] != SHUNT_TERMINAL:
                     reading = self._add_instrument_error(reading)
-                yield from _split_reading(Origin.SENSOR, quantity, bus, current, reading)
+                for row in _split_reading(Origin.SENSOR, quantity, bus, current, reading):
+                    yield row._replace(sensor_id=sensor["id"])
 
     def _iterate_bus_rows(self) -> Iterator[Row]:
         """Eliminates the appliances' powers, which leaves their sum with the sum of their variances."""

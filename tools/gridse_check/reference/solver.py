@@ -87,6 +87,13 @@ class AugmentedSystem:
         probabilities = np.maximum(special.expit(log_odds) - IGNORED_PROBABILITY * is_checked_tap, 0)
         return np.asarray(probabilities * ((slopes * variances) ** 2 + variances))
 
+    def predict_rows(self, rows: list[int]) -> tuple[FloatArray, FloatArray]:
+        """Returns the residuals of `rows` against what all other rows predict, and their covariance."""
+        unit_vectors = np.zeros((self._matrix.shape[0], len(rows)))
+        unit_vectors[rows, range(len(rows))] = 1
+        covariance = np.linalg.pinv(self._factorization.solve(unit_vectors)[rows])
+        return covariance @ self._solve_residuals()[rows], covariance
+
     def compute_sigmas(self, columns: IntArray) -> FloatArray:
         """Returns the standard deviations of the unknowns at `columns`, with one solve for each."""
         identity = sparse.eye_array(self._matrix.shape[0], format="csc")
