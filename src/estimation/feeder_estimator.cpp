@@ -6,6 +6,7 @@
 #include "estimation/level/level.h"
 #include "estimation/report/diagnosis.h"
 #include "estimation/report/disagreement.h"
+#include "estimation/report/row_weights.h"
 #include "estimation/report/switch_search.h"
 #include "estimation/rows/start_point.h"
 #include "estimation/rows/zone_problems.h"
@@ -96,7 +97,9 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
 }  // namespace
 
 FeederEstimator::FeederEstimator(std::shared_ptr<const grid::FeederPlan> plan, const EstimatorOptions& options)
-    : model_(std::make_shared<FeederModel>(std::move(plan))), is_plain_(!options.reject_bad_data) {}
+    : model_(std::make_shared<FeederModel>(std::move(plan))),
+      is_plain_(!options.reject_bad_data),
+      reports_weights_(options.report_weights) {}
 
 const grid::FeederPlan& FeederEstimator::get_plan() const { return *model_->plan; }
 
@@ -163,6 +166,7 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
     result.zones[solution.zone] = build_zone_result(solution, problem.settings);
     result.zones[solution.zone].suspicion = suspicion;
     add_evidence(solution, problem, suspicion.has_value(), result.evidence);
+    if (reports_weights_) append_row_weights(solution, result.row_weights);
   }
   if (!solutions.empty()) result.evidence.count_feeder(suspicion && suspicion->reason == SuspectReason::kResiduals);
   return result;

@@ -42,6 +42,7 @@ class FeederEstimator {
  private:
   std::shared_ptr<const FeederModel> model_;
   bool is_plain_;
+  bool reports_weights_;
 };
 
 const BorderFactor& get_border_factor(const FeederPass& pass);

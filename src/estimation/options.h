@@ -11,6 +11,8 @@ struct EstimatorOptions {
   bool reject_bad_data = true;
   // NetworkEstimator leaves these feeders out, as a cluster does those that miss the deadline.
   std::vector<Id> stale_feeder_ids;
+  // Fills FeederResult::row_weights. The corrections must come from the same process, without encoding.
+  bool report_weights = false;
 };
 
 }  // namespace gridse::estimation

@@ -98,10 +98,21 @@ struct ZoneResult {
   bool operator==(const ZoneResult&) const = default;
 };
 
+// One row as it entered the last elimination, per unit (docs/estimator.md#weights).
+struct RowWeight {
+  Id id = 0;             // of its sensor, else of its branch or appliance
+  std::uint8_t leg = 0;  // 0 to 2 in a three-winding transformer
+  std::array<double, 2> mean{};
+  std::array<float, 3> covariance{};  // the entries 00, 01 and 11
+  float fault_probability = 0;
+};
+
 struct FeederResult {
   Id id = 0;
   std::vector<ZoneResult> zones;  // one per FeederPlan::zones
-  Evidence evidence;              // not part of the stored estimate
+  // These are not part of the stored estimate.
+  Evidence evidence;
+  std::vector<RowWeight> row_weights;
 
   bool operator==(const FeederResult& other) const { return id == other.id && zones == other.zones; }
 };

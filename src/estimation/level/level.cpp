@@ -12,6 +12,7 @@ Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& s
   // A missing observation and the drop of a terminal have nothing to report.
   if (row.kind == RowKind::kDrop ? row.capacity == 0 : row.is_weightless() && !row.is_rejected()) return {};
   const Vector2 estimate = row.get_target() - statistics.residual;
+  const Matrix2 covariance = problem.compute_covariance(row);
   const Matrix2 weight = problem.compute_weight(row);
   const Vector2 multiplier = weight * statistics.residual;
   const Prediction prediction = predict_row(statistics, weight);
@@ -24,7 +25,11 @@ Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& s
       .is_checked = row.is_checked,
       .cost = static_cast<float>(sum_entries(multiplier * statistics.residual)),
       .redundancy = static_cast<float>(sum_entries(weight.get_diagonal() > 0 ? remainder.get_diagonal() : Vector2{})),
-      .remaining_chi_square = static_cast<float>(chi_square)};
+      .remaining_chi_square = static_cast<float>(chi_square),
+      .residual = {static_cast<float>(statistics.residual[0]), static_cast<float>(statistics.residual[1])},
+      .covariance = {static_cast<float>(covariance(0, 0)), static_cast<float>(covariance(0, 1)),
+                     static_cast<float>(covariance(1, 1))},
+      .fault_probability = static_cast<float>(row.fault_probability)};
   if (verdict.is_rejected) verdict.chi_square = static_cast<float>(compute_chi_square(row, prediction));
   for (std::size_t index = 0; index < verdict.scores.size(); ++index) {
     if (row.error_sizes[index] == 0 || !verdict.is_used) continue;

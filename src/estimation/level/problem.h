@@ -51,7 +51,6 @@ struct Problem {
     return result;
   }
 
-  // For a balance or a drop.
   [[nodiscard]] Matrix2 compute_covariance(const Row& row) const {
     if (row.kind != RowKind::kDrop) return Matrix2::create_diagonal(get_variances(row));
     return Matrix2::create_diagonal(row.total_variance) +

@@ -20,7 +20,6 @@ constexpr double kLowVoltageLimit = 1000;
 double compute_power(double current, double u_rated) { return std::numbers::sqrt3 * u_rated * current / kBasePower; }
 
 struct Injection {
-  Id id = 0;
   RowSource source{RowKind::kInjection};
   Indices sensors;
   Complex admittance;
@@ -171,13 +170,13 @@ class CircuitBuilder {
     const grid::PlanAppliance& appliance = plan_.appliances[index];
     const bool is_source = appliance.kind == ApplianceKind::kSource;
     const std::int8_t sign = is_source || appliance.kind == ApplianceKind::kGenerator ? 1 : -1;
-    Injection injection{appliance.id,
-                        {.kind = RowKind::kInjection,
+    Injection injection{{.kind = RowKind::kInjection,
                          .sign = sign,
                          .has_instrument_transformer = is_source,
                          .appliance_kind = appliance.kind,
                          .capacity = get_bus_capacity(bus, is_source),
                          .bus = bus,
+                         .appliance_id = appliance.id,
                          .specified_power = appliance.specified_power.value_or(0) * static_cast<double>(sign)}};
     injection.source.has_specified_power = injection.source.specified_power != Complex();
     if (appliance.is_connected) injection.sensors = appliance_sensors_[index];
@@ -213,7 +212,8 @@ class CircuitBuilder {
   }
 
   void add_shunt(const Injection& shunt, Terms& parent) {
-    Terms balance = add_terminal(parent, shunt.id, shunt.source, {shunt.sensors.data(), shunt.sensors.size()});
+    Terms balance =
+        add_terminal(parent, shunt.source.appliance_id, shunt.source, {shunt.sensors.data(), shunt.sensors.size()});
     balance[0].coefficient = shunt.admittance;
     add_row(shunt.source, balance);
   }
@@ -266,8 +266,8 @@ class CircuitBuilder {
       if (!own.source.appliance_kind && sensors.size() <= 1) {
         own = injection;
       } else {
-        add_injection_row(
-            injection, add_terminal(balance, injection.id, injection.source, sensors.subspan(sensors.empty() ? 0 : 1)));
+        add_injection_row(injection, add_terminal(balance, injection.source.appliance_id, injection.source,
+                                                  sensors.subspan(sensors.empty() ? 0 : 1)));
       }
     }
     add_injection_row(own, balance);

@@ -26,6 +26,7 @@ struct RowSource {
   Index bus = 0;
   Index sensor = kNoIndex;
   Index branch = kNoIndex;
+  Id appliance_id = 0;  // if it has an appliance_kind
   // As an injection. For a shunt, the injection that stands for the opposite of its status.
   Complex specified_power;
 };
