@@ -87,6 +87,7 @@ FeederResult GroupEstimator::apply_correction(const GroupPass& pass, const Corre
         *pass.feeders[index], solution.take_correction(pass.level->get_problem(), index));
     std::ranges::move(member.zones, std::back_inserter(result.zones));
     result.evidence += member.evidence;
+    std::ranges::copy(member.row_weights, std::back_inserter(result.row_weights));
   }
   return result;
 }
