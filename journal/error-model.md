@@ -53,6 +53,10 @@ would be exact, but couples all rows of a section and so ends the tree structure
   overload: a meter at five times its neighbors' level was dropped, and its bus was published at 0.953 ± 0.012 pu instead of 0.934. The odds now end at 0.5 for a
   reading that the branches could carry. Under sparse metering that raises the largest error on ten networks from 0.044 to 0.088 pu, and the RMS error from 3.69e-3 to 3.77e-3.
   Dense metering is unaffected. An error bar that covers both explanations was preferred to a hidden overload.
+- **A tap was tested by the marginal variance of its ratio.** Leaving a transformer's row out lets the buses beyond it turn freely, and under load a turn changes the
+  drop along the voltage too. So the ratio seemed uncertain by about 0.01, and taps counted as unchecked although voltage readings confirmed them. The first guess, that
+  zones doubt a tap for lack of the other zones' readings, was wrong: the row was at the substation coordinator. The test is now conditional on the angle.
+  The worst sigma of six subsets of stale feeders went from 18% above the reference's to under 1%, and coverage under `harsh` from 0.82 to 0.90.
 - **The feeder's tree counted a branch between two zones twice**, and so as a loop. No accuracy figure showed it. The independent reference did.
 
 ## Feeders without a voltage reading
