@@ -7,10 +7,24 @@ buses, a reading marked invalid and stamped a year ago counted as new, and a dig
 
 ## Status values
 
-Columns for the open and closed values are the complete fix, but a user who omits them would still get the wrong answer: 1 is
-closed in one encoding and open in the other. Requiring the columns would stop every existing map. So the default stays 0 and 1,
-plus three pairs of words, and a row without the columns stops at its first 2. Most breakers are closed, so the dry run shows
-this at once. A double-point switch that has only ever been open is still misread; nothing in its messages can reveal it.
+A 1 is closed in the single-point encoding and open in the double-point one, and the two messages are identical. Columns for
+the open and closed values fix a row that has them. The question is what a row without them does.
+
+| Option | Verdict |
+|---|---|
+| Read 0 and 1 as single-point, and stop the row at its first 2 | The first design, still in `19266b1`. It kept every map of 0.1.0 working. But a normally open tie never sends a 2 and read as closed for good, and every restart forgot the 2 |
+| Take the encoding under which the first value agrees with the network file | Not built. It is wrong exactly when the switch is not in its normal state, which is what telemetry is for |
+| Take a 0 that lasts longer than a transit as proof of single-point | Not built. A double-point status also stays at 0 when its breaker is withdrawn or its contacts lose power, and every first trip would wait for the timer |
+| Be strict only in a new `format_version` | Not built. A double-point device that is added to an existing file would still be misread |
+| Refuse a status row without the columns when the map is loaded | Not built. It also stops maps of booleans and words, which are not ambiguous, and the upgrade edits every row |
+| **Refuse an undeclared number when it arrives; one key declares a whole source** | Chosen |
+
+This breaks the maps of 0.1.0 that receive 0 and 1, for one line per broker. A user who skips that step has switches that are not
+followed, which is a wrong topology too. An unknown state alone raises only a warning after five minutes, so an undeclared number
+also counts as an invalid configuration: `gridse status` fails, names the row and the key, and the critical alert fires at once.
+The stop at the first 2 remains, for a double-point device on a broker that is declared single-point.
+
+A C37.118 analog channel that is mapped as a status had the same ambiguity, and follows the same rule.
 
 ## Quality and time
 

@@ -3,6 +3,13 @@
 #include "common/input_error.h"
 
 namespace gridse::ingest {
+namespace {
+
+std::string format_point_error(const Point& point, std::string_view error) {
+  return fmt::format("row {}, {:?}: {}", point.row_number, format_point_address(*point.address), error);
+}
+
+}  // namespace
 
 Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t time_ms, Handlers handlers)
     : model_(model),
@@ -130,20 +137,33 @@ void Collector::convert_match(const Arrival& arrival, Match& match) {
   const Point& point = model_.map.points[match.point];
   match.time_ms = arrival.metadata ? arrival.metadata->find_time_ms(point, arrival.time_ms) : arrival.message.time_ms;
   if (arrival.metadata) arrival.metadata->check_quality(point);
-  if (point.kind == PointKind::kStatus && point.get_encoding().open_values.is_empty()) {
-    bool& is_double_point = point_states_[match.point].is_double_point;
-    is_double_point = is_double_point || match.sample->value == 2;
-    if (is_double_point) {
-      throw InputError("the device has sent the status 2, so 1 may mean open; set open_values and closed_values");
-    }
-  }
+  if (point.kind == PointKind::kStatus) check_status_encoding(match.point, *match.sample);
   match.value = convert_sample(point, *match.sample);
 }
 
+void Collector::check_status_encoding(Index point_index, const Sample& sample) {
+  const Point& point = model_.map.points[point_index];
+  if (is_undeclared_status(point, sample)) {
+    undeclared_status_points_.insert(point_index);
+  } else {
+    undeclared_status_points_.erase(point_index);
+  }
+  if (point.status_encoding != StatusEncoding::kSinglePoint || point.has_status_values()) return;
+  bool& is_double_point = point_states_[point_index].is_double_point;
+  is_double_point = is_double_point || sample.value == 2;
+  if (is_double_point) {
+    throw InputError("the device has sent the status 2, so 1 may mean open; set open_values and closed_values");
+  }
+}
+
+std::string Collector::describe_configuration_error() const {
+  if (undeclared_status_points_.empty()) return "";
+  return format_point_error(model_.map.points[*undeclared_status_points_.begin()], kUndeclaredStatusError);
+}
+
 void Collector::record_point_error(Index point, std::string_view error) {
-  const Point& row = model_.map.points[point];
-  statuses_[*model_.point_sources[point]].record_error(
-      "invalid_values", fmt::format("row {}, {:?}: {}", row.row_number, format_point_address(*row.address), error));
+  statuses_[*model_.point_sources[point]].record_error("invalid_values",
+                                                       format_point_error(model_.map.points[point], error));
 }
 
 void Collector::add_measurement(const Arrival& arrival, const Match& match) {

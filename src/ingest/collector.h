@@ -35,11 +35,13 @@ class Collector {
   // By source index.
   [[nodiscard]] std::vector<SourceStatus>& get_statuses() { return statuses_; }
   [[nodiscard]] const DeliveryMonitor& get_monitor() const { return monitor_; }
+  // Names the first point whose newest sample is an undeclared status. Empty if there is none.
+  [[nodiscard]] std::string describe_configuration_error() const;
 
  private:
   struct PointState {
     std::uint32_t match_count = 0;  // in the current message
-    bool is_double_point = false;   // it has sent a 2, although its row has the single-point encoding
+    bool is_double_point = false;   // it has sent a 2, although its source declares the single-point encoding
   };
   struct Match {
     Index point = 0;
@@ -57,8 +59,9 @@ class Collector {
 
   // Returns one entry per mapped sample.
   std::vector<Match> match_samples(Arrival& arrival);
-  // Throws InputError.
+  // Both throw InputError.
   void convert_match(const Arrival& arrival, Match& match);
+  void check_status_encoding(Index point_index, const Sample& sample);
   void record_point_error(Index point, std::string_view error);
   void add_measurement(const Arrival& arrival, const Match& match);
   void add_switch_report(const SwitchReport& report, std::vector<SwitchReport>& reports);
@@ -70,6 +73,7 @@ class Collector {
   std::vector<SourceStatus> statuses_;
   std::vector<PointState> point_states_;
   boost::unordered_flat_map<Index, SwitchReport> newest_switch_reports_;  // by point index
+  std::set<Index> undeclared_status_points_;
   DeliveryMonitor monitor_;
   Substitutes substitutes_;
   FrameAssembler assembler_;

@@ -74,6 +74,14 @@ c37118::ClientOptions parse_c37118_source(toml::table& table) {
   return options;
 }
 
+StatusEncoding take_status_encoding(toml::table& table) {
+  const std::optional<std::string> name = take_optional_string(table, "status_encoding");
+  if (!name) return StatusEncoding::kUndeclared;
+  if (name == "single_point") return StatusEncoding::kSinglePoint;
+  if (name == "double_point") return StatusEncoding::kDoublePoint;
+  throw InputError("status_encoding is {:?}, expected single_point or double_point", *name);
+}
+
 mqtt::ClientOptions parse_mqtt_source(toml::table& table, const fs::path& directory) {
   mqtt::ClientOptions options{
       .address = parse_source_address("address", take_string(table, "address"), /*is_udp=*/false),
@@ -92,6 +100,7 @@ mqtt::ClientOptions parse_mqtt_source(toml::table& table, const fs::path& direct
   }
   options.tolerance = take_duration(table, "tolerance_ms", 0).value_or(options.tolerance);
   options.utc_offset = take_utc_offset(table, "utc_offset_minutes");
+  options.status_encoding = take_status_encoding(table);
   options.client_id = take_optional_string(table, "client_id").value_or("");
   if (const std::string_view key = "topics_per_request"; table.contains(key)) {
     options.topics_per_request = take_integer(table, key, 1, kMaxTopicsPerRequest);

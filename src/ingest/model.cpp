@@ -44,7 +44,7 @@ void check_mqtt_point(const Point& point) {
 }
 
 void bind_point(Index point_index, const std::map<std::string, Index>& source_indices, TelemetryModel& model) {
-  const Point& point = model.map.points[point_index];
+  Point& point = model.map.points[point_index];
   if (point.pseudo && !point.pseudo->profile.empty() && !model.config.profiles.contains(point.pseudo->profile)) {
     throw InputError("profile: the configuration has no profile {:?}", point.pseudo->profile);
   }
@@ -53,10 +53,11 @@ void bind_point(Index point_index, const std::map<std::string, Index>& source_in
   if (entry == source_indices.end())
     throw InputError("address: the configuration has no source {:?}", point.address->source);
   const Index source = entry->second;
-  if (std::holds_alternative<c37118::ClientOptions>(model.config.sources[source].options)) {
-    check_c37118_point(point, model.network);
-  } else {
+  if (const auto* options = std::get_if<mqtt::ClientOptions>(&model.config.sources[source].options)) {
     check_mqtt_point(point);
+    point.status_encoding = options->status_encoding;
+  } else {
+    check_c37118_point(point, model.network);
   }
   model.point_sources[point_index] = source;
   PointGroup& group = model.groups[source][point.address->group];

@@ -16,7 +16,14 @@ using Milliseconds = std::chrono::milliseconds;
 
 inline std::int64_t get_wall_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / Milliseconds(1); }
 
-enum class SampleKind : std::uint8_t { kScalar, kVoltagePhasor, kCurrentPhasor };
+enum class SampleKind : std::uint8_t { kScalar, kVoltagePhasor, kCurrentPhasor, kBoolean };
+
+// What the numbers of a status mean. No message shows that, because 1 is closed in one encoding and open in the other.
+enum class StatusEncoding : std::uint8_t {
+  kUndeclared,
+  kSinglePoint,  // 0 is open, and 1 closed
+  kDoublePoint,  // 1 is open, and 2 closed
+};
 
 struct Sample {
   std::string key;              // a channel name or a JSON key

@@ -182,7 +182,9 @@ class Telemetry::Implementation {
   }
 
   void post_report() {
-    main_loop_.post([this, report = make_telemetry_report(summarize_sources())] { report_ = report; });
+    protocol::TelemetryReport report = make_telemetry_report(summarize_sources());
+    report.set_configuration_error(receiver_->get_collector().describe_configuration_error());
+    main_loop_.post([this, report = std::move(report)] { report_ = report; });
     loop_.post_after(kReportInterval, [this] { post_report(); });
   }
 

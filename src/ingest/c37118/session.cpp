@@ -149,7 +149,7 @@ void Session::deliver_block(const PmuConfiguration& pmu, const PmuData& block, c
   if (is_aligned) message.samples = list_measurements(pmu, block, quality);
   for (std::size_t bit = 0; bit < pmu.digitals.size(); ++bit) {
     const std::uint16_t word = block.digital_words[bit / kBitsPerDigitalWord];
-    Sample& sample = message.samples.emplace_back(Sample{pmu.digitals[bit].name});
+    Sample& sample = message.samples.emplace_back(Sample{.key = pmu.digitals[bit].name, .kind = SampleKind::kBoolean});
     if (pmu.digitals[bit].is_valid || options_.quality.ignores_digital_masks) {
       sample.value = word >> bit % kBitsPerDigitalWord & 1;
     } else {

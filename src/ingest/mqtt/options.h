@@ -18,6 +18,7 @@ struct ClientOptions {
   Milliseconds tolerance{100};
   std::optional<std::chrono::minutes> utc_offset;  // of timestamps without a time zone
   std::string client_id;                           // empty for one that the broker assigns
+  StatusEncoding status_encoding = StatusEncoding::kUndeclared;
   // Two requests' retained messages must fit into the broker's queue, which holds 1000 in mosquitto.
   std::size_t topics_per_request = 400;
   std::vector<std::string> expected_topics;  // those whose retained messages must arrive

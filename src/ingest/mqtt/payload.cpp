@@ -20,7 +20,10 @@ Sample convert_text(std::string_view padded_text) {
   }
   if (text == "null") return {};
   Sample sample{.text = std::string(text.substr(0, kKeySizeLimit))};
-  if (text == "true" || text == "false") sample.value = text == "true" ? 1 : 0;
+  if (text == "true" || text == "false") {
+    sample.value = text == "true" ? 1 : 0;
+    sample.kind = SampleKind::kBoolean;
+  }
   return sample;
 }
 

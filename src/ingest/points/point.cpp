@@ -26,12 +26,21 @@ double convert_tap(const Point& point, double value) {
 }
 
 const ValueSet& get_status_values(const Point& point, bool is_closed) {
-  static const PointEncoding single_point{{{0}, {"false", "off", "open"}}, {{1}, {"true", "on", "closed"}}};
-  const PointEncoding& encoding = point.get_encoding().open_values.is_empty() ? single_point : point.get_encoding();
+  static const std::vector<std::string> open_words{"false", "off", "open"};
+  static const std::vector<std::string> closed_words{"true", "on", "closed"};
+  static const std::map<StatusEncoding, PointEncoding> source_encodings{
+      {StatusEncoding::kUndeclared, {{{}, open_words}, {{}, closed_words}}},
+      {StatusEncoding::kSinglePoint, {{{0}, open_words}, {{1}, closed_words}}},
+      {StatusEncoding::kDoublePoint, {{{1}, open_words}, {{2}, closed_words}}}};
+  const PointEncoding& encoding =
+      point.has_status_values() ? point.get_encoding() : source_encodings.at(point.status_encoding);
   return is_closed == point.is_inverted ? encoding.open_values : encoding.closed_values;
 }
 
 double convert_status(const Point& point, const Sample& sample) {
+  if (is_undeclared_status(point, sample)) throw InputError("{}", kUndeclaredStatusError);
+  if (sample.kind == SampleKind::kBoolean && !point.has_status_values())
+    return (sample.value == 1) != point.is_inverted ? 1 : 0;
   const ValueSet& open_values = get_status_values(point, /*is_closed=*/false);
   const ValueSet& closed_values = get_status_values(point, /*is_closed=*/true);
   if (open_values.contains(sample) != closed_values.contains(sample)) return closed_values.contains(sample) ? 1 : 0;
@@ -70,6 +79,11 @@ void set_attribute(grid::ElementChange& change, std::uint8_t attribute, int valu
   } else {
     change.statuses.at(attribute) = value != 0;
   }
+}
+
+bool is_undeclared_status(const Point& point, const Sample& sample) {
+  return sample.value && sample.kind == SampleKind::kScalar && point.status_encoding == StatusEncoding::kUndeclared &&
+         !point.has_status_values();
 }
 
 std::optional<PointValue> convert_sample(const Point& point, const Sample& sample) {

@@ -52,7 +52,7 @@ inline constexpr std::string_view kNoKey = "none";
 // How a device writes a status, a quality and a time. A key is normalized; it is empty for the conventional names, or
 // kNoKey.
 struct PointEncoding {
-  ValueSet open_values, closed_values;  // both empty for the single-point encoding
+  ValueSet open_values, closed_values;  // both empty if Point::status_encoding applies
   std::string quality_key;
   ValueSet good_values;
   std::string time_key;
@@ -69,8 +69,9 @@ struct Point {
   bool is_inverted = false;
   // Whether it is an angle in the phasor units' frame, which is valid at one instant only.
   bool is_synchronized = false;
-  std::shared_ptr<const PointEncoding> encoding;  // null for the default, which nearly all rows have
-  double scale = 1;                               // positive
+  StatusEncoding status_encoding = StatusEncoding::kUndeclared;  // of its source
+  std::shared_ptr<const PointEncoding> encoding;                 // null for the default, which nearly all rows have
+  double scale = 1;                                              // positive
   double angle_offset = 0;
   double sigma = 0;  // 0 for a status, a tap and a voltage angle
   std::optional<HoldRule> hold;
@@ -78,6 +79,7 @@ struct Point {
   std::vector<SwitchAttribute> attributes;  // those that a status or a tap sets
 
   [[nodiscard]] const PointEncoding& get_encoding() const;
+  [[nodiscard]] bool has_status_values() const { return !get_encoding().open_values.is_empty(); }
   [[nodiscard]] bool is_power() const { return kind == PointKind::kActivePower || kind == PointKind::kReactivePower; }
   [[nodiscard]] bool is_measurement() const { return kind < PointKind::kStatus; }
   // Returns the index into grid::SensorValues::measured.
@@ -89,6 +91,13 @@ struct PointValue {
   std::optional<double> angle;  // of a phasor
   double angle_sigma = 0;
 };
+
+inline constexpr std::string_view kUndeclaredStatusError =
+    "the status is a number, and 1 can mean open or closed; set the row's open_values and closed_values, or an MQTT "
+    "source's status_encoding to single_point or double_point";
+
+// Whether `sample` is a number for a status whose row and source do not say what its numbers mean.
+bool is_undeclared_status(const Point& point, const Sample& sample);
 
 // Applies the point's unit, ratio, sign, angle offset and status values. Returns nothing for a sample that its device
 // marks as invalid. Throws InputError if the sample cannot be a value of this point.

@@ -66,6 +66,41 @@ def test_lost_source_shows_in_status_and_metrics(start_cluster, run_gridse, brok
     wait_until(lambda: problem in cluster.send_request("GET", "/v1/status").text, "the invalid file is reported")
 
 
+@pytest.fixture
+def start_breaker_cluster(start_cluster, broker, tmp_path):
+    """A function that starts a cluster whose only point, `meters/bay#s`, is the status of its only line."""
+
+    def run_up(*source_settings):
+        feeder = Feeder(node_count=2)
+        write_dataset(tmp_path / "network.json", feeder.dataset)
+        (tmp_path / "points.csv").write_text(f"address,sensor,unit\nmeters/bay#s,{feeder.lines[0]},from_status")
+        config_file = write_broker_config(tmp_path, broker.port, *source_settings)
+        return start_cluster("--telemetry", config_file, "--workers", 2, network=tmp_path / "network.json")
+
+    return run_up
+
+
+def read_logged_statuses(cluster):
+    changes = cluster.send_request("GET", "/v1/topology/changes").json()["changes"]
+    return [line["from_status"] for change in changes for line in change["update"].get("line", [])]
+
+
+def test_numeric_status_is_refused_until_its_encoding_is_declared(start_breaker_cluster, broker):
+    broker.publish_json("bay", {"s": 1}, retain=True)
+    cluster = start_breaker_cluster()
+
+    def count_problems():
+        problems = cluster.send_request("GET", "/v1/status").json()["problems"]
+        return sum('row 2, "meters/bay#s"' in problem and "status_encoding" in problem for problem in problems)
+
+    wait_until(lambda: count_problems() == 2, "both gateways report the undeclared encoding")
+    assert read_logged_statuses(cluster) == []
+    directory = next(cluster.directory.rglob("points.csv")).parent
+    write_broker_config(directory, broker.port, 'status_encoding = "double_point"')
+    cluster.kill_node("gateway-1")
+    wait_until(lambda: read_logged_statuses(cluster) == [0], "the line is open")
+
+
 def relay_slowly(listener, broker_port):
     """Connect one client of `listener` to the broker over a link of LINK_BYTES_PER_S."""
     listener.settimeout(TIMEOUT_S)
@@ -87,7 +122,7 @@ def test_every_retained_topic_arrives_over_a_slow_link(run_gridse, broker, tmp_p
     rows = ["address,sensor,unit", *(f"meters/site/{load},{load},status" for load in loads)]
     (tmp_path / "points.csv").write_text("\n".join(rows))
     # Together the messages exceed the broker's socket buffer and its queue.
-    broker.publish_messages([{"topic": f"site/{load}", "payload": "1".ljust(3000), "retain": True} for load in loads])
+    broker.publish_messages([{"topic": f"site/{load}", "payload": "true".ljust(3000), "retain": True} for load in loads])
     with socket.create_server(("127.0.0.1", 0)) as listener, concurrent.futures.ThreadPoolExecutor() as executor:
         executor.submit(relay_slowly, listener, broker.port)
         config_file = write_broker_config(tmp_path, listener.getsockname()[1], topics)

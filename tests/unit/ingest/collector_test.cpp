@@ -22,8 +22,9 @@ constexpr Index kBroker = 1;
 // Times count from kSnapshotId.
 class CollectorTest : public testing::Test {
  protected:
-  void start_collector(std::string_view columns, std::string_view rows) {
-    model_ = make_sample_model(fmt::format("address,sensor,unit,{}\n{}", columns, rows));
+  void start_collector(std::string_view columns, std::string_view rows,
+                       StatusEncoding status_encoding = StatusEncoding::kSinglePoint) {
+    model_ = make_sample_model(fmt::format("address,sensor,unit,{}\n{}", columns, rows), status_encoding);
     const auto on_frame = [this](StreamFrame frame) {
       EXPECT_NO_THROW(
           grid::decode_frame(model_->network.catalog, frame.stream, grid::encode_binary_frame(frame.updates)));
@@ -249,6 +250,28 @@ TEST_F(CollectorTest, DoublePointStatusChangesNothingInTransit) {
 TEST_F(CollectorTest, DoublePointStatusWithoutAMappingIsNotReadAsSinglePoint) {
   start_collector("", "mq/t,10,status");
   for (const char* payload : {"2", "0", "1"}) EXPECT_EQ(publish_status(payload), std::nullopt) << payload;
+}
+
+TEST_F(CollectorTest, NumericStatusWithoutADeclaredEncodingIsAConfigurationError) {
+  start_collector("", "mq/t,10,status", StatusEncoding::kUndeclared);
+  for (const char* payload : {"1", "0", R"("1")", "2"}) EXPECT_EQ(publish_status(payload), std::nullopt) << payload;
+  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
+  EXPECT_THAT(collector_->describe_configuration_error(), testing::ContainsRegex("row 2, .*status_encoding"));
+  EXPECT_THAT(std::vector({publish_status("true"), publish_status("OFF")}), ElementsAre(1, 0));
+  EXPECT_EQ(collector_->describe_configuration_error(), "");
+}
+
+TEST_F(CollectorTest, SourcesStatusEncodingAppliesOnlyToNumbersOfRowsWithoutValues) {
+  start_collector("open_values,closed_values", "mq/t,10,status\nmq/t#s,13,status,0,1", StatusEncoding::kDoublePoint);
+  EXPECT_THAT(std::vector({publish_status("1"), publish_status("0"), publish_status("2"), publish_status("3")}),
+              ElementsAre(0, std::nullopt, 1, std::nullopt));
+  for (const char* payload : {"true", "on", R"({"s": 1})"}) EXPECT_EQ(publish_status(payload), 1) << payload;
+}
+
+TEST_F(CollectorTest, AnalogChannelIsNoStatusWithoutValuesButADigitalBitIs) {
+  start_collector("", "pdc/1#A,10,status\npdc/1#D,13,status");
+  send_phasors(0, {{"A", 1}, {.key = "D", .value = 1, .kind = SampleKind::kBoolean}});
+  EXPECT_THAT(reports_, ElementsAre(testing::FieldsAre(1, 1, kSnapshotId)));
 }
 
 TEST_F(CollectorTest, ConflictingStatusWithAnEarlierTimeMakesTheStateUnknown) {
