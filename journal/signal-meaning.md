@@ -26,6 +26,17 @@ The stop at the first 2 remains, for a double-point device on a broker that is d
 
 A C37.118 analog channel that is mapped as a status had the same ambiguity, and follows the same rule.
 
+## A report that is older than the topology
+
+The later of a report and a logged change wins. If a device's clock is set back, its next real change therefore loses. A gateway
+noticed that by comparing the report with the point's previous one, which a restart erases. The restarted gateway then counted the
+state as known, and since the status shows the best informed gateway, it also hid the other gateway's warning. A closed line stayed open
+in the topology without any sign.
+
+Applying the report is no fix: it cannot be told from a retained or repeated message that predates an operator's entry.
+So every report that contradicts the log and is not applied counts as an unknown state. That depends only on the log and the newest
+report, so it survives restarts. The cost is a warning while an operator's entry contradicts a device.
+
 ## Quality and time
 
 | Option | Verdict |

@@ -71,6 +71,16 @@ void Collector::add_switch_report(const SwitchReport& report, std::vector<Switch
   reports.push_back(report);
 }
 
+void Collector::set_unapplied_points(const std::set<Index>& points) {
+  for (const Index point : points) {
+    if (monitor_.is_unapplied(point)) continue;
+    record_point_error(point,
+                       "the reported state differs from the topology, but is older than the element's last change or "
+                       "outside the active model's range; check the state and the device's clock");
+  }
+  monitor_.set_unapplied_points(points);
+}
+
 void Collector::confirm_unchanged_values(const Arrival& arrival) {
   SourceStatus& status = statuses_[arrival.source];
   // Plain text, such as "offline" or a corrupted message, is no sign that the values still hold.

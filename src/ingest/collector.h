@@ -31,6 +31,8 @@ class Collector {
 
   void handle_message(Index source, const Message& message, std::int64_t arrival_time_ms);
   std::int64_t release_due_frames(std::int64_t time_ms) { return assembler_.release_due_frames(time_ms); }
+  // Replaces the set of points whose newest report the topology log does not reflect.
+  void set_unapplied_points(const std::set<Index>& points);
 
   // By source index.
   [[nodiscard]] std::vector<SourceStatus>& get_statuses() { return statuses_; }

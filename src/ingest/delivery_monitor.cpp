@@ -37,7 +37,8 @@ std::vector<SourceDelivery> DeliveryMonitor::summarize_sources(std::int64_t time
     ++delivery.point_count;
     if (state.is_measurement) ++measurement_counts[*source];
     if (status.is_connected() && time_ms <= state.expiry_time_ms &&
-        (state.is_measurement || state.disconnection_count == status.get_disconnection_count())) {
+        (state.is_measurement ||
+         (state.disconnection_count == status.get_disconnection_count() && !is_unapplied(point)))) {
       continue;
     }
     delivery.missing_points.push_back(point);

@@ -3,7 +3,7 @@
 // Tracks which points have a current value. It has no clock and does no I/O.
 //
 // A measurement is current for three periods, or for its hold_s if that is longer. A switch state or a tap is current
-// until its device reports an unknown one or its source disconnects.
+// until its device reports an unknown one or its source disconnects, unless the topology log overrides it.
 
 #include "ingest/model.h"
 
@@ -29,7 +29,9 @@ class DeliveryMonitor {
   bool record_measurement(Index point, std::int64_t time_ms, std::int64_t arrival_time_ms);
   void record_switch_state(Index point);
   void record_invalid_value(Index point) { states_[point].expiry_time_ms = 0; }
+  void set_unapplied_points(const std::set<Index>& points) { unapplied_points_ = points; }
 
+  [[nodiscard]] bool is_unapplied(Index point) const { return unapplied_points_.contains(point); }
   // Whether the point has ever had a current value.
   [[nodiscard]] bool has_delivered(Index point) const { return states_[point].has_delivered; }
   // By source index.
@@ -47,6 +49,7 @@ class DeliveryMonitor {
   const std::vector<SourceStatus>& statuses_;
   Milliseconds period_;
   std::vector<State> states_;
+  std::set<Index> unapplied_points_;
   std::vector<std::optional<std::int64_t>> message_times_ms_;
 };
 

@@ -16,10 +16,11 @@ constexpr std::size_t kConcurrentRequestLimit = 512;
 }  // namespace
 
 SwitchPublisher::SwitchPublisher(net::EventLoop& loop, const TelemetryModel& model, protocol::Ingest& ingest,
-                                 protocol::Reader& reader)
+                                 protocol::Reader& reader, UnappliedPointsHandler on_unapplied_points)
     : ingest_(ingest),
       reader_(reader),
       reconciler_(model),
+      on_unapplied_points_(std::move(on_unapplied_points)),
       timer_(loop),
       recorded_version_(protocol::kInitialTopologyVersion),
       model_version_(protocol::kInitialTopologyVersion) {
@@ -39,7 +40,12 @@ void SwitchPublisher::read_log() {
         is_busy_ = false;
         schedule_poll();
         try {
-          has_reached_head.get_value() ? submit_requests() : read_log();
+          if (has_reached_head.get_value()) {
+            report_unapplied_points();
+            submit_requests();
+          } else {
+            read_log();
+          }
         } catch (const std::exception& error) {
           if (reconciler_.has_differences()) status_.record_error("failed_reads", error.what());
         }
@@ -95,6 +101,13 @@ void SwitchPublisher::submit_requests() {
     }
     has_progress ? read_log() : schedule_poll();
   });
+}
+
+void SwitchPublisher::report_unapplied_points() {
+  std::set<Index> points = reconciler_.list_unapplied_points();
+  if (points == unapplied_points_) return;
+  unapplied_points_ = std::move(points);
+  on_unapplied_points_(unapplied_points_);
 }
 
 void SwitchPublisher::schedule_poll() {

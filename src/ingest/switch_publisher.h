@@ -17,9 +17,12 @@ namespace gridse::ingest {
 
 class SwitchPublisher {
  public:
+  // Takes the result of SwitchReconciler::list_unapplied_points whenever it changes.
+  using UnappliedPointsHandler = std::function<void(const std::set<Index>&)>;
+
   // All references must outlive this object, and `loop` must not run after its destruction.
-  SwitchPublisher(net::EventLoop& loop, const TelemetryModel& model, protocol::Ingest& ingest,
-                  protocol::Reader& reader);
+  SwitchPublisher(net::EventLoop& loop, const TelemetryModel& model, protocol::Ingest& ingest, protocol::Reader& reader,
+                  UnappliedPointsHandler on_unapplied_points);
 
   void add_reports(const std::vector<SwitchReport>& reports);
 
@@ -29,11 +32,14 @@ class SwitchPublisher {
   protocol::Future<bool> read_page(const protocol::TopologyRecord& head);
   protocol::Future<bool> read_network(const protocol::TopologyRecord& head);
   void submit_requests();
+  void report_unapplied_points();
   void schedule_poll();
 
   protocol::Ingest& ingest_;
   protocol::Reader& reader_;
   SwitchReconciler reconciler_;
+  UnappliedPointsHandler on_unapplied_points_;
+  std::set<Index> unapplied_points_;
   SourceStatus status_{"switch states"};
   net::Timer timer_;
   std::int64_t recorded_version_;

@@ -39,7 +39,7 @@ SwitchReconciler::SwitchReconciler(const TelemetryModel& model) : model_(model) 
   for (Index index = 0; index < model.map.points.size(); ++index) {
     const Point& point = model.map.points[index];
     for (const SwitchAttribute& attribute : point.attributes) {
-      states_[{point.element_id, attribute.index}] = {*model.point_sources[index], attribute, attribute.initial_value};
+      states_[{point.element_id, attribute.index}] = {index, attribute, attribute.initial_value};
     }
   }
 }
@@ -97,6 +97,12 @@ std::vector<SwitchRequest> SwitchReconciler::list_requests(std::size_t count_lim
   return requests;
 }
 
+std::set<Index> SwitchReconciler::list_unapplied_points() const {
+  std::set<Index> points;
+  for (const Key& key : unapplied_keys_) points.insert(states_.at(key).point);
+  return points;
+}
+
 SwitchRequest SwitchReconciler::make_request(std::int64_t time_ms, const std::vector<Key>& keys) const {
   grid::TopologyChange change;
   std::int64_t replaced_version = 0;
@@ -108,7 +114,7 @@ SwitchRequest SwitchReconciler::make_request(std::int64_t time_ms, const std::ve
       change.push_back({id, model_.network.index.get_element(id).component});
     }
     const State& state = states_.at(key);
-    if (author.empty()) author = model_.config.sources[state.source].name;
+    if (author.empty()) author = model_.config.sources[*model_.point_sources[state.point]].name;
     replaced_version = std::max(replaced_version, state.logged_version);
     set_attribute(change.back(), attribute, *state.reported_value);
   }
@@ -120,10 +126,12 @@ SwitchRequest SwitchReconciler::make_request(std::int64_t time_ms, const std::ve
 }
 
 void SwitchReconciler::update_difference(const Key& key, const State& state) {
-  const bool is_valid = state.attribute && state.reported_value >= state.attribute->minimum &&
-                        state.reported_value <= state.attribute->maximum;
-  if (!is_valid || state.reported_value == state.logged_value || state.last_report_time_ms <= state.logged_time_ms) {
-    differences_.erase(key);
+  differences_.erase(key);
+  unapplied_keys_.erase(key);
+  if (!state.attribute || !state.reported_value || state.reported_value == state.logged_value) return;
+  if (state.reported_value < state.attribute->minimum || state.reported_value > state.attribute->maximum ||
+      state.last_report_time_ms <= state.logged_time_ms) {
+    unapplied_keys_.insert(key);
   } else {
     differences_[key] =
         state.first_report_time_ms > state.logged_time_ms ? state.first_report_time_ms : state.last_report_time_ms;

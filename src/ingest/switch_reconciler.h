@@ -33,12 +33,14 @@ class SwitchReconciler {
   [[nodiscard]] bool has_differences() const { return !differences_.empty(); }
   // Returns one request for the differences of each time, the earliest first. No two of them set the same attribute.
   [[nodiscard]] std::vector<SwitchRequest> list_requests(std::size_t count_limit) const;
+  // Returns the points whose newest report differs from the log and is not requested.
+  [[nodiscard]] std::set<Index> list_unapplied_points() const;
 
  private:
   using Key = std::pair<Id, std::uint8_t>;  // an element and a SwitchAttribute::index
 
   struct State {
-    Index source = 0;
+    Index point = 0;
     std::optional<SwitchAttribute> attribute;  // in the active model
     int logged_value = 0;
     std::int64_t logged_version = 0;
@@ -57,6 +59,7 @@ class SwitchReconciler {
   const TelemetryModel& model_;
   std::map<Key, State> states_;
   std::map<Key, std::int64_t> differences_;  // to their effective times
+  std::set<Key> unapplied_keys_;
 };
 
 }  // namespace gridse::ingest

@@ -144,7 +144,10 @@ class Telemetry::Implementation {
   void start_receiver(std::string_view network_json) {
     model_ = load_telemetry_model(options_.config_path, grid::parse_network(network_json), UnknownElements::kSkip);
     for (const std::string& error : model_->map.skipped_row_errors) status_.record_error("skipped_rows", error);
-    main_loop_.post([this] { switch_publisher_.emplace(main_loop_, *model_, ingest_, reader_); });
+    main_loop_.post([this] {
+      switch_publisher_.emplace(main_loop_, *model_, ingest_, reader_,
+                                std::bind_front(&Implementation::post_unapplied_points, this));
+    });
     const auto post_reports = [this](std::vector<SwitchReport> reports) {
       main_loop_.post([this, reports = std::move(reports)] { switch_publisher_->add_reports(reports); });
     };
@@ -153,6 +156,10 @@ class Telemetry::Implementation {
                       Collector::Handlers{std::bind_front(&Implementation::post_frame, this), post_reports});
     post_report();
     post_start_completion();
+  }
+
+  void post_unapplied_points(const std::set<Index>& points) {
+    loop_.post([this, points] { receiver_->get_collector().set_unapplied_points(points); });
   }
 
   void post_frame(const StreamFrame& frame) {

@@ -64,6 +64,18 @@ TEST_F(SwitchReconcilerTest, OperatorsChangeStandsUntilALaterReport) {
   EXPECT_EQ(get_request().effective_time_ms, 600);
 }
 
+TEST_F(SwitchReconcilerTest, ListsAnOlderReportWhileItContradictsTheLog) {
+  reconciler_.add_report({kLinePoint, 1, 100});
+  reconciler_.record_version(2, 500, kOpenLine);
+  EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
+  reconciler_.record_version(3, 600, kCloseLine);
+  EXPECT_TRUE(reconciler_.list_unapplied_points().empty());
+  reconciler_.add_report({kLinePoint, 0, 200});
+  EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
+  reconciler_.add_report({kLinePoint, 0, 700});
+  EXPECT_TRUE(reconciler_.list_unapplied_points().empty());
+}
+
 TEST_F(SwitchReconcilerTest, CorrectsAStaleChangeFromAPausedGatewayWithANewRequestId) {
   reconciler_.record_version(2, 100, kOpenLine);
   reconciler_.add_report({kLinePoint, 1, 200});
@@ -84,6 +96,7 @@ TEST_F(SwitchReconcilerTest, RequestsOnlyWhatTheActiveModelAccepts) {
   reconciler_.record_network(IndexedNetwork(revision));
   reconciler_.record_version(3, 300, R"({"link":[{"id":99,"to_status":0}]})");
   EXPECT_FALSE(reconciler_.has_differences());
+  EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kTapPoint});
   reconciler_.record_network(model_.network);
   EXPECT_EQ(get_request().update_json, kOpenLine);
 }
