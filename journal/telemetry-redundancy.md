@@ -23,6 +23,13 @@ So the release time depends on the frame's rank: complete at once, then 300, 325
 timers run on the cluster time, and overdue snapshots are dropped after a pause, when their messages are still unread.
 This ordering affects only which of two correctly labelled frames is used.
 
+Not waiting for a point that has missed three intervals broke it. A gateway that had been cut off from a source for three
+snapshots took all of its points for silent. Once reconnected, it released a stream with a second source about 50 ms after that source's values,
+ahead of the healthy gateway that was still waiting for the rest. A pause had the same effect, and after a short disconnect a held value
+had the rank of a healthy gateway. The cause was that absences were counted while the gateway could not have seen an arrival. Now
+they count from the end of the source's last outage, and the snapshots that an outage touches have the last rank. The cost is that
+a dead point is awaited for three intervals again, by that gateway only.
+
 ## Switch states: reconcile states, not events
 
 The obvious design turns each message into a topology change whose `request_id` is the message's digest. On paper it

@@ -79,6 +79,7 @@ FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& s
       on_frame_(std::move(on_frame)),
       streams_(model.network.catalog.get_stream_names().size()),
       entries_(model.map.points.size()),
+      source_states_(model.config.sources.size()),
       first_open_snapshot_id_(timing.get_next_snapshot_id(time_ms)) {
   for (Index index = 0; index < model.map.points.size(); ++index) {
     const Point& point = model.map.points[index];
@@ -119,9 +120,9 @@ std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
   // After a pause, the messages that the overdue frames lack are still unread, and the frames would be late anyway.
   // The upper bound applies after the clock has been set back.
   const std::int64_t last_delay_ms = timing_.get_last_release_delay().count();
-  first_open_snapshot_id_ =
-      std::clamp(first_open_snapshot_id_, timing_.get_next_snapshot_id(time_ms - 2 * last_delay_ms),
-                 timing_.get_next_snapshot_id(time_ms));
+  const std::int64_t first_timely_id = timing_.get_next_snapshot_id(time_ms - 2 * last_delay_ms);
+  record_outages(time_ms, /*was_paused=*/first_open_snapshot_id_ < first_timely_id);
+  first_open_snapshot_id_ = std::clamp(first_open_snapshot_id_, first_timely_id, timing_.get_next_snapshot_id(time_ms));
   std::int64_t next_time_ms = timing_.get_next_snapshot_id(time_ms);
   for (std::int64_t snapshot_id = first_open_snapshot_id_; snapshot_id <= time_ms;
        snapshot_id += timing_.period.count()) {
@@ -141,14 +142,31 @@ std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
   return next_time_ms;
 }
 
+void FrameAssembler::record_outages(std::int64_t time_ms, bool was_paused) {
+  const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time_ms) - timing_.period.count();
+  for (Index source = 0; source < source_states_.size(); ++source) {
+    const SourceStatus& status = statuses_[source];
+    auto& [disconnection_count, outage_snapshot_id] = source_states_[source];
+    const bool has_outage = was_paused || disconnection_count != status.get_disconnection_count();
+    // The minimum applies after the clock has been set back.
+    outage_snapshot_id = has_outage ? snapshot_id : std::min(outage_snapshot_id, snapshot_id);
+    disconnection_count = status.is_connected() ? std::optional(status.get_disconnection_count()) : std::nullopt;
+  }
+}
+
+bool FrameAssembler::is_expected(Index point, std::int64_t snapshot_id) const {
+  const std::int64_t oldest_id = snapshot_id - kMissedIntervalLimit * entries_[point].interval_ms;
+  if (entries_[point].last_snapshot_id >= oldest_id) return true;
+  const std::optional<Index> source = model_.point_sources[point];
+  return source && source_states_[*source].outage_snapshot_id >= oldest_id;
+}
+
 FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t snapshot_id, Index stream) {
   PendingFrame& frame = pending_frames_.try_emplace(snapshot_id, streams_.size()).first->second[stream];
   if (frame.is_released || !frame.slots.empty()) return frame;
   frame.slots.reserve(streams_[stream].points.size());
   for (const Index point : streams_[stream].points) {
-    const PointEntry& entry = entries_[point];
-    frame.slots.push_back(
-        {.is_expected = snapshot_id <= entry.last_snapshot_id + kMissedIntervalLimit * entry.interval_ms});
+    frame.slots.push_back({.is_expected = is_expected(point, snapshot_id)});
     if (frame.slots.back().is_expected) frame.outstanding_count = frame.outstanding_count.value_or(0) + 1;
   }
   return frame;
@@ -157,7 +175,8 @@ FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t sna
 bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const {
   if (stream.awaited_count == 0) return true;
-  if (!std::ranges::all_of(stream.sources, [this](Index source) { return statuses_[source].is_connected(); })) {
+  if (std::ranges::any_of(stream.sources,
+                          [&](Index source) { return source_states_[source].outage_snapshot_id >= snapshot_id; })) {
     return age >= timing_.get_release_delay(FrameRank::kDisconnected);
   }
   if (age + frame.saved_wait < timing_.get_release_delay(FrameRank::kHeld)) return false;

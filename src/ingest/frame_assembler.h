@@ -7,7 +7,8 @@
 // points have all arrived is released at once.
 //
 // A point that has missed three of its intervals is not expected, and the wait ends when the expected points have
-// arrived. That does not apply to a gateway that has lost a source, since the other gateway may be waiting for it.
+// arrived. An outage of this gateway says nothing about a point, since the other gateway may have received it. So the
+// snapshots of an outage have the last rank, and a point's missed intervals count from its end.
 
 #include "grid/frame.h"
 #include "ingest/substitutes.h"
@@ -17,7 +18,7 @@ namespace gridse::ingest {
 // Of a frame that lacks points. Each rank adds a twelfth of the wait.
 enum class FrameRank : std::uint8_t {
   kHeld,        // each missing point has a held value
-  kIncomplete,  // all sources of the stream are connected
+  kIncomplete,  // no source of the stream has had an outage since the previous snapshot's wait
   kDisconnected,
 };
 
@@ -82,7 +83,14 @@ class FrameAssembler {
     std::int64_t last_snapshot_id = 0;  // for which the point arrived
     std::int64_t interval_ms = 0;
   };
+  // In an outage, the source is disconnected or this gateway is paused.
+  struct SourceState {
+    std::optional<std::uint32_t> disconnection_count;  // when it was last seen; empty if it was not connected
+    std::int64_t outage_snapshot_id = 0;               // the newest snapshot whose values may have been lost
+  };
 
+  void record_outages(std::int64_t time_ms, bool was_paused);
+  [[nodiscard]] bool is_expected(Index point, std::int64_t snapshot_id) const;
   PendingFrame& get_pending_frame(std::int64_t snapshot_id, Index stream);
   [[nodiscard]] bool is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const;
@@ -93,8 +101,9 @@ class FrameAssembler {
   const std::vector<SourceStatus>& statuses_;
   Timing timing_;
   FrameHandler on_frame_;
-  std::vector<Stream> streams_;      // by the catalog's stream index
-  std::vector<PointEntry> entries_;  // by point index
+  std::vector<Stream> streams_;             // by the catalog's stream index
+  std::vector<PointEntry> entries_;         // by point index
+  std::vector<SourceState> source_states_;  // by source index
   std::int64_t first_open_snapshot_id_;
   std::map<std::int64_t, std::vector<PendingFrame>> pending_frames_;  // by snapshot ID, then by stream
 };

@@ -371,6 +371,40 @@ TEST_F(CollectorTest, DoesNotWaitForAPointThatHasMissedThreeOfItsIntervals) {
   EXPECT_THAT(release_times_, ElementsAre(325, 2325, 4325, 6050, 8050, 10'200));
 }
 
+TEST_F(CollectorTest, FrameOfAReconnectedSourceHasTheLastRank) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  publish_payload(0, "1");
+  advance_time(2000);
+  collector_->get_statuses()[kBroker].mark_disconnected("test");
+  collector_->get_statuses()[kBroker].mark_connected();
+  advance_time(5000);
+  EXPECT_THAT(release_times_, ElementsAre(0, 2350, 4300));
+}
+
+TEST_F(CollectorTest, AwaitsThePointsOfASourceAgainAfterItsOutage) {
+  start_collector("", "pdc/1#V,20,V\nmq/t,1022,W");
+  collector_->get_statuses()[kBroker].mark_disconnected("test");
+  for (std::int64_t time_ms = 0; time_ms <= 8000; time_ms += 2000) send_phasors(time_ms, {{"V", 1}});
+  collector_->get_statuses()[kBroker].mark_connected();
+  send_phasors(10'000, {{"V", 1}});
+  publish_payload(10'200, "1", 10'000);
+  EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6350, 8350, 10'200));
+  EXPECT_EQ(frames_.at(10'000).size(), 2);
+}
+
+TEST_F(CollectorTest, AwaitsEveryPointAgainAfterAPause) {
+  start_collector("", "pdc/1#V,20,V\nmq/t,1022,W");
+  // The phasor's interval is two periods, so it alone has not missed three intervals in the pause.
+  for (std::int64_t time_ms = 0; time_ms <= 4000; time_ms += 2000) {
+    if (time_ms != 2000) send_phasors(time_ms, {{"V", 1}});
+    publish_payload(time_ms + 200, "1", time_ms);
+  }
+  time_ms_ = 13'000;
+  send_phasors(14'000, {{"V", 1}});
+  publish_payload(14'200, "1", 14'000);
+  EXPECT_EQ(frames_.at(14'000).size(), 2);
+}
+
 TEST(PayloadTest, ReadsNumbersThatJsonForbids) {
   EXPECT_EQ(mqtt::decode_payload("06.000\n").samples.at(0).value, 6);
   std::vector<std::optional<double>> values;
