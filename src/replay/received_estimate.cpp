@@ -57,6 +57,9 @@ ReceivedEstimate decode_json_estimate(std::string_view body) {
     count_zone(static_cast<Id>(read_member<std::int64_t>(zone, "id")), read_member<std::string_view>(zone, "status"),
                read_member<bool>(zone, "suspect"), estimate);
   }
+  for (const grid::JsonValue stream : read_member<grid::JsonArray>(root, "missing_streams")) {
+    estimate.missing_streams.emplace_back(grid::require_type<std::string_view>(stream, "missing_streams", "a string"));
+  }
   estimate.buses = decode_json_buses(read_member<grid::JsonValue>(root, "buses"));
   return estimate;
 }
@@ -85,6 +88,7 @@ ReceivedEstimate decode_binary_estimate(std::string_view body) {
     return estimate;
   }
   estimate.topology_version = report.metadata.at("topology_version");
+  report.metadata.at("missing_streams").get_to(estimate.missing_streams);
   const api::Table& zones = report.get_table("zones");
   const auto& zone_ids = zones.get_column<api::IdColumn>("id");
   const auto& statuses = zones.get_column<api::LabelColumn>("status");

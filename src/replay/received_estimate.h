@@ -27,6 +27,7 @@ struct ReceivedEstimate {
   Index stale_zone_count = 0;
   std::set<Id> suspect_zone_ids;
   std::vector<ReceivedBus> buses;
+  std::vector<std::string> missing_streams;
 };
 
 // Returns the value of the Accept header.

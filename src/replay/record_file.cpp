@@ -39,13 +39,13 @@ std::string format_record(const SnapshotRecord& record) {
     return Json{record.snapshot_id, record.outcome, record.reason.substr(0, kMaxReasonSize)}.dump(
         -1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
   }
-  return fmt::format("[{},{},{:d},{:.1f},{},{},{},{},{},{},{},{},{},{},{},{}]", record.snapshot_id,
+  return fmt::format("[{},{},{:d},{:.1f},{},{},{},{},{},{},{},{},{},{},{},{},{:d}]", record.snapshot_id,
                      static_cast<int>(record.outcome), record.is_hit, record.wait_ms, record.topology_version,
                      record.zone_count, record.stale_zone_count, record.suspect_zone_count, record.bus_count,
                      record.withheld_bus_count, format_statistics(record.magnitude_errors),
                      format_statistics(record.phasor_errors), format_statistics(record.published_sigmas),
                      record.unmeasured_bus_count, format_proportion(record.coverage),
-                     format_proportion(record.suspect_share));
+                     format_proportion(record.suspect_share), record.has_lost_frame);
 }
 
 SnapshotRecord parse_record(const Json& fields) {
@@ -68,6 +68,7 @@ SnapshotRecord parse_record(const Json& fields) {
   record.unmeasured_bus_count = fields.at(13);
   record.coverage = parse_proportion(fields.at(14));
   record.suspect_share = parse_proportion(fields.at(15));
+  record.has_lost_frame = fields.at(16) == 1;
   return record;
 }
 

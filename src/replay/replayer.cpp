@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/input_error.h"
+#include "protocol/cluster.h"
 #include "replay/frame_requests.h"
 #include "replay/routed_client.h"
 #include "replay/telemetry/devices.h"
@@ -154,9 +155,10 @@ class Replayer {
     for (const std::string& stream : catalog_.get_stream_names()) {
       if (const auto delay = draw_frame_delay(options_.stream_timing, stream, index)) delays[stream] = *delay;
     }
-    PreparedSnapshot snapshot{.topology = std::move(scenario.topology_change),
-                              .truth = {std::move(true_voltages), find_nodes_without_readings(scenario.sensors, delays),
-                                        has_all_readings(scenario.sensors, delays)}};
+    PreparedSnapshot snapshot{
+        .topology = std::move(scenario.topology_change),
+        .truth = {std::move(true_voltages), find_nodes_without_readings(scenario.sensors, delays),
+                  has_all_readings(scenario.sensors, delays), find_timely_streams(scenario.sensors, delays)}};
     if (devices_) {
       snapshot.device_messages = devices_->get_encoder().encode_measurements(scenario.sensors);
     } else {
@@ -170,6 +172,22 @@ class Replayer {
   [[nodiscard]] bool has_all_readings(std::span<const grid::SensorUpdate> updates, const FrameDelays& delays) const {
     return updates.size() == count_replayed_sensors() && delays.size() == catalog_.get_stream_names().size() &&
            std::ranges::all_of(delays, [](const auto& entry) { return entry.second == milliseconds(0); });
+  }
+
+  [[nodiscard]] std::set<std::string> find_timely_streams(std::span<const grid::SensorUpdate> updates,
+                                                          const FrameDelays& delays) const {
+    std::set<Index> streams;
+    for (const grid::SensorUpdate& update : updates) {
+      if (devices_ && !devices_->is_mapped(update.id)) continue;
+      streams.insert(catalog_.get_entries()[catalog_.find_sensor(update.id).value()].stream);
+    }
+    const milliseconds input_cutoff = protocol::scale_cutoffs(period_).inputs;
+    std::set<std::string> names;
+    for (const Index stream : streams) {
+      const auto delay = delays.find(catalog_.get_stream_names()[stream]);
+      if (delay != delays.end() && delay->second < input_cutoff) names.insert(delay->first);
+    }
+    return names;
   }
 
   [[nodiscard]] std::size_t count_replayed_sensors() const {

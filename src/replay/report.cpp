@@ -32,11 +32,12 @@ std::string format_snapshot_line(const SnapshotRecord& record) {
                        record.reason);
   }
   const std::optional<double> rms_error = record.magnitude_errors.get_rms();
-  return fmt::format("{}  wait {:6.1f} ms  topology {}  {} zones{}{}  {} buses{}{}{}", prefix, record.wait_ms,
+  return fmt::format("{}  wait {:6.1f} ms  topology {}  {} zones{}{}  {} buses{}{}{}{}", prefix, record.wait_ms,
                      record.topology_version, record.zone_count, format_nonzero_count(record.stale_zone_count, "stale"),
                      format_nonzero_count(record.suspect_zone_count, "suspect"), record.bus_count,
                      format_nonzero_count(record.withheld_bus_count - record.unmeasured_bus_count, "withheld"),
                      format_nonzero_count(record.unmeasured_bus_count, "unmeasured"),
+                     record.has_lost_frame ? "  lost frame" : "",
                      rms_error ? fmt::format("  error {:.1e} pu", *rms_error) : "");
 }
 
@@ -44,6 +45,7 @@ void ReplaySummary::add_record(const SnapshotRecord& record) {
   waits_ms_.push_back(record.wait_ms);
   ++outcome_counts_.at(static_cast<std::size_t>(record.outcome));
   if (record.is_hit) ++hit_count_;
+  if (record.has_lost_frame) ++lost_frame_snapshot_count_;
   if (!record.reason.empty()) ++reason_counts_[record.reason];
   stale_zone_count_ += record.stale_zone_count;
   suspect_zone_count_ += record.suspect_zone_count;
@@ -109,6 +111,7 @@ std::string ReplaySummary::format_json() const {
   writer.write_member("suspect_zone_count", suspect_zone_count_);
   writer.write_member("withheld_bus_count", withheld_bus_count_);
   writer.write_member("unmeasured_bus_count", unmeasured_bus_count_);
+  writer.write_member("lost_frame_snapshot_count", lost_frame_snapshot_count_);
   writer.write_member("suspect_share", suspect_share_.get_fraction());
   writer.write_member("coverage", coverage_.get_fraction());
   writer.write_member("rms_error_pu", magnitude_errors_.get_rms());

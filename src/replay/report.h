@@ -34,6 +34,7 @@ class ReplaySummary {
   std::uint64_t suspect_zone_count_ = 0;
   std::uint64_t withheld_bus_count_ = 0;
   std::uint64_t unmeasured_bus_count_ = 0;
+  std::uint64_t lost_frame_snapshot_count_ = 0;
   ErrorStatistics magnitude_errors_;
   ErrorStatistics phasor_errors_;
   ErrorStatistics published_sigmas_;

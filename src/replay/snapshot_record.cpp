@@ -16,7 +16,7 @@ std::optional<Index> find_node(const grid::ElementIndex& index, Id id) {
   return element && element->component == grid::Component::kNode ? std::optional(element->index) : std::nullopt;
 }
 
-// A cluster that loses a frame still publishes magnitudes from its priors, so a magnitude alone does not prove a hit.
+// A cluster that loses a reading still publishes magnitudes from its priors, so a magnitude alone does not prove a hit.
 bool is_withheld(const ReceivedBus& bus, const SnapshotTruth& truth) {
   return !bus.u_pu || (truth.has_all_readings && (bus.is_inferred || !bus.u_angle));
 }
@@ -43,6 +43,7 @@ void add_voltage_errors(const ReceivedBus& bus, Complex true_voltage, SnapshotRe
 
 void add_published_record(const SnapshotRecord& record, SnapshotRecord& total) {
   total.is_hit = total.is_hit && record.is_hit;
+  total.has_lost_frame = total.has_lost_frame || record.has_lost_frame;
   total.wait_ms = std::max(total.wait_ms, record.wait_ms);
   total.zone_count += record.zone_count;
   total.stale_zone_count += record.stale_zone_count;
@@ -125,7 +126,9 @@ SnapshotRecord assess_estimate(const ReceivedEstimate& estimate, double wait_ms,
   if (record.withheld_bus_count > 0) {
     record.unmeasured_bus_count = count_unmeasured_buses(estimate.buses, index, truth);
   }
-  record.is_hit = wait_ms <= criteria.deadline_ms && record.stale_zone_count == 0 &&
+  record.has_lost_frame = std::ranges::any_of(
+      estimate.missing_streams, [&](const std::string& stream) { return truth.timely_streams.contains(stream); });
+  record.is_hit = wait_ms <= criteria.deadline_ms && record.stale_zone_count == 0 && !record.has_lost_frame &&
                   (record.withheld_bus_count == record.unmeasured_bus_count || criteria.allow_unobservable);
   return record;
 }

@@ -54,6 +54,7 @@ struct SnapshotRecord {
   Index bus_count = 0;
   Index withheld_bus_count = 0;    // absent, or less determined than the sent readings allow
   Index unmeasured_bus_count = 0;  // withheld, in a zone without any reading
+  bool has_lost_frame = false;     // the estimate lacks one of SnapshotTruth::timely_streams
 
   // Over the energized buses, in per unit.
   ErrorStatistics magnitude_errors;
@@ -73,8 +74,9 @@ struct HitCriteria {
 // Each vector is by node index, or empty if unknown.
 struct SnapshotTruth {
   std::vector<Complex> voltages;
-  std::vector<bool> lacks_reading;  // no reading of a terminal at this node was sent before the deadline
-  bool has_all_readings = false;    // every replayed sensor's reading was sent without a delay
+  std::vector<bool> lacks_reading;       // no reading of a terminal at this node was sent before the deadline
+  bool has_all_readings = false;         // every replayed sensor's reading was sent without a delay
+  std::set<std::string> timely_streams;  // those whose frame was sent before the default input cutoff
 };
 
 // Assesses the buses that `estimate` has. A bus that `index` lacks has no truth.

@@ -32,6 +32,7 @@ class MockCluster:
             "snapshot_id": snapshot_id,
             "topology_version": 0,
             "status": "published",
+            "missing_streams": [],
             "zones": [{"id": 1, "status": "fresh", "suspect": False}],
             "buses": {"id": self.bus_ids, **{key: [value] * len(self.bus_ids) for key, value in row.items()}},
         } | self.estimate_overrides

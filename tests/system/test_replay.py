@@ -139,6 +139,23 @@ def test_pattern_without_a_matching_stream_is_an_error(run_gridse, replay_comman
     assert f"{option}: the pattern '*-metres' matches no stream" in process.stderr
 
 
+@pytest.mark.parametrize(
+    ("stream", "option", "hit_count"),
+    [
+        ("Almora-rtu", "--frames=binary", 0),
+        ("Almora-rtu", "--allow-unobservable", 0),
+        ("Almora-rtu", "--stream-delay-ms=Almora-rtu=200", 0),
+        ("Almora-rtu", "--stream-delay-ms=Almora-rtu=300", 1),  # after the input cutoff
+        ("Almora-rtu", "--dead-streams=Almora-rtu", 1),
+        ("Almora-pmu", "--frames=binary", 1),  # The conditions omit all of its readings.
+    ],
+)
+def test_missing_stream_is_a_miss_if_its_frame_was_sent_in_time(run_replay, mock_cluster, stream, option, hit_count):
+    mock_cluster.estimate_overrides = {"missing_streams": [stream]}
+    summary = run_replay(*GENERATOR_ARGUMENTS, "--snapshots=1", "--conditions=field", option)
+    assert (summary["hit_count"], summary["lost_frame_snapshot_count"]) == (hit_count, 1 - hit_count)
+
+
 def test_slow_estimates_do_not_reduce_the_load(run_replay, mock_cluster, gateways):
     mock_cluster.estimate_delay_s = 3 * PERIOD_MS / 1000
     summary = run_replay()

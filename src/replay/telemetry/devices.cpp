@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "ingest/mqtt/payload.h"
 
 namespace gridse::replay {
@@ -24,6 +26,10 @@ Devices::Devices(net::EventLoop& loop, const std::filesystem::path& config_path,
       publishers_.try_emplace(source, *options);
     }
   }
+}
+
+bool Devices::is_mapped(Id sensor_id) const {
+  return std::ranges::binary_search(model_.map.points, sensor_id, {}, &ingest::Point::element_id);
 }
 
 std::optional<std::string> Devices::find_unready_reason() const {

@@ -17,6 +17,7 @@ class Devices {
           ingest::Milliseconds period);
 
   [[nodiscard]] const MessageEncoder& get_encoder() const { return encoder_; }
+  [[nodiscard]] bool is_mapped(Id sensor_id) const;
   // Returns why a message sent now would reach no one, if a device has no client or no broker.
   [[nodiscard]] std::optional<std::string> find_unready_reason() const;
 

@@ -66,3 +66,18 @@ def test_inferred_buses_count_as_withheld_if_every_reading_was_sent(start_cluste
         assert "inferred" in statuses
         summary = json.loads(summary_file.read_text())
         assert (summary["hit_count"], summary["withheld_bus_count"]) == (0, len(statuses) - statuses.count("estimated"))
+
+
+def test_lost_frame_is_a_miss_under_field_conditions(start_cluster, network_file, run_gridse, tmp_path):
+    document = json.loads(network_file.read_text())
+    streams = document["gridse"]["streams"]
+    # The cluster refuses the frames of both streams, which no bus needs to be observable.
+    streams["Almora-pmu"], streams["Belvara-pmu"] = streams["Belvara-pmu"], streams["Almora-pmu"]
+    (tmp_path / "swapped.json").write_text(json.dumps(document))
+    cluster = start_cluster(network=tmp_path / "swapped.json")
+    record_file = tmp_path / "part.jsonl"
+    with cluster.start_replay("--snapshots=1", "--conditions=field", "--part=0/1", "--record", record_file) as replayer:
+        replayer.communicate()
+    line = run_gridse("replay-report", record_file).stdout.splitlines()[0]
+    assert " MISS " in line
+    assert "800 buses  lost frame" in line
