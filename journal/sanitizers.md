@@ -24,3 +24,15 @@ CI took 10 minutes on 32 cores, and should stay near 15. The costs below were me
 
 One unit test is excluded, `AreasTest.TrafficPerNodeDoesNotGrowWithTheNetwork`. It takes 30 s without a sanitizer, and
 with one it makes `api_test` the longest executable, at over 250 s.
+
+## Filling the idle cores
+
+At `4120436` a run with incremental builds took 22 minutes on 32 cores. The builds and the linters took the first 12. In the other 10,
+TSan's tests were the critical path, and for the last 3 they ran alone, on at most three cores.
+
+| Cause | Change |
+|---|---|
+| An executable runs its tests one at a time: `protocol_test` took 472 s with TSan, and `storage_test` delayed the system tests by 117 s | Four GoogleTest shards per executable. One CTest test per case would need every sanitized executable to run at build time, and would override `GTEST_FILTER` |
+| The linters, about 8 minutes on all cores, ran before tests that mostly wait | They run beside the tests under `SCHED_IDLE`, which yields a core at once to a node that wakes up |
+
+More concurrent storage tests would collide more often on the ports of stopped etcd members, so each process has its own loopback address.

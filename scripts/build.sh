@@ -29,5 +29,6 @@ esac
 
 install_node
 unpack_executable usr/bin/etcd etcd-server
-cmake --preset release --log-level=WARNING "${configure_options[@]}" >/dev/null
-cmake --build --preset release --target "$target" --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count)}"
+run_with_build_lock cmake --preset release --log-level=WARNING "${configure_options[@]}" >/dev/null
+run_with_build_lock cmake --build --preset release --target "$target" \
+  --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-$(get_job_count)}"

@@ -25,9 +25,10 @@ check_files() {
 
 # clang-tidy needs the compilation database and the headers that protoc generates.
 generate_compiler_inputs() {
-  cmake --preset release --log-level=WARNING -DBUILD_TESTING=ON >/dev/null
-  ninja -C "$BUILD_DIRECTORY" -t targets all | sed -n 's/^\(generated.*\.pb\.h\):.*/\1/p' |
-    xargs --no-run-if-empty ninja -C "$BUILD_DIRECTORY" >/dev/null
+  local headers
+  run_with_build_lock cmake --preset release --log-level=WARNING -DBUILD_TESTING=ON >/dev/null
+  mapfile -t headers < <(ninja -C "$BUILD_DIRECTORY" -t targets all | sed -n 's/^\(generated.*\.pb\.h\):.*/\1/p')
+  run_with_build_lock ninja -C "$BUILD_DIRECTORY" "${headers[@]}" >/dev/null
 }
 
 check_files '\.sh$|^\.ci/run$' shellcheck --external-sources
@@ -36,8 +37,8 @@ check_files '\.py$' "$VENV_DIRECTORY/bin/ruff" check --quiet
 check_files '^(benchmarks|clients|scripts|tools)/.*\.py$' "$VENV_DIRECTORY/bin/mypy" --no-error-summary
 check_files '\.(cpp|h)$' clang-format-19 --dry-run --Werror
 if grep --quiet '^console/' <<<"$files"; then
-  cmake --preset release --log-level=WARNING >/dev/null
-  cmake --build --preset release --target console_packages >/dev/null
+  run_with_build_lock cmake --preset release --log-level=WARNING >/dev/null
+  run_with_build_lock cmake --build --preset release --target console_packages >/dev/null
   npm --prefix console --silent run lint || exit_status=1
 fi
 if grep --quiet '\.cpp$' <<<"$files"; then

@@ -30,4 +30,5 @@ export GTEST_FILTER=-AreasTest.TrafficPerNodeDoesNotGrowWithTheNetwork
 
 OPENBLAS_NUM_THREADS=1 "$VENV_DIRECTORY/bin/pytest" --gridse="build/$preset/gridse" "${SYSTEM_TESTS[@]}"
 "build/$preset/simulate" --seeds "$SEED_COUNT" --threads "$job_count"
-ctest --test-dir "build/$preset" --parallel "$job_count" --timeout 1800 --output-on-failure --tests-regex '_test$'
+ctest --test-dir "build/$preset" --parallel "$job_count" --timeout 1800 --output-on-failure --no-tests=error \
+  --tests-regex '_test/'

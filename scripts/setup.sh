@@ -70,6 +70,12 @@ install_python_packages() {
   cp "$requirements" "$installed_requirements"
 }
 
+# Usage: run_with_build_lock COMMAND...
+# Serializes the commands that write to BUILD_DIRECTORY, so that the linters and the tests can run concurrently.
+run_with_build_lock() {
+  flock --close . "$@"
+}
+
 # Prints the number of compiler processes that fit the cores, the available memory and the cgroup's memory limit.
 get_job_count() {
   local core_count memory_kib limit_bytes job_count

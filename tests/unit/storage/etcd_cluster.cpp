@@ -1,5 +1,8 @@
 #include "unit/storage/etcd_cluster.h"
 
+#include <fmt/format.h>
+#include <unistd.h>
+
 #include <stdexcept>
 
 #include "common/file_io.h"
@@ -10,9 +13,12 @@ namespace gridse::storage {
 namespace {
 
 // The port is below the ephemeral range, so no outgoing connection takes it while a member is down.
+// The loopback address is derived from the process ID, so no concurrent test process takes it either.
 net::Address find_free_address() {
   static int next_port = 20'000 + static_cast<int>(std::random_device()() % 10'000);
-  net::Address address{"127.0.0.1", static_cast<std::uint16_t>(next_port++)};
+  const pid_t pid = getpid();
+  net::Address address{fmt::format("127.{}.{}.{}", 1 + (pid >> 16), (pid >> 8) & 255, pid & 255),
+                       static_cast<std::uint16_t>(next_port++)};
   try {
     net::check_address_available(address);
     return address;
