@@ -63,10 +63,6 @@ std::optional<LabelledValue> add_terms(const std::optional<LabelledValue>& first
                        std::max(first->origin, second->origin)};
 }
 
-bool has_same_target(const Point& first, const Point& second) {
-  return first.element_id == second.element_id && first.phase == second.phase && first.kind == second.kind;
-}
-
 }  // namespace
 
 FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& substitutes,

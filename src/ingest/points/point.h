@@ -86,6 +86,11 @@ struct Point {
   [[nodiscard]] std::size_t get_part() const { return kind < PointKind::kAngle ? 0 : 1; }
 };
 
+// Whether both are terms of one value, like the import and the export of a power.
+inline bool has_same_target(const Point& first, const Point& second) {
+  return first.element_id == second.element_id && first.phase == second.phase && first.kind == second.kind;
+}
+
 struct PointValue {
   double value = 0;
   std::optional<double> angle;  // of a phasor

@@ -23,6 +23,8 @@ Devices::Devices(net::EventLoop& loop, const std::filesystem::path& config_path,
   for (Index source = 0; source < model_.config.sources.size(); ++source) {
     if (auto* options = std::get_if<ingest::mqtt::ClientOptions>(&model_.config.sources[source].options)) {
       options->topic_filters.clear();
+      options->expected_topics.clear();
+      options->client_id.clear();  // The broker would disconnect the gateway that has this ID.
       publishers_.try_emplace(source, *options);
     }
   }

@@ -64,7 +64,10 @@ std::vector<DeviceMessage> MessageEncoder::encode_measurements(std::span<const g
     if (entry == updates_by_id.end() || !point.address) continue;
     const auto& measured = entry->second->phases.at(point.phase).measured;
     if (const std::optional<double> value = measured[point.get_part()]) {
-      samples[index] = ingest::make_sample(point, {*value, is_phasor(point) ? measured[1] : std::nullopt});
+      // A gateway adds up the rows of one value, so only the first carries it.
+      const bool is_first_term = index == 0 || !ingest::has_same_target(model_.map.points[index - 1], point);
+      samples[index] =
+          ingest::make_sample(point, {is_first_term ? *value : 0, is_phasor(point) ? measured[1] : std::nullopt});
     }
   }
   std::vector<DeviceMessage> messages;
