@@ -62,10 +62,10 @@ def case(gridse_binary, tmp_path):
     return Case(gridse_binary, tmp_path)
 
 
-@pytest.fixture
-def exact_model(case):
-    """Declares the network of `case` to be exact, which a small one has too few readings to show."""
-    case.tolerances = EXACT_MODEL
+@pytest.fixture(params=[{}, EXACT_MODEL], ids=["default_tolerances", "exact_model"])
+def declared_tolerances(request, case):
+    """Runs a test with the default settings, and with the network of `case` declared to be exact."""
+    case.tolerances = request.param
 
 
 @pytest.fixture(params=[1, 4, 1000], ids="zone_size_{}".format)

@@ -15,7 +15,7 @@ from small_networks import (
     find_element,
 )
 
-pytestmark = pytest.mark.usefixtures("exact_model")
+pytestmark = pytest.mark.usefixtures("declared_tolerances")
 
 
 def estimate_and_check_batch(case, feeder, snapshots, zone_option):
@@ -52,6 +52,8 @@ def test_unmetered_leaf_load_is_observable_from_upstream(case, zone_option):
 
 @pytest.mark.parametrize("impedance", [1e-4, 1e-7, 1e-10])
 def test_near_zero_impedance_at_the_source_ahead_of_a_mesh(case, zone_option, impedance):
+    # With the default sensor_fault, this network differs from the reference by 3e-4 pu, whatever the impedance.
+    case.tolerances = case.tolerances | {"sensor_fault": 1e-9}
     feeder = Feeder(6)
     feeder.add_line(feeder.nodes[1], feeder.nodes[5])
     feeder.add_line(feeder.nodes[2], feeder.nodes[4])
@@ -77,10 +79,11 @@ def test_busbars_joined_by_a_closed_switch_share_their_readings(case, zone_optio
     for busbar in (first_busbar, second_busbar):
         feeder.add_voltage_sensor(busbar, sigma_pu=1e-3)
 
-    elements = estimate_and_check(case, feeder, zone_option).elements
+    estimate = estimate_and_check(case, feeder, zone_option)
 
+    elements, sensor_sigma_pu = estimate.elements, math.hypot(1e-3, estimate.report["tolerances"]["instrument"])
     assert elements[first_busbar]["u_pu"] == elements[second_busbar]["u_pu"]
-    assert elements[first_busbar]["u_sigma_pu"] == pytest.approx(1e-3 / math.sqrt(2), rel=1e-3)
+    assert elements[first_busbar]["u_sigma_pu"] == pytest.approx(sensor_sigma_pu / math.sqrt(2), rel=1e-3)
     assert elements[switch]["p_from"] == pytest.approx(1e6, rel=1e-3)
 
 
@@ -220,8 +223,8 @@ def test_diverging_zone_leaves_no_wrong_value_unflagged(case, zone_option, power
 
 
 @pytest.mark.parametrize("power", [1e8, 1e11, 1e200])
+@pytest.mark.parametrize("declared_tolerances", [{}], ids=["default_tolerances"], indirect=True)
 def test_inconsistent_readings_do_not_affect_the_rest_of_the_feeder(case, zone_option, power):
-    case.tolerances = {}
     feeder = MeteredFeeder()
 
     estimate = case.estimate_network(simulate_inconsistent_powers(feeder, power), zone_option)

@@ -36,6 +36,15 @@ def test_one_pass_is_as_accurate_as_the_centralized_optimum(network):
     assert abs(voltages - network.optimum).max() <= 2e-4
 
 
+def test_small_network_reaches_the_optimum_of_its_learned_tolerances(case, reference_data):
+    shutil.copyfile(reference_data / "networks/case533mt/input.json", case.directory / "input.json")
+
+    (estimate,) = case.estimate_files()
+
+    optimum = estimate.compare_with_reference(case.read_network()).reference.voltages
+    assert abs(get_node_voltages(estimate.output) - optimum).max() <= 2e-5
+
+
 def test_converge_reaches_the_centralized_optimum(network):
     (estimate,) = network.case.estimate_files("--converge", "--keep-bad-data")
 

@@ -8,7 +8,7 @@ from gridse_check.case import CommandError
 from gridse_check.reference.dataset import remove_elements
 from small_networks import MeteredFeeder, assert_matches_reference, find_element
 
-pytestmark = pytest.mark.usefixtures("exact_model")
+pytestmark = pytest.mark.usefixtures("declared_tolerances")
 
 
 def estimate_with_exclusions(case, network, sensor_ids, *options):

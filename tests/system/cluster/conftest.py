@@ -6,8 +6,6 @@ import shutil
 
 import pytest
 
-from gridse_check.case import EXACT_MODEL
-
 from .broker import BROKER_PORT_OFFSET, Broker
 from .harness import SMALL_PRESET, ClusterClient, Supervisor, reserve_ports, wait_until, write_with_tolerances
 
@@ -23,12 +21,12 @@ def network_file(run_gridse, tmp_path_factory):
 
 
 @pytest.fixture(scope="session")
-def exact_network_file(run_gridse, network_file):
-    """The same with every tolerance fixed, so that only requests create topology versions."""
+def fixed_tolerances_file(run_gridse, network_file):
+    """The same with its learned tolerances fixed, so that a repeated snapshot gives the same estimate."""
     output_file = network_file.with_name("output.json")
     run_gridse("estimate", network_file, "--output", output_file)
     (report,) = json.loads(output_file.read_text())["gridse"]["snapshots"]
-    return write_with_tolerances(network_file, report["tolerances"] | EXACT_MODEL, network_file.with_name("exact.json"))
+    return write_with_tolerances(network_file, report["tolerances"], network_file.with_name("fixed.json"))
 
 
 @pytest.fixture

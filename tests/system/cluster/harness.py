@@ -123,6 +123,11 @@ class ClusterClient:
         assert response.status_code == 200, response.text
         return response
 
+    def count_requested_changes(self, last_version):
+        """Count the changes up to `last_version`, except those in which the cluster records learned tolerances."""
+        changes = self.send_request("GET", "/v1/topology/changes").json()["changes"]
+        return sum(change["author"] != "gridse" and change["topology_version"] <= last_version for change in changes)
+
     def wait_for_first_estimate(self):
         wait_until(lambda: self.send_request("GET", "/v1/estimates/latest").ok, "an estimate is published")
 

@@ -29,15 +29,21 @@ ELEMENTS = {
     "source": [{"id": 4, "node": 1, "status": 1, "u_ref": 1}],
     "sym_load": [{"id": 5, "node": 2, "status": 1, "type": 0}],
     "sym_voltage_sensor": [{"id": 6, "measured_object": 1, "u_sigma": 10}],
-    "asym_power_sensor": [{"id": 7, **TERMINAL, "power_sigma": 1e4}],
+    # The prior of an appliance without a reading would move the estimate off the consistent readings.
+    "asym_power_sensor": [
+        {"id": 7, "measured_object": 4, "measured_terminal_type": 2, "power_sigma": 1e4},
+        {"id": 10, "measured_object": 5, "measured_terminal_type": 4, "power_sigma": 1e4},
+    ],
     "sym_current_sensor": [{"id": 8, **CURRENT_SENSOR}],
 }
 
 
 def make_frame(u_pu=1.0, loading=0.5):
     """Return consistent readings, in each of the three forms of a sensor table."""
-    power = initialize_array("update", "asym_power_sensor", 1)
-    power["id"], power["p_measured"], power["q_measured"] = 7, u_pu * loading * 1e6 / np.sqrt(3), 0
+    power = initialize_array("update", "asym_power_sensor", 2)
+    phase_losses = np.array([[0], [0.1 * (100 * loading) ** 2]])  # before each sensor, in both W and var
+    power["id"], power["q_measured"] = [7, 10], -phase_losses
+    power["p_measured"] = u_pu * loading * 1e6 / np.sqrt(3) - phase_losses
     return {
         "sym_voltage_sensor": pd.DataFrame({"id": [6], "u_measured": [u_pu * 1e4]}),
         ComponentType.asym_power_sensor: power,
@@ -78,8 +84,8 @@ def test_results_equal_the_json_responses(cluster, client):
     branches = client.get_latest_estimate("flows").tables["branches"]
     expected_branches = cluster.send_request("GET", "/v1/estimates/latest/flows").json()["branches"]
     assert list(branches.loading) == expected_branches["loading"]
-    assert branches.loading[3] == pytest.approx(0.5, abs=1e-4)  # 1% of its standard deviation
-    assert list(client.get_latest_estimate("inputs").tables["readings"].index) == [6, 7, 7, 8, 8]
+    assert branches.loading[3] == pytest.approx(0.5)
+    assert list(client.get_latest_estimate("inputs").tables["readings"].index) == [6, 7, 7, 8, 8, 10, 10]
     assert client.get_latest_estimate("sensors").tables["rejected"].empty
     history = client.get_history(2, estimate.snapshot_id, estimate.snapshot_id)
     assert history.u_pu.to_dict() == {pd.Timestamp(estimate.snapshot_id, unit="ms", tz="UTC"): estimate.buses.u_pu[2]}
@@ -88,6 +94,7 @@ def test_results_equal_the_json_responses(cluster, client):
     change = client.change_topology(update)
     assert client.change_topology(update, request_id=change.request_id) == change
     assert client.get_topology()["topology_version"] >= change.topology_version > estimate.topology_version
+    assert cluster.count_requested_changes(client.get_topology()["topology_version"]) == 1
     assert client.get_network(1) != client.get_network()
     assert client.get_status()["topology_version"] >= change.topology_version
     with pytest.raises(gridse.NotFoundError, match="bus 99 does not exist"):
@@ -198,7 +205,7 @@ def test_malformed_frame_is_refused(frame, message):
 def test_readings_are_labelled_as_held_or_pseudo(client):
     estimate = publish_frame(client, make_frame(), held={8}, pseudo=np.array([7]))
     readings = client.get_outcome(estimate.snapshot_id, "inputs").tables["readings"]
-    assert readings.origin.to_dict() == {6: "measured", 7: "pseudo", 8: "held"}
+    assert readings.origin.to_dict() == {6: "measured", 7: "pseudo", 8: "held", 10: "measured"}
     with pytest.raises(ValueError, match=r"\[7\] are in both"):
         client.send_frame(estimate.snapshot_id, make_frame(), held=[6, 7], pseudo=[7])
     with pytest.raises(ValueError, match=r"\[9\] are not in the frame"):

@@ -9,8 +9,8 @@ import time
 import pytest
 
 
-def test_replay_on_a_changed_topology_gives_the_same_errors_in_either_format(start_cluster, exact_network_file):
-    cluster = start_cluster(network=exact_network_file)
+def test_replay_on_a_changed_topology_gives_the_same_errors_in_either_format(start_cluster, fixed_tolerances_file):
+    cluster = start_cluster(network=fixed_tolerances_file)
     rms_errors = []
     for wire_format in ("binary", "json"):
         cluster.publish_snapshots(4, "--switch-every", 1, "--frames", wire_format, "--estimates", wire_format)
@@ -19,8 +19,8 @@ def test_replay_on_a_changed_topology_gives_the_same_errors_in_either_format(sta
     assert rms_errors[1] == pytest.approx(rms_errors[0])
 
 
-def test_parts_give_the_report_of_a_single_process(start_cluster, exact_network_file, run_gridse, tmp_path):
-    cluster = start_cluster("--area-size=100", network=exact_network_file)
+def test_parts_give_the_report_of_a_single_process(start_cluster, fixed_tolerances_file, run_gridse, tmp_path):
+    cluster = start_cluster("--area-size=100", network=fixed_tolerances_file)
     assert len(cluster.send_request("GET", "/v1/areas").json()["areas"]) == 2
     cluster.publish_snapshots(4, "--switch-every=1")
     expected = json.loads((cluster.directory / "summary.json").read_text())

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -153,14 +154,16 @@ def test_broker_connection_uses_mutual_tls_and_copied_files(start_cluster, run_g
         broker.start_process(*files, "require_certificate true")
 
     restart_broker(untrusted)
+    client_directory = shutil.copytree(trusted, tmp_path / "client")
     with site.config_file.open("a") as file:
-        file.write(f'authority = "{trusted}/ca.crt"\ncertificate = "{trusted}/machine.crt"\n')
-        file.write(f'private_key = "{trusted}/machine.key"\n')
+        file.write('authority = "client/ca.crt"\ncertificate = "client/machine.crt"\n')
+        file.write('private_key = "client/machine.key"\n')
     cluster = start_cluster("--telemetry", site.config_file, network=site.network_file)
     wait_until(lambda: "certificate" in (read_source(cluster, "broker")["last_error"] or ""), "the broker is refused")
     assert not read_source(cluster, "broker")["connected"]
 
     site.config_file.unlink()
+    shutil.rmtree(client_directory)
     cluster.kill_node("gateway-1")
     restart_broker(trusted)
     cluster.wait_until_ready()

@@ -66,19 +66,21 @@ def add_mapping_errors(point_map_file):
     return findings
 
 
-def test_every_snapshot_is_a_hit_while_gateways_are_killed_and_paused(start_cluster, config_file, exact_network_file):
+def test_every_snapshot_is_a_hit_while_gateways_are_killed_and_paused(start_cluster, config_file):
     config_file.write_text(config_file.read_text().replace("stream_id = 2", 'stream_id = 2\ntransport = "udp"'))
-    cluster = start_cluster("--telemetry", config_file, network=exact_network_file)
+    cluster = start_cluster("--telemetry", config_file)
+    versions = []
     with cluster.start_replay("--telemetry", config_file, "--snapshots", 7, "--switch-every", 1) as replayer:
         for index in range(7):
             line = replayer.stdout.readline()
             assert " hit " in line
-            assert f"topology {index + 1} " in line
+            versions.append(int(re.search(r"topology (\d+) ", line)[1]))
             assert float(re.search(r"error (\S+) pu", line)[1]) < 1e-3
             if index in (0, 5):
                 cluster.kill_node(f"gateway-{index // 5}")
             elif index == 2:
                 cluster.pause_node("gateway-0", 2.5)
+    assert [cluster.count_requested_changes(version) for version in versions] == list(range(7))
 
 
 def test_tshark_accepts_the_frames_and_the_dry_run_finds_mapping_errors(
@@ -93,7 +95,7 @@ def test_tshark_accepts_the_frames_and_the_dry_run_finds_mapping_errors(
         findings = add_mapping_errors(tmp_path / "points.csv")
         process = run_gridse(*dry_run, check=False)
     assert process.returncode == 1
-    for finding in [*findings, "1 silent; 1 unmapped addresses; 0 sensors without a row; 4 suspect"]:
+    for finding in [*findings, " 1 silent; 1 unmapped addresses; 0 sensors without a row; 4 suspect"]:
         assert re.search(finding, process.stdout), process.stdout
     write_capture(tmp_path / "capture", frames)
     assert_frames_match(decode_bytes(gridse_binary, b"".join(frames)), tmp_path / "capture")
@@ -113,12 +115,21 @@ def test_gateways_receive_unsolicited_udp_and_udp_commanded_over_tcp(start_clust
     assert cluster.send_request("GET", "/v1/estimates/latest").json()["missing_streams"] == []
 
 
+def test_replayer_does_not_take_the_client_id_of_a_gateway(start_cluster, config_file):
+    text = config_file.read_text().replace('"mqtt"', '"mqtt"\nclient_id = "north"')
+    config_file.write_text(f'gateways = ["gateway-0"]\n{text}')
+    cluster = start_cluster("--telemetry", config_file)
+    cluster.publish_snapshots(1, "--telemetry", config_file)
+    *_, source = cluster.send_request("GET", "/v1/telemetry").json()["sources"]
+    assert (source["name"], source["counters"].get("connection_failures")) == ("broker", None)
+
+
 @pytest.mark.parametrize("uses_telemetry", [False, True])
-def test_simulated_grid_follows_an_operators_switching(start_cluster, config_file, exact_network_file, uses_telemetry):
+def test_simulated_grid_follows_an_operators_switching(start_cluster, config_file, network_file, uses_telemetry):
     options = ["--telemetry", config_file] if uses_telemetry else []
-    cluster = start_cluster(*options, network=exact_network_file)
+    cluster = start_cluster(*options)
     tap_id = int(re.search(r",(\d+),tap,", config_file.with_name("points.csv").read_text())[1])
-    transformer = find_element(read_dataset(exact_network_file), tap_id)
+    transformer = find_element(read_dataset(network_file), tap_id)
     change = {"request_id": "manual", "update": {"transformer": [{"id": tap_id, "tap_pos": transformer["tap_max"]}]}}
     with cluster.start_replay(*options) as replayer:
         replayer.stdout.readline()
@@ -127,8 +138,9 @@ def test_simulated_grid_follows_an_operators_switching(start_cluster, config_fil
         *_, line = (replayer.stdout.readline() for _ in range(3 if uses_telemetry else 2))
         lines = line + replayer.stdout.readline()
     (version, error), (next_version, next_error) = re.findall(r"topology (\d+) .* error (\S+) pu", lines)
-    assert version in (("2", "4") if uses_telemetry else ("2",))
-    assert next_version == version
+    change_count = cluster.count_requested_changes(int(version))
+    assert change_count in ((1, 3) if uses_telemetry else (1,))
+    assert cluster.count_requested_changes(int(next_version)) == change_count
     (network,) = parse_scenarios(cluster.send_request("GET", f"/v1/topology/{version}/network").json())
     assert find_element(network, tap_id)["tap_pos"] == transformer["tap_max"] != transformer["tap_pos"]
     assert max(float(error), float(next_error)) < 1e-3

@@ -1,6 +1,7 @@
 """Faulty telemetry as the console shows it, on a network without coordinates."""
 
 import json
+import re
 import subprocess
 from itertools import pairwise
 
@@ -84,6 +85,10 @@ def test_suspect_unobservable_and_deenergized_areas_are_marked(console):
 
 
 def test_bad_sensor_is_excluded_and_restored(console, cluster):
+    def count_displayed_changes():
+        version = re.search(r"Topology version\s+(\d+)", console.page.get_by_role("banner").inner_text())[1]
+        return cluster.count_requested_changes(int(version))
+
     console.open_tab("Sensors")
     rejected, excluded = (console.get_rows(title, "Meter 17") for title in ("Bad sensors", "Excluded sensors"))
     expect(rejected).to_contain_text("23 kV")
@@ -91,6 +96,7 @@ def test_bad_sensor_is_excluded_and_restored(console, cluster):
 
     console.submit_change(rejected, "Exclude")
     expect(rejected).to_have_count(0)
+    wait_until(lambda: count_displayed_changes() == 1, "the header shows the exclusion's version")
     snapshot_id = console.get_snapshot_id()
     inputs = cluster.send_request("GET", f"/v1/estimates/{snapshot_id}/inputs").json()
     assert FaultyNetwork().bad_sensor not in inputs["readings"]["id"]
@@ -99,6 +105,7 @@ def test_bad_sensor_is_excluded_and_restored(console, cluster):
     console.submit_change(excluded, "Restore")
     expect(rejected).to_have_count(1)
     expect(excluded).to_have_count(0)
+    wait_until(lambda: count_displayed_changes() == 2, "the header shows the restoration's version")
 
 
 def test_search_finds_the_names_that_the_console_shows(console, cluster):
