@@ -146,7 +146,9 @@ def test_every_retained_topic_arrives_over_a_slow_link(run_gridse, broker, tmp_p
     rows = ["address,sensor,unit", *(f"meters/site/{load},{load},status" for load in loads)]
     (tmp_path / "points.csv").write_text("\n".join(rows))
     # Together the messages exceed the broker's socket buffer and its queue.
-    broker.publish_messages([{"topic": f"site/{load}", "payload": "true".ljust(3000), "retain": True} for load in loads])
+    broker.publish_messages(
+        [{"topic": f"site/{load}", "payload": "true".ljust(3000), "retain": True} for load in loads]
+    )
     with socket.create_server(("127.0.0.1", 0)) as listener, concurrent.futures.ThreadPoolExecutor() as executor:
         executor.submit(relay_slowly, listener, broker.port)
         config_file = write_broker_config(tmp_path, listener.getsockname()[1], topics)
