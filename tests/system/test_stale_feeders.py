@@ -72,7 +72,7 @@ def test_feeder_whose_substation_and_neighbors_are_stale(case, tolerances):
 
 def test_tap_without_a_phasor_beyond_its_transformer_is_confirmed(case):
     """Without the transformer's row, the buses beyond it turn freely. That must not seem to be an uncertain ratio."""
-    case.tolerances = NO_FAULTS._replace(tap_fault=0.001)._asdict()
+    case.tolerances = NO_FAULTS._replace(impedance=0.03, tap_fault=0.001)._asdict()
     network, _ = generate_last_snapshot(case, "--scale=0.005", "--snapshots=1")
 
     assert assert_matches_dense_solve(case, network, [183086676, 269458336]) > 100
