@@ -56,6 +56,11 @@ So a snapshot whose readings were all sent without a delay also needs every angl
 under `field`, where 2.9% of the buses are `inferred` and 0.3% have no angle (scale 0.1, 8 snapshots), so a lost frame still
 goes unnoticed there. It is too strict when a rejected gross error leaves a bus undetermined: 2 of 32,000 with `--gross-errors 0.02`.
 
+Statuses cannot reveal every loss. Under `field` some reading is always omitted, and a redundant stream changes no status: a cluster that
+refused the phasor frames scored a hit. So the replayer also compares `missing_streams`, which the promise checker verifies, with the
+frames that it sent before the input cutoff. The deadline would be the wrong bound, because a later frame is dropped by design.
+With this rule, `benchmarks/main_job.sh --scale=0.25 --conditions field --snapshots 200` had 200 hits, on 32 cores at a load of 40 to 65.
+
 ## A power flow without a solution
 
 Opening both transformers of one substation of the demo leaves it on its closed ties. The iteration diverged, the replayer exited,
