@@ -53,8 +53,8 @@ feeder head's, which is measured at the substation's busbar.
 
 Requiring only a magnitude (9f78d42) was too weak: a cluster that lost a meter frame published `inferred` buses and scored a hit.
 So a snapshot whose readings were all sent without a delay also needs every angle and no `inferred` bus. That rule cannot apply
-under `field`, where 2.9% of the buses are `inferred` and 0.3% have no angle (scale 0.1, 8 snapshots), so a lost frame still
-goes unnoticed there. It is too strict when a rejected gross error leaves a bus undetermined: 2 of 32,000 with `--gross-errors 0.02`.
+under `field`, where 2.9% of the buses are `inferred` and 0.3% have no angle (scale 0.1, 8 snapshots), so a lost frame
+went unnoticed there. It is too strict when a rejected gross error leaves a bus undetermined: 2 of 32,000 with `--gross-errors 0.02`.
 
 Statuses cannot reveal every loss. Under `field` some reading is always omitted, and a redundant stream changes no status: a cluster that
 refused the phasor frames scored a hit. So the replayer also compares `missing_streams`, which the promise checker verifies, with the
