@@ -53,7 +53,8 @@ void add_bus_rows(const Problem& problem, const Partition& partition, const Late
 NodeState linearize_branch(const Problem& problem, const LateralNode& node) {
   const Row& row = problem.rows[node.drop_row];
   const Matrix2 map = get_drop_map(problem, node);
-  const Matrix2 impedance = Matrix2::create_product(-to_vector(node.impedance));
+  const Matrix2 impedance =
+      Matrix2::create_product(-to_vector(node.impedance + (node.unit_impedance * problem.get_extra_resistance(row))));
   return {{-map.transform_covariance(problem.compute_covariance(row)), impedance, impedance.transpose(), Matrix2{}},
           {map * problem.linearize(row).residual, Vector2{}}};
 }

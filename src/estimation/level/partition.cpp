@@ -140,6 +140,7 @@ class PartitionBuilder {
                                                   .current_scale = current_scale,
                                                   .drop_scale = 1.0 / own.coefficient,
                                                   .impedance = -drop[2].coefficient / (own.coefficient * current_scale),
+                                                  .unit_impedance = -1.0 / (own.coefficient * current_scale),
                                                   .ratio = -parent.coefficient / own.coefficient});
     node.first_flow_row = take_observations(voltage);
     node.end_row = take_observations(current);

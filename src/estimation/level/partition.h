@@ -25,6 +25,7 @@ struct LateralNode {
   Complex current_scale;
   Complex drop_scale;  // from the sum of the drop row's terms to the equation above
   Complex impedance;
+  Complex unit_impedance;  // if the current had the coefficient 1 in the drop row
   Complex ratio;
 
   // Whether the parent's unknowns enter its equations unchanged.

@@ -40,11 +40,17 @@ struct Problem {
   }
   [[nodiscard]] Index get_fragment(const Row& row) const { return variables[get_terms(row)[0].variable].fragment; }
 
+  // For a drop row: what the error that all lines share adds to its impedance.
+  [[nodiscard]] double get_extra_resistance(const Row& row) const {
+    return get_line_resistance(row, get_terms(row)) * settings.tolerances[grid::Tolerance::kResistance];
+  }
+
   [[nodiscard]] Linearization linearize(const Row& row) const {
     Linearization result = linearize_row(row, get_terms(row), values);
-    if (row.kind == RowKind::kDrop)
-      result.residual +=
-          get_resistive_drop(row, get_terms(row), values) * -settings.tolerances[grid::Tolerance::kResistance];
+    if (row.kind == RowKind::kDrop) {
+      result.extra_resistance = get_extra_resistance(row);
+      result.residual -= result.by_sum * to_vector(values[get_terms(row)[2].variable] * result.extra_resistance);
+    }
     // In plain least squares a prior only damps the step.
     if (settings.is_plain && row.kind == RowKind::kInjection)
       result.residual = row.variance < kInfinity ? result.residual : Vector2{};

@@ -106,10 +106,12 @@ struct Row {
 struct Linearization {
   Vector2 residual;  // target minus computed
   Matrix2 by_sum;
-  Matrix2 by_voltage;  // other than through the sum
+  Matrix2 by_voltage;           // other than through the sum
+  double extra_resistance = 0;  // of a drop, beyond the coefficient of its current
 
   [[nodiscard]] Matrix2 differentiate(std::span<const Term> terms, std::size_t index) const {
-    const Matrix2 derivative = by_sum * Matrix2::create_product(to_vector(terms[index].coefficient));
+    const Complex coefficient = terms[index].coefficient + (index == 2 ? extra_resistance : 0);
+    const Matrix2 derivative = by_sum * Matrix2::create_product(to_vector(coefficient));
     return index == 0 ? derivative + by_voltage : derivative;
   }
 };
@@ -154,10 +156,14 @@ inline Linearization linearize_row(const Row& row, std::span<const Term> terms, 
   }
 }
 
+// For a drop row. It is 0 for a transformer.
+inline double get_line_resistance(const Row& row, std::span<const Term> terms) {
+  return row.error_sizes[1] > 0 ? 0 : terms[2].coefficient.real();
+}
+
 // For a drop row: its derivative by the relative error of a line's resistance.
 inline Vector2 get_resistive_drop(const Row& row, std::span<const Term> terms, std::span<const Complex> values) {
-  const double resistance = row.error_sizes[1] > 0 ? 0 : terms[2].coefficient.real();
-  return to_vector(std::conj(values[terms[0].variable]) * values[terms[2].variable]) * resistance;
+  return to_vector(std::conj(values[terms[0].variable]) * values[terms[2].variable]) * get_line_resistance(row, terms);
 }
 
 // Returns the covariance that row.error_classes[index] adds per squared unit. An impedance is a third as uncertain in
