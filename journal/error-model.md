@@ -57,6 +57,9 @@ would be exact, but couples all rows of a section and so ends the tree structure
   drop along the voltage too. So the ratio seemed uncertain by about 0.01, and taps counted as unchecked although voltage readings confirmed them. The first guess, that
   zones doubt a tap for lack of the other zones' readings, was wrong: the row was at the substation coordinator. The test is now conditional on the angle.
   The worst sigma of six subsets of stale feeders went from 18% above the reference's to under 1%, and coverage under `harsh` from 0.82 to 0.90.
+- **The shared resistance error was in the residual but not in the Jacobian.** A tie flow that a feeder did not know then missed 6% of its drop, and so did the flows
+  behind an error bar. The checker's limits of 1 σ and 30% had hidden it; the comparison with listed weights showed it at once. The guess was a bad linearization point.
+  On two networks of 4,000 buses, the largest distance from the reference fell from 3.1e-4 to 3.5e-5 pu, and that of a sigma from 5% to 0.6%.
 - **The feeder's tree counted a branch between two zones twice**, and so as a loop. No accuracy figure showed it. The independent reference did.
 
 ## Feeders without a voltage reading

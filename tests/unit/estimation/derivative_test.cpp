@@ -31,6 +31,18 @@ TEST(Row, JacobianOfEveryKindMatchesFiniteDifferences) {
   }
 }
 
+TEST(Problem, JacobianOfADropIncludesTheSharedResistanceError) {
+  const std::vector<Term> terms{{0, 0, 1}, {1, 0, -1}, {2, 1, {0.03, 0.02}}};
+  Problem problem{.values = {{1, 0.1}, {1.01, 0.1}, {0.5, 0.2}}, .terms = std::make_shared<std::vector<Term>>(terms)};
+  problem.settings.tolerances[grid::Tolerance::kResistance] = 0.1;
+  const Row row{.variance = {1, 1}, .kind = RowKind::kDrop, .term_count = 3};
+  const Linearization linearization = problem.linearize(row);
+  problem.values[2] += 1;
+  const Complex expected = std::conj(problem.values[0]) * Complex(0.033, 0.02);
+  EXPECT_LT(std::abs(to_complex(linearization.residual - problem.linearize(row).residual) - expected), 1e-12);
+  EXPECT_LT(std::abs(to_complex(linearization.differentiate(terms, 2) * Vector2{1, 0}) - expected), 1e-12);
+}
+
 TEST(ComplexMath, AngleMatchesTheStandardLibrary) {
   for (int step = -31415; step <= 31415; ++step) {
     const Complex value = std::polar(1.05, 1e-4 * step);
