@@ -83,10 +83,10 @@ struct Verdict {
   // The same with the row's final mean and variance. It is small for a fault that was absorbed.
   float remaining_chi_square = 0;
   std::array<Score, 2> scores;  // by Row::error_classes
+  float fault_probability = 0;
   // These are only for report/row_weights.h, and are not encoded.
   std::array<float, 2> residual{};
   std::array<float, 3> covariance{};
-  float fault_probability = 0;
 };
 
 // The solution of the linearized problem on a factor's columns.

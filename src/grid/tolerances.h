@@ -45,7 +45,8 @@ inline constexpr auto kToleranceDefinitions = std::to_array<ToleranceDefinition>
     {"common_load", 0.25, 2},
     {"common_generation", 0.25, 2},
     {"sensor_fault", 0.01, 0.25},
-    {"tap_fault", 0.01, 0.25},
+    // Above 1 / 36, a wrong step that no reading shows is within 6 standard deviations.
+    {"tap_fault", 0.03, 0.25},
     {"shunt_fault", 0.01, 0.25},
 });
 inline constexpr std::size_t kToleranceCount = kToleranceDefinitions.size();

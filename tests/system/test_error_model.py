@@ -97,9 +97,9 @@ def test_capacitor_that_is_on_although_reported_off_is_absorbed(case, zone_optio
     assert estimate.rejected_sensor_ids == set()
 
 
-def estimate_generated_network(case, *options):
+def estimate_generated_network(case, *options, seed=7):
     """Returns the last snapshot's tolerances, and the errors and sigmas of all published magnitudes."""
-    case.generate_files("--scale=0.2", "--snapshots=4", "--seed=7", *options)
+    case.generate_files("--scale=0.2", "--snapshots=4", f"--seed={seed}", *options)
     estimates = case.estimate_files()
     truths = [get_node_column(truth, "u_pu") for truth in read_scenarios(case.directory / "truth.json")]
     errors, sigmas = np.hstack(list(map(get_errors_and_sigmas, estimates, truths)))
@@ -122,6 +122,23 @@ def test_tolerances_follow_the_severity_of_field_conditions(case, severity):
     assert tolerances["impedance"] == pytest.approx(0.11 * severity, rel=0.5)
     assert tolerances["instrument"] == pytest.approx(0.003 * severity, rel=0.3)
     assert 0.88 < np.mean(errors < 1.96 * sigmas) < 0.99
+
+
+@pytest.mark.parametrize("options", [("--conditions=field", "--metering=sparse"), ("--conditions=harsh",)])
+def test_error_bars_allow_for_wrong_taps_that_few_readings_show(case, options):
+    tolerances, errors, sigmas = estimate_generated_network(case, *options, seed=1)
+
+    assert 0.01 < tolerances["tap_fault"] < 0.09
+    assert np.mean(errors > np.maximum(6 * sigmas, 0.005)) < 5e-4
+    assert 0.9 < np.mean(errors < 1.96 * sigmas) < 0.99
+
+
+@pytest.mark.parametrize("seed", [402, 403])
+def test_small_errors_of_lines_are_learned_once_the_model_is_known_to_be_inexact(case, seed):
+    tolerances, _, _ = estimate_generated_network(case, "--conditions=field", "--severity=0.3", seed=seed)
+
+    assert tolerances["resistance"] == pytest.approx(0.018, rel=0.5)
+    assert 0.01 < tolerances["impedance"] < 0.06
 
 
 def test_reported_tolerances_are_those_that_the_snapshot_used(case):

@@ -123,8 +123,9 @@ bool test_row(const Problem& problem, Row& row, Prediction prediction) {
     if (share > 0) {
       const Vector2 variance = covariance.get_diagonal();
       const Vector2 gain = row.fault_variance / (row.fault_variance + variance);
-      row.total_variance +=
-          share * gain * ((gain * error * error) + (variance < row.fault_variance ? variance : row.fault_variance));
+      // A tap that nothing measures keeps the whole variance of its fault.
+      const Vector2 limit = row.kind == RowKind::kDrop ? variance : row.fault_variance;
+      row.total_variance += share * gain * ((gain * error * error) + (variance < limit ? variance : limit));
     }
   }
   // A disputed flow has a fallback, which must go on bounding it.

@@ -6,7 +6,7 @@
 // Newton's step divides that sum by the information, which is half its variance. The rows' own trace((P B)^2) bound the
 // information from below, and expected / t from above. Between those, the scatter of the zones estimates it.
 //
-// For a probability, `observed` counts the rejected rows and `expected` the tested ones.
+// For a probability, `observed` counts the faults and `expected` the tested rows.
 
 #include "estimation/error_model/learning.h"
 
@@ -21,23 +21,48 @@ constexpr double kPooledSnapshotCount = 8;
 // A variance changes only by more than the first factor, and in one step by at most the second.
 constexpr double kSmallestChange = 1.25;
 constexpr double kLargestChange = 16;
-constexpr double kLargestMeanStep = 0.05;
+// The prior standard deviation of the shared resistance error, which is that of 12 K. It also bounds a step.
+constexpr double kResistanceSigma = 0.05;
 // The smallest learned probability.
 constexpr double kRarestFault = 1e-5;
 // Wrong switch states do not explain that the suspect feeders outnumber the others by this many.
 constexpr double kSuspectMajority = 4;
+constexpr std::array kEquipmentTolerances{grid::Tolerance::kImpedance, grid::Tolerance::kRatio,
+                                          grid::Tolerance::kInstrument};
 
 enum Sum : std::size_t { kObserved, kExpected, kInformation, kObservedSquares, kProducts, kExpectedSquares };
 using Sums = std::span<const double, Evidence::kSumsPerTolerance>;
 
-double learn_variance(Sums sums, double variance, double starting_variance, bool is_zero_refuted, bool may_explore) {
-  if (!(sums[kInformation] > 0 && sums[kExpected] > 0)) return variance;
+Sums get_sums(const Evidence& evidence, grid::Tolerance tolerance) {
+  return Sums(&evidence.sums[Sums::extent * static_cast<std::size_t>(tolerance)], Sums::extent);
+}
+
+struct NewtonStep {
+  double optimum;
+  double margin;  // kVisibleSigmaCount standard deviations of `optimum`
+};
+
+NewtonStep compute_newton_step(Sums sums, double variance) {
+  if (!(sums[kInformation] > 0 && sums[kExpected] > 0)) return {variance, std::numeric_limits<double>::infinity()};
   const double ratio = std::max(sums[kObserved] / sums[kExpected], 1 / kLargestChange);
   const double scatter =
       ((sums[kObservedSquares] / square(ratio)) - (2 * sums[kProducts] / ratio) + sums[kExpectedSquares]) / 2;
   const double information = std::max(sums[kInformation], std::min(scatter, sums[kExpected] / variance));
-  const double optimum = variance + ((sums[kObserved] - sums[kExpected]) / information);
-  const double margin = kVisibleSigmaCount * std::sqrt(2 / information);
+  return {variance + ((sums[kObserved] - sums[kExpected]) / information),
+          kVisibleSigmaCount * std::sqrt(2 / information)};
+}
+
+// Whether the readings confirm a tolerance of the equipment that is significantly above 0.
+bool refutes_exact_model(const Evidence& evidence, const grid::Tolerances& used) {
+  return std::ranges::any_of(kEquipmentTolerances, [&](grid::Tolerance tolerance) {
+    const double variance = square(used[tolerance]);
+    const auto [optimum, margin] = compute_newton_step(get_sums(evidence, tolerance), variance);
+    return optimum > std::max(margin, variance / 2);
+  });
+}
+
+double learn_variance(Sums sums, double variance, double starting_variance, bool is_zero_refuted, bool may_explore) {
+  const auto [optimum, margin] = compute_newton_step(sums, variance);
   // The readings exclude the starting value and cannot tell the present one from zero, so the model may be exact.
   const bool may_be_exact = may_explore && variance > 0 && variance < margin && variance + margin < starting_variance;
   if (may_be_exact && optimum < (is_zero_refuted ? -variance : margin / 2)) return 0;
@@ -57,22 +82,24 @@ double learn_variance(Sums sums, double variance, double starting_variance, bool
 // Here `observed` is the derivative of the log likelihood itself, and `expected` the root of a row's information. Lines
 // in series measure one sum, so a zone has up to the square of the sum of those. Too little would make the steps
 // diverge. Zones can measure one sum too, which only the change of the derivative over the last step shows.
-double learn_mean(Sums sums, double mean, double secant_information) {
-  const double information =
-      std::max({sums[kInformation], sums[kObservedSquares], sums[kExpectedSquares] / 4, secant_information});
+double learn_mean(Sums sums, double mean, double secant_information, bool seems_exact, double smallest_sigma_count) {
+  const double prior_information = 1 / square(kResistanceSigma);
+  const double information = prior_information + std::max({sums[kInformation], sums[kObservedSquares],
+                                                           sums[kExpectedSquares] / 4, secant_information});
   const double sigma = 1 / std::sqrt(information);
-  const double optimum = mean + (sums[kObserved] / information);
-  if (!(std::abs(optimum) > (mean == 0 ? kVisibleSigmaCount - 1 : 1) * sigma)) return information > 0 ? 0 : mean;
-  return std::abs(optimum - mean) > std::max(sigma / 2, std::abs(mean) * (kSmallestChange - 1) / 2)
-             ? std::clamp(optimum, mean - kLargestMeanStep, mean + kLargestMeanStep)
+  const double step = (sums[kObserved] - (mean * prior_information)) / information;
+  if (seems_exact && std::abs(mean + step) < kVisibleSigmaCount * sigma) return 0;
+  return std::abs(step) > std::max(smallest_sigma_count * sigma, std::abs(mean) * (kSmallestChange - 1) / 2)
+             ? mean + std::clamp(step, -kResistanceSigma, kResistanceSigma)
              : mean;
 }
 
-// The starting value counts as one tested row.
-double learn_probability(Sums sums, double probability, double starting_probability) {
-  const double optimum = std::max((sums[kObserved] + starting_probability) / (sums[kExpected] + 1), kRarestFault);
+// The starting value counts as `prior_count` tested rows.
+double learn_probability(Sums sums, double probability, double starting_probability, double prior_count) {
+  const double fault_count = sums[kObserved] + (prior_count * starting_probability);
+  const double optimum = std::max(fault_count / (sums[kExpected] + prior_count), kRarestFault);
   // Chance rejects a good row now and then.
-  const bool is_higher = optimum > 2 * probability && sums[kObserved] > 1;
+  const bool is_higher = optimum > 2 * probability && fault_count > 1 + starting_probability;
   const bool may_exceed_start = probability >= starting_probability && sums[kObserved] > kVisibleSigmaCount;
   if (is_higher) return may_exceed_start ? optimum : std::max(probability, std::min(optimum, starting_probability));
   return optimum < probability / 2 ? optimum : probability;
@@ -99,25 +126,39 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
   }
   // Later, a step that is not significant needs pooled evidence, so that noise causes no stream of changes.
   const bool may_explore = round_count_ < kRoundLimit || snapshot_count_ == kPooledSnapshotCount;
+  const double smallest_sigma_count =
+      round_count_ < kRoundLimit ? 0.5 : kVisibleSigmaCount / std::sqrt(snapshot_count_);
   round_count_ = std::min(round_count_ + 1, kRoundLimit);
+  const bool is_inexact = refutes_exact_model(mean_evidence_, used);
+  const bool seems_exact = !is_inexact && std::ranges::any_of(kEquipmentTolerances, [&](grid::Tolerance tolerance) {
+    return used[tolerance] == 0;
+  });
   grid::Tolerances proposal;
   for (std::size_t index = 0; const grid::ToleranceDefinition& definition : grid::kToleranceDefinitions) {
-    const Sums sums(&mean_evidence_.sums[Evidence::kSumsPerTolerance * index], Evidence::kSumsPerTolerance);
     const auto tolerance = static_cast<grid::Tolerance>(index);
+    const Sums sums = get_sums(mean_evidence_, tolerance);
     double value = used[tolerance];
     if (tolerance == grid::Tolerance::kResistance) {
       const double secant =
           value == previous_mean_ ? 0 : (previous_derivative_ - sums[kObserved]) / (value - previous_mean_);
       // A shared error would show as a tolerance of the impedances first.
-      if (value != 0 || used[grid::Tolerance::kImpedance] > 0) value = learn_mean(sums, value, secant);
+      if (value != 0 || used[grid::Tolerance::kImpedance] > 0)
+        value = learn_mean(sums, value, secant, seems_exact, smallest_sigma_count);
       if (value != used[tolerance])
         std::tie(previous_mean_, previous_derivative_) = std::pair(used[tolerance], sums[kObserved]);
     } else if (tolerance < grid::Tolerance::kSensorFault) {
-      value = std::sqrt(
-          learn_variance(sums, square(value), square(definition.starting_value), is_zero_refuted_[index], may_explore));
+      const bool is_present = is_inexact && std::ranges::count(kEquipmentTolerances, tolerance) > 0;
+      const double starting_variance = square(definition.starting_value);
+      value =
+          std::sqrt(is_present && value == 0 ? std::clamp(compute_newton_step(sums, 0).optimum, 0.0, starting_variance)
+                                             : learn_variance(sums, square(value), starting_variance,
+                                                              is_zero_refuted_[index], may_explore && !is_present));
       is_zero_refuted_[index] |= used[tolerance] == 0 && value > 0;
     } else {
-      value = learn_probability(sums, value, definition.starting_value);
+      // Few taps may be testable. Unless the model seems exact, those must outweigh one fault at the starting rate.
+      const bool has_strong_prior = tolerance == grid::Tolerance::kTapFault && !seems_exact;
+      value = learn_probability(sums, value, definition.starting_value,
+                                has_strong_prior ? 1 / definition.starting_value : 1);
     }
     proposal.values[index++] = std::clamp(value, definition.minimum, definition.maximum);
   }

@@ -26,10 +26,10 @@ Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& s
       .cost = static_cast<float>(sum_entries(multiplier * statistics.residual)),
       .redundancy = static_cast<float>(sum_entries(weight.get_diagonal() > 0 ? remainder.get_diagonal() : Vector2{})),
       .remaining_chi_square = static_cast<float>(chi_square),
+      .fault_probability = static_cast<float>(row.fault_probability),
       .residual = {static_cast<float>(statistics.residual[0]), static_cast<float>(statistics.residual[1])},
       .covariance = {static_cast<float>(covariance(0, 0)), static_cast<float>(covariance(0, 1)),
-                     static_cast<float>(covariance(1, 1))},
-      .fault_probability = static_cast<float>(row.fault_probability)};
+                     static_cast<float>(covariance(1, 1))}};
   if (verdict.is_rejected) verdict.chi_square = static_cast<float>(compute_chi_square(row, prediction));
   for (std::size_t index = 0; index < verdict.scores.size(); ++index) {
     if (row.error_sizes[index] == 0 || !verdict.is_used) continue;

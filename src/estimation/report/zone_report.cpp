@@ -90,6 +90,21 @@ void report_readings(const ZoneSolution& solution, ZoneResult& result) {
   result.pseudo_share = get_share(grid::Origin::kPseudo);
 }
 
+// Returns how much of a fault and of a test the row counts as.
+Score score_fault(const Row& row, const Verdict& verdict) {
+  if (row.fault_class == grid::Tolerance::kSensorFault) {
+    // The prior of an appliance tests its reading, too.
+    const bool is_tested = verdict.is_checked || row.kind == RowKind::kInjection;
+    return is_tested ? Score{verdict.is_rejected ? 1.0F : 0.0F, 1} : Score{};
+  }
+  // A tap or shunt counts by how far the readings have moved its probability toward 1 or 0. The share of faults then
+  // equals the prior probability exactly where that maximizes the likelihood.
+  const double prior = row.prior_odds / (1 + row.prior_odds);
+  const double change = verdict.fault_probability - prior;
+  const auto weight = static_cast<float>(change > 0 ? change / (1 - prior) : -change / prior);
+  return {change > 0 ? weight : 0, weight};
+}
+
 }  // namespace
 
 ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& settings) {
@@ -125,10 +140,7 @@ void add_evidence(const ZoneSolution& solution, const Problem& problem, bool is_
     for (std::size_t slot = 0; slot < verdict.scores.size(); ++slot) {
       add_score(row.error_classes[slot], verdict.scores[slot]);
     }
-    // The prior of an appliance tests its reading, too.
-    const bool is_tested =
-        verdict.is_checked || (row.kind == RowKind::kInjection && row.fault_class == grid::Tolerance::kSensorFault);
-    if (row.prior_odds > 0 && is_tested) add_score(row.fault_class, {verdict.is_rejected ? 1.0F : 0.0F, 1});
+    if (row.prior_odds > 0) add_score(row.fault_class, score_fault(row, verdict));
   }
   for (std::size_t index = 0; const auto& [observed, expected, information] : sums) {
     const bool is_below_start =

@@ -27,18 +27,35 @@ bool is_load_or_generator(const RowSource& source) {
   return is_generator(source) || source.appliance_kind == ApplianceKind::kLoad;
 }
 
-// A held voltage is off by what the injections have moved it since. Replaces the variance of each vertex's injection by
-// the standard deviation of the voltage drop that they all cause there.
-void compute_voltage_drifts(const FeederTree& tree, std::span<double> values) {
-  for (std::size_t index = values.size(); index-- > 0;) {
-    if (tree.vertices[index].parent != kNoIndex) values[tree.vertices[index].parent] += values[index];
+// A held voltage is off by what the injections have moved it since.
+struct Drift {
+  // Of the vertex, and then of its subtree. The count ends at transformers.
+  double injection_variance = 0;
+  double held_voltage_count = 0;
+  // The sum of |Z| from the root.
+  double impedance = 0;
+  double variance = 0;
+  // The sum of its covariances with the drifts of the section's held voltages.
+  double covariance_sum = 0;
+};
+
+void compute_voltage_drifts(const FeederTree& tree, std::span<Drift> drifts) {
+  for (std::size_t index = drifts.size(); index-- > 0;) {
+    const FeederTree::Vertex& vertex = tree.vertices[index];
+    if (vertex.parent == kNoIndex) continue;
+    drifts[vertex.parent].injection_variance += drifts[index].injection_variance;
+    if (vertex.section != index) drifts[vertex.parent].held_voltage_count += drifts[index].held_voltage_count;
   }
-  for (std::size_t index = 0; const FeederTree::Vertex& vertex : tree.vertices) {
-    values[index] =
-        vertex.parent == kNoIndex
-            ? 0
-            : values[vertex.parent] + std::sqrt(compute_squared_magnitude(vertex.impedance) * values[index]);
-    ++index;
+  for (std::size_t index = 0; index < drifts.size(); ++index) {
+    const FeederTree::Vertex& vertex = tree.vertices[index];
+    if (vertex.parent == kNoIndex) continue;
+    const Drift& parent = drifts[vertex.parent];
+    Drift& drift = drifts[index];
+    drift.impedance = parent.impedance + compute_magnitude(vertex.impedance);
+    const double increase = drift.injection_variance * (square(drift.impedance) - square(parent.impedance));
+    drift.variance = parent.variance + increase;
+    drift.covariance_sum = vertex.section == index ? drift.held_voltage_count * drift.variance
+                                                   : parent.covariance_sum + (drift.held_voltage_count * increase);
   }
 }
 
@@ -107,24 +124,25 @@ class ProblemBuilder {
   // An error that the injections of a section share would join all their rows. Each row gets its part of the variance
   // of their sum instead, which is exact for that sum and too large for their differences.
   void add_common_errors() const {
-    std::vector<double> drifts;
-    for (const auto [row, vertex, group, size] : shared_rows_) {
+    std::vector<Drift> drifts;
+    for (const auto [row, vertex, group, size, drift_variance] : shared_rows_) {
       const double product = size * section_sizes_[get_section_index(vertex, group)];
       if (group <= kSubstitutedGenerators) {
-        add_tolerance(1, group == kSubstitutedLoads ? Tolerance::kCommonLoad : Tolerance::kCommonGeneration, product,
-                      *row);
+        const Tolerance common = group == kSubstitutedLoads ? Tolerance::kCommonLoad : Tolerance::kCommonGeneration;
+        add_tolerance(1, common, product, *row);
         drifts.resize(model_.tree.vertices.size());
-        drifts[vertex] += std::min(row->variance[0], row->variance[1]);
+        drifts[vertex].injection_variance += drift_variance + (square(settings_.tolerances[common]) * product);
       } else if (group <= kMissingGenerators) {
         row->fault_variance += square(profiles_[group - kMissingLoads].level_sigma) * product;
       }
       reset_row(*row);
     }
     if (drifts.empty() || settings_.is_plain) return;
+    for (const SharedRow& shared : shared_rows_)
+      drifts[shared.vertex].held_voltage_count += shared.group == kHeldVoltages ? 1 : 0;
     compute_voltage_drifts(model_.tree, drifts);
-    for (const auto [row, vertex, group, size] : shared_rows_) {
-      if (group == kHeldVoltages)
-        row->variance += square(drifts[vertex]) * section_sizes_[get_section_index(vertex, group)];
+    for (const auto [row, vertex, group, size, drift_variance] : shared_rows_) {
+      if (group == kHeldVoltages) row->variance += drifts[vertex].covariance_sum;
     }
   }
 
@@ -143,8 +161,9 @@ class ProblemBuilder {
     Row* row;
     Index vertex;
     std::size_t group;
-
     double size;
+    // Of an injection's own change since the held readings.
+    double drift_variance;
   };
 
   void fit_profiles() {
@@ -170,8 +189,8 @@ class ProblemBuilder {
     return (kGroupsPerSection * model_.tree.vertices[vertex].section) + group;
   }
 
-  void share_error(Row& row, Index vertex, std::size_t group, double size) {
-    shared_rows_.push_back({&row, vertex, group, size});
+  void share_error(Row& row, Index vertex, std::size_t group, double size, double drift_variance = 0) {
+    shared_rows_.push_back({&row, vertex, group, size, drift_variance});
     section_sizes_[get_section_index(vertex, group)] += size;
   }
 
@@ -254,9 +273,13 @@ class ProblemBuilder {
       row.prior_odds = std::min(row.prior_odds, kHighestPriorOdds);
     if (!is_load_or_generator(source) || (is_delivered(reading) && reading.origin == Origin::kMeasured)) return;
     if (reading.origin == Origin::kHeld) add_tolerance(0, Tolerance::kHeldPower, squared_size, row);
+    // The sigma of a pseudo value is the error of a forecast, not a change over time.
+    const double drift_variance = reading.origin == Origin::kHeld
+                                      ? std::min(row.variance[0], row.variance[1])
+                                      : square(settings_.tolerances[Tolerance::kHeldPower]) * squared_size;
     share_error(row, vertex,
                 (is_delivered(reading) ? kSubstitutedLoads : kMissingLoads) + (is_generator(source) ? 1 : 0),
-                std::sqrt(squared_size));
+                std::sqrt(squared_size), drift_variance);
   }
 
   void fill_injection(const RowSource& source, const Reading& reading, Index vertex, Row& row) {
