@@ -243,15 +243,15 @@ void EstimateChecker::check_gap_labels(const Recomputation& recomputation) {
   for (const protocol::FeederManifest& feeder : recomputation.feeders) {
     for (const protocol::StaleZone& zone : feeder.stale_zones()) {
       const SnapshotId expected_id = last_fresh_ids_[zone.zone_id()];
-      check_property(!zone.has_last_fresh_snapshot_id() || zone.last_fresh_snapshot_id() == expected_id, kExplicitGaps,
+      check_property(zone.last_fresh_snapshot_id() == expected_id, kExplicitGaps,
                      "snapshot {}: zone {} has last_fresh_snapshot_id {}, expected {}", manifest.snapshot_id(),
                      zone.zone_id(), zone.last_fresh_snapshot_id(), expected_id);
     }
   }
-  estimate.visit_zones([&](const grid::ZonePlan&, const estimation::ZoneResult& zone) {
-    if (zone.status == estimation::ZoneStatus::kFresh) {
-      last_fresh_ids_[zone.id] = manifest.snapshot_id();
-    }
+  std::map<Id, SnapshotId> previous_ids = std::exchange(last_fresh_ids_, {});
+  estimate.visit_zones([&](const grid::ZonePlan& plan, const estimation::ZoneResult& zone) {
+    last_fresh_ids_[plan.id] =
+        zone.status == estimation::ZoneStatus::kFresh ? manifest.snapshot_id() : previous_ids[plan.id];
   });
 }
 

@@ -1,6 +1,7 @@
 #include "simulation/faults/store_outage.h"
 
 #include "simulation/checks/blob_inspection.h"
+#include "simulation/faults/disk_faults.h"
 
 namespace gridse::simulation {
 namespace {
@@ -43,6 +44,43 @@ MemoryBlobDisk omit_writes(const History& history, MemoryBlobDisk& disk, Random&
   return lagging_disk;
 }
 
+void stop_store_until_workload_ends(Context& context, const std::string& store) {
+  context.simulation.get_node(store).kill();
+  context.schedule_at(context.scenario.last_snapshot_id + context.scenario.cluster.cutoffs.commit.count(),
+                      std::bind_front(&Context::start_node, &context, store));
+}
+
+// The lagging store misses whatever the workload writes, including archives, large updates, models and activations.
+void schedule_power_loss_after_missed_writes(Context& context, Random random, const Callback& on_start) {
+  const Scenario& scenario = context.scenario;
+  std::vector<std::string> stores = scenario.cluster.get_node_names(NodeRole::kStore);
+  random.shuffle_elements(stores);
+  const std::string& dead = stores[0];
+  const std::string& restored = stores[1];
+  const std::string& lagging = stores[2];
+  const auto draw_time = [&] {
+    return scenario.start_time_ms + random.draw_index(scenario.fault_end_ms - scenario.start_time_ms);
+  };
+  const auto old_disk = std::make_shared<MemoryBlobDisk>();
+  context.schedule_at(draw_time(), [=, &context] { *old_disk = *context.cluster.disks.at(restored); });
+  context.schedule_at(draw_time(), [=, &context] { context.simulation.get_node(lagging).kill(); });
+  context.schedule_at(scenario.fault_end_ms, [=, &context] {
+    const bool has_other_disk_fault = context.destroyed_disks.size() > context.destroyed_disks.count(restored);
+    if (context.cluster.disks.size() != stores.size() || has_other_disk_fault) {
+      context.start_node(lagging);
+      return;
+    }
+    context.log.add_line("fault: power loss; {} stays down, {} has an old disk and {} lags", dead, restored, lagging);
+    context.log.increment_counter("fault: power loss with a dead, an old and a lagging store");
+    replace_disk_if_tolerated(context, restored, *old_disk);
+    for (const std::string& name : context.scenario.get_all_nodes()) {
+      context.start_node(name);
+    }
+    stop_store_until_workload_ends(context, dead);
+    on_start();
+  });
+}
+
 void start_outage(Context& context, const History& history, Random random, const Callback& on_start) {
   const Scenario& scenario = context.scenario;
   std::vector<std::string> stores = scenario.cluster.get_node_names(NodeRole::kStore);
@@ -66,9 +104,7 @@ void start_outage(Context& context, const History& history, Random random, const
       context.start_node(name);
     }
   }
-  context.simulation.get_node(newest).kill();
-  context.schedule_at(scenario.last_snapshot_id + scenario.cluster.cutoffs.commit.count(),
-                      std::bind_front(&Context::start_node, &context, newest));
+  stop_store_until_workload_ends(context, newest);
   on_start();
 }
 
@@ -76,10 +112,14 @@ void start_outage(Context& context, const History& history, Random random, const
 
 void schedule_store_outage(Context& context, const History& history, Random random, const Callback& on_start) {
   const Scenario& scenario = context.scenario;
-  if (scenario.fault_mode == FaultMode::kOverlapping && scenario.cluster.get_nodes(NodeRole::kStore).size() == 3 &&
-      random.draw_bernoulli(0.4)) {
+  if (scenario.fault_mode != FaultMode::kOverlapping || scenario.cluster.get_nodes(NodeRole::kStore).size() != 3) {
+    return;
+  }
+  if (random.draw_bernoulli(0.4)) {
     context.schedule_at(scenario.fault_end_ms,
                         std::bind_front(start_outage, std::ref(context), std::cref(history), random, on_start));
+  } else if (random.draw_bernoulli(0.5)) {
+    schedule_power_loss_after_missed_writes(context, random, on_start);
   }
 }
 

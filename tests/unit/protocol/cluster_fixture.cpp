@@ -180,6 +180,10 @@ std::string ClusterTest::read_blob(const BlobReference& reference) {
   });
 }
 
+bool ClusterTest::write_blobs(const std::vector<Blob>& blobs) {
+  return wait_for_result<bool>([&](auto callback) { blobs_.put_blobs(blobs, kTimeout / 2, callback); });
+}
+
 Placement ClusterTest::read_placement() {
   return decode_record<Placement>(simulation.get_key_value_store().get_entries().at(kPlacementKey).value);
 }

@@ -52,6 +52,8 @@ class ClusterTest : public testing::Test, public SimulatedCluster {
   std::vector<CommitEntry> read_commit_log();
   TopologyRecord read_topology(TopologyVersion version);
   std::string read_blob(const BlobReference& reference);
+  // Returns whether they are durable.
+  bool write_blobs(const std::vector<Blob>& blobs);
   auto get_blob_reader() { return std::bind_front(&ClusterTest::read_blob, this); }
   Placement read_placement();
   std::ptrdiff_t count_keys(std::string_view prefix) {

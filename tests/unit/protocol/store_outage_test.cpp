@@ -1,5 +1,7 @@
 // One store is wiped and one has missed the last switches, while the only store with their plans is down.
 
+#include "grid/network_json.h"
+#include "protocol/placement.h"
 #include "unit/protocol/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -10,7 +12,7 @@ using namespace std::chrono_literals;
 class StoreOutageTest : public ClusterTest {
  protected:
   // Returns the last estimate before the outage.
-  SnapshotOutcome start_outage(int switch_count) {
+  SnapshotOutcome start_outage(int switch_count, bool activates_model = false) {
     start_cluster();
     simulation.get_node("store-2").kill();
     for (int index = 0; index < switch_count; ++index) {
@@ -19,8 +21,11 @@ class StoreOutageTest : public ClusterTest {
                        .update_json = fmt::format(R"({{"line": [{{"id": {}, "from_status": 0}}]}})", line_id)});
       run_snapshot();
     }
+    if (activates_model) {
+      activate_padded_model();
+    }
     SnapshotOutcome outcome = run_snapshot();
-    EXPECT_EQ(outcome.manifest.topology_version(), kInitialTopologyVersion + switch_count);
+    EXPECT_EQ(outcome.manifest.topology_version(), kInitialTopologyVersion + switch_count + activates_model);
     simulation.get_node("store-0").kill();
     *disks.at("store-1") = {};
     restart_nodes("store-1");
@@ -28,11 +33,28 @@ class StoreOutageTest : public ClusterTest {
     return outcome;
   }
 
+  // The padding gives an equal network another digest.
+  void activate_padded_model() {
+    const std::vector<Blob> blobs = make_model_blobs(
+        compile_model(grid::format_network(network.get_network()) + " ", {}), cluster.get_nodes(NodeRole::kStore));
+    ASSERT_TRUE(write_blobs(blobs));
+    change_topology({.request_id = "activation",
+                     .model = blobs.back().reference(),
+                     .network_digest = decode_record<Model>(blobs.back().content()).network_digest()});
+    run_snapshot();
+  }
+
   void restart_nodes(std::string_view name_prefix) {
     for (const NodeDescription& node : cluster.nodes) {
       if (node.name.starts_with(name_prefix)) {
         start_node(node);
       }
+    }
+  }
+
+  void restart_stateless_nodes() {
+    for (const char* role : {"coordinator", "gateway", "worker"}) {
+      restart_nodes(role);
     }
   }
 
@@ -49,9 +71,7 @@ class StoreOutageTest : public ClusterTest {
 
 TEST_F(StoreOutageTest, PublishesAfterARestartOfAllNodes) {
   const SnapshotOutcome earlier = start_outage(2);
-  for (const char* role : {"coordinator", "gateway", "worker"}) {
-    restart_nodes(role);
-  }
+  restart_stateless_nodes();
   expect_recovery(earlier);
 }
 
@@ -66,6 +86,43 @@ TEST_F(StoreOutageTest, ReplaysTheLogInsteadOfAnUnavailableCheckpoint) {
   const SnapshotOutcome earlier = start_outage(6);
   restart_nodes("coordinator");
   expect_recovery(earlier);
+}
+
+TEST_F(StoreOutageTest, ArchivedRecordsSurvive) {
+  coordinator_options.archive_record_count = 2;
+  const SnapshotOutcome earlier = start_outage(12);
+  ASSERT_GT(count_keys("gridse/topology/archive/"), 0);
+  ASSERT_GT(count_keys("gridse/commit/archive/"), 0);
+  restart_stateless_nodes();
+  EXPECT_EQ(read_commit_log().back().record.snapshot_id(), earlier.record.snapshot_id());
+  expect_recovery(earlier);
+}
+
+TEST_F(StoreOutageTest, LargeUpdatesSurvive) {
+  coordinator_options.inline_update_byte_limit = 1;
+  const SnapshotOutcome earlier = start_outage(2);
+  restart_stateless_nodes();
+  expect_recovery(earlier);
+}
+
+TEST_F(StoreOutageTest, ModelAndActivationSurvive) {
+  const SnapshotOutcome earlier = start_outage(2, /*activates_model=*/true);
+  restart_stateless_nodes();
+  expect_recovery(earlier);
+}
+
+TEST_F(StoreOutageTest, StaleZonesHaveTheirLastFreshSnapshotWithoutThePreviousEstimate) {
+  const SnapshotOutcome earlier = start_outage(2);
+  restart_stateless_nodes();
+  simulation.run_for(3s);
+  const std::vector<std::string> twins = find_placed_workers(read_placement(), earlier.feeders.back().feeder_id());
+  drop_messages([&twins](auto&&, const std::string& receiver, const Envelope& message) {
+    return message.has_slice_batch() && std::ranges::count(twins, receiver) > 0;
+  });
+  const std::vector<StaleZone> zones = run_snapshot().get_stale_zones();
+  ASSERT_FALSE(zones.empty());
+  EXPECT_THAT(zones,
+              testing::Each(testing::Property(&StaleZone::last_fresh_snapshot_id, earlier.record.snapshot_id())));
 }
 
 }  // namespace
