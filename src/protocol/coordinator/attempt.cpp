@@ -211,13 +211,13 @@ void Attempt::store_manifest(Manifest manifest, std::vector<AreaManifest> areas)
   const auto add_blob = [&, stores = select_nodes(context_.stores, kManifestKey, kCopyCount)](std::string content) {
     return blobs.emplace_back(make_blob(std::move(content), snapshot_id_, stores)).reference();
   };
-  for (AreaManifest& area : areas) {
+  for (const AreaManifest& area : areas) {
     Manifest::Entry& entry = *manifest.add_areas();
     for (const FeederManifest& feeder : area.feeders()) {
       statistics_.set_stale_zone_count(statistics_.stale_zone_count() + feeder.stale_zones_size());
       entry.set_lists_zones(entry.lists_zones() || feeder.stale_zones_size() + feeder.unestimated_zones_size() > 0);
     }
-    *entry.mutable_manifest() = add_blob(encode_record(std::move(area)));
+    *entry.mutable_manifest() = add_blob(encode_record(area));
   }
   Publication publication;
   publication.set_snapshot_id(snapshot_id_);
@@ -228,6 +228,7 @@ void Attempt::store_manifest(Manifest manifest, std::vector<AreaManifest> areas)
   *publication.mutable_manifest() = add_blob(encode_record(std::move(manifest)));
   context_.blobs.cache_blob(blobs.back().content());
   *publication.mutable_layout() = topology_.layout_reference;
+  context_.freshness.add_proposal(publication, *topology_.layout, areas);
   context_.blobs.put_blobs(blobs, context_.cluster.get_frame_lead_limit(),
                            scope_.guard_callback([this, publication](bool is_durable) {
                              if (is_durable) {

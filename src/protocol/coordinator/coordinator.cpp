@@ -1,6 +1,7 @@
 #include "protocol/coordinator/coordinator.h"
 
 #include "protocol/coordinator/committer.h"
+#include "protocol/coordinator/hint_delivery.h"
 #include "protocol/coordinator/log_archiver.h"
 #include "protocol/coordinator/membership_monitor.h"
 #include "protocol/coordinator/model_upgrader.h"
@@ -31,6 +32,7 @@ class Coordinator final : public Role {
     run_periodically(context_.environment, kPollInterval, [this] { context_.view.refresh_view(); });
     run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { start_interval(); });
     run_periodically(context_.environment, kMembershipCheckInterval, [this] { complete_membership_changes(context_); });
+    run_periodically(context_.environment, kPollInterval, [this] { hint_delivery_.start_passes(); });
     run_periodically(context_.environment, kRetentionNoticeInterval, [this] { send_retention_notice(); });
     const Duration archive_interval = context_.cluster.period * archive_record_count_ / kArchiveChecksPerArchive;
     run_periodically(context_.environment, archive_interval, [this] {
@@ -155,6 +157,7 @@ class Coordinator final : public Role {
   CoordinatorContext context_;
   std::size_t archive_record_count_;
   LogArchiver commit_archiver_{context_, kCommitLog, archive_record_count_};
+  HintDelivery hint_delivery_{context_.environment, context_.blobs};
   TopologyWriter topology_writer_;
   ModelUpgrader model_upgrader_{context_, topology_writer_};
   Committer committer_;

@@ -1,6 +1,7 @@
 #pragma once
 
-// Derives last_fresh_snapshot_id from the previous published manifest, so that it survives any restart.
+// Derives last_fresh_snapshot_id from the previous estimate, so that it survives any restart. The source is its
+// manifests if they are loaded, and otherwise its ZoneFreshness in etcd.
 
 #include <span>
 
@@ -15,18 +16,24 @@ class FreshnessTracker {
 
   // Loads the newest publication in advance. Idempotent.
   void track_publication(const Publication& publication);
-  // Ends the wait for the tracked publication.
+  // Ends the wait for the blobs of the tracked publication.
   void expire_load_deadline() { load_deadline_ = Duration::min(); }
-  // Sets the field in every zone that `areas` list. Returns false if that must wait for the load. If the previous
-  // estimate cannot be read at all, for example because it has expired, the field stays absent.
-  bool add_last_fresh_snapshots(std::span<AreaManifest> areas) const;
+  // Sets the field in every zone that `areas` list. Returns false if that must wait for the load. The field stays
+  // absent if the previous estimate predates an upgrade or a restore, and its blobs are unavailable too.
+  bool add_last_fresh_snapshots(std::span<AreaManifest> areas);
+  // Keeps the ZoneFreshness of an estimate that may be committed, until one of a later snapshot is added.
+  void add_proposal(const Publication& publication, const Layout& layout, std::span<AreaManifest> areas);
+  // Returns the write that belongs in the commit of a proposal.
+  [[nodiscard]] PutOperation make_freshness_write(const Publication& publication) const;
   // Of the newest tracked publication whose manifest has been loaded. Empty before the first.
   [[nodiscard]] const Manifest& get_previous_manifest() const { return *last_loaded_manifest_; }
 
  private:
   [[nodiscard]] bool is_loaded() const;
+  void read_stored_freshness();
 
   Environment& environment_;
+  Callback on_load_;
   BlobCache<Manifest> manifests_;
   BlobCache<AreaManifest> area_manifests_;
   LayoutCache& layouts_;
@@ -37,6 +44,11 @@ class FreshnessTracker {
   std::vector<std::shared_ptr<const AreaManifest>> previous_areas_;
   std::shared_ptr<const Manifest> last_loaded_manifest_ = std::make_shared<const Manifest>();
   std::shared_ptr<const NetworkLayout> previous_layout_;
+  // Present once etcd has been read for the tracked publication. It has another snapshot_id if that has none.
+  std::optional<ZoneFreshness> stored_freshness_;
+  bool is_reading_ = false;
+  // Encoded ZoneFreshness, by snapshot ID and manifest digest.
+  std::map<std::pair<SnapshotId, Digest>, std::string> proposals_;
 };
 
 }  // namespace gridse::protocol

@@ -53,6 +53,11 @@ void append_records(CoordinatorContext& context, const Log<Record>& log, std::ve
     transaction.on_success.emplace_back(PutOperation{log.keys.get_record_key(get_position(record)), bytes});
   }
   transaction.on_success.emplace_back(PutOperation{log.keys.get_head_key(), notice.record()});
+  if constexpr (std::is_same_v<Record, CommitRecord>) {
+    if (is_published(records.back())) {
+      transaction.on_success.emplace_back(context.freshness.make_freshness_write(records.back().last_publication()));
+    }
+  }
   auto apply_result = [&context, log, known_heads, notice = std::move(notice),
                        callback = std::move(callback)](const std::optional<TransactionResult>& result) {
     if (result) {

@@ -127,24 +127,13 @@ void TopologyWriter::adopt_model(const TopologyRecord& head) {
 void TopologyWriter::replace_blobs(const UnavailableBlobs& unavailable) {
   layouts_.withdraw_layouts_with(unavailable);
   for (const BlobReference& reference : unavailable.references()) {
-    skip_checkpoint(reference.digest());
-  }
-}
-
-void TopologyWriter::skip_checkpoint(const Digest& digest) {
-  if (checkpoint_source_.checkpoint().digest() != digest) {
-    return;
-  }
-  // The record of a checkpoint's own version has the previous checkpoint.
-  const TopologyVersion version = checkpoint_source_.checkpoint_version();
-  context_.view.read_versions(version, version, [this, version, digest](const std::vector<TopologyRecord>& records) {
-    if (!records.empty() && checkpoint_source_.checkpoint_version() == version) {
-      spdlog::warn("the checkpoint of topology version {} is unavailable; starting from an earlier one", version);
-      checkpoint_source_ = records.front();
+    if (reference.digest() == checkpoint_source_.checkpoint().digest()) {
+      spdlog::warn("the checkpoint of topology version {} is unavailable; replaying the log from version {}",
+                   checkpoint_source_.checkpoint_version(), checkpoint_source_.model_version());
+      checkpoint_source_.clear_checkpoint();
       context_.trigger.schedule_run();
-      skip_checkpoint(digest);
     }
-  });
+  }
 }
 
 void TopologyWriter::index_new_versions(const TopologyRecord& head) {

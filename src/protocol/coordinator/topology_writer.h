@@ -37,8 +37,6 @@ class TopologyWriter {
  private:
   void create_initial_version();
   void adopt_model(const TopologyRecord& head);
-  // Moves `checkpoint_source_` back until its checkpoint has another digest. Checkpoints of equal states share one.
-  void skip_checkpoint(const Digest& digest);
   void index_new_versions(const TopologyRecord& head);
   void answer_repeated_requests();
   void serve_requests(const TopologyRecord& head, const CommitRecord& commit_head);

@@ -98,8 +98,7 @@ Future<PlannerSources> NetworkLoader::load_planner_sources(const TopologyRecord&
   });
 }
 
-Future<std::pair<TopologyVersion, std::string>> NetworkLoader::load_start_state(const Digest& unavailable_digest,
-                                                                                const TopologyRecord& record) {
+Future<std::pair<TopologyVersion, std::string>> NetworkLoader::load_start_state(const TopologyRecord& record) {
   const auto make_state = [](TopologyVersion version, const auto& blob) {
     return std::pair(version, blob->update_json());
   };
@@ -108,23 +107,18 @@ Future<std::pair<TopologyVersion, std::string>> NetworkLoader::load_start_state(
                ? activations_.load_blob(record.activation()).then(std::bind_front(make_state, record.model_version()))
                : Future(std::pair(record.model_version(), std::string()));
   }
-  // The record of a checkpoint's own version has the previous checkpoint, which may have the same digest.
-  const TopologyVersion version = record.checkpoint_version();
-  const auto load_earlier_state = [this, version, digest = record.checkpoint().digest()] {
-    return log_.read_topology(version).then(std::bind_front(&NetworkLoader::load_start_state, this, digest));
-  };
-  if (record.checkpoint().digest() == unavailable_digest) {
-    return load_earlier_state();
-  }
   Future<std::pair<TopologyVersion, std::string>> state;
-  checkpoints_.load_blob(record.checkpoint()).on_ready([=](const auto& blob) {
-    state.set_result(blob.get_error() ? load_earlier_state() : blob.then(std::bind_front(make_state, version)));
+  checkpoints_.load_blob(record.checkpoint()).on_ready([=, this](const auto& blob) {
+    TopologyRecord record_without_checkpoint = record;
+    record_without_checkpoint.clear_checkpoint();
+    state.set_result(blob.get_error() ? load_start_state(record_without_checkpoint)
+                                      : blob.then(std::bind_front(make_state, record.checkpoint_version())));
   });
   return state;
 }
 
 Future<std::vector<std::string>> NetworkLoader::load_updates(const TopologyRecord& record) {
-  return load_start_state({}, record).then([this, last_version = record.version()](const auto& start_state) {
+  return load_start_state(record).then([this, last_version = record.version()](const auto& start_state) {
     const Future<UpdateVersions> changes;
     read_updates(log_, start_state.first + 1, last_version, std::make_shared<UpdateVersions>(), changes);
     return changes.then([first_json = start_state.second](const UpdateVersions& versions) {

@@ -44,10 +44,9 @@ class NetworkLoader {
   Future<std::vector<TopologyRecord>> read_activations(std::size_t limit, SnapshotId first_snapshot_id = 0);
 
  private:
-  // Returns a version up to that of `record`, and the update that leads to it from the model's file. That is the newest
-  // available checkpoint, or else the activation.
-  Future<std::pair<TopologyVersion, std::string>> load_start_state(const Digest& unavailable_digest,
-                                                                   const TopologyRecord& record);
+  // Returns a version up to that of `record`, and the update that leads to it from the model's file. That is its
+  // checkpoint if that is available, or else the activation.
+  Future<std::pair<TopologyVersion, std::string>> load_start_state(const TopologyRecord& record);
   Future<std::vector<std::string>> load_updates(const TopologyRecord& record);
   Future<std::vector<TopologyRecord>> append_activations(std::vector<TopologyRecord> records,
                                                          std::optional<TopologyVersion> version, std::size_t limit,

@@ -10,6 +10,7 @@
 #include "common/digest.h"
 #include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
+#include "protocol/store/put_operation.h"
 #include "protocol/timeouts.h"
 
 namespace gridse::protocol {
@@ -17,136 +18,8 @@ namespace {
 
 // A gateway receives a manifest for each of its areas from each coordinator.
 constexpr std::size_t kCachedBlobLimit = 128;
-constexpr Duration kHedgeDelay{25};
 constexpr Duration kTimerLatenessLimit{10};
 constexpr Duration kBackgroundHedgeDelay = kBackgroundReadDelayLimit + Duration(300);
-constexpr Duration kRetryDelayLimit{200};
-
-std::size_t get_majority_count(std::size_t store_count) { return store_count / 2 + 1; }
-
-// A long timeout indicates large blobs, whose transfers should not be repeated at a high rate.
-Duration increase_retry_delay(Duration delay, Duration timeout) {
-  return std::min(2 * delay, std::max({delay, kRetryDelayLimit, timeout / 8}));
-}
-
-class PutBlobsOperation final : public StoreOperation {
- public:
-  PutBlobsOperation(StoreChannel& channel, std::vector<Blob> blobs, Duration timeout, BlobClient::PutCallback callback)
-      : StoreOperation(channel), blobs_(std::move(blobs)), timeout_(timeout), callback_(std::move(callback)) {
-    assign_blobs();
-  }
-
- private:
-  struct Batch {
-    std::vector<std::size_t> blob_indices;
-    // A resent request keeps its ID, so that a store that is still writing it can ignore it.
-    std::optional<std::uint64_t> request_id;
-    // Of the probes since the last transmission.
-    std::optional<std::uint64_t> probe_id;
-  };
-
-  void assign_blobs() {
-    const Membership& membership = channel_.get_environment().get_membership();
-    store_version_ = membership.get_store_version();
-    missing_copy_counts_.clear();
-    unacknowledged_.clear();
-    for (std::size_t index = 0; index < blobs_.size(); ++index) {
-      const auto stores = membership.locate_copies(blobs_[index].reference());
-      missing_copy_counts_.push_back(static_cast<int>(get_majority_count(stores.size())));
-      for (const std::string& store : stores) {
-        auto& indices = unacknowledged_[store].blob_indices;
-        if (indices.empty() || indices.back() != index) {
-          indices.push_back(index);
-        }
-      }
-    }
-  }
-
-  void send_requests() override {
-    for (auto& [store, batch] : unacknowledged_) {
-      send_batch(store, batch);
-    }
-    schedule_probes(kResendDelay);
-  }
-
-  void schedule_probes(Duration delay) {
-    set_timer(delay, [this, delay] {
-      // A draining store acknowledges no write, so the operation restarts with its substitutes.
-      if (store_version_ != channel_.get_environment().get_membership().get_store_version()) {
-        assign_blobs();
-        send_requests();
-        return;
-      }
-      for (auto& [store, batch] : unacknowledged_) {
-        send_probe(store, batch);
-      }
-      // Only retransmissions back off. Probes are small, and must find a store soon after its outage.
-      schedule_probes(std::exchange(has_resent_, false) ? increase_retry_delay(delay, timeout_) : kRetryDelayLimit);
-    });
-  }
-
-  // Resending a write that only waits in a queue would multiply the load of an overloaded store. A store answers writes
-  // in order, so a write has failed if a later, empty one succeeds first (journal/overload.md).
-  void send_probe(const std::string& store, Batch& batch) {
-    if (!batch.probe_id) {
-      batch.probe_id = register_request([this, store](const StoreMessage& reply) {
-        if (const auto failed = unacknowledged_.find(store); is_write_acknowledgement(reply) &&
-                                                             failed != unacknowledged_.end() &&
-                                                             failed->second.probe_id == reply.request_id()) {
-          has_resent_ = true;
-          failed->second.probe_id.reset();
-          send_batch(store, failed->second);
-        }
-      });
-    }
-    Envelope request;
-    request.mutable_store()->set_request_id(*batch.probe_id);
-    request.mutable_store()->mutable_put_request();
-    channel_.get_environment().send_message(store, request);
-  }
-
-  void send_batch(const std::string& store, Batch& batch) {
-    if (!batch.request_id) {
-      batch.request_id = register_request([this, store](const StoreMessage& reply) { handle_reply(store, reply); });
-    }
-    Envelope request;
-    request.mutable_store()->set_request_id(*batch.request_id);
-    auto& request_blobs = *request.mutable_store()->mutable_put_request()->mutable_blobs();
-    // The blobs are swapped into the request and back, which avoids one copy per store.
-    for (const std::size_t index : batch.blob_indices) {
-      request_blobs.Add()->Swap(&blobs_[index]);
-    }
-    channel_.get_environment().send_message(store, request);
-    for (int position = 0; position < request_blobs.size(); ++position) {
-      request_blobs[position].Swap(&blobs_[batch.blob_indices[position]]);
-    }
-  }
-
-  void handle_reply(const std::string& store, const StoreMessage& reply) {
-    const auto batch = unacknowledged_.find(store);
-    if (is_write_acknowledgement(reply) && batch != unacknowledged_.end() &&
-        batch->second.request_id == reply.request_id()) {
-      for (const std::size_t index : batch->second.blob_indices) {
-        --missing_copy_counts_[index];
-      }
-      unacknowledged_.erase(batch);
-    }
-  }
-
-  [[nodiscard]] bool is_complete() const override {
-    return std::ranges::all_of(missing_copy_counts_, [](int count) { return count <= 0; });
-  }
-
-  void deliver_result() override { callback_(is_complete()); }
-
-  std::vector<Blob> blobs_;
-  Duration timeout_;
-  BlobClient::PutCallback callback_;
-  std::vector<int> missing_copy_counts_;         // Per blob, to a majority.
-  std::map<std::string, Batch> unacknowledged_;  // By store.
-  std::int64_t store_version_ = 0;
-  bool has_resent_ = false;  // Since the last probes.
-};
 
 class GetBlobsOperation final : public StoreOperation {
  public:
@@ -419,7 +292,11 @@ Blob make_blob(std::string content, std::int64_t snapshot_id, const std::vector<
 }
 
 void BlobClient::put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallback callback) {
-  std::make_shared<PutBlobsOperation>(channel_, std::move(blobs), timeout, std::move(callback))->start(timeout);
+  start_put_operation(channel_, std::nullopt, std::move(blobs), timeout, std::move(callback));
+}
+
+void BlobClient::put_copies(const std::string& store, std::vector<Blob> blobs, Duration timeout, PutCallback callback) {
+  start_put_operation(channel_, store, std::move(blobs), timeout, std::move(callback));
 }
 
 void BlobClient::get_blobs(std::vector<BlobReference> references, Duration timeout, GetCallback callback,

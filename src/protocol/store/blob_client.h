@@ -44,8 +44,11 @@ class BlobClient {
   explicit BlobClient(Environment& environment) : channel_(environment) {}
 
   // Sends each blob to all of its stores, one message per store, with retries. Succeeds as soon as every blob is
-  // fsynced on a majority of its stores, and fails after `timeout`.
+  // fsynced on a majority of its stores, and each other copy of a permanent blob is fsynced too or is in etcd
+  // (handoff.h). Fails after `timeout`.
   void put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallback callback);
+  // Writes the blobs only to `store`, or to all of their current stores once it is drained.
+  void put_copies(const std::string& store, std::vector<Blob> blobs, Duration timeout, PutCallback callback);
 
   // Requests each blob from one of its stores, and from the next if that store is slow, lacks the blob or returns
   // content with a wrong digest. Retries until all blobs have arrived or `timeout` has passed. A read of

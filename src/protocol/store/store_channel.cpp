@@ -34,6 +34,18 @@ void StoreOperation::set_timer(Duration delay, Callback callback) {
   });
 }
 
+void StoreOperation::run_transaction(Transaction transaction, std::function<void(bool)> callback) {
+  channel_.environment_.run_transaction(
+      std::move(transaction), [weak_self = weak_from_this(), callback = std::move(callback)](const auto& result) {
+        if (const auto self = weak_self.lock()) {
+          callback(result.has_value());
+          if (self->is_complete()) {
+            self->finish();
+          }
+        }
+      });
+}
+
 void StoreOperation::finish() {
   for (const std::uint64_t request_id : request_ids_) {
     channel_.reply_handlers_.erase(request_id);

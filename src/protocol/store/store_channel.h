@@ -2,6 +2,7 @@
 
 // Matches the stores' replies to the operations that sent the requests.
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -15,6 +16,16 @@
 namespace gridse::protocol {
 
 class StoreChannel;
+
+inline constexpr Duration kHedgeDelay{25};
+inline constexpr Duration kRetryDelayLimit{200};
+
+inline std::size_t get_majority_count(std::size_t store_count) { return store_count / 2 + 1; }
+
+// A long timeout indicates large blobs, whose transfers should not be repeated at a high rate.
+inline Duration increase_retry_delay(Duration delay, Duration timeout) {
+  return std::min(2 * delay, std::max({delay, kRetryDelayLimit, timeout / 8}));
+}
 
 using StoreReplyHandler = std::function<void(const StoreMessage& reply)>;
 
@@ -41,6 +52,8 @@ class StoreOperation : public std::enable_shared_from_this<StoreOperation> {
   // Returns a new request ID. `handler` runs for each reply that carries it, duplicates included.
   std::uint64_t register_request(StoreReplyHandler handler);
   void set_timer(Duration delay, Callback callback);
+  // `callback` receives whether etcd has confirmed the transaction.
+  void run_transaction(Transaction transaction, std::function<void(bool)> callback);
 
   StoreChannel& channel_;
 

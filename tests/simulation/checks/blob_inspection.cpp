@@ -1,6 +1,7 @@
 #include "simulation/checks/blob_inspection.h"
 
 #include "common/digest.h"
+#include "protocol/store/handoff.h"
 
 namespace gridse::simulation {
 namespace {
@@ -19,6 +20,16 @@ std::optional<std::string> find_written_blob(Context& context, const std::string
     }
   }
   return content;
+}
+
+bool has_complete_hint(Context& context, const std::string& store, const protocol::Blob& blob) {
+  for (std::size_t index = 0; index < protocol::count_hint_parts(blob); ++index) {
+    if (!context.simulation.get_key_value_store().get_entries().contains(
+            protocol::encode_hint_part(store, blob, index).key)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 std::string describe_blob(const protocol::BlobReference& reference) {
@@ -59,6 +70,15 @@ const std::string& AcknowledgedBlobs::add_blob(const protocol::BlobReference& re
   check_property(machines.size() == copy_count && 2 * written_count > copy_count, kDurability,
                  "{} is acknowledged with {} written copies, of {} on different machines", describe_blob(reference),
                  written_count, machines.size());
+  if (reference.snapshot_id() == protocol::kPermanentSnapshotId && written_count < copy_count) {
+    const std::size_t hint_count = std::ranges::count_if(stores, [&](const std::string& store) {
+      return !find_written_blob(context_, store, reference) && has_complete_hint(context_, store, blob);
+    });
+    check_property(written_count + hint_count >= copy_count, kDurability,
+                   "{} is acknowledged with {} written copies and {} hints, expected {} in all",
+                   describe_blob(reference), written_count, hint_count, copy_count);
+    context_.log.increment_counter("disk: permanent blob acknowledged with a hint");
+  }
   context_.log.increment_counter("disk: blob acknowledged without its third copy", written_count < copy_count);
   return blob.content();
 }
@@ -71,6 +91,11 @@ std::optional<std::string> AcknowledgedBlobs::find_missing_copy() const {
         return fmt::format("{} on {}", describe_blob(blob.reference()), store);
       }
     }
+  }
+  const auto& entries = context_.simulation.get_key_value_store().get_entries();
+  if (const auto hint = entries.lower_bound(protocol::kHintKeyPrefix);
+      hint != entries.end() && hint->first.starts_with(protocol::kHintKeyPrefix)) {
+    return "the copy in " + hint->first;
   }
   return std::nullopt;
 }

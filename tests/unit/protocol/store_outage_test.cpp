@@ -2,6 +2,7 @@
 
 #include "grid/network_json.h"
 #include "protocol/placement.h"
+#include "protocol/store/handoff.h"
 #include "unit/protocol/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -84,6 +85,8 @@ TEST_F(StoreOutageTest, PublishesIfOnlyTheWorkersLackThePlans) {
 TEST_F(StoreOutageTest, ReplaysTheLogInsteadOfAnUnavailableCheckpoint) {
   coordinator_options.archive_record_count = 4;
   const SnapshotOutcome earlier = start_outage(6);
+  simulation.get_key_value_store().apply_transaction(
+      {.on_success = {DeleteOperation{kHintKeyPrefix, get_prefix_end(kHintKeyPrefix)}}});
   restart_nodes("coordinator");
   expect_recovery(earlier);
 }
@@ -115,11 +118,13 @@ TEST_F(StoreOutageTest, StaleZonesHaveTheirLastFreshSnapshotWithoutThePreviousEs
   const SnapshotOutcome earlier = start_outage(2);
   restart_stateless_nodes();
   simulation.run_for(3s);
-  const std::vector<std::string> twins = find_placed_workers(read_placement(), earlier.feeders.back().feeder_id());
-  drop_messages([&twins](auto&&, const std::string& receiver, const Envelope& message) {
-    return message.has_slice_batch() && std::ranges::count(twins, receiver) > 0;
+  drop_messages([&](auto&&, const std::string& receiver, const Envelope& message) {
+    return message.has_correction_batch() &&
+           std::ranges::count(find_placed_workers(read_placement(), earlier.feeders.back().feeder_id()), receiver) > 0;
   });
-  const std::vector<StaleZone> zones = run_snapshot().get_stale_zones();
+  const SnapshotOutcome outcome = run_snapshot();
+  ASSERT_EQ(outcome.record.skip_reason(), "");
+  const std::vector<StaleZone> zones = outcome.get_stale_zones();
   ASSERT_FALSE(zones.empty());
   EXPECT_THAT(zones,
               testing::Each(testing::Property(&StaleZone::last_fresh_snapshot_id, earlier.record.snapshot_id())));

@@ -141,9 +141,18 @@ TEST_F(StoreTest, RepairsBlobsThatAreSharedWithDistantStores) {
   EXPECT_TRUE(simulation_.run_until([&] { return has_intact_copies("q", blobs); }, 1s));
 }
 
-TEST_F(StoreTest, OnePausedStoreDelaysNoPutAndOnlyTheFirstGet) {
+TEST_F(StoreTest, OnePausedStoreDelaysAPermanentPutByOneHedgeDelayAndLaterOnesOnlyByEtcd) {
   simulation_.get_node("a").pause();
-  const auto blobs = make_blobs(30);
+  EXPECT_TRUE(put_blobs(make_blobs(30)));
+  EXPECT_EQ(call_duration_, 33ms);
+  EXPECT_TRUE(put_blobs(make_blobs(30)));
+  EXPECT_EQ(call_duration_, 5ms);
+}
+
+TEST_F(StoreTest, OnePausedStoreDelaysNoPutOfASnapshotAndOnlyTheFirstGet) {
+  simulation_.get_node("a").pause();
+  auto blobs = make_blobs(35);
+  std::erase_if(blobs, [](const Blob& blob) { return blob.reference().snapshot_id() == kPermanentSnapshotId; });
   EXPECT_TRUE(put_blobs(blobs));
   EXPECT_EQ(call_duration_, 3ms);
   EXPECT_EQ(count_readable_blobs(blobs), 30);
