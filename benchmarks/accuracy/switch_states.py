@@ -7,6 +7,7 @@ same snapshot with the right state. Only snapshots with an inaccurate zone count
 import json
 from collections import Counter
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 from harness import (
@@ -20,12 +21,22 @@ from harness import (
     sum_counters,
 )
 
+from gridse_check.case import Case
 from gridse_check.estimate import Estimate, get_node_column
 from gridse_check.reference.arrays import BoolArray, FloatArray
-from gridse_check.reference.dataset import read_scenarios
+from gridse_check.reference.dataset import iterate_elements, read_scenarios
 
 ERROR_THRESHOLD_PU = 0.005
 ERROR_THRESHOLD_SIGMAS = 4
+
+
+class WrongState(NamedTuple):
+    case: Case
+    snapshot_index: int
+    element_ids: set[int]
+    estimate: Estimate
+    true_magnitudes: FloatArray
+    is_inaccurate_anyway: BoolArray
 
 
 def find_zone_ids(estimate: Estimate, is_selected: BoolArray) -> set[int]:
@@ -38,53 +49,73 @@ def find_inaccurate_nodes(estimate: Estimate, true_magnitudes: FloatArray) -> Bo
     return np.asarray(abs(get_node_column(estimate.output, "u_pu") - true_magnitudes) > limits)
 
 
-def estimate_with_right_states(options: Options, seed: int) -> list[tuple[FloatArray, BoolArray]]:
-    """Returns the true magnitudes and the inaccurate nodes of each snapshot."""
-    with generate_case(options, seed, f"--conditions={options.conditions}") as case:
-        truths = [get_node_column(truth, "u_pu") for truth in read_scenarios(case.directory / "truth.json")]
-        return list(zip(truths, map(find_inaccurate_nodes, case.estimate_files(), truths), strict=True))
+def read_true_magnitudes(case: Case) -> list[FloatArray]:
+    return [get_node_column(truth, "u_pu") for truth in read_scenarios(case.directory / "truth.json")]
+
+
+def iterate_unreported_states(options: Options, seed: int) -> Iterator[WrongState]:
+    conditions = f"--conditions={options.conditions}"
+    with generate_case(options, seed, conditions) as case:
+        reported_truths = read_true_magnitudes(case)
+        controls = list(map(find_inaccurate_nodes, case.estimate_files(), reported_truths))
+    with generate_case(options, seed, "--unreported-switch-every=2", conditions) as case:
+        injected_errors = json.loads((case.directory / "errors.json").read_bytes())["snapshots"]
+        for index, (estimate, truth) in enumerate(zip(case.estimate_files(), read_true_magnitudes(case), strict=True)):
+            if switching := injected_errors[index]["unreported_switching"]:
+                yield WrongState(case, index, {switching["id"]}, estimate, truth, controls[index])
+
+
+def iterate_late_states(options: Options, seed: int) -> Iterator[WrongState]:
+    with generate_case(options, seed, "--switch-every=1", f"--conditions={options.conditions}") as case:
+        truths = read_true_magnitudes(case)
+        controls = list(map(find_inaccurate_nodes, case.estimate_files(), truths))
+        updates_path = case.directory / "updates.json"
+        updates = json.loads(updates_path.read_bytes())
+        states = [{key: update.pop(key, []) for key in ("line", "transformer")} for update in updates["data"]]
+        for update, state in zip(updates["data"], [states[0], *states], strict=False):
+            update.update(state)
+        changes = [
+            {tuple(element.items()) for element in iterate_elements(update, "line", "transformer")}
+            for update in read_scenarios(updates_path)
+        ]
+        updates_path.write_text(json.dumps(updates))
+        for index, estimate in enumerate(case.estimate_files()[1:], 1):
+            element_ids = {dict(items)["id"] for items in changes[index] ^ changes[index - 1]}
+            yield WrongState(case, index, element_ids, estimate, truths[index], controls[index])
 
 
 def count_detections(options: Options, seed: int) -> Counter[str]:
     counts: Counter[str] = Counter()
-    controls = estimate_with_right_states(options, seed)
-    with generate_case(options, seed, "--unreported-switch-every=2", f"--conditions={options.conditions}") as case:
-        truths = read_scenarios(case.directory / "truth.json")
-        injected_errors = json.loads((case.directory / "errors.json").read_bytes())["snapshots"]
-        for index, estimate in enumerate(case.estimate_files()):
-            switching = injected_errors[index]["unreported_switching"]
-            if switching is None:
-                continue
-            true_magnitudes = get_node_column(truths[index], "u_pu")
-            reported_magnitudes, is_inaccurate_anyway = controls[index]
-            changes = abs(reported_magnitudes - true_magnitudes)
-            inaccurate = find_zone_ids(estimate, find_inaccurate_nodes(estimate, true_magnitudes))
-            inaccurate -= find_zone_ids(estimate, is_inaccurate_anyway)
-            counts["relevant"] += bool(changes.max() > ERROR_THRESHOLD_PU)
-            if not inaccurate:
-                continue
-            suspect = {zone["id"] for zone in estimate.suspect_zones}
-            named_ids = {zone["suspect_element_id"] for zone in estimate.suspect_zones}
-            counts["cases"] += 1
-            counts["marked"] += inaccurate <= suspect
-            counts["named"] += switching["id"] in named_ids
-            counts["wrongly_named"] += len(named_ids - {switching["id"], None})
-            counts["inaccurate_zones"] += len(inaccurate)
-            counts["suspect_zones"] += len(suspect)
-            if not inaccurate <= suspect:
-                message = (
-                    f"snapshot {index}: {switching['component']} {switching['id']} changes a magnitude by "
-                    f"{changes.max():.3f} pu; {len(inaccurate - suspect)} of {len(inaccurate)} inaccurate zones are "
-                    f"not among the {len(suspect)} suspect ones, such as {min(inaccurate - suspect)}"
-                )
-                report_failure(options, case, f"seed-{seed}", message)
+    iterate_states = iterate_late_states if options.late else iterate_unreported_states
+    for case, index, element_ids, estimate, true_magnitudes, is_inaccurate_anyway in iterate_states(options, seed):
+        counts["states"] += 1
+        inaccurate = find_zone_ids(estimate, find_inaccurate_nodes(estimate, true_magnitudes))
+        inaccurate -= find_zone_ids(estimate, is_inaccurate_anyway)
+        if not inaccurate:
+            continue
+        suspect = {zone["id"] for zone in estimate.suspect_zones}
+        named_ids = {zone["suspect_element_id"] for zone in estimate.suspect_zones} - {None}
+        counts["cases"] += 1
+        counts["marked"] += inaccurate <= suspect
+        counts["named"] += not element_ids.isdisjoint(named_ids)
+        counts["wrongly_named"] += len(named_ids - element_ids)
+        counts["inaccurate_zones"] += len(inaccurate)
+        counts["suspect_zones"] += len(suspect)
+        if not inaccurate <= suspect:
+            largest_error = np.nanmax(abs(get_node_column(estimate.output, "u_pu") - true_magnitudes))
+            message = (
+                f"snapshot {index}: the states of {sorted(element_ids)} leave an error of {largest_error:.3f} pu; "
+                f"{len(inaccurate - suspect)} of {len(inaccurate)} inaccurate zones are "
+                f"not among the {len(suspect)} suspect ones, such as {min(inaccurate - suspect)}"
+            )
+            report_failure(options, case, f"seed-{seed}", message)
     return counts
 
 
 def measure_metrics(options: Options) -> Iterator[Metric]:
     counts = sum_counters(map_seeds(count_detections, options))
     case_count = max(counts["cases"], 1)
-    yield Metric("wrong states that move a voltage by 0.005 pu", counts["relevant"])
+    yield Metric("wrong states", counts["states"])
     yield Metric("wrong states that leave a zone inaccurate", counts["cases"], minimum=1)
     minimum = 99 if options.conditions == "clean" else 95
     yield Metric("every inaccurate zone is suspect, %", 100 * counts["marked"] / case_count, minimum=minimum)
@@ -97,4 +128,5 @@ def measure_metrics(options: Options) -> Iterator[Metric]:
 if __name__ == "__main__":
     parser = create_preset_parser(__doc__, seed_count=64, snapshot_count=12)
     parser.add_argument("--conditions", default="clean", help="as in gridse generate")
+    parser.add_argument("--late", action="store_true", help="report each event of --switch-every one snapshot late")
     report_and_exit(measure_metrics(parser.parse_args()))
