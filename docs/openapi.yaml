@@ -150,6 +150,21 @@ paths:
             application/vnd.gridse.columns: {}
         default: *problem
 
+  /v1/estimates/{snapshot_id}/states:
+    get:
+      operationId: getStates
+      summary: Rejected tap positions and shunt statuses
+      parameters: *estimate_parameters
+      responses:
+        "200":
+          description: The snapshot's outcome
+          content:
+            application/json:
+              schema: {oneOf: [$ref: "#/components/schemas/States", *skip]}
+            text/csv: {}
+            application/vnd.gridse.columns: {}
+        default: *problem
+
   /v1/estimates/{snapshot_id}/inputs:
     get:
       operationId: getInputs
@@ -750,6 +765,21 @@ components:
               measured: {type: number}
               expected: *number
               normalized_residual: *number
+
+    States:
+      $ref: *publication
+      properties:
+        zones: *zones
+        rejected_states:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: integer, description: The transformer or shunt.}
+              zone_id: {type: integer}
+              attribute: {enum: [tap_pos, status]}
+              estimated_offset: {type: number, description: The estimated value minus the reported one.}
+              normalized_residual: {type: number}
 
     Inputs:
       $ref: *publication

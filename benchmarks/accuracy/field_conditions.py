@@ -53,14 +53,13 @@ def score_snapshot(estimate: Estimate, snapshot: GeneratedSnapshot, wrong_elemen
     errors = abs(get_node_column(estimate.output, "u_pu") - true_magnitudes)
     is_energized = true_magnitudes > 0
     is_answered = is_energized & np.isfinite(errors)
-    named_ids = {zone.get("suspect_element_id") for zone in estimate.report["zones"]} - {None}
     return SnapshotScore(
         errors=errors[is_answered],
         baseline_errors=abs(abs(snapshot.compute_baseline().voltages) - true_magnitudes)[is_answered],
         sigmas=get_node_column(estimate.output, "u_sigma_pu")[is_answered],
         is_suspect=np.isin(get_node_column(estimate.output, "id"), list(estimate.suspect_node_ids))[is_answered],
         energized_count=int(is_energized.sum()),
-        wrongly_named_count=len(named_ids - wrong_ids),
+        wrongly_named_count=len(estimate.named_element_ids - wrong_ids),
         wrongly_rejected_count=len(estimate.rejected_sensor_ids - wrong_ids),
         solve_ms=estimate.solve_ms,
     )

@@ -49,6 +49,7 @@ const std::map<std::string, std::string>& get_table_paths() {
                                                            {"appliances", "/flows"},
                                                            {"rejected", "/sensors"},
                                                            {"unchecked", "/sensors"},
+                                                           {"rejected_states", "/states"},
                                                            {"readings", "/inputs"}};
   return paths;
 }

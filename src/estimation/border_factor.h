@@ -82,6 +82,10 @@ struct Verdict {
   float chi_square = 0;
   // The same with the row's final mean and variance. It is small for a fault that was absorbed.
   float remaining_chi_square = 0;
+  // Only of an observation or a tap that can be faulty: its value minus what all other rows predict, and the variance
+  // of that if it is good. The variance is that of the first component, or for a flow the mean of both.
+  std::array<float, 2> error{};
+  float error_variance = 0;
   std::array<Score, 2> scores;  // by Row::error_classes
   float fault_probability = 0;
   // These are only for report/row_weights.h, and are not encoded.

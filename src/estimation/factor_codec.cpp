@@ -88,8 +88,8 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.observed, record.expected, record.information);
   } else if constexpr (std::is_same_v<Record, Verdict>) {
     visit_all(record.estimate, record.is_used, record.is_rejected, record.is_checked, record.is_overruled, record.cost,
-              record.redundancy, record.chi_square, record.remaining_chi_square, record.scores,
-              record.fault_probability);
+              record.redundancy, record.chi_square, record.remaining_chi_square, record.error, record.error_variance,
+              record.scores, record.fault_probability);
   } else {
     for (auto& element : record) visit_all(element);
   }

@@ -6,8 +6,8 @@
 #include "estimation/level/level.h"
 #include "estimation/report/diagnosis.h"
 #include "estimation/report/disagreement.h"
+#include "estimation/report/rejected_states.h"
 #include "estimation/report/row_weights.h"
-#include "estimation/report/switch_search.h"
 #include "estimation/rows/start_point.h"
 #include "estimation/rows/zone_problems.h"
 
@@ -89,7 +89,7 @@ std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass
     solutions.push_back({zone, &model.plan->zones[zone], &model.circuits[zone],
                          model.select_readings(pass.readings, zone), std::move(solution.variables),
                          std::move(solution.verdicts), compute_disagreement(factor.get_matrix(), columns),
-                         compute_linearization_distance(factor, columns)});
+                         compute_linearization_distance(factor, columns), pass.zones[child].get_problem().rows});
   }
   return solutions;
 }
@@ -153,22 +153,19 @@ std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass&
 FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Correction& correction) const {
   const std::vector<ZoneSolution> solutions = solve_zones(*model_, pass, correction);
   const PassSettings& settings = pass.level->get_problem().settings;
-  std::optional<Suspicion> suspicion = diagnose_feeder(model_->tree, solutions, settings.tolerances);
-  if (suspicion && suspicion->reason != SuspectReason::kSwitchState) {
-    if (const auto id = find_wrong_switch(model_, solutions, pass.readings, settings))
-      suspicion = {SuspectReason::kSwitchState, id};
-  }
+  const auto suspicions = diagnose_feeder(model_, solutions, pass.readings, settings);
   FeederResult result{.id = get_plan().id};
   result.zones.reserve(get_plan().zones.size());
   for (const grid::ZonePlan& zone : get_plan().zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
   for (std::size_t child = 0; const ZoneSolution& solution : solutions) {
-    const Problem& problem = pass.zones[child++].get_problem();
-    result.zones[solution.zone] = build_zone_result(solution, problem.settings);
-    result.zones[solution.zone].suspicion = suspicion;
-    add_evidence(solution, problem, suspicion.has_value(), result.evidence);
+    const Problem& problem = pass.zones[child].get_problem();
+    ZoneResult& zone = result.zones[solution.zone] = build_zone_result(solution, problem.settings);
+    zone.suspicion = suspicions[child++];
+    if (!zone.suspicion) zone.rejected_states = find_rejected_states(model_->tree, solutions, solution);
+    add_evidence(solution, problem, zone.suspicion.has_value(), result.evidence);
     if (reports_weights_) append_row_weights(solution, result.row_weights);
   }
-  if (!solutions.empty()) result.evidence.count_feeder(suspicion && suspicion->reason == SuspectReason::kResiduals);
+  if (!solutions.empty()) result.evidence.count_feeder(suspicions[0] == Suspicion{SuspectReason::kResiduals});
   return result;
 }
 

@@ -46,6 +46,18 @@ struct RejectedValue {
   bool operator==(const RejectedValue&) const = default;
 };
 
+enum class StateAttribute : std::uint8_t { kTapPosition, kStatus };
+
+// The reported tap position of a transformer, or status of a shunt, that the readings contradict.
+struct RejectedState {
+  Id element_id = 0;
+  StateAttribute attribute = StateAttribute::kTapPosition;
+  double estimated_offset = 0;  // the estimated value minus the reported one
+  double normalized_residual = 0;
+
+  bool operator==(const RejectedState&) const = default;
+};
+
 enum class SuspectReason : std::uint8_t {
   kResiduals,           // the zone's residuals fail the chi-square or the largest-residual test
   kBorderDisagreement,  // the zone and the rest of the network disagree on its border buses
@@ -94,6 +106,7 @@ struct ZoneResult {
   std::vector<Index> undetermined_branches;
   // One per ZonePlan::branches, or none if the model was taken as exact.
   std::vector<BranchError> branch_errors;
+  std::vector<RejectedState> rejected_states;
 
   bool operator==(const ZoneResult&) const = default;
 };

@@ -50,6 +50,23 @@ void write_rejected_values(std::span<const ZoneEstimate> zones, JsonWriter& writ
   writer.end_array();
 }
 
+void write_rejected_states(std::span<const ZoneEstimate> zones, JsonWriter& writer) {
+  writer.begin_array();
+  for (const ZoneEstimate& zone : zones) {
+    for (const estimation::RejectedState& state : zone.result.rejected_states) {
+      writer.begin_line();
+      writer.begin_object();
+      writer.write_member("id", state.element_id);
+      writer.write_member("zone_id", zone.plan.id);
+      writer.write_member("attribute", results::get_attribute_name(state.attribute));
+      writer.write_member("estimated_offset", state.estimated_offset);
+      writer.write_member("normalized_residual", state.normalized_residual);
+      writer.end_object();
+    }
+  }
+  writer.end_array();
+}
+
 std::vector<Id> list_unchecked_sensors(std::span<const ZoneEstimate> zones) {
   std::vector<Id> sensor_ids;
   for (const ZoneEstimate& zone : zones) {
@@ -78,6 +95,9 @@ void write_snapshot_report(std::span<const ZoneEstimate> zones, const std::optio
   writer.begin_line();
   writer.write_key("rejected_sensors");
   write_rejected_values(zones, writer);
+  writer.begin_line();
+  writer.write_key("rejected_states");
+  write_rejected_states(zones, writer);
   writer.begin_line();
   writer.write_member("unchecked_sensors", list_unchecked_sensors(zones));
   writer.end_object();

@@ -5,7 +5,7 @@
 
 namespace gridse::offline {
 
-// Writes one entry of the output's `gridse.snapshots`: the zones, the rejected values and the unchecked sensors.
+// Writes one entry of the output's `gridse.snapshots`: the zones, the rejections and the unchecked sensors.
 void write_snapshot_report(std::span<const ZoneEstimate> zones, const std::optional<grid::Tolerances>& tolerances,
                            JsonWriter& writer);
 

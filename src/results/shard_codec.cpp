@@ -8,6 +8,7 @@ namespace gridse::results {
 namespace {
 
 using estimation::BusEstimate;
+using estimation::RejectedState;
 using estimation::RejectedValue;
 
 constexpr std::uint32_t kFormatVersion = 1;
@@ -35,6 +36,11 @@ void map_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
   ColumnTable("branch_errors", zone.branch_errors, message.branch_current_sigma_size())
       .map_column(message.mutable_branch_current_correction(), &estimation::BranchError::current_correction)
       .map_column(message.mutable_branch_current_sigma(), &estimation::BranchError::current_sigma);
+  ColumnTable("rejected_states", zone.rejected_states, message.state_element_id_size())
+      .map_column(message.mutable_state_element_id(), &RejectedState::element_id)
+      .map_column(message.mutable_state_attribute(), &RejectedState::attribute)
+      .map_column(message.mutable_state_estimated_offset(), &RejectedState::estimated_offset)
+      .map_column(message.mutable_state_normalized_residual(), &RejectedState::normalized_residual);
 }
 
 void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message) {
@@ -76,6 +82,9 @@ estimation::ZoneResult decode_zone(stored::ZoneResult& message) {
   }
   for (const RejectedValue& value : zone.rejected_values) {
     check_stored_index("rejected_component", value.component, 2);
+  }
+  for (const RejectedState& state : zone.rejected_states) {
+    check_stored_enumerator("state_attribute", state.attribute, estimation::StateAttribute::kStatus);
   }
   return zone;
 }

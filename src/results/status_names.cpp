@@ -81,4 +81,8 @@ std::string_view get_reason_name(estimation::SuspectReason reason) {
   return kUnknownName;
 }
 
+std::string_view get_attribute_name(estimation::StateAttribute attribute) {
+  return attribute == estimation::StateAttribute::kTapPosition ? "tap_pos" : "status";
+}
+
 }  // namespace gridse::results

@@ -1,9 +1,13 @@
-"""A wrongly reported switch state marks zones suspect and names the element. A wrong tap position is absorbed."""
+"""A wrongly reported switch state marks zones suspect and names the element. A wrong tap is only named."""
 
+import json
+
+import numpy as np
 import pytest
 
+from gridse_check.reference.dataset import apply_update
 from gridse_check.simulation import PowerFlow
-from small_networks import MeteredFeeder, assert_inaccurate_nodes_are_suspect, find_element
+from small_networks import Feeder, MeteredFeeder, assert_inaccurate_nodes_are_suspect, find_element
 
 
 def assert_names_element(estimate, reason, element_id):
@@ -42,3 +46,106 @@ def test_wrong_tap_position_is_absorbed(case, zone_option, reported_position):
     assert estimate.compute_errors(PowerFlow(feeder.dataset).node_voltages).max() < 2e-3
     assert estimate.rejected_sensor_ids == set()
     assert estimate.suspect_zones == []
+    (state,) = estimate.report["rejected_states"]
+    assert (state["id"], state["attribute"]) == (transformer, "tap_pos")
+    assert state["estimated_offset"] == pytest.approx(-reported_position, abs=0.2)
+    assert state["normalized_residual"] > 4
+
+
+def add_low_voltage_grid(feeder, voltage_sensor_count=0, load_count=0, load_sigma=50, flow_sigma=None, from_status=1):
+    """Returns the transformer and its low-voltage node."""
+    busbar = feeder.add_node(400)
+    transformer = feeder.add_transformer(feeder.nodes[6], busbar, rating=630e3, from_status=from_status)
+    for _ in range(voltage_sensor_count):
+        feeder.add_voltage_sensor(busbar)
+    for _ in range(load_count):
+        feeder.add_power_sensor(feeder.add_load(busbar, 2e3), sigma=load_sigma)
+    if flow_sigma:
+        feeder.add_power_sensor(transformer, flow_sigma, branch_end=1)
+    return transformer, busbar
+
+
+def simulate_unreported_switching(builder, switching):
+    power_flow = PowerFlow(apply_update(builder.dataset, switching))
+    return apply_update(builder.dataset, power_flow.simulate_readings(np.random.default_rng(1)))
+
+
+def test_tap_is_not_named_for_the_error_of_a_lone_voltage_sensor(case, zone_option):
+    feeder = MeteredFeeder()
+    _, busbar = add_low_voltage_grid(feeder, load_count=2)
+    sensor = feeder.add_voltage_sensor(busbar)
+    network = feeder.simulate_network()
+    find_element(network, sensor)["u_measured"] *= 1.025
+
+    assert case.estimate_network(network, zone_option).named_element_ids == set()
+
+
+@pytest.mark.parametrize("true_status", [0, 1])
+def test_wrong_shunt_status_is_named(case, zone_option, true_status):
+    feeder = MeteredFeeder()
+    capacitor = feeder.add_element("shunt", node=feeder.nodes[8], status=1 - true_status, g1=0, b1=2e6 / 20e3**2)
+    network = simulate_unreported_switching(feeder, {"shunt": [{"id": capacitor, "status": true_status}]})
+
+    estimate = case.estimate_network(network, zone_option)
+
+    (state,) = estimate.report["rejected_states"]
+    assert (state["id"], state["attribute"], state["estimated_offset"]) == (capacitor, "status", 2 * true_status - 1)
+    assert estimate.suspect_zones == []
+
+
+@pytest.mark.parametrize(
+    ("true_status", "metering"),
+    [
+        (0, {"voltage_sensor_count": 1}),
+        (0, {"load_count": 4}),
+        (0, {"load_count": 4, "load_sigma": 1e4, "flow_sigma": 100}),
+        (0, {"load_count": 40, "load_sigma": 600}),
+        (1, {"voltage_sensor_count": 1}),
+        (1, {"load_count": 1}),
+        (1, {"load_count": 4, "load_sigma": 1e4, "flow_sigma": 100}),
+        (1, {"load_count": 8, "load_sigma": 1000}),
+    ],
+    ids=str,
+)
+def test_small_section_is_suspect_only_if_its_energization_is_wrong(case, zone_option, true_status, metering):
+    feeder = MeteredFeeder()
+    for sensor in (*feeder.line_sensors, feeder.source_sensor):
+        feeder.elements[sensor]["power_sigma"] = 1e5
+    transformer, busbar = add_low_voltage_grid(feeder, from_status=true_status, **metering)
+    network = feeder.simulate_network()
+    assert case.estimate_network(network, zone_option).suspect_zones == []
+    find_element(network, transformer)["from_status"] = 1 - true_status
+
+    estimate = case.estimate_network(network, zone_option)
+
+    assert busbar in estimate.suspect_node_ids
+    assert estimate.named_element_ids == ({transformer} if true_status else set())
+
+
+def test_unreported_load_transfer_is_suspect_although_no_single_reading_is_far_off(case, zone_option):
+    feeder = Feeder(16)
+    for index, node in enumerate(feeder.nodes):
+        feeder.add_voltage_sensor(node, sigma_pu=4e-3 if index >= 10 else 1e-3)
+    for load in feeder.loads.values():
+        feeder.elements[load] |= {"p_specified": 1e4, "q_specified": 0}
+        feeder.add_power_sensor(load, sigma=200)
+    other_busbar = feeder.add_node()
+    other_source = feeder.add_source(other_busbar)
+    feeder.elements[other_source]["u_ref"] += 0.012
+    tie = feeder.add_line(feeder.nodes[-1], other_busbar, to_status=0)
+    assert case.estimate_network(feeder.simulate_network(), zone_option).suspect_zones == []
+    transfer = {"line": [{"id": tie, "to_status": 1}, {"id": feeder.lines[9], "to_status": 0}]}
+
+    estimate = case.estimate_network(simulate_unreported_switching(feeder, transfer), zone_option)
+
+    assert estimate.suspect_node_ids >= set(feeder.nodes[10:])
+
+
+def test_unreported_tie_that_rejects_only_the_head_flow_is_suspect_on_both_sides(case):
+    case.generate_files(
+        "--seed=306", "--scale=0.1", "--snapshots=14", "--unreported-switch-every=2", "--conditions=field"
+    )
+    switching = json.loads((case.directory / "errors.json").read_bytes())["snapshots"][-1]["unreported_switching"]
+    tie = find_element(case.read_network(), switching["id"])
+
+    assert case.estimate_files()[-1].suspect_node_ids >= {tie["from_node"], tie["to_node"]}

@@ -69,6 +69,12 @@ class Estimate:
         return {sensor["id"] for sensor in iterate_elements(self.output, *SENSORS) if sensor["rejected"]}
 
     @property
+    def named_element_ids(self) -> set[int]:
+        """The elements whose reported state the estimate calls wrong."""
+        switch_ids = {zone["suspect_element_id"] for zone in self.suspect_zones} - {None}
+        return switch_ids | {state["id"] for state in self.report["rejected_states"]}
+
+    @property
     def suspect_zones(self) -> list[Element]:
         return [zone for zone in self.report["zones"] if zone["suspect"]]
 

@@ -53,6 +53,13 @@ export interface RejectedReading {
   normalized_residual: number | null;
 }
 
+export interface RejectedState {
+  id: number;
+  attribute: "tap_pos" | "status";
+  estimated_offset: number;
+  normalized_residual: number;
+}
+
 export interface BusHistory {
   history: { snapshot_id: Float64Array; status: string[]; u_pu: Float64Array; u_sigma_pu: Float64Array };
 }

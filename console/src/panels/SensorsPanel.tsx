@@ -5,6 +5,7 @@ import { type BusProps, Section, type SnapshotProps, Table } from "../shell/widg
 import { useResource } from "../state/resource";
 import { listedTopology, selectedBus } from "../state/selection";
 import { BadSensors } from "./BadSensors";
+import { RejectedStates } from "./RejectedStates";
 import { addSensorColumns } from "./sensorColumns";
 
 function BusSensors({ model, snapshot, bus }: BusProps) {
@@ -31,6 +32,7 @@ export function SensorsPanel({ model, snapshot }: SnapshotProps) {
   return (
     <>
       <BadSensors model={model} snapshot={snapshot} />
+      <RejectedStates model={model} snapshot={snapshot} />
       <Section title="Excluded sensors">
         <Table rows={excludedSensors} columns={addSensorColumns<Element>(model, [])} getKey={({ id }) => id} />
       </Section>

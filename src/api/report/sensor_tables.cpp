@@ -3,6 +3,7 @@
 #include "api/report/sort_by_id.h"
 #include "api/report/voltage_tables.h"
 #include "results/residuals.h"
+#include "results/status_names.h"
 
 namespace gridse::api {
 namespace {
@@ -41,6 +42,20 @@ Table make_rejected_table(const std::vector<SelectedZone>& zones) {
   table.add_column("quantity", [](const auto& row) { return row.details.quantity; });
   table.add_column("measured", [](const auto& row) { return row.details.measured; });
   table.add_column("expected", [](const auto& row) { return row.details.expected; });
+  table.add_column("normalized_residual", [](const auto& row) { return row.details.normalized_residual; });
+  return table.take_table();
+}
+
+Table make_rejected_state_table(const std::vector<SelectedZone>& zones) {
+  std::vector<SensorRow<estimation::RejectedState>> rows;
+  for (const SelectedZone& zone : zones) {
+    for (const estimation::RejectedState& state : zone.result->rejected_states) {
+      rows.push_back({state.element_id, zone.plan->id, state});
+    }
+  }
+  TableBuilder table = start_sensor_table("rejected_states", rows, JsonLayout::kRows);
+  table.add_column("attribute", [](const auto& row) { return results::get_attribute_name(row.details.attribute); });
+  table.add_column("estimated_offset", [](const auto& row) { return row.details.estimated_offset; });
   table.add_column("normalized_residual", [](const auto& row) { return row.details.normalized_residual; });
   return table.take_table();
 }
@@ -95,6 +110,11 @@ Table make_reading_table(const std::vector<SelectedZone>& zones) {
 std::vector<Table> make_sensor_tables(const std::vector<SelectedZone>& zones,
                                       const protocol::EstimateFilter& /*filter*/) {
   return list_tables(make_rejected_table(zones), make_unchecked_table(zones), make_zone_table(zones));
+}
+
+std::vector<Table> make_state_tables(const std::vector<SelectedZone>& zones,
+                                     const protocol::EstimateFilter& /*filter*/) {
+  return list_tables(make_rejected_state_table(zones), make_zone_table(zones));
 }
 
 std::vector<Table> make_input_tables(const std::vector<SelectedZone>& zones,

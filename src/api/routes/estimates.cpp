@@ -130,6 +130,7 @@ void add_estimate_routes(Router& router, Services& services) {
       {"GET", "/v1/snapshots", AccessRole::kViewer, {"after", "wait_ms"}, bind_services(get_snapshot_range, services)});
   add_view(path, kVoltageView);
   add_view(path + "/sensors", {"sensors", make_sensor_tables});
+  add_view(path + "/states", {"states", make_state_tables});
   add_view(path + "/flows", {"flows", make_flow_tables, &protocol::EstimateLoader::add_inputs});
   add_view(path + "/inputs", {"inputs", make_input_tables, &protocol::EstimateLoader::add_inputs});
   router.add_route(

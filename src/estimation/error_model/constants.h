@@ -16,11 +16,15 @@ inline constexpr double kHighestAmpacity = 30'000;
 inline constexpr double kTransformerImpedanceShare = 0.5;
 // The standard deviation of P and Q in a closed tie, as a fraction of its capacity.
 inline constexpr double kTypicalTieFlow = 0.1;
+// The standard deviation of the difference between the voltage magnitudes at the ends of an open tie.
+inline constexpr double kTypicalTieVoltage = 0.02;
 // The power of an appliance as a fraction of its specified power, and the standard deviation of that fraction, where no
 // neighbor is metered. However alike the neighbors are, the deviation is at least kSmallestLoadSpread.
 inline constexpr double kDefaultLoadLevel = 0.7;
 inline constexpr double kDefaultLoadSpread = 1;
 inline constexpr double kSmallestLoadSpread = 0.25;
+// The probability that an energized load takes no power at all.
+inline constexpr double kIdleLoadProbability = 0.15;
 // Readings that deviate by this multiple of their specified powers show that those are arbitrary.
 inline constexpr double kArbitraryLoadRatio = 4;
 // How much the power of a shunt varies with its voltage.

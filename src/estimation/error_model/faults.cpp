@@ -8,14 +8,6 @@ namespace {
 // At these odds a rejected observation has lost all influence.
 constexpr double kCertainOdds = 1e4;
 
-// Approximates exp(exponent) with the same bits on every CPU. The result is between 1e-38 and 1e38.
-double approximate_exponential(double exponent) {
-  const double fraction = std::min(std::abs(exponent), 128.0) / 64;
-  double power = 1 + (fraction * (1 + (fraction / 2)));
-  for (int count = 0; count < 6; ++count) power *= power;
-  return exponent < 0 ? 1 / power : power;
-}
-
 Vector2 get_maximum(Vector2 left, Vector2 right) { return left > right ? left : right; }
 
 // A normal density in the delivered components of a row's error.
@@ -148,6 +140,18 @@ bool widen_prior(Row& row, const Prediction& prediction) {
 }
 
 }  // namespace
+
+double approximate_exponential(double exponent) {
+  const double fraction = std::min(std::abs(exponent), 128.0) / 64;
+  double power = 1 + (fraction * (1 + (fraction / 2)));
+  for (int count = 0; count < 6; ++count) power *= power;
+  return exponent < 0 ? 1 / power : power;
+}
+
+Prediction add_row_error(const Problem& problem, const Row& row, const Prediction& prediction) {
+  return {prediction.error + row.value - row.get_target(),
+          prediction.covariance + compute_good_covariance(problem, row)};
+}
 
 double compute_chi_square(const Row& row, const Prediction& prediction) {
   return Likelihood(row, prediction.error + row.value - row.get_target(),

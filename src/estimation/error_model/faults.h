@@ -20,6 +20,12 @@ inline Prediction predict_row(const RowStatistics& statistics, const Matrix2& we
   return {inflation * statistics.residual, inflation * statistics.covariance};
 }
 
+// Approximates exp(exponent) with the same bits on every CPU. The result is between 1e-38 and 1e38.
+double approximate_exponential(double exponent);
+
+// Returns the row's value minus the predicted one, and the covariance of that if the row is good.
+Prediction add_row_error(const Problem& problem, const Row& row, const Prediction& prediction);
+
 // Returns the chi-square of the row's error under the hypothesis that it is good.
 double compute_chi_square(const Row& row, const Prediction& prediction);
 

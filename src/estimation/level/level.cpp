@@ -8,6 +8,15 @@ namespace {
 
 double compute_trace(const Matrix2& matrix) { return sum_entries(matrix.get_diagonal()); }
 
+void record_error(const Problem& problem, const Row& row, const Prediction& prediction, Verdict& verdict) {
+  const auto [error, covariance] = add_row_error(problem, row, prediction);
+  // A tap moves only the first component, so the second is a condition.
+  const double slope = row.kind == RowKind::kDrop ? covariance(0, 1) / covariance(1, 1) : 0;
+  verdict.error = {static_cast<float>(error[0] - (slope * error[1])), static_cast<float>(error[1])};
+  verdict.error_variance =
+      static_cast<float>(row.is_flow() ? compute_trace(covariance) / 2 : covariance(0, 0) - (slope * covariance(0, 1)));
+}
+
 Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& statistics) {
   // A missing observation and the drop of a terminal have nothing to report.
   if (row.kind == RowKind::kDrop ? row.capacity == 0 : row.is_weightless() && !row.is_rejected()) return {};
@@ -31,6 +40,9 @@ Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& s
       .covariance = {static_cast<float>(covariance(0, 0)), static_cast<float>(covariance(0, 1)),
                      static_cast<float>(covariance(1, 1))}};
   if (verdict.is_rejected) verdict.chi_square = static_cast<float>(compute_chi_square(row, prediction));
+  const bool is_complete = row.is_delivered(0) && (row.is_delivered(1) || row.kind == RowKind::kVoltage);
+  if (!row.is_balance() && row.prior_odds > 0 && !row.is_weightless() && is_complete)
+    record_error(problem, row, prediction, verdict);
   for (std::size_t index = 0; index < verdict.scores.size(); ++index) {
     if (row.error_sizes[index] == 0 || !verdict.is_used) continue;
     const Matrix2 shape = get_error_shape(row, index, problem.get_terms(row), problem.values);

@@ -18,9 +18,10 @@ struct ZoneSolution {
   double border_chi_square = 0;
   // The RMS relative change of the border voltages from the zone's linearization point.
   double linearization_distance = 0;
+  std::span<const Row> rows;
 };
 
-// Everything but the suspicion.
+// Everything but the suspicion and the rejected states.
 ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& settings);
 
 // The contradictions of a suspect zone raise a tolerance beyond its starting value only if most feeders are suspect.

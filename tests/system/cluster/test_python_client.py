@@ -87,6 +87,7 @@ def test_results_equal_the_json_responses(cluster, client):
     assert branches.loading[3] == pytest.approx(0.5)
     assert list(client.get_latest_estimate("inputs").tables["readings"].index) == [6, 7, 7, 8, 8, 10, 10]
     assert client.get_latest_estimate("sensors").tables["rejected"].empty
+    assert client.get_latest_estimate("states").tables["rejected_states"].empty
     history = client.get_history(2, estimate.snapshot_id, estimate.snapshot_id)
     assert history.u_pu.to_dict() == {pd.Timestamp(estimate.snapshot_id, unit="ms", tz="UTC"): estimate.buses.u_pu[2]}
 

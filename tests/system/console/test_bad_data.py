@@ -19,17 +19,23 @@ MARKUP_NAME = '<img src="x"> & Søn'
 
 
 class FaultyNetwork(NetworkBuilder):
-    """One island for each of a bad sensor, an unreported open tie, no sensors, and no supply."""
+    """One island for each of a bad sensor and tap, an unreported open tie, no sensors, and no supply."""
 
     def __init__(self):
         super().__init__()
         self.names = {}
-        self.bad_sensor = self.add_voltage_sensor(self.add_island("Biased")[3])
+        biased = self.add_island("Biased")
+        self.bad_sensor = self.add_voltage_sensor(biased[3])
         ring = self.add_island("Ring")
         self.tie = self.add_line(ring[0], ring[-1])
         self.add_island("Unmetered", has_sensors=False)
         isolated = self.add_island("Isolated", has_sensors=False, source_status=0)
         self.names |= {self.tie: "Ring tie", self.bad_sensor: "Meter 17", isolated[0]: MARKUP_NAME}
+        busbar = self.add_node(400)
+        self.transformer = self.add_transformer(biased[6], busbar, rating=630e3)
+        for _ in range(3):
+            self.add_voltage_sensor(busbar)
+        self.names[self.transformer] = "Kiosk 5"
 
     def add_island(self, name, has_sensors=True, source_status=1):
         nodes = [self.add_node() for _ in range(8)]
@@ -45,6 +51,7 @@ class FaultyNetwork(NetworkBuilder):
 
     def write_files(self, network_path, updates_path):
         actual_network = apply_update(self.dataset, {"line": [{"id": self.tie, "from_status": 0, "to_status": 0}]})
+        actual_network = apply_update(actual_network, {"transformer": [{"id": self.transformer, "tap_pos": 1}]})
         readings = PowerFlow(actual_network).simulate_readings(np.random.default_rng(1))
         find_element(readings, self.bad_sensor)["u_measured"] = 23000
         write_dataset(updates_path, [readings], "update")
@@ -80,7 +87,7 @@ def test_suspect_unobservable_and_deenergized_areas_are_marked(console):
         console.search_element(name)
         expect(card.get_by_role("heading")).to_have_text(name)
         expect(card).to_contain_text(status)
-        console.page.get_by_role("img", name="Map of 32 buses").hover()
+        console.page.get_by_role("img", name="Map of 33 buses").hover()
         expect(console.page.get_by_role("tooltip")).to_contain_text(name)
 
 
@@ -106,6 +113,14 @@ def test_bad_sensor_is_excluded_and_restored(console, cluster):
     expect(rejected).to_have_count(1)
     expect(excluded).to_have_count(0)
     wait_until(lambda: count_displayed_changes() == 2, "the header shows the restoration's version")
+
+
+def test_wrong_tap_is_listed(console, cluster):
+    (state,) = cluster.send_request("GET", "/v1/estimates/latest/states").json()["rejected_states"]
+    assert (state["id"], state["attribute"]) == (FaultyNetwork().transformer, "tap_pos")
+    console.open_tab("Sensors")
+    expect(console.get_rows("Wrong taps and shunts", "Kiosk 5")).to_contain_text("1.0 steps above the reported tap")
+    console.save_screenshot("wrong-tap")
 
 
 def test_search_finds_the_names_that_the_console_shows(console, cluster):

@@ -28,7 +28,9 @@ TEST(ShardCodecTest, RestoresEveryMember) {
       .rejected_values = {{3, 1, 0.5, std::nullopt, 9}, {4, 0, 0.25, 0.125, -8}},
       .unchecked_sensors = {1, 2},
       .undetermined_branches = {5},
-      .branch_errors = {{{0.1F, -0.2F}, 0.3F}, {}}};
+      .branch_errors = {{{0.1F, -0.2F}, 0.3F}, {}},
+      .rejected_states = {{-6, estimation::StateAttribute::kTapPosition, -1.1, 7},
+                          {2, estimation::StateAttribute::kStatus, 1, 30}}};
   const FeederResult result{-4, {fresh, {.id = 8}, {.id = 9, .suspicion = {{SuspectReason::kResiduals}}}}};
   EXPECT_EQ(decode_feeder_result(encode_feeder_result(result)), result);
 }

@@ -1,0 +1,69 @@
+#include "estimation/report/rejected_states.h"
+
+#include "estimation/error_model/constants.h"
+
+namespace gridse::estimation {
+namespace {
+
+enum class LevelEvidence : std::uint8_t { kNone, kUnconfirmed, kConfirmed };
+
+// A voltage reading is confirmed if the other rows predict it to within half of `step`. A rejected tap predicts
+// nothing.
+LevelEvidence find_level_evidence(const FeederTree& tree, std::span<const ZoneSolution> zones, Index section,
+                                  double step) {
+  LevelEvidence evidence = LevelEvidence::kNone;
+  for (const ZoneSolution& zone : zones) {
+    for (std::size_t row = 0; row < zone.rows.size() && zone.rows[row].kind == RowKind::kVoltage; ++row) {
+      const Verdict& verdict = zone.verdicts[row];
+      const Index vertex = tree.bus_vertices[zone.zone][zone.circuit->rows[row].bus];
+      if (!verdict.is_used || tree.vertices[vertex].section != section) continue;
+      if (verdict.error_variance - zone.rows[row].variance[0] < square(step / 2)) return LevelEvidence::kConfirmed;
+      evidence = LevelEvidence::kUnconfirmed;
+    }
+  }
+  return evidence;
+}
+
+std::optional<RejectedState> judge_tap(const FeederTree& tree, std::span<const ZoneSolution> zones,
+                                       const ZoneSolution& zone, const RowSource& source, const Verdict& verdict) {
+  const grid::PlanBranch& branch = zone.plan->branches[source.branch];
+  const double error = verdict.error[0];
+  const Complex voltage = zone.variables[zone.circuit->bus_variables[source.bus]].value;
+  const double step_count = error / (branch.tap_step * compute_squared_magnitude(voltage));
+  const double sigma_count = std::abs(error) / std::sqrt(verdict.error_variance);
+  if (!std::isfinite(step_count + sigma_count) || std::abs(step_count) < 0.5 || sigma_count < kVisibleSigmaCount)
+    return std::nullopt;
+  const auto find_evidence = [&](const grid::BranchEnd& end) {
+    return find_level_evidence(tree, zones, tree.vertices[tree.bus_vertices[zone.zone][*end.bus]].section, error);
+  };
+  const auto [weaker, stronger] = std::minmax({find_evidence(branch.ends[0]), find_evidence(branch.ends[1])});
+  if (weaker == LevelEvidence::kUnconfirmed || stronger != LevelEvidence::kConfirmed) return std::nullopt;
+  return RejectedState{branch.id, StateAttribute::kTapPosition, step_count, sigma_count};
+}
+
+// While another shunt could be the faulty one, its variance keeps the chi-square low.
+std::optional<RejectedState> judge_shunt(const ZoneSolution& zone, const RowSource& source, const Verdict& verdict) {
+  if (!std::isfinite(verdict.chi_square) || verdict.chi_square < kSuspectChiSquare) return std::nullopt;
+  const Id id = zone.circuit->variables[zone.circuit->terms[source.first_term].variable].id;
+  const bool is_connected = std::ranges::find(zone.plan->appliances, id, &grid::PlanAppliance::id)->is_connected;
+  return RejectedState{id, StateAttribute::kStatus, is_connected ? -1.0 : 1.0, std::sqrt(verdict.chi_square)};
+}
+
+}  // namespace
+
+std::vector<RejectedState> find_rejected_states(const FeederTree& tree, std::span<const ZoneSolution> zones,
+                                                const ZoneSolution& zone) {
+  std::vector<RejectedState> states;
+  for (std::size_t index = 0; const Verdict& verdict : zone.verdicts) {
+    const RowSource& source = zone.circuit->rows[index++];
+    // Of the two zones that hold a transformer, the owner of its to end reports it.
+    if (!verdict.is_rejected || source.bus >= zone.plan->owned_bus_count) continue;
+    std::optional<RejectedState> state;
+    if (source.kind == RowKind::kDrop) state = judge_tap(tree, zones, zone, source, verdict);
+    if (source.appliance_kind == grid::ApplianceKind::kShunt) state = judge_shunt(zone, source, verdict);
+    if (state) states.push_back(*state);
+  }
+  return states;
+}
+
+}  // namespace gridse::estimation
