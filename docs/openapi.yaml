@@ -202,6 +202,25 @@ paths:
                   mismatched_feeder_ids: &ids {$ref: "#/components/schemas/Ids"}
         default: *problem
 
+  /v1/estimates/{snapshot_id}/weights:
+    get:
+      operationId: getWeights
+      summary: Recompute an estimate and list the mean and covariance of each of its rows
+      security: *operator
+      parameters:
+        - *snapshot
+        - *area
+        - *feeder
+      responses:
+        "200":
+          description: Columns of equal length. A null variance is infinite
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: {type: array, items: {type: [number, "null"]}}
+        default: *problem
+
   /v1/events:
     get:
       operationId: subscribeToEvents

@@ -15,6 +15,8 @@ void configure_estimate(CLI::App& command) {
       "--keep-bad-data", [options] { options->solver.estimator.reject_bad_data = false; }, "Reject no reading");
   command.add_flag("--keep-unlisted-values", options->keep_unlisted_values,
                    "Reuse the network file's readings where a snapshot gives none");
+  command.add_flag("--weights", options->solver.estimator.report_weights,
+                   "List the mean and covariance with which each row entered the estimate");
   command
       .add_option("--stale-feeder", options->solver.estimator.stale_feeder_ids,
                   "Leave out this feeder, as if it had missed the deadline")

@@ -74,7 +74,7 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
     const std::vector<ZoneEstimate> zones = estimate.list_zones();
     sink(scenario_index == 0 ? "\n" : ",\n");
     scenario_writer.write_scenario(zones, sink);
-    write_snapshot_report(zones, estimate.tolerances, reports);
+    write_snapshot_report(estimate, options.solver.estimator, reports);
   }
   sink(is_batch ? "],\n" : ",\n");
   sink(fmt::format(R"("gridse":{{"setup_ms":{},"solve_ms":[{}],"snapshots":[)", setup_ms, fmt::join(solve_ms, ",")));

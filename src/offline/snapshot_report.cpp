@@ -5,6 +5,7 @@
 #include "grid/json/tolerances.h"
 #include "results/residuals.h"
 #include "results/status_names.h"
+#include "results/weight_table.h"
 
 namespace gridse::offline {
 namespace {
@@ -80,11 +81,12 @@ std::vector<Id> list_unchecked_sensors(std::span<const ZoneEstimate> zones) {
 
 }  // namespace
 
-void write_snapshot_report(std::span<const ZoneEstimate> zones, const std::optional<grid::Tolerances>& tolerances,
+void write_snapshot_report(const SnapshotEstimate& estimate, const estimation::EstimatorOptions& options,
                            JsonWriter& writer) {
+  const std::vector<ZoneEstimate> zones = estimate.list_zones();
   writer.begin_object();
   writer.write_key("tolerances");
-  tolerances ? grid::write_tolerances(tolerances->values, writer) : writer.write_value(std::nullopt);
+  estimate.tolerances ? grid::write_tolerances(estimate.tolerances->values, writer) : writer.write_value(std::nullopt);
   writer.write_key("zones");
   writer.begin_array();
   for (const ZoneEstimate& zone : zones) {
@@ -100,6 +102,11 @@ void write_snapshot_report(std::span<const ZoneEstimate> zones, const std::optio
   write_rejected_states(zones, writer);
   writer.begin_line();
   writer.write_member("unchecked_sensors", list_unchecked_sensors(zones));
+  if (options.report_weights) {
+    writer.begin_line();
+    writer.write_key("weights");
+    results::write_weight_table(estimate.results, writer);
+  }
   writer.end_object();
 }
 

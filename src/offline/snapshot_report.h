@@ -5,8 +5,8 @@
 
 namespace gridse::offline {
 
-// Writes one entry of the output's `gridse.snapshots`: the zones, the rejections and the unchecked sensors.
-void write_snapshot_report(std::span<const ZoneEstimate> zones, const std::optional<grid::Tolerances>& tolerances,
+// Writes one entry of the output's `gridse.snapshots`. `options` are those that produced `estimate`.
+void write_snapshot_report(const SnapshotEstimate& estimate, const estimation::EstimatorOptions& options,
                            JsonWriter& writer);
 
 }  // namespace gridse::offline

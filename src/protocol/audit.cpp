@@ -12,6 +12,7 @@
 #include "protocol/timeouts.h"
 #include "protocol/tolerance_record.h"
 #include "results/shard_codec.h"
+#include "results/weight_table.h"
 
 namespace gridse::protocol {
 namespace {
@@ -19,6 +20,7 @@ namespace {
 // The vectors have one entry per feeder with a shard.
 struct StoredEstimate {
   std::vector<FeederManifest> feeders;
+  std::vector<bool> is_reported;
   // By member.
   std::vector<std::vector<std::string>> plans;
   std::vector<Shard> shards;
@@ -33,31 +35,58 @@ std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::Group
   return estimator.estimate_zones(readings, decode_tolerances(inputs.tolerances()), stale_zone_ids);
 }
 
-AuditReport recompute_estimate(const StoredEstimate& stored) {
-  AuditReport report{.feeder_count = stored.feeders.size()};
+// Returns the results of the reported feeders, or std::nullopt for an estimate of release 0.1.0.
+std::optional<std::vector<estimation::FeederResult>> recompute_results(const StoredEstimate& stored,
+                                                                       const estimation::EstimatorOptions& options) {
   std::deque<estimation::GroupEstimator> estimators;
   std::vector<std::shared_ptr<const estimation::GroupPass>> passes;
   std::vector<const estimation::BorderFactor*> factors;
-  for (std::size_t index = 0; index < report.feeder_count; ++index) {
+  for (std::size_t index = 0; index < stored.feeders.size(); ++index) {
     std::vector<std::shared_ptr<const estimation::GroupEstimator>> members;
     for (const std::string& plan : stored.plans[index]) {
-      members.push_back(
-          std::make_shared<estimation::GroupEstimator>(std::make_shared<grid::FeederPlan>(decode_member_plan(plan))));
+      members.push_back(std::make_shared<estimation::GroupEstimator>(
+          std::make_shared<grid::FeederPlan>(decode_member_plan(plan)), options));
     }
     estimators.emplace_back(members);
     const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
     if (!inputs.has_tolerances()) {
-      return {.is_reproducible = false};
-    }
-    for (const Slice& slice : inputs.slices()) {
-      report.reading_count += slice.reading_count();
+      return std::nullopt;
     }
     passes.push_back(repeat_pass(estimators.back(), stored.feeders[index], inputs));
     factors.push_back(&estimation::get_border_factor(*passes.back()));
   }
   const std::vector<estimation::Correction> corrections = estimation::solve_substation(factors);
+  std::vector<estimation::FeederResult> feeder_results;
+  for (std::size_t index = 0; index < stored.feeders.size(); ++index) {
+    if (stored.is_reported[index]) {
+      feeder_results.push_back(estimators[index].apply_correction(*passes[index], corrections[index]));
+    }
+  }
+  return feeder_results;
+}
+
+AuditReport list_weights(const StoredEstimate& stored) {
+  const auto feeder_results = recompute_results(stored, {.report_weights = true});
+  if (!feeder_results) {
+    return {.is_reproducible = false};
+  }
+  JsonWriter writer;
+  results::write_weight_table(*feeder_results, writer);
+  return {.weight_table = std::make_shared<const std::string>(writer.take_text())};
+}
+
+AuditReport compare_results(const StoredEstimate& stored) {
+  const auto feeder_results = recompute_results(stored, {});
+  if (!feeder_results) {
+    return {.is_reproducible = false};
+  }
+  AuditReport report{.feeder_count = stored.feeders.size()};
   for (std::size_t index = 0; index < report.feeder_count; ++index) {
-    const estimation::FeederResult result = estimators[index].apply_correction(*passes[index], corrections[index]);
+    const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
+    for (const Slice& slice : inputs.slices()) {
+      report.reading_count += slice.reading_count();
+    }
+    const estimation::FeederResult& result = (*feeder_results)[index];
     if (results::encode_feeder_result(result) != stored.shards[index].result()) {
       report.mismatched_feeder_ids.push_back(result.id);
     }
@@ -65,11 +94,20 @@ AuditReport recompute_estimate(const StoredEstimate& stored) {
   return report;
 }
 
+bool is_selected(const std::set<Id>& selected_ids, Id id) { return selected_ids.empty() || selected_ids.contains(id); }
+
 // Follows the references from the publication to the inputs. Each pending read keeps the object alive.
 class Audit : public std::enable_shared_from_this<Audit> {
  public:
-  Audit(Environment& environment, BlobClient& blobs, std::function<void(const std::optional<AuditReport>&)> callback)
-      : environment_(environment), blobs_(blobs), callback_(std::move(callback)) {}
+  using Computation = AuditReport (*)(const StoredEstimate&);
+
+  Audit(Environment& environment, BlobClient& blobs, RecomputationScope scope, Computation compute_report,
+        AuditCallback callback)
+      : environment_(environment),
+        blobs_(blobs),
+        scope_(std::move(scope)),
+        compute_report_(compute_report),
+        callback_(std::move(callback)) {}
 
   void read_manifest(const Publication& publication) {
     read_blobs({publication.manifest(), publication.layout()}, &Audit::read_areas);
@@ -81,7 +119,9 @@ class Audit : public std::enable_shared_from_this<Audit> {
     const auto index = decode_record<LayoutIndex>(manifest_and_index.back());
     std::vector<BlobReference> references;
     for (int area = 0; area < index.areas_size(); ++area) {
-      references.insert(references.end(), {manifest.areas(area).manifest(), index.areas(area).layout()});
+      if (is_selected(scope_.area_ids, area)) {
+        references.insert(references.end(), {manifest.areas(area).manifest(), index.areas(area).layout()});
+      }
     }
     read_blobs(std::move(references), &Audit::read_plans);
   }
@@ -100,6 +140,9 @@ class Audit : public std::enable_shared_from_this<Audit> {
     std::vector<BlobReference> references;
     for (const auto& [feeder_id, feeder] : feeders) {
       stored_.feeders.push_back(feeder.first);
+      stored_.is_reported.push_back(std::ranges::any_of(feeder.second.members(), [this](const auto& member) {
+        return is_selected(scope_.feeder_ids, member.feeder_id());
+      }));
       stored_.plans.emplace_back(feeder.second.members_size());
       std::ranges::transform(feeder.second.members(), std::back_inserter(references), &FeederContents::Member::plan);
     }
@@ -123,7 +166,9 @@ class Audit : public std::enable_shared_from_this<Audit> {
 
   void start_computation(std::vector<std::string> inputs) {
     stored_.inputs = std::move(inputs);
-    run_task(environment_, [stored = std::move(stored_)] { return recompute_estimate(stored); }, callback_);
+    run_task(
+        environment_,
+        [compute_report = compute_report_, stored = std::move(stored_)] { return compute_report(stored); }, callback_);
   }
 
   void read_blobs(std::vector<BlobReference> references, void (Audit::*next_step)(std::vector<std::string>)) {
@@ -143,15 +188,24 @@ class Audit : public std::enable_shared_from_this<Audit> {
 
   Environment& environment_;
   BlobClient& blobs_;
-  std::function<void(const std::optional<AuditReport>&)> callback_;
+  RecomputationScope scope_;
+  Computation compute_report_;
+  AuditCallback callback_;
   StoredEstimate stored_;
 };
 
 }  // namespace
 
 void audit_estimate(Environment& environment, BlobClient& blobs, const Publication& publication,
-                    std::function<void(const std::optional<AuditReport>&)> callback) {
-  std::make_shared<Audit>(environment, blobs, std::move(callback))->read_manifest(publication);
+                    AuditCallback callback) {
+  std::make_shared<Audit>(environment, blobs, RecomputationScope{}, compare_results, std::move(callback))
+      ->read_manifest(publication);
+}
+
+void recompute_weights(Environment& environment, BlobClient& blobs, const Publication& publication,
+                       RecomputationScope scope, AuditCallback callback) {
+  std::make_shared<Audit>(environment, blobs, std::move(scope), list_weights, std::move(callback))
+      ->read_manifest(publication);
 }
 
 }  // namespace gridse::protocol

@@ -82,35 +82,64 @@ Future<net::HttpResponse> get_snapshot_range(Services& services, const Request& 
       .then(describe_range);
 }
 
-net::HttpResponse make_audit_response(protocol::SnapshotId snapshot_id,
-                                      const std::optional<protocol::AuditReport>& report) {
-  if (!report) {
-    throw protocol::UnavailableError(fmt::format("the stores did not return every blob of snapshot {}", snapshot_id));
-  }
-  if (!report->is_reproducible) {
-    throw HttpError(
-        409, fmt::format("snapshot {} was estimated by release 0.1.0, whose estimator this release does not include",
-                         snapshot_id));
-  }
-  return make_json_response({{"snapshot_id", snapshot_id},
-                             {"confirmed", report->mismatched_feeder_ids.empty()},
-                             {"feeder_count", report->feeder_count},
-                             {"reading_count", report->reading_count},
-                             {"mismatched_feeder_ids", report->mismatched_feeder_ids}});
-}
+using StartRecomputation = std::function<void(const protocol::Publication&, protocol::AuditCallback)>;
+using MakeResponse = net::HttpResponse (*)(protocol::SnapshotId, const protocol::AuditReport&);
 
-Future<net::HttpResponse> get_audit(Services& services, const Request& request) {
-  return read_outcome(services, request).then([&reader = services.reader](const Outcome& outcome) {
+Future<net::HttpResponse> respond_with_recomputation(Services& services, const Request& request,
+                                                     const StartRecomputation& start_recomputation,
+                                                     MakeResponse make_response) {
+  return read_outcome(services, request).then([start_recomputation, make_response](const Outcome& outcome) {
     if (const auto* skip = std::get_if<Json>(&outcome)) {
       throw HttpError(409,
                       fmt::format("snapshot {} was skipped, so it has no estimate", skip->at("snapshot_id").dump()));
     }
     const auto& publication = std::get<protocol::Publication>(outcome);
-    const Future<std::optional<protocol::AuditReport>> audited;
-    protocol::audit_estimate(reader.environment, reader.blobs, publication,
-                             [audited](const auto& report) { audited.set_result(report); });
-    return audited.then(std::bind_front(make_audit_response, publication.snapshot_id()));
+    const Future<std::optional<protocol::AuditReport>> recomputed;
+    start_recomputation(publication, [recomputed](const auto& report) { recomputed.set_result(report); });
+    return recomputed.then(
+        [make_response, snapshot_id = publication.snapshot_id()](const std::optional<protocol::AuditReport>& report) {
+          if (!report) {
+            throw protocol::UnavailableError(
+                fmt::format("the stores did not return every blob of snapshot {}", snapshot_id));
+          }
+          if (!report->is_reproducible) {
+            throw HttpError(
+                409,
+                fmt::format("snapshot {} was estimated by release 0.1.0, whose estimator this release does not include",
+                            snapshot_id));
+          }
+          return make_response(snapshot_id, *report);
+        });
   });
+}
+
+net::HttpResponse make_audit_response(protocol::SnapshotId snapshot_id, const protocol::AuditReport& report) {
+  return make_json_response({{"snapshot_id", snapshot_id},
+                             {"confirmed", report.mismatched_feeder_ids.empty()},
+                             {"feeder_count", report.feeder_count},
+                             {"reading_count", report.reading_count},
+                             {"mismatched_feeder_ids", report.mismatched_feeder_ids}});
+}
+
+Future<net::HttpResponse> get_audit(Services& services, const Request& request) {
+  const auto start_audit = [&reader = services.reader](const protocol::Publication& publication,
+                                                       protocol::AuditCallback callback) {
+    protocol::audit_estimate(reader.environment, reader.blobs, publication, std::move(callback));
+  };
+  return respond_with_recomputation(services, request, start_audit, make_audit_response);
+}
+
+net::HttpResponse make_weights_response(protocol::SnapshotId /*snapshot_id*/, const protocol::AuditReport& report) {
+  return {200, make_headers(kJsonMediaType), report.weight_table};
+}
+
+Future<net::HttpResponse> get_weights(Services& services, const Request& request) {
+  const protocol::RecomputationScope scope{request.get_ids("area"), request.get_ids("feeder")};
+  const auto start_listing = [&reader = services.reader, scope](const protocol::Publication& publication,
+                                                                protocol::AuditCallback callback) {
+    protocol::recompute_weights(reader.environment, reader.blobs, publication, scope, std::move(callback));
+  };
+  return respond_with_recomputation(services, request, start_listing, make_weights_response);
 }
 
 }  // namespace
@@ -135,6 +164,11 @@ void add_estimate_routes(Router& router, Services& services) {
   add_view(path + "/inputs", {"inputs", make_input_tables, &protocol::EstimateLoader::add_inputs});
   router.add_route(
       {"GET", path + "/audit", AccessRole::kOperator, {}, limit_concurrency(1, bind_services(get_audit, services))});
+  router.add_route({"GET",
+                    path + "/weights",
+                    AccessRole::kOperator,
+                    {"area", "feeder"},
+                    limit_concurrency(1, bind_services(get_weights, services))});
   router.add_route(
       {"GET", path + "/zones/{zone_id}", AccessRole::kViewer, {"table", "wait_ms"}, bind_services(get_zone, services)});
 }

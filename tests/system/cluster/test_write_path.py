@@ -40,6 +40,18 @@ def test_switch_sent_with_every_snapshot_costs_none_and_passes_the_audit(cluster
     assert "undecided" in result.stderr
 
 
+def test_filters_select_part_of_the_weights(cluster):
+    cluster.publish_snapshots(2)
+    estimate = read_latest(cluster)
+
+    def read_rows(query):
+        columns = cluster.send_request("GET", f"/v1/estimates/{estimate['snapshot_id']}/weights{query}").json()
+        return set(zip(*columns.values(), strict=True))
+
+    assert set() < read_rows(f"?feeder={estimate['zones'][0]['feeder_id']}") < read_rows("") == read_rows("?area=0")
+    assert read_rows("?area=99") == read_rows("?feeder=-1") == set()
+
+
 def test_snapshots_are_skipped_while_no_worker_runs_and_leave_no_backlog(cluster):
     with cluster.start_replay():
         cluster.wait_for_first_estimate()
