@@ -7,7 +7,7 @@ import numpy as np
 from harness import Metric, Options, create_preset_parser, generate_case, map_seeds, report_and_exit, report_failure
 
 from gridse_check.case import GeneratedSnapshot
-from gridse_check.comparison import EXACT_MODEL_LIMITS
+from gridse_check.comparison import ONE_PASS_LIMITS
 from gridse_check.estimate import Estimate
 from gridse_check.reference.arrays import IntArray
 from gridse_check.reference.rows import Origin
@@ -32,8 +32,8 @@ class Disagreements:
             np.array([magnitudes - abs(truth), np.angle(np.exp(1j * angles) * truth.conj())])
             for magnitudes, angles in (published[2:4], (abs(reference.voltages), np.angle(reference.voltages)))
         )
-        self._sigma_ratios = published.sigmas / comparison.sigmas
-        limits = EXACT_MODEL_LIMITS.voltage_pu + options.voltage_sigmas * reference.sampled_sigmas
+        self._sigma_ratios = comparison.sigma_ratios
+        limits = ONE_PASS_LIMITS.voltage_pu + options.voltage_sigmas * reference.polar_sigmas
         self._margins = np.nan_to_num(
             [
                 *(abs(self._errors - self._reference_errors) / limits),
@@ -55,7 +55,7 @@ class Disagreements:
                 f"{self._margins[index, worst]:.1f} times the limit at bus {self._published.ids[worst]} "
                 f"(zone {self._zones[worst]['id']}, {self._published.statuses[worst]}, "
                 f"reference {self._reference.rank_statuses[worst]} with sigma "
-                f"{self._reference.sampled_sigmas[row, worst]:.1e}, sigma ratio {self._sigma_ratios[worst]:.2f})"
+                f"{self._reference.polar_sigmas[row, worst]:.1e}, sigma ratio {self._sigma_ratios[worst]:.2f})"
             )
 
     def _describe_sensor(self, sensor_id: int) -> str:
@@ -82,7 +82,7 @@ class Disagreements:
             )
             if chi_square > MIN_PRINTED_CHI_SQUARE:
                 yield (
-                    f"zone {zone_by_bus[row.bus]}: kept {self._describe_sensor(sensor_id)}, {row.quantity.name.lower()}, "
+                    f"zone {zone_by_bus[row.bus]}: kept {self._describe_sensor(sensor_id)}, {row.quantity.name}, "
                     f"sigma {row.variance**0.5:.1e}, residual {residuals[rows]}, "
                     f"leave-one-out residual {predicted_residuals} with chi-square {chi_square:.1f}"
                 )

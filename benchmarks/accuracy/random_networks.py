@@ -17,7 +17,7 @@ from harness import (
     sum_counters,
 )
 
-from gridse_check.comparison import CONVERGED_LIMITS, EXACT_MODEL_LIMITS, INEXACT_MODEL_LIMITS, Limits
+from gridse_check.comparison import CONVERGED_LIMITS, ONE_PASS_LIMITS, Limits
 from gridse_check.random_network import generate_random_network
 from gridse_check.reference.dataset import Dataset
 from gridse_check.reference.error_model import NO_FAULTS, STARTING_TOLERANCES, Tolerances
@@ -25,7 +25,7 @@ from gridse_check.reference.estimator import compute_reference_estimate
 from gridse_check.reference.solver import ConvergenceError
 from gridse_check.simulation import PowerFlow
 
-ONE_PASS_LIMITS = EXACT_MODEL_LIMITS._replace(small_sigma=EXACT_MODEL_LIMITS.sigma)
+LIMITS = ONE_PASS_LIMITS._replace(small_sigma=ONE_PASS_LIMITS.sigma)
 CRITERIA = "status", "magnitude", "angle", "relative sigma", "outlier"
 # One linearization leaves an error of (2 sigma)^2 / 2, which equals the limit of one pass at this sigma.
 WELL_DETERMINED_SIGMA = 0.01
@@ -40,12 +40,12 @@ class Mode(NamedTuple):
 
 
 MODES = (
-    Mode("exact-model", (), ONE_PASS_LIMITS),
-    Mode("exact-model-converged", ("--converge",), ONE_PASS_LIMITS),
-    Mode("starting-tolerances", (), INEXACT_MODEL_LIMITS, STARTING_TOLERANCES, zone_sizes=(25, 60, 1000)),
+    Mode("exact-model", (), LIMITS),
+    Mode("exact-model-converged", ("--converge",), LIMITS),
+    Mode("starting-tolerances", ("--weights",), LIMITS, STARTING_TOLERANCES, zone_sizes=(25, 60, 1000)),
 )
 PLAIN_WLS_MODES = (
-    Mode("plain-wls", ("--keep-bad-data",), ONE_PASS_LIMITS),
+    Mode("plain-wls", ("--keep-bad-data",), LIMITS),
     Mode("plain-wls-converged", ("--keep-bad-data", "--converge"), CONVERGED_LIMITS),
 )
 
@@ -55,7 +55,7 @@ def is_well_determined(network: Dataset) -> bool:
         reference = compute_reference_estimate(network)
     except ConvergenceError:
         return False
-    return bool(reference.sampled_sigmas[:, reference.voltages != 0].max() <= WELL_DETERMINED_SIGMA)
+    return bool(reference.polar_sigmas[:, reference.voltages != 0].max() <= WELL_DETERMINED_SIGMA)
 
 
 def check_network(options: Options, seed: int) -> Counter[str]:
@@ -67,7 +67,7 @@ def check_network(options: Options, seed: int) -> Counter[str]:
         for mode, zone_size in ((item, size) for item in modes for size in item.zone_sizes):
             case.tolerances = mode.tolerances._asdict()
             estimate = case.estimate_network(network, f"--zone-size={zone_size}", *mode.arguments)
-            violations = estimate.compare_with_reference(network).find_disagreements(mode.limits)
+            violations = estimate.find_disagreements(network, mode.limits)
             if (max_error := estimate.compute_normalized_errors(true_magnitudes).max(initial=0)) > OUTLIER_THRESHOLD:
                 violations["outlier"] = f"a magnitude is {max_error:.3g} sigma from the truth"
             counts[mode.name] = 1

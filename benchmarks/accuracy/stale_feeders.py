@@ -20,7 +20,7 @@ def measure_sigma_errors(meshing: str, options: Options, seed: int) -> list[floa
         for count in range(len(arguments)):
             for subset in itertools.combinations(arguments, count):
                 comparison = case.estimate_network(snapshot.dataset, *subset).compare_with_reference(snapshot.dataset)
-                errors.append(float(np.nan_to_num(abs(comparison.published.sigmas / comparison.sigmas - 1)).max()))
+                errors.append(float(np.nan_to_num(abs(comparison.sigma_ratios - 1)).max()))
                 if errors[-1] > MAX_RELATIVE_ERROR:
                     name = f"{meshing}-seed-{seed}-subset-{len(errors)}"
                     report_failure(options, case, name, f"a sigma differs by {errors[-1]:.0%}")

@@ -5,12 +5,12 @@ import pytest
 
 from gridse_check.comparison import (
     CONVERGED_LIMITS,
-    EXACT_MODEL_LIMITS,
-    INEXACT_MODEL_LIMITS,
+    ONE_PASS_LIMITS,
     Comparison,
     PublishedNodes,
 )
-from gridse_check.reference.error_model import PLAIN_WLS, ErrorModel, Tolerances
+from gridse_check.planted_errors import PLANTED_ERRORS, scale_variances
+from gridse_check.reference.error_model import PLAIN_WLS
 from gridse_check.reference.estimator import compute_reference_estimate
 from small_networks import Feeder, MeteredFeeder
 
@@ -32,12 +32,10 @@ def test_wrong_status_is_reported(status):
 
     comparison.published.statuses[5] = status
 
-    assert comparison.find_disagreements(EXACT_MODEL_LIMITS).keys() == {"status"}
+    assert comparison.find_disagreements(ONE_PASS_LIMITS).keys() == {"status"}
 
 
-@pytest.mark.parametrize(
-    ("limits", "error"), [(INEXACT_MODEL_LIMITS, 2e-3), (EXACT_MODEL_LIMITS, 5e-4), (CONVERGED_LIMITS, 2e-5)]
-)
+@pytest.mark.parametrize(("limits", "error"), [(ONE_PASS_LIMITS, 5e-4), (CONVERGED_LIMITS, 2e-5)])
 @pytest.mark.parametrize(
     ("column", "expected"), [("magnitudes", "magnitude"), ("angles", "angle"), ("sigmas", "relative sigma")]
 )
@@ -49,26 +47,55 @@ def test_wrong_value_is_reported(limits, error, column, expected):
     assert comparison.find_disagreements(limits).keys() == {expected}
 
 
-def test_wrong_sigma_is_found_in_a_network_too_large_to_solve_for_each(monkeypatch):
-    monkeypatch.setattr("gridse_check.comparison.MAX_EXACT_SIGMA_COUNT", 2)
-    comparison = create_correct_comparison(MeteredFeeder().simulate_network())
+@pytest.fixture
+def field_network(case):
+    """A snapshot with rejected sensors and a silent feeder, for which `case` has the learned tolerances."""
+    case.generate_files("--scale=0.05", "--seed=1", "--snapshots=1", "--conditions=field")
+    (snapshot,), (estimate,) = case.iterate_generated_snapshots(), case.estimate_files()
+    assert estimate.rejected_sensor_ids and "inferred" in estimate.statuses
+    case.tolerances = estimate.report["tolerances"]
+    return snapshot.dataset
 
-    comparison.published.sigmas[5] *= 2
 
-    assert comparison.find_disagreements(EXACT_MODEL_LIMITS).keys() == {"relative sigma"}
+def test_estimate_under_field_conditions_is_accepted(case, field_network):
+    assert case.estimate_network(field_network, "--weights").find_disagreements(field_network) == {}
 
 
-@pytest.mark.parametrize(("factor", "expected"), [(1, set()), (1.05, {"relative sigma"}), (0.9, {"relative sigma"})])
-def test_doubted_tap_explains_only_its_own_effect_on_the_sigmas(case, factor, expected):
-    case.generate_files("--scale=0.02", "--snapshots=1")
-    comparison = create_correct_comparison(case.read_network(), ErrorModel(Tolerances(tap_fault=1e-5)))
-    sigmas, fault_variances = comparison.published.sigmas, comparison.reference.solution.fault_variances.copy()
-    fault_variances[-1] = 1
+@pytest.mark.parametrize("plant_error", PLANTED_ERRORS)
+def test_planted_error_is_reported_under_field_conditions(case, field_network, plant_error):
+    estimate = plant_error(case, field_network, case.estimate_network(field_network, "--weights"))
 
-    sigmas[:] = factor * comparison.reference.compute_sigmas(np.arange(len(sigmas)), fault_variances)
+    assert PLANTED_ERRORS[plant_error] in estimate.find_disagreements(field_network)
 
-    assert (sigmas / comparison.reference.sigmas).max() > 1.5
-    assert comparison.find_disagreements(EXACT_MODEL_LIMITS).keys() == expected
+
+@pytest.mark.parametrize(
+    ("component", "factor", "expected"),
+    [
+        ("sym_voltage_sensor", 0.9, "listed variance"),
+        ("sym_power_sensor", 0.9, "listed variance"),
+        ("sym_voltage_sensor", 1.1, "doubted reading"),
+        ("sym_power_sensor", 1.1, "doubted reading"),
+        ("line", 0.5, "listed branch"),
+        ("line", 2, "listed branch"),
+    ],
+)
+def test_unjustified_weights_are_reported(case, field_network, component, factor, expected):
+    estimate = case.estimate_network(field_network, "--weights")
+
+    estimate = scale_variances(estimate, {element["id"] for element in field_network[component]}, factor)
+
+    assert expected in estimate.find_disagreements(field_network)
+
+
+def test_gross_error_that_keeps_its_weight_is_reported(case):
+    network = MeteredFeeder().simulate_network()
+    estimate = case.estimate_network(network, "--weights")
+    sensor, weights = network["sym_voltage_sensor"][-1], estimate.report["weights"]
+
+    sensor["u_measured"] *= 1.1
+    weights["mean_0"][weights["id"].index(sensor["id"])] *= 1.1
+
+    assert "kept reading" in estimate.find_disagreements(network)
 
 
 def list_accepted_statuses(feeder):

@@ -4,7 +4,8 @@ import copy
 
 import numpy as np
 import pytest
-from scipy import linalg
+from scipy import linalg, sparse
+from scipy.sparse.linalg import splu
 
 from gridse_check.estimate import get_node_voltages
 from gridse_check.random_network import generate_random_network
@@ -14,6 +15,7 @@ from gridse_check.reference.estimator import compute_reference_estimate
 from gridse_check.reference.network import Network
 from gridse_check.reference.null_space import find_determined_voltages
 from gridse_check.reference.problem import Problem
+from gridse_check.reference.selected_inverse import compute_inverse_entries
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder
 
@@ -83,10 +85,25 @@ def test_standard_deviations_match_the_errors_on_grids_drawn_from_the_model(impe
         truth = PowerFlow(grid)
         dataset = apply_update(feeder.dataset, truth.simulate_readings(rng))
         reference = compute_reference_estimate(dataset, ErrorModel(Tolerances(impedance=impedance)))
-        errors.append(abs(reference.voltages) - abs(truth.node_voltages))
+        angles = np.angle(reference.voltages / truth.node_voltages)
+        errors.append([abs(reference.voltages) - abs(truth.node_voltages), angles - angles[0]])
 
-    np.testing.assert_allclose(np.sqrt(np.mean(np.square(errors), axis=0)), reference.sigmas, rtol=0.15)
-    np.testing.assert_allclose(reference.sampled_sigmas[0], reference.sigmas, rtol=0.3)
+    np.testing.assert_allclose(
+        np.sqrt(np.mean(np.square(errors), axis=0)), reference.polar_sigmas, rtol=0.15, atol=1e-9
+    )
+
+
+@pytest.mark.parametrize("size", [1, 48, 49, 500])
+def test_selected_inverse_matches_the_dense_inverse(size):
+    rng = np.random.default_rng(size)
+    matrix = rng.standard_normal((size, size)) * (rng.random((size, size)) < 2 / size) + 3 * rng.permutation(
+        np.eye(size)
+    )
+    rows, columns = np.hstack([np.nonzero(matrix.T), rng.integers(size, size=(2, 20))])
+
+    entries = compute_inverse_entries(splu(sparse.csc_array(matrix)), rows, columns)
+
+    np.testing.assert_allclose(entries, np.linalg.inv(matrix)[rows, columns], atol=1e-10)
 
 
 def test_unmetered_load_is_inferred_from_its_prior_and_unobservable_in_plain_wls():

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from scipy import linalg
 
-from gridse_check.comparison import select_limits
+from gridse_check.comparison import ONE_PASS_LIMITS
 from gridse_check.reference.error_model import NO_FAULTS, STARTING_TOLERANCES
 
 MAX_RELATIVE_ERROR = 0.1
@@ -30,11 +30,14 @@ def assert_matches_dense_solve(case, network, stale_feeder_ids):
     """Returns the number of published sigmas."""
     options = [f"--stale-feeder={feeder_id}" for feeder_id in stale_feeder_ids]
     comparison = case.estimate_network(network, *options).compare_with_reference(network)
-    assert comparison.find_disagreements(select_limits(comparison.reference.model.tolerances)) == {}, options
+    if case.tolerances["impedance"]:
+        assert case.estimate_network(network, "--weights", *options).find_disagreements(network) == {}, options
+    else:
+        assert comparison.find_disagreements(ONE_PASS_LIMITS) == {}, options
     nodes = np.flatnonzero(comparison.published.sigmas > 0)
     if len(nodes):
         expected = compute_dense_sigmas(comparison.reference)[nodes]
-        np.testing.assert_allclose(comparison.sigmas[nodes], expected, rtol=1e-6)
+        np.testing.assert_allclose(comparison.reference.sigmas[nodes], expected, rtol=1e-6)
         np.testing.assert_allclose(
             comparison.published.sigmas[nodes], expected, MAX_RELATIVE_ERROR, err_msg=str(options)
         )

@@ -5,13 +5,15 @@ from functools import cached_property
 
 import numpy as np
 
-from gridse_check.comparison import Comparison, PublishedNodes
+from gridse_check.comparison import ONE_PASS_LIMITS, Comparison, Limits, PublishedNodes, describe_violations
 from gridse_check.reference.arrays import BoolArray, ComplexArray, FloatArray, StringArray
 from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements, remove_elements
 from gridse_check.reference.error_model import ErrorModel, Tolerances
 from gridse_check.reference.estimator import compute_reference_estimate
 from gridse_check.reference.observability import BusStatus
 from gridse_check.reference.readings import GLOBAL_ANGLE
+from gridse_check.reference.weights import parse_weights
+from gridse_check.weight_comparison import WeightComparison
 
 NODE_ATTRIBUTE_BY_TERMINAL = {0: "from_node", 1: "to_node", 6: "node_1", 7: "node_2", 8: "node_3"}
 
@@ -23,6 +25,10 @@ def get_node_column(output: Dataset, attribute: str) -> FloatArray:
 
 def get_node_voltages(output: Dataset) -> ComplexArray:
     return get_node_column(output, "u_pu") * np.exp(1j * get_node_column(output, "u_angle"))
+
+
+def _is_switched_off(sensor: Element) -> bool:
+    return all(value == np.inf for name, value in sensor.items() if name.endswith("_sigma"))
 
 
 def _find_sensor_zones(dataset: Dataset, zone_by_node: dict[int, Element]) -> dict[int, Element]:
@@ -40,7 +46,7 @@ def _find_sensor_zones(dataset: Dataset, zone_by_node: dict[int, Element]) -> di
                     return zone
         return zone_by_node[element[attribute if attribute in element else "id"]]
 
-    sensors = iterate_elements(dataset, *SENSORS)
+    sensors = (sensor for sensor in iterate_elements(dataset, *SENSORS) if not _is_switched_off(sensor))
     return {sensor["id"]: find_zone(sensor) for sensor in sensors if any(key.endswith("_measured") for key in sensor)}
 
 
@@ -99,7 +105,7 @@ class Estimate:
         return PublishedNodes([node["id"] for node in self.output["node"]], self.statuses, *columns)
 
     def compare_with_reference(self, dataset: Dataset) -> Comparison:
-        """Solves `dataset` with this estimate's tolerances, feeders, stale zones and rejected sensors."""
+        """Solves `dataset` with this estimate's tolerances, feeders, stale zones, rejected sensors and `--weights`."""
         zones = {node_id: zone for zone in self.report["zones"] for node_id in zone["node_ids"]}
         sensor_zones = _find_sensor_zones(dataset, zones)
         delivering_zone_ids = {zone["id"] for zone in sensor_zones.values()}
@@ -109,7 +115,17 @@ class Estimate:
             stale_node_ids={node_id for node_id, zone in zones.items() if zone["status"] == "stale"},
             silent_node_ids={node_id for node_id, zone in zones.items() if zone["id"] not in delivering_zone_ids},
             rejected_sensor_ids=self.rejected_sensor_ids,
+            weights=parse_weights(self.report["weights"]) if "weights" in self.report else None,
             has_priors=self.report["tolerances"] is not None,
         )
         dataset = remove_elements(dataset, {key for key, zone in sensor_zones.items() if zone["status"] == "stale"})
         return Comparison(self.published_nodes, compute_reference_estimate(dataset, model))
+
+    def find_disagreements(self, dataset: Dataset, limits: Limits = ONE_PASS_LIMITS) -> dict[str, str]:
+        """Returns a description of each value, and of each weight of `--weights`, that exceeds its limit."""
+        comparison = self.compare_with_reference(dataset)
+        disagreements = comparison.find_disagreements(limits)
+        if "weights" in self.report:
+            weights = WeightComparison(comparison.reference, set(comparison.published.ids), self.suspect_node_ids)
+            disagreements |= describe_violations(weights.list_deviations())
+        return disagreements

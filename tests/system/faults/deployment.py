@@ -12,10 +12,8 @@ from pathlib import Path
 import requests
 
 from cluster.harness import TIMEOUT_S, ClusterClient, Supervisor, delete_boot_records, reserve_ports, wait_until
-from gridse_check.comparison import EXACT_MODEL_LIMITS, select_limits
 from gridse_check.promises.checks.runner import check_record
 from gridse_check.promises.workload.runner import GridOptions, WorkloadOptions, run_workload
-from gridse_check.reference.error_model import Tolerances
 
 HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 PERIOD_MS = 500
@@ -111,14 +109,14 @@ class Deployment(ClusterClient):
         wait_until(is_latest_complete, "a complete estimate is published")
 
     def _wait_for_exact_model(self):
-        """The checker's limits are several times wider until the cluster has learned that its model is exact."""
+        """The checker's limits are in sigmas, which fall once the cluster knows that its model is exact."""
 
-        def has_exact_limits():
+        def has_exact_model():
             version = self._read_document("/v1/estimates/latest").get("topology_version", 1)
             tolerances = self._read_document(f"/v1/topology/{version}").get("tolerances")
-            return tolerances and select_limits(Tolerances(**tolerances)) == EXACT_MODEL_LIMITS
+            return tolerances and tolerances["impedance"] == 0 and tolerances["sensor_fault"] <= 1e-4
 
-        wait_until(has_exact_limits, "an estimate has the tolerances of an exact model")
+        wait_until(has_exact_model, "an estimate has the tolerances of an exact model")
 
     def wait_for_recovery(self):
         self.wait_until_ready()

@@ -191,7 +191,7 @@ def test_cluster_under_field_conditions_passes(gridse_binary, run_gridse, tmp_pa
     with start_deployment(gridse_binary, workload, tmp_path / "deployment") as deployment:
         process = run_checker(*list_run_arguments(deployment, workload))
     assert process.returncode == 0, process.stdout + process.stderr
-    assert "limits of an inexact model" in process.stdout
+    assert "compared, of an inexact model" in process.stdout
 
 
 def test_recomputed_values_are_accepted(editor, case):
@@ -261,6 +261,13 @@ def test_one_wrong_sigma(editor, factor):
     sigma, bus_id = max((row["u_sigma_pu"], bus_id) for bus_id, row in rows.items())
     editor.set_bus_values({bus_id: {"u_sigma_pu": factor * sigma}})
     assert editor.find_violated_checks() == {Check.STANDARD_DEVIATIONS}
+
+
+@in_modes_with_solve
+def test_weights_from_another_snapshot(editor):
+    weights = editor.read_view(Kind.WEIGHTS, editor.earlier_estimate["snapshot_id"])
+    editor.edit_responses(lambda body: body.update(weights), [Kind.WEIGHTS])
+    assert Check.WEIGHTS in editor.find_violated_checks()
 
 
 def test_determined_bus_that_is_labelled_inferred(editor):

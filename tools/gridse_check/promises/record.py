@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from gridse_check.promises.bodies import Document, decode_body
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 
 FINAL_READER = "final reader"
 """The client that reads everything again after the load has ended."""
@@ -34,6 +34,7 @@ class Kind(StrEnum):
     AREAS = "areas"
     INPUTS = "inputs"
     SENSORS = "sensors"
+    WEIGHTS = "weights"
     AUDIT = "audit"
 
 

@@ -12,6 +12,7 @@ BASE_POWER = 1e6
 LINK_ADMITTANCE = 1e8 + 1e8j
 UNRATED_CAPACITY_A = 1e3
 MAX_CAPACITY_A = 30e3
+BRANCH_TERMINALS = 0, 1
 
 
 class PiModel(NamedTuple):
@@ -44,7 +45,8 @@ class Branch(NamedTuple):
     kind: BranchKind
     capacity: float
     tap_step: float = 0
-    terminal_types: tuple[int, ...] = (0, 1)
+    terminal_types: tuple[int, ...] = BRANCH_TERMINALS
+    leg: int = 0
 
 
 def get_base_current(rated_voltage: float) -> float:
@@ -127,6 +129,7 @@ def _iterate_legs(element: Element, rated_voltages: dict[int, float]) -> Iterato
             _get_capacity(leg, rated_voltages[node]),
             _get_tap_step(transformer) * (int(side) == transformer["tap_side"] + 1),
             (terminal_type,),
+            int(side) - 1,
         )
 
 

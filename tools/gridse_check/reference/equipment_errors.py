@@ -13,10 +13,13 @@ from gridse_check.reference.flow_sigmas import compute_flow_sigmas
 from gridse_check.reference.network import Network
 from gridse_check.reference.rows import Origin, Quantity, Row
 
+SHUNT_FAULT_SIGMA = 0.1
+
 
 class EquipmentErrors:
     """Attributes:
     fault_odds: The prior odds of each possible fault: the taps, then the shunts.
+    fault_means, fault_sigmas: The distribution of its error, in units of its full size.
     fault_buses: The from buses (first row) and the to buses (second row) of those elements.
     """
 
@@ -50,6 +53,8 @@ class EquipmentErrors:
         self.fault_buses = np.hstack([tap_buses.T, np.tile(self._shunt_buses, (2, 1))])
         self.is_tap = np.repeat([True, False], [len(self._taps), len(shunts)])
         self.fault_odds = np.where(self.is_tap, tolerances.tap_fault, tolerances.shunt_fault)
+        self.fault_means = np.array([0] * len(self._taps) + [-1 if shunt.is_connected else 1 for shunt in shunts])
+        self.fault_sigmas = np.where(self.is_tap, 1, SHUNT_FAULT_SIGMA)
 
     def _build_columns(self, real_rows: IntArray, errors: ComplexArray) -> sparse.csc_array[np.float64]:
         indices = np.concatenate([real_rows, real_rows + 1]), np.tile(np.arange(len(errors)), 2)

@@ -4,6 +4,8 @@ from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from gridse_check.reference.weights import Weights
+
 NEGLIGIBLE_PROBABILITY = 1e-9
 
 
@@ -22,7 +24,7 @@ class Tolerances(NamedTuple):
 
 
 NO_FAULTS = Tolerances(sensor_fault=NEGLIGIBLE_PROBABILITY)
-STARTING_TOLERANCES = Tolerances(0, 0.12, 0.003, 0.003, 0.01, 0.2, 0.25, 0.25, 0.01, 0.01, 0.01)
+STARTING_TOLERANCES = Tolerances(0, 0.12, 0.003, 0.003, 0.01, 0.2, 0.25, 0.25, 0.01, 0.03, 0.01)
 
 
 @dataclass(frozen=True)
@@ -30,7 +32,7 @@ class ErrorModel:
     """By default there are no tolerances, and the network is one feeder.
 
     `silent_node_ids` are the nodes of the zones that delivered no reading. `fixed_voltages` are exact, by node ID.
-    `injection_doubt` is the probability that a rejected injection is good, and that one far from its prior is faulty.
+    With `weights`, each row has the listed mean and covariance instead of those that the reference would choose.
     Without `fits_priors`, the prior of a specified power S is 0.7 S, with the standard deviation |S|.
     """
 
@@ -40,14 +42,9 @@ class ErrorModel:
     silent_node_ids: Set[int] = frozenset()
     rejected_sensor_ids: Set[int] = frozenset()
     fixed_voltages: Mapping[int, complex] = field(default_factory=dict)
-    injection_doubt: float = 0
+    weights: Weights | None = None
     has_priors: bool = True
     fits_priors: bool = True
-
-    @property
-    def has_faults(self) -> bool:
-        tolerances = self.tolerances
-        return max(tolerances.sensor_fault, tolerances.tap_fault, tolerances.shunt_fault) > NEGLIGIBLE_PROBABILITY
 
 
 PLAIN_WLS = ErrorModel(has_priors=False)

@@ -1,11 +1,10 @@
 """The reference estimate of one snapshot, by node."""
 
-from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
 
-from gridse_check.reference.arrays import ComplexArray, FloatArray, IntArray, StringArray
+from gridse_check.reference.arrays import ComplexArray, FloatArray, StringArray
 from gridse_check.reference.dataset import Dataset
 from gridse_check.reference.error_model import PLAIN_WLS, ErrorModel
 from gridse_check.reference.network import Network
@@ -13,7 +12,6 @@ from gridse_check.reference.observability import PLAIN_WLS_SIGMA_LIMIT_PU, SIGMA
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.solver import AugmentedSystem, solve_problem
 
-SIGMA_SAMPLE_COUNT = 64
 # A covariance that depends on the state makes the convergence linear.
 STEP_TOLERANCE_PU = 1e-7
 PLAIN_WLS_STEP_TOLERANCE_PU = 1e-9
@@ -23,7 +21,7 @@ class ReferenceEstimate:
     """The arrays have one entry per node, in the dataset's order. All but `voltages` are computed on first use."""
 
     def __init__(self, dataset: Dataset, network: Network, model: ErrorModel) -> None:
-        self._dataset, self.model, self._buses = dataset, model, network.node_buses
+        self.dataset, self.model, self._buses = dataset, model, network.node_buses
         self.problem = Problem(dataset, network, model)
         self.solution = solve_problem(
             self.problem, STEP_TOLERANCE_PU if model.has_priors else PLAIN_WLS_STEP_TOLERANCE_PU
@@ -31,38 +29,20 @@ class ReferenceEstimate:
         self.voltages: ComplexArray = self.solution.state[self._buses] * network.is_energized[self._buses]
         self.sigma_limit = SIGMA_LIMIT_PU if model.has_priors else PLAIN_WLS_SIGMA_LIMIT_PU
 
-    def compute_sigmas(self, node_indices: IntArray, fault_variances: FloatArray | None = None) -> FloatArray:
-        """Returns the standard deviations of those nodes' magnitudes. Each costs one solve."""
-        point = self.solution if fault_variances is None else self.solution._replace(fault_variances=fault_variances)
-        return AugmentedSystem(self.problem, point).compute_sigmas(self._buses[node_indices])
-
-    def compute_largest_sigmas(self, node_indices: IntArray, fault_variances: FloatArray) -> FloatArray:
-        """Returns those that the magnitudes would have if each rejected or unusual injection had even odds."""
-        problem = Problem(self._dataset, self.problem.network, replace(self.model, injection_doubt=0.5))
-        system = AugmentedSystem(problem, self.solution._replace(fault_variances=fault_variances))
-        return system.compute_sigmas(self._buses[node_indices])
-
-    def compute_fault_free_sigmas(self, node_indices: IntArray) -> FloatArray:
-        """Returns those that the magnitudes would have if no row but the rejected ones could be faulty."""
-        tolerances = self.model.tolerances._replace(sensor_fault=0, tap_fault=0, shunt_fault=0)
-        problem = Problem(self._dataset, self.problem.network, replace(self.model, tolerances=tolerances))
-        system = AugmentedSystem(problem, self.solution._replace(fault_variances=np.zeros(0)))
-        return system.compute_sigmas(self._buses[node_indices])
-
     @cached_property
+    def polar_sigmas(self) -> FloatArray:
+        """The standard deviations of the magnitudes (first row) and of the angles (second row)."""
+        columns = np.concatenate([self._buses, self.problem.network.state_size + self._buses])
+        return AugmentedSystem(self.problem, self.solution).compute_sigmas(columns).reshape(2, -1)
+
+    @property
     def sigmas(self) -> FloatArray:
-        return self.compute_sigmas(np.arange(len(self._buses)))
-
-    @cached_property
-    def sampled_sigmas(self) -> FloatArray:
-        """Those of the magnitudes (first row) and of the angles (second row), accurate to about 9%."""
-        sigmas = AugmentedSystem(self.problem, self.solution).sample_sigmas(SIGMA_SAMPLE_COUNT)
-        return sigmas.reshape(2, -1)[:, self._buses]
+        return self.polar_sigmas[0]
 
     @cached_property
     def rank_statuses(self) -> StringArray:
         """The statuses without the sigma limit."""
-        return classify_buses(self._dataset, self.problem, self.model)[self._buses]
+        return classify_buses(self.dataset, self.problem, self.model)[self._buses]
 
     @cached_property
     def statuses(self) -> StringArray:

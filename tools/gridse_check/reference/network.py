@@ -53,6 +53,7 @@ class Shunt(NamedTuple):
     id: int
     bus: int
     admittance: complex
+    is_connected: bool
 
 
 def stack_terms(rows: list[Terms], column_count: int) -> sparse.csr_array[np.complex128]:
@@ -108,6 +109,7 @@ class Network:
         self.appliances: list[Appliance] = []
         self.shunts: list[Shunt] = []
         self.closed_branches: list[ClosedBranch] = []
+        self.open_branches: list[Branch] = []
         self.capacities = [0.0] * self.bus_count
         self._neighbor_shifts: dict[int, dict[int, float]] = defaultdict(dict)
         unmerged = remove_elements(dataset, {link["id"] for link in merged_links})
@@ -147,6 +149,7 @@ class Network:
         return stack_terms(rows, self.bus_count)
 
     def _add_open_branch(self, branch: Branch) -> None:
+        self.open_branches.append(branch)
         for end, admittance in enumerate(branch.model.get_open_admittances()):
             if branch.is_closed[end] and admittance:
                 bus = self.bus_by_node[branch.nodes[end]]
@@ -178,7 +181,7 @@ class Network:
         for shunt in iterate_elements(dataset, "shunt"):
             bus, rated_voltage = self.bus_by_node[shunt["node"]], self.rated_voltages[shunt["node"]]
             admittance = rated_voltage**2 / BASE_POWER * complex(shunt["g1"], shunt["b1"])
-            self.shunts.append(Shunt(shunt["id"], bus, admittance))
+            self.shunts.append(Shunt(shunt["id"], bus, admittance, bool(shunt["status"])))
             if shunt["status"]:
                 self.injections[bus].append((bus, admittance))
                 self.terminals[shunt["id"], SHUNT_TERMINAL] = Terminal(bus, rated_voltage, [(bus, admittance)])

@@ -28,17 +28,20 @@ class BusStatus(StrEnum):
 def classify_buses(dataset: Dataset, problem: Problem, model: ErrorModel) -> StringArray:
     """Returns the BusStatus of each bus, as if no standard deviation exceeded the limit."""
     network = problem.network
-    measured_rows = RowBuilder(dataset, network, replace(model, has_priors=False)).build_rows()
-    rows = [row for row in measured_rows if row.origin == Origin.BUS]
-    rows += [row for row in problem.rows if row.origin in (Origin.SENSOR, Origin.BRANCH)]
+    rows = list(RowBuilder(dataset, network, replace(model, has_priors=False, weights=None)).iterate_bus_rows())
+    rows += [
+        row
+        for row in problem.rows
+        if row.origin in (Origin.SENSOR, Origin.BRANCH) and row.sensor_id not in model.rejected_sensor_ids
+    ]
     rows += [
         row for row in problem.rows if row.origin == Origin.ANGLE_REFERENCE and problem.has_angle_reference[row.bus]
     ]
     has_magnitude, has_angle = find_determined_voltages(rows, network)
     can_infer = problem.has_voltage_reading & ~network.select_buses(model.silent_node_ids) & model.has_priors
     conditions = {
+        BusStatus.STALE: network.select_buses(model.stale_node_ids),
         BusStatus.DEENERGIZED: ~network.is_energized,
-        BusStatus.STALE: ~problem.is_live,
         BusStatus.ESTIMATED: has_magnitude & has_angle,
         BusStatus.MAGNITUDE_ONLY: has_magnitude,
         BusStatus.INFERRED: can_infer,

@@ -16,7 +16,6 @@ MIN_SPREAD, MAX_SPREAD = 0.25, 2
 ARBITRARY_RATIO = 4
 COMMON_ERROR_COUNT = 16
 FAULT_SIGMAS = 50
-UNUSUAL_DISTANCE = 2
 
 ReadingsBySensor = dict[int, ComplexReading]
 
@@ -43,7 +42,9 @@ def _fit_relative_prior(ratios: list[complex]) -> Prior | None:
     return Prior(level, spread**2, spread / math.sqrt(len(ratios) + COMMON_ERROR_COUNT))
 
 
-def _compute_priors(network: Network, model: ErrorModel, readings: dict[int, ReadingsBySensor]) -> list[Prior]:
+def _compute_independent_priors(
+    network: Network, model: ErrorModel, readings: dict[int, ReadingsBySensor]
+) -> list[Prior]:
     def get_group(appliance: Appliance) -> tuple[int | None, int]:
         return model.feeder_by_node.get(appliance.node), appliance.sign
 
@@ -74,16 +75,25 @@ def _compute_priors(network: Network, model: ErrorModel, readings: dict[int, Rea
     return [compute_prior(appliance) for appliance in network.appliances]
 
 
-def _add_fault_variance(reading: ComplexReading, prior: Prior, model: ErrorModel) -> ComplexReading:
+def _compute_fault_probability(reading: ComplexReading, prior: Prior, model: ErrorModel) -> float:
     """Uses the prior odds of a fault, which are the posterior odds as long as no other row can check `reading`."""
-    means = prior.mean.real, prior.mean.imag
-    parts = [(part, (part.value - mean) ** 2) for part, mean in zip(reading, means, strict=True)]
-    distance_variance = prior.distance_variance or prior.variance
-    squared_distance = sum(square / (distance_variance + part.variance) for part, square in parts)
+    parts, variance = (
+        zip(reading, (prior.mean.real, prior.mean.imag), strict=True),
+        prior.distance_variance or prior.variance,
+    )
+    squared_distance = sum((part.value - mean) ** 2 / (variance + part.variance) for part, mean in parts)
     odds = model.tolerances.sensor_fault * (1 + squared_distance / 8) ** 2
-    probability = max(odds / (1 + odds), model.injection_doubt * (squared_distance > UNUSUAL_DISTANCE**2))
+    return odds / (1 + odds)
+
+
+def mix_with_prior(reading: ComplexReading, prior: Prior, fault_probability: float) -> ComplexReading:
+    """Returns the row of an injection reading that is not rejected."""
+    parts = zip(reading, (prior.mean.real, prior.mean.imag), strict=True)
     return ComplexReading(
-        *(Scalar(part.value, part.variance + probability * (square + prior.variance)) for part, square in parts)
+        *(
+            Scalar(value, variance + fault_probability * ((value - mean) ** 2 + prior.variance))
+            for (value, variance), mean in parts
+        )
     )
 
 
@@ -93,6 +103,25 @@ def _label_sections(network: Network, model: ErrorModel) -> list[int]:
     )
     edges = (closed.buses for closed in branches if closed.branch.kind != BranchKind.TRANSFORMER)
     return list(label_components(edges, network.bus_count))
+
+
+def compute_priors(network: Network, model: ErrorModel, readings: defaultdict[int, ReadingsBySensor]) -> list[Prior]:
+    """Returns one prior for each of `network.appliances`. `readings` is by appliance ID, rejected ones included."""
+    sections = _label_sections(network, model)
+    unmeasured_sizes: dict[tuple[int, int], float] = defaultdict(float)
+    for appliance in network.appliances:
+        if not readings[appliance.id]:
+            unmeasured_sizes[sections[appliance.bus], appliance.sign] += abs(appliance.specified_power)
+
+    def add_common_error(appliance: Appliance, prior: Prior) -> Prior:
+        if readings[appliance.id]:
+            return prior
+        total_size = unmeasured_sizes[sections[appliance.bus], appliance.sign]
+        return prior._replace(
+            variance=prior.variance + prior.common_error**2 * abs(appliance.specified_power) * total_size
+        )
+
+    return list(map(add_common_error, network.appliances, _compute_independent_priors(network, model, readings)))
 
 
 def compute_appliance_powers(
@@ -105,25 +134,17 @@ def compute_appliance_powers(
 
     if not model.has_priors:
         return [average_readings(list_good_readings(appliance)) for appliance in network.appliances]
-    sections = _label_sections(network, model)
-    unmeasured_sizes: dict[tuple[int, int], float] = defaultdict(float)
-    for appliance in network.appliances:
-        if not readings[appliance.id]:
-            unmeasured_sizes[sections[appliance.bus], appliance.sign] += abs(appliance.specified_power)
 
     def compute_power(appliance: Appliance, prior: Prior) -> ComplexReading:
-        variance = prior.variance
         real, imaginary = average_readings(
-            [_add_fault_variance(reading, prior, model) for reading in list_good_readings(appliance)]
+            [
+                mix_with_prior(item, prior, _compute_fault_probability(item, prior, model))
+                for item in list_good_readings(appliance)
+            ]
         )
-        for sensor_id in readings[appliance.id].keys() & model.rejected_sensor_ids:
-            variance += model.injection_doubt * abs(readings[appliance.id][sensor_id].value - prior.mean) ** 2
-        if not readings[appliance.id]:
-            total_size = unmeasured_sizes[sections[appliance.bus], appliance.sign]
-            variance += prior.common_error**2 * abs(appliance.specified_power) * total_size
         return ComplexReading(
-            Scalar(prior.mean.real, variance) if math.isinf(real.variance) else real,
-            Scalar(prior.mean.imag, variance) if math.isinf(imaginary.variance) else imaginary,
+            Scalar(prior.mean.real, prior.variance) if math.isinf(real.variance) else real,
+            Scalar(prior.mean.imag, prior.variance) if math.isinf(imaginary.variance) else imaginary,
         )
 
-    return list(map(compute_power, network.appliances, _compute_priors(network, model, readings)))
+    return list(map(compute_power, network.appliances, compute_priors(network, model, readings)))

@@ -7,6 +7,7 @@ Entry k of the state has the unknowns (r, t), at columns k and state_size + k. A
 voltage by (r + jt) U / |U|, so that r is the change in its magnitude.
 """
 
+from collections.abc import Hashable
 from typing import Any
 
 import numpy as np
@@ -16,7 +17,7 @@ from gridse_check.reference.arrays import BoolArray, ComplexArray, FloatArray, I
 from gridse_check.reference.dataset import Dataset
 from gridse_check.reference.equipment_errors import EquipmentErrors
 from gridse_check.reference.error_model import PLAIN_WLS, ErrorModel
-from gridse_check.reference.network import Network, label_components, stack_terms
+from gridse_check.reference.network import Network, Terms, label_components, stack_terms
 from gridse_check.reference.rows import Origin, Quantity, Row, RowBuilder
 
 
@@ -36,6 +37,16 @@ def _get_flat_start(network: Network, rows: list[Row]) -> ComplexArray:
     offsets[list(network.source_buses)] = offsets[list(network.source_buses.values())]
     voltages = np.exp(1j * (network.phase_shifts + np.angle(offsets)))
     return np.concatenate([voltages, np.zeros(len(network.closed_branches))])
+
+
+def _compute_noise_root(rows: list[Row]) -> sparse.csc_array[np.float64]:
+    """Returns a column for each row's own error, and one for each shared error."""
+    columns: dict[Hashable, int] = {}
+    effects: list[Terms] = [
+        [(columns.setdefault(key, len(columns)), effect) for key, effect in row.shared_errors] for row in rows
+    ]
+    own_errors = sparse.diags_array(np.sqrt([row.variance for row in rows])).tocsr()
+    return sparse.csc_array(sparse.hstack([own_errors, stack_terms(effects, len(columns)).real]))
 
 
 class Problem:
@@ -68,8 +79,9 @@ class Problem:
             rows.append(Row(Origin.ANGLE_REFERENCE, Quantity.ANGLE, bus, [], angle, variance=0))
 
         self.rows = rows = [row for row in rows if self.has_voltage_reading[row.bus]]
-        self.equipment_errors = EquipmentErrors(network, rows, model)
-        self._variances = np.array([row.variance for row in rows], dtype=np.float64)
+        # Listed weights already include the equipment's errors.
+        self.equipment_errors = EquipmentErrors(network, rows, model if model.weights is None else PLAIN_WLS)
+        self._noise_root = _compute_noise_root(rows)
         self._values = np.array([row.value for row in rows], dtype=np.float64)
         self._quantities = np.array([row.quantity for row in rows], dtype=np.int64)
         self._buses = np.array([row.bus for row in rows], dtype=np.int64)
@@ -114,5 +126,4 @@ class Problem:
         """
         tolerances = self.equipment_errors.compute_tolerance_effects(state)
         faults = self.equipment_errors.compute_fault_effects(state) @ sparse.diags_array(np.sqrt(fault_variances))
-        noise = sparse.diags_array(np.sqrt(self._variances)).tocsc()
-        return sparse.csr_array(sparse.hstack([noise, tolerances, faults]))
+        return sparse.csr_array(sparse.hstack([self._noise_root, tolerances, faults]))

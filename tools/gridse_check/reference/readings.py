@@ -108,15 +108,19 @@ def convert_current_sensor(sensor: Element, rated_voltage: float) -> ComplexRead
 
 
 def sum_readings(signed_readings: list[tuple[int, ComplexReading]]) -> ComplexReading:
-    def sum_part(part: int) -> Scalar:
-        value = sum(sign * reading[part].value for sign, reading in signed_readings)
-        return Scalar(value, sum(reading[part].variance for _, reading in signed_readings))
-
-    return ComplexReading(sum_part(0), sum_part(1))
+    real = real_variance = imaginary = imaginary_variance = 0.0
+    for sign, reading in signed_readings:
+        real += sign * reading.real.value
+        real_variance += reading.real.variance
+        imaginary += sign * reading.imaginary.value
+        imaginary_variance += reading.imaginary.variance
+    return ComplexReading(Scalar(real, real_variance), Scalar(imaginary, imaginary_variance))
 
 
 def average_readings(readings: list[ComplexReading]) -> ComplexReading:
     """Returns the inverse-variance mean of each part."""
+    if len(readings) == 1:
+        return readings[0]
 
     def average_part(part: int) -> Scalar:
         weight = sum(1 / reading[part].variance for reading in readings)

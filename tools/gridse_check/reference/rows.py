@@ -1,9 +1,10 @@
 """Reduces the sensors, buses and branches of a dataset to the scalar rows of the problem."""
 
 import cmath
+import functools
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Container, Hashable, Iterator
 from enum import Enum, IntEnum, auto
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ from gridse_check.reference.error_model import ErrorModel
 from gridse_check.reference.network import NODE_TERMINAL, SHUNT_TERMINAL, Network, Terms
 from gridse_check.reference.priors import ReadingsBySensor, compute_appliance_powers
 from gridse_check.reference.readings import ComplexReading, Scalar
+from gridse_check.reference.weights import NO_WEIGHT, Weight, Weights
 
 MAX_DIRECT_VOLTAGE = 1e3
 FIXED_VOLTAGE_SIGMA_PU = 1e-10
@@ -21,6 +23,9 @@ FIXED_VOLTAGE_SIGMA_PU = 1e-10
 MIN_BUS_SIGMA = 1e-5
 MIN_BRANCH_SIGMA = 1e-4
 STALE_FLOW_SIGMA = 0.25
+
+_SignedPower = tuple[int, int, ComplexReading]
+"""The bus, the sign and the power of an appliance."""
 
 
 class Quantity(IntEnum):
@@ -43,7 +48,10 @@ class Origin(Enum):
 
 
 class Row(NamedTuple):
-    """One real equation. A variance of 0 makes it an exact constraint."""
+    """One real equation. A variance of 0 makes it an exact constraint.
+
+    `shared_errors` has the key of each further error that other rows share, and its effect at one sigma.
+    """
 
     origin: Origin
     quantity: Quantity
@@ -53,6 +61,11 @@ class Row(NamedTuple):
     variance: float
     is_imaginary: bool = False
     sensor_id: int | None = None
+    shared_errors: tuple[tuple[Hashable, float], ...] = ()
+
+    @property
+    def total_variance(self) -> float:
+        return self.variance + sum(effect**2 for _, effect in self.shared_errors)
 
     @property
     def needs_voltage_phasor(self) -> bool:
@@ -68,6 +81,28 @@ def _create_zero(sigma: float) -> ComplexReading:
     return ComplexReading(Scalar(0, sigma**2), Scalar(0, sigma**2))
 
 
+def _create_listed_branch_rows(terms: Terms, weight: Weight) -> tuple[Row, Row]:
+    """The list has conj(V_to) times the branch's equation. These rows are the conjugate of that."""
+    (real, imaginary), to_bus, mean = weight.reading, terms[2][0], 0j
+    if weight.is_disputed_branch:
+        terms, mean = [(terms[0][0], 0), *terms[1:]], weight.reading.value
+    key, real_effect = terms[0][0], math.sqrt(real.variance)
+    effect, equation = -weight.covariance / real_effect, (Origin.BRANCH, Quantity.POWER, to_bus, terms)
+    own_variance = max(imaginary.variance - effect**2, 0)
+    return (
+        Row(*equation, mean.real, 0, shared_errors=((key, real_effect),)),
+        Row(*equation, -mean.imag, own_variance, is_imaginary=True, shared_errors=((key, effect),)),
+    )
+
+
+def group_power_sensors(dataset: Dataset) -> defaultdict[int, list[int]]:
+    """Returns their IDs by the ID of the measured element."""
+    sensor_ids = defaultdict(list)
+    for sensor in iterate_elements(dataset, *POWER_SENSORS):
+        sensor_ids[sensor["measured_object"]].append(sensor["id"])
+    return sensor_ids
+
+
 class RowBuilder:
     """Attributes:
     is_live: Whether each bus is energized and not stale.
@@ -79,6 +114,20 @@ class RowBuilder:
         self.is_live = network.is_energized & ~network.select_buses(model.stale_node_ids)
         self.branches = [item for item in network.closed_branches if any(self.is_live[bus] for bus in item.buses)]
 
+    def _select_reading(self, sensor_id: int, reading: ComplexReading | None) -> ComplexReading:
+        """Returns the mean and the variances with which a sensor enters the problem."""
+        if self._model.weights is not None:
+            return self._model.weights.get((sensor_id, 0), NO_WEIGHT).reading
+        return reading if reading and sensor_id not in self._model.rejected_sensor_ids else NO_WEIGHT.reading
+
+    def _add_shunt_error(self, row: Row, shunt_id: int) -> Row:
+        """A shunt's sensor and its bus share the power that it consumes beyond its admittance."""
+        if not self._model.weights or (shunt_id, 0) not in self._model.weights:
+            return row
+        mean, variance = self._model.weights[shunt_id, 0].reading[row.is_imaginary]
+        error = (shunt_id, row.is_imaginary), math.sqrt(variance)
+        return row._replace(quantity=Quantity.POWER, value=row.value - mean, shared_errors=(*row.shared_errors, error))
+
     def _add_instrument_error(self, reading: ComplexReading) -> ComplexReading:
         error = _create_zero(self._model.tolerances.instrument * abs(reading.value))
         return readings.sum_readings([(1, reading), (1, error)])
@@ -88,12 +137,14 @@ class RowBuilder:
             node = sensor["measured_object"]
             bus, rated_voltage = self._network.bus_by_node[node], self._network.rated_voltages[node]
             reading = readings.convert_voltage_sensor(sensor, rated_voltage)
-            if not reading or not self.is_live[bus] or sensor["id"] in self._model.rejected_sensor_ids:
+            if not reading or not self.is_live[bus]:
                 continue
             variance = reading.variance + (rated_voltage > MAX_DIRECT_VOLTAGE) * self._model.tolerances.instrument**2
-            yield Row(Origin.SENSOR, Quantity.MAGNITUDE, bus, [], reading.magnitude, variance, sensor_id=sensor["id"])
-            if reading.angle is not None:
-                yield Row(Origin.SENSOR, Quantity.ANGLE, bus, [], reading.angle, variance, sensor_id=sensor["id"])
+            angle = readings.ABSENT if reading.angle is None else Scalar(reading.angle, variance)
+            parts = self._select_reading(sensor["id"], ComplexReading(Scalar(reading.magnitude, variance), angle))
+            for quantity, part in zip((Quantity.MAGNITUDE, Quantity.ANGLE), parts, strict=True):
+                if math.isfinite(part.variance):
+                    yield Row(Origin.SENSOR, quantity, bus, [], *part, sensor_id=sensor["id"])
 
     def _iterate_fixed_rows(self) -> Iterator[Row]:
         for node_id, voltage in self._model.fixed_voltages.items():
@@ -104,7 +155,7 @@ class RowBuilder:
     def _iterate_terminal_rows(self) -> Iterator[Row]:
         for sensor in iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS):
             terminal = self._network.terminals.get((sensor["measured_object"], sensor["measured_terminal_type"]))
-            if not terminal or sensor["id"] in self._model.rejected_sensor_ids:
+            if not terminal:
                 continue
             bus, rated_voltage, current = terminal
             if "angle_measurement_type" not in sensor:
@@ -117,39 +168,62 @@ class RowBuilder:
                 quantity = Quantity.LINEAR if is_global else Quantity.LOCAL_CURRENT
                 reading = readings.convert_current_sensor(sensor, rated_voltage)
             if reading and self._network.is_energized[bus]:
-                if sensor["measured_terminal_type"] != SHUNT_TERMINAL:
-                    reading = self._add_instrument_error(reading)
+                is_shunt = sensor["measured_terminal_type"] == SHUNT_TERMINAL
+                reading = self._select_reading(
+                    sensor["id"], reading if is_shunt else self._add_instrument_error(reading)
+                )
                 for row in _split_reading(Origin.SENSOR, quantity, bus, current, reading):
-                    yield row._replace(sensor_id=sensor["id"])
+                    row = row._replace(sensor_id=sensor["id"])
+                    yield self._add_shunt_error(row, sensor["measured_object"]) if is_shunt else row
 
-    def _iterate_bus_rows(self) -> Iterator[Row]:
-        """Eliminates the appliances' powers, which leaves their sum with the sum of their variances."""
-        network, model = self._network, self._model
-        source_ids = {appliance.id for appliance in network.appliances if appliance.is_source}
-        readings_by_bus = defaultdict(list)
-        readings_by_element: defaultdict[int, ReadingsBySensor] = defaultdict(dict)
+    def collect_appliance_readings(self) -> defaultdict[int, ReadingsBySensor]:
+        """Returns them by appliance ID, rejected ones included."""
+        is_source = {appliance.id: appliance.is_source for appliance in self._network.appliances}
+        result: defaultdict[int, ReadingsBySensor] = defaultdict(dict)
         for sensor in iterate_elements(self._dataset, *POWER_SENSORS):
-            if not (reading := readings.convert_power_sensor(sensor)):
-                continue
             element_id = sensor["measured_object"]
-            if sensor["measured_terminal_type"] != NODE_TERMINAL:
-                reading = self._add_instrument_error(reading) if element_id in source_ids else reading
-                readings_by_element[element_id][sensor["id"]] = reading
-            elif sensor["id"] not in model.rejected_sensor_ids:
-                readings_by_bus[network.bus_by_node[element_id]].append(reading)
-        signed_powers = defaultdict(list)
-        powers = compute_appliance_powers(network, model, readings_by_element)
-        for appliance, power in zip(network.appliances, powers, strict=True):
+            if element_id in is_source and (reading := readings.convert_power_sensor(sensor)):
+                result[element_id][sensor["id"]] = (
+                    self._add_instrument_error(reading) if is_source[element_id] else reading
+                )
+        return result
+
+    def _iterate_own_powers(self, measured_buses: Container[int]) -> Iterator[_SignedPower]:
+        readings_by_appliance = self.collect_appliance_readings()
+        powers = compute_appliance_powers(self._network, self._model, readings_by_appliance)
+        for appliance, power in zip(self._network.appliances, powers, strict=True):
             # A prior never acts beside a node's reading.
-            if readings_by_bus.get(appliance.bus) and not readings_by_element[appliance.id]:
-                power = ComplexReading(readings.ABSENT, readings.ABSENT)
-            signed_powers[appliance.bus].append((appliance.sign, power))
+            has_row = appliance.bus not in measured_buses or readings_by_appliance[appliance.id]
+            yield appliance.bus, appliance.sign, power if has_row else NO_WEIGHT.reading
+
+    def _iterate_listed_powers(self, weights: Weights) -> Iterator[_SignedPower]:
+        sensor_ids = group_power_sensors(self._dataset)
+        for appliance in self._network.appliances:
+            keys = ((element_id, 0) for element_id in (appliance.id, *sensor_ids[appliance.id]))
+            powers = [weights[key].reading for key in keys if key in weights]
+            yield appliance.bus, appliance.sign, readings.average_readings(powers)
+
+    def iterate_bus_rows(self) -> Iterator[Row]:
+        """Eliminates the appliances' powers, which leaves their sum with the sum of their variances."""
+        network, model, weights = self._network, self._model, self._model.weights
+        node_readings, signed_powers, shunt_ids = defaultdict(list), defaultdict(list), defaultdict(list)
+        for sensor in iterate_elements(self._dataset, *POWER_SENSORS):
+            if sensor["measured_terminal_type"] == NODE_TERMINAL:
+                reading = self._select_reading(sensor["id"], readings.convert_power_sensor(sensor))
+                if reading != NO_WEIGHT.reading:
+                    node_readings[network.bus_by_node[sensor["measured_object"]]].append(reading)
+        powers = self._iterate_own_powers(node_readings) if weights is None else self._iterate_listed_powers(weights)
+        for bus, sign, power in powers:
+            signed_powers[bus].append((sign, power))
+        for shunt in network.shunts:
+            shunt_ids[shunt.bus].append(shunt.id)
         for bus in self.is_live.nonzero()[0].tolist():
             quantity, total = Quantity.LINEAR, _create_zero(model.has_priors * MIN_BUS_SIGMA * network.capacities[bus])
             if bus in signed_powers:
                 quantity = Quantity.POWER
-                total = readings.average_readings([readings.sum_readings(signed_powers[bus]), *readings_by_bus[bus]])
-            yield from _split_reading(Origin.BUS, quantity, bus, network.injections[bus], total)
+                total = readings.average_readings([readings.sum_readings(signed_powers[bus]), *node_readings[bus]])
+            for row in _split_reading(Origin.BUS, quantity, bus, network.injections[bus], total):
+                yield functools.reduce(self._add_shunt_error, shunt_ids.get(bus, ()), row)
 
     def _iterate_branch_rows(self) -> Iterator[Row]:
         for branch, buses, state_index, end_currents in self.branches:
@@ -157,13 +231,24 @@ class RowBuilder:
             floor = _create_zero(self._model.has_priors * MIN_BRANCH_SIGMA * branch.capacity * abs(impedance))
             impedance += (branch.kind == BranchKind.LINE) * self._model.tolerances.resistance * impedance.real
             terms = [(state_index, impedance), (buses[0], -1 / branch.model.ratio), (buses[1], 1)]
-            yield from _split_reading(Origin.BRANCH, Quantity.LINEAR, buses[1], terms, floor)
+            if self._model.weights and (weight := self._model.weights.get((branch.id, branch.leg))):
+                yield from _create_listed_branch_rows(terms, weight)
+            else:
+                yield from _split_reading(Origin.BRANCH, Quantity.LINEAR, buses[1], terms, floor)
             for bus, current in zip(buses, end_currents, strict=True):
                 if self._model.has_priors and not self.is_live[bus]:
                     prior = _create_zero(STALE_FLOW_SIGMA * branch.capacity)
                     yield from _split_reading(Origin.STALE_ZONE, Quantity.POWER, bus, current, prior)
 
+    def list_sensor_rows(self) -> list[Row]:
+        """Returns the rows of the voltage, flow and current readings."""
+        return [*self._iterate_voltage_rows(), *self._iterate_terminal_rows()]
+
     def build_rows(self) -> list[Row]:
         """The dataset must have no branch or shunt readings of stale zones."""
-        sensor_rows = [*self._iterate_voltage_rows(), *self._iterate_fixed_rows(), *self._iterate_terminal_rows()]
-        return [*sensor_rows, *self._iterate_bus_rows(), *self._iterate_branch_rows()]
+        return [
+            *self.list_sensor_rows(),
+            *self._iterate_fixed_rows(),
+            *self.iterate_bus_rows(),
+            *self._iterate_branch_rows(),
+        ]

@@ -15,6 +15,7 @@ from scipy.sparse.linalg import splu
 
 from gridse_check.reference.arrays import ComplexArray, FloatArray, IntArray
 from gridse_check.reference.problem import Problem
+from gridse_check.reference.selected_inverse import compute_inverse_entries
 
 STEP_DAMPING = 1.0
 COVARIANCE_DAMPING = 1e-6
@@ -24,6 +25,8 @@ FAULT_SWEEP_COUNT = 3
 CHECKED_TAP_SIGMAS = 4
 IGNORED_PROBABILITY = 0.05
 BATCH_SIZE = 32
+# A typical variance. In this unit, R has the size of H, without which pivoting costs the sigmas up to 8 digits.
+VARIANCE_UNIT = 1e-6
 
 
 class ConvergenceError(Exception):
@@ -46,12 +49,13 @@ class AugmentedSystem:
         self._row_count, self._column_count = jacobian.shape
         is_voltage = np.arange(problem.network.state_size) < problem.network.bus_count
         is_damped = np.tile(is_voltage, 2) | (abs(jacobian).sum(axis=0) == 0)
-        damping_block = sparse.diags_array(-damping * is_damped).tocsr()
-        self._root = problem.compute_covariance_root(*point)
-        blocks = [[self._root @ self._root.T, jacobian], [jacobian.T.tocsr(), damping_block]]
+        damping_block = sparse.diags_array(-damping * VARIANCE_UNIT * is_damped).tocsr()
+        root = problem.compute_covariance_root(*point)
+        root.data /= VARIANCE_UNIT**0.5
+        blocks = [[root @ root.T, jacobian], [jacobian.T.tocsr(), damping_block]]
         self._matrix = sparse.csc_array(sparse.block_array(blocks))
         try:
-            self._factorization = splu(self._matrix, relax=1, panel_size=1)
+            self._factorization = splu(self._matrix, "MMD_ATA", relax=1, panel_size=1)
         except RuntimeError as error:
             raise ConvergenceError(f"the augmented system with damping {damping:g} is singular") from error
 
@@ -77,35 +81,32 @@ class AugmentedSystem:
         errors = self._problem.equipment_errors
         padding = sparse.eye_array(self._matrix.shape[0], self._row_count, format="csc")
         effects = padding @ errors.compute_fault_effects(self._point.state)
-        forms = self._compute_quadratic_forms(effects)
+        forms = self._compute_quadratic_forms(effects) / VARIANCE_UNIT
         # Without its own variance, the log-likelihood of the error e is slope e - information e^2 / 2.
         factors = 1 / np.maximum(1 - forms * self._point.fault_variances, 1e-12)
-        information, slopes = abs(forms) * factors, effects.T @ self._solve_residuals() * factors
-        variances = 1 / (1 + information)
-        log_odds = np.log(errors.fault_odds) + (np.log(variances) + slopes**2 * variances) / 2
+        information, slopes = abs(forms) * factors, effects.T @ (self._solve_residuals() / VARIANCE_UNIT) * factors
+        precisions = errors.fault_sigmas**-2
+        variances = 1 / (precisions + information)
+        means = (slopes + precisions * errors.fault_means) * variances
+        log_odds = (
+            np.log(errors.fault_odds)
+            + (np.log(variances * precisions) + means**2 / variances - precisions * errors.fault_means**2) / 2
+        )
         is_checked_tap = errors.is_tap & (information >= CHECKED_TAP_SIGMAS**2)
         probabilities = np.maximum(special.expit(log_odds) - IGNORED_PROBABILITY * is_checked_tap, 0)
-        return np.asarray(probabilities * ((slopes * variances) ** 2 + variances))
+        return np.asarray(probabilities * np.where(errors.is_tap, means**2 + variances, 1 + 1 / precisions))
 
     def predict_rows(self, rows: list[int]) -> tuple[FloatArray, FloatArray]:
         """Returns the residuals of `rows` against what all other rows predict, and their covariance."""
         unit_vectors = np.zeros((self._matrix.shape[0], len(rows)))
         unit_vectors[rows, range(len(rows))] = 1
         covariance = np.linalg.pinv(self._factorization.solve(unit_vectors)[rows])
-        return covariance @ self._solve_residuals()[rows], covariance
+        return covariance @ self._solve_residuals()[rows], covariance * VARIANCE_UNIT
 
     def compute_sigmas(self, columns: IntArray) -> FloatArray:
-        """Returns the standard deviations of the unknowns at `columns`, with one solve for each."""
-        identity = sparse.eye_array(self._matrix.shape[0], format="csc")
-        return np.sqrt(abs(self._compute_quadratic_forms(identity[:, self._row_count + columns])))
-
-    def sample_sigmas(self, sample_count: int) -> FloatArray:
-        """Estimates the standard deviations of all unknowns, with a relative error of 1 / sqrt(2 sample_count)."""
-        rng, root = np.random.default_rng(0), self._root
-        damping_sigmas = np.sqrt(-self._matrix.diagonal()[self._row_count :, None])
-        row_noise = np.asarray(root @ rng.standard_normal((root.shape[1], sample_count)))
-        noise = np.vstack([row_noise, damping_sigmas * rng.standard_normal((self._column_count, sample_count))])
-        return np.sqrt(np.mean(self._factorization.solve(noise)[self._row_count :] ** 2, axis=1))
+        """Returns the standard deviations of the unknowns at `columns`."""
+        indices = self._row_count + columns
+        return np.sqrt(VARIANCE_UNIT * abs(compute_inverse_entries(self._factorization, indices, indices)))
 
 
 def solve_problem(problem: Problem, step_tolerance_pu: float) -> Solution:

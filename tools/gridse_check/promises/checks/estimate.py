@@ -4,13 +4,18 @@ from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
-from gridse_check.comparison import EXACT_MODEL_LIMITS, select_limits
 from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.inputs import check_inputs, check_missing_streams, read_sent_frames
 from gridse_check.promises.checks.subnetwork import compare_subnetwork
 from gridse_check.promises.checks.summary import BusChecksum
-from gridse_check.promises.checks.values import add_deviations, build_dataset, build_error_model, compare_network
+from gridse_check.promises.checks.values import (
+    add_deviations,
+    build_dataset,
+    build_error_model,
+    compare_network,
+    list_suspect_nodes,
+)
 from gridse_check.promises.checks.zones import check_flags, check_zone_reports, get_bus_values
 from gridse_check.promises.grid import Grid, SwitchState, read_grid
 from gridse_check.promises.record import Kind, open_record
@@ -41,7 +46,7 @@ def _load_grid(record_path: Path) -> Grid | None:
 
 def check_publication(record_path: Path, publication: Publication) -> EstimateResult:
     grid, findings, snapshot_id = _load_grid(record_path), Findings(), publication.snapshot_id
-    required_kinds = [Kind.ESTIMATE, Kind.TOPOLOGY, *([Kind.INPUTS, Kind.SENSORS] if grid else [])]
+    required_kinds = [Kind.ESTIMATE, Kind.TOPOLOGY, *([Kind.INPUTS, Kind.SENSORS, Kind.WEIGHTS] if grid else [])]
     with open_record(record_path) as record:
         views = [record.read_responses(kind, snapshot_id) for kind in required_kinds]
         zone_reports = record.read_responses(Kind.ZONE, snapshot_id)
@@ -62,7 +67,7 @@ def check_publication(record_path: Path, publication: Publication) -> EstimateRe
     if not grid:
         return result
 
-    topology, inputs, sensors = details
+    topology, inputs, sensors, weights = details
     check_inputs(grid, frames, inputs, findings)
     check_missing_streams(grid, frames, estimate, inputs, findings)
     # Readings that contradict the labelled topology have no defined estimate, provided that the cluster flags them.
@@ -70,12 +75,15 @@ def check_publication(record_path: Path, publication: Publication) -> EstimateRe
         findings.coverage["estimates not compared: suspect, and a change was too late for them"] += 1
     elif is_well_formed and publication.is_solved:
         dataset = build_dataset(grid, publication.switch_state, frames, inputs)
-        model = build_error_model(Tolerances(**topology["tolerances"]), estimate, inputs, sensors, values)
+        model = build_error_model(Tolerances(**topology["tolerances"]), estimate, inputs, sensors, weights, values)
         compare_values = partial(compare_subnetwork, findings=findings) if grid.scope else compare_network
         try:
-            add_deviations(snapshot_id, compare_values(grid, dataset, model, values), findings)
-            kind = "an exact" if select_limits(model.tolerances) == EXACT_MODEL_LIMITS else "an inexact"
-            findings.coverage[f"estimates compared with the limits of {kind} model"] += 1
-        except ConvergenceError:
-            findings.coverage["estimates not compared: the reference found no solution"] += 1
+            add_deviations(
+                snapshot_id, compare_values(grid, dataset, model, values, list_suspect_nodes(estimate)), findings
+            )
+            findings.coverage[
+                f"estimates compared, of {'an inexact' if model.tolerances.impedance else 'an exact'} model"
+            ] += 1
+        except ConvergenceError as error:
+            findings.add_violation(Check.WEIGHTS, f"snapshot {snapshot_id}: the listed rows have no optimum: {error}")
     return result

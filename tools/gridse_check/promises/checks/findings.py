@@ -27,6 +27,7 @@ class Check(Enum):
     OBSERVABILITY = 5, "buses with a value"
     AREAS = 5, "estimates with all areas"
     STANDARD_DEVIATIONS = 6, "standard deviations"
+    WEIGHTS = 6, "means and variances of rows"
     TOPOLOGY_LOG = 7, "acknowledgements"
     NOT_EARLY = 8, "outcomes"
     AUDIT = 9, "audits"

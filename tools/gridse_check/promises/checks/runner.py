@@ -16,7 +16,14 @@ from gridse_check.promises.checks.zones import check_last_fresh_ids
 from gridse_check.promises.grid import read_grid
 from gridse_check.promises.record import Kind, Record, Run, open_record
 
-SOLVE_CHECKS = {Check.INPUTS, Check.VOLTAGES, Check.MISSING_STREAMS, Check.OBSERVABILITY, Check.STANDARD_DEVIATIONS}
+SOLVE_CHECKS = {
+    Check.INPUTS,
+    Check.VOLTAGES,
+    Check.MISSING_STREAMS,
+    Check.OBSERVABILITY,
+    Check.STANDARD_DEVIATIONS,
+    Check.WEIGHTS,
+}
 
 
 def _list_optional_checks(run: Run) -> set[Check]:

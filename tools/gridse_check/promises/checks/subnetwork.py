@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridse_check.comparison import select_limits
+from gridse_check.comparison import ONE_PASS_LIMITS
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.values import DeviationsByCheck, create_comparison
 from gridse_check.promises.checks.zones import BusValue
@@ -23,6 +23,7 @@ from gridse_check.promises.grid import Grid, get_element_nodes
 from gridse_check.reference.dataset import SENSORS, Dataset, iterate_elements
 from gridse_check.reference.error_model import ErrorModel
 from gridse_check.reference.observability import BusStatus
+from gridse_check.weight_comparison import WeightComparison
 
 DETERMINED_STATUSES = [BusStatus.ESTIMATED, BusStatus.MAGNITUDE_ONLY]
 LOCAL_VOLTAGE_TOLERANCE_SIGMAS = 6
@@ -69,15 +70,19 @@ def _cut_dataset(dataset: Dataset, subnetwork: _Subnetwork, values: dict[int, Bu
 
 
 def compare_subnetwork(
-    grid: Grid, dataset: Dataset, model: ErrorModel, values: dict[int, BusValue], findings: Findings
+    grid: Grid,
+    dataset: Dataset,
+    model: ErrorModel,
+    values: dict[int, BusValue],
+    suspect_node_ids: set[int],
+    findings: Findings,
 ) -> DeviationsByCheck:
     """`values` has the buses of the estimate and their neighbors."""
-    subnetwork, limits = _select_subnetwork(grid, model.feeder_by_node.keys()), select_limits(model.tolerances)
+    subnetwork = _select_subnetwork(grid, model.feeder_by_node.keys())
     dataset = _cut_dataset(dataset, subnetwork, values)
     local = create_comparison(grid, dataset, model, values)
-    excess_variances = np.maximum((local.published.sigmas / local.sigmas) ** 2 - 1, 0)
-    local_limits = limits._replace(voltage_sigmas=LOCAL_VOLTAGE_TOLERANCE_SIGMAS)
-    voltage_deviations = list(local.compare_voltages(local_limits, excess_variances))
+    local_limits = ONE_PASS_LIMITS._replace(voltage_sigmas=LOCAL_VOLTAGE_TOLERANCE_SIGMAS)
+    voltage_deviations = list(local.compare_voltages(local_limits))
 
     # Fixing a withheld bus at another value moves the solution, but the standard deviations remain lower bounds.
     local_voltages = dict(zip(local.published.ids, local.reference.voltages, strict=True))
@@ -87,7 +92,7 @@ def compare_subnetwork(
     if len(published) < len(fixed_voltages):
         findings.coverage["estimates compared only with the local solve: a bus to be fixed has no value"] += 1
     else:
-        voltage_deviations += conditional.compare_voltages(limits, excess_variances)
+        voltage_deviations += conditional.compare_voltages(ONE_PASS_LIMITS)
         findings.coverage["buses solved"] += len(subnetwork.internal - subnetwork.fixed)
         findings.coverage["buses fixed at their published values"] += len(subnetwork.fixed)
     is_overstated = np.isin(conditional.published.statuses, DETERMINED_STATUSES)
@@ -96,7 +101,10 @@ def compare_subnetwork(
         Check.VOLTAGES: voltage_deviations,
         Check.OBSERVABILITY: [conditional.summarize_statuses(is_overstated)],
         Check.STANDARD_DEVIATIONS: [
-            conditional.compare_sigmas(limits, is_upper_bound=False),
-            local.compare_sigmas(limits, is_upper_bound=True),
+            *conditional.compare_sigmas(ONE_PASS_LIMITS, is_upper_bound=False),
+            *local.compare_sigmas(ONE_PASS_LIMITS, is_upper_bound=True),
         ],
+        Check.WEIGHTS: WeightComparison(
+            conditional.reference, subnetwork.internal - subnetwork.fixed, suspect_node_ids
+        ).list_deviations(),
     }

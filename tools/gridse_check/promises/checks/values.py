@@ -1,12 +1,12 @@
 """Compares an estimate with a centralized solve of the recorded frames, under the labelled topology version.
 
-The cluster's own reports only select the readings: those that it lacked, rejected or lost with a stale zone are left
-out. All values come from the record of the writer.
+The cluster's own reports select the readings and give each row's weight. The check `weights` tests those against the
+record of the writer.
 """
 
 import numpy as np
 
-from gridse_check.comparison import Comparison, Deviation, PublishedNodes, select_limits
+from gridse_check.comparison import ONE_PASS_LIMITS, Comparison, Deviation, PublishedNodes
 from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.inputs import FramesByStream
@@ -15,6 +15,8 @@ from gridse_check.promises.grid import Grid, SwitchState
 from gridse_check.reference.dataset import SENSORS, Dataset, apply_snapshot
 from gridse_check.reference.error_model import ErrorModel, Tolerances
 from gridse_check.reference.estimator import compute_reference_estimate
+from gridse_check.reference.weights import parse_weights
+from gridse_check.weight_comparison import WeightComparison
 
 DeviationsByCheck = dict[Check, list[Deviation]]
 
@@ -30,7 +32,12 @@ def build_dataset(grid: Grid, state: SwitchState, frames: FramesByStream, inputs
 
 
 def build_error_model(
-    tolerances: Tolerances, estimate: Document, inputs: Document, sensors: Document, values: dict[int, BusValue]
+    tolerances: Tolerances,
+    estimate: Document,
+    inputs: Document,
+    sensors: Document,
+    weights: Document,
+    values: dict[int, BusValue],
 ) -> ErrorModel:
     feeder_by_zone = {zone["id"]: zone["feeder_id"] for zone in estimate["zones"]}
     zone_by_node = dict(zip(estimate["buses"]["id"], estimate["buses"]["zone_id"], strict=True))
@@ -41,6 +48,7 @@ def build_error_model(
         stale_node_ids={node_id for node_id, value in values.items() if value.status == "stale"},
         silent_node_ids={node_id for node_id, zone_id in zone_by_node.items() if zone_id not in delivering_zone_ids},
         rejected_sensor_ids={rejected["id"] for rejected in sensors["rejected"]},
+        weights=parse_weights(weights),
     )
 
 
@@ -52,15 +60,23 @@ def create_comparison(grid: Grid, dataset: Dataset, model: ErrorModel, values: d
     return Comparison(PublishedNodes(node_ids, statuses, *columns), reference)
 
 
-def compare_network(grid: Grid, dataset: Dataset, model: ErrorModel, values: dict[int, BusValue]) -> DeviationsByCheck:
-    comparison, limits = create_comparison(grid, dataset, model, values), select_limits(model.tolerances)
+def list_suspect_nodes(estimate: Document) -> set[int]:
+    zone_ids, buses = {zone["id"] for zone in estimate["zones"] if zone["suspect"]}, estimate["buses"]
+    return {node_id for node_id, zone_id in zip(buses["id"], buses["zone_id"], strict=True) if zone_id in zone_ids}
+
+
+def compare_network(
+    grid: Grid, dataset: Dataset, model: ErrorModel, values: dict[int, BusValue], suspect_node_ids: set[int]
+) -> DeviationsByCheck:
+    comparison = create_comparison(grid, dataset, model, values)
     return {
-        Check.VOLTAGES: list(comparison.compare_voltages(limits)),
+        Check.VOLTAGES: list(comparison.compare_voltages(ONE_PASS_LIMITS)),
         Check.OBSERVABILITY: [comparison.compare_statuses()],
         Check.STANDARD_DEVIATIONS: [
-            comparison.compare_sigmas(limits, is_upper_bound=False),
-            comparison.compare_sigmas(limits, is_upper_bound=True),
+            *comparison.compare_sigmas(ONE_PASS_LIMITS, is_upper_bound=False),
+            *comparison.compare_sigmas(ONE_PASS_LIMITS, is_upper_bound=True),
         ],
+        Check.WEIGHTS: WeightComparison(comparison.reference, values.keys(), suspect_node_ids).list_deviations(),
     }
 
 
@@ -68,5 +84,5 @@ def add_deviations(snapshot_id: int, deviations_by_check: DeviationsByCheck, fin
     for check, deviations in deviations_by_check.items():
         for deviation in deviations:
             message = f"snapshot {snapshot_id}: {deviation.message}"
-            findings.add_result(check, deviation.is_accepted, message, deviation.node_count)
+            findings.add_result(check, deviation.is_accepted, message, deviation.value_count)
             findings.add_margin(check, deviation.margin)

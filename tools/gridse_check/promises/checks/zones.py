@@ -8,7 +8,7 @@ from gridse_check.promises.record import Run
 
 BUS_STATUSES_BY_ZONE_STATUS = {
     "fresh": {"estimated", "magnitude_only", "inferred", "unobservable", "deenergized"},
-    "stale": {"stale", "deenergized"},
+    "stale": {"stale"},
     "unobservable": {"unobservable", "deenergized"},
     "deenergized": {"deenergized"},
 }

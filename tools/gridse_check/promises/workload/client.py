@@ -23,7 +23,7 @@ REQUEST_TIMEOUT_S = 6
 RETRY_DELAY_S = 0.05
 # Parsing a whole estimate would hold the interpreter lock for long enough to delay the frames.
 SNAPSHOT_ID_PATTERN = re.compile(rb'"snapshot_id":\s*(\d+)')
-FILTERED_KINDS = (Kind.LATEST, Kind.ESTIMATE, Kind.INPUTS, Kind.SENSORS, Kind.SUBSCRIPTION)
+FILTERED_KINDS = (Kind.LATEST, Kind.ESTIMATE, Kind.INPUTS, Kind.SENSORS, Kind.WEIGHTS, Kind.SUBSCRIPTION)
 BINARY_KINDS = (Kind.LATEST, Kind.ESTIMATE, Kind.ZONE)
 _CLOCK_OFFSET_S = time.time() - time.monotonic()
 
@@ -85,7 +85,7 @@ class ClusterClient:
         if not self._read_filter or request.kind not in FILTERED_KINDS:
             return request.path
         target = f"{request.path}{'&' if '?' in request.path else '?'}{self._read_filter}"
-        return target if request.kind == Kind.SUBSCRIPTION else f"{target}&allow_absent=true"
+        return target if request.kind in (Kind.SUBSCRIPTION, Kind.WEIGHTS) else f"{target}&allow_absent=true"
 
     def shuffle_gateways(self, rng: random.Random) -> list[int]:
         """Returns the gateway indices in random order, except that those without a 200 for one period are last."""

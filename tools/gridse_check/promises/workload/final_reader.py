@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -15,6 +16,8 @@ from gridse_check.promises.workload.requests import build_detail_requests, build
 AUDIT_INTERVAL = 4
 THREAD_COUNT = 4
 MAX_IDS_PER_FILTER = 1000
+# A gateway answers one such request at a time.
+_WEIGHTS_LOCK = threading.Lock()
 
 ReadBody = Callable[[Request], bytes | None]
 """Returns None if the read failed."""
@@ -36,6 +39,12 @@ def read_grid_details(grid: Grid, estimate: Document, read_body: ReadBody) -> No
     """Reads what the independent solve needs, and a sample of zones."""
     path = f"/v1/topology/{estimate['topology_version']}?bus={estimate['buses']['id'][0]}"
     read_body(Request(FINAL_READER, Kind.TOPOLOGY, path, estimate["snapshot_id"]))
+    with _WEIGHTS_LOCK:
+        read_body(
+            Request(
+                FINAL_READER, Kind.WEIGHTS, f"/v1/estimates/{estimate['snapshot_id']}/weights", estimate["snapshot_id"]
+            )
+        )
     details = [(request.kind, read_body(request)) for request in build_detail_requests(FINAL_READER, estimate)]
     if grid.scope:
         zone_bodies = [body for kind, body in details if kind == Kind.ZONE]

@@ -1,0 +1,202 @@
+"""Checks that the weights with which the reference solved follow from the readings and from docs/estimator.md.
+
+A mean and the smallest variance are functions of the reading and of the listed fault probability, and are checked for
+each row. A zone chooses that probability and a branch's current by its own readings, so those are checked in aggregate.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Set
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from gridse_check.comparison import Deviation
+from gridse_check.reference.branches import BRANCH_TERMINALS
+from gridse_check.reference.dataset import CURRENT_SENSORS, POWER_SENSORS, iterate_elements
+from gridse_check.reference.estimator import ReferenceEstimate
+from gridse_check.reference.priors import Prior, compute_priors, mix_with_prior
+from gridse_check.reference.problem import Problem
+from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar
+from gridse_check.reference.rows import Origin, Quantity, RowBuilder, group_power_sensors
+from gridse_check.reference.weights import NO_WEIGHT
+
+MEAN_TOLERANCE_SIGMAS = 0.01
+DISPUTED_MEAN_TOLERANCE_SIGMAS = 1
+VARIANCE_TOLERANCE = 0.02
+BRANCH_SIGMA_TOLERANCE = 0.1
+SUPPORTING_CHI_SQUARE = 4
+# A feeder may have this many, or this share of, readings that lose weight to a contradiction with another.
+MAX_UNSUPPORTED_COUNT = 8
+MAX_UNSUPPORTED_SHARE = 0.1
+# From docs/estimator.md.
+SUSPECT_CHI_SQUARE = 40
+IGNORED_PROBABILITY = 0.05
+MAX_LINEARIZATION_ALLOWANCE = 0.01
+
+
+class _Expectation(NamedTuple):
+    """`row` has the mean and the smallest variance. Only a large `chi_square` supports a variance above `undoubted`."""
+
+    id: int
+    bus: int
+    row: ComplexReading
+    undoubted: ComplexReading
+    chi_square: float
+    mean_tolerance_sigmas: float = MEAN_TOLERANCE_SIGMAS
+
+
+def _expect_injection(key: int, bus: int, reading: ComplexReading, prior: Prior, probability: float) -> _Expectation:
+    prior_row = ComplexReading(Scalar(prior.mean.real, prior.variance), Scalar(prior.mean.imag, prior.variance))
+    squares = [(a.value - b.value) ** 2 * math.isfinite(a.variance) for a, b in zip(reading, prior_row, strict=True)]
+
+    def compute_row(probability: float) -> ComplexReading:
+        parts = zip(mix_with_prior(reading, prior, probability), prior_row, squares, strict=True)
+        return ComplexReading(
+            *(
+                kept
+                if probability <= 0.5 and math.isfinite(kept.variance)
+                else Scalar(mean, variance + (1 - probability) * square)
+                for kept, (mean, variance), square in parts
+            )
+        )
+
+    row = compute_row(probability)
+    undoubted = row if probability <= IGNORED_PROBABILITY else compute_row(IGNORED_PROBABILITY)
+    return _Expectation(key, bus, row, undoubted, sum(squares) / prior.variance)
+
+
+def _summarize_margins(quantity: str, margins: dict[int, float], description: str) -> Deviation:
+    worst = max(margins, key=margins.__getitem__, default=0)
+    count, margin = sum(margin > 1 for margin in margins.values()), margins.get(worst, 0)
+    return Deviation(
+        quantity, len(margins), margin, f"{count} {description}; ID {worst} has {margin:.3g} times the limit"
+    )
+
+
+class WeightComparison:
+    """`reference` has listed weights. Only the rows at `node_ids` are checked."""
+
+    def __init__(self, reference: ReferenceEstimate, node_ids: Set[int], suspect_node_ids: Set[int]) -> None:
+        assert reference.model.weights is not None
+        self._dataset, self._weights, self._state = reference.dataset, reference.model.weights, reference.solution.state
+        self._model = replace(reference.model, weights=None, rejected_sensor_ids=frozenset())
+        self._listed, self._network = reference.problem, reference.problem.network
+        self._documented = Problem(self._dataset, self._network, self._model)
+        self._is_checked = (
+            self._network.select_buses(node_ids) & self._listed.is_live & self._listed.has_voltage_reading
+        )
+        self._is_trusted = self._is_checked & ~self._network.select_buses(suspect_node_ids)
+        expectations = (*self._iterate_sensor_expectations(), *self._iterate_injection_expectations())
+        self._expectations = [item for item in expectations if self._is_checked[item.bus]]
+
+    def _find_disputed_sensors(self) -> set[int]:
+        return {
+            sensor["id"]
+            for sensor in iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS)
+            if self._weights.get((sensor["id"], 0), NO_WEIGHT).fault_probability > 0.5
+            and sensor["measured_terminal_type"] in BRANCH_TERMINALS
+            and self._weights.get((sensor["measured_object"], 0), NO_WEIGHT).is_disputed_branch
+        }
+
+    def _iterate_sensor_expectations(self) -> Iterator[_Expectation]:
+        """The mean of a disputed flow is the feeder's estimate of it."""
+        disputed_ids = self._find_disputed_sensors()
+        rows_by_sensor, chi_squares = defaultdict(list), defaultdict[int, float](float)
+        residuals = self._documented.compute_residuals(self._state).tolist()
+        for row, residual in zip(self._documented.rows, residuals, strict=True):
+            if row.sensor_id is not None:
+                rows_by_sensor[row.sensor_id].append(
+                    row._replace(value=row.value - residual) if row.sensor_id in disputed_ids else row
+                )
+                chi_squares[row.sensor_id] += residual**2 / row.variance
+        for sensor_id, rows in rows_by_sensor.items():
+            parts = [ABSENT, ABSENT]
+            for row in rows:
+                parts[row.is_imaginary or row.quantity == Quantity.ANGLE] = Scalar(row.value, row.variance)
+            reading = undoubted = ComplexReading(*parts)
+            if rows[0].quantity == Quantity.POWER:
+                allowance = abs(MAX_LINEARIZATION_ALLOWANCE * reading.value) ** 2
+                undoubted = ComplexReading(*(Scalar(value, variance + allowance) for value, variance in parts))
+            tolerance = DISPUTED_MEAN_TOLERANCE_SIGMAS if sensor_id in disputed_ids else MEAN_TOLERANCE_SIGMAS
+            yield _Expectation(sensor_id, rows[0].bus, reading, undoubted, chi_squares[sensor_id], tolerance)
+
+    def _iterate_injection_expectations(self) -> Iterator[_Expectation]:
+        readings = RowBuilder(self._dataset, self._network, self._model).collect_appliance_readings()
+        sensor_ids, priors = group_power_sensors(self._dataset), compute_priors(self._network, self._model, readings)
+        measured_buses = {bus for node_id, bus in self._network.bus_by_node.items() if node_id in sensor_ids}
+        for appliance, prior in zip(self._network.appliances, priors, strict=True):
+            delivered = readings[appliance.id]
+            if not delivered and appliance.bus not in measured_buses:
+                listed_ids = (key for key in sensor_ids[appliance.id] if (key, 0) in self._weights)
+                delivered = {next(listed_ids, appliance.id): NO_WEIGHT.reading}
+            for key, reading in delivered.items():
+                probability = self._weights.get((key, 0), NO_WEIGHT).fault_probability
+                yield _expect_injection(key, appliance.bus, reading, prior, probability)
+
+    def _compare_rows(self) -> Iterator[Deviation]:
+        mean_margins, variance_margins = {}, {}
+        for key, _, row, *_, mean_tolerance in self._expectations:
+            listed = self._weights.get((key, 0), NO_WEIGHT).reading
+            mean_error, variance_ratio = 0 if (key, 0) in self._weights else math.inf, 0.0
+            for (value, variance), expected in zip(listed, row, strict=True):
+                if math.isfinite(variance):
+                    mean_error = max(mean_error, abs(value - expected.value) / math.sqrt(variance))
+                    variance_ratio = max(variance_ratio, expected.variance / variance)
+            mean_margins[key] = mean_error / mean_tolerance
+            variance_margins[key] = (variance_ratio - 1) / VARIANCE_TOLERANCE
+        yield _summarize_margins("listed mean", mean_margins, "readings or priors are not listed with their value")
+        yield _summarize_margins("listed variance", variance_margins, "readings or priors have too much weight")
+
+    def _check_kept_readings(self) -> Deviation:
+        margins, residuals = defaultdict[int, float](float), self._listed.compute_residuals(self._state).tolist()
+        for row, residual in zip(self._listed.rows, residuals, strict=True):
+            if row.sensor_id is not None and self._is_trusted[row.bus]:
+                margins[row.sensor_id] += residual**2 / row.total_variance / SUSPECT_CHI_SQUARE
+        return _summarize_margins(
+            "kept reading", margins, "contradicted readings keep their weight in a zone that is not suspect"
+        )
+
+    def _check_doubted_readings(self) -> Deviation:
+        feeder_ids = {bus: self._model.feeder_by_node.get(node, 0) for node, bus in self._network.bus_by_node.items()}
+        row_counts, unsupported_counts = Counter[int](), Counter[int]()
+        for key, bus, _, undoubted, chi_square, _ in self._expectations:
+            parts = zip(self._weights.get((key, 0), NO_WEIGHT).reading, undoubted, strict=True)
+            is_doubted = any(listed.variance > (1 + VARIANCE_TOLERANCE) * part.variance for listed, part in parts)
+            row_counts[feeder_ids[bus]] += 1
+            if is_doubted and chi_square < SUPPORTING_CHI_SQUARE and self._is_trusted[bus]:
+                unsupported_counts[feeder_ids[bus]] += 1
+        margins = {
+            key: unsupported_counts[key] / max(MAX_UNSUPPORTED_COUNT, MAX_UNSUPPORTED_SHARE * count)
+            for key, count in row_counts.items()
+        }
+        return _summarize_margins("doubted reading", margins, "feeders doubt many readings that nothing contradicts")
+
+    def _compare_branches(self) -> Deviation:
+        problem, ratios = self._documented, {}
+        root = problem.compute_covariance_root(self._state, 0 * problem.equipment_errors.fault_odds)
+        variances = (root @ root.T).diagonal()
+        for index, row in enumerate(problem.rows):
+            if row.origin == Origin.BRANCH and row.is_imaginary and self._is_checked[row.bus]:
+                branch = self._network.closed_branches[row.terms[0][0] - self._network.bus_count].branch
+                listed = self._weights.get((branch.id, branch.leg), NO_WEIGHT).total_variance
+                ratios[branch.id] = math.sqrt(listed / (variances[index - 1] + variances[index])) / abs(
+                    self._state[row.bus]
+                )
+        wrong_ids = [key for key, ratio in ratios.items() if math.isinf(ratio)]
+        wrong_ids += [branch.id for branch in self._network.open_branches if (branch.id, branch.leg) in self._weights]
+        if wrong_ids:
+            message = f"branch {wrong_ids[0]} is open and listed, or closed and not listed"
+            return Deviation("listed branch", len(ratios), math.inf, message)
+        median = float(np.median(list(ratios.values()) or [1]))
+        message = f"the median branch has {median:.3g} times its documented standard deviation"
+        return Deviation("listed branch", len(ratios), abs(median - 1) / BRANCH_SIGMA_TOLERANCE, message)
+
+    def list_deviations(self) -> list[Deviation]:
+        return [
+            *self._compare_rows(),
+            self._check_kept_readings(),
+            self._check_doubted_readings(),
+            self._compare_branches(),
+        ]
