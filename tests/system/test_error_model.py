@@ -181,3 +181,12 @@ def test_tolerances_are_learned_when_the_starting_values_make_every_zone_suspect
 
     assert estimate.report["tolerances"]["impedance"] > 0.24
     assert len(estimate.suspect_zones) < len(estimate.report["zones"]) / 10
+
+
+def test_rejection_at_a_feeder_border_counts_once_toward_a_cluster(case):
+    case.generate_files("--seed=402", "--scale=0.2", "--snapshots=1", "--conditions=field", "--severity=0.3")
+
+    (estimate,) = case.estimate_files()
+
+    assert 562717269 in estimate.rejected_sensor_ids
+    assert estimate.suspect_zones == []

@@ -95,7 +95,7 @@ bool is_overruled(const Row& row, const Verdict& verdict) {
           verdict.redundancy * sum_entries(row.suspected_error_squares / row.variance) > 2 * kSuspectChiSquare);
 }
 
-void count_contradictions(const Problem& problem, LevelSolution& solution) {
+void count_contradictions(const Problem& problem, std::span<const Index> border, LevelSolution& solution) {
   const auto is_contradicted = [&](Index index) {
     if (index == kNoIndex || problem.rows[index].is_deferred || problem.rows[index].is_balance()) return false;
     const Verdict& verdict = solution.verdicts[index];
@@ -103,8 +103,13 @@ void count_contradictions(const Problem& problem, LevelSolution& solution) {
                                                 : verdict.remaining_chi_square > kSuspectChiSquare;
   };
   for (const Child& child : problem.children) {
-    const auto count = child.factor->contradiction_count + std::ranges::count_if(child.rows, is_contradicted);
-    for (const Index variable : child.variables) solution.variables[variable].contradiction_count += count;
+    const auto own_count = std::ranges::count_if(child.rows, is_contradicted);
+    for (const Index variable : child.variables) {
+      Index& count = solution.variables[variable].contradiction_count;
+      count += child.factor->contradiction_count;
+      // On the border, the next level has already counted this level's rows from its factor.
+      if (own_count > 0 && std::ranges::count(border, variable) == 0) count += own_count;
+    }
   }
 }
 
@@ -189,7 +194,7 @@ LevelSolution Level::solve(const Correction& correction) const {
       verdict.is_overruled |= row.is_disputed && is_overruled(row, verdict);
     }
   });
-  count_contradictions(problem_, solution);
+  count_contradictions(problem_, partition.border, solution);
   reject_overruled_injection(problem_, posterior, solution.verdicts);
   return solution;
 }
