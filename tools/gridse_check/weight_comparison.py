@@ -26,6 +26,7 @@ MEAN_TOLERANCE_SIGMAS = 0.01
 DISPUTED_MEAN_TOLERANCE_SIGMAS = 1
 VARIANCE_TOLERANCE = 0.02
 BRANCH_SIGMA_TOLERANCE = 0.1
+PROBABILITY_RESOLUTION = 2**-24
 SUPPORTING_CHI_SQUARE = 4
 # A feeder may have this many, or this share of, readings that lose weight to a contradiction with another.
 MAX_UNSUPPORTED_COUNT = 8
@@ -57,7 +58,7 @@ def _expect_injection(key: int, bus: int, reading: ComplexReading, prior: Prior,
             *(
                 kept
                 if probability <= 0.5 and math.isfinite(kept.variance)
-                else Scalar(mean, variance + (1 - probability) * square)
+                else Scalar(mean, variance + max(1 - probability - PROBABILITY_RESOLUTION, 0) * square)
                 for kept, (mean, variance), square in parts
             )
         )

@@ -1,5 +1,6 @@
 """Runs every check on a record."""
 
+import gc
 import itertools
 import multiprocessing
 import random
@@ -16,6 +17,8 @@ from gridse_check.promises.checks.zones import check_last_fresh_ids
 from gridse_check.promises.grid import read_grid
 from gridse_check.promises.record import Kind, Record, Run, open_record
 
+# The rows of an estimate are millions of objects, which the default of 700 makes the collector scan again and again.
+GC_THRESHOLD = 1_000_000
 SOLVE_CHECKS = {
     Check.INPUTS,
     Check.VOLTAGES,
@@ -73,7 +76,9 @@ def check_record(record_path: Path, process_count: int | None = None, solve_inte
         _check_audits(record, findings)
         publications = _list_publications(record, history, log, solve_interval)
     zones_by_snapshot = {}
-    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as pool:
+    with ProcessPoolExecutor(
+        process_count, multiprocessing.get_context("spawn"), gc.set_threshold, (GC_THRESHOLD,)
+    ) as pool:
         results = pool.map(partial(check_publication, record_path), publications)
         for publication, result in zip(publications, results, strict=True):
             findings.merge_findings(result.findings)
