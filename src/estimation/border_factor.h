@@ -23,6 +23,7 @@ struct Fragment {
   bool has_phasor = false;
   // On the way up: the eliminated rows include a phasor. On the way down: a phasor or a reference bus fixes the angles.
   bool has_frame = false;
+  bool has_level = false;  // the eliminated rows include a voltage reading
 };
 
 // All that a level's rows say about its border variables.

@@ -72,7 +72,7 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.id, record.kind, record.branch_kind, record.is_angle_reference, record.has_live_owner,
               record.fragment);
   } else if constexpr (std::is_same_v<Record, Fragment>) {
-    visit_all(record.has_voltage_reading, record.has_phasor, record.has_frame);
+    visit_all(record.has_voltage_reading, record.has_phasor, record.has_frame, record.has_level);
   } else if constexpr (std::is_same_v<Record, Term>) {
     visit_all(record.variable, record.sign, record.coefficient);
   } else if constexpr (std::is_same_v<Record, Row>) {

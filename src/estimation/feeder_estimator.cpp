@@ -138,7 +138,6 @@ std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass&
   for (const ZoneSolution& solution : solve_zones(*model_, pass, correction)) {
     Problem problem = pass.zones[next->zones.size()].get_problem();
     problem.settings.is_repetition = true;
-    problem.linearization_error = 0;
     for (std::size_t index = 0; const VariableSolution& variable : solution.variables) {
       if (problem.variables[index].is_voltage())
         next->largest_step = std::max(next->largest_step, compute_magnitude(variable.value - problem.values[index]));

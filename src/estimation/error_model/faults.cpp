@@ -36,8 +36,7 @@ Matrix2 compute_good_covariance(const Problem& problem, const Row& row) {
            Matrix2::create_diagonal(row.variance - row.total_variance + square(kFaultResolution));
   }
   const double squared_size = row.kind == RowKind::kVoltage ? 1 : sum_entries(row.value * row.value);
-  return Matrix2::create_diagonal(row.variance +
-                                  (square(kFaultResolution + problem.linearization_error) * squared_size));
+  return Matrix2::create_diagonal(row.variance + (square(kFaultResolution) * squared_size));
 }
 
 // The second moment, about its target, of an injection that is its reading if that is good and else its fallback.

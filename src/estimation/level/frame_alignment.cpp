@@ -15,31 +15,63 @@ boost::container::small_vector<Index, 4> find_anchors(std::span<const Variable> 
 FrameAlignment::FrameAlignment(const Child& child, std::span<const Complex> values) : factor_(child.factor) {
   const auto anchors = find_anchors(std::span(factor_->variables).first(factor_->column_count), factor_->fragments);
   for (std::size_t position = 0; position < factor_->column_count; ++position) {
-    Column& column = columns_.emplace_back(Column{values[child.variables[position]]});
-    column.anchor = anchors[factor_->variables[position].fragment];
-    column.origin = factor_->values[position];
-    if (column.anchor == kNoIndex) continue;
-    const Complex ratio = values[child.variables[column.anchor]] / factor_->values[column.anchor];
-    const double scale = compute_magnitude(ratio);
-    column.rotor = std::conj(ratio) / scale;
-    if (!factor_->variables[position].is_voltage()) column.origin *= 1 + (square(scale - 1) / scale);
+    const Complex value = values[child.variables[position]];
+    const Complex origin = factor_->values[position];
+    const Index anchor = anchors[factor_->variables[position].fragment];
+    if (anchor == kNoIndex) {
+      columns_.push_back({.offset = to_vector(value - origin)});
+      continue;
+    }
+    const Complex anchor_value = values[child.variables[anchor]];
+    const Complex inverse = 1.0 / std::conj(factor_->values[anchor]);
+    const Complex scale = std::conj(anchor_value) * inverse;
+    if (factor_->fragments[factor_->variables[position].fragment].has_level) {
+      // d step = conj(k) (d u - j u Im(d u[a] / u[a])) / |k|.
+      const Complex rotor = normalize(scale);
+      columns_.push_back(
+          {.offset = to_vector((rotor * value) - origin),
+           .by_value = Matrix2::create_product(to_vector(rotor)),
+           .by_anchor = Matrix2::create_outer_product(to_vector(rotor * value * Complex(0, -1)),
+                                                      to_vector(Complex(0, 1) / std::conj(anchor_value))),
+           .anchor = anchor});
+      continue;
+    }
+    // d step = conj(k) d u + u conj(d k) - u0 Re(conj(k) d k), with d k = d u[a] / u0[a].
+    const double squared_scale = compute_squared_magnitude(scale);
+    columns_.push_back(
+        {.offset = to_vector((scale * value) - (origin * ((1 + squared_scale) / 2))),
+         .by_value = Matrix2::create_product(to_vector(scale)),
+         .by_anchor = Matrix2::create_conjugate_product(to_vector(value * inverse)) -
+                      Matrix2::create_outer_product(to_vector(origin), to_vector(std::conj(scale) * inverse)),
+         .squared_scale = squared_scale,
+         .anchor = anchor});
+  }
+  for (const Row& row : factor_->rows) {
+    if (row.kind != RowKind::kBoundary || to_complex(row.fallback) == Complex()) continue;
+    const auto terms = std::span(factor_->terms).subspan(row.first_term, row.term_count);
+    if (terms.back().variable >= columns_.size() || columns_[terms.back().variable].anchor == kNoIndex) continue;
+    Column& column = columns_[terms.back().variable];
+    const Complex loss_current =
+        std::conj(to_complex(row.fallback) / factor_->values[terms[0].variable]) / terms.back().coefficient;
+    const double ratio = column.squared_scale;
+    column.offset -= to_vector(loss_current) * (square(ratio - 1) / ratio);
+    column.by_anchor +=
+        Matrix2::create_outer_product(to_vector(loss_current) * (2 * ((1 / ratio) - ratio)),
+                                      to_vector(1.0 / std::conj(values[child.variables[column.anchor]])));
   }
 }
 
-// d step = exp(-j alpha) (d u - j u d alpha), with d alpha = Im(d u[a] / u[a]).
 void FrameAlignment::transform_directions(MatrixView<double> directions) const {
   const auto transform_column = [&](std::size_t position) {
     const Column& column = columns_[position];
-    const Complex inverse = 1.0 / columns_[column.anchor].value;
     double* const own = directions[kUnknownsPerVariable * position];
     const double* const anchor = directions[kUnknownsPerVariable * column.anchor];
     for (std::size_t real = 0, imaginary = directions.column_count; real < directions.column_count;
          ++real, ++imaginary) {
-      const double rotation = (Complex(anchor[real], anchor[imaginary]) * inverse).imag();
-      const Complex step = column.rotor * Complex(own[real] + (column.value.imag() * rotation),
-                                                  own[imaginary] - (column.value.real() * rotation));
-      own[real] = step.real();
-      own[imaginary] = step.imag();
+      const Vector2 step = (column.by_value * Vector2{own[real], own[imaginary]}) +
+                           (column.by_anchor * Vector2{anchor[real], anchor[imaginary]});
+      own[real] = step[0];
+      own[imaginary] = step[1];
     }
   };
   for (const bool is_anchor : {false, true}) {
@@ -55,34 +87,32 @@ void FrameAlignment::transform_solution(LinearSolution& solution) const {
   transform_directions({solution.covariance_root.data(), size, size});
   transform_directions({solution.steps.data(), size, 1});
   for (std::size_t column = 0; column < columns_.size(); ++column) {
-    solution.steps[kUnknownsPerVariable * column] += get_offset(column).real();
-    solution.steps[(kUnknownsPerVariable * column) + 1] += get_offset(column).imag();
+    solution.steps[kUnknownsPerVariable * column] += columns_[column].offset[0];
+    solution.steps[(kUnknownsPerVariable * column) + 1] += columns_[column].offset[1];
   }
 }
 
-// The transpose of transform_directions. A row's entries p + j q for a variable act on its step as Re((p - j q) step).
+// The transpose of transform_directions.
 void FrameAlignment::linearize_factor(MatrixView<double> rows) const {
   const MatrixView<const double> source = factor_->get_matrix();
   const std::size_t right_side = source.column_count - 1;
   std::ranges::fill(rows.get_entries(), 0.0);
   for (std::size_t row = 0; row < source.row_count; ++row) rows[row][right_side] = source[row][right_side];
-  const auto add_entries = [&](std::size_t row, std::size_t position, Complex entries) {
-    rows[row][kUnknownsPerVariable * position] += entries.real();
-    rows[row][(kUnknownsPerVariable * position) + 1] += entries.imag();
+  const auto add_entries = [&](std::size_t row, std::size_t position, Vector2 entries) {
+    rows[row][kUnknownsPerVariable * position] += entries[0];
+    rows[row][(kUnknownsPerVariable * position) + 1] += entries[1];
   };
   for (std::size_t position = 0; position < columns_.size(); ++position) {
     const Column& column = columns_[position];
-    const Complex offset = get_offset(position);
-    const Complex angle_gradient =
-        column.anchor == kNoIndex ? 0 : Complex(0, 1) / std::conj(columns_[column.anchor].value);
+    const Matrix2 by_value = column.by_value.transpose();
+    const Matrix2 by_anchor = column.by_anchor.transpose();
     for (std::size_t row = 0; row < source.row_count; ++row) {
       const Complex original = get_step({source[row], right_side}, position);
       if (original == Complex()) continue;
-      const Complex entries = original * std::conj(column.rotor);
-      rows[row][right_side] -= (std::conj(original) * offset).real();
-      add_entries(row, position, entries);
-      if (column.anchor != kNoIndex)
-        add_entries(row, column.anchor, angle_gradient * (std::conj(entries) * column.value).imag());
+      const Vector2 entries = to_vector(original);
+      rows[row][right_side] -= sum_entries(entries * column.offset);
+      add_entries(row, position, by_value * entries);
+      if (column.anchor != kNoIndex) add_entries(row, column.anchor, by_anchor * entries);
     }
   }
 }

@@ -1,16 +1,20 @@
 #pragma once
 
-// A factor is linear in rectangular steps, which is accurate for any flow through it but not for a rotation. So the
-// rotation of each fragment without a phasor is taken out exactly. For values u, with u0 the factor's linearization
-// point and a the fragment's first voltage:
+// A factor is linear in rectangular steps, which is accurate for any flow through it, but not for a rotation or another
+// voltage level. So each is taken out of a fragment whose eliminated rows do not measure it. For values u, with u0 the
+// factor's linearization point, a the fragment's first voltage, k = u[a] / u0[a] and w = |k|^2:
 //
-//   alpha = arg(u[a] / u0[a])        step = exp(-j alpha) u - u0
+//   with a phasor               step = u - u0
+//   with a voltage magnitude    step = conj(k) u / |k| - u0
+//   with neither                step = conj(k) u - u0 (1 + w) / 2
 //
-// If that voltage has k times its magnitude, loads of constant power draw 1 / k times their currents, and not 2 - k
-// times as the factor has it. So a current's u0 is multiplied by 1 + (k - 1)^2 / k.
+// A power h has h(u) = w h(u / k), and its Jacobian J has J u0 = 2 h(u0). So the last step linearizes h at u / k, whose
+// voltages stay near u0 for any k. An equation that is linear in u stays exact.
 //
-// A common rotation then changes no step, wherever the receiver linearizes. Values, residuals and covariances all come
-// from this one map.
+// The losses L of constant-power loads become L / w, and not L (2 - w) as the factor has it. So the current that
+// carries L (w - 1)^2 / w is subtracted from the step at a feeder's head.
+//
+// Values, residuals and covariances all come from this one map.
 
 #include <boost/container/small_vector.hpp>
 
@@ -33,15 +37,14 @@ class FrameAlignment {
 
  private:
   struct Column {
-    Complex value;
-    Complex rotor{1};  // exp(-j alpha)
-    Complex origin;    // u0
+    Vector2 offset;  // the factor's step at the receiver's linearization point
+    // The derivatives of that step.
+    Matrix2 by_value = Matrix2::create_identity();
+    Matrix2 by_anchor{};
+    double squared_scale = 1;  // w
     Index anchor = kNoIndex;
   };
 
-  [[nodiscard]] Complex get_offset(std::size_t column) const {
-    return (columns_[column].rotor * columns_[column].value) - columns_[column].origin;
-  }
   void transform_directions(MatrixView<double> directions) const;
 
   const BorderFactor* factor_;

@@ -149,11 +149,14 @@ LevelSolution Level::solve(const Correction& correction) const {
   system_.solve(problem_, correction.columns, Detail::kAll, posterior);
 
   // The inverse of the map of level/frame_alignment.h.
-  boost::container::small_vector<Complex, 4> rotors;
+  boost::container::small_vector<std::pair<double, Complex>, 4> scales;
   for (const Index anchor : find_anchors(std::span(factor_.variables).first(factor_.column_count), factor_.fragments)) {
-    rotors.push_back(anchor == kNoIndex ? 1
-                                        : correction.variables[anchor].value /
-                                              (factor_.values[anchor] + get_step(correction.columns.steps, anchor)));
+    const bool has_level = factor_.fragments[scales.size()].has_level;
+    auto& [origin_scale, scale] = scales.emplace_back(1, 1);
+    if (anchor == kNoIndex) continue;
+    const Complex step = get_step(correction.columns.steps, anchor);
+    if (!has_level) origin_scale += (step / factor_.values[anchor]).real();
+    scale = correction.variables[anchor].value / ((origin_scale * factor_.values[anchor]) + step);
   }
   std::vector<Fragment> fragments = problem_.fragments;
   for (std::size_t position = 0; const Variable& variable : factor_.variables)
@@ -163,14 +166,15 @@ LevelSolution Level::solve(const Correction& correction) const {
   solution.variables.resize(problem_.variables.size());
   const auto solve_variable = [&](Index index) {
     const Variable& variable = problem_.variables[index];
-    const Complex value = problem_.values[index] + to_complex(posterior.steps[index]);
+    const auto [origin_scale, scale] = scales[variable.fragment];
+    const Complex value = (origin_scale * problem_.values[index]) + to_complex(posterior.steps[index]);
     const double squared_magnitude = compute_squared_magnitude(problem_.values[index]);
     const Matrix2& covariance = posterior.covariances[index];
     const double variance =
         squared_magnitude > 0 ? covariance.compute_quadratic_form(to_vector(problem_.values[index])) / squared_magnitude
                               : compute_trace(covariance);
-    solution.variables[index] = {rotors[variable.fragment] * value,
-                                 std::sqrt(std::abs(variance)),
+    solution.variables[index] = {scale * value,
+                                 std::sqrt(std::abs(variance) * compute_squared_magnitude(scale)),
                                  {},
                                  fragments[variable.fragment],
                                  variable.has_live_owner};

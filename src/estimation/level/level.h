@@ -19,7 +19,7 @@ void prepare_sweeps(Problem& problem);
 // moves the linearization point and reweights the rows.
 void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partition, const std::stop_token& stop = {});
 
-// Marks the fragments that have a phasor among the rows that this level eliminates.
+// Marks the fragments that have a voltage reading or a phasor among the rows that this level eliminates.
 void mark_frames(Problem& problem);
 
 // Marks the rows that go up beside the factor.

@@ -51,9 +51,7 @@ void append_priors(const Problem& problem, const Partition& partition, std::span
     const Index fragment = problem.variables[variable].fragment;
     if (partition.roots.empty() || partition.roots[fragment] != variable) continue;
     const Complex unit = normalize(problem.values[variable]);
-    const double sigma = problem.level_sigmas[fragment];
-    const double offset = problem.level_offsets.empty() ? 0 : problem.level_offsets[fragment];
-    append_prior_row(to_vector(unit) / sigma, offset / sigma, blocks);
+    append_prior_row(to_vector(unit) / problem.level_sigmas[fragment], 0, blocks);
     append_prior_row(
         to_vector(unit * Complex(0, 1)) / (problem.fragments[fragment].has_phasor ? kFreeAngleSigma : kFixedAngleSigma),
         0, blocks);

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "estimation/linear/incidence.h"
+#include "estimation/median.h"
 
 namespace gridse::estimation {
 namespace {
@@ -70,7 +71,19 @@ void merge_rows(Problem& problem) {
   }
 }
 
-// Joins the children's fragments at their common voltages, breadth first, and turns each to match its predecessor.
+// Multiplies a voltage by `scale`, and changes a current so that its power stays the same.
+Complex scale_value(const Variable& variable, Complex value, Complex scale) {
+  return variable.is_voltage() ? scale * value : scale * value / compute_squared_magnitude(scale);
+}
+
+// The factors that would restore the angle frame of each child that has one, and the level of each that measures it.
+struct ChildFrames {
+  std::vector<Complex> rotors;
+  std::vector<double> scales;
+};
+
+// Joins the children's fragments at their common voltages, breadth first, and turns and scales each to match its
+// predecessor.
 class FragmentTracer {
  public:
   explicit FragmentTracer(Problem& problem) : problem_(problem) {
@@ -85,23 +98,25 @@ class FragmentTracer {
     members_ = Incidence<Member>(problem.variables.size(), members);
   }
 
-  // Returns, for each child in the phasors' frame, the rotor that would bring the new fragment into that frame.
-  std::vector<Complex> trace_fragment(Index first_voltage) {
+  ChildFrames trace_fragment(Index first_voltage) {
     problem_.fragments.emplace_back();
-    std::vector<Complex> frame_rotors;
+    ChildFrames frames;
     queue_.assign(1, first_voltage);
     for (std::size_t next = 0; next < queue_.size(); ++next) {  // NOLINT(modernize-loop-convert): the queue grows
       const Index voltage = queue_[next];
       for (const auto [child, position, part] : members_[voltage]) {
         if (is_visited_[part]) continue;
         is_visited_[part] = true;
-        const Complex rotor = normalize(problem_.values[voltage] * std::conj(child->factor->values[position]));
+        const Complex value = problem_.values[voltage];
+        const Complex scale = value == Complex() ? 1 : value / child->factor->values[position];
         const Index fragment = child->factor->variables[position].fragment;
-        add_child_fragment(*child, fragment, rotor);
-        if (child->factor->fragments[fragment].has_frame) frame_rotors.push_back(std::conj(rotor));
+        add_child_fragment(*child, fragment, scale);
+        if (child->factor->fragments[fragment].has_frame) frames.rotors.push_back(std::conj(normalize(scale)));
+        if (child->factor->fragments[fragment].has_voltage_reading)
+          frames.scales.push_back(1 / compute_magnitude(scale));
       }
     }
-    return frame_rotors;
+    return frames;
   }
 
  private:
@@ -111,16 +126,16 @@ class FragmentTracer {
     Index part;  // numbers the fragments of all children
   };
 
-  void add_child_fragment(const Child& child, Index fragment, Complex rotor) {
+  void add_child_fragment(const Child& child, Index fragment, Complex scale) {
     const Fragment& source = child.factor->fragments[fragment];
     Fragment& target = problem_.fragments.back();
     target = {target.has_voltage_reading || source.has_voltage_reading, target.has_phasor || source.has_phasor,
-              target.has_frame || source.has_frame};
+              target.has_frame || source.has_frame, target.has_level || source.has_level};
     for (std::size_t position = 0; position < child.variables.size(); ++position) {
       Variable& variable = problem_.variables[child.variables[position]];
       if (child.factor->variables[position].fragment != fragment || variable.fragment != kNoIndex) continue;
       variable.fragment = problem_.fragments.size() - 1;
-      problem_.values[child.variables[position]] = rotor * child.factor->values[position];
+      problem_.values[child.variables[position]] = scale_value(variable, child.factor->values[position], scale);
       if (variable.is_voltage()) queue_.push_back(child.variables[position]);
     }
   }
@@ -133,21 +148,25 @@ class FragmentTracer {
 
 void join_fragments(Problem& problem) {
   FragmentTracer tracer(problem);
-  std::vector<std::vector<Complex>> frame_rotors;
+  std::vector<ChildFrames> frames;
   for (Index index = 0; index < problem.variables.size(); ++index) {
     const Variable& variable = problem.variables[index];
-    if (variable.is_voltage() && variable.fragment == kNoIndex) frame_rotors.push_back(tracer.trace_fragment(index));
+    if (variable.is_voltage() && variable.fragment == kNoIndex) frames.push_back(tracer.trace_fragment(index));
   }
   if (problem.settings.is_repetition) return;
   for (const Row& row : problem.rows) {
     if (!row.is_phasor() || row.is_rejected()) continue;
     const Complex voltage = problem.values[problem.get_terms(row)[0].variable];
-    frame_rotors[problem.get_fragment(row)].push_back(create_rotor(row.value[1]) * std::conj(normalize(voltage)));
+    frames[problem.get_fragment(row)].rotors.push_back(create_rotor(row.value[1]) * std::conj(normalize(voltage)));
   }
-  std::vector<Complex> rotors(frame_rotors.size());
-  std::ranges::transform(frame_rotors, rotors.begin(), compute_median_rotor);
-  for (std::size_t index = 0; index < problem.values.size(); ++index)
-    problem.values[index] *= rotors[problem.variables[index].fragment];
+  std::vector<Complex> scales(frames.size());
+  std::ranges::transform(frames, scales.begin(), [](ChildFrames& entry) {
+    return compute_median_rotor(entry.rotors) * (entry.scales.empty() ? 1 : compute_median(entry.scales));
+  });
+  for (std::size_t index = 0; index < problem.values.size(); ++index) {
+    const Variable& variable = problem.variables[index];
+    problem.values[index] = scale_value(variable, problem.values[index], scales[variable.fragment]);
+  }
 }
 
 // The rejection stands unless the other side confirms the reading. Until then the flow keeps this side's value. So does
@@ -209,7 +228,7 @@ BorderFactor extract_border(const Problem& problem, std::span<const Index> varia
 
 BorderFactor defer_all_rows(Problem problem) {
   for (Row& row : problem.rows) row.is_deferred = true;
-  for (Fragment& fragment : problem.fragments) fragment.has_frame = false;
+  for (Fragment& fragment : problem.fragments) fragment.has_frame = fragment.has_level = false;
   std::vector<Index> variables(problem.variables.size());
   std::iota(variables.begin(), variables.end(), 0);
   return extract_border(problem, variables);

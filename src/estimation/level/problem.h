@@ -23,13 +23,9 @@ struct Problem {
   std::vector<Fragment> fragments;
   // By fragment, without a border: the prior of its root's magnitude around its present value. It only damps a step.
   std::vector<double> level_sigmas;
-  // Empty, or by fragment: how far the mean of that prior is from the present value instead.
-  std::vector<double> level_offsets;
   std::vector<Row> rows;
   std::shared_ptr<const std::vector<Term>> terms;
   std::vector<Child> children;
-  // The relative error that the linearization may leave in a power.
-  double linearization_error = 0;
   Index contradicted_drop_count = 0;  // in the last sweep of a coordinator
   // No level lies above it. Only then `references` has, for each fragment, the voltage whose angle is 0, or kNoIndex.
   bool is_root = false;
@@ -58,7 +54,7 @@ struct Problem {
   }
 
   [[nodiscard]] Matrix2 compute_covariance(const Row& row) const {
-    if (row.kind != RowKind::kDrop) return Matrix2::create_diagonal(get_variances(row));
+    if (row.kind != RowKind::kDrop) return Matrix2::create_diagonal(row.total_variance);
     return Matrix2::create_diagonal(row.total_variance) +
            get_error_shape(row, 0, get_terms(row), values) * square(settings.tolerances[grid::Tolerance::kImpedance]) +
            get_error_shape(row, 1, get_terms(row), values) * square(settings.tolerances[grid::Tolerance::kRatio]);
@@ -67,14 +63,7 @@ struct Problem {
   // Returns the inverse of the row's covariance.
   [[nodiscard]] Matrix2 compute_weight(const Row& row) const {
     return row.kind == RowKind::kDrop ? compute_covariance(row).invert()
-                                      : Matrix2::create_diagonal(1 / get_variances(row));
-  }
-
- private:
-  [[nodiscard]] Vector2 get_variances(const Row& row) const {
-    if (row.kind == RowKind::kVoltage || row.is_rejected()) return row.total_variance;
-    const double floor = square(linearization_error) * sum_entries(row.value * row.value);
-    return row.total_variance > floor ? row.total_variance : floor;
+                                      : Matrix2::create_diagonal(1 / row.total_variance);
   }
 };
 

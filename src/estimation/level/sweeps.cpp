@@ -8,9 +8,6 @@ namespace {
 
 // Where nothing lies beyond a fragment, its readings alone set its voltage level.
 constexpr double kFreeLevelSigma = 100;
-// For a coordinator without a voltage reading. Factors that were linearized at different levels only seem to measure
-// it.
-constexpr double kFixedLevelSigma = kLinearStep / 10;
 
 struct Boundaries {
   int count = 0;
@@ -29,18 +26,21 @@ std::vector<Boundaries> count_boundaries(const Problem& problem) {
 }
 
 // Takes as much of the step as a linearization can be trusted for. Returns the largest relative change of a voltage.
-// A common rotation is applied exactly, and does not count.
+// A common rotation is applied exactly, and does not count. A fragment without a voltage reading keeps its voltage
+// level and takes only the new powers, because its measured losses give a worse level than the start point.
 double apply_step(Problem& problem, std::span<const Index> roots, Posterior& posterior) {
-  boost::container::small_vector<std::pair<double, Complex>, 4> rotations;
+  boost::container::small_vector<std::pair<Complex, Complex>, 4> common_steps;  // each with its rotor
   for (const Index root : roots) {
-    const double angle = (to_complex(posterior.steps[root]) / problem.values[root]).imag();
-    rotations.emplace_back(angle, create_rotor(angle));
+    Complex common_step = to_complex(posterior.steps[root]) / problem.values[root];
+    if (problem.fragments[common_steps.size()].has_voltage_reading) common_step.real(0);
+    common_steps.emplace_back(common_step, create_rotor(common_step.imag()));
   }
   double largest_square = 0;
   double square_sum = 0;
   for (std::size_t index = 0; index < problem.values.size(); ++index) {
-    posterior.steps[index] -=
-        to_vector(problem.values[index] * Complex(0, rotations[problem.variables[index].fragment].first));
+    const Complex common_step = common_steps[problem.variables[index].fragment].first;
+    posterior.steps[index] -= to_vector(
+        problem.values[index] * (problem.variables[index].is_voltage() ? common_step : -std::conj(common_step)));
     const double step_square = sum_entries(posterior.steps[index] * posterior.steps[index]);
     const double value_square = compute_squared_magnitude(problem.values[index]);
     square_sum += step_square;
@@ -51,20 +51,10 @@ double apply_step(Problem& problem, std::span<const Index> roots, Posterior& pos
   const double distance = std::sqrt(largest_square);
   const double scale = std::min(1.0, 2 * kNonlinearStep / distance);
   for (std::size_t index = 0; index < problem.values.size(); ++index) {
-    problem.values[index] = rotations[problem.variables[index].fragment].second *
+    problem.values[index] = common_steps[problem.variables[index].fragment].second *
                             (problem.values[index] + to_complex(posterior.steps[index] * scale));
   }
   return distance;
-}
-
-// Without a voltage reading, the prior of the level keeps its first mean. One that followed the present value would let
-// the noise of the measured losses move the level further in each sweep.
-void update_level_offsets(Problem& problem, std::span<const Index> roots, std::span<const double> start_levels) {
-  for (std::size_t fragment = 0; fragment < roots.size() && !problem.is_root; ++fragment) {
-    if (problem.fragments[fragment].has_voltage_reading) continue;
-    problem.level_offsets.resize(roots.size());
-    problem.level_offsets[fragment] = start_levels[fragment] - compute_magnitude(problem.values[roots[fragment]]);
-  }
 }
 
 Index count_contradicted_drops(const Problem& problem, const Partition& partition, const Posterior& posterior) {
@@ -107,10 +97,8 @@ bool is_checkable_above(const Problem& problem, const Row& row, const Partition&
 void prepare_sweeps(Problem& problem) {
   for (std::size_t fragment = 0; const Boundaries& boundaries : count_boundaries(problem)) {
     const bool is_complete = boundaries.count == 0 || problem.is_root;
-    const double measured_sigma = is_complete ? kFreeLevelSigma : kVoltageLevelSigma;
-    const double unmeasured_sigma = problem.children.empty() || problem.is_root ? kVoltageLevelSigma : kFixedLevelSigma;
-    problem.level_sigmas.push_back(problem.fragments[fragment++].has_voltage_reading ? measured_sigma
-                                                                                     : unmeasured_sigma);
+    const bool is_measured = problem.fragments[fragment++].has_voltage_reading;
+    problem.level_sigmas.push_back(is_complete && is_measured ? kFreeLevelSigma : kVoltageLevelSigma);
   }
   for (Row& row : problem.rows) {
     if (row.is_observation()) {
@@ -134,10 +122,7 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   thread_local Posterior posterior;
   const std::vector<Complex> start_values = problem.settings.is_repetition ? problem.values : std::vector<Complex>();
   prepare_sweeps(problem);
-  boost::container::small_vector<double, 4> start_levels;
-  for (const Index root : partition->roots) start_levels.push_back(compute_magnitude(problem.values[root]));
   for (int sweep = 0; sweep < kSweepLimit && !stop.stop_requested(); ++sweep) {
-    update_level_offsets(problem, partition->roots, {start_levels.data(), start_levels.size()});
     system.eliminate(problem, partition);
     system.solve(problem, {}, Detail::kFaultTests, posterior);
     const bool has_changed = reweight_rows(problem, posterior);
@@ -146,26 +131,15 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   if (problem.is_root) return;
   if (!problem.children.empty())
     problem.contradicted_drop_count = count_contradicted_drops(problem, *partition, posterior);
-  if (problem.settings.is_repetition) {
-    problem.values = start_values;
-    return;
-  }
-  if (problem.settings.is_plain) return;
-  // A power is a product, so its error is the square of that of the voltage level, here at two standard deviations.
-  for (const Index root : partition->roots) {
-    const bool is_fixed = problem.level_sigmas[problem.variables[root].fragment] == kFixedLevelSigma;
-    const double variance =
-        is_fixed ? kInfinity
-                 : posterior.covariances[root].compute_quadratic_form(to_vector(normalize(problem.values[root])));
-    problem.linearization_error =
-        std::max(problem.linearization_error, 4 * std::min(variance, square(kVoltageLevelSigma)));
-  }
+  if (problem.settings.is_repetition) problem.values = start_values;
 }
 
 void mark_frames(Problem& problem) {
   for (const Row& row : problem.rows) {
-    if (row.is_phasor() && !row.is_deferred && !row.is_rejected())
-      problem.fragments[problem.get_fragment(row)].has_frame = true;
+    if (row.kind != RowKind::kVoltage || row.is_weightless() || row.is_deferred || row.is_rejected()) continue;
+    Fragment& fragment = problem.fragments[problem.get_fragment(row)];
+    fragment.has_level = true;
+    fragment.has_frame |= row.is_phasor();
   }
 }
 

@@ -61,6 +61,7 @@ struct Row {
   // If the row is good, with the tolerances of a reading. Infinite for a component that was not delivered.
   Vector2 variance{kInfinity, kInfinity};
   // The mean and the variance that replace those if the row is faulty, or if it is an injection without a reading.
+  // The boundary at a feeder's head has the feeder's losses here (level/frame_alignment.h).
   Vector2 fallback{};
   Vector2 fault_variance{};
   double prior_odds = 0;  // of a fault

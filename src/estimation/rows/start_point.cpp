@@ -16,9 +16,10 @@ struct VertexState {
   Gaussian inner;
   Gaussian power;
   Gaussian reading{0, kInfinity};
-  double injection_variance = 0;  // without any reading of a flow
+  Gaussian injection;  // without any reading of a flow
   Complex voltage{1};
   Complex current;
+  Complex losses;  // that the subtree's injections cause in its branches
 };
 
 // Calls visit(row, source, zone).
@@ -35,7 +36,8 @@ void collect_powers(const FeederModel& model, std::span<Problem> problems, std::
     if (source.kind == RowKind::kInjection) {
       VertexState& state = states[model.tree.bus_vertices[zone][source.bus]];
       state.inner.mean += to_complex(row.get_target()) - std::conj(problems[zone].get_terms(row)[0].coefficient);
-      state.injection_variance = state.inner.variance += sum_entries(row.total_variance) / 2;
+      state.inner.variance += sum_entries(row.total_variance) / 2;
+      state.injection = state.inner;
     } else if ((source.kind == RowKind::kPower || source.kind == RowKind::kLocalCurrent) && source.branch != kNoIndex) {
       const Index vertex = model.tree.branch_vertices[zone][source.branch];
       const double variance = sum_entries(row.total_variance) / 2;
@@ -52,7 +54,7 @@ void smooth_powers(const FeederTree& tree, std::span<VertexState> states) {
     const FeederTree::Vertex& vertex = tree.vertices[index];
     VertexState& state = states[index];
     state.inner.variance += vertex.tie_variance;
-    state.injection_variance += vertex.tie_variance;
+    state.injection.variance += vertex.tie_variance;
     state.power = state.inner;
     if (state.reading.variance < kInfinity) {
       const Complex error = state.reading.mean - state.inner.mean;
@@ -64,7 +66,8 @@ void smooth_powers(const FeederTree& tree, std::span<VertexState> states) {
     if (vertex.parent == kNoIndex) continue;
     VertexState& parent = states[vertex.parent];
     parent.inner = {parent.inner.mean + state.power.mean, parent.inner.variance + state.power.variance};
-    parent.injection_variance += state.injection_variance;
+    parent.injection.mean += state.injection.mean;
+    parent.injection.variance += state.injection.variance;
   }
   for (std::size_t index = 0; index < states.size(); ++index) {
     const FeederTree::Vertex& vertex = tree.vertices[index];
@@ -118,6 +121,17 @@ void fit_voltages(const FeederModel& model, std::span<Problem> problems, std::sp
   }
 }
 
+void sum_losses(const FeederTree& tree, std::span<VertexState> states) {
+  for (std::size_t index = states.size(); index-- > 0;) {
+    const FeederTree::Vertex& vertex = tree.vertices[index];
+    if (vertex.parent == kNoIndex) continue;
+    const VertexState& state = states[index];
+    const Complex relative_drop =
+        vertex.impedance * state.current * std::conj(state.voltage) / compute_squared_magnitude(state.voltage);
+    states[vertex.parent].losses += state.losses + (relative_drop * state.injection.mean);
+  }
+}
+
 // The error of an impedance also acts on the part of its current that no zone knows, such as one between two ties.
 void add_flow_uncertainty(const Problem& problem, double flow_variance, Row& row) {
   const double variance = square(problem.settings.tolerances[grid::Tolerance::kImpedance]) * row.error_sizes[0] *
@@ -148,6 +162,7 @@ void set_start_point(const FeederModel& model, std::span<Problem> problems) {
   collect_powers(model, problems, states);
   smooth_powers(model.tree, states);
   fit_voltages(model, problems, states);
+  sum_losses(model.tree, states);
   for (std::size_t zone = 0; zone < problems.size(); ++zone) set_zone_values(model, zone, states, problems[zone]);
   visit_rows(model, problems, [&](Row& row, const RowSource& source, std::size_t zone) {
     if (source.kind < RowKind::kBoundary || source.branch == kNoIndex) return;
@@ -159,10 +174,12 @@ void set_start_point(const FeederModel& model, std::span<Problem> problems) {
     // What supplies the zone follows from its own rows, so a prior there would count them twice.
     const bool is_downstream = vertex == model.tree.bus_vertices[zone][source.bus];
     const double variance =
-        std::min(square(kTieFlowSigma * row.capacity), is_downstream ? states[vertex].injection_variance : kInfinity);
+        std::min(square(kTieFlowSigma * row.capacity), is_downstream ? states[vertex].injection.variance : kInfinity);
     row.value = -problems[zone].linearize(row).residual;
     row.total_variance = row.variance =
         Vector2{} + variance + (square(kStartUncertainty) * sum_entries(row.value * row.value));
+    if (vertex != kNoIndex && !model.tree.vertices[model.tree.vertices[vertex].parent].is_owned)
+      row.fallback = to_vector(states[vertex].losses);
   });
 }
 

@@ -57,7 +57,8 @@ TEST(ComplexMath, RotorMatchesTheStandardLibrary) {
     EXPECT_LT(std::abs(create_rotor(0.1 * step) - std::polar(1.0, 0.1 * step)), 1e-14);
 }
 
-class FrameAlignmentTest : public testing::Test {
+// The parameter is Fragment::has_level.
+class FrameAlignmentTest : public testing::TestWithParam<bool> {
  protected:
   static constexpr std::size_t kColumnCount = 7;
 
@@ -69,13 +70,15 @@ class FrameAlignmentTest : public testing::Test {
 
   BorderFactor factor_{.variables = {{1}, {2}, {3, VariableKind::kBranchCurrent}},
                        .values = {std::polar(1.0, 0.3), std::polar(0.97, 0.25), std::polar(0.5, -0.2)},
-                       .fragments = {{}},
+                       .fragments = {{.has_level = GetParam()}},
                        .column_count = 3,
-                       .matrix = {1, 2, -3, 4, 5, -6, 7}};
-  std::vector<Complex> values_{std::polar(1.0, 2.9), std::polar(0.95, 2.8), std::polar(0.8, 2.0)};
+                       .matrix = {1, 2, -3, 4, 5, -6, 7},
+                       .rows = {{.fallback = Vector2{0.2, 0.1}, .kind = RowKind::kBoundary, .term_count = 2}},
+                       .terms = {{0}, {2, -1, -1}}};
+  std::vector<Complex> values_{std::polar(0.9, 2.9), std::polar(0.95, 2.8), std::polar(0.8, 2.0)};
 };
 
-TEST_F(FrameAlignmentTest, JacobianMatchesFiniteDifferences) {
+TEST_P(FrameAlignmentTest, JacobianMatchesFiniteDifferences) {
   const auto row = linearize_factor(values_);
   for (std::size_t column = 0; column + 1 < kColumnCount; ++column) {
     std::vector<Complex> moved = values_;
@@ -84,11 +87,13 @@ TEST_F(FrameAlignmentTest, JacobianMatchesFiniteDifferences) {
   }
 }
 
-TEST_F(FrameAlignmentTest, CommonRotationChangesNoResidual) {
+TEST_P(FrameAlignmentTest, CommonRotationChangesNoResidual) {
   const double expected = linearize_factor(values_).back();
   for (Complex& value : values_) value *= std::polar(1.0, 1.7);
   EXPECT_NEAR(linearize_factor(values_).back(), expected, 1e-13);
 }
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutLevel, FrameAlignmentTest, testing::Bool());
 
 }  // namespace
 }  // namespace gridse::estimation
