@@ -34,7 +34,7 @@ TEST(Row, JacobianOfEveryKindMatchesFiniteDifferences) {
 TEST(Problem, JacobianOfADropIncludesTheSharedResistanceError) {
   const std::vector<Term> terms{{0, 0, 1}, {1, 0, -1}, {2, 1, {0.03, 0.02}}};
   Problem problem{.values = {{1, 0.1}, {1.01, 0.1}, {0.5, 0.2}}, .terms = std::make_shared<std::vector<Term>>(terms)};
-  problem.settings.tolerances[grid::Tolerance::kResistance] = 0.1;
+  problem.settings.tolerances.values[static_cast<std::size_t>(grid::Tolerance::kResistance)] = 0.1;
   const Row row{.variance = {1, 1}, .kind = RowKind::kDrop, .term_count = 3};
   const Linearization linearization = problem.linearize(row);
   problem.values[2] += 1;

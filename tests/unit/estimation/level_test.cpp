@@ -21,7 +21,7 @@ Problem create_random_problem(unsigned seed) {
   const auto draw_complex = [&](double size) { return size * Complex{draw(), draw()}; };
   const auto terms = std::make_shared<std::vector<Term>>();
   Problem problem{.fragments = {{true, true}}, .level_sigmas = {1e3}, .terms = terms};
-  problem.settings.tolerances[grid::Tolerance::kResistance] = 0.2;
+  problem.settings.tolerances.values[static_cast<std::size_t>(grid::Tolerance::kResistance)] = 0.2;
   const auto add_row = [&](RowKind kind, const std::vector<Term>& row_terms, Complex value, Vector2 variance) {
     problem.rows.push_back({.value = to_vector(value),
                             .variance = variance,
