@@ -16,7 +16,7 @@ class Limits(NamedTuple):
     """A value agrees within voltage_pu + voltage_sigmas * sigma. The limits of a sigma are relative.
 
     `small_sigma` applies below SMALL_SIGMA_PU if every bus is `estimated`. Counting one zone twice can change the
-    sigmas by less than `sigma`. For the same reason, it also applies to the median error of those sigmas in each
+    sigmas by less than `sigma`. For the same reason, it also applies to the median deficit of those sigmas in each
     feeder whose buses are all `estimated`.
     """
 
@@ -120,10 +120,11 @@ class Comparison:
         yield self._summarize_errors(
             "relative sigma", errors, np.where(is_complete.all() & is_small, limits.small_sigma, limits.sigma)
         )
-        medians = self._compute_feeder_medians(np.where(is_small, errors, np.nan), is_complete)
-        yield self._summarize_errors(
-            "feeder's median relative sigma", medians, np.full(len(errors), limits.small_sigma)
-        )
+        if not is_upper_bound:
+            medians = self._compute_feeder_medians(np.where(is_small, errors, np.nan), is_complete)
+            yield self._summarize_errors(
+                "feeder's median relative sigma", medians, np.full(len(errors), limits.small_sigma)
+            )
 
     def find_disagreements(self, limits: Limits) -> dict[str, str]:
         """Returns a description for each quantity that exceeds its limit."""

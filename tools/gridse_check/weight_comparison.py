@@ -23,7 +23,6 @@ from gridse_check.reference.rows import Origin, Quantity, RowBuilder, group_powe
 from gridse_check.reference.weights import NO_WEIGHT
 
 MEAN_TOLERANCE_SIGMAS = 0.01
-DISPUTED_MEAN_TOLERANCE_SIGMAS = 1
 VARIANCE_TOLERANCE = 0.02
 BRANCH_SIGMA_TOLERANCE = 0.1
 PROBABILITY_RESOLUTION = 2**-24
@@ -45,7 +44,6 @@ class _Expectation(NamedTuple):
     row: ComplexReading
     undoubted: ComplexReading
     chi_square: float
-    mean_tolerance_sigmas: float = MEAN_TOLERANCE_SIGMAS
 
 
 def _expect_injection(key: int, bus: int, reading: ComplexReading, prior: Prior, probability: float) -> _Expectation:
@@ -102,15 +100,13 @@ class WeightComparison:
         }
 
     def _iterate_sensor_expectations(self) -> Iterator[_Expectation]:
-        """The mean of a disputed flow is the feeder's estimate of it."""
+        """A disputed flow that stays rejected has none, because its feeder chooses the mean."""
         disputed_ids = self._find_disputed_sensors()
         rows_by_sensor, chi_squares = defaultdict(list), defaultdict[int, float](float)
         residuals = self._documented.compute_residuals(self._state).tolist()
         for row, residual in zip(self._documented.rows, residuals, strict=True):
-            if row.sensor_id is not None:
-                rows_by_sensor[row.sensor_id].append(
-                    row._replace(value=row.value - residual) if row.sensor_id in disputed_ids else row
-                )
+            if row.sensor_id is not None and row.sensor_id not in disputed_ids:
+                rows_by_sensor[row.sensor_id].append(row)
                 chi_squares[row.sensor_id] += residual**2 / row.variance
         for sensor_id, rows in rows_by_sensor.items():
             parts = [ABSENT, ABSENT]
@@ -120,8 +116,7 @@ class WeightComparison:
             if rows[0].quantity == Quantity.POWER:
                 allowance = abs(MAX_LINEARIZATION_ALLOWANCE * reading.value) ** 2
                 undoubted = ComplexReading(*(Scalar(value, variance + allowance) for value, variance in parts))
-            tolerance = DISPUTED_MEAN_TOLERANCE_SIGMAS if sensor_id in disputed_ids else MEAN_TOLERANCE_SIGMAS
-            yield _Expectation(sensor_id, rows[0].bus, reading, undoubted, chi_squares[sensor_id], tolerance)
+            yield _Expectation(sensor_id, rows[0].bus, reading, undoubted, chi_squares[sensor_id])
 
     def _iterate_injection_expectations(self) -> Iterator[_Expectation]:
         readings = RowBuilder(self._dataset, self._network, self._model).collect_appliance_readings()
@@ -138,14 +133,14 @@ class WeightComparison:
 
     def _compare_rows(self) -> Iterator[Deviation]:
         mean_margins, variance_margins = {}, {}
-        for key, _, row, *_, mean_tolerance in self._expectations:
+        for key, _, row, *_ in self._expectations:
             listed = self._weights.get((key, 0), NO_WEIGHT).reading
             mean_error, variance_ratio = 0 if (key, 0) in self._weights else math.inf, 0.0
             for (value, variance), expected in zip(listed, row, strict=True):
                 if math.isfinite(variance):
                     mean_error = max(mean_error, abs(value - expected.value) / math.sqrt(variance))
                     variance_ratio = max(variance_ratio, expected.variance / variance)
-            mean_margins[key] = mean_error / mean_tolerance
+            mean_margins[key] = mean_error / MEAN_TOLERANCE_SIGMAS
             variance_margins[key] = (variance_ratio - 1) / VARIANCE_TOLERANCE
         yield _summarize_margins("listed mean", mean_margins, "readings or priors are not listed with their value")
         yield _summarize_margins("listed variance", variance_margins, "readings or priors have too much weight")
@@ -162,7 +157,7 @@ class WeightComparison:
     def _check_doubted_readings(self) -> Deviation:
         feeder_ids = {bus: self._model.feeder_by_node.get(node, 0) for node, bus in self._network.bus_by_node.items()}
         row_counts, unsupported_counts = Counter[int](), Counter[int]()
-        for key, bus, _, undoubted, chi_square, _ in self._expectations:
+        for key, bus, _, undoubted, chi_square in self._expectations:
             parts = zip(self._weights.get((key, 0), NO_WEIGHT).reading, undoubted, strict=True)
             is_doubted = any(listed.variance > (1 + VARIANCE_TOLERANCE) * part.variance for listed, part in parts)
             row_counts[feeder_ids[bus]] += 1

@@ -203,6 +203,20 @@ class RowBuilder:
             powers = [weights[key].reading for key in keys if key in weights]
             yield appliance.bus, appliance.sign, readings.average_readings(powers)
 
+    def _find_disputing_buses(self) -> set[int]:
+        """The feeder that disputes a flow says nothing about it, so its bus at that branch has no row."""
+        weights, feeder_by_node, buses = self._model.weights or {}, self._model.feeder_by_node, set[int]()
+        for branch, end_buses, *_ in self.branches:
+            if weights.get((branch.id, branch.leg), NO_WEIGHT).is_disputed_branch:
+                # A feeder has the ID of its head branch, and owns the sensors on it.
+                head_ends = [end for end, node in enumerate(branch.nodes) if feeder_by_node.get(node) == branch.id]
+                sensors = iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS)
+                tie_ends = (
+                    item["measured_terminal_type"] == 1 for item in sensors if item["measured_object"] == branch.id
+                )
+                buses.update(end_buses[end] for end in head_ends or tie_ends)
+        return buses
+
     def iterate_bus_rows(self) -> Iterator[Row]:
         """Eliminates the appliances' powers, which leaves their sum with the sum of their variances."""
         network, model, weights = self._network, self._model, self._model.weights
@@ -217,7 +231,7 @@ class RowBuilder:
             signed_powers[bus].append((sign, power))
         for shunt in network.shunts:
             shunt_ids[shunt.bus].append(shunt.id)
-        for bus in self.is_live.nonzero()[0].tolist():
+        for bus in sorted(set(self.is_live.nonzero()[0].tolist()) - self._find_disputing_buses()):
             quantity, total = Quantity.LINEAR, _create_zero(model.has_priors * MIN_BUS_SIGMA * network.capacities[bus])
             if bus in signed_powers:
                 quantity = Quantity.POWER
