@@ -168,9 +168,6 @@ void defer_rows(Problem& problem, PartitionCache& cache) {
   for (Row& row : problem.rows) {
     if (row.kind == RowKind::kGlobalCurrent || row.is_phasor())
       row.is_deferred |= row.is_delivered(0) && !problem.fragments[problem.get_fragment(row)].has_frame;
-    // Only the voltage level relates a current to the powers, in which the next level evaluates the factor.
-    if (row.kind == RowKind::kLocalCurrent || row.kind == RowKind::kCurrentMagnitude)
-      row.is_deferred |= row.is_delivered(0) && !problem.fragments[problem.get_fragment(row)].has_voltage_reading;
   }
 }
 
