@@ -12,6 +12,7 @@ from gridse_check.comparison import (
 from gridse_check.planted_errors import PLANTED_ERRORS, scale_variances
 from gridse_check.reference.error_model import PLAIN_WLS
 from gridse_check.reference.estimator import compute_reference_estimate
+from gridse_check.reference.weights import NO_WEIGHT, parse_weights
 from small_networks import Feeder, MeteredFeeder
 
 
@@ -59,6 +60,30 @@ def field_network(case):
 
 def test_estimate_under_field_conditions_is_accepted(case, field_network):
     assert case.estimate_network(field_network, "--weights").find_disagreements(field_network) == {}
+
+
+def test_disputed_flow_is_accepted(case):
+    """A tie is reported wrongly. The substation confirms a head flow that its feeder has rejected."""
+    switching = "--switch-every=2", "--unreported-switch-every=1"
+    case.generate_files("--scale=0.02", "--seed=224", "--snapshots=5", "--conditions=field", *switching)
+    *_, snapshot = case.iterate_generated_snapshots()
+
+    estimate = case.estimate_files("--weights")[-1]
+
+    weights = parse_weights(estimate.report["weights"])
+    assert any(weights.get((line["id"], 0), NO_WEIGHT).is_disputed_branch for line in snapshot.dataset["line"])
+    assert estimate.find_disagreements(snapshot.dataset) == {}
+
+
+def test_deenergized_bus_of_a_stale_zone_is_stale(case):
+    network = MeteredFeeder().simulate_network()
+    network["line"][-1]["to_status"] = 0
+    estimate = case.estimate_network(network)
+    assert "deenergized" in estimate.statuses
+
+    options = {f"--stale-feeder={zone['feeder_id']}" for zone in estimate.report["zones"]}
+
+    assert case.estimate_network(network, "--weights", *options).find_disagreements(network) == {}
 
 
 @pytest.mark.parametrize("plant_error", PLANTED_ERRORS)

@@ -10,6 +10,7 @@ from gridse_check.reference.arrays import BoolArray, ComplexArray, FloatArray, S
 from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements, remove_elements
 from gridse_check.reference.error_model import ErrorModel, Tolerances
 from gridse_check.reference.estimator import compute_reference_estimate
+from gridse_check.reference.feeder_trees import find_feeder_end
 from gridse_check.reference.observability import BusStatus
 from gridse_check.reference.readings import GLOBAL_ANGLE
 from gridse_check.reference.weights import parse_weights
@@ -39,11 +40,10 @@ def _find_sensor_zones(dataset: Dataset, zone_by_node: dict[int, Element]) -> di
         element = elements[sensor["measured_object"]]
         attribute = NODE_ATTRIBUTE_BY_TERMINAL.get(sensor.get("measured_terminal_type", -1), "node")
         zones = [zone_by_node[element[end]] for end in ("from_node", "to_node") if end in element]
-        if sensor.get("angle_measurement_type") != GLOBAL_ANGLE:
-            # A feeder has the ID of its head branch.
-            for zone in zones:
-                if zone["feeder_id"] == element["id"]:
-                    return zone
+        feeder_end = find_feeder_end([zone["feeder_id"] for zone in zones], zone_by_node)
+        is_closed = element.get("from_status") and element.get("to_status")
+        if feeder_end is not None and is_closed and sensor.get("angle_measurement_type") != GLOBAL_ANGLE:
+            return zones[feeder_end]
         return zone_by_node[element[attribute if attribute in element else "id"]]
 
     sensors = (sensor for sensor in iterate_elements(dataset, *SENSORS) if not _is_switched_off(sensor))

@@ -33,7 +33,6 @@ MAX_UNSUPPORTED_SHARE = 0.1
 # From docs/estimator.md.
 SUSPECT_CHI_SQUARE = 40
 IGNORED_PROBABILITY = 0.05
-MAX_LINEARIZATION_ALLOWANCE = 0.01
 
 
 class _Expectation(NamedTuple):
@@ -112,11 +111,8 @@ class WeightComparison:
             parts = [ABSENT, ABSENT]
             for row in rows:
                 parts[row.is_imaginary or row.quantity == Quantity.ANGLE] = Scalar(row.value, row.variance)
-            reading = undoubted = ComplexReading(*parts)
-            if rows[0].quantity == Quantity.POWER:
-                allowance = abs(MAX_LINEARIZATION_ALLOWANCE * reading.value) ** 2
-                undoubted = ComplexReading(*(Scalar(value, variance + allowance) for value, variance in parts))
-            yield _Expectation(sensor_id, rows[0].bus, reading, undoubted, chi_squares[sensor_id])
+            reading = ComplexReading(*parts)
+            yield _Expectation(sensor_id, rows[0].bus, reading, reading, chi_squares[sensor_id])
 
     def _iterate_injection_expectations(self) -> Iterator[_Expectation]:
         readings = RowBuilder(self._dataset, self._network, self._model).collect_appliance_readings()

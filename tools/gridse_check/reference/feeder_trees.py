@@ -1,6 +1,7 @@
 """The breadth-first tree of each feeder that is not stale. A branch is its index in `closed_branches`."""
 
 from collections import defaultdict
+from collections.abc import Container
 from typing import NamedTuple
 
 from gridse_check.reference.error_model import ErrorModel
@@ -14,6 +15,12 @@ class FeederTree(NamedTuple):
     branches: set[int]
     heads: set[int]
     ties: set[int]
+
+
+def find_feeder_end(feeder_ids: list[int | None], node_ids: Container[int]) -> int | None:
+    """Returns the feeder's end of a branch between a substation and a feeder, given the feeder ID at each end."""
+    is_substation = [feeder_id in node_ids for feeder_id in feeder_ids]
+    return is_substation.index(False) if sorted(is_substation) == [False, True] else None
 
 
 def _build_tree(network: Network, feeder_id: int | None, buses: set[int]) -> FeederTree:

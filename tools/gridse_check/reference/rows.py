@@ -12,6 +12,7 @@ from gridse_check.reference import readings
 from gridse_check.reference.branches import BranchKind
 from gridse_check.reference.dataset import CURRENT_SENSORS, POWER_SENSORS, VOLTAGE_SENSORS, Dataset, iterate_elements
 from gridse_check.reference.error_model import ErrorModel
+from gridse_check.reference.feeder_trees import find_feeder_end
 from gridse_check.reference.network import NODE_TERMINAL, SHUNT_TERMINAL, Network, Terms
 from gridse_check.reference.priors import ReadingsBySensor, compute_appliance_powers
 from gridse_check.reference.readings import ComplexReading, Scalar
@@ -208,13 +209,12 @@ class RowBuilder:
         weights, feeder_by_node, buses = self._model.weights or {}, self._model.feeder_by_node, set[int]()
         for branch, end_buses, *_ in self.branches:
             if weights.get((branch.id, branch.leg), NO_WEIGHT).is_disputed_branch:
-                # A feeder has the ID of its head branch, and owns the sensors on it.
-                head_ends = [end for end, node in enumerate(branch.nodes) if feeder_by_node.get(node) == branch.id]
+                end = find_feeder_end([feeder_by_node.get(node) for node in branch.nodes], self._network.bus_by_node)
                 sensors = iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS)
                 tie_ends = (
                     item["measured_terminal_type"] == 1 for item in sensors if item["measured_object"] == branch.id
                 )
-                buses.update(end_buses[end] for end in head_ends or tie_ends)
+                buses.update(end_buses[end] for end in (tie_ends if end is None else [end]))
         return buses
 
     def iterate_bus_rows(self) -> Iterator[Row]:
