@@ -76,6 +76,7 @@ each step, so feeders drifted to 0.82 pu.
 
 The preset then still failed `test_error_bars_hold_with_voltage_sensors_only_at_sources`. That was a bug of the test, which required `0 < 7 · 0` of the
 101 de-energized buses. The largest error of the others is 3.2 σ. Their RMS error of 1.35e-3 pu is the noise of the two voltage sensors: converged WLS has 1.42e-3.
+[voltage-level.md](voltage-level.md) describes what replaced these priors.
 
 ## Left
 
