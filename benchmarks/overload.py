@@ -46,9 +46,11 @@ class Snapshot:
         return self.find_number(r"wait +([\d.]+) ms")
 
     def compute_bus_fraction(self) -> float:
-        """Return the fraction of the buses that have a value."""
+        """Return the fraction of the buses whose value was received within the deadline."""
         bus_count = self.find_number(r"(\d+) buses")
-        return 1 - self.find_number(r"(\d+) withheld") / bus_count if bus_count else 0
+        if bus_count == 0 or self.get_wait_ms() > DEADLINE_MS:
+            return 0
+        return 1 - self.find_number(r"(\d+) withheld") / bus_count
 
 
 def list_processes(cluster_file: Path, roles: tuple[str, ...]) -> list[Path]:
@@ -170,7 +172,7 @@ def format_summary(snapshots: list[Snapshot]) -> str:
     return (
         f"{len(snapshots)} snapshots, {sum(map(Snapshot.is_hit, snapshots))} hits, {len(waits_ms)} published "
         f"({sum(wait_ms > DEADLINE_MS for wait_ms in waits_ms)} late), {skip_count} reported as skipped; "
-        f"{statistics.mean(map(Snapshot.compute_bus_fraction, snapshots)):.1%} of the bus values; "
+        f"{statistics.mean(map(Snapshot.compute_bus_fraction, snapshots)):.1%} of the bus values on time; "
         f"wait p50 {statistics.median(waits_ms or [0]):.0f} ms, max {max(waits_ms, default=0):.0f} ms; "
         f"peak memory {max(snapshot.resident_mb for snapshot in snapshots):.0f} MB"
     )

@@ -60,8 +60,6 @@ struct Outcome {
   std::string skip_reason;
   // The first and the last snapshot that the changes which start at this one came too late for.
   std::optional<std::pair<SnapshotId, SnapshotId>> too_late_for;
-  // From the snapshot's time until its topology version was appended; 0 if that was earlier.
-  Duration version_delay{0};
   // When the first subscriber held the outcome with its values.
   std::optional<std::int64_t> delivery_time_ms;
 };

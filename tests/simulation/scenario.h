@@ -51,7 +51,6 @@ struct Scenario {
   std::int64_t recovery_time_ms = 0;
   SnapshotId last_snapshot_id = 0;
 
-  [[nodiscard]] bool has_degraded_streams() const { return has_stream_delays || dead_stream_return_ms > 0; }
   // A frame sent this long after its snapshot's time reaches the workers before the input cutoff.
   [[nodiscard]] Duration get_punctuality_limit() const { return cluster.cutoffs.inputs - clock_skew - (8 * latency); }
   [[nodiscard]] NodeSet get_all_nodes() const;

@@ -7,7 +7,7 @@
 namespace gridse::simulation {
 namespace {
 
-// The longest wait while all frames are punctual, once the snapshot's topology version exists.
+// The longest wait while all frames are punctual.
 constexpr Duration kMaximumWait{750};
 // Otherwise a subscriber must hold the estimate this long after the commit cutoff: 1.5 s at the default period.
 constexpr Duration kDeliveryTime{100};
@@ -75,10 +75,7 @@ void check_hit(std::string_view property, const Scenario& scenario, const Histor
         property, "snapshot {} lacks the punctual frame of {}", snapshot_id, stream);
   }
   check_property(outcome.delivery_time_ms.has_value(), property, "snapshot {} reached no subscriber", snapshot_id);
-  const Duration deadline = scenario.cluster.cutoffs.commit + kDeliveryTime;
-  // An append after the freeze cutoff is the cluster's own delay, which must not extend its limit.
-  const Duration version_delay = std::min(outcome.version_delay, scenario.cluster.cutoffs.get_freeze_cutoff());
-  const Duration maximum_wait = may_wait ? deadline : std::min(version_delay + kMaximumWait, deadline);
+  const Duration maximum_wait = may_wait ? scenario.cluster.cutoffs.commit + kDeliveryTime : kMaximumWait;
   check_property(*outcome.delivery_time_ms - snapshot_id <= maximum_wait.count(), property,
                  "snapshot {} has a wait of {} ms, expected at most {} ms", snapshot_id,
                  *outcome.delivery_time_ms - snapshot_id, maximum_wait.count());

@@ -108,7 +108,6 @@ void LogChecker::check_version(const TopologyRecord& record) {
     context_.log.increment_counter("topology: switch too late", record.has_too_late_for());
   }
   history_.versions[version] = record;
-  append_times_ms_[version] = context_.get_time_ms();
   estimates_.add_version(record);
 }
 
@@ -169,8 +168,7 @@ Outcome LogChecker::check_publication(const protocol::Publication& publication) 
                         fmt::join(estimate.missing_streams, ", "));
   context_.log.increment_counter("published: recomputed");
   context_.log.increment_counter("published: with missing streams", !estimate.missing_streams.empty());
-  const Duration version_delay(append_times_ms_.at(publication.topology_version()) - snapshot_id);
-  return {.estimate = std::move(estimate), .version_delay = std::max(version_delay, Duration(0))};
+  return {.estimate = std::move(estimate)};
 }
 
 }  // namespace gridse::simulation

@@ -34,7 +34,6 @@ class LogChecker {
   std::int64_t checked_revision_ = 0;
   std::string commit_head_bytes_;
   std::string topology_head_bytes_;
-  std::map<TopologyVersion, std::int64_t> append_times_ms_;
 };
 
 }  // namespace gridse::simulation

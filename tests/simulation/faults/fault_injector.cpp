@@ -9,8 +9,6 @@ using protocol::Envelope;
 using enum DelayFault::Effect;
 
 constexpr Duration kMaximumElectionTime{460};
-// What the cutoffs leave for an election if a snapshot has waited both for a stream and for a failed worker.
-constexpr Duration kElectionTimeAfterInputCutoff{200};
 constexpr Duration kMaximumDelay{4000};
 
 constexpr std::array kMessageTypes{Envelope::kStore,           Envelope::kCommitNotice,    Envelope::kTopologyNotice,
@@ -63,8 +61,7 @@ void FaultInjector::schedule_faults() {
   }
   // The faulty machine may hold the etcd leader.
   if (scenario_.late_frame_probability == 0 && random_.draw_bernoulli(0.5)) {
-    schedule_fault({"etcd election", &FaultInjector::schedule_etcd_outage},
-                   scenario_.has_degraded_streams() ? kElectionTimeAfterInputCutoff : kMaximumElectionTime);
+    schedule_fault({"etcd election", &FaultInjector::schedule_etcd_outage}, kMaximumElectionTime);
   }
 }
 
