@@ -90,9 +90,10 @@ void Attempt::send_corrections() {
   send_corrections_to_twins(feeder_ids);
 }
 
-void Attempt::send_corrections_to_twins(const std::vector<Id>& feeder_ids) const {
+void Attempt::send_corrections_to_twins(const std::vector<Id>& feeder_ids) {
   std::map<std::string, Envelope> messages;
   for (const Id feeder_id : feeder_ids) {
+    hedge_times_ms_.try_emplace(feeder_id, get_elapsed_ms());
     for (const std::string& worker : list_workers(feeder_id)) {
       add_correction(feeder_id, messages[worker]);
     }
@@ -137,9 +138,16 @@ FactorSelection Attempt::take_overdue_factors(const FactorSlots& slots, std::int
     return {};
   }
   auto pending = factors_ | std::views::filter([this](const auto& entry) { return !has_shard(entry.first); });
-  const bool are_replaceable =
-      std::ranges::all_of(pending, [&slots](const auto& entry) { return slots.has_substitute(*entry.second); });
-  const std::int64_t start_ms = are_replaceable || shards_.empty() ? statistics_.solve_ms() : statistics_.shards_ms();
+  std::int64_t start_ms = statistics_.solve_ms();
+  for (const auto& [feeder_id, factor] : pending) {
+    if (slots.has_substitute(*factor)) {
+      continue;
+    }
+    if (!hedge_times_ms_.contains(feeder_id)) {
+      return {};
+    }
+    start_ms = std::max({start_ms, statistics_.shards_ms(), hedge_times_ms_.at(feeder_id)});
+  }
   has_timed_out_ =
       context_.check_time_reached(snapshot_id_ + start_ms + context_.cluster.cutoffs.get_resend_interval().count());
   return has_timed_out_ ? FactorSelection(pending.begin(), pending.end()) : FactorSelection();

@@ -31,9 +31,9 @@ class Attempt {
   // Returns whether the attempt lacked this shard.
   bool add_shard(const ShardReport& report);
 
-  // Returns the factors whose shard is missing at `cutoff_ms` and one resend interval after the solve. Unless `slots`
-  // has a substitute for each, it also waits while shards keep arriving. Returns them once, and nothing on every other
-  // call.
+  // Returns the factors whose shard is missing at `cutoff_ms` and one resend interval after the solve. If `slots`
+  // has no substitute for one, that interval counts from the last shard and from the hedge of its correction. Returns
+  // them once, and nothing on every other call.
   FactorSelection take_overdue_factors(const FactorSlots& slots, std::int64_t cutoff_ms);
 
   // Returns std::nullopt until all shards and the manifest are durable. The first call after the last shard stores the
@@ -62,7 +62,7 @@ class Attempt {
                                 const std::stop_token& stop_token);
   [[nodiscard]] std::vector<std::string> list_workers(Id feeder_id) const;
   void start_downward_pass();
-  void send_corrections_to_twins(const std::vector<Id>& feeder_ids) const;
+  void send_corrections_to_twins(const std::vector<Id>& feeder_ids);
   void add_correction(Id feeder_id, Envelope& message) const;
   // `messages` is keyed by worker.
   void send_batches(std::map<std::string, Envelope> messages) const;
@@ -86,6 +86,8 @@ class Attempt {
   bool has_timed_out_ = false;
   // Null until the solve has ended.
   std::unique_ptr<CorrectionHedge> hedge_;
+  // From the snapshot's time until the correction was first sent to both twins, by feeder ID.
+  std::map<Id, std::int64_t> hedge_times_ms_;
   BorderCheck border_check_;
   bool is_manifest_started_ = false;
   // From the last shard to the start of the manifest.

@@ -37,6 +37,9 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
   if (SnapshotRound* round = find_or_add_round(message.frame_notice().snapshot_id())) {
     round->add_frame(sender, message.frame_notice());
   }
+  if (SnapshotRound* round = find_or_add_round(message.frame_query_reply().snapshot_id())) {
+    round->add_witness_reply(sender, message.frame_query_reply());
+  }
   for (const FactorReport& report : message.factor_batch().reports()) {
     if (SnapshotRound* round = find_or_add_round(report.snapshot_id())) {
       round->add_factor(sender, report);
@@ -149,33 +152,15 @@ std::optional<CommitRecord> Committer::prepare_record() {
 
 // At a short period, a snapshot without a frame would delay several later ones until its commit cutoff.
 std::optional<CommitRecord> Committer::prepare_early_skip(SnapshotId snapshot_id) {
-  const std::int64_t skip_cutoff_ms = context_.cluster.cutoffs.get_skip_cutoff().count();
-  if (rounds_.empty() || rounds_.begin()->first == snapshot_id || !rounds_.begin()->second.has_attempts() ||
-      !context_.check_time_reached(snapshot_id + skip_cutoff_ms)) {
+  const Cutoffs& cutoffs = context_.cluster.cutoffs;
+  // A coordinator that has restarted or is cut off may not know of a twin's attempt.
+  const std::int64_t delay_ms = (cutoffs.get_skip_cutoff() + cutoffs.get_resend_interval()).count();
+  if (rounds_.empty() || rounds_.begin()->first == snapshot_id || !pending_skips_.empty() ||
+      !rounds_.begin()->second.has_attempts() || !twin_timeout_.check_ended(snapshot_id + delay_ms)) {
     return std::nullopt;
   }
-  const SnapshotId last_id = context_.cluster.round_down_to_snapshot(
-      std::min(context_.get_time_ms() - skip_cutoff_ms, rounds_.begin()->first - 1));
-  start_twin_timeout(last_id);
-  if (twin_timeout_passed_id_ < snapshot_id) {
-    return std::nullopt;
-  }
-  return make_frameless_skip(snapshot_id, std::min(last_id, twin_timeout_passed_id_));
-}
-
-// A coordinator that has restarted or is cut off may not know of a twin's attempt.
-// The timeout starts once etcd has answered, so that a twin's commit that waited for an election goes first.
-void Committer::start_twin_timeout(SnapshotId last_skipped_id) {
-  if (last_skipped_id <= twin_timeout_started_id_) {
-    return;
-  }
-  twin_timeout_started_id_ = last_skipped_id;
-  context_.view.get_log_reader().read_heads([this, last_skipped_id](const std::optional<LogHeads>&) {
-    context_.environment.set_timer(context_.cluster.cutoffs.get_resend_interval(), [this, last_skipped_id] {
-      twin_timeout_passed_id_ = std::max(twin_timeout_passed_id_, last_skipped_id);
-      context_.trigger.schedule_run();
-    });
-  });
+  return make_frameless_skip(snapshot_id, context_.cluster.round_down_to_snapshot(
+                                              std::min(context_.get_time_ms() - delay_ms, rounds_.begin()->first - 1)));
 }
 
 // A switch that precedes the snapshot and is about to be appended would make the estimate wrong, so it goes first.
@@ -185,12 +170,12 @@ std::optional<Publication> Committer::prepare_publication(SnapshotId snapshot_id
        !context_.check_time_reached(snapshot_id + context_.cluster.cutoffs.get_freeze_cutoff().count()))) {
     return std::nullopt;
   }
-  return rounds_.at(snapshot_id).prepare_publication();
+  return rounds_.at(snapshot_id).prepare_publication(twin_timeout_);
 }
 
 std::optional<CommitRecord> Committer::prepare_skip(SnapshotId snapshot_id) {
   const std::int64_t commit_cutoff_ms = context_.cluster.cutoffs.commit.count();
-  if (!context_.check_time_reached(snapshot_id + commit_cutoff_ms)) {
+  if (!twin_timeout_.check_ended(snapshot_id + commit_cutoff_ms)) {
     return prepare_early_skip(snapshot_id);
   }
   // One record covers all overdue snapshots up to the first that has a reason of its own.

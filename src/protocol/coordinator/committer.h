@@ -32,7 +32,6 @@ class Committer {
   std::optional<Publication> prepare_publication(SnapshotId snapshot_id);
   std::optional<CommitRecord> prepare_skip(SnapshotId snapshot_id);
   std::optional<CommitRecord> prepare_early_skip(SnapshotId snapshot_id);
-  void start_twin_timeout(SnapshotId last_skipped_id);
 
   CoordinatorContext& context_;
   const TopologyWriter& topology_writer_;
@@ -42,9 +41,7 @@ class Committer {
   std::map<SnapshotId, CommitRecord> pending_skips_;
   // Of the last round that passed its commit cutoff.
   SnapshotLoad expired_round_load_;
-  // The highest snapshot ID for which start_twin_timeout() has been called, and for which its timeout has passed.
-  SnapshotId twin_timeout_started_id_ = 0;
-  SnapshotId twin_timeout_passed_id_ = 0;
+  TwinTimeout twin_timeout_{context_};
   bool is_append_in_flight_ = false;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/frame_witness.h"
+
 namespace gridse::protocol {
 
 void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& notice) {
@@ -11,6 +13,13 @@ void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& not
     if (attempts_.empty()) {
       frame_time_ = Duration(context_.get_time_ms() - snapshot_id_);
     }
+  }
+}
+
+void SnapshotRound::add_witness_reply(const std::string& witness, const FrameNotice& reply) {
+  if (reply.model_version() == model_version_) {
+    slots_.add_frames(witness, reply);
+    answering_witnesses_.insert(witness);
   }
 }
 
@@ -24,6 +33,7 @@ bool SnapshotRound::admit_model(TopologyVersion model_version) {
   if (model_version > model_version_) {
     model_version_ = model_version;
     slots_ = {};
+    answering_witnesses_.clear();
     topology_ = {};
     attempts_.clear();
   }
@@ -78,7 +88,7 @@ void SnapshotRound::advance_round() {
   update_expectations();
   send_due_requests();
   // An attempt in the middle of a burst of frames would only compete with the better one that follows.
-  have_frames_ended_ = has_passed_input_cutoff_ &&
+  have_frames_ended_ = has_passed_input_cutoff_ && has_witness_quorum() &&
                        context_.check_time_reached(snapshot_id_ + (frame_time_ + (get_resend_interval() / 2)).count());
   const bool is_attempt_due =
       attempts_.empty()
@@ -143,12 +153,27 @@ void SnapshotRound::send_due_requests() {
     has_passed_input_cutoff_ = true;
     record_activity(get_resend_interval());  // The wait must not count toward the passes that start now.
     request_factors(is_pass_due);
+    query_witnesses();
   }
   while (context_.check_time_reached(resend_time_ms_)) {
     request_factors(is_pass_due);
+    query_witnesses();
     std::ranges::for_each(attempts_, &Attempt::send_corrections);
     resend_time_ms_ = context_.get_time_ms() + get_resend_interval().count();
   }
+}
+
+void SnapshotRound::query_witnesses() {
+  if (has_passed_input_cutoff_ && !has_witness_quorum()) {
+    Envelope message;
+    message.mutable_frame_query()->set_snapshot_id(snapshot_id_);
+    message.mutable_frame_query()->set_model_version(model_version_);
+    broadcast_message(context_.environment, select_frame_witnesses(context_.stores), message);
+  }
+}
+
+bool SnapshotRound::has_witness_quorum() const {
+  return answering_witnesses_.size() > select_frame_witnesses(context_.stores).size() / 2;
 }
 
 // If the only worker with a complete pass delivers no shard, the second attempt needs whatever its twin can compute.
@@ -215,9 +240,7 @@ bool SnapshotRound::is_settled(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
   return factor &&
          (slots_.count_gaps(feeder, factor.get(), silent_streams_) == Gaps() ||
-          (have_frames_ended_ && attempts_.empty() && slots_.has_all_known_frames(feeder, *factor) &&
-           std::ranges::all_of(context_.view.get_workers(feeder.feeder_id()),
-                               [&factor](const std::string& worker) { return factor->workers.contains(worker); })));
+          (have_frames_ended_ && attempts_.empty() && slots_.has_all_known_frames(feeder, *factor)));
 }
 
 bool SnapshotRound::are_all_feeders_settled() {
@@ -282,11 +305,13 @@ Gaps SnapshotRound::count_gaps(const Attempt& attempt) const {
   return gaps;
 }
 
-std::optional<Publication> SnapshotRound::prepare_publication() {
+std::optional<Publication> SnapshotRound::prepare_publication(TwinTimeout& twin_timeout) {
   std::map<Gaps, Publication> publications;
   for (Attempt& attempt : attempts_) {
-    if (std::optional<Publication> publication = attempt.prepare_publication(slots_);
-        publication && context_.check_time_reached(snapshot_id_ + get_publication_delay(attempt).count())) {
+    const Duration delay = get_publication_delay(attempt);
+    const bool is_due = delay == Duration(0) ? context_.check_time_reached(snapshot_id_)
+                                             : twin_timeout.check_ended(snapshot_id_ + delay.count());
+    if (std::optional<Publication> publication = attempt.prepare_publication(slots_); publication && is_due) {
       publication->mutable_statistics()->set_frames_ms(frame_time_.count());
       publications.emplace(count_gaps(attempt), *publication);
     }
@@ -301,7 +326,10 @@ Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
   const Gaps gaps = count_gaps(attempt);
   const std::map<std::string, Gaps>& twin_gaps = twin_gaps_[topology_.version];
   const bool is_better_known =
-      count_gaps(attempts_.back()) < gaps ||
+      std::ranges::any_of(attempts_,
+                          [this, gaps](const Attempt& other) {
+                            return (&other == &attempts_.back() || other.has_all_shards()) && count_gaps(other) < gaps;
+                          }) ||
       std::ranges::any_of(
           twin_gaps, [gaps](const auto& twin) { return twin.second < gaps; }) ||
       std::ranges::any_of(
@@ -309,7 +337,9 @@ Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
           [this](const Attempt::PartialFeeder& partial) {
             return partial.factor != nullptr && !slots_.has_all_known_frames(*partial.feeder, *partial.factor);
           });
-  if (gaps == Gaps() || (!is_better_known && (context_.twins.empty() || !twin_gaps.empty()))) {
+  const bool are_gaps_confirmed =
+      context_.twins.empty() || !twin_gaps.empty() || (gaps.stale_zone_count == 0 && has_witness_quorum());
+  if (gaps == Gaps() || (!is_better_known && are_gaps_confirmed)) {
     return Duration(0);
   }
   const int rank = gaps.stale_zone_count > 0 ? 2 : static_cast<int>(is_better_known);

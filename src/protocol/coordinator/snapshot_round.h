@@ -6,14 +6,16 @@
 // must not win against one that has them:
 //
 // - A complete factor is used at once. An incomplete one is used at the factor cutoff, or earlier if frames have ended
-//   after the input cutoff, all workers of the feeder have reported its pass, and it has every announced frame.
-// - An attempt is published at once if it is complete, or if the twins have announced theirs and nothing better is
-//   known. Any other waits for a fixed time, which is later for a worse attempt.
+//   after the input cutoff, a majority of the frame witnesses has answered, and it has every announced frame.
+// - An attempt is published at once if it is complete. So is one than which nothing better is known, if the twins have
+//   announced theirs or it lacks only frames that the witnesses lack too. Any other waits for a TwinTimeout, which ends
+//   later for a worse attempt.
 
 #include <list>
 
 #include "protocol/coordinator/attempt.h"
 #include "protocol/coordinator/tolerance_updater.h"
+#include "protocol/coordinator/twin_timeout.h"
 #include "protocol/load_shedding.h"
 
 namespace gridse::protocol {
@@ -23,6 +25,7 @@ class SnapshotRound {
   SnapshotRound(CoordinatorContext& context, SnapshotId snapshot_id) : context_(context), snapshot_id_(snapshot_id) {}
 
   void add_frame(const std::string& gateway, const FrameNotice& notice);
+  void add_witness_reply(const std::string& witness, const FrameNotice& reply);
   void add_factor(const std::string& worker, const FactorReport& report);
   void add_shard(const ShardReport& report);
   void add_twin_attempt(const std::string& twin, const AttemptNotice& notice);
@@ -30,7 +33,7 @@ class SnapshotRound {
 
   void advance_round();
   // Only for the oldest undecided snapshot, directly after advance_round().
-  std::optional<Publication> prepare_publication();
+  std::optional<Publication> prepare_publication(TwinTimeout& twin_timeout);
   // Reports that of the newest attempt with all its shards, if there is one.
   void report_evidence(ToleranceUpdater& updater) const;
 
@@ -52,6 +55,8 @@ class SnapshotRound {
     return !admitted_ranges_.at(feeder.area()).is_shed(feeder.index_in_area());
   }
   void send_due_requests();
+  void query_witnesses();
+  [[nodiscard]] bool has_witness_quorum() const;
   [[nodiscard]] bool needs_factor_request(const FeederLayout& feeder) const;
   void request_factors(const FeederPredicate& is_selected);
   void request_omitted_factors();
@@ -72,6 +77,7 @@ class SnapshotRound {
   // The model of `slots_` and of every attempt.
   TopologyVersion model_version_ = 0;
   FactorSlots slots_;
+  std::set<std::string> answering_witnesses_;
 
   // Has no layout while the snapshot's version is unknown. Every attempt belongs to this version.
   Topology topology_;

@@ -9,8 +9,10 @@
 #include "protocol/broadcaster.h"
 #include "protocol/cluster_clock.h"
 #include "protocol/frame_list.h"
+#include "protocol/frame_witness.h"
 #include "protocol/gateway/router_pool.h"
 #include "protocol/gateway/topology_client.h"
+#include "protocol/membership/membership.h"
 #include "protocol/timeouts.h"
 
 namespace gridse::protocol {
@@ -80,7 +82,10 @@ class GatewayIngest final : public Ingest {
         clock_(environment, 1),
         view_(environment, cluster_, blobs_, [this] { update_models(); }),
         routers_(environment, cluster_, blobs_, view_, [this] { update_models(); }),
-        topology_client_(environment, cluster) {}
+        topology_client_(environment, cluster) {
+    environment.get_membership().add_observer(
+        [this] { frame_witnesses_ = select_frame_witnesses(environment_.get_membership().get_stores()); });
+  }
 
   void start() override {
     run_periodically(environment_, cluster_.get_heartbeat_interval(), [this] {
@@ -374,12 +379,14 @@ class GatewayIngest final : public Ingest {
   void send_frame_notices() {
     for (const auto& [key, message] : std::exchange(unsent_notices_, {})) {
       broadcast_message(environment_, coordinators_, message);
+      broadcast_message(environment_, frame_witnesses_, message);
     }
   }
 
   Environment& environment_;
   ClusterDescription cluster_;
   std::vector<std::string> coordinators_;
+  std::vector<std::string> frame_witnesses_ = select_frame_witnesses(cluster_.get_nodes(NodeRole::kStore));
   BlobClient blobs_;
   ClusterClock clock_;
   ClusterView view_;

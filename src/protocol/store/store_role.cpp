@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/frame_witness.h"
 #include "protocol/idle_phase.h"
 #include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
@@ -67,6 +68,7 @@ class StoreRole final : public Role {
       first_retained_id_ = std::max(first_retained_id_, body.retention_notice().first_retained_snapshot_id());
       repairer_.ignore_snapshots_before(first_retained_id_);
     } else {
+      frame_witness_.handle_message(sender, message);
       repairer_.handle_message(sender, message);
     }
   }
@@ -242,6 +244,7 @@ class StoreRole final : public Role {
   std::int64_t store_version_ = 0;
   bool accepts_writes_ = false;
   Duration period_;
+  FrameWitness frame_witness_{environment_, period_};
   std::shared_ptr<BlobDisk> disk_;
   Inventory inventory_;
   BlobWriter writer_;

@@ -1,0 +1,38 @@
+#include "protocol/frame_witness.h"
+
+#include "protocol/areas.h"
+#include "protocol/placement.h"
+
+namespace gridse::protocol {
+
+// A publication needs a majority of these stores anyway.
+std::vector<std::string> select_frame_witnesses(std::span<const NodeDescription> stores) {
+  return select_nodes(stores, kManifestKey, kCopyCount);
+}
+
+// During a model activation, a snapshot has two entries.
+FrameWitness::FrameWitness(Environment& environment, Duration period)
+    : environment_(environment),
+      entry_limit_(2 * ClusterDescription{.period = period, .cutoffs = scale_cutoffs(period)}.get_snapshot_window()) {}
+
+void FrameWitness::handle_message(const std::string& sender, const Envelope& message) {
+  if (message.has_frame_notice()) {
+    const FrameNotice& notice = message.frame_notice();
+    std::set<std::uint32_t>& streams = announced_streams_[{notice.snapshot_id(), notice.model_version()}];
+    streams.insert(notice.frames().streams().begin(), notice.frames().streams().end());
+    streams.insert(notice.unrouted_streams().begin(), notice.unrouted_streams().end());
+    if (announced_streams_.size() > entry_limit_) {
+      announced_streams_.erase(announced_streams_.begin());
+    }
+  } else if (message.has_frame_query()) {
+    Envelope reply;
+    FrameNotice& notice = *reply.mutable_frame_query_reply() = message.frame_query();
+    if (const auto entry = announced_streams_.find({notice.snapshot_id(), notice.model_version()});
+        entry != announced_streams_.end()) {
+      notice.mutable_unrouted_streams()->Add(entry->second.begin(), entry->second.end());
+    }
+    environment_.send_message(sender, reply);
+  }
+}
+
+}  // namespace gridse::protocol
