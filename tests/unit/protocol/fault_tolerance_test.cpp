@@ -212,6 +212,21 @@ TEST_F(FaultToleranceTest, FeederStalledOnBothTwinsIsStaleAndLeavesNoBacklog) {
   expect_complete_estimate(run_snapshot());
 }
 
+TEST_F(FaultToleranceTest, TwinOfAWorkerWithSlowWritesHasAResendIntervalForItsShard) {
+  start_cluster();
+  const std::string primary = find_placed_workers(read_placement(), run_snapshot().feeders.front().feeder_id()).front();
+  // The primary sends keepalives, and the other shards are too slow for an early hedge.
+  simulation.get_fault_model().get_message_delays = [&](const auto& sender, auto&&, const Envelope& message) {
+    EXPECT_EQ(message.attempt_notice().stale_zone_count(), 0);
+    const bool is_write = sender.starts_with("worker") && message.store().has_put_request();
+    return std::vector{Duration(!is_write ? 1 : sender == primary ? 1000 : 130)};
+  };
+  const SnapshotId snapshot_id = begin_snapshot();
+  simulation.run_for(Duration(850));
+  send_frames(snapshot_id);
+  expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.cutoffs.commit);
+}
+
 TEST_F(FaultToleranceTest, MalformedReportsOfOnePeerCostNoSnapshot) {
   start_cluster();
   const FeederLayout feeder = read_feeder_layouts(run_snapshot().manifest.layout(), get_blob_reader()).back();

@@ -71,6 +71,39 @@ TEST_F(StreamTimingTest, SilentStreamAddsNoWaitAfterARestartOrWithAMachineDown) 
   expect_estimate_without_last_stream(run_snapshot(2), 0ms);
 }
 
+TEST_F(StreamTimingTest, NewlyDeadStreamAndFailedMachineCostOnlyTheInputCutoff) {
+  start_cluster();
+  for (const char* name : {"gateway-0", "worker-0", "coordinator-0", "store-0"}) {
+    simulation.get_node(name).kill();
+  }
+  expect_estimate_without_last_stream(run_snapshot(2), cluster.cutoffs.inputs);
+}
+
+TEST_F(StreamTimingTest, WitnessesRevealAFrameThatOneCoordinatorAndOneWorkerMissed) {
+  start_cluster();
+  const std::vector<std::string> twins = find_placed_workers(read_placement(), run_snapshot().feeders.back().feeder_id());
+  simulation.get_fault_model().get_message_delays = [&](const auto& sender, const auto& receiver, const Envelope& message) {
+    const bool is_lost = simulation.get_time_ms() % cluster.period.count() >= 900 &&
+                         (receiver == "coordinator-0" || receiver == twins[0]) &&
+                         (sender.starts_with("gateway") || sender == twins[1] || sender == "coordinator-1");
+    return std::vector<Duration>(is_lost ? 0 : 1, receiver == "coordinator-1" && message.has_shard_batch() ? 200ms : 1ms);
+  };
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 920ms}), 1120ms + kPromptWait);
+}
+
+TEST_F(StreamTimingTest, CompleteEstimateWinsAfterAnElectionThatOutlastsTheCommitCutoff) {
+  start_cluster();
+  drop_messages([](auto&&, const auto& receiver, const Envelope& message) {
+    return receiver == "coordinator-0" && message.has_factor_batch();
+  });
+  simulation.get_fault_model().get_transaction_delays = [this](const auto& name, auto&&) {
+    const Duration phase = Duration(simulation.get_time_ms()) % cluster.period;
+    const Duration end_phase = name == "coordinator-0" ? 1410ms : 1440ms;
+    return FaultModel::TransactionDelays{.request = phase >= 900ms ? std::max(end_phase - phase, 1ms) : 1ms};
+  };
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 920ms}), 1440ms + kPromptWait);
+}
+
 TEST_F(StreamTimingTest, UsesTheFirstFrameOfASilentStreamIfItPrecedesTheCommit) {
   start_with_silent_stream();
   expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 8ms}));
