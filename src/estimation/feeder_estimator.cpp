@@ -107,7 +107,7 @@ std::size_t FeederEstimator::get_sensor_count() const { return model_->first_sen
 
 std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<const grid::Reading> readings,
                                                                   const grid::Tolerances& tolerances,
-                                                                  std::span<const Id> stale_zone_ids) const {
+                                                                  std::span<const Id> stale_zone_ids, const ZoneCallback& before_zone) const {
   const auto pass = std::make_shared<FeederPass>();
   pass->readings.assign(readings.begin(), readings.end());
   for (Index zone = 0; zone < get_plan().zones.size(); ++zone) {
@@ -124,10 +124,12 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
   set_start_point(*model_, problems);
   pass->zones.reserve(problems.size());
   for (const Index zone : pass->zone_indices) {
+    if (before_zone && !before_zone(get_plan().zones[zone].id)) return nullptr;
     PartitionCache& cache = model_->zone_partitions[zone];
     run_sweeps(problems[zone], cache.get_partition(problems[zone], Scope::kLocal));
     pass->zones.push_back(reduce_problem(std::move(problems[zone]), cache));
   }
+  if (before_zone && !before_zone(std::nullopt)) return nullptr;
   combine_zones(*model_, *pass, false);
   return pass;
 }

@@ -7,7 +7,9 @@
 // Every result is a pure function of the plan and the arguments. All const methods are thread-safe. A numerical failure
 // is a status in the result, never an exception.
 
+#include <functional>
 #include <memory>
+#include <optional>
 
 #include "estimation/border_factor.h"
 #include "estimation/options.h"
@@ -20,6 +22,10 @@ namespace gridse::estimation {
 struct FeederModel;
 struct FeederPass;
 
+// Receives each zone's ID before the zone is estimated, and std::nullopt after a feeder's last zone. Returning false
+// cancels the pass.
+using ZoneCallback = std::function<bool(std::optional<Id> zone_id)>;
+
 class FeederEstimator {
  public:
   explicit FeederEstimator(std::shared_ptr<const grid::FeederPlan> plan, const EstimatorOptions& options = {});
@@ -28,10 +34,11 @@ class FeederEstimator {
   [[nodiscard]] std::size_t get_sensor_count() const;
 
   // Estimates each zone by itself, and then the borders between them. `readings` has get_sensor_count() entries, in the
-  // order of grid::FeederPlan. The zones of `stale_zone_ids` are left out.
+  // order of grid::FeederPlan. The zones of `stale_zone_ids` are left out. Returns nullptr if cancelled.
   [[nodiscard]] std::shared_ptr<const FeederPass> estimate_zones(std::span<const grid::Reading> readings,
                                                                  const grid::Tolerances& tolerances,
-                                                                 std::span<const Id> stale_zone_ids = {}) const;
+                                                                 std::span<const Id> stale_zone_ids = {},
+ const ZoneCallback& before_zone = {}) const;
 
   [[nodiscard]] FeederResult apply_correction(const FeederPass& pass, const Correction& correction) const;
 

@@ -59,13 +59,13 @@ GroupEstimator::GroupEstimator(std::span<const std::shared_ptr<const GroupEstima
 std::shared_ptr<const GroupPass> GroupEstimator::estimate_zones(std::span<const grid::Reading> readings,
                                                                 const grid::Tolerances& tolerances,
                                                                 std::span<const Id> stale_zone_ids,
-                                                                const std::stop_token& stop) const {
+                                                                const ZoneCallback& before_zone) const {
   const auto pass = std::make_shared<GroupPass>();
   std::vector<const BorderFactor*> factors;
   for (const auto& [estimator, first_sensor] : feeders_) {
-    if (stop.stop_requested()) return nullptr;
     pass->feeders.push_back(estimator.estimate_zones(readings.subspan(first_sensor, estimator.get_sensor_count()),
-                                                     tolerances, stale_zone_ids));
+                                                     tolerances, stale_zone_ids, before_zone));
+    if (!pass->feeders.back()) return nullptr;
     factors.push_back(&get_border_factor(*pass->feeders.back()));
   }
   if (feeders_.size() == 1) return pass;

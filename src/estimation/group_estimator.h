@@ -7,7 +7,6 @@
 // Each feeder has its own FeederEstimator. The factors of a group are then reduced to one, on the buses that the group
 // shares with other plans. A plan with one feeder gives the bits of its FeederEstimator.
 
-#include <stop_token>
 #include <unordered_set>
 
 #include "estimation/feeder_estimator.h"
@@ -26,11 +25,10 @@ class GroupEstimator {
 
   // These have the contracts of FeederEstimator's methods.
   [[nodiscard]] const grid::FeederPlan& get_plan() const { return *plan_; }
-  // Returns nullptr once `stop` is requested.
   [[nodiscard]] std::shared_ptr<const GroupPass> estimate_zones(std::span<const grid::Reading> readings,
                                                                 const grid::Tolerances& tolerances,
                                                                 std::span<const Id> stale_zone_ids = {},
-                                                                const std::stop_token& stop = {}) const;
+                                                                const ZoneCallback& before_zone = {}) const;
   [[nodiscard]] FeederResult apply_correction(const GroupPass& pass, const Correction& correction) const;
 
   // Includes every bus that another plan holds.

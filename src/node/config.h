@@ -55,6 +55,13 @@ struct PortField {
 // Returns the ports that a node with `role` uses.
 std::vector<PortField> get_port_fields(NodeRole role);
 
+// Fault injection: every worker sleeps before it estimates the zone, in one snapshot out of `snapshot_interval`.
+struct ZoneStall {
+  Id zone_id = 0;
+  protocol::Duration duration{};
+  std::int64_t snapshot_interval = 1;
+};
+
 // Parses "forever", which gives std::nullopt, or a positive number of seconds, minutes, hours or days such as "90d".
 // Throws InputError.
 std::optional<protocol::Duration> parse_retention(const std::string& text);
@@ -82,6 +89,7 @@ struct ClusterConfig {
   std::optional<std::filesystem::path> etcd_path;
   std::optional<std::filesystem::path> telemetry_path;
   std::optional<net::TlsFiles> tls;
+  std::optional<ZoneStall> zone_stall;
   std::vector<NodeConfig> nodes;
 
   // Throws InputError if no node has that name.

@@ -40,6 +40,12 @@ Cutoffs parse_cutoffs(toml::table& table) {
   return cutoffs;
 }
 
+ZoneStall parse_zone_stall(toml::table& table) {
+  return {.zone_id = take_integer(table, "zone_id", std::numeric_limits<Id>::min()),
+          .duration = Duration(take_integer<std::int64_t>(table, "duration_ms", 0, kMaxPeriodMs)),
+          .snapshot_interval = take_integer<std::int64_t>(table, "snapshot_interval", 1)};
+}
+
 api::AccessToken parse_access_token(toml::table& table) {
   api::AccessToken token{.secret = take_string(table, "secret", kMinSecretLength),
                          .role = api::parse_role_name(take_string(table, "role")),
@@ -127,7 +133,7 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
     config.telemetry_path = take_path(root, "telemetry");
   }
   config.cutoffs = take_optional_table(root, "cutoffs_ms", parse_cutoffs);
-  root.erase("inject_zone_stall");  // Of release 0.1.0.
+  config.zone_stall = take_optional_table(root, "inject_zone_stall", parse_zone_stall);
   config.tls = take_optional_table(root, "tls", [&](toml::table& table) {
     return net::TlsFiles{take_path(table, "authority"), take_path(table, "certificate"),
                          take_path(table, "private_key")};
@@ -210,6 +216,11 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
     root.insert("tls", toml::table{{"authority", tls->authority.string()},
                                    {"certificate", tls->certificate.string()},
                                    {"private_key", tls->private_key.string()}});
+  }
+  if (const auto& stall = config.zone_stall) {
+    root.insert("inject_zone_stall", toml::table{{"zone_id", stall->zone_id},
+                                                 {"duration_ms", stall->duration.count()},
+                                                 {"snapshot_interval", stall->snapshot_interval}});
   }
   write_file_atomically(path, (std::ostringstream() << root << '\n').str(), {.is_private = true, .is_durable = true});
 }

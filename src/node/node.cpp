@@ -63,6 +63,18 @@ protocol::WorkerOptions make_worker_options(const ClusterConfig& config, const N
                                   .read_thread_cpu_time = read_thread_cpu_time};
   options.running_pass_limit = std::clamp<std::size_t>(2 * count_available_cores(config, node), kMinRunningPassLimit,
                                                        options.running_pass_limit);
+  if (!config.zone_stall) {
+    return options;
+  }
+  spdlog::warn("fault injection is on: zone {} stalls for {} ms", config.zone_stall->zone_id,
+               config.zone_stall->duration.count());
+  options.before_zone_estimate = [stall = *config.zone_stall, period = config.period](protocol::SnapshotId snapshot_id,
+                                                                                      Id zone_id) {
+    if (zone_id == stall.zone_id && snapshot_id / period.count() % stall.snapshot_interval == 0) {
+      std::this_thread::sleep_for(stall.duration);
+    }
+    return true;
+  };
   return options;
 }
 

@@ -16,7 +16,7 @@ struct SkipReason {
 
 class Attempt {
  public:
-  // A feeder that lacks the slice of any stream, or has no factor.
+  // A feeder that lacks a zone or the slice of any stream, or has no factor.
   struct PartialFeeder {
     const FeederLayout* feeder = nullptr;
     const Factor* factor = nullptr;

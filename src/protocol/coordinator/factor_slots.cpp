@@ -83,10 +83,12 @@ std::shared_ptr<const Factor> FactorSlots::select_factor(const FeederLayout& fee
   if (slot == slots_.end()) {
     return nullptr;
   }
+  const auto get_sort_key = [](const FactorReport& report) {
+ return std::pair(report.stale_zone_ids_size(), -report.frames().streams_size()); };
   std::shared_ptr<const Factor> best;
   for (const auto& [pass_digest, factor] : slot->second) {
     if (factor->content && is_eligible(factor->report) &&
-        (!best || factor->report.frames().streams_size() > best->report.frames().streams_size())) {
+        (!best || get_sort_key(factor->report) < get_sort_key(best->report))) {
       best = factor;
     }
   }
@@ -102,7 +104,7 @@ bool FactorSlots::has_substitute(const Factor& factor) const {
 
 Gaps FactorSlots::count_gaps(const FeederLayout& feeder, const Factor* factor, const StreamSet& silent_streams) const {
   const auto& used_streams = (factor != nullptr ? factor->report : FactorReport::default_instance()).frames().streams();
-  Gaps gaps{.stale_zone_count = static_cast<std::uint32_t>(factor == nullptr ? feeder.zone_ids_size() : 0)};
+  Gaps gaps{.stale_zone_count = static_cast<std::uint32_t>(factor == nullptr ? feeder.zone_ids_size() : factor->report.stale_zone_ids_size())};
   if (used_streams.size() < feeder.streams_size()) {
     gaps.missing_slice_count = std::ranges::count_if(feeder.streams(), [&](Index stream) {
       return !std::ranges::binary_search(used_streams, stream) &&

@@ -56,8 +56,8 @@ class FactorSlots {
   // For a pass whose workers did not deliver its shard.
   void exclude_pass(const Digest& pass_digest) { excluded_passes_.insert(pass_digest); }
 
-  // Prefers the most frames. Of conflicting frames only the one with the smallest digest is
-  // eligible, so the factors of one selection never mix two frames of a stream.
+  // Prefers the fewest stale zones, and then the most frames. Of conflicting frames only the one with the smallest
+  // digest is eligible, so the factors of one selection never mix two frames of a stream.
   [[nodiscard]] std::shared_ptr<const Factor> select_factor(const FeederLayout& feeder) const;
   // Whether a worker that lacks the pass of `factor` has reported another one.
   [[nodiscard]] bool has_substitute(const Factor& factor) const;

@@ -240,7 +240,7 @@ bool SnapshotRound::is_settled(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
   return factor &&
          (slots_.count_gaps(feeder, factor.get(), silent_streams_) == Gaps() ||
-          (have_frames_ended_ && attempts_.empty() && slots_.has_all_known_frames(feeder, *factor)));
+          (have_frames_ended_ && attempts_.empty() && factor->report.stale_zone_ids().empty() && slots_.has_all_known_frames(feeder, *factor)));
 }
 
 bool SnapshotRound::are_all_feeders_settled() {

@@ -1,6 +1,7 @@
 #include "protocol/worker/feeder_task.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace gridse::protocol {
 
@@ -44,8 +45,9 @@ void FeederTask::add_slice(const std::string& gateway, const Slice& slice, bool 
 void FeederTask::request_factor(const google::protobuf::RepeatedField<Index>& optional_streams) {
   optional_streams_.insert(optional_streams.begin(), optional_streams.end());
   is_factor_requested_ = true;
-  if (!passes_.empty()) {
-    passes_.back().report_factor();
+  const auto passes = std::views::reverse(passes_);
+  if (const auto pass = std::ranges::find_if(passes, &PassExecution::has_factor); pass != passes.end()) {
+    pass->report_factor();
     context_.factor_reports.flush_items();
   }
   advance_task();
@@ -85,9 +87,18 @@ void FeederTask::enqueue_pass_if_due() {
   if (!estimator_) {
     estimator_ = estimators_.find_or_load(feeder_.plan());
   }
+  if (!estimator_) {
+    return;
+  }
+  // A stalled pass goes on, because its complete factor may still be in time.
+  if (std::vector<Id> zone_ids = context_.stalls.list_stalled_zones(estimator_->get_plan()); zone_ids != stalled_zone_ids_) {
+    stalled_zone_ids_ = std::move(zone_ids);
+    have_inputs_changed_ = true;
+    release_running_pass();
+  }
   const bool is_due = std::ranges::all_of(
       feeder_.streams(), [this](Index stream) { return has_slice(stream) || optional_streams_.contains(stream); });
-  if (estimator_ && is_due && have_inputs_changed_ && !is_pass_pending_) {
+  if (is_due && have_inputs_changed_ && !is_pass_pending_ && stalled_zone_ids_.size() < estimator_->get_plan().zones.size()) {
     is_pass_pending_ = true;
     queue_.waiting_tasks.emplace(std::pair(get_priority(), context_.environment.generate_random_number()), this);
     queue_.trigger.schedule_run();
@@ -103,17 +114,31 @@ void FeederTask::start_pass() {
   for (const auto& [stream, slice] : slices_) {
     *inputs.add_slices() = slice;
   }
-  passes_.emplace_back(context_, estimator_, std::move(inputs), [this] {
-    passes_.back().report_factor(is_backup_ && !is_factor_requested_ && context_.has_many_workers);
-    context_.costs.add_pass(feeder_, passes_.back().get_cpu_timer());
+  running_pass_ = &passes_.emplace_back(context_, estimator_, std::move(inputs), stalled_zone_ids_,
+      [this, index = std::ssize(passes_)] { finish_pass(*std::next(passes_.begin(), index)); });
+}
+
+void FeederTask::finish_pass(PassExecution& pass) {
+  if (pass.has_factor()) {
+    pass.report_factor(is_backup_ && !is_factor_requested_ && context_.has_many_workers);
+    context_.costs.add_pass(feeder_, pass.get_cpu_timer());
     if (!is_backup_) {
-      passes_.back().store_inputs();
+      pass.store_inputs();
     }
+  }
+  if (&pass == running_pass_) {
+    have_inputs_changed_ |= !pass.has_factor();
+    release_running_pass();
+  }
+  advance_task();
+}
+
+void FeederTask::release_running_pass() {
+  if (std::exchange(running_pass_, nullptr) != nullptr) {
     is_pass_pending_ = false;
     --queue_.running_count;
     queue_.trigger.schedule_run();
-    advance_task();
-  });
+  }
 }
 
 }  // namespace gridse::protocol

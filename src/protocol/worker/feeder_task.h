@@ -67,6 +67,9 @@ class FeederTask {
 
  private:
   void enqueue_pass_if_due();
+  void finish_pass(PassExecution& pass);
+  // Frees the running pass's share of the worker's limit, and allows another pass.
+  void release_running_pass();
 
   WorkerContext& context_;
   EstimatorCache& estimators_;
@@ -85,6 +88,9 @@ class FeederTask {
   bool have_inputs_changed_ = true;
   bool is_factor_requested_ = false;
   std::list<PassExecution> passes_;
+  // The newest pass, until it ends or stalls.
+  const PassExecution* running_pass_ = nullptr;
+  std::vector<Id> stalled_zone_ids_;
   // By coordinator and solve digest. The slower twin receives a correction before it has finished the pass that the
   // correction names.
   std::map<std::pair<std::string, Digest>, CorrectionBatch::Entry> pending_corrections_;

@@ -32,15 +32,16 @@ struct UpwardResult {
 };
 
 UpwardResult run_upward_pass(const estimation::GroupEstimator& estimator, const FeederInputs& inputs,
-                             const std::vector<std::string>& stores, const std::stop_token& stop_token) {
+                             const std::vector<std::string>& stores, std::span<const Id> stale_zone_ids, const estimation::ZoneCallback& before_zone) {
   const grid::FeederPlan& plan = estimator.get_plan();
   const std::vector<grid::Reading> readings = assemble_readings(inputs, plan.zones);
-  auto pass = estimator.estimate_zones(readings, decode_tolerances(inputs.tolerances()), {}, stop_token);
+  auto pass = estimator.estimate_zones(readings, decode_tolerances(inputs.tolerances()), stale_zone_ids, before_zone);
   if (!pass) {
     return {};
   }
   UpwardResult result{make_blob(inputs.SerializeAsString(), inputs.snapshot_id(), stores), std::move(pass),
                       describe_inputs(plan.id, inputs)};
+  result.report.mutable_stale_zone_ids()->Add(stale_zone_ids.begin(), stale_zone_ids.end());
   result.report.set_factor(estimation::encode_factor(estimation::get_border_factor(*result.pass)));
   result.report.set_pass_digest(compute_digest(result.inputs.reference().digest() + result.report.SerializeAsString()));
   return result;
@@ -76,19 +77,24 @@ std::pair<Blob, ShardReport> encode_shard(const estimation::GroupEstimator& esti
 }  // namespace
 
 PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estimation::GroupEstimator> estimator,
-                             FeederInputs inputs, Callback on_factor)
+                             FeederInputs inputs, std::vector<Id> stale_zone_ids, Callback on_end)
     : context_(context), estimator_(std::move(estimator)), scope_(context.environment) {
   inputs.set_format_version(kRecordFormatVersion);
+  const estimation::ZoneCallback before_zone = [current_zone = context.stalls.track_task(), stop_token = scope_.get_stop_token(),
+      snapshot_id = inputs.snapshot_id(), &options = context.options](std::optional<Id> zone_id) {
+    *current_zone = zone_id;
+    return !stop_token.stop_requested() && (!zone_id || options.before_zone_estimate(snapshot_id, *zone_id));
+  };
   scope_.run_task(
-      [estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_, stop_token = scope_.get_stop_token(),
+      [estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_, before_zone, stale_zone_ids = std::move(stale_zone_ids),
        stores = select_nodes(context.stores, estimator_->get_plan().id, kCopyCount)] {
-        return timer.measure_task([&] { return run_upward_pass(*estimator, inputs, stores, stop_token); });
+        return timer.measure_task([&] { return run_upward_pass(*estimator, inputs, stores, stale_zone_ids, before_zone); });
       },
-      [this, on_factor = std::move(on_factor)](UpwardResult result) {
+      [this, on_end = std::move(on_end)](UpwardResult result) {
         inputs_blob_ = std::move(result.inputs);
         feeder_pass_ = std::move(result.pass);
         factor_report_ = std::move(result.report);
-        on_factor();
+        on_end();
       });
 }
 
@@ -108,13 +114,11 @@ void PassExecution::store_inputs() {
 }
 
 void PassExecution::report_factor(bool omits_content) {
-  if (has_factor()) {
-    FactorReport report = factor_report_;
-    if (omits_content) {
-      report.clear_factor();
-    }
-    context_.factor_reports.add_item(std::move(report));
+  FactorReport report = factor_report_;
+  if (omits_content) {
+    report.clear_factor();
   }
+  context_.factor_reports.add_item(std::move(report));
 }
 
 bool PassExecution::apply_correction(const std::string& coordinator, const Digest& solve_digest,

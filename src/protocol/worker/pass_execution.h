@@ -14,13 +14,13 @@ namespace gridse::protocol {
 
 class PassExecution {
  public:
-  // Starts the upward pass. `on_factor` runs when it has ended.
+  // Starts the upward pass. `on_end` runs when it has ended. It has no factor then if fault injection ended it.
   PassExecution(WorkerContext& context, std::shared_ptr<const estimation::GroupEstimator> estimator,
-                FeederInputs inputs, Callback on_factor);
+                FeederInputs inputs, std::vector<Id> stale_zone_ids, Callback on_end);
 
   // Requires has_factor(). Idempotent, and implied by a correction.
   void store_inputs();
-  // Does nothing before the upward pass has ended.
+  // Requires has_factor().
   void report_factor(bool omits_content = false);
   // Writes the shard, copies it to `gateways`, reports it to `coordinator`, and then calls `on_shard`. For a repeated
   // correction it only repeats the report, and returns false.

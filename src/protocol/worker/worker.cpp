@@ -13,7 +13,7 @@ EstimatorCache::Pointer compile_plan(grid::FeederPlan plan) {
 class Worker final : public Role {
  public:
   Worker(Environment& environment, const ClusterDescription& cluster, const WorkerOptions& options)
-      : context_(environment, cluster, options),
+      : context_(environment, cluster, options, [this] { advance_tasks(); }),
         pass_trigger_(environment,
                       [this] {
                         start_waiting_passes();

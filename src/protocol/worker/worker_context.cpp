@@ -53,13 +53,14 @@ void write_blobs(WorkerContext& context, std::vector<BlobWrite> writes) {
 
 }  // namespace
 
-WorkerContext::WorkerContext(Environment& environment, const ClusterDescription& cluster, WorkerOptions options)
+WorkerContext::WorkerContext(Environment& environment, const ClusterDescription& cluster, WorkerOptions options, Callback on_stall_change)
     : environment(environment),
       cluster(cluster),
       options(std::move(options)),
       stores(cluster.get_nodes(NodeRole::kStore)),
       coordinators(cluster.get_node_names(NodeRole::kCoordinator)),
       blobs(environment),
+      stalls(environment, std::move(on_stall_change)),
       factor_reports(environment, kBatchLinger + cluster.get_notice_linger(),
                      [this](auto reports) { send_factor_reports(*this, std::move(reports)); }),
       shard_reports(environment, cluster.get_notice_linger(),

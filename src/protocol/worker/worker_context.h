@@ -9,6 +9,7 @@
 #include "protocol/store/blob_client.h"
 #include "protocol/worker/cost_meter.h"
 #include "protocol/worker/keepalive_sender.h"
+#include "protocol/worker/stall_detector.h"
 
 namespace gridse::protocol {
 
@@ -21,7 +22,7 @@ struct BlobWrite {
 };
 
 struct WorkerContext {
-  WorkerContext(Environment& environment, const ClusterDescription& cluster, WorkerOptions options);
+  WorkerContext(Environment& environment, const ClusterDescription& cluster, WorkerOptions options, Callback on_stall_change);
 
   Environment& environment;
   ClusterDescription cluster;
@@ -31,6 +32,7 @@ struct WorkerContext {
   bool has_many_workers = cluster.get_nodes(NodeRole::kWorker).size() > cluster.small_role_limit;
   BlobClient blobs;
   CostMeter costs;
+  StallDetector stalls;
   // The compute task of each downward pass holds a copy until it has ended.
   std::shared_ptr<const void> task_token = std::make_shared<bool>();
   KeepaliveSender keepalives{environment, cluster};

@@ -32,6 +32,15 @@ DelayModel::DelayModel(Context& context) : context_(context) {
       .get_transaction_delays = std::bind_front(&DelayModel::draw_transaction_delays, this),
       .get_compute_duration = std::bind_front(&DelayModel::draw_task_duration, this, kCpu),
       .get_disk_duration = std::bind_front(&DelayModel::draw_task_duration, this, kDisk)};
+  context.cluster.worker_options.before_zone_estimate = [this](SnapshotId, Id zone_id) {
+    is_task_stalled_ |= context_.get_time_ms() < stall_end_ms_ && zone_id % stalled_zone_id_divisor_ == 0;
+    return !is_task_stalled_;
+  };
+}
+
+void DelayModel::stall_zones(Id zone_id_divisor, std::int64_t end_ms) {
+  stalled_zone_id_divisor_ = zone_id_divisor;
+  stall_end_ms_ = end_ms;
 }
 
 void DelayModel::freeze_etcd_replica(std::int64_t end_ms) {
@@ -126,6 +135,9 @@ std::vector<TransactionDelays> DelayModel::draw_hedged_attempts(const std::strin
 }
 
 Duration DelayModel::draw_task_duration(const std::string& resource, const std::string& node) {
+  if (std::exchange(is_task_stalled_, false)) {
+    return Duration(stall_end_ms_ - context_.get_time_ms());
+  }
   return draw_delays({node, resource, context_.get_time_ms()}).at(0);
 }
 

@@ -41,6 +41,9 @@ class DelayModel {
 
   void add_fault(DelayFault fault) { faults_.push_back(std::move(fault)); }
 
+  // Until `end_ms`, no estimate of a zone whose ID is a multiple of `zone_id_divisor` returns on any worker.
+  void stall_zones(Id zone_id_divisor, std::int64_t end_ms);
+
   // Until `end_ms`, a transaction that cannot write may see etcd's contents as they are now.
   void freeze_etcd_replica(std::int64_t end_ms);
 
@@ -68,6 +71,10 @@ class DelayModel {
   Random random_ = context_.random.split_stream();
   std::vector<DelayFault> faults_;
   std::map<std::string, protocol::PutRequest> last_puts_;
+  Id stalled_zone_id_divisor_ = 1;
+  std::int64_t stall_end_ms_ = 0;
+  // Set by the task that has just run.
+  bool is_task_stalled_ = false;
   std::shared_ptr<protocol::MemoryKeyValueStore> frozen_replica_;
   std::int64_t freeze_end_ms_ = 0;
 };

@@ -39,6 +39,7 @@ std::vector<FaultInjector::FaultType> FaultInjector::list_fault_types() const {
       {.name = "old disk", .schedule = &FaultInjector::schedule_old_disk, .is_disk_fault = true},
       {.name = "corrupt disk", .schedule = &FaultInjector::schedule_corrupt_disk, .is_disk_fault = true},
       {.name = "deleted files", .schedule = &FaultInjector::schedule_deleted_files, .is_disk_fault = true},
+      {.name = "stalled zones", .schedule = &FaultInjector::schedule_stalled_zones, .is_local = false},
       {.name = "stalled passes", .schedule = &FaultInjector::schedule_stalled_passes, .is_local = false},
       {.name = "etcd outage", .schedule = &FaultInjector::schedule_etcd_outage, .is_local = false},
       {.name = "lagging etcd member", .schedule = &FaultInjector::schedule_lagging_etcd_member, .is_local = false}};
@@ -261,6 +262,11 @@ void FaultInjector::schedule_deleted_files(const Fault& fault) {
     disk.lose_all_blobs();
     replace_disk_if_tolerated(context_, store, disk);
   });
+}
+
+void FaultInjector::schedule_stalled_zones(const Fault& fault) {
+  context_.schedule_at(fault.start_ms,
+                       [this, fault] { delays_.stall_zones(random_.draw_integer(2, 7), fault.end_ms); });
 }
 
 void FaultInjector::schedule_stalled_passes(const Fault& fault) {

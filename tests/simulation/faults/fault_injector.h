@@ -55,6 +55,7 @@ class FaultInjector {
   void schedule_old_disk(const Fault& fault);
   void schedule_corrupt_disk(const Fault& fault);
   void schedule_deleted_files(const Fault& fault);
+  void schedule_stalled_zones(const Fault& fault);
   void schedule_stalled_passes(const Fault& fault);
   void schedule_etcd_outage(const Fault& fault);
   void schedule_lagging_etcd_member(const Fault& fault);

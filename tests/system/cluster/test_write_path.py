@@ -1,4 +1,4 @@
-"""Audits, switches in flight and overload on a cluster of real processes."""
+"""Audits, stalled zones, switches in flight and overload on a cluster of real processes."""
 
 import contextlib
 import signal
@@ -50,6 +50,25 @@ def test_filters_select_part_of_the_weights(cluster):
 
     assert set() < read_rows(f"?feeder={estimate['zones'][0]['feeder_id']}") < read_rows("") == read_rows("?area=0")
     assert read_rows("?area=99") == read_rows("?feeder=-1") == set()
+
+
+def test_zone_stalled_on_both_twins_is_the_only_stale_one(cluster, run_gridse):
+    cluster.publish_snapshots(1)
+    fresh = read_latest(cluster)
+    feeder_ids = [zone["feeder_id"] for zone in fresh["zones"]]
+    zone_id = max(fresh["zones"], key=lambda zone: feeder_ids.count(zone["feeder_id"]))["id"]
+    cluster.stop_process()
+    with (cluster.directory / "cluster.toml").open("a") as config:
+        config.write(f"\n[inject_zone_stall]\nzone_id = {zone_id}\nduration_ms = 3000\nsnapshot_interval = 1\n")
+    cluster.start_process()
+    cluster.wait_until_ready()
+
+    with cluster.start_replay():
+        wait_until(lambda: read_latest(cluster) != fresh, "another estimate is published")
+        first_id = read_latest(cluster)["snapshot_id"]
+        for snapshot_id in range(first_id, first_id + 8000, 2000):
+            assert get_stale_zones(wait_for_outcome(cluster, snapshot_id)) == {zone_id: fresh["snapshot_id"]}
+    run_gridse("audit", "--cluster", cluster.cluster_file, first_id)
 
 
 def test_snapshots_are_skipped_while_no_worker_runs_and_leave_no_backlog(cluster):

@@ -178,6 +178,30 @@ TEST_F(FaultToleranceTest, RestartedCoordinatorDoesNotSkipItsTwinsAttempt) {
   expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.cutoffs.commit);
 }
 
+TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
+  std::optional<Id> stalled_zone_id;
+  bool is_task_stalled = false;
+  worker_options.before_zone_estimate = [&](SnapshotId, Id zone_id) { is_task_stalled |= zone_id == stalled_zone_id; return !is_task_stalled; };
+  simulation.get_fault_model().get_compute_duration = [&](auto&&) {
+    return Duration(std::exchange(is_task_stalled, false) ? 3000 : 1);
+  };
+  start_cluster();
+  const SnapshotOutcome fresh = run_snapshot();
+  const FeederLayout feeder = read_feeder_layouts(fresh.manifest.layout(), get_blob_reader()).back();
+  ASSERT_GT(feeder.zone_ids_size(), 1);
+
+  stalled_zone_id = feeder.zone_ids(0);
+  for (int count = 0; count < 4; ++count) {
+    const SnapshotOutcome outcome = run_snapshot();
+    EXPECT_THAT(outcome.get_stale_zones(),
+                ElementsAre(match_stale_zone(feeder.zone_ids(0), fresh.record.snapshot_id())));
+    EXPECT_LE(outcome.wait, cluster.cutoffs.factors + kPromptWait);
+    EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, IsEmpty());
+  }
+  stalled_zone_id.reset();
+  expect_complete_estimate(run_snapshot());
+}
+
 TEST_F(FaultToleranceTest, TwinCoversAStalledWorker) {
   start_cluster();
   for (const std::string& worker : cluster.get_node_names(NodeRole::kWorker)) {
