@@ -107,7 +107,8 @@ std::size_t FeederEstimator::get_sensor_count() const { return model_->first_sen
 
 std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<const grid::Reading> readings,
                                                                   const grid::Tolerances& tolerances,
-                                                                  std::span<const Id> stale_zone_ids, const ZoneCallback& before_zone) const {
+                                                                  std::span<const Id> stale_zone_ids,
+                                                                  const ZoneCallback& before_zone) const {
   const auto pass = std::make_shared<FeederPass>();
   pass->readings.assign(readings.begin(), readings.end());
   for (Index zone = 0; zone < get_plan().zones.size(); ++zone) {

@@ -38,7 +38,7 @@ class FeederEstimator {
   [[nodiscard]] std::shared_ptr<const FeederPass> estimate_zones(std::span<const grid::Reading> readings,
                                                                  const grid::Tolerances& tolerances,
                                                                  std::span<const Id> stale_zone_ids = {},
- const ZoneCallback& before_zone = {}) const;
+                                                                 const ZoneCallback& before_zone = {}) const;
 
   [[nodiscard]] FeederResult apply_correction(const FeederPass& pass, const Correction& correction) const;
 

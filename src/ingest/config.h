@@ -28,7 +28,7 @@ struct TelemetryConfig {
   std::chrono::minutes profile_utc_offset{0};
 
   // Returns how long after a snapshot's time a frame waits for missing points.
-  [[nodiscard]] Milliseconds get_wait(Milliseconds frame_cutoff) const { return wait.value_or(frame_cutoff * 3 / 4); }
+  [[nodiscard]] Milliseconds get_wait(Milliseconds input_cutoff) const { return wait.value_or(input_cutoff * 24 / 25); }
 };
 
 // Resolves paths against the file's directory. Throws InputError.

@@ -2,9 +2,9 @@
 
 // Builds one frame per snapshot for every stream that has a mapped sensor. It has no clock and does no I/O.
 //
-// Two gateways build the same frames, and the first to reach the workers is used. So a frame with more information is
-// released earlier, and a gateway that has restarted or lost a source cannot win against a healthy one. A frame whose
-// points have all arrived is released at once.
+// Two gateways build the same frames. A frame with more information is released earlier, and workers prefer it, so a
+// gateway that has restarted or lost a source cannot win against a healthy one. A frame whose points have all arrived
+// is released at once.
 //
 // A point that has missed three of its intervals is not expected, and the wait ends when the expected points have
 // arrived. An outage of this gateway says nothing about a point, since the other gateway may have received it. So the
@@ -15,7 +15,7 @@
 
 namespace gridse::ingest {
 
-// Of a frame that lacks points. Each rank adds a twelfth of the wait.
+// Of a frame that lacks points. Each rank adds a twelfth of the wait, or less if that would reach the input cutoff.
 enum class FrameRank : std::uint8_t {
   kHeld,        // each missing point has a held value
   kIncomplete,  // no source of the stream has had an outage since the previous snapshot's wait
@@ -25,8 +25,11 @@ enum class FrameRank : std::uint8_t {
 struct Timing {
   Milliseconds period{};
   Milliseconds wait{};
+  Milliseconds input_cutoff = Milliseconds::max();
 
-  [[nodiscard]] Milliseconds get_rank_step() const { return std::max(wait / 12, Milliseconds(1)); }
+  [[nodiscard]] Milliseconds get_rank_step() const {
+    return std::max(std::min(wait / 12, (input_cutoff - wait) / 3), Milliseconds(1));
+  }
   // Both count from the snapshot's time.
   [[nodiscard]] Milliseconds get_release_delay(FrameRank rank) const {
     return wait + get_rank_step() * static_cast<int>(rank);

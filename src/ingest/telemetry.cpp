@@ -41,7 +41,7 @@ std::vector<std::string> select_gateways(const TelemetryConfig& config, const pr
 }
 
 Timing select_timing(const TelemetryConfig& config, const protocol::ClusterDescription& cluster) {
-  const Timing timing{cluster.period, config.get_wait(cluster.cutoffs.inputs)};
+  const Timing timing{cluster.period, config.get_wait(cluster.cutoffs.inputs), cluster.cutoffs.inputs};
   if (timing.get_last_release_delay() >= cluster.cutoffs.inputs) {
     throw InputError("wait_ms is {}, so a frame can take {} ms, but the cluster's inputs cutoff is {} ms",
                      timing.wait.count(), timing.get_last_release_delay().count(), cluster.cutoffs.inputs.count());

@@ -4,10 +4,18 @@ namespace gridse::protocol {
 
 Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const grid::SensorReading> frame) {
   ReadingPacker packer(frame.size());
+  constexpr std::size_t kScoreByteCount = 3;
+  std::size_t score = 0;
   for (const auto& [sensor, reading] : frame) {
+    const std::size_t value_count = (reading.is_usable(0) ? 1 : 0) + (reading.is_usable(1) ? 1 : 0);
+    score += value_count * (grid::kOriginNames.size() - static_cast<std::size_t>(reading.origin));
     packer.append_reading(catalog.get_entries()[sensor].sensor.id, reading);
   }
-  return compute_digest(packer.get_bytes());
+  Digest digest = compute_digest(packer.get_bytes());
+  for (std::size_t index = 0; index < kScoreByteCount; ++index) {
+    digest[kScoreByteCount - 1 - index] = static_cast<char>(~score >> (8 * index));
+  }
+  return digest;
 }
 
 FeederRoutes::FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatalog& catalog) {

@@ -16,7 +16,8 @@
 
 namespace gridse::protocol {
 
-// Equal for equal readings, whichever encoding they arrived in.
+// Equal for equal readings, whichever encoding they arrived in. Its first bytes are replaced so that a frame with more
+// values, or with more trusted ones, has a smaller digest and therefore wins a conflict.
 Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const grid::SensorReading> frame);
 
 // The positions in one feeder's reading vector of the sensors of a catalog. Streams are numbered as in that catalog.

@@ -22,9 +22,9 @@ void set_effective_snapshot(const ClusterDescription& cluster, const CommitRecor
   const bool has_restart_window_ended =
       record.restart_time_ms() > 0 &&
       record.recorded_time_ms() >= record.restart_time_ms() + cluster.cutoffs.get_restart_window().count();
-  const SnapshotId unfrozen_id = cluster.round_up_to_snapshot(
-      1 + std::max(record.recorded_time_ms() - cluster.cutoffs.get_freeze_cutoff().count(),
-                   has_restart_window_ended ? record.effective_snapshot_id() : 0));
+  const SnapshotId unfrozen_id =
+      cluster.round_up_to_snapshot(1 + std::max(record.recorded_time_ms() - cluster.cutoffs.get_freeze_cutoff().count(),
+                                                has_restart_window_ended ? record.effective_snapshot_id() : 0));
   const SnapshotId effective_id = std::max({requested_id, undecided_id, unfrozen_id, record.effective_snapshot_id()});
   record.set_effective_snapshot_id(effective_id);
 

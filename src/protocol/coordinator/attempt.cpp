@@ -19,7 +19,8 @@ Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology t
   for (const FeederLayout& feeder : topology_.layout->feeders()) {
     const auto entry = factors_.find(feeder.feeder_id());
     const Factor* factor = entry == factors_.end() ? nullptr : entry->second.get();
-    if (factor == nullptr || !factor->report.stale_zone_ids().empty() || factor->report.frames().streams_size() < feeder.streams_size()) {
+    if (factor == nullptr || !factor->report.stale_zone_ids().empty() ||
+        factor->report.frames().streams_size() < feeder.streams_size()) {
       partial_feeders_.push_back({&feeder, factor});
     }
   }
@@ -205,7 +206,8 @@ std::vector<AreaManifest> Attempt::build_area_manifests() const {
         entry.add_unestimated_zones()->set_zone_id(zone_id);
       }
     }
-    for (const Id zone_id : entry.has_shard() ? factors_.at(feeder.feeder_id())->report.stale_zone_ids() : feeder.zone_ids()) {
+    for (const Id zone_id :
+         entry.has_shard() ? factors_.at(feeder.feeder_id())->report.stale_zone_ids() : feeder.zone_ids()) {
       entry.add_stale_zones()->set_zone_id(zone_id);
     }
   }

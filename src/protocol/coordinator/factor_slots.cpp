@@ -84,7 +84,8 @@ std::shared_ptr<const Factor> FactorSlots::select_factor(const FeederLayout& fee
     return nullptr;
   }
   const auto get_sort_key = [](const FactorReport& report) {
- return std::pair(report.stale_zone_ids_size(), -report.frames().streams_size()); };
+    return std::pair(report.stale_zone_ids_size(), -report.frames().streams_size());
+  };
   std::shared_ptr<const Factor> best;
   for (const auto& [pass_digest, factor] : slot->second) {
     if (factor->content && is_eligible(factor->report) &&
@@ -104,7 +105,8 @@ bool FactorSlots::has_substitute(const Factor& factor) const {
 
 Gaps FactorSlots::count_gaps(const FeederLayout& feeder, const Factor* factor, const StreamSet& silent_streams) const {
   const auto& used_streams = (factor != nullptr ? factor->report : FactorReport::default_instance()).frames().streams();
-  Gaps gaps{.stale_zone_count = static_cast<std::uint32_t>(factor == nullptr ? feeder.zone_ids_size() : factor->report.stale_zone_ids_size())};
+  Gaps gaps{.stale_zone_count = static_cast<std::uint32_t>(factor == nullptr ? feeder.zone_ids_size()
+                                                                             : factor->report.stale_zone_ids_size())};
   if (used_streams.size() < feeder.streams_size()) {
     gaps.missing_slice_count = std::ranges::count_if(feeder.streams(), [&](Index stream) {
       return !std::ranges::binary_search(used_streams, stream) &&

@@ -238,9 +238,9 @@ void SnapshotRound::send_factor_requests(std::map<std::string, Envelope> message
 // After the first attempt only complete factors count, so that a trickle of late factors cannot restart the solve.
 bool SnapshotRound::is_settled(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
-  return factor &&
-         (slots_.count_gaps(feeder, factor.get(), silent_streams_) == Gaps() ||
-          (have_frames_ended_ && attempts_.empty() && factor->report.stale_zone_ids().empty() && slots_.has_all_known_frames(feeder, *factor)));
+  return factor && (slots_.count_gaps(feeder, factor.get(), silent_streams_) == Gaps() ||
+                    (have_frames_ended_ && attempts_.empty() && factor->report.stale_zone_ids().empty() &&
+                     slots_.has_all_known_frames(feeder, *factor)));
 }
 
 bool SnapshotRound::are_all_feeders_settled() {
@@ -330,13 +330,10 @@ Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
                           [this, gaps](const Attempt& other) {
                             return (&other == &attempts_.back() || other.has_all_shards()) && count_gaps(other) < gaps;
                           }) ||
-      std::ranges::any_of(
-          twin_gaps, [gaps](const auto& twin) { return twin.second < gaps; }) ||
-      std::ranges::any_of(
-          attempt.get_partial_feeders(),
-          [this](const Attempt::PartialFeeder& partial) {
-            return partial.factor != nullptr && !slots_.has_all_known_frames(*partial.feeder, *partial.factor);
-          });
+      std::ranges::any_of(twin_gaps, [gaps](const auto& twin) { return twin.second < gaps; }) ||
+      std::ranges::any_of(attempt.get_partial_feeders(), [this](const Attempt::PartialFeeder& partial) {
+        return partial.factor != nullptr && !slots_.has_all_known_frames(*partial.feeder, *partial.factor);
+      });
   const bool are_gaps_confirmed =
       context_.twins.empty() || !twin_gaps.empty() || (gaps.stale_zone_count == 0 && has_witness_quorum());
   if (gaps == Gaps() || (!is_better_known && are_gaps_confirmed)) {

@@ -91,14 +91,16 @@ void FeederTask::enqueue_pass_if_due() {
     return;
   }
   // A stalled pass goes on, because its complete factor may still be in time.
-  if (std::vector<Id> zone_ids = context_.stalls.list_stalled_zones(estimator_->get_plan()); zone_ids != stalled_zone_ids_) {
+  if (std::vector<Id> zone_ids = context_.stalls.list_stalled_zones(estimator_->get_plan());
+      zone_ids != stalled_zone_ids_) {
     stalled_zone_ids_ = std::move(zone_ids);
     have_inputs_changed_ = true;
     release_running_pass();
   }
   const bool is_due = std::ranges::all_of(
       feeder_.streams(), [this](Index stream) { return has_slice(stream) || optional_streams_.contains(stream); });
-  if (is_due && have_inputs_changed_ && !is_pass_pending_ && stalled_zone_ids_.size() < estimator_->get_plan().zones.size()) {
+  if (is_due && have_inputs_changed_ && !is_pass_pending_ &&
+      stalled_zone_ids_.size() < estimator_->get_plan().zones.size()) {
     is_pass_pending_ = true;
     queue_.waiting_tasks.emplace(std::pair(get_priority(), context_.environment.generate_random_number()), this);
     queue_.trigger.schedule_run();
@@ -114,8 +116,9 @@ void FeederTask::start_pass() {
   for (const auto& [stream, slice] : slices_) {
     *inputs.add_slices() = slice;
   }
-  running_pass_ = &passes_.emplace_back(context_, estimator_, std::move(inputs), stalled_zone_ids_,
-      [this, index = std::ssize(passes_)] { finish_pass(*std::next(passes_.begin(), index)); });
+  running_pass_ =
+      &passes_.emplace_back(context_, estimator_, std::move(inputs), stalled_zone_ids_,
+                            [this, index = std::ssize(passes_)] { finish_pass(*std::next(passes_.begin(), index)); });
 }
 
 void FeederTask::finish_pass(PassExecution& pass) {

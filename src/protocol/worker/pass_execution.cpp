@@ -32,7 +32,8 @@ struct UpwardResult {
 };
 
 UpwardResult run_upward_pass(const estimation::GroupEstimator& estimator, const FeederInputs& inputs,
-                             const std::vector<std::string>& stores, std::span<const Id> stale_zone_ids, const estimation::ZoneCallback& before_zone) {
+                             const std::vector<std::string>& stores, std::span<const Id> stale_zone_ids,
+                             const estimation::ZoneCallback& before_zone) {
   const grid::FeederPlan& plan = estimator.get_plan();
   const std::vector<grid::Reading> readings = assemble_readings(inputs, plan.zones);
   auto pass = estimator.estimate_zones(readings, decode_tolerances(inputs.tolerances()), stale_zone_ids, before_zone);
@@ -80,15 +81,18 @@ PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estim
                              FeederInputs inputs, std::vector<Id> stale_zone_ids, Callback on_end)
     : context_(context), estimator_(std::move(estimator)), scope_(context.environment) {
   inputs.set_format_version(kRecordFormatVersion);
-  const estimation::ZoneCallback before_zone = [current_zone = context.stalls.track_task(), stop_token = scope_.get_stop_token(),
-      snapshot_id = inputs.snapshot_id(), &options = context.options](std::optional<Id> zone_id) {
-    *current_zone = zone_id;
-    return !stop_token.stop_requested() && (!zone_id || options.before_zone_estimate(snapshot_id, *zone_id));
-  };
+  const estimation::ZoneCallback before_zone =
+      [current_zone = context.stalls.track_task(), stop_token = scope_.get_stop_token(),
+       snapshot_id = inputs.snapshot_id(), &options = context.options](std::optional<Id> zone_id) {
+        *current_zone = zone_id;
+        return !stop_token.stop_requested() && (!zone_id || options.before_zone_estimate(snapshot_id, *zone_id));
+      };
   scope_.run_task(
-      [estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_, before_zone, stale_zone_ids = std::move(stale_zone_ids),
+      [estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_, before_zone,
+       stale_zone_ids = std::move(stale_zone_ids),
        stores = select_nodes(context.stores, estimator_->get_plan().id, kCopyCount)] {
-        return timer.measure_task([&] { return run_upward_pass(*estimator, inputs, stores, stale_zone_ids, before_zone); });
+        return timer.measure_task(
+            [&] { return run_upward_pass(*estimator, inputs, stores, stale_zone_ids, before_zone); });
       },
       [this, on_end = std::move(on_end)](UpwardResult result) {
         inputs_blob_ = std::move(result.inputs);

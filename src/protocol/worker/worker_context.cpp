@@ -53,7 +53,8 @@ void write_blobs(WorkerContext& context, std::vector<BlobWrite> writes) {
 
 }  // namespace
 
-WorkerContext::WorkerContext(Environment& environment, const ClusterDescription& cluster, WorkerOptions options, Callback on_stall_change)
+WorkerContext::WorkerContext(Environment& environment, const ClusterDescription& cluster, WorkerOptions options,
+                             Callback on_stall_change)
     : environment(environment),
       cluster(cluster),
       options(std::move(options)),

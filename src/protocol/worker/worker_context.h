@@ -22,7 +22,8 @@ struct BlobWrite {
 };
 
 struct WorkerContext {
-  WorkerContext(Environment& environment, const ClusterDescription& cluster, WorkerOptions options, Callback on_stall_change);
+  WorkerContext(Environment& environment, const ClusterDescription& cluster, WorkerOptions options,
+                Callback on_stall_change);
 
   Environment& environment;
   ClusterDescription cluster;

@@ -32,8 +32,7 @@ class CollectorTest : public testing::Test {
       release_times_.push_back(time_ms_);
     };
     const auto on_reports = [this](std::vector<SwitchReport> reports) { reports_ = std::move(reports); };
-    collector_.emplace(*model_, Timing{Milliseconds(2000), Milliseconds(300)}, kSnapshotId + time_ms_,
-                       Collector::Handlers{on_frame, on_reports});
+    collector_.emplace(*model_, timing_, kSnapshotId + time_ms_, Collector::Handlers{on_frame, on_reports});
     for (SourceStatus& status : collector_->get_statuses()) status.mark_connected();
   }
 
@@ -82,6 +81,7 @@ class CollectorTest : public testing::Test {
 
   std::int64_t time_ms_ = -1500;
   std::optional<TelemetryModel> model_;
+  Timing timing_{Milliseconds(2000), Milliseconds(300)};
   std::optional<Collector> collector_;
   std::map<std::int64_t, std::vector<grid::SensorUpdate>> frames_;
   std::vector<std::int64_t> release_times_;
@@ -99,6 +99,16 @@ TEST_F(CollectorTest, ReleasesACompleteFrameAtOnceAndKeepsTheFirstValue) {
   EXPECT_EQ(get_origin(0), kMeasured);
   EXPECT_EQ(get_counter("duplicate_values"), 1);
   EXPECT_EQ(get_counter("unmapped_values"), 1);
+}
+
+TEST_F(CollectorTest, DefaultWaitIncludesAMeterThatIs900MillisecondsLate) {
+  timing_.input_cutoff = Milliseconds(950);
+  timing_.wait = TelemetryConfig().get_wait(timing_.input_cutoff);
+  start_collector("", "mq/t#p,1022,W\nmq/t#q,1022,var");
+  publish_payload(900, R"({"p": 5})", 0);
+  advance_time(timing_.input_cutoff.count() - 1);
+  EXPECT_THAT(get_values(0).measured, ElementsAre(5, std::nullopt));
+  EXPECT_LT(timing_.get_last_release_delay(), timing_.input_cutoff);
 }
 
 TEST_F(CollectorTest, NeverUsesAValueOfAnotherTimeWithoutARule) {

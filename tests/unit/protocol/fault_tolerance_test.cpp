@@ -181,7 +181,10 @@ TEST_F(FaultToleranceTest, RestartedCoordinatorDoesNotSkipItsTwinsAttempt) {
 TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
   std::optional<Id> stalled_zone_id;
   bool is_task_stalled = false;
-  worker_options.before_zone_estimate = [&](SnapshotId, Id zone_id) { is_task_stalled |= zone_id == stalled_zone_id; return !is_task_stalled; };
+  worker_options.before_zone_estimate = [&](SnapshotId, Id zone_id) {
+    is_task_stalled |= zone_id == stalled_zone_id;
+    return !is_task_stalled;
+  };
   simulation.get_fault_model().get_compute_duration = [&](auto&&) {
     return Duration(std::exchange(is_task_stalled, false) ? 3000 : 1);
   };

@@ -121,6 +121,22 @@ TEST_F(PublicationTest, UsesOneOfTwoConflictingFramesAndReportsTheConflict) {
   EXPECT_THAT(audit_outcome(outcome).mismatched_feeder_ids, IsEmpty());
 }
 
+TEST_F(PublicationTest, PrefersTheConflictingFrameWithMoreMeasuredValues) {
+  start_cluster();
+  for (int index = 0; index < 12; ++index) {
+    const SnapshotId snapshot_id = begin_snapshot();
+    std::vector<grid::SensorUpdate> degraded_frame = network.make_frame("stream-0", snapshot_id);
+    if (index % 2 == 0) {
+      degraded_frame.pop_back();
+    } else {
+      degraded_frame.back().origin = grid::Origin::kHeld;
+    }
+    send_frame("gateway-1", snapshot_id, "stream-0", grid::encode_binary_frame(degraded_frame));
+    send_frames(snapshot_id);
+    expect_complete_estimate(wait_for_outcome(snapshot_id));
+  }
+}
+
 TEST_F(PublicationTest, AuditDetectsAShardOfAnotherSnapshot) {
   start_cluster();
   const SnapshotOutcome earlier = run_snapshot();

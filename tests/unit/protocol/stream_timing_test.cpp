@@ -81,12 +81,15 @@ TEST_F(StreamTimingTest, NewlyDeadStreamAndFailedMachineCostOnlyTheInputCutoff) 
 
 TEST_F(StreamTimingTest, WitnessesRevealAFrameThatOneCoordinatorAndOneWorkerMissed) {
   start_cluster();
-  const std::vector<std::string> twins = find_placed_workers(read_placement(), run_snapshot().feeders.back().feeder_id());
-  simulation.get_fault_model().get_message_delays = [&](const auto& sender, const auto& receiver, const Envelope& message) {
+  const std::vector<std::string> twins =
+      find_placed_workers(read_placement(), run_snapshot().feeders.back().feeder_id());
+  simulation.get_fault_model().get_message_delays = [&](const auto& sender, const auto& receiver,
+                                                        const Envelope& message) {
     const bool is_lost = simulation.get_time_ms() % cluster.period.count() >= 900 &&
                          (receiver == "coordinator-0" || receiver == twins[0]) &&
                          (sender.starts_with("gateway") || sender == twins[1] || sender == "coordinator-1");
-    return std::vector<Duration>(is_lost ? 0 : 1, receiver == "coordinator-1" && message.has_shard_batch() ? 200ms : 1ms);
+    return std::vector<Duration>(is_lost ? 0 : 1,
+                                 receiver == "coordinator-1" && message.has_shard_batch() ? 200ms : 1ms);
   };
   expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 920ms}), 1120ms + kPromptWait);
 }
