@@ -10,8 +10,9 @@ namespace gridse::protocol {
 void SnapshotRound::add_frame(const std::string& gateway, const FrameNotice& notice) {
   if (admit_model(notice.model_version()) && slots_.add_frames(gateway, notice)) {
     record_progress();
+    last_frame_time_ms_ = context_.get_time_ms();
     if (attempts_.empty()) {
-      frame_time_ = Duration(context_.get_time_ms() - snapshot_id_);
+      frame_time_ = Duration(last_frame_time_ms_ - snapshot_id_);
     }
   }
 }
@@ -89,11 +90,13 @@ void SnapshotRound::advance_round() {
   send_due_requests();
   // An attempt in the middle of a burst of frames would only compete with the better one that follows.
   have_frames_ended_ = has_passed_input_cutoff_ && has_witness_quorum() &&
-                       context_.check_time_reached(snapshot_id_ + (frame_time_ + (get_resend_interval() / 2)).count());
+                       context_.check_time_reached(last_frame_time_ms_ + (get_resend_interval() / 2).count());
   const bool is_attempt_due =
       attempts_.empty()
           ? are_all_feeders_settled() || context_.check_time_reached(get_factor_cutoff_time_ms())
-          : exclude_overdue_factors() || (count_gaps(attempts_.back()) != Gaps() && are_all_feeders_settled());
+          : exclude_overdue_factors() ||
+                ((count_gaps(attempts_.back()).stale_zone_count > 0 || lacks_known_frame(attempts_.back())) &&
+                 are_all_feeders_settled());
   if (is_attempt_due) {
     start_attempt();
   }
@@ -235,11 +238,10 @@ void SnapshotRound::send_factor_requests(std::map<std::string, Envelope> message
   }
 }
 
-// After the first attempt only complete factors count, so that a trickle of late factors cannot restart the solve.
 bool SnapshotRound::is_settled(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
   return factor && (slots_.count_gaps(feeder, factor.get(), silent_streams_) == Gaps() ||
-                    (have_frames_ended_ && attempts_.empty() && factor->report.stale_zone_ids().empty() &&
+                    (have_frames_ended_ && factor->report.stale_zone_ids().empty() &&
                      slots_.has_all_known_frames(feeder, *factor)));
 }
 
@@ -319,6 +321,12 @@ std::optional<Publication> SnapshotRound::prepare_publication(TwinTimeout& twin_
   return publications.empty() ? std::nullopt : std::optional(publications.begin()->second);
 }
 
+bool SnapshotRound::lacks_known_frame(const Attempt& attempt) const {
+  return std::ranges::any_of(attempt.get_partial_feeders(), [this](const Attempt::PartialFeeder& partial) {
+    return partial.factor != nullptr && !slots_.has_all_known_frames(*partial.feeder, *partial.factor);
+  });
+}
+
 // The ranks divide the time from the factor cutoff to the commit cutoff, so they order the attempts of coordinators
 // that cannot reach each other.
 Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
@@ -331,9 +339,7 @@ Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
                             return (&other == &attempts_.back() || other.has_all_shards()) && count_gaps(other) < gaps;
                           }) ||
       std::ranges::any_of(twin_gaps, [gaps](const auto& twin) { return twin.second < gaps; }) ||
-      std::ranges::any_of(attempt.get_partial_feeders(), [this](const Attempt::PartialFeeder& partial) {
-        return partial.factor != nullptr && !slots_.has_all_known_frames(*partial.feeder, *partial.factor);
-      });
+      lacks_known_frame(attempt);
   const bool are_gaps_confirmed =
       context_.twins.empty() || !twin_gaps.empty() || (gaps.stale_zone_count == 0 && has_witness_quorum());
   if (gaps == Gaps() || (!is_better_known && are_gaps_confirmed)) {

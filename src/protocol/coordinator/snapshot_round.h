@@ -67,6 +67,7 @@ class SnapshotRound {
   bool exclude_overdue_factors();
   void start_attempt();
   [[nodiscard]] Gaps count_gaps(const Attempt& attempt) const;
+  [[nodiscard]] bool lacks_known_frame(const Attempt& attempt) const;
   // From the snapshot's time.
   Duration get_publication_delay(const Attempt& attempt);
   [[nodiscard]] std::int64_t get_factor_cutoff_time_ms() const;
@@ -98,6 +99,7 @@ class SnapshotRound {
   // Cluster times.
   std::int64_t adoption_time_ms_ = 0;
   std::int64_t resend_time_ms_ = 0;
+  std::int64_t last_frame_time_ms_ = 0;
   std::int64_t activity_time_ms_ = context_.get_time_ms();
   Duration busy_duration_{0};
   DeliveryWaits delivery_waits_;

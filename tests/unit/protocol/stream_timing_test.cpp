@@ -61,6 +61,12 @@ TEST_F(StreamTimingTest, UsesABurstOfFramesThatExtendsBeyondTheInputCutoff) {
   expect_complete_estimate(run_delayed_snapshot({900ms, 945ms, 1000ms}), 1000ms + kPromptWait);
 }
 
+TEST_F(StreamTimingTest, UsesAFrameThatArrivesDuringAnAttemptWithoutADeadStream) {
+  start_cluster();
+  expect_estimate_without_last_stream(run_delayed_snapshot({0ms, 957ms}),
+                                      957ms + (cluster.cutoffs.get_resend_interval() / 2));
+}
+
 TEST_F(StreamTimingTest, SilentStreamAddsNoWaitAfterARestartOrWithAMachineDown) {
   start_with_silent_stream();
   start_cluster();
