@@ -91,9 +91,9 @@ void FeederTask::enqueue_pass_if_due() {
     return;
   }
   // A stalled pass goes on, because its complete factor may still be in time.
-  if (std::vector<Id> zone_ids = context_.stalls.list_stalled_zones(estimator_->get_plan());
-      zone_ids != stalled_zone_ids_) {
-    stalled_zone_ids_ = std::move(zone_ids);
+  const std::vector<Id> previous_zone_ids =
+      std::exchange(stalled_zone_ids_, context_.stalls.list_stalled_zones(estimator_->get_plan()));
+  if (!std::ranges::includes(previous_zone_ids, stalled_zone_ids_)) {
     have_inputs_changed_ = true;
     release_running_pass();
   }

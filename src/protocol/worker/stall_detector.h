@@ -23,6 +23,7 @@ class StallDetector {
 
   // The task is sampled until it releases the result.
   std::shared_ptr<CurrentZone> track_task();
+  // In ascending order.
   [[nodiscard]] std::vector<Id> list_stalled_zones(const grid::FeederPlan& plan) const;
 
  private:

@@ -1,5 +1,6 @@
 // Late, jittering and dead streams, and cutoffs that follow the duration of an attempt.
 
+#include "protocol/placement.h"
 #include "unit/protocol/cluster_fixture.h"
 
 namespace gridse::protocol {
