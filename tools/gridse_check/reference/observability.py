@@ -28,7 +28,10 @@ class BusStatus(StrEnum):
 def classify_buses(dataset: Dataset, problem: Problem, model: ErrorModel) -> StringArray:
     """Returns the BusStatus of each bus, as if no standard deviation exceeded the limit."""
     network = problem.network
-    rows = list(RowBuilder(dataset, network, replace(model, has_priors=False, weights=None)).iterate_bus_rows())
+    # The bus at a disputed flow has no row.
+    balanced_buses = {row.bus for row in problem.rows if row.origin == Origin.BUS}
+    measured_rows = RowBuilder(dataset, network, replace(model, has_priors=False, weights=None)).iterate_bus_rows()
+    rows = [row for row in measured_rows if row.bus in balanced_buses]
     rows += [
         row
         for row in problem.rows
