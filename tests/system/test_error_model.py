@@ -115,6 +115,13 @@ def test_exact_model_is_recognized(case):
     assert np.sqrt(np.mean(errors**2)) < 1.5e-4
 
 
+def test_biased_instruments_leave_the_branches_exact(case):
+    tolerances, _, _ = estimate_generated_network(case, "--conditions=bias", seed=1201)
+
+    assert (tolerances["resistance"], tolerances["impedance"], tolerances["ratio"]) == (0, 0, 0)
+    assert tolerances["instrument"] == pytest.approx(0.003, rel=0.3)
+
+
 @pytest.mark.parametrize("severity", [0.5, 2])
 def test_tolerances_follow_the_severity_of_field_conditions(case, severity):
     tolerances, errors, sigmas = estimate_generated_network(case, "--conditions=field", f"--severity={severity}")
@@ -189,4 +196,13 @@ def test_rejection_at_a_feeder_border_counts_once_toward_a_cluster(case):
     (estimate,) = case.estimate_files()
 
     assert 562717269 in estimate.rejected_sensor_ids
+    assert estimate.suspect_zones == []
+
+
+def test_faulty_meter_near_its_prior_is_rejected_by_the_flows_of_other_zones(case):
+    case.generate_files("--seed=6", "--scale=0.2", "--snapshots=1", "--conditions=field", "--severity=0.3")
+
+    (estimate,) = case.estimate_files()
+
+    assert 351008311 in estimate.rejected_sensor_ids
     assert estimate.suspect_zones == []

@@ -27,8 +27,7 @@ constexpr double kResistanceSigma = 0.05;
 constexpr double kRarestFault = 1e-5;
 // Wrong switch states do not explain that the suspect feeders outnumber the others by this many.
 constexpr double kSuspectMajority = 4;
-constexpr std::array kEquipmentTolerances{grid::Tolerance::kImpedance, grid::Tolerance::kRatio,
-                                          grid::Tolerance::kInstrument};
+constexpr std::array kBranchTolerances{grid::Tolerance::kImpedance, grid::Tolerance::kRatio};
 
 enum Sum : std::size_t { kObserved, kExpected, kInformation, kObservedSquares, kProducts, kExpectedSquares };
 using Sums = std::span<const double, Evidence::kSumsPerTolerance>;
@@ -52,9 +51,9 @@ NewtonStep compute_newton_step(Sums sums, double variance) {
           kVisibleSigmaCount * std::sqrt(2 / information)};
 }
 
-// Whether the readings confirm a tolerance of the equipment that is significantly above 0.
+// Whether the readings confirm a tolerance of the branches that is significantly above 0.
 bool refutes_exact_model(const Evidence& evidence, const grid::Tolerances& used) {
-  return std::ranges::any_of(kEquipmentTolerances, [&](grid::Tolerance tolerance) {
+  return std::ranges::any_of(kBranchTolerances, [&](grid::Tolerance tolerance) {
     const double variance = square(used[tolerance]);
     const auto [optimum, margin] = compute_newton_step(get_sums(evidence, tolerance), variance);
     return optimum > std::max(margin, variance / 2);
@@ -115,6 +114,17 @@ void Evidence::add_zone(grid::Tolerance tolerance, double observed, double expec
     *sum++ += term;
 }
 
+double ToleranceLearner::learn_resistance(bool seems_exact, double smallest_sigma_count) {
+  const double mean = used_[grid::Tolerance::kResistance];
+  // A shared error would show as a tolerance of the impedances first.
+  if (mean == 0 && used_[grid::Tolerance::kImpedance] == 0) return 0;
+  const Sums sums = get_sums(mean_evidence_, grid::Tolerance::kResistance);
+  const double secant = mean == previous_mean_ ? 0 : (previous_derivative_ - sums[kObserved]) / (mean - previous_mean_);
+  const double next_mean = learn_mean(sums, mean, secant, seems_exact, smallest_sigma_count);
+  if (next_mean != mean) std::tie(previous_mean_, previous_derivative_) = std::pair(mean, sums[kObserved]);
+  return next_mean;
+}
+
 std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Tolerances& used, const Evidence& evidence) {
   snapshot_count_ = used == used_ ? std::min(snapshot_count_ + 1, kPooledSnapshotCount) : 1;
   used_ = used;
@@ -130,7 +140,7 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
       round_count_ < kRoundLimit ? 0.5 : kVisibleSigmaCount / std::sqrt(snapshot_count_);
   round_count_ = std::min(round_count_ + 1, kRoundLimit);
   const bool is_inexact = refutes_exact_model(mean_evidence_, used);
-  const bool seems_exact = !is_inexact && std::ranges::any_of(kEquipmentTolerances, [&](grid::Tolerance tolerance) {
+  const bool seems_exact = !is_inexact && std::ranges::any_of(kBranchTolerances, [&](grid::Tolerance tolerance) {
     return used[tolerance] == 0;
   });
   grid::Tolerances proposal;
@@ -139,15 +149,9 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
     const Sums sums = get_sums(mean_evidence_, tolerance);
     double value = used[tolerance];
     if (tolerance == grid::Tolerance::kResistance) {
-      const double secant =
-          value == previous_mean_ ? 0 : (previous_derivative_ - sums[kObserved]) / (value - previous_mean_);
-      // A shared error would show as a tolerance of the impedances first.
-      if (value != 0 || used[grid::Tolerance::kImpedance] > 0)
-        value = learn_mean(sums, value, secant, seems_exact, smallest_sigma_count);
-      if (value != used[tolerance])
-        std::tie(previous_mean_, previous_derivative_) = std::pair(used[tolerance], sums[kObserved]);
+      value = learn_resistance(seems_exact, smallest_sigma_count);
     } else if (tolerance < grid::Tolerance::kSensorFault) {
-      const bool is_present = is_inexact && std::ranges::count(kEquipmentTolerances, tolerance) > 0;
+      const bool is_present = is_inexact && std::ranges::count(kBranchTolerances, tolerance) > 0;
       const double starting_variance = square(definition.starting_value);
       value =
           std::sqrt(is_present && value == 0 ? std::clamp(compute_newton_step(sums, 0).optimum, 0.0, starting_variance)

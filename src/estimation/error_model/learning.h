@@ -37,6 +37,9 @@ class ToleranceLearner {
   std::optional<grid::Tolerances> add_snapshot(const grid::Tolerances& used, const Evidence& evidence);
 
  private:
+  // A step of less than `smallest_sigma_count` standard deviations is not taken.
+  double learn_resistance(bool seems_exact, double smallest_sigma_count);
+
   grid::FixedTolerances fixed_;
   grid::Tolerances used_;
   Evidence mean_evidence_;

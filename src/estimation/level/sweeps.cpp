@@ -82,8 +82,10 @@ bool is_checkable_above(const Problem& problem, const Row& row, const Partition&
   const double large_square = square(kVisibleSigmaCount) * visible_square;
   if (row.kind == RowKind::kInjection) {
     const Vector2 squares = (row.value - row.fallback) * (row.value - row.fallback);
+    // A meter that reads 0 is this many standard deviations from its prior.
+    constexpr double kUnusualSigmaCount = kDefaultLoadLevel / kSmallestLoadSpread;
     const bool is_unusual =
-        row.is_rejected() || sum_entries(squares / (row.fault_variance + row.variance)) > square(kVisibleSigmaCount);
+        row.is_rejected() || sum_entries(squares / (row.fault_variance + row.variance)) > square(kUnusualSigmaCount);
     return (is_unusual && sum_entries(squares) > visible_square) || row.fault_variance[0] > large_square;
   }
   if (boundaries.count > 1 && partition.is_in_trunk(problem.get_terms(row).back())) return true;

@@ -29,13 +29,12 @@ bool is_load_or_generator(const RowSource& source) {
 
 // A held voltage is off by what the injections have moved it since.
 struct Drift {
-  // Of the vertex, and then of its subtree. The count ends at transformers.
+  // Of the vertex, and then of its subtree.
   double injection_variance = 0;
   double held_voltage_count = 0;
   // The sum of |Z| from the root.
   double impedance = 0;
-  double variance = 0;
-  // The sum of its covariances with the drifts of the section's held voltages.
+  // The sum of its covariances with the drifts of the feeder's held voltages.
   double covariance_sum = 0;
 };
 
@@ -44,7 +43,7 @@ void compute_voltage_drifts(const FeederTree& tree, std::span<Drift> drifts) {
     const FeederTree::Vertex& vertex = tree.vertices[index];
     if (vertex.parent == kNoIndex) continue;
     drifts[vertex.parent].injection_variance += drifts[index].injection_variance;
-    if (vertex.section != index) drifts[vertex.parent].held_voltage_count += drifts[index].held_voltage_count;
+    drifts[vertex.parent].held_voltage_count += drifts[index].held_voltage_count;
   }
   for (std::size_t index = 0; index < drifts.size(); ++index) {
     const FeederTree::Vertex& vertex = tree.vertices[index];
@@ -53,9 +52,7 @@ void compute_voltage_drifts(const FeederTree& tree, std::span<Drift> drifts) {
     Drift& drift = drifts[index];
     drift.impedance = parent.impedance + compute_magnitude(vertex.impedance);
     const double increase = drift.injection_variance * (square(drift.impedance) - square(parent.impedance));
-    drift.variance = parent.variance + increase;
-    drift.covariance_sum = vertex.section == index ? drift.held_voltage_count * drift.variance
-                                                   : parent.covariance_sum + (drift.held_voltage_count * increase);
+    drift.covariance_sum = parent.covariance_sum + (drift.held_voltage_count * increase);
   }
 }
 
