@@ -1,0 +1,50 @@
+# A third copy of what cannot be recomputed
+
+## Problem
+
+In the [field fault runs](field-fault-runs.md#outages), store C was cut off during chatter. Then all machines lost power, A stayed down,
+and B started on an old disk. etcd voted within 1 s, but nothing was published until A returned.
+
+Four etcd members commit on three disks, so a record survives one dead machine and one old disk. A blob was acknowledged on two.
+Archiving therefore moved acknowledged changes from three disks to two, and had A's disk been lost, they would have been lost with it.
+The [earlier fix](unavailable-plans.md) covered only recomputable blobs, and its simulator fault spared all others.
+
+Unit tests reproduced the outage separately for archives of both logs, updates above 4 kB, and models with their activations (91a18f3).
+The same history as a simulator fault occurred in 63 of 1,000 `overlapping` seeds, and 13 seeds did not recover.
+
+## Options
+
+Only the last was built; the other verdicts are reasoned.
+
+| Option | Verdict |
+|---|---|
+| Archive only when all three stores have the blob | Right for archives. But large updates and models never pass through etcd, so one failed store would have to refuse a substation's trip or a rollback |
+| Keep large updates in the log while a store is down | A second rule for one kind of blob, and none for models. A record passes through etcd several times, which [once took 12 GB](switching-storms.md) |
+| A fourth store | Three servers and a witness have none, and readers would have to search for the copy |
+| **Hinted handoff through etcd** (534cd66) | One rule in the blob client for all permanent blobs. Readers do not change, and a healthy cluster pays one etcd read per coordinator every 500 ms |
+
+A hint is split into parts of 16 KiB, because the consensus nodes verify 1,024 values per request. That raised the question of who
+deletes the parts of a writer that has died. Nobody decides that it has: a coordinator fetches the blob of an incomplete hint from
+the other stores and delivers it like any other. So every deletion follows the store's acknowledgement, and needs no lease.
+
+With a paused store and 1 ms per message, a permanent write takes 33 ms instead of 3. Not waiting for a store that has stayed silent
+reduces the later ones to 5 ms. A snapshot's writes still take 3 ms.
+
+## The last fresh snapshot
+
+After the same history, 598 stale zones had no `last_fresh_snapshot_id`, because it came from the previous estimate's manifests and layout.
+
+| Option | Verdict (reasoned) |
+|---|---|
+| Skip snapshots with stale zones until those blobs return | A shedding cluster would never publish, and unobservable zones would still lose the value |
+| Hints for manifests | 17 kB and an etcd write before every commit while a store is down, 700 MB a day |
+| **One etcd key, overwritten in the commit's transaction** | About 5 bytes per zone and no extra round trip. It is read only if the manifests are not loaded |
+
+The manifests stay the first source, since data of 0.1.0 and backups lack the key. The simulator accepted an absent value; it no longer does,
+and then found the defect in 1 of those 1,000 seeds.
+
+## Seed 2009385
+
+The first guess was that the activation's reply needed a blob of the stopped store. The trace showed a timeout instead. Chatter had given
+dozens of checkpoints one digest, and the gateway walked back through them at one barrier and one descent of the archive tree each.
+Checkpoints now have three copies, so that walk is deleted: a node that still lacks one replays the log from the activation, in pages.
