@@ -1,5 +1,6 @@
 #include "simulation/faults/store_outage.h"
 
+#include "protocol/store/handoff.h"
 #include "simulation/checks/blob_inspection.h"
 #include "simulation/faults/disk_faults.h"
 
@@ -42,6 +43,20 @@ MemoryBlobDisk omit_writes(const History& history, MemoryBlobDisk& disk, Random&
     }
   }
   return lagging_disk;
+}
+
+// An activation that was stored, but not yet logged, may have the bytes of the omitted checkpoint. Had `lagging` missed
+// that write, its writer would have left a hint.
+void add_hint_for_omitted_activation(Context& context, const History& history, const std::string& lagging) {
+  protocol::Blob blob;
+  *blob.mutable_reference() = history.versions.rbegin()->second.activation();
+  MemoryBlobDisk& complete_disk = context.destroyed_disks.at(lagging).back();
+  if (complete_disk.contains_blob(blob.reference()) &&
+      !context.cluster.disks.at(lagging)->contains_blob(blob.reference())) {
+    blob.set_content(complete_disk.read_blob(blob.reference()).value());
+    context.simulation.get_key_value_store().apply_transaction(
+        {.on_success = {protocol::encode_hint_part(lagging, blob, 0)}});
+  }
 }
 
 void stop_store_until_workload_ends(Context& context, const std::string& store) {
@@ -105,6 +120,9 @@ void start_outage(Context& context, const History& history, Random random, const
     }
   }
   stop_store_until_workload_ends(context, newest);
+  context.simulation.schedule_event(protocol::kPollInterval, [&context, &history, store = lagging] {
+    add_hint_for_omitted_activation(context, history, store);
+  });
   on_start();
 }
 
