@@ -4,7 +4,7 @@
 
 The [earlier fault runs](fault-runs.md) had clean readings and mostly 800 buses, and predate the present estimator, topology
 writer and consensus recovery. A model that wrote none of that code repeated the check at 40,000 buses under `--conditions field`.
-**The checker failed.** No limit was changed, and none of the findings below is fixed.
+**The checker failed.** No limit was changed, and none of the findings below was fixed during the check.
 
 ## Method
 
@@ -60,7 +60,10 @@ Three servers waited for A, as designed, and the deployment with a witness resum
 topology changes got 503. The likely cause, not confirmed, is that archived changes existed only on A: the log is archived in
 blocks of 256 versions, which chatter fills in seconds, and nothing replaces those blobs. The deployment with a witness had no chatter.
 
-Five servers skipped 13 snapshots from the moment that two of them were cut off. That was not examined.
+Five servers skipped 13 snapshots from the moment that two of them were cut off. Those two had both coordinators, so this is a
+[documented limit](../docs/promises.md#progress). A third coordinator would have covered that pair, but not the three pairs of stores.
+
+The cause of the first outage, the null `last_fresh_snapshot_id` and seed 2009385 were later [confirmed and fixed](hinted-handoff.md).
 
 ## Simulator
 

@@ -48,3 +48,29 @@ and then found the defect in 1 of those 1,000 seeds.
 The first guess was that the activation's reply needed a blob of the stopped store. The trace showed a timeout instead. Chatter had given
 dozens of checkpoints one digest, and the gateway walked back through them at one barrier and one descent of the archive tree each.
 Checkpoints now have three copies, so that walk is deleted: a node that still lacks one replays the log from the activation, in pages.
+
+## Results
+
+Four deployments ran side by side on four-core VMs, with the Cuvara preset under field conditions, a chattering contact and an update of
+300 lines every 2 s. Each went through the history five times, with the stores in other roles. In three of the five, the lagging store
+also missed a model that changed every line. The dead machine returned after 27 s.
+
+| Deployment | Seconds from the start to a new estimate | Rounds in which all acknowledged changes were readable without the dead machine |
+|---|---|---|
+| Four servers at 19266b1, without hints | 28.3, 31.3, 28.4, 30.1, 29.4 | 0 |
+| Four servers | 4.3, 5.5, 4.2, 5.2, 6.8 | 5 |
+| Three and a witness | 4.2, 5.2, 4.2, 5.2, 6.3 | 5 |
+| Five servers | 4.4, 5.3, 4.2, 7.0, 6.5 | 5 |
+
+With hints, none of 624 outcomes changed, and none of 27,656 changes was missing. Every snapshot outside the power losses was a hit.
+
+The cost falls on activations while a store is down. They took 6.7 to 9.8 s instead of 3.9 to 5.3, and held up other changes for
+1.7 to 2.3 s instead of 0.5, because changes wait while the plans are stored. A model's first plans could be recomputed instead of hinted,
+but every topology record names them. Large updates took a median of 51 to 55 ms with hints, and 56 ms without.
+
+Seeds 2,000,000 to 2,099,999 had the new fault 3,649 times, and 810,042 blobs acknowledged with a hint. Three failed:
+
+| Seed | Cause |
+|---|---|
+| 2008785 | A defect of the simulator's older fault, which deletes the newest checkpoint from two disks. An activation with the same bytes was logged 2 ms later, so the fault had destroyed two acknowledged copies of a blob that it means to spare. It now leaves the hint that a missed write would have left |
+| 2065509, 2085525 | Stale zones in mode `single`: shards were not durable 50 ms after a late solve. Shards have no hints |

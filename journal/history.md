@@ -73,5 +73,7 @@ one result, and appends each page to it (`d5a8f46`). With `benchmarks/reads/stal
 | 0.1.0 | 687 and 641 ms | 638 and 601 MB |
 | One result | 6.4 and 6.4 ms | 16 and 1 MB |
 
+The wall-clock gap in one such run was 68 ms, with 6 ms of CPU time. On idle VMs it was 4.5 to 6.5 ms in six runs, so the rest was the machine's load.
+
 Of the other reads, only a backup exceeded 20 ms: 24 ms, probably for a batch of 128 layouts. With batches of 64, encoded on a compute
 thread, it took 8 ms. The two changes were not timed apart, and that run had a third of the snapshots and less load.
