@@ -50,7 +50,7 @@ Each added the expected violation. The unedited control violated only `standard_
 | `voltages` or `standard_deviations` at 800 buses | 4 of 1,136 estimates, by up to 4.7 times | The three of the first run lack `Almora-pmu`. Two fall in the chatter and have suspect zones; in one of them the RMS angle error is 6.0e-3 rad against the reference's 1.3e-3. The third has a late change, no suspect zone, and 87 sigmas up to 47% too small. `gridse estimate` reproduces all three within 2e-5 pu. The fourth is 1% over its limit |
 | `last_fresh` | One estimate has a null `last_fresh_snapshot_id` for 598 zones | It is the first after the history below. [The manual](../docs/storage.md#blobs-that-only-a-failed-store-has) permits that, and the checker does not |
 
-The replayer also saw two estimates with RMS errors of 0.005 and 0.02 pu and no suspect zone. A change was too late for both.
+The replayer also saw two estimates with RMS errors of 0.005 and 0.02 pu and no suspect zone. A change was too late for both. [weak-evidence.md](weak-evidence.md) has the likely cause.
 
 ## Outages
 

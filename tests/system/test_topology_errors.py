@@ -122,6 +122,15 @@ def test_small_section_is_suspect_only_if_its_energization_is_wrong(case, zone_o
     assert estimate.named_element_ids == ({transformer} if true_status else set())
 
 
+def test_idle_loads_with_a_specified_power_of_zero_are_not_suspect(case, zone_option):
+    feeder = MeteredFeeder()
+    _, busbar = add_low_voltage_grid(feeder, flow_sigma=100)
+    for _ in range(8):
+        feeder.add_power_sensor(feeder.add_load(busbar, 0), sigma=1000)
+
+    assert case.estimate_network(feeder.simulate_network(), zone_option).suspect_zones == []
+
+
 def test_unreported_load_transfer_is_suspect_although_no_single_reading_is_far_off(case, zone_option):
     feeder = Feeder(16)
     for index, node in enumerate(feeder.nodes):

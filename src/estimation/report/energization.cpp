@@ -112,11 +112,11 @@ void add_likelihood_ratios(const FeederTree& tree, const ZoneSolution& zone, std
     const Index vertex =
         is_load ? tree.bus_vertices[zone.zone][source.bus] : tree.branch_vertices[zone.zone][source.branch];
     if (vertex == kNoIndex || evidence[vertex].live_count > 0) continue;
-    evidence[vertex].load_count += static_cast<int>(is_load);
-    if (source.sensor == kNoIndex) continue;
-    const grid::Reading& reading = zone.readings[source.sensor];
-    if (!reading.is_usable(0) || reading.origin != grid::Origin::kMeasured) continue;
     const Row& row = zone.rows[index];
+    const bool is_measured = row.is_delivered(0) && zone.readings[source.sensor].origin == grid::Origin::kMeasured;
+    evidence[vertex].load_count += static_cast<int>(is_load && (source.has_specified_power || !is_measured));
+    // A zero reading is no evidence if the prior does not expect any power.
+    if (!is_measured || (is_load && to_complex(row.fallback) == Complex())) continue;
     if (is_load) {
       const double ratio = compute_likelihood_ratio(row, row.value - row.fallback, row.variance + row.fault_variance);
       evidence[vertex].load_likelihood_ratio /= kIdleLoadProbability + ((1 - kIdleLoadProbability) / ratio);
