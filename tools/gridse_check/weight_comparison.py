@@ -65,6 +65,10 @@ def _expect_injection(key: int, bus: int, reading: ComplexReading, prior: Prior,
     return _Expectation(key, bus, row, undoubted, sum(squares) / prior.variance)
 
 
+def _has_larger_variance(listed: ComplexReading, expected: ComplexReading) -> bool:
+    return any(a.variance > (1 + VARIANCE_TOLERANCE) * b.variance for a, b in zip(listed, expected, strict=True))
+
+
 def _summarize_margins(quantity: str, margins: dict[int, float], description: str) -> Deviation:
     worst = max(margins, key=margins.__getitem__, default=0)
     count, margin = sum(margin > 1 for margin in margins.values()), margins.get(worst, 0)
@@ -151,14 +155,14 @@ class WeightComparison:
         )
 
     def _check_doubted_readings(self) -> Deviation:
+        """The injections behind one contradicted flow share its doubt, so each counts by its fault probability."""
         feeder_ids = {bus: self._model.feeder_by_node.get(node, 0) for node, bus in self._network.bus_by_node.items()}
-        row_counts, unsupported_counts = Counter[int](), Counter[int]()
-        for key, bus, _, undoubted, chi_square in self._expectations:
-            parts = zip(self._weights.get((key, 0), NO_WEIGHT).reading, undoubted, strict=True)
-            is_doubted = any(listed.variance > (1 + VARIANCE_TOLERANCE) * part.variance for listed, part in parts)
+        row_counts, unsupported_counts = Counter[int](), defaultdict[int, float](float)
+        for key, bus, row, undoubted, chi_square in self._expectations:
+            listed, _, probability = self._weights.get((key, 0), NO_WEIGHT)
             row_counts[feeder_ids[bus]] += 1
-            if is_doubted and chi_square < SUPPORTING_CHI_SQUARE and self._is_trusted[bus]:
-                unsupported_counts[feeder_ids[bus]] += 1
+            if _has_larger_variance(listed, undoubted) and chi_square < SUPPORTING_CHI_SQUARE and self._is_trusted[bus]:
+                unsupported_counts[feeder_ids[bus]] += 1 if _has_larger_variance(listed, row) else probability
         margins = {
             key: unsupported_counts[key] / max(MAX_UNSUPPORTED_COUNT, MAX_UNSUPPORTED_SHARE * count)
             for key, count in row_counts.items()
