@@ -44,6 +44,8 @@ once `tap_fault` is 0, so the cause is a zone's own doubt of a tap. In the sixth
 
 ## Limits of the comparison
 
+[Listed weights](listed-weights.md) later replaced this design.
+
 The cluster publishes which sensors it rejected, but not the weights of rows in doubt. Three ways to allow for them:
 
 | Option | Outcome |
