@@ -10,11 +10,19 @@
 namespace gridse::protocol {
 namespace {
 
-// Ends the shedding even if jittering sources keep the busy duration long.
-constexpr double kMinimumGrowth = 1.02;
+// Shedding ends after this many snapshots without a sign of overload, even if a slow disk or jittering sources keep the
+// work time long.
+constexpr std::uint32_t kUnconfirmedCountLimit = 30;
 constexpr double kMinimumAdmittedFraction = 1.0 / 16;
 // Feeders differ a hundredfold in cost, so a single range can be far from the admitted cost.
 constexpr int kCandidateRangeCount = 4;
+
+// Returns the factor that moves the admitted fraction toward a work time of 5/6 of the commit cutoff. Too large a
+// fraction loses a whole snapshot, so it falls four times as fast as it grows.
+double compute_growth(Duration work_duration, const Cutoffs& cutoffs) {
+  const double headroom = cutoffs.commit * (5.0 / 6) / std::max(work_duration, Duration(1));
+  return headroom < 1 ? headroom * headroom : std::sqrt(headroom);
+}
 
 struct CandidateRange {
   AdmittedFeeders feeders;
@@ -42,22 +50,27 @@ Duration find_delivery_wait(const DeliveryWaits& waits, const ClusterDescription
 
 LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
   const Duration work_duration = load.busy_duration + load.delivery_duration;
-  const bool was_delivery_slow =
-      load.delivery_wait > cutoffs.commit && load.delivery_duration > cutoffs.get_resend_interval();
-  const bool is_saturated = (load.was_interrupted || was_delivery_slow) && work_duration > cutoffs.commit / 2;
-  if (load.is_unfinished && !is_saturated && state.shed_fraction() > 0) {
-    return state;
-  }
-  const double headroom = std::chrono::duration<double>(cutoffs.factors) / std::max(work_duration, Duration(1));
-  double admitted_fraction = 1 - state.shed_fraction();
-  if (!is_saturated) {
-    admitted_fraction *= std::max(headroom, kMinimumGrowth);
-  } else if (state.is_overloaded()) {
-    admitted_fraction *= std::min(headroom, 0.5);
-  }
+  const bool was_encoding_slow = load.delivery_duration > cutoffs.get_resend_interval();
+  const bool was_late = load.was_interrupted || (was_encoding_slow && load.delivery_wait > cutoffs.commit);
+  const bool is_saturated = was_late && work_duration > cutoffs.commit / 2;
+  const bool is_shedding = state.shed_fraction() > 0;
+
   LoadShedding next_state;
-  next_state.set_shed_fraction(1 - std::clamp(admitted_fraction, kMinimumAdmittedFraction, 1.0));
-  next_state.set_is_overloaded(is_saturated || next_state.shed_fraction() > 0);
+  next_state.set_is_overloaded(is_saturated || is_shedding);
+  next_state.set_unconfirmed_count(is_shedding && !is_saturated && !was_encoding_slow ? state.unconfirmed_count() + 1
+                                                                                      : 0);
+  if (!state.is_overloaded() && !is_shedding) {
+    return next_state;
+  }
+  double fraction = 1 - state.shed_fraction();
+  if (is_saturated) {
+    fraction *= std::min(compute_growth(work_duration, cutoffs), 0.5);
+  } else if (!is_shedding || next_state.unconfirmed_count() >= kUnconfirmedCountLimit) {
+    fraction = 1;
+  } else if (!load.is_unfinished) {
+    fraction = work_duration / fraction <= cutoffs.commit ? 1 : fraction * compute_growth(work_duration, cutoffs);
+  }
+  next_state.set_shed_fraction(1 - std::clamp(fraction, kMinimumAdmittedFraction, 1.0));
   return next_state;
 }
 

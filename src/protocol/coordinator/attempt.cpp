@@ -181,8 +181,9 @@ Manifest Attempt::build_manifest(const FactorSlots& slots) const {
     std::ranges::remove_copy_if(feeder->streams(), std::inserter(frameless_streams, frameless_streams.end()),
                                 std::bind_front(&FactorSlots::has_frame, &slots));
   }
+  const bool is_shedding = context_.view.get_load_shedding().shed_fraction() > 0;
   context_.streams.add_absent_streams(context_.freshness.get_previous_manifest(), topology_, frameless_streams,
-                                      manifest);
+                                      is_shedding ? missing_streams : frameless_streams, manifest);
   const Directory& directory = *topology_.network->directory;
   for (const Index stream : missing_streams) {
     manifest.add_missing_streams(directory.stream_names(static_cast<int>(stream)));

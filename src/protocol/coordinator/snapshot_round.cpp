@@ -283,6 +283,9 @@ void SnapshotRound::start_attempt() {
   if (!has_frames) {
     return;
   }
+  if (attempts_.empty()) {
+    upward_duration_ = busy_duration_;
+  }
   const Gaps gaps = count_gaps(
       attempts_.emplace_back(context_, snapshot_id_, topology_, std::move(selection), [this] { record_progress(); }));
   record_progress();
@@ -355,6 +358,7 @@ SnapshotLoad SnapshotRound::measure_load() const {
   SnapshotLoad load{.busy_duration = busy_duration_};
   if (const auto finished = std::ranges::find_if(attempts_, &Attempt::is_finished); finished != attempts_.end()) {
     load.attempt_duration = finished->get_duration();
+    load.busy_duration = std::max(busy_duration_, upward_duration_ + *load.attempt_duration);
   } else {
     load.is_unfinished = has_attempts() || std::ranges::any_of(admitted_feeders_, [this](const FeederLayout* feeder) {
                            const std::shared_ptr<const Factor> factor = slots_.select_factor(*feeder);

@@ -102,6 +102,8 @@ class SnapshotRound {
   std::int64_t last_frame_time_ms_ = 0;
   std::int64_t activity_time_ms_ = context_.get_time_ms();
   Duration busy_duration_{0};
+  // Its value at the start of the first attempt.
+  Duration upward_duration_{0};
   DeliveryWaits delivery_waits_;
   // From the snapshot's time to the last frame before the first attempt.
   Duration frame_time_{0};

@@ -63,7 +63,8 @@ StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const Top
 }
 
 void StreamMonitor::add_absent_streams(const Manifest& previous, const Topology& topology,
-                                       const StreamSet& frameless_streams, Manifest& manifest) const {
+                                       const StreamSet& frameless_streams, const StreamSet& expected_streams,
+                                       Manifest& manifest) const {
   std::map<std::string_view, std::uint32_t> previous_counts;
   for (const Manifest::AbsentStream& absent : previous.absent_streams()) {
     previous_counts[absent.name()] = absent.estimate_count();
@@ -72,7 +73,7 @@ void StreamMonitor::add_absent_streams(const Manifest& previous, const Topology&
     Manifest::AbsentStream& absent = *manifest.add_absent_streams();
     absent.set_name(topology.network->directory->stream_names(static_cast<int>(stream)));
     const bool has_returned = get_arrivals(topology, stream).timely_time_ms >= previous.snapshot_id();
-    absent.set_estimate_count(1 + (has_returned ? 0 : previous_counts[absent.name()]));
+    absent.set_estimate_count(expected_streams.count(stream) + (has_returned ? 0 : previous_counts[absent.name()]));
   }
 }
 

@@ -28,9 +28,10 @@ class StreamMonitor {
 
   // In both, `previous` is the manifest of the newest published estimate.
   [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const Topology& topology) const;
-  // `frameless_streams` are those for which the coordinator knows no frame of the manifest's snapshot.
+  // `frameless_streams` are those for which the coordinator knows no frame of the manifest's snapshot. Gateways
+  // delay the sources of shed feeders, so only the absence of a stream in `expected_streams` is counted.
   void add_absent_streams(const Manifest& previous, const Topology& topology, const StreamSet& frameless_streams,
-                          Manifest& manifest) const;
+                          const StreamSet& expected_streams, Manifest& manifest) const;
 
   [[nodiscard]] StreamReport make_report(const Topology& topology, SnapshotId decided_snapshot_id,
                                          Duration input_cutoff) const;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <set>
+#include <utility>
 
 namespace gridse::protocol {
 namespace {
@@ -13,8 +14,8 @@ TEST(LoadSheddingTest, StartsAtTheSecondSaturatedSnapshotAndEndsEvenIfEveryPubli
     state = update_load_shedding(state, {.busy_duration = Duration(1300), .was_interrupted = true}, {});
     EXPECT_EQ(state.shed_fraction(), expected_fraction);
   }
-  for (int index = 0; index < 141; ++index) {
-    EXPECT_GT(state.shed_fraction(), 0);
+  for (int index = 0; index < 45; ++index) {
+    EXPECT_TRUE(index > 25 || state.shed_fraction() > 0.9);
     state = update_load_shedding(state, {.busy_duration = Duration(1300)}, {});
   }
   EXPECT_EQ(state.shed_fraction(), 0);
@@ -59,6 +60,20 @@ TEST(LoadSheddingTest, OneLateGatewayCountsOnlyIfThereIsNoOther) {
   cluster.nodes.push_back({"b", NodeRole::kGateway});
   EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}}, cluster), Duration(0));
   EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}, {"b", Duration(90)}}, cluster), Duration(90));
+}
+
+TEST(LoadSheddingTest, ConvergesToTimelyDeliveriesAndEndsWithTheFirstFastSnapshot) {
+  LoadShedding state;
+  Duration wait(0);
+  for (int index = 0; index < 100; ++index) {
+    const Duration work(static_cast<int>(400 + (800 * (1 - state.shed_fraction()))));
+    const Duration previous_wait = std::exchange(wait, 2 * work);
+    state = update_load_shedding(
+        state, {.busy_duration = work, .delivery_wait = previous_wait, .delivery_duration = previous_wait / 2}, {});
+    EXPECT_TRUE(index < 3 || wait.count() < 1400) << index;
+  }
+  EXPECT_NEAR(wait.count(), 1175, 75);
+  EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100)}, {}).shed_fraction(), 0);
 }
 
 TEST(LoadSheddingTest, AdmitsEveryFeederInTurnWithinTheCostLimit) {
