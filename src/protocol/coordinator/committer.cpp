@@ -76,6 +76,14 @@ SnapshotId Committer::get_expired_snapshot_id() const {
                    pending_skips_.empty() ? 0 : pending_skips_.rbegin()->first});
 }
 
+// After an election, the append of a publication may fail only because a later snapshot's topology change went first.
+// The round outlasts its commit cutoff so that it can be appended again.
+std::int64_t Committer::get_expiry_time_ms(SnapshotId snapshot_id) const {
+  return snapshot_id +
+         (context_.cluster.cutoffs.commit + (snapshot_id == appended_publication_id_ ? kResendDelay : Duration(0)))
+             .count();
+}
+
 void Committer::advance_committer() {
   const SnapshotId decided_id = context_.view.get_decided_snapshot_id();
   if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
@@ -84,8 +92,7 @@ void Committer::advance_committer() {
   }
   rounds_.erase(rounds_.begin(), rounds_.upper_bound(decided_id));
   pending_skips_.erase(pending_skips_.begin(), pending_skips_.upper_bound(decided_id));
-  while (!rounds_.empty() &&
-         context_.check_time_reached(rounds_.begin()->first + context_.cluster.cutoffs.commit.count())) {
+  while (!rounds_.empty() && context_.check_time_reached(get_expiry_time_ms(rounds_.begin()->first))) {
     const auto round = rounds_.extract(rounds_.begin());
     add_pending_skip(round.key(), round.mapped().describe_failure());
     expired_round_load_ = round.mapped().measure_load();
@@ -141,6 +148,7 @@ std::optional<CommitRecord> Committer::prepare_record() {
   if (std::optional<Publication> publication = prepare_publication(snapshot_id)) {
     CommitRecord record = make_record(snapshot_id, snapshot_id, {NOT_SKIPPED});
     *record.mutable_last_publication() = std::move(*publication);
+    appended_publication_id_ = snapshot_id;
     return record;
   }
   std::optional<CommitRecord> record = prepare_skip(snapshot_id);

@@ -26,6 +26,7 @@ class Committer {
  private:
   // Returns nullptr for an expired snapshot.
   SnapshotRound* find_or_add_round(SnapshotId snapshot_id);
+  [[nodiscard]] std::int64_t get_expiry_time_ms(SnapshotId snapshot_id) const;
   void add_pending_skip(SnapshotId snapshot_id, const SkipReason& reason);
   void add_load_feedback(CommitRecord& record) const;
   std::optional<CommitRecord> prepare_record();
@@ -42,6 +43,8 @@ class Committer {
   // Of the last round that passed its commit cutoff.
   SnapshotLoad expired_round_load_;
   TwinTimeout twin_timeout_{context_};
+  // The last snapshot whose publication this coordinator has tried to append.
+  SnapshotId appended_publication_id_ = 0;
   bool is_append_in_flight_ = false;
 };
 

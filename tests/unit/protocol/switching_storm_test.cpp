@@ -1,4 +1,5 @@
 #include "protocol/coordinator/request_queue.h"
+#include "protocol/log_keys.h"
 #include "protocol/topology_record.h"
 #include "unit/protocol/cluster_fixture.h"
 
@@ -107,6 +108,23 @@ TEST_F(SwitchingStormTest, SnapshotFreezesOneRestartWindowAfterItsFirstRestart) 
   expect_one_version_per_change();
   EXPECT_EQ(wait_for_outcome(snapshot_id).manifest.topology_version(), results_.at(1).record.version());
   EXPECT_EQ(results_.at(2).record.too_late_for().last_snapshot_id(), snapshot_id);
+}
+
+TEST_F(SwitchingStormTest, ChangeThatOvertakesACommitAtTheCutoffCostsNoSnapshot) {
+  start_cluster();
+  const SnapshotId snapshot_id = begin_snapshot();
+  simulation.run_for(cluster.cutoffs.factors);
+  simulation.get_fault_model().get_transaction_delays = [&](auto&&, const Transaction& transaction) {
+    const bool is_commit = std::ranges::any_of(transaction.on_success, [](const Operation& operation) {
+      const auto* put = std::get_if<PutOperation>(&operation);
+      return put != nullptr && put->key == kCommitLog.get_head_key();
+    });
+    const Duration remaining = Duration(snapshot_id - simulation.get_time_ms()) + cluster.cutoffs.commit;
+    return FaultModel::TransactionDelays{.request = std::max(remaining + Duration(is_commit ? 20 : 10), Duration(1))};
+  };
+  send_frames(snapshot_id);
+  schedule_changes(1, Duration(0), Duration(0));
+  expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.cutoffs.commit + kPromptWait);
 }
 
 TEST_F(SwitchingStormTest, PlansLastAsLongAsTheEstimatesThatUseThem) {
