@@ -133,6 +133,8 @@ def run_cluster(arguments: argparse.Namespace, scale: float, confined_count: int
             snapshot_count,
             "--frames",
             arguments.frames,
+            "--frames-per-request",
+            arguments.frames_per_request,
         )
         replay = stack.enter_context(start_process(gridse, "replay", *replay_options))
         lines = (line.rstrip() for line in replay.stdout or () if " snapshot " in line)
@@ -188,6 +190,7 @@ def main() -> None:
         "--duty-cycle", type=float, default=1, help="the fraction of time that confined nodes run; needs CAP_SYS_NICE"
     )
     parser.add_argument("--frames", choices=("binary", "json"), default="binary")
+    parser.add_argument("--frames-per-request", type=int, default=1)
     parser.add_argument("--capacity", type=float, help="the scale that an earlier run measured")
     parser.add_argument("--factor", type=float, default=5)
     parser.add_argument("--snapshots", type=int, default=30)
