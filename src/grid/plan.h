@@ -12,7 +12,7 @@
 #include <span>
 #include <vector>
 
-#include "grid/types.h"
+#include "grid/corrections.h"
 
 namespace gridse::grid {
 
@@ -26,6 +26,7 @@ struct PlanBus {
   bool is_energized = false;
   // Holds the first connected source of its island, so its angle is 0 when no phasor fixes the frame.
   bool is_angle_reference = false;
+  float systematic_sigma = 0;  // of its magnitude under a calibration
 
   bool operator==(const PlanBus&) const = default;
 };
@@ -65,6 +66,7 @@ struct PlanBranch {
   double tap_step = 0;
   // i_n in A for a line, else sn in VA.
   std::optional<double> rating;
+  std::optional<BranchCorrection> correction;
 
   [[nodiscard]] bool is_closed() const { return ends[0].is_closed && ends[1].is_closed; }
   bool operator==(const PlanBranch&) const = default;
@@ -85,6 +87,7 @@ struct PlanAppliance {
   ApplianceKind kind = ApplianceKind::kLoad;
   Index node = 0;
   bool is_connected = false;
+  bool has_wrong_status = false;  // a calibration has found that of a shunt
   Complex admittance;  // shunts only
   // p_specified + j q_specified, summed over the phases: consumed by a load, produced by a generator. Empty if the file
   // has no finite p_specified, and in a plan of release 0.1.0.
@@ -109,6 +112,7 @@ struct PlanSensor {
   std::uint8_t end = 0;  // index into PlanBranch::ends for a branch sensor
   // Reading::variance[0] if a frame gives no sigma. Only the packing of readings uses it, as a prediction.
   double default_variance = 0;
+  SensorCorrection correction;
 
   bool operator==(const PlanSensor&) const = default;
 };

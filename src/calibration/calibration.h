@@ -1,0 +1,80 @@
+#pragma once
+
+// What has been learned about a network's model and sensors (docs/calibration.md). Entries are keyed by element ID, so
+// they survive switching and new models. A calibration takes effect only through the plans that it is applied to.
+
+#include <memory>
+
+#include "calibration/finding.h"
+#include "grid/plan.h"
+
+namespace gridse::calibration {
+
+struct BranchEntry {
+  Id id = 0;
+  std::uint8_t leg = 0;  // 0 to 2 in a three-winding transformer
+  grid::BranchCorrection correction;
+  // The series impedance in pu and the magnitude of the ratio that `correction` was fitted to.
+  std::complex<float> model_impedance;
+  float model_ratio = 1;
+
+  bool operator==(const BranchEntry&) const = default;
+};
+
+struct SensorEntry {
+  Id id = 0;
+  grid::SensorCorrection correction;
+  Id object_id = 0;  // of the node, appliance or branch that it measured
+
+  bool operator==(const SensorEntry&) const = default;
+};
+
+// A shunt whose reported status is wrong.
+struct ShuntEntry {
+  Id id = 0;
+  bool is_connected = false;  // the actual status
+
+  bool operator==(const ShuntEntry&) const = default;
+};
+
+struct BusEntry {
+  Id id = 0;
+  float systematic_sigma = 0;  // pu
+
+  bool operator==(const BusEntry&) const = default;
+};
+
+// Each vector is ascending by ID. Only the legs of a transformer, and findings, share an ID.
+struct Calibration {
+  std::vector<BranchEntry> branches;
+  std::vector<SensorEntry> sensors;
+  std::vector<ShuntEntry> shunts;
+  std::vector<BusEntry> buses;
+  std::vector<Finding> findings;
+
+  bool operator==(const Calibration&) const = default;
+};
+
+// One feeder's new calibration. Under one topology version, the proposals of different feeders have disjoint IDs.
+struct Proposal {
+  Id feeder_id = 0;
+  // Ascending. `calibration` replaces all entries and findings with these IDs.
+  std::vector<Id> element_ids;
+  Calibration calibration;
+  std::uint32_t fitted_snapshot_count = 0;
+  // The chi-square of the previous calibration minus that of this one, on snapshots that neither was fitted to.
+  double improvement = 0;
+
+  bool operator==(const Proposal&) const = default;
+};
+
+// Idempotent. A later proposal replaces an earlier one, and a finding that persists keeps its `since`.
+void merge_proposals(std::span<const Proposal> proposals, Calibration& calibration);
+
+// Returns `plan` with the entries that still apply, or the same pointer if there is none. `plan` is the planner's, of
+// one feeder or a group. Only the members of grid/corrections.h and systematic_sigma are set, and encode_feeder_plan
+// omits those. Neighbors share border buses and branches, so their plans need the same entries for them.
+std::shared_ptr<const grid::FeederPlan> apply_calibration(const Calibration& calibration,
+                                                          std::shared_ptr<const grid::FeederPlan> plan);
+
+}  // namespace gridse::calibration
