@@ -80,7 +80,6 @@ The preset then still failed `test_error_bars_hold_with_voltage_sensors_only_at_
 
 ## Left
 
-- Under sparse metering, a wrong tap with no voltage sensor behind it is invisible, and the learned tap probability comes from about 30 taps that can be checked. 0.2 to 0.3% of the values are then
-  over 6 σ and 0.005 pu off. That taps cause those is an inference from their size, and was not tested.
 - An absorbed wrong tap or shunt was named in no output until [weak-evidence.md](weak-evidence.md).
+- Misleading values under sparse metering and `harsh`, since [fixed](misleading-values.md).
 - `src/estimation` went from 9,009 to 7,090 lines, a fifth less and not a third. `constants.h` has 31 constants.

@@ -21,6 +21,8 @@ between rows, which no level has. The rows' own terms bound it from below, and t
 | One wrong switch state on a small network became a large tolerance | One error can carry the whole sum | Beyond its starting value, a tolerance needs many measurable errors, and suspect zones do not count |
 | At severity 3, one of ten networks kept the starting values, with 76% of its buses suspect | Those values made every zone suspect, so by the previous rule nothing counted | Suspect zones' sums are kept apart, and used when most feeders are suspect |
 
+[misleading-values.md](misleading-values.md) has the later changes for taps and for small tolerances.
+
 The first snapshot takes 3 or 4 rounds under field conditions, and up to 9 with held readings.
 
 ## Limits
