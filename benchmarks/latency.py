@@ -1,5 +1,6 @@
-"""Replays the Cuvara preset against a new local cluster, and prints its start time, wait, CPU time and memory.
+"""Replays the Cuvara preset against a new local cluster, and prints its start time, wait, CPU time, bytes and memory.
 
+The traffic is that of the whole loopback interface, so it includes the replayer's and any other program's.
 Options that are not listed here go to `gridse replay`. The exit status is 1 unless every snapshot is an accurate hit.
 """
 
@@ -49,6 +50,12 @@ def sum_by_role(cluster: dict[str, Any], read_figure: Callable[[int], float]) ->
     return sums | {"total": sum(sums.values())}
 
 
+def read_transferred_mb(data_directory: Path) -> dict[str, float]:
+    loopback_bytes = int(re.findall(r"\blo: *(\d+)", Path("/proc/net/dev").read_text())[0])
+    store_files = [path for path in data_directory.glob("**/store-1/**/*.blobs*") if not path.name.endswith("-wal")]
+    return {"network": loopback_bytes / 1e6, "one store": sum(path.stat().st_size for path in store_files) / 1e6}
+
+
 def is_gateway_ready(url: str) -> bool:
     with contextlib.suppress(OSError), urllib.request.urlopen(f"{url}/readyz"):
         return True
@@ -91,8 +98,8 @@ def format_figures(figures: dict[str, float], precision: int = 0) -> str:
     return ", ".join(f"{name} {value:.{precision}f}" for name, value in figures.items())
 
 
-def print_cpu_times(label: str, start: dict[str, float], end: dict[str, float], divisor: float) -> None:
-    print(f"{label}: {format_figures({role: (end[role] - start[role]) / divisor for role in start})}")
+def print_rates(label: str, start: dict[str, float], end: dict[str, float], divisor: float, precision: int = 0) -> None:
+    print(f"{label}: {format_figures({name: (end[name] - start[name]) / divisor for name in start}, precision)}")
 
 
 def measure_replay(command: list[str], cluster: dict[str, Any], summary_file: Path) -> bool:
@@ -101,13 +108,15 @@ def measure_replay(command: list[str], cluster: dict[str, Any], summary_file: Pa
         waits = (match[1] for line in replay.stdout or () if (match := re.search(r"wait +([\d.]+) ms", line)))
         first_wait = next(waits)
         start_times = sum_by_role(cluster, read_cpu_ms)
+        start_sizes = read_transferred_mb(summary_file.parent)
         later_count = len(list(waits))
-    print_cpu_times("CPU ms per snapshot", start_times, sum_by_role(cluster, read_cpu_ms), later_count)
+    print_rates("CPU ms per snapshot", start_times, sum_by_role(cluster, read_cpu_ms), later_count)
+    print_rates("MB per snapshot", start_sizes, read_transferred_mb(summary_file.parent), later_count, precision=2)
     print(f"memory, MB: {format_figures(sum_by_role(cluster, read_memory_mb))}")
     time.sleep(IDLE_MEASUREMENT_S)
     start_times = sum_by_role(cluster, read_cpu_ms)
     time.sleep(IDLE_MEASUREMENT_S)
-    print_cpu_times("idle CPU ms per second", start_times, sum_by_role(cluster, read_cpu_ms), IDLE_MEASUREMENT_S)
+    print_rates("idle CPU ms per second", start_times, sum_by_role(cluster, read_cpu_ms), IDLE_MEASUREMENT_S)
     with contextlib.suppress(urllib.error.HTTPError):  # The tag `baseline` has no timings.
         print_stages(cluster)
     summary = json.loads(summary_file.read_text())

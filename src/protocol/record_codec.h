@@ -17,6 +17,8 @@ template <typename Record>
 inline constexpr std::uint32_t kFormatVersionOf = kRecordFormatVersion;
 template <>
 inline constexpr std::uint32_t kFormatVersionOf<TopologyRecord> = 2;
+template <>
+inline constexpr std::uint32_t kFormatVersionOf<FeederInputs> = 2;
 
 template <typename Record>
 std::string encode_record(Record record) {

@@ -1,5 +1,7 @@
 #include "protocol/slices.h"
 
+#include "protocol/packed_readings.h"
+
 namespace gridse::protocol {
 
 Digest compute_frame_digest(const grid::SensorCatalog& catalog, std::span<const grid::SensorReading> frame) {
@@ -23,14 +25,13 @@ FeederRoutes::FeederRoutes(const grid::FeederPlan& plan, const grid::SensorCatal
     for (const grid::PlanSensor& plan_sensor : zone.sensors) {
       if (const std::optional<Index> sensor = catalog.find_sensor(plan_sensor.id)) {
         const Index stream = catalog.get_entries()[*sensor].stream;
-        const std::vector<Index>& stream_sensors = catalog.get_stream_sensors(stream);
-        const auto frame_index =
-            static_cast<Index>(std::ranges::lower_bound(stream_sensors, *sensor) - stream_sensors.begin());
-        routes_by_stream_[stream].push_back({*sensor, frame_index, sensor_count_, plan_sensor.default_variance});
+        routes_by_stream_[stream].push_back(
+            {.sensor = *sensor, .position = sensor_count_, .model = make_reading_model(zone, plan_sensor)});
       }
       ++sensor_count_;
     }
   }
+  sort_routes();
 }
 
 FeederRoutes::FeederRoutes(std::span<const std::shared_ptr<const FeederRoutes>> members) {
@@ -38,28 +39,55 @@ FeederRoutes::FeederRoutes(std::span<const std::shared_ptr<const FeederRoutes>> 
     for (const auto& [stream, member_routes] : member->routes_by_stream_) {
       std::vector<Route>& routes = routes_by_stream_[stream];
       for (const Route& route : member_routes) {
-        routes.push_back({route.sensor, route.frame_index, sensor_count_ + route.position, route.default_variance});
+        routes.emplace_back(route).position += sensor_count_;
       }
     }
     sensor_count_ += member->sensor_count_;
+  }
+  sort_routes();
+}
+
+void FeederRoutes::sort_routes() {
+  for (auto& [stream, routes] : routes_by_stream_) {
+    std::ranges::sort(routes, {}, &Route::position);
+    for (Index rank = 0; Route & route : routes) {
+      route.rank = rank++;
+    }
+    std::ranges::sort(routes, {}, &Route::sensor);
+    routes.shrink_to_fit();
   }
 }
 
 Slice FeederRoutes::extract_slice(Index stream, std::span<const grid::SensorReading> frame) const {
   const std::vector<Route>& routes = routes_by_stream_.at(stream);
-  Slice slice;
-  ReadingPacker packer(routes.size());
-  for (const Route& route : routes) {
-    const bool is_at_index = route.frame_index < frame.size() && frame[route.frame_index].sensor == route.sensor;
-    const auto entry = is_at_index ? frame.begin() + route.frame_index
-                                   : std::ranges::lower_bound(frame, route.sensor, {}, &grid::SensorReading::sensor);
+  std::vector<IndexedReading> readings(routes.size());
+  for (auto entry = frame.begin(); const Route& route : routes) {
+    if (entry != frame.end() && entry->sensor < route.sensor) {
+      entry = std::ranges::lower_bound(entry, frame.end(), route.sensor, {}, &grid::SensorReading::sensor);
+    }
     if (entry != frame.end() && entry->sensor == route.sensor) {
-      packer.append_reading(route.position, entry->reading, route.default_variance);
-      slice.set_reading_count(slice.reading_count() + 1);
+      readings[route.rank] = {route.position, &entry++->reading, &route.model};
     }
   }
-  slice.set_readings(std::string(packer.get_bytes()));
+  std::erase_if(readings, [](const IndexedReading& entry) { return entry.reading == nullptr; });
+  Slice slice;
+  slice.set_reading_count(readings.size());
+  slice.set_coded_readings(encode_readings(readings));
   return slice;
+}
+
+std::vector<grid::Reading> decode_slices(const FeederInputs& inputs, std::span<const ReadingModel> models) {
+  std::vector<grid::Reading> readings(models.size());
+  for (const Slice& slice : inputs.slices()) {
+    if (slice.packed_readings().empty()) {
+      decode_readings(slice.coded_readings(), slice.reading_count(), models, readings);
+    } else {
+      std::vector<double> default_variances(models.size());
+      std::ranges::transform(models, default_variances.begin(), &ReadingModel::default_variance);
+      unpack_readings(slice.packed_readings(), default_variances, readings);
+    }
+  }
+  return readings;
 }
 
 }  // namespace gridse::protocol

@@ -11,7 +11,7 @@
 #include "common/digest.h"
 #include "grid/frame.h"
 #include "grid/plan.h"
-#include "protocol/packed_readings.h"
+#include "protocol/coded_readings.h"
 #include "protocol/records.pb.h"
 
 namespace gridse::protocol {
@@ -33,29 +33,36 @@ class FeederRoutes {
  private:
   struct Route {
     Index sensor = 0;
-    // In a frame that lists all sensors of the stream.
-    Index frame_index = 0;
     Index position = 0;
-    double default_variance = 0;
+    // Among the stream's routes, by position. A slice has this order, so that its code can omit the position.
+    Index rank = 0;
+    ReadingModel model;
   };
 
+  void sort_routes();
+
   Index sensor_count_ = 0;
-  // Ascending by position, so that the packing can omit it.
+  // Ascending by sensor, like a frame.
   std::map<Index, std::vector<Route>> routes_by_stream_;
 };
 
-// Returns the reading vector of a range of grid::ZonePlan. A sensor that no slice lists delivered nothing. Throws
-// InputError if a slice does not fit.
+// Returns one reading per model. A sensor that no slice lists delivered nothing. Throws InputError if a slice does not
+// fit.
+std::vector<grid::Reading> decode_slices(const FeederInputs& inputs, std::span<const ReadingModel> models);
+
+// Returns the reading vector of a range of grid::ZonePlan.
 std::vector<grid::Reading> assemble_readings(const FeederInputs& inputs, const auto& zones) {
-  std::vector<double> default_variances;
+  std::size_t sensor_count = 0;
   for (const grid::ZonePlan& zone : zones) {
-    std::ranges::transform(zone.sensors, std::back_inserter(default_variances), &grid::PlanSensor::default_variance);
+    sensor_count += zone.sensors.size();
   }
-  std::vector<grid::Reading> readings(default_variances.size());
-  for (const Slice& slice : inputs.slices()) {
-    unpack_readings(slice.readings(), default_variances, readings);
+  std::vector<ReadingModel> models(sensor_count);
+  for (auto model = models.begin(); const grid::ZonePlan& zone : zones) {
+    for (const grid::PlanSensor& sensor : zone.sensors) {
+      *model++ = make_reading_model(zone, sensor);
+    }
   }
-  return readings;
+  return decode_slices(inputs, models);
 }
 
 }  // namespace gridse::protocol

@@ -2,6 +2,7 @@
 
 #include "common/column_table.h"
 #include "common/versioned_message.h"
+#include "results/coded_tables.h"
 #include "results/feeder_result.pb.h"
 
 namespace gridse::results {
@@ -11,17 +12,28 @@ using estimation::BusEstimate;
 using estimation::RejectedState;
 using estimation::RejectedValue;
 
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 
-// Writes a const zone's tables to `message`, or reads a mutable zone's tables from it.
+// These write a const zone's tables to `message`, or read a mutable zone's tables from it.
 template <typename MaybeConstZone>
-void map_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
+void map_bus_table(MaybeConstZone& zone, stored::ZoneResult& message) {
   ColumnTable("buses", zone.buses, message.bus_status_size())
       .map_column(message.mutable_bus_status(), &BusEstimate::status)
       .map_column(message.mutable_bus_reason(), &BusEstimate::reason)
       .map_column(message.mutable_bus_u_pu(), &BusEstimate::u_pu)
       .map_column(message.mutable_bus_u_angle(), &BusEstimate::u_angle)
       .map_column(message.mutable_bus_u_sigma_pu(), &BusEstimate::u_sigma_pu);
+}
+
+template <typename MaybeConstZone>
+void map_branch_table(MaybeConstZone& zone, stored::ZoneResult& message) {
+  ColumnTable("branch_errors", zone.branch_errors, message.branch_current_sigma_size())
+      .map_column(message.mutable_branch_current_correction(), &estimation::BranchError::current_correction)
+      .map_column(message.mutable_branch_current_sigma(), &estimation::BranchError::current_sigma);
+}
+
+template <typename MaybeConstZone>
+void map_other_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
   ColumnTable("rejected_values", zone.rejected_values, message.rejected_sensor_size())
       .map_column(message.mutable_rejected_sensor(), &RejectedValue::sensor)
       .map_column(message.mutable_rejected_component(), &RejectedValue::component)
@@ -33,9 +45,6 @@ void map_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
       .map_column(message.mutable_unchecked_sensors(), std::identity());
   ColumnTable("undetermined_branches", zone.undetermined_branches, message.undetermined_branches_size())
       .map_column(message.mutable_undetermined_branches(), std::identity());
-  ColumnTable("branch_errors", zone.branch_errors, message.branch_current_sigma_size())
-      .map_column(message.mutable_branch_current_correction(), &estimation::BranchError::current_correction)
-      .map_column(message.mutable_branch_current_sigma(), &estimation::BranchError::current_sigma);
   ColumnTable("rejected_states", zone.rejected_states, message.state_element_id_size())
       .map_column(message.mutable_state_element_id(), &RejectedState::element_id)
       .map_column(message.mutable_state_attribute(), &RejectedState::attribute)
@@ -57,7 +66,17 @@ void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message
   message.set_degrees_of_freedom(zone.degrees_of_freedom);
   message.set_held_share(zone.held_share);
   message.set_pseudo_share(zone.pseudo_share);
-  map_tables(zone, message);
+  if (std::optional<std::string> bytes = encode_table(zone.buses)) {
+    message.set_coded_buses(std::move(*bytes));
+  } else {
+    map_bus_table(zone, message);
+  }
+  if (std::optional<std::string> bytes = encode_table(zone.branch_errors)) {
+    message.set_coded_branches(std::move(*bytes));
+  } else {
+    map_branch_table(zone, message);
+  }
+  map_other_tables(zone, message);
 }
 
 estimation::Suspicion decode_suspicion(const stored::Suspicion& message) {
@@ -75,7 +94,15 @@ estimation::ZoneResult decode_zone(stored::ZoneResult& message) {
       .degrees_of_freedom = message.degrees_of_freedom(),
       .held_share = message.held_share(),
       .pseudo_share = message.pseudo_share()};
-  map_tables(zone, message);
+  map_bus_table(zone, message);
+  map_branch_table(zone, message);
+  map_other_tables(zone, message);
+  if (!message.coded_buses().empty()) {
+    zone.buses = decode_bus_table(message.coded_buses());
+  }
+  if (!message.coded_branches().empty()) {
+    zone.branch_errors = decode_branch_table(message.coded_branches());
+  }
   for (const BusEstimate& bus : zone.buses) {
     check_stored_enumerator("bus_status", bus.status, estimation::BusStatus::kInferred);
     check_stored_enumerator("bus_reason", bus.reason, estimation::StatusReason::kDiverged);

@@ -1,6 +1,7 @@
 #include "estimation/report/zone_report.h"
 
 #include "estimation/error_model/constants.h"
+#include "estimation/report/rounding.h"
 
 namespace gridse::estimation {
 namespace {
@@ -31,7 +32,20 @@ BusEstimate classify_bus(const VariableSolution& bus, bool is_plain) {
           bus.magnitude_sigma};
 }
 
-void report_branches(const ZoneSolution& solution, ZoneResult& result) {
+// Returns by bus the relative change of the voltage, to first order.
+std::vector<Complex> round_buses(std::span<BusEstimate> buses) {
+  std::vector<Complex> changes(buses.size());
+  for (std::size_t index = 0; index < buses.size(); ++index) {
+    const BusEstimate exact = std::exchange(buses[index], round_bus_estimate(buses[index]));
+    if (exact.u_pu > 0)
+      changes[index] = {(buses[index].u_pu - exact.u_pu) / exact.u_pu, buses[index].u_angle - exact.u_angle};
+  }
+  return changes;
+}
+
+// The corrections refer to the published voltages, so a large admittance does not amplify their rounding.
+void report_branches(const ZoneSolution& solution, bool rounds_values, ZoneResult& result) {
+  const auto changes = rounds_values ? round_buses(result.buses) : std::vector<Complex>(result.buses.size());
   result.branch_errors.resize(solution.plan->branches.size());
   for (const RowSource& source : solution.circuit->rows) {
     if (source.kind != RowKind::kDrop || source.branch == kNoIndex) continue;
@@ -44,8 +58,14 @@ void report_branches(const ZoneSolution& solution, ZoneResult& result) {
     if (current.null_entries != std::array<Residue, 2>{}) result.undetermined_branches.push_back(source.branch);
     Complex drop_error;
     for (const Term& term : terms) drop_error += term.coefficient * solution.variables[term.variable].value;
-    result.branch_errors[source.branch] = {std::complex<float>(-drop_error / terms[2].coefficient),
-                                           static_cast<float>(current.magnitude_sigma)};
+    for (const Term& term : terms.first(2)) {
+      drop_error += term.coefficient * solution.variables[term.variable].value *
+                    changes[solution.circuit->variable_buses[term.variable]];
+    }
+    const Complex correction = -drop_error / terms[2].coefficient;
+    result.branch_errors[source.branch] =
+        rounds_values ? round_branch_error(correction, current.magnitude_sigma)
+                      : BranchError{std::complex<float>(correction), static_cast<float>(current.magnitude_sigma)};
   }
 }
 
@@ -122,7 +142,8 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& s
           result.buses[bus].status == BusStatus::kUnobservable ? ZoneStatus::kUnobservable : ZoneStatus::kFresh;
     }
   }
-  report_branches(solution, result);
+  // Plain and converged estimates are references for other solvers, and no cluster stores them.
+  report_branches(solution, /*rounds_values=*/!settings.is_plain && !settings.is_repetition, result);
   report_readings(solution, result);
   return result;
 }

@@ -3,8 +3,12 @@
 #include <gmock/gmock.h>
 
 #include <bit>
+#include <random>
 
+#include "common/digest.h"
 #include "common/input_error.h"
+#include "estimation/report/rounding.h"
+#include "results/coded_tables.h"
 #include "results/feeder_result.pb.h"
 
 namespace gridse::results {
@@ -46,10 +50,43 @@ TEST(ShardCodecTest, RestoresSpecialFloatingPointBits) {
   }
 }
 
+TEST(ShardCodecTest, CodesRoundedValuesOfAnyScale) {
+  std::mt19937 engine(testing::UnitTest::GetInstance()->random_seed());
+  const auto draw_number = [&] { return std::uniform_real_distribution(-3.0, 3.0)(engine); };
+  estimation::ZoneResult zone{.buses = {{}}, .branch_errors = {{}}};
+  while (zone.buses.size() < 1000) {
+    const double sigma = std::pow(10, draw_number() - 4);
+    const estimation::BusEstimate bus{estimation::BusStatus(engine() % 2), {}, draw_number(), draw_number(), sigma};
+    zone.buses.push_back(estimation::round_bus_estimate(bus));
+    EXPECT_NEAR(zone.buses.back().u_pu, bus.u_pu, 1.3e-4 * sigma);
+    EXPECT_NEAR(zone.buses.back().u_angle, bus.u_angle, 1.3e-4 * sigma);
+    EXPECT_NEAR(zone.buses.back().u_sigma_pu, sigma, 2e-3 * sigma);
+    const Complex correction = sigma * Complex(draw_number(), 1e-4 * draw_number());
+    zone.branch_errors.push_back(estimation::round_branch_error(correction, sigma));
+    EXPECT_LT(std::abs(Complex(zone.branch_errors.back().current_correction) - correction), 3e-3 * sigma);
+  }
+  const FeederResult result{1, {zone}};
+  EXPECT_EQ(decode_feeder_result(encode_feeder_result(result)), result);
+  EXPECT_TRUE(encode_table(zone.buses) && encode_table(zone.branch_errors));
+}
+
+TEST(ShardCodecTest, KeepsTheStoredFormatOfCodedTables) {
+  const std::array buses = {estimation::round_bus_estimate({estimation::BusStatus::kEstimated, {}, 1.01, -0.5, 1e-3}),
+                            estimation::BusEstimate{},
+                            estimation::round_bus_estimate({estimation::BusStatus::kInferred, {}, 1.02, -0.6, 4e-3})};
+  const std::string bytes = encode_table(buses).value();
+  EXPECT_EQ(encode_hex(bytes), "5cc8045d0f01feff0007002c008880e81ee1cc6c");
+  EXPECT_EQ(encode_hex(encode_table(std::array{estimation::round_branch_error({0.01, -0.02}, 0.003)}).value()),
+            "0ea5469fc1bc02");
+  for (std::size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_THROW(decode_bus_table(bytes.substr(0, size)), InputError);
+  }
+}
+
 TEST(ShardCodecTest, RefusesInvalidShards) {
   EXPECT_THROW(decode_feeder_result("not a shard"), InputError);
   stored::FeederResult message;
-  message.set_format_version(2);
+  message.set_format_version(3);
   EXPECT_THROW(decode_feeder_result(message.SerializeAsString()), InputError);
   message.set_format_version(1);
   message.add_zones()->set_status(4);
