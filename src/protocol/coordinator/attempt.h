@@ -41,6 +41,9 @@ class Attempt {
   std::optional<Publication> prepare_publication(const FactorSlots& slots);
 
   [[nodiscard]] bool has_shard(Id feeder_id) const { return shards_.contains(feeder_id); }
+  [[nodiscard]] bool is_shard_overdue(Id feeder_id) const {
+    return hedge_times_ms_.contains(feeder_id) && !has_shard(feeder_id);
+  }
   [[nodiscard]] const std::vector<PartialFeeder>& get_partial_feeders() const { return partial_feeders_; }
   [[nodiscard]] bool has_all_shards() const { return shards_.size() == factors_.size(); }
   [[nodiscard]] estimation::Evidence sum_evidence() const;

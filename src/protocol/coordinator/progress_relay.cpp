@@ -4,7 +4,7 @@ namespace gridse::protocol {
 namespace {
 
 constexpr Duration kNoticeLinger{5};
-// A worker with this few feeders starts all of them nearly at once, so their order does not matter.
+// A worker with this few feeders has time for all of them, and the notices would only load the coordinator.
 constexpr std::size_t kMinFeedersPerWorker = 8;
 
 }  // namespace
@@ -19,11 +19,6 @@ void ProgressRelay::relay_reports(const std::string& sender, const Envelope& mes
   for (const FactorReport& report : message.factor_batch().reports()) {
     if (ProgressNotice* notice = find_or_add_notice(sender, report.snapshot_id(), report.feeder_id())) {
       notice->add_feeder_ids_with_factor(report.feeder_id());
-    }
-  }
-  for (const ShardReport& report : message.shard_batch().reports()) {
-    if (ProgressNotice* notice = find_or_add_notice(sender, report.snapshot_id(), report.feeder_id())) {
-      notice->add_feeder_ids_with_shard(report.feeder_id());
     }
   }
 }

@@ -1,7 +1,7 @@
 #pragma once
 
-// Tells the backup worker of each feeder what the primary has delivered. A backup then runs the feeders of a failed or
-// slow primary before the others, without a failure detector. The notices affect only the order of work.
+// Tells the backup worker of each feeder what the primary has delivered. A backup then runs only the feeders of a
+// failed or slow primary, without a failure detector. A lost notice costs only a redundant pass.
 
 #include "protocol/coordinator/coordinator_context.h"
 

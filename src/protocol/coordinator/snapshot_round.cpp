@@ -159,9 +159,9 @@ void SnapshotRound::send_due_requests() {
     query_witnesses();
   }
   while (context_.check_time_reached(resend_time_ms_)) {
+    std::ranges::for_each(attempts_, &Attempt::send_corrections);
     request_factors(is_pass_due);
     query_witnesses();
-    std::ranges::for_each(attempts_, &Attempt::send_corrections);
     resend_time_ms_ = context_.get_time_ms() + get_resend_interval().count();
   }
 }
@@ -183,7 +183,7 @@ bool SnapshotRound::has_witness_quorum() const {
 bool SnapshotRound::needs_factor_request(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
   return !factor || slots_.count_gaps(feeder, factor.get(), silent_streams_) != Gaps() ||
-         (factor->workers.size() == 1 && !attempts_.empty() && !attempts_.back().has_shard(feeder.feeder_id()));
+         (factor->workers.size() == 1 && !attempts_.empty() && attempts_.back().is_shard_overdue(feeder.feeder_id()));
 }
 
 void SnapshotRound::request_factors(const FeederPredicate& is_selected) {

@@ -4,37 +4,19 @@
 #include <ranges>
 
 namespace gridse::protocol {
+namespace {
 
-void PassQueue::lower_priorities(const google::protobuf::RepeatedField<Id>& feeder_ids, TaskPriority priority) {
-  for (const Id feeder_id : feeder_ids) {
-    lowered_priorities[feeder_id] = std::max(lowered_priorities[feeder_id], priority);
-  }
-}
+// Covers a primary's pass and the lingering of its report and of the ProgressNotice. A failed primary costs this much.
+constexpr Duration kStandbyDelay{20};
 
-// A task whose priority was lowered while it waited is reinserted when it reaches the front.
-FeederTask& PassQueue::take_most_urgent_task() {
-  while (true) {
-    auto entry = waiting_tasks.extract(waiting_tasks.begin());
-    const TaskPriority priority = entry.mapped()->get_priority();
-    if (priority <= entry.key().first) {
-      return *entry.mapped();
-    }
-    entry.key().first = priority;
-    waiting_tasks.insert(std::move(entry));
-  }
-}
-
-TaskPriority FeederTask::get_priority() const {
-  if (const auto entry = queue_.lowered_priorities.find(feeder_.feeder_id());
-      entry != queue_.lowered_priorities.end()) {
-    return entry->second;
-  }
-  return is_backup_ ? TaskPriority::kBackup : TaskPriority::kPrimary;
-}
+}  // namespace
 
 void FeederTask::add_slice(const std::string& gateway, const Slice& slice, bool is_backup) {
   gateways_.insert(gateway);
   is_backup_ = is_backup;
+  if (is_backup) {
+    queue_.unawaited_tasks.insert(this);
+  }
   const auto existing = slices_.find(slice.stream());
   if (existing == slices_.end() || slice.frame_digest() < existing->second.frame_digest()) {
     slices_[slice.stream()] = slice;
@@ -45,6 +27,7 @@ void FeederTask::add_slice(const std::string& gateway, const Slice& slice, bool 
 void FeederTask::request_factor(const google::protobuf::RepeatedField<Index>& optional_streams) {
   optional_streams_.insert(optional_streams.begin(), optional_streams.end());
   is_factor_requested_ = true;
+  is_pass_requested_ |= has_primary_reported();
   const auto passes = std::views::reverse(passes_);
   if (const auto pass = std::ranges::find_if(passes, &PassExecution::has_factor); pass != passes.end()) {
     pass->report_factor();
@@ -100,16 +83,30 @@ void FeederTask::enqueue_pass_if_due() {
   const bool is_due = std::ranges::all_of(
       feeder_.streams(), [this](Index stream) { return has_slice(stream) || optional_streams_.contains(stream); });
   if (is_due && have_inputs_changed_ && !is_pass_pending_ &&
-      stalled_zone_ids_.size() < estimator_->get_plan().zones.size()) {
+      stalled_zone_ids_.size() < estimator_->get_plan().zones.size() &&
+      (!is_on_standby() || (!has_primary_reported() && check_standby_delay_ended()))) {
     is_pass_pending_ = true;
     queue_.waiting_tasks.emplace(std::pair(get_priority(), context_.environment.generate_random_number()), this);
     queue_.trigger.schedule_run();
   }
 }
 
-void FeederTask::start_pass() {
+bool FeederTask::check_standby_delay_ended() {
+  const Duration time = context_.environment.get_monotonic_time();
+  standby_end_time_ = standby_end_time_.value_or(std::min(time + kStandbyDelay, queue_.last_standby_time));
+  if (time < standby_end_time_) {
+    standby_trigger_.schedule_run(*standby_end_time_ - time);
+  }
+  return time >= standby_end_time_;
+}
+
+bool FeederTask::start_pass() {
+  if (is_on_standby() && has_primary_reported()) {
+    is_pass_pending_ = false;
+    return false;
+  }
   ++queue_.running_count;
-  queue_.started_task_count += passes_.empty() ? 1 : 0;
+  queue_.unawaited_tasks.insert(this);
   have_inputs_changed_ = false;
   FeederInputs inputs = common_inputs_;
   inputs.set_plan_digest(feeder_.plan().digest());
@@ -119,6 +116,7 @@ void FeederTask::start_pass() {
   running_pass_ =
       &passes_.emplace_back(context_, estimator_, std::move(inputs), stalled_zone_ids_,
                             [this, index = std::ssize(passes_)] { finish_pass(*std::next(passes_.begin(), index)); });
+  return true;
 }
 
 void FeederTask::finish_pass(PassExecution& pass) {

@@ -2,6 +2,9 @@
 
 // Collects the slices of one feeder plan for one snapshot, and runs a pass as soon as every stream has delivered,
 // except those that a coordinator has declared optional. A slice that arrives later starts another pass.
+//
+// A backup is on standby: it waits for a moment, and omits the pass if a coordinator has the primary's factor by then.
+// A correction, or a request for the factor, starts it nevertheless (journal/twins-or-hedging.md).
 
 #include <list>
 
@@ -15,25 +18,23 @@ using EstimatorCache = PlanCache<estimation::GroupEstimator>;
 class FeederTask;
 
 // In descending order of urgency. Twins compute different feeders first, and then those of a failed or slow primary.
-enum class TaskPriority : std::uint8_t { kPrimary, kBackup, kPrimaryHasFactor, kPrimaryHasShard };
+enum class TaskPriority : std::uint8_t { kPrimary, kBackup };
 
 // The upward passes of one snapshot on one worker.
 struct PassQueue {
   // Runs the worker's scheduler.
   Trigger& trigger;
+  // Monotonic. A later pass has no time to spare, so a backup no longer delays it.
+  Duration last_standby_time;
   // The random number lets an overloaded worker serve other feeders in each snapshot.
   std::multimap<std::pair<TaskPriority, std::uint64_t>, FeederTask*> waiting_tasks;
-  // By feeder ID, from the coordinators' progress notices.
-  std::map<Id, TaskPriority> lowered_priorities;
+  // A coordinator has the factors of their primaries.
+  std::set<Id> reported_feeder_ids;
   std::size_t running_count = 0;
-  // The tasks that have started a pass.
-  std::size_t started_task_count = 0;
+  // They have started a pass or are backups, so no batch of reports waits for them.
+  std::set<const FeederTask*> unawaited_tasks;
   // Shards that are being computed or written. The commit waits for them, so no pass starts meanwhile.
   std::size_t pending_shard_count = 0;
-
-  void lower_priorities(const google::protobuf::RepeatedField<Id>& feeder_ids, TaskPriority priority);
-  // `waiting_tasks` must not be empty.
-  FeederTask& take_most_urgent_task();
 };
 
 class FeederTask {
@@ -54,7 +55,9 @@ class FeederTask {
     advance_task();
   }
   [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
-  [[nodiscard]] TaskPriority get_priority() const;
+  [[nodiscard]] TaskPriority get_priority() const {
+    return is_backup_ ? TaskPriority::kBackup : TaskPriority::kPrimary;
+  }
   [[nodiscard]] std::int64_t get_cost() const { return static_cast<std::int64_t>(feeder_.cost()); }
   // Repeats the newest factor, if there is one.
   void request_factor(const google::protobuf::RepeatedField<Index>& optional_streams);
@@ -62,10 +65,14 @@ class FeederTask {
                       const CorrectionBatch::Entry& correction);
   // Idempotent. The worker calls it after adding a slice or loading a plan.
   void advance_task();
-  // Called by the scheduler when it takes this task from the queue.
-  void start_pass();
+  // Called by the scheduler when it takes this task from the queue. Returns false if the pass has become redundant.
+  bool start_pass();
 
  private:
+  [[nodiscard]] bool is_on_standby() const { return is_backup_ && !is_pass_requested_ && pending_corrections_.empty(); }
+  [[nodiscard]] bool has_primary_reported() const { return queue_.reported_feeder_ids.contains(feeder_.feeder_id()); }
+  // Starts the delay at the first call, and schedules advance_task() for its end.
+  bool check_standby_delay_ended();
   void enqueue_pass_if_due();
   void finish_pass(PassExecution& pass);
   // Frees the running pass's share of the worker's limit, and allows another pass.
@@ -87,6 +94,10 @@ class FeederTask {
   bool is_pass_pending_ = false;
   bool have_inputs_changed_ = true;
   bool is_factor_requested_ = false;
+  bool is_pass_requested_ = false;
+  // Monotonic.
+  std::optional<Duration> standby_end_time_;
+  Trigger standby_trigger_{context_.environment, [this] { advance_task(); }};
   std::list<PassExecution> passes_;
   // The newest pass, until it ends or stalls.
   const PassExecution* running_pass_ = nullptr;

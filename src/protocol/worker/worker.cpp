@@ -77,7 +77,9 @@ class Worker final : public Role {
   // Returns false for an expired snapshot. Without a coordinator to expire them, the oldest snapshots are dropped.
   bool admit_snapshot(SnapshotId snapshot_id) {
     if (snapshot_id > expired_snapshot_id_) {
-      snapshots_.try_emplace(snapshot_id, PassQueue{pass_trigger_});
+      const Duration time = context_.environment.get_monotonic_time();
+      snapshots_.try_emplace(snapshot_id,
+                             PassQueue{pass_trigger_, time + context_.cluster.cutoffs.get_freeze_cutoff()});
     }
     if (snapshots_.size() > context_.cluster.get_snapshot_window()) {
       snapshots_.erase(snapshots_.begin());
@@ -170,9 +172,8 @@ class Worker final : public Role {
 
   void handle_progress_notice(const ProgressNotice& notice) {
     if (admit_snapshot(notice.snapshot_id())) {
-      PassQueue& queue = snapshots_.at(notice.snapshot_id()).queue;
-      queue.lower_priorities(notice.feeder_ids_with_factor(), TaskPriority::kPrimaryHasFactor);
-      queue.lower_priorities(notice.feeder_ids_with_shard(), TaskPriority::kPrimaryHasShard);
+      const auto& feeder_ids = notice.feeder_ids_with_factor();
+      snapshots_.at(notice.snapshot_id()).queue.reported_feeder_ids.insert(feeder_ids.begin(), feeder_ids.end());
     }
   }
 
@@ -216,8 +217,8 @@ class Worker final : public Role {
       for (auto& [snapshot_id, snapshot] : snapshots_) {
         auto& tasks = snapshot.queue.waiting_tasks;
         const bool is_eligible = snapshot.has_corrections == has_corrections && snapshot.queue.pending_shard_count == 0;
-        for (; is_eligible && !tasks.empty() && running_count < context_.options.running_pass_limit; ++running_count) {
-          snapshot.queue.take_most_urgent_task().start_pass();
+        while (is_eligible && !tasks.empty() && running_count < context_.options.running_pass_limit) {
+          running_count += tasks.extract(tasks.begin()).mapped()->start_pass() ? 1 : 0;
         }
       }
     }
@@ -229,7 +230,7 @@ class Worker final : public Role {
     bool has_pending_shard = false;
     for (const auto& [snapshot_id, snapshot] : snapshots_) {
       const std::size_t task_count = std::max<std::size_t>(snapshot.tasks.size(), assignment_.plans_size());
-      has_pending_pass |= snapshot.queue.running_count > 0 || snapshot.queue.started_task_count < task_count;
+      has_pending_pass |= snapshot.queue.running_count > 0 || snapshot.queue.unawaited_tasks.size() < task_count;
       has_pending_shard |= snapshot.queue.pending_shard_count > 0;
     }
     if (!has_pending_pass) {

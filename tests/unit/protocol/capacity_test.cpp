@@ -100,9 +100,28 @@ TEST_F(CapacityTest, SurvivorsRunTheFeedersOfAFailedWorkerBeforeOtherBackups) {
   EXPECT_LT(outcome.wait.count(), normal_wait.count() * 7 / 5);
 }
 
+TEST_F(CapacityTest, BackupsOmitTheirPassesUntilThePrimaryFailsAfterItsFactors) {
+  worker_task_ms = 0.5;
+  start_cluster();
+  const Duration normal_wait = run_generated_snapshot().wait;
+  std::size_t pass_count = 0;
+  bool has_failed = false;
+  drop_messages([&](const auto& sender, const auto& receiver, const Envelope& message) {
+    pass_count += receiver == "coordinator-0" ? message.factor_batch().reports_size() : 0;
+    return has_failed && receiver == "worker-0" && sender.starts_with("coordinator") && message.has_correction_batch();
+  });
+  const SnapshotOutcome normal = run_generated_snapshot();
+  EXPECT_TRUE(is_complete(normal));
+  EXPECT_EQ(pass_count, normal.feeders.size());
+  has_failed = true;
+  const SnapshotOutcome outcome = run_generated_snapshot();
+  EXPECT_TRUE(is_complete(outcome));
+  EXPECT_LT(outcome.wait, normal_wait + Duration(50));
+}
+
 // In both tests a complete snapshot would take about 7 s, which is five times the commit cutoff.
 TEST_F(CapacityTest, OverloadedStoresShedFeeders) {
-  expect_partial_estimates_and_recovery(store_ms_per_megabyte, 4400);
+  expect_partial_estimates_and_recovery(store_ms_per_megabyte, 13200);
 }
 
 TEST_F(CapacityTest, OverloadedGatewaysShedFeeders) { expect_partial_estimates_and_recovery(gateway_task_ms, 64); }
