@@ -96,24 +96,30 @@ void FrameAlignment::transform_solution(LinearSolution& solution) const {
 void FrameAlignment::linearize_factor(MatrixView<double> rows) const {
   const MatrixView<const double> source = factor_->get_matrix();
   const std::size_t right_side = source.column_count - 1;
-  std::ranges::fill(rows.get_entries(), 0.0);
-  for (std::size_t row = 0; row < source.row_count; ++row) rows[row][right_side] = source[row][right_side];
-  const auto add_entries = [&](std::size_t row, std::size_t position, Vector2 entries) {
-    rows[row][kUnknownsPerVariable * position] += entries[0];
-    rows[row][(kUnknownsPerVariable * position) + 1] += entries[1];
+  const auto multiply_row = [](const double* entries, const Matrix2& matrix) {
+    return (Vector2{matrix(0, 0), matrix(0, 1)} * entries[0]) + (Vector2{matrix(1, 0), matrix(1, 1)} * entries[1]);
   };
-  for (std::size_t position = 0; position < columns_.size(); ++position) {
-    const Column& column = columns_[position];
-    const Matrix2 by_value = column.by_value.transpose();
-    const Matrix2 by_anchor = column.by_anchor.transpose();
-    for (std::size_t row = 0; row < source.row_count; ++row) {
-      const Complex original = get_step({source[row], right_side}, position);
-      if (original == Complex()) continue;
-      const Vector2 entries = to_vector(original);
-      rows[row][right_side] -= sum_entries(entries * column.offset);
-      add_entries(row, position, by_value * entries);
-      if (column.anchor != kNoIndex) add_entries(row, column.anchor, by_anchor * entries);
+  const auto add_entries = [](Vector2 entries, double* target) {
+    target[0] += entries[0];
+    target[1] += entries[1];
+  };
+  std::ranges::fill(rows.get_entries(), 0.0);
+  for (std::size_t row = 0; row < source.row_count; ++row) {
+    const double* const first =
+        std::find_if(source[row], source[row] + right_side, [](double entry) { return entry != 0; });
+    Vector2 offset_sums{};
+    Vector2 anchor_sums{};
+    for (std::size_t position = (first - source[row]) / kUnknownsPerVariable; position < columns_.size(); ++position) {
+      const Column& column = columns_[position];
+      const double* const entries = source[row] + (kUnknownsPerVariable * position);
+      offset_sums += Vector2{entries[0], entries[1]} * column.offset;
+      add_entries(multiply_row(entries, column.by_value), rows[row] + (kUnknownsPerVariable * position));
+      if (column.anchor == kNoIndex) continue;
+      anchor_sums += multiply_row(entries, column.by_anchor);
+      if (position + 1 == columns_.size() || columns_[position + 1].anchor != column.anchor)
+        add_entries(std::exchange(anchor_sums, Vector2{}), rows[row] + (kUnknownsPerVariable * column.anchor));
     }
+    rows[row][right_side] = source[row][right_side] - sum_entries(offset_sums);
   }
 }
 

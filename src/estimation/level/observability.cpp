@@ -42,8 +42,10 @@ void Observability::number_variables(const Problem& problem, const Partition& pa
     append_variable(node.current);
   }
   for (const Front& front : partition.tree->fronts) {
-    for (const FrontMember& member : partition.tree->get_members(front).first(front.pivot_count))
-      append_variable(partition.trunk_variables[member.variable]);
+    for (const FrontMember& member : partition.tree->get_members(front).first(front.pivot_count)) {
+      const bool is_auxiliary = member.variable >= partition.trunk_variables.size();
+      if (!is_auxiliary) append_variable(partition.trunk_variables[member.variable]);
+    }
   }
   std::ranges::for_each(partition.get_columns(), append_variable);
   for (const LateralNode& node : std::views::reverse(partition.nodes)) {
@@ -86,7 +88,8 @@ void Observability::add_child(const Child& child) {
     std::vector<RankAnalysis::Entry>& entries = get_empty_row();
     for (const Index variable : child.get_columns()) {
       for (Index part = 0; part < kUnknownsPerVariable; ++part) {
-        entries.push_back({static_cast<Index>((kUnknownsPerVariable * positions_[variable]) + part), matrix[offset++]});
+        if (const Residue value = matrix[offset++]; !value.is_zero())
+          entries.push_back({static_cast<Index>((kUnknownsPerVariable * positions_[variable]) + part), value});
       }
     }
     analysis_.add_row(entries);
@@ -102,6 +105,8 @@ Observability::Observability(const Problem& problem, const Partition& partition)
       entries.push_back({static_cast<Index>((kUnknownsPerVariable * positions_[reference]) + 1), {1}});
     analysis_.add_row(entries);
   }
+  // Most rows of a factor have one entry, and shorten the later rows.
+  for (const Child& child : problem.children) add_child(child);
   const auto has_position = [&](const Term& term) { return positions_[term.variable] != kNoIndex; };
   for (const Row& row : problem.rows) {
     if (row.is_deferred) continue;
@@ -109,7 +114,6 @@ Observability::Observability(const Problem& problem, const Partition& partition)
         std::ranges::any_of(problem.get_terms(row).subspan(row.kind == RowKind::kDrop ? 2 : 1), has_position))
       add_row(problem, row);
   }
-  for (const Child& child : problem.children) add_child(child);
 }
 
 void Observability::extend_null_vector(const Problem& problem, const Partition& partition,

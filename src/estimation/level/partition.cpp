@@ -66,6 +66,7 @@ class PartitionBuilder {
       }
       pattern.block_variables.finish_list();
     }
+    pattern.first_factor = pattern.block_variables.size();
     for (const Child& child : problem_.children) {
       for (const Index variable : child.get_columns())
         pattern.block_variables.append_index(partition_.trunk_indices[variable]);

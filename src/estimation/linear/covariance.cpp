@@ -1,9 +1,11 @@
 #include "estimation/linear/covariance.h"
 
 #include <cmath>
-#include <functional>
+#include <numeric>
+#include <ranges>
 
 #include "estimation/linear/panel.h"
+#include "estimation/linear/staircase.h"
 
 namespace gridse::estimation {
 namespace {
@@ -15,9 +17,19 @@ constexpr auto kUnitWindow = [] {
   return entries;
 }();
 
+// One row of a root, and where its reduction goes.
+struct SelectedRow {
+  const double* source = nullptr;
+  std::size_t width = 0;  // of the source's entries that can be nonzero
+  double* target = nullptr;
+};
+
 struct Workspace {
   Buffer<double> roots;
-  Buffer<double> selected_rows;
+  std::vector<SelectedRow> selected_rows;
+  Buffer<double> row_copies;
+  Staircase staircase;
+  std::vector<Index> indices;
 };
 
 [[gnu::noinline]] Workspace& get_workspace() {
@@ -25,25 +37,67 @@ struct Workspace {
   return workspace;
 }
 
-// Modified Gram-Schmidt. Writes a triangular root with the covariance of `root` to the zeroed `target`, and destroys
-// `root`. It starts with the last row, which has the most trailing zeros, and skips those.
+std::vector<SelectedRow>& clear_selected_rows() {
+  std::vector<SelectedRow>& rows = get_workspace().selected_rows;
+  rows.clear();
+  return rows;
+}
+
+// Returns the indices of `positions` in descending order of their values.
+[[gnu::noinline]] std::vector<Index> order_from_last(std::span<const Index> positions) {
+  std::vector<Index> order(positions.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, std::greater(), [&](Index index) { return positions[index]; });
+  return order;
+}
+
+// Both reductions write a lower triangular root with the covariance of `rows` to their zeroed targets. The widths of
+// `rows` must not decrease.
+
+// Householder QR of the transpose, which is a staircase.
+[[gnu::noinline]] void reduce_many_rows(std::span<const SelectedRow> rows) {
+  Staircase& matrix = get_workspace().staircase;
+  std::vector<Index>& first_columns = get_workspace().indices;
+  first_columns.clear();
+  for (Index column = 0; column < rows.size(); ++column) first_columns.resize(rows[column].width, column);
+  matrix.arrange_rows(first_columns, rows.size());
+  for (std::size_t column = 0; column < rows.size(); column += kUnknownsPerVariable) {
+    double* const target = matrix.get_row(0) + matrix.get_offset(column);
+    const SelectedRow real = rows[column];
+    const SelectedRow imaginary = rows[column + 1];
+    for (std::size_t error = 0; error < real.width; ++error)
+      Panel<2, 2>{{real.source[error], imaginary.source[error]}}.store(target + (error * kRowPanelSize));
+  }
+  matrix.triangularize(0);
+  for (std::size_t width = 0, column = 0; column < rows.size(); column += kUnknownsPerVariable) {
+    while (width < matrix.get_rank() && matrix.get_diagonal_column(width) <= column + 1) ++width;
+    const double* source = matrix.get_row(0) + matrix.get_offset(column);
+    for (std::size_t error = 0; error < width; ++error, source += kRowPanelSize) {
+      rows[column].target[error] = source[0];
+      rows[column + 1].target[error] = source[1];
+    }
+  }
+}
+
+// Modified Gram-Schmidt, which is faster for few rows. It reads the sources in whole panels.
 template <std::size_t kLaneCount>
-void reduce_root(MatrixView<double> root, MatrixView<double> target) {
+void reduce_few_rows(std::span<const SelectedRow> rows) {
   using Row = Panel<kLaneCount, kRootPanelSize>;
-  const auto is_zero_panel = [](const double* panel) {
-    return multiply_vectors<Row>(panel, panel, kRootPanelSize) == 0;
-  };
-  for (std::size_t column = 0; column < root.row_count; ++column) {
-    const std::size_t pivot = root.row_count - 1 - column;
-    std::size_t length = root.column_count;
-    while (length > kRootPanelSize && is_zero_panel(root[pivot] + length - kRootPanelSize)) length -= kRootPanelSize;
-    const double variance = multiply_vectors<Row>(root[pivot], root[pivot], length);
+  const std::size_t length = round_up(rows.back().width, kRootPanelSize);
+  const MatrixView<double> root{reserve_entries(get_workspace().row_copies, rows.size() * length), rows.size(), length};
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    for (std::size_t first = 0; first < length; first += kRootPanelSize)
+      Row::load(rows[row].source + first).store(root[row] + first);
+  }
+  for (std::size_t pivot = 0; pivot < rows.size(); ++pivot) {
+    const std::size_t width = rows[pivot].width;
+    const double variance = multiply_vectors<Row>(root[pivot], root[pivot], width);
     if (variance < std::numeric_limits<double>::min()) continue;
-    const double sigma = target[pivot][column] = std::sqrt(variance);
-    for (std::size_t row = 0; row < pivot; ++row) {
-      const double share = multiply_vectors<Row>(root[pivot], root[row], length) / variance;
-      target[row][column] = share * sigma;
-      for (std::size_t first = 0; first < length; first += kRootPanelSize) {
+    const double sigma = rows[pivot].target[pivot] = std::sqrt(variance);
+    for (std::size_t row = pivot + 1; row < rows.size(); ++row) {
+      const double share = multiply_vectors<Row>(root[pivot], root[row], width) / variance;
+      rows[row].target[pivot] = share * sigma;
+      for (std::size_t first = 0; first < width; first += kRootPanelSize) {
         (Row::load(root[row] + first) - Row::load(root[pivot] + first) * share).store(root[row] + first);
       }
     }
@@ -69,22 +123,23 @@ class FrontRoot {
     } else {
       copy_border(border_root);
     }
-    for (std::size_t pivot = front_->pivot_count; pivot-- > 0;)
-      substitute_pivot(pivot, elimination.get_conditional(members_[pivot]));
+    substitute_pivots(elimination);
   }
 
   void copy_border(std::span<const double> border_root) const {
     const std::size_t size = kUnknownsPerVariable * members_.size();
-    for (std::size_t unknown = 0; unknown < size; ++unknown) {
-      const auto source = border_root.subspan(unknown * size, size);
+    std::vector<SelectedRow>& rows = clear_selected_rows();
+    for (std::size_t unknown = size; unknown-- > 0;) {
       double* const row = roots_ + members_[0].root_offset + (unknown * length_);
-      std::fill(std::ranges::copy(source, row).out, row + length_, 0.0);
-      if (unknown % kUnknownsPerVariable == 0) continue;
-      const double* const real = row - length_;
-      covariances_[members_[unknown / kUnknownsPerVariable].variable] = Matrix2::create_symmetric(
-          multiply_vectors<Row>(real, real, length_), multiply_vectors<Row>(real, row, length_),
-          multiply_vectors<Row>(row, row, length_));
+      std::fill_n(row, length_, 0.0);
+      if (size > kRowPanelSize) {
+        rows.push_back({&border_root[unknown * size], size, row});
+      } else {
+        std::copy_n(&border_root[unknown * size], size, row);
+      }
     }
+    reduce_rows(rows);
+    for (const FrontMember& member : members_) record_covariance(member);
   }
 
   // Fills the rows of the members after the pivots, which are consecutive.
@@ -92,68 +147,76 @@ class FrontRoot {
     const Front& parent = tree.fronts[front_->parent];
     const auto members = members_.subspan(front_->pivot_count);
     if (members.empty()) return;
-    const std::size_t size = kUnknownsPerVariable * members.size();
-    const auto selected = select_rows(tree, parent, members, &FrontMember::position_in_parent);
-    const MatrixView<double> target{roots_ + members[0].root_offset, size, length_};
-    std::ranges::fill(target.get_entries(), 0.0);
-    reduce_root<kLaneCount>(selected, target);
+    std::fill_n(roots_ + members[0].root_offset, kUnknownsPerVariable * members.size() * length_, 0.0);
+    std::vector<SelectedRow>& rows = clear_selected_rows();
+    for (const FrontMember& member : std::views::reverse(members)) {
+      const FrontMember& source = tree.get_members(parent)[member.position_in_parent];
+      for (std::size_t part = 0; part < kUnknownsPerVariable; ++part) {
+        rows.push_back({roots_ + source.root_offset + (part * parent.root_length), source.root_width,
+                        roots_ + member.root_offset + (part * length_)});
+      }
+    }
+    reduce_rows(rows);
   }
 
-  void substitute_pivot(std::size_t pivot, Conditional<const double> conditional) const {
-    const FrontMember& member = members_[pivot];
-    // The later pivots have the earlier columns, so the row ends with its own errors.
-    const std::size_t error = front_->first_pivot_error + (kUnknownsPerVariable * (front_->pivot_count - 1 - pivot));
-    Row real_squares;
-    Row imaginary_squares;
-    Row products;
+  // Fills the pivots' rows one panel at a time, so that the panel of the other rows stays in the cache.
+  void substitute_pivots(const Elimination& elimination) const {
+    std::size_t nonzero_count = members_.size();
     for (std::size_t first = 0; first < length_; first += kRowPanelSize) {
-      RowPair sums{load_unit_row(error, first) * -conditional.get_error_sigmas()[0],
-                   load_unit_row(error + 1, first) * -conditional.get_error_sigmas()[1]};
-      for (std::size_t index = first <= error ? members_.size() - pivot - 1 : 0; index-- > 0;) {
-        const double* const entries = conditional.get_coefficients(index);
-        add_variable_terms(members_[pivot + 1 + index], first, std::array{entries[0], entries[2]}.data(),
-                           std::array{entries[1], entries[3]}.data(), sums);
+      while (nonzero_count > 0 && members_[nonzero_count - 1].root_width <= first) --nonzero_count;
+      for (std::size_t pivot = front_->pivot_count; pivot-- > 0;) {
+        const FrontMember& member = members_[pivot];
+        const auto conditional = elimination.get_conditional(member);
+        // The later pivots have the earlier columns, so the row ends with its own errors.
+        const std::size_t error = member.root_width - kUnknownsPerVariable;
+        RowPair sums{load_unit_row(error, first) * -conditional.get_error_sigmas()[0],
+                     load_unit_row(error + 1, first) * -conditional.get_error_sigmas()[1]};
+        for (std::size_t later = nonzero_count; later-- > pivot + 1;) {
+          const double* const entries = conditional.get_coefficients(later - pivot - 1);
+          add_variable_terms(members_[later], first, std::array{entries[0], entries[2]}.data(),
+                             std::array{entries[1], entries[3]}.data(), sums);
+        }
+        (sums.second * conditional.get_imaginary_coefficient() - sums.first).store(roots_ + member.root_offset + first);
+        (Row() - sums.second).store(roots_ + member.root_offset + length_ + first);
       }
-      const Row imaginary = Row() - sums.second;
-      const Row real = sums.second * conditional.get_imaginary_coefficient() - sums.first;
-      real.store(roots_ + member.root_offset + first);
-      imaginary.store(roots_ + member.root_offset + length_ + first);
-      real_squares = real_squares + real * real;
-      imaginary_squares = imaginary_squares + imaginary * imaginary;
-      products = products + real * imaginary;
     }
-    covariances_[member.variable] =
-        Matrix2::create_symmetric(real_squares.sum_entries(), products.sum_entries(), imaginary_squares.sum_entries());
+    for (const FrontMember& member : members_.first(front_->pivot_count)) record_covariance(member);
   }
 
   // Also adds to `cross`, unless it is null.
   [[nodiscard]] Matrix2 compute_row_covariance(MatrixView<const double> rows, std::span<const Index> positions,
                                                Matrix2* cross) const {
-    Matrix2 result{};
+    RowProducts products;
     const auto multiply = [](const Row& left, const Row& right) { return (left * right).sum_entries(); };
-    const std::size_t error_count = front_->first_pivot_error + (kUnknownsPerVariable * front_->pivot_count);
+    const std::size_t error_count = members_.empty() ? 0 : members_[0].root_width;
     for (std::size_t first = 0; first < error_count; first += kRowPanelSize) {
       RowPair sums;
       for (std::size_t variable = 0; variable < positions.size(); ++variable) {
         add_variable_terms(members_[positions[variable]], first, rows[0] + (kUnknownsPerVariable * variable),
                            rows[1] + (kUnknownsPerVariable * variable), sums);
       }
-      result += Matrix2::create_symmetric(multiply(sums.first, sums.first), multiply(sums.first, sums.second),
-                                          multiply(sums.second, sums.second));
+      products.add_panel(sums);
       if (cross == nullptr) continue;
       const double* const root = roots_ + members_[positions[0]].root_offset + first;
       const RowPair own{Row::load(root), Row::load(root + length_)};
       *cross += {Matrix2::Entries{multiply(sums.first, own.first), multiply(sums.second, own.first),
                                   multiply(sums.first, own.second), multiply(sums.second, own.second)}};
     }
-    return result;
+    return products.sum_entries();
   }
 
-  [[nodiscard]] std::vector<double> compute_block_root(const EliminationTree& tree,
-                                                       std::span<const Index> positions) const {
-    const auto selected = select_rows(tree, *front_, positions, std::identity());
-    std::vector<double> root(selected.row_count * selected.row_count);
-    reduce_root<kLaneCount>(selected, {root.data(), selected.row_count, selected.row_count});
+  [[nodiscard]] std::vector<double> compute_block_root(std::span<const Index> positions) const {
+    const std::size_t size = kUnknownsPerVariable * positions.size();
+    std::vector<double> root(size * size);
+    std::vector<SelectedRow>& rows = clear_selected_rows();
+    for (const Index index : order_from_last(positions)) {
+      const FrontMember& source = members_[positions[index]];
+      for (std::size_t part = 0; part < kUnknownsPerVariable; ++part) {
+        rows.push_back({roots_ + source.root_offset + (part * length_), source.root_width,
+                        &root[((kUnknownsPerVariable * index) + part) * size]});
+      }
+    }
+    reduce_rows(rows);
     return root;
   }
 
@@ -164,21 +227,37 @@ class FrontRoot {
     Row second;
   };
 
-  // Returns a temporary copy of the rows of some members of `front`.
-  template <typename Item, typename Projection>
-  [[nodiscard]] MatrixView<double> select_rows(const EliminationTree& tree, const Front& front,
-                                               std::span<const Item> items, Projection get_position) const {
-    const std::size_t row_count = kUnknownsPerVariable * items.size();
-    const MatrixView<double> selected{reserve_entries(get_workspace().selected_rows, row_count * front.root_length),
-                                      row_count, front.root_length};
-    for (double* target = selected.data; const Item& item : items) {
-      const double* const source = roots_ + tree.get_members(front)[std::invoke(get_position, item)].root_offset;
-      for (std::size_t first = 0; first < kUnknownsPerVariable * front.root_length;
-           first += kRowPanelSize, target += kRowPanelSize) {
-        Row::load(source + first).store(target);
-      }
+  // The covariance of two rows.
+  struct RowProducts {
+    Row first_squares;
+    Row products;
+    Row second_squares;
+
+    void add_panel(const RowPair& rows) {
+      first_squares = first_squares + rows.first * rows.first;
+      products = products + rows.first * rows.second;
+      second_squares = second_squares + rows.second * rows.second;
     }
-    return selected;
+    [[nodiscard]] Matrix2 sum_entries() const {
+      return Matrix2::create_symmetric(first_squares.sum_entries(), products.sum_entries(),
+                                       second_squares.sum_entries());
+    }
+  };
+
+  static void reduce_rows(std::span<const SelectedRow> rows) {
+    if (rows.size() > kRowPanelSize) {
+      reduce_many_rows(rows);
+    } else if (!rows.empty()) {
+      reduce_few_rows<kLaneCount>(rows);
+    }
+  }
+
+  void record_covariance(const FrontMember& member) const {
+    RowProducts products;
+    const double* const real = roots_ + member.root_offset;
+    for (std::size_t first = 0; first < member.root_width; first += kRowPanelSize)
+      products.add_panel({Row::load(real + first), Row::load(real + length_ + first)});
+    covariances_[member.variable] = products.sum_entries();
   }
 
   // Returns the panel from column `first` of the row that has a 1 at `column`.
@@ -206,24 +285,27 @@ class FrontRoot {
 
 Covariance::Covariance(const Elimination& elimination, std::span<const double> border_root,
                        const MatrixList<double>& blocks, BlockRanges ranges)
-    : variable_covariances_(elimination.get_tree().pattern.variable_count),
+    : variable_covariances_(elimination.get_tree().variable_count),
       row_covariances_(ranges.first_factor - ranges.first_measurement),
       cross_covariances_(ranges.cross_count, Matrix2{}),
-      block_roots_(elimination.get_tree().block_fronts.size() - ranges.first_factor) {
+      block_roots_(elimination.get_tree().pattern.block_variables.size() - ranges.first_factor) {
   const EliminationTree& tree = elimination.get_tree();
   const std::span roots(reserve_entries(get_workspace().roots, tree.root_size), tree.root_size);
+  const Index block_count = tree.pattern.block_variables.size();
   const auto propagate_to_front = [&](Index index, auto root) {
     root.compute_rows(elimination, border_root);
-    for (const Index block : tree.front_blocks[index]) {
-      if (block < ranges.first_measurement) continue;
-      const auto positions = tree.positions_in_front[block];
+    for (const Index entry : tree.front_blocks[index]) {
+      const auto [block, is_top] = entry < block_count ? BlockPart{entry, true} : tree.parts[entry - block_count];
+      if (block < ranges.first_measurement || !is_top) continue;
+      const auto positions = tree.positions_in_front[entry];
       if (block < ranges.first_factor) {
         const std::size_t first_cross = ranges.first_factor - ranges.cross_count;
+        const MatrixView<const double> rows = blocks[block - ranges.first_measurement];
         row_covariances_[block - ranges.first_measurement] =
-            root.compute_row_covariance(blocks[block - ranges.first_measurement], positions,
+            root.compute_row_covariance(entry == block ? rows : gather_part(tree, entry - block_count, rows), positions,
                                         block < first_cross ? nullptr : &cross_covariances_[block - first_cross]);
       } else if (ranges.needs_factor_roots) {
-        block_roots_[block - ranges.first_factor] = root.compute_block_root(tree, positions);
+        block_roots_[block - ranges.first_factor] = root.compute_block_root(positions);
       }
     }
   };

@@ -27,6 +27,9 @@ struct Conditional {
   }
 };
 
+// Returns the rows of tree.parts[part], given those of its block. The next call on this thread invalidates them.
+MatrixView<const double> gather_part(const EliminationTree& tree, Index part, MatrixView<const double> block);
+
 class Elimination {
  public:
   void eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks);

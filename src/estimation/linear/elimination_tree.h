@@ -4,49 +4,9 @@
 // A front eliminates its pivot variables from its blocks and from the rows that its children leave, and leaves rows on
 // its remaining variables to its parent. The last front has no pivots: it collects the rows on the border.
 
-#include <span>
-#include <vector>
-
-#include "estimation/linear/prefetch.h"
-#include "grid/types.h"
+#include "estimation/linear/sparsity_pattern.h"
 
 namespace gridse::estimation {
-
-inline constexpr std::size_t kUnknownsPerVariable = 2;
-
-// Returns the index among all unknowns of one column of a matrix over `variables`.
-inline std::size_t get_unknown(std::span<const Index> variables, std::size_t column) {
-  return (kUnknownsPerVariable * variables[column / kUnknownsPerVariable]) + (column % kUnknownsPerVariable);
-}
-
-// A list of index lists in one allocation.
-class IndexLists {
- public:
-  void append_index(Index index) { indices_.push_back(index); }
-  void finish_list() { offsets_.push_back(static_cast<Index>(indices_.size())); }
-  void append_list(std::span<const Index> list) {
-    indices_.insert(indices_.end(), list.begin(), list.end());
-    finish_list();
-  }
-  [[nodiscard]] Index size() const { return static_cast<Index>(offsets_.size() - 1); }
-  std::span<const Index> operator[](std::size_t list) const {
-    return {indices_.data() + offsets_[list], indices_.data() + offsets_[list + 1]};
-  }
-  void prefetch_data() const { prefetch_arrays(offsets_, indices_); }
-  bool operator==(const IndexLists&) const = default;
-
- private:
-  std::vector<Index> offsets_{0};
-  std::vector<Index> indices_;
-};
-
-struct SparsityPattern {
-  Index variable_count = 0;
-  IndexLists block_variables;  // distinct within a block
-  std::vector<Index> border;   // the variables that are not eliminated
-
-  bool operator==(const SparsityPattern&) const = default;
-};
 
 // A front's rows are a multiple of this many doubles long, and the rows of its covariance root a multiple of that many.
 inline constexpr std::size_t kRowPanelSize = 16;
@@ -61,6 +21,7 @@ struct FrontMember {
   Index position_in_parent = 0;  // unless it is a pivot
   Index column = 0;              // of its first unknown in the front's rows
   Index root_offset = 0;         // of its first unknown's row among all rows of covariance roots
+  Index root_width = 0;          // its rows of the root are zero from this column on
   Index conditional_offset = 0;  // if it is a pivot
 };
 
@@ -70,7 +31,6 @@ struct Front {
   Index pivot_count = 0;
   Index parent = 0;
   Index child_count = 0;
-  Index row_length = 0;
   Index root_length = 0;
   Index root_end = 0;           // of its own and its ancestors' rows
   Index first_pivot_error = 0;  // the column of the root at which the pivots' own errors begin
@@ -78,6 +38,18 @@ struct Front {
   bool shares_parent_columns = false;
   // Its variables keep their rows of the parent's root, so those need no reduction to fewer columns.
   bool shares_parent_root = false;
+
+  // Whether a row with its right side fits one panel.
+  [[nodiscard]] bool is_narrow() const { return kUnknownsPerVariable * member_count < kRowPanelSize; }
+};
+
+// A long block of two rows, such as the balance of a bus with many branches, would make one front of all its variables.
+// So it is split into a tree of parts. Each part but the top defines an auxiliary variable s for some of the terms:
+//   B_1 x_1 + ... + B_n x_n - B_1 s = 0
+// and B_1 s replaces those terms in the next part.
+struct BlockPart {
+  Index block = 0;
+  bool is_top = false;
 };
 
 struct EliminationTree {
@@ -97,10 +69,12 @@ struct EliminationTree {
   SparsityPattern pattern;
   std::vector<Front> fronts;  // in postorder
   std::vector<FrontMember> members;
+  // In these two, the parts are numbered after the blocks. A block that was split is in no front.
   IndexLists front_blocks;
-  // By block.
-  std::vector<Index> block_fronts;
   IndexLists positions_in_front;
+  std::vector<BlockPart> parts;
+  IndexLists part_sources;   // by part and variable: the position in the block of its coefficients
+  Index variable_count = 0;  // with the auxiliary variables, which come last
   // The numbers of doubles in all conditionals and in all covariance roots.
   std::size_t conditional_size = 0;
   std::size_t root_size = 0;

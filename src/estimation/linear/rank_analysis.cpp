@@ -7,16 +7,22 @@ namespace gridse::estimation {
 
 void RankAnalysis::eliminate_first_entry(std::span<const Entry> row, std::span<const Entry> pivot,
                                          std::vector<Entry>& result) const {
+  result.resize(row.size() + pivot.size());
+  auto target = result.begin();
+  const auto append_entry = [&](const Entry& entry) {
+    *target = entry;
+    target += is_redundant(entry) ? 0 : 1;
+  };
+  const Residue row_scale = pivot[0].value;
+  const Residue pivot_scale = -row[0].value;
   auto left = row.begin() + 1;
-  auto right = pivot.begin() + 1;
-  while (left != row.end() || right != pivot.end()) {
-    Entry entry{right == pivot.end() || (left != row.end() && left->column < right->column) ? left->column
-                                                                                            : right->column};
-    if (left != row.end() && left->column == entry.column) entry.value = left++->value * pivot[0].value;
-    if (right != pivot.end() && right->column == entry.column)
-      entry.value = entry.value - right++->value * row[0].value;
-    if (!is_redundant(entry)) result.push_back(entry);
+  for (const auto [column, value] : pivot.subspan(1)) {
+    for (; left != row.end() && left->column < column; ++left) append_entry({left->column, left->value * row_scale});
+    const Residue own = left != row.end() && left->column == column ? left++->value : Residue{};
+    append_entry({column, Residue::add_products(own, row_scale, value, pivot_scale)});
   }
+  for (; left != row.end(); ++left) append_entry({left->column, left->value * row_scale});
+  result.erase(target, result.end());
 }
 
 void RankAnalysis::add_row(std::vector<Entry>& row) {

@@ -36,6 +36,15 @@ struct Residue {
            Residue{static_cast<std::uint64_t>(product >> kBitCount)};
   }
 
+  // Returns first * second + third * fourth, with one reduction.
+  static Residue add_products(Residue first, Residue second, Residue third, Residue fourth) {
+    const __uint128_t sum =
+        (static_cast<__uint128_t>(first.value) * second.value) + (static_cast<__uint128_t>(third.value) * fourth.value);
+    const std::uint64_t folded =
+        (static_cast<std::uint64_t>(sum) & kModulus) + static_cast<std::uint64_t>(sum >> kBitCount);
+    return Residue{folded & kModulus} + Residue{folded >> kBitCount};
+  }
+
   [[nodiscard]] Residue compute_inverse() const {
     Residue inverse{1};
     Residue power = *this;

@@ -95,6 +95,32 @@ TEST(Elimination, MatchesDenseLeastSquaresAndCovariance) {
   }
 }
 
+TEST(Elimination, SplitsABlockOnAllVariablesIntoSmallFronts) {
+  constexpr Index kVariableCount = 150;
+  constexpr Index kBlockCount = 1500;
+  RandomSystem system(1, kVariableCount, kBlockCount, 3);
+  system.matrix.conservativeResizeLike(Eigen::MatrixXd::Zero(kBlockCount + 2, system.matrix.cols()));
+  system.right_side.conservativeResizeLike(Eigen::VectorXd::Constant(kBlockCount + 2, 700));
+  for (Index variable = 0; variable < kVariableCount; ++variable) {
+    system.pattern.block_variables.append_index(variable);
+    system.matrix.block<2, 2>(kBlockCount, 2L * variable) << 100, variable, -1, 50 + variable;
+  }
+  system.pattern.block_variables.finish_list();
+  system.pattern.first_factor = kBlockCount + 1;
+  const MatrixView<double> block = system.blocks.append_matrix(2, system.matrix.cols() + 1);
+  Eigen::MatrixXd::Map(block.data, system.matrix.cols() + 1, 2) << system.matrix.bottomRows(2).transpose(),
+      system.right_side.tail(2).transpose();
+
+  const Solution solution = solve_system(system);
+
+  const Eigen::MatrixXd covariance = (system.matrix.transpose() * system.matrix).inverse();
+  EXPECT_LT(compute_largest_difference(solution.values, system.matrix.householderQr().solve(system.right_side)), 1e-9);
+  EXPECT_LT(compute_largest_difference(solution.variances, covariance.diagonal()), 1e-8);
+  const Eigen::VectorXd long_row = system.matrix.row(kBlockCount);
+  EXPECT_NEAR(solution.row_variances.back(), long_row.dot(covariance * long_row), 1e-8);
+  EXPECT_LT(std::ranges::max(EliminationTree(system.pattern).fronts, {}, &Front::member_count).member_count, 30);
+}
+
 TEST(Elimination, GivesTheSameBitsAtEverySimdWidth) {
   for (unsigned seed = 0; seed < 20; ++seed) {
     const RandomSystem system = create_solvable_system(seed);
