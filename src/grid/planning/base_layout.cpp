@@ -1,9 +1,11 @@
 #include "grid/planning/base_layout.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/disjoint_sets.h"
 #include "common/input_error.h"
+#include "grid/planning/bisection.h"
 #include "grid/planning/clustering.h"
 #include "grid/planning/feeder_tracing.h"
 
@@ -11,6 +13,13 @@ namespace gridse::grid {
 namespace {
 
 using VertexGroups = std::map<Id, std::vector<Index>>;
+
+// Feeders with this many closed branches between them are one mesh.
+constexpr Index kMeshTieCount = 32;
+// A mesh is halved until its parts have at most this many loops, or a tenth as many vertices.
+constexpr std::size_t kMaxMeshLoopCount = 3000;
+// No elimination could hold a longer cut.
+constexpr Index kMaxMeshCutSize = 1000;
 
 Id find_smallest_id(const NetworkGraph& graph, std::span<const Index> vertices) {
   const auto get_id = [&](Index vertex) { return graph.vertices[vertex].id; };
@@ -76,6 +85,47 @@ void merge_small_islands(const NetworkGraph& graph, Index target_zone_size, std:
   }
 }
 
+// Within a mesh, the borders between the head branches' feeders are arbitrary, and can be very long.
+void merge_meshed_feeders(const NetworkGraph& graph, std::span<BaseAssignment> assignments) {
+  std::map<std::pair<Id, Id>, Index> tie_counts;
+  std::vector<const Edge*> mesh_edges;
+  for (const Edge& edge : graph.edges) {
+    const FeederLabel first = assignments[edge.vertices[0]].feeder;
+    const FeederLabel second = assignments[edge.vertices[1]].feeder;
+    if (edge.is_closed() && first.id != second.id && first.substation_id == second.substation_id &&
+        first.kind == FeederKind::kFeeder && second.kind == FeederKind::kFeeder &&
+        ++tie_counts[std::minmax(first.id, second.id)] == kMeshTieCount) {
+      mesh_edges.push_back(&edge);
+    }
+  }
+  VertexGroups groups = mesh_edges.empty() ? VertexGroups() : group_by_feeder(assignments);
+  for (const Edge* const edge : mesh_edges) {
+    const auto [kept, merged] =
+        std::minmax({assignments[edge->vertices[0]].feeder, assignments[edge->vertices[1]].feeder});
+    if (kept.id != merged.id) {
+      std::ranges::copy(std::exchange(groups[merged.id], {}), std::back_inserter(groups[kept.id]));
+      pin_vertices(groups[kept.id], kept, assignments);
+    }
+  }
+}
+
+// Each feeder adds a variable to its substation's dense factor. Inside the substation's zones it is a cheap lateral.
+void merge_surplus_feeders(std::span<BaseAssignment> assignments) {
+  std::map<Id, std::vector<std::vector<Index>>> feeders_by_substation;
+  for (auto& [id, vertices] : group_by_feeder(assignments)) {
+    const FeederLabel label = assignments[vertices.front()].feeder;
+    if (label.kind == FeederKind::kFeeder) {
+      feeders_by_substation[label.substation_id].push_back(std::move(vertices));
+    }
+  }
+  for (auto& [id, feeders] : feeders_by_substation) {
+    std::ranges::stable_sort(feeders, std::greater(), std::ranges::size);
+    for (std::size_t index = kMaxSubstationFeederCount; index < feeders.size(); ++index) {
+      pin_vertices(feeders[index], {id, FeederKind::kSubstation, id}, assignments);
+    }
+  }
+}
+
 // Splits a feeder into clusters, and packs those that are small because they are disconnected.
 std::vector<std::vector<Index>> split_feeder(const NetworkGraph& graph, std::span<const Index> vertices,
                                              Index part_size) {
@@ -89,16 +139,41 @@ std::vector<std::vector<Index>> split_feeder(const NetworkGraph& graph, std::spa
   return parts;
 }
 
+std::vector<std::vector<Index>> divide_feeder(const NetworkGraph& graph, std::vector<Index> vertices,
+                                              Index target_zone_size) {
+  std::vector<std::vector<Index>> parts;
+  for (std::vector<std::vector<Index>> pending{std::move(vertices)}; !pending.empty();) {
+    std::vector<Index> part = std::move(pending.back());
+    pending.pop_back();
+    std::size_t degree_sum = 0;
+    for (const Index vertex : part) {
+      graph.visit_edges(vertex, [&](const Edge& edge, Index) { degree_sum += edge.is_closed() ? 1 : 0; });
+    }
+    const bool is_large_mesh = degree_sum / 2 > part.size() + kMaxMeshLoopCount &&
+                               part.size() > std::max<std::size_t>(kMaxMeshLoopCount / 10, target_zone_size);
+    if (auto halves = is_large_mesh ? bisect_vertices(graph, part, kMaxMeshCutSize) : std::nullopt) {
+      std::ranges::move(*halves, std::back_inserter(pending));
+    } else if (part.size() > std::max(kMaxFeederSize, target_zone_size)) {
+      std::ranges::move(split_feeder(graph, part, std::max(kMaxFeederSize / 3, target_zone_size)),
+                        std::back_inserter(parts));
+    } else {
+      parts.push_back(std::move(part));
+    }
+  }
+  return parts;
+}
+
 void split_large_feeders(const NetworkGraph& graph, Index target_zone_size, std::span<BaseAssignment> assignments) {
-  for (const auto& [id, vertices] : group_by_feeder(assignments)) {
-    if (vertices.size() <= std::max(kMaxFeederSize, target_zone_size)) {
+  for (auto& [id, vertices] : group_by_feeder(assignments)) {
+    const std::vector<std::vector<Index>> parts = divide_feeder(graph, std::move(vertices), target_zone_size);
+    if (parts.size() == 1 && parts[0].size() <= std::max(kMaxFeederSize, target_zone_size)) {
       continue;
     }
-    const FeederLabel whole = assignments[vertices.front()].feeder;
+    const FeederLabel whole = assignments[parts[0][0]].feeder;
     const auto defines_id = [&](Index vertex) {
       return assignments[vertex].is_feeder_head || graph.vertices[vertex].id == whole.id;
     };
-    for (const auto& part : split_feeder(graph, vertices, std::max(kMaxFeederSize / 3, target_zone_size))) {
+    for (const auto& part : parts) {
       const Id part_id = std::ranges::any_of(part, defines_id) ? whole.id : find_smallest_id(graph, part);
       pin_vertices(part, {part_id, whole.kind, whole.substation_id}, assignments);
     }
@@ -119,6 +194,8 @@ std::vector<BaseAssignment> draw_feeders(const NetworkGraph& graph, Index target
   if (!without_substation.empty()) {
     pin_as_island(graph, without_substation, assignments);
   }
+  merge_meshed_feeders(graph, assignments);
+  merge_surplus_feeders(assignments);
   split_large_feeders(graph, target_zone_size, assignments);
   return assignments;
 }

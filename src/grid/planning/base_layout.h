@@ -10,6 +10,8 @@ namespace gridse::grid {
 
 // An automatic feeder with more vertices than this and than the target zone size is split.
 inline constexpr Index kMaxFeederSize = 5000;
+// A substation keeps this many feeders, the largest. Its own zones own the buses of the others.
+inline constexpr Index kMaxSubstationFeederCount = 100;
 
 struct FeederLabel {
   Id id = 0;

@@ -220,6 +220,20 @@ TEST(PlannerTest, IsolatedNodesShareFeedersOfBoundedSize) {
   }
 }
 
+TEST(PlannerTest, SubstationKeepsOnlyItsLargestFeeders) {
+  NetworkBuilder builder;
+  const Id busbar = builder.add_source_node(kMediumVoltage);
+  for (Index feeder = 0; feeder < 2 * kMaxSubstationFeederCount; ++feeder) {
+    builder.add_chain(busbar, 1 + (feeder % 2));
+  }
+  std::map<Index, Index> feeder_counts_by_size;
+  for (const auto& feeder : plan_network(builder.network).get_feeder_plans()) {
+    ++feeder_counts_by_size[feeder->zones.at(0).owned_bus_count];
+  }
+  const std::map<Index, Index> expected{{2, kMaxSubstationFeederCount}, {kMaxSubstationFeederCount + 1, 1}};
+  EXPECT_EQ(feeder_counts_by_size, expected);
+}
+
 TEST(PlannerTest, LatticeHasBoundedFeedersAndCompactZones) {
   constexpr std::size_t kSide = 150;
   NetworkBuilder builder(618'033);
@@ -232,9 +246,13 @@ TEST(PlannerTest, LatticeHasBoundedFeedersAndCompactZones) {
     previous_row = row;
   }
   std::size_t overlap_count = 0;
+  std::map<Id, Id> feeder_ids_by_node;
   for (const auto& feeder : plan_network(builder.network, {64}).get_feeder_plans()) {
     Index bus_count = 0;
     for (const ZonePlan& zone : feeder->zones) {
+      for (const PlanNode& node : zone.get_owned_nodes()) {
+        feeder_ids_by_node[node.id] = feeder->id;
+      }
       bus_count += zone.owned_bus_count;
       overlap_count += zone.buses.size() - zone.owned_bus_count;
     }
@@ -242,6 +260,11 @@ TEST(PlannerTest, LatticeHasBoundedFeedersAndCompactZones) {
   }
   // Squares of 8 by 8 buses have 0.5 overlap buses per bus, and strips have 2.
   EXPECT_LT(overlap_count, 0.6 * kSide * kSide);
+  // Straight cuts into eight equal parts have a length of four sides.
+  const auto is_cut = [&](const auto& line) {
+    return feeder_ids_by_node.at(line.from_node) != feeder_ids_by_node.at(line.to_node);
+  };
+  EXPECT_LT(std::ranges::count_if(builder.network.lines, is_cut), 5 * kSide);
 }
 
 }  // namespace
