@@ -26,6 +26,9 @@ struct FeederPass {
 
 namespace {
 
+// Each flow that a feeder defers adds two variables to its dense factor (journal/network-shapes.md).
+constexpr std::size_t kDeferredFlowLimit = 16;
+
 // Returns how far the voltages of a child are from its linearization point, apart from a common factor.
 double compute_distortion(const Problem& problem, const Child& child) {
   boost::container::small_vector<Complex, 4> first_ratios(child.factor->fragments.size());
@@ -58,7 +61,7 @@ void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_r
     for (const Level& zone : pass.zones) pass.stacked_zones.push_back(defer_all_rows(zone.get_problem()));
     problem = solve_borders(pass, model.feeder_partitions);
   }
-  pass.level = reduce_problem(std::move(problem), model.feeder_partitions);
+  pass.level = reduce_problem(std::move(problem), model.feeder_partitions, kDeferredFlowLimit);
 }
 
 double compute_linearization_distance(const BorderFactor& factor, const LinearSolution& columns) {

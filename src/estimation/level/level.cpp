@@ -203,8 +203,8 @@ LevelSolution Level::solve(const Correction& correction) const {
   return solution;
 }
 
-Level reduce_problem(Problem problem, PartitionCache& cache) {
-  defer_rows(problem, cache);
+Level reduce_problem(Problem problem, PartitionCache& cache, std::size_t flow_limit) {
+  defer_rows(problem, cache, flow_limit);
   auto partition = cache.get_partition(problem, Scope::kFactor);
   return {std::move(problem), std::move(partition)};
 }

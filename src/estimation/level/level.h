@@ -22,8 +22,8 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
 // Marks the fragments that have a voltage reading or a phasor among the rows that this level eliminates.
 void mark_frames(Problem& problem);
 
-// Marks the rows that go up beside the factor.
-void defer_rows(Problem& problem, PartitionCache& cache);
+// Marks the rows that go up beside the factor. Apart from those of the boundaries, at most `flow_limit` are flows.
+void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit = kNoIndex);
 
 struct LevelSolution {
   std::vector<VariableSolution> variables;
@@ -50,6 +50,6 @@ class Level {
 };
 
 // Defers the rows of `problem`, whose sweeps have run, and eliminates the others.
-Level reduce_problem(Problem problem, PartitionCache& cache);
+Level reduce_problem(Problem problem, PartitionCache& cache, std::size_t flow_limit = kNoIndex);
 
 }  // namespace gridse::estimation

@@ -8,6 +8,8 @@ namespace {
 
 // Where nothing lies beyond a fragment, its readings alone set its voltage level.
 constexpr double kFreeLevelSigma = 100;
+// A zone whose factor would be larger, such as one bus with hundreds of branches, sends its rows instead.
+constexpr std::size_t kFactorEntriesPerRow = 64;
 
 struct Boundaries {
   int count = 0;
@@ -94,6 +96,16 @@ bool is_checkable_above(const Problem& problem, const Row& row, const Partition&
                                     : row.predicted_variance > large_square;
 }
 
+// In a mesh, the priors of the boundaries leave most flows unchecked. Deferring all of them would make a factor grow
+// with the mesh's area instead of its perimeter, so only those with the largest expected squared error are deferred.
+void limit_deferred_flows(std::vector<Row*> rows, std::size_t limit) {
+  std::erase_if(rows, [](const Row* row) { return !row->is_deferred || !row->is_flow(); });
+  if (rows.size() <= limit) return;
+  std::ranges::stable_sort(rows, std::greater(),
+                           [](const Row* row) { return row->fault_probability * sum_entries(row->fault_variance); });
+  for (Row* const row : std::span(rows).subspan(limit)) row->is_deferred = false;
+}
+
 }  // namespace
 
 void prepare_sweeps(Problem& problem) {
@@ -145,7 +157,7 @@ void mark_frames(Problem& problem) {
   }
 }
 
-void defer_rows(Problem& problem, PartitionCache& cache) {
+void defer_rows(Problem& problem, PartitionCache& cache, std::size_t flow_limit) {
   std::vector<bool> is_boundary_current(problem.variables.size());
   for (Row& row : problem.rows) {
     row.is_deferred = row.kind == RowKind::kBoundary;
@@ -163,9 +175,15 @@ void defer_rows(Problem& problem, PartitionCache& cache) {
   }
   const std::vector<Boundaries> boundaries = count_boundaries(problem);
   const auto partition = cache.get_partition(problem, Scope::kFactor);
+  const std::size_t column_count = partition->get_columns().size();
+  if (problem.children.empty() && column_count * column_count > kFactorEntriesPerRow * problem.rows.size()) {
+    for (Row& row : problem.rows) row.is_deferred = true;
+    return;
+  }
   for (Row* const row : candidates) {
     row->is_deferred = is_checkable_above(problem, *row, *partition, boundaries[problem.get_fragment(*row)]);
   }
+  limit_deferred_flows(std::move(candidates), flow_limit);
   mark_frames(problem);
   for (Row& row : problem.rows) {
     if (row.kind == RowKind::kGlobalCurrent || row.is_phasor())
