@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "estimation/pass_cost.h"
 #include "grid/frame.h"
 #include "grid/network_json.h"
 #include "offline/model_warnings.h"
@@ -74,6 +75,7 @@ void run_validate(const ValidateOptions& options) {
   // No-load readings ignore charging currents and losses, which must not count as bad data.
   solver.estimator.reject_bad_data = uses_file_values;
   SnapshotEstimator estimator(network, solver);
+  estimation::check_pass_cost(estimator.get_plan().get_feeder_plans(), solver.thread_count);
   const std::vector<grid::Reading> readings =
       uses_file_values ? grid::compute_snapshot_readings(catalog, {}, grid::UnlistedValues::kKeep)
                        : compute_no_load_readings(catalog, estimator.get_plan());

@@ -3,6 +3,7 @@
 #include "common/compression.h"
 #include "common/digest.h"
 #include "common/parallel_for.h"
+#include "estimation/pass_cost.h"
 #include "grid/network_json.h"
 #include "grid/planning/incremental_planner.h"
 #include "protocol/areas.h"
@@ -62,8 +63,9 @@ CompiledModel compile_model(std::string_view network_json, const grid::PlannerOp
   grid::encode_planning_model(
       model, [&](const std::string& chunk) { compiled.planner_chunks.push_back(compress_content(chunk)); });
 
-  NetworkDivision division = divide_network(plan_all_feeders(grid::IncrementalPlanner(std::move(model)), thread_count),
-                                            catalog, options.target_area_size, thread_count);
+  const grid::NetworkPlan plan = plan_all_feeders(grid::IncrementalPlanner(std::move(model)), thread_count);
+  estimation::check_pass_cost(plan.get_feeder_plans(), thread_count);
+  NetworkDivision division = divide_network(plan, catalog, options.target_area_size, thread_count);
   compiled.directory = std::move(division.directory);
   compiled.catalogs = std::move(division.catalogs);
   return compiled;

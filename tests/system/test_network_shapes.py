@@ -1,0 +1,67 @@
+"""Networks whose shape makes the elimination dense."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from gridse_check.network_builder import NetworkBuilder
+from gridse_check.reference.dataset import apply_update, write_dataset
+from gridse_check.simulation import PowerFlow
+
+
+def build_network(edges):
+    """Returns a builder with one line per pair of node indices, a source at node 0, and metered loads elsewhere."""
+    builder = NetworkBuilder()
+    nodes = [builder.add_node() for _ in range(np.max(edges) + 1)]
+    builder.add_source(nodes[0])
+    for first, second in edges:
+        builder.add_line(nodes[first], nodes[second])
+    for node in nodes:
+        builder.add_voltage_sensor(node)
+    for node in nodes[1:]:
+        builder.add_power_sensor(builder.add_load(node, 2e4 + 5e3j), 500)
+    return builder
+
+
+def list_star_edges(hub, leaf_count):
+    return [(hub, hub + 1 + leaf) for leaf in range(leaf_count)]
+
+
+SHAPES = {
+    "star": list_star_edges(0, 300),
+    # The hub has a metered load, so its balance counts.
+    "wheel": [(0, 1), *list_star_edges(1, 400), *itertools.pairwise(range(2, 402))],
+    "parallel_lines": [(0, 1), *[(1, 2)] * 60],
+    "lattice": [(node - 1, node) for node in range(400) if node % 20] + [(node, node + 20) for node in range(380)],
+}
+
+
+@pytest.mark.parametrize("zone_size", [1, 60])
+@pytest.mark.parametrize("shape", SHAPES)
+def test_shape_matches_the_reference(case, shape, zone_size):
+    dataset = build_network(SHAPES[shape]).dataset
+    network = apply_update(dataset, PowerFlow(dataset).simulate_readings(np.random.default_rng(1)))
+
+    estimate = case.estimate_network(network, "--weights", f"--zone-size={zone_size}")
+
+    assert estimate.find_disagreements(network) == {}
+
+
+@pytest.mark.parametrize("command", ["validate", "init"])
+def test_dense_network_is_refused(run_gridse, tmp_path, command):
+    path = tmp_path / "input.json"
+    write_dataset(path, build_network(list(itertools.combinations(range(150), 2))).dataset)
+    init_arguments = [
+        "--network",
+        path,
+        "--hosts=127.0.0.1,127.0.0.2,127.0.0.3",
+        "--retention=1h",
+        "--output",
+        tmp_path / "cluster",
+    ]
+
+    process = run_gridse(command, *(init_arguments if command == "init" else [path]), check=False)
+
+    assert process.returncode == 2
+    assert "too densely meshed" in process.stderr
