@@ -341,9 +341,8 @@ class WideFront {
     error_sigma = 1 / kNegligibleWeight;
     if (pivot_row_count_ == matrix_->get_rank() || matrix_->get_diagonal_column(pivot_row_count_) != column) return {};
     const double* const row = matrix_->get_row(pivot_row_count_++);
-    const double inverse = 1 / row[matrix_->get_offset(column)];
-    error_sigma = std::abs(inverse);
-    return {row, inverse};
+    error_sigma = 1 / row[matrix_->get_offset(column)];
+    return {row, error_sigma};
   }
 
   const EliminationTree* tree_;

@@ -1,7 +1,7 @@
 #include "estimation/linear/staircase.h"
 
+#include <array>
 #include <numeric>
-#include <utility>
 
 #include "estimation/linear/householder.h"
 
@@ -22,132 +22,76 @@ void Staircase::arrange_rows(std::span<Index> rows, std::size_t column_count) {
   }
 }
 
-// Works on the first Row::kEntryCount columns of `panel`.
+// Writes the step's row of R, and returns what the reflection subtracts per unit of a row's entry in the column.
 template <typename Row>
-void Staircase::apply_group(const ReflectionGroup& group, double* panel) const {
-  double* const first = panel + (group.first_row * kRowPanelSize);
-  const double* const end = panel + (group.end_row * kRowPanelSize);
-  for (double* row = first; const Index pivot_row : group.pivot_rows) {
-    const Row pivot = Row::load(panel + (pivot_row * kRowPanelSize));
-    Row::load(row).store(panel + (pivot_row * kRowPanelSize));
-    pivot.store(std::exchange(row, row + kRowPanelSize));
-  }
-  // The compiler would keep an array in memory.
-  Row sum0;
-  Row sum1;
-  Row sum2;
-  Row sum3;
-  const double* const vectors = &vectors_[group.vector_offset];
-  for (const double *row = first, *values = vectors; row != end; row += kRowPanelSize, values += kGroupSize) {
-    const Row entries = Row::load(row);
-    sum0 = sum0 + entries * values[0];
-    sum1 = sum1 + entries * values[1];
-    sum2 = sum2 + entries * values[2];
-    sum3 = sum3 + entries * values[3];
-  }
-  const auto& products = group.vector_products;
-  sum0 = sum0 * group.scales[0];
-  sum1 = (sum1 - sum0 * products[1][0]) * group.scales[1];
-  sum2 = (sum2 - sum0 * products[2][0] - sum1 * products[2][1]) * group.scales[2];
-  sum3 = (sum3 - sum0 * products[3][0] - sum1 * products[3][1] - sum2 * products[3][2]) * group.scales[3];
-  const double* values = vectors;
-  for (double* row = first; row != end; row += kRowPanelSize, values += kGroupSize)
-    (Row::load(row) - sum0 * values[0] - sum1 * values[1] - sum2 * values[2] - sum3 * values[3]).store(row);
+Row Staircase::finish_step(const Step& step, const Row& products, MatrixView<double> panel) {
+  if (step.norm == 0) return {};
+  const Row direction = (products + Row::load(panel[step.pivot_row]) * step.norm) * step.direction_scale;
+  Row::load(panel[step.first_row]).store(panel[step.pivot_row]);
+  (products * step.inverse_norm).store(panel[step.first_row]);
+  return direction;
 }
 
-// One pass over the rows of the column's own panel subtracts `direction` times their entries in the previous column,
-// and finds the next direction.
 template <typename Row>
-void Staircase::reflect_column(std::size_t column, double smallest_squared_norm, ReflectionGroup& group,
-                               Row& direction) {
-  const std::size_t first_row = get_rank();
-  const std::size_t end_row = row_ends_[column];
-  const std::size_t lane = column % kRowPanelSize;
-  const MatrixView<double> panel{&entries_[get_offset(column - lane)], end_row, kRowPanelSize};
-  double* const vectors = &vectors_[group.vector_offset] + ((first_row - group.first_row) * kGroupSize);
-  alignas(Row) std::array<double, kRowPanelSize> direction_entries{};
-  direction.store(direction_entries.data());
-  const double direction_entry = direction_entries[lane];
-  const std::size_t previous_lane = lane == 0 ? 0 : lane - 1;
-  Row products;
-  ColumnSummary summary{lane};
-  double* value = vectors + (lane % kGroupSize);
-  for (std::size_t row = first_row; row < end_row; ++row, value += kGroupSize) {
-    const double previous = panel[row][previous_lane];
-    const double own = panel[row][lane] - (direction_entry * previous);
-    const Row reflected = Row::load(panel[row]) - direction * previous;
-    reflected.store(panel[row]);
-    products = products + reflected * own;
-    summary.add_entry(row, own);
-    *value = own;
-  }
-  direction = {};
-  if (summary.squared_norm < smallest_squared_norm) return;
-
-  const std::size_t pivot_row = summary.get_pivot_row();
-  const double pivot = panel[pivot_row][lane];
-  const double norm = std::copysign(std::sqrt(summary.squared_norm), pivot);
-  const double scale = group.scales[lane % kGroupSize] = 1 / (summary.squared_norm + (pivot * norm));
-  direction = (products + Row::load(panel[pivot_row]) * norm) * scale;
-  Row::load(panel[first_row]).store(panel[pivot_row]);
-  (products * (-1 / norm)).store(panel[first_row]);
-  if (lane % kUnknownsPerVariable != 0) panel[first_row][lane - 1] = 0;
-  for (std::size_t index = 0; index < kGroupSize; ++index)
-    std::swap(vectors[index], vectors[((pivot_row - first_row) * kGroupSize) + index]);
-  vectors[lane % kGroupSize] = pivot + norm;
-  group.pivot_rows.push_back(pivot_row);
-  diagonal_columns_.push_back(column);
-}
-
-template <typename Vector>
-void Staircase::compute_vector_products(ReflectionGroup& group) const {
-  Vector sum1;
-  Vector sum2;
-  Vector sum3;
-  const double* values = &vectors_[group.vector_offset];
-  for (Index row = group.first_row; row < group.end_row; ++row, values += kGroupSize) {
-    sum1 = sum1 + Vector::load(values) * values[1];
-    sum2 = sum2 + Vector::load(values) * values[2];
-    sum3 = sum3 + Vector::load(values) * values[3];
-  }
-  sum1.store(group.vector_products[1].data());
-  sum2.store(group.vector_products[2].data());
-  sum3.store(group.vector_products[3].data());
-}
-
-template <std::size_t kLaneCount>
 void Staircase::triangularize_panel(std::size_t first_column, std::size_t pivot_count) {
-  std::size_t vector_end = 0;
-  for (const ReflectionGroup& group : groups_) {
-    // Two registers per sum fit every CPU.
-    for (std::size_t lane = 0; lane < kRowPanelSize && first_column + lane <= column_count_; lane += 2 * kLaneCount)
-      apply_group<Panel<kLaneCount, 2 * kLaneCount>>(group, &entries_[get_offset(first_column + lane)]);
-    vector_end = group.vector_offset + ((group.end_row - group.first_row) * kGroupSize);
-  }
-  Panel<kLaneCount, kRowPanelSize> direction;
-  const std::size_t end_column = std::min(first_column + kRowPanelSize, column_count_);
-  for (std::size_t first = first_column; first < end_column; first += kGroupSize) {
-    const std::size_t end = std::min(first + kGroupSize, end_column);
-    const std::size_t entry_count = (row_ends_[end - 1] - get_rank()) * kGroupSize;
-    if (entry_count == 0) continue;
-    ReflectionGroup& group = groups_.emplace_back(get_rank(), row_ends_[end - 1], vector_end);
-    vector_end += entry_count;
-    std::fill_n(reserve_entries(vectors_, vector_end) + group.vector_offset, entry_count, 0.0);
-    for (std::size_t column = first; column < end; ++column) {
-      reflect_column(column, column < pivot_count ? kNegligibleWeight * kNegligibleWeight : kNegligibleSquaredNorm,
-                     group, direction);
+  const MatrixView<double> panel{&entries_[get_offset(first_column)], 0, kRowPanelSize};
+  Row direction;
+  double* values = step_columns_.data();
+  for (const Step& step : steps_) {
+    Row products;
+    for (double *row = panel[step.first_row], *const end = panel[step.end_row]; row != end; row += kRowPanelSize) {
+      const Row reflected = Row::load(row) - direction * values[0];
+      products = products + reflected * values[1];
+      reflected.store(row);
+      values += 2;
     }
-    if (first_column + kRowPanelSize <= column_count_)
-      compute_vector_products<Panel<std::min(kLaneCount, kGroupSize), kGroupSize>>(group);
+    direction = finish_step(step, products, panel);
+  }
+
+  const std::size_t value_count = values - step_columns_.data();
+  values = reserve_entries(step_columns_, value_count + (2 * panel_size_)) + value_count;
+  for (std::size_t column = first_column; column < std::min(first_column + kRowPanelSize, column_count_); ++column) {
+    Step step{static_cast<Index>(get_rank()), row_ends_[column]};
+    if (step.first_row == step.end_row) continue;
+    const std::size_t lane = column - first_column;
+    const double* const previous_column = &entries_[get_offset(column == 0 ? 0 : column - 1)];
+    alignas(Row) std::array<double, kRowPanelSize> direction_entries{};
+    direction.store(direction_entries.data());
+    const double direction_entry = direction_entries[lane];
+    Row products;
+    ColumnSummary summary;
+    for (std::size_t row = step.first_row; row < step.end_row; ++row) {
+      const double previous = previous_column[row * kRowPanelSize];
+      const double value = panel[row][lane] - (direction_entry * previous);
+      const Row reflected = Row::load(panel[row]) - direction * previous;
+      reflected.store(panel[row]);
+      products = products + reflected * value;
+      summary.add_entry(row, value);
+      *values++ = previous;
+      *values++ = value;
+    }
+    if (!(summary.squared_norm <
+          (column < pivot_count ? kNegligibleWeight * kNegligibleWeight : kNegligibleSquaredNorm))) {
+      step.pivot_row = summary.get_pivot_row();
+      const double pivot = panel[step.pivot_row][lane];
+      step.norm = std::copysign(std::sqrt(summary.squared_norm), pivot);
+      step.direction_scale = 1 / (summary.squared_norm + (pivot * step.norm));
+      step.inverse_norm = 1 / std::abs(step.norm);
+    }
+    direction = finish_step(step, products, panel);
+    steps_.push_back(step);
+    if (step.norm == 0) continue;
+    if (lane % kUnknownsPerVariable != 0) panel[step.first_row][lane - 1] = 0;
+    diagonal_columns_.push_back(column);
   }
 }
 
 [[gnu::noinline]] void Staircase::triangularize(std::size_t pivot_count) {
-  groups_.clear();
+  steps_.clear();
   diagonal_columns_.clear();
   run_vectorized([&]<std::size_t kLaneCount>() {
     for (std::size_t first = 0; first <= column_count_; first += kRowPanelSize)
-      triangularize_panel<kLaneCount>(first, pivot_count);
+      triangularize_panel<Panel<kLaneCount, kRowPanelSize>>(first, pivot_count);
   });
 }
 

@@ -4,9 +4,6 @@
 // A reflection touches only the rows that have begun and are not yet part of R. The matrix is stored by panels of
 // columns, and each panel takes all earlier reflections while it stays in the L1 cache.
 
-#include <array>
-#include <boost/container/static_vector.hpp>
-
 #include "estimation/linear/matrix_list.h"
 
 namespace gridse::estimation {
@@ -31,25 +28,19 @@ class Staircase {
   [[nodiscard]] std::size_t get_diagonal_column(std::size_t row) const { return diagonal_columns_[row]; }
 
  private:
-  static constexpr std::size_t kGroupSize = 4;
-
-  // The reflections I - scale v v' of consecutive columns. A later panel takes them together, after their row swaps.
-  struct ReflectionGroup {
+  // One pass over the rows, which applies the previous reflection and finds the direction of this one.
+  struct Step {
     Index first_row = 0;
     Index end_row = 0;
-    std::size_t vector_offset = 0;
-    boost::container::static_vector<Index, kGroupSize> pivot_rows;
-    std::array<double, kGroupSize> scales{};  // 0 for a negligible column
-    std::array<std::array<double, kGroupSize>, kGroupSize> vector_products{};
+    Index pivot_row = 0;
+    double norm = 0;  // with the sign of the pivot; 0 for a negligible column
+    double inverse_norm = 0;
+    double direction_scale = 0;
   };
 
   template <typename Row>
-  void apply_group(const ReflectionGroup& group, double* panel) const;
+  static Row finish_step(const Step& step, const Row& products, MatrixView<double> panel);
   template <typename Row>
-  void reflect_column(std::size_t column, double smallest_squared_norm, ReflectionGroup& group, Row& direction);
-  template <typename Vector>
-  void compute_vector_products(ReflectionGroup& group) const;
-  template <std::size_t kLaneCount>
   void triangularize_panel(std::size_t first_column, std::size_t pivot_count);
 
   Buffer<double> entries_;
@@ -57,8 +48,8 @@ class Staircase {
   std::size_t column_count_ = 0;
   std::vector<Index> row_ends_;  // by column: the number of rows that begin at or before it
   std::vector<Index> diagonal_columns_;
-  std::vector<ReflectionGroup> groups_;
-  Buffer<double> vectors_;  // by group, row and reflection
+  std::vector<Step> steps_;
+  Buffer<double> step_columns_;  // by step and row: the entry in the previous column, and in its own
 };
 
 }  // namespace gridse::estimation
