@@ -8,10 +8,16 @@ namespace gridse::protocol {
 
 // Before an operation that has failed, or found its input missing, is tried again.
 inline constexpr Duration kRetryDelay{10};
-// Before an unanswered request is sent again.
+// Before the request to a silent peer also goes to another one.
+inline constexpr Duration kHedgeDelay{25};
+// Before an unanswered request is sent again: at first, and while the peer stays silent.
 inline constexpr Duration kResendDelay{100};
-// Between checks of state whose change may come without a notice.
+inline constexpr Duration kRetryDelayLimit{200};
+// Between checks of state whose change may come without a notice, and of such state that no snapshot waits for.
 inline constexpr Duration kPollInterval{500};
+inline constexpr Duration kSlowPollInterval{5000};
+// Of a request for a node's status.
+inline constexpr Duration kProbeTimeout{1000};
 // A peer or etcd that has not answered for this long counts as failed.
 inline constexpr Duration kFailureTimeout{2000};
 // Of blob transfers: one that a reader's request waits for, one in the background, and one of a model or its plans.

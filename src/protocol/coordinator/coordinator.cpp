@@ -14,7 +14,6 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kRetentionNoticeInterval{5000};
 // The logs are checked this many times while one archive's worth of snapshots passes.
 constexpr int kArchiveChecksPerArchive = 4;
 
@@ -31,9 +30,9 @@ class Coordinator final : public Role {
   void start() override {
     run_periodically(context_.environment, kPollInterval, [this] { context_.view.refresh_view(); });
     run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { start_interval(); });
-    run_periodically(context_.environment, kMembershipCheckInterval, [this] { complete_membership_changes(context_); });
+    run_periodically(context_.environment, kProbeTimeout, [this] { complete_membership_changes(context_); });
     run_periodically(context_.environment, kPollInterval, [this] { hint_delivery_.start_passes(); });
-    run_periodically(context_.environment, kRetentionNoticeInterval, [this] { send_retention_notice(); });
+    run_periodically(context_.environment, kSlowPollInterval, [this] { send_retention_notice(); });
     const Duration archive_interval = context_.cluster.period * archive_record_count_ / kArchiveChecksPerArchive;
     run_periodically(context_.environment, archive_interval, [this] {
       commit_archiver_.archive_old_records();

@@ -49,7 +49,7 @@ void complete_membership_changes(CoordinatorContext& context) {
     return context.view.get_placement_revision() > 0 && is_placed == (worker.state == NodeState::kJoining);
   });
   if (!std::ranges::all_of(context.stores, &NodeDescription::is_active)) {
-    context.blobs.get_store_statuses(context.cluster.get_node_names(NodeRole::kStore), kMembershipCheckInterval,
+    context.blobs.get_store_statuses(context.cluster.get_node_names(NodeRole::kStore), kProbeTimeout,
                                      std::bind_front(advance_stores, std::ref(context)));
   }
 }

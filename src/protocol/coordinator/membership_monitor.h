@@ -9,9 +9,7 @@
 
 namespace gridse::protocol {
 
-inline constexpr Duration kMembershipCheckInterval{1000};
-
-// Called once per kMembershipCheckInterval.
+// Called once per kProbeTimeout.
 void complete_membership_changes(CoordinatorContext& context);
 
 }  // namespace gridse::protocol

@@ -15,7 +15,6 @@ constexpr std::size_t kCallByteLimit = 64'000'000;
 constexpr std::size_t kUpdateSizeLimit = 500'000;
 constexpr Duration kCallTimeout{5000};
 constexpr Duration kActivationTimeout{120'000};
-constexpr Duration kResendInterval{200};
 
 }  // namespace
 
@@ -112,7 +111,7 @@ void TopologyClient::send_call(std::uint64_t call_id) {
     return;
   }
   broadcast_message(environment_, coordinators_, call->second.message);
-  environment_.set_timer(kResendInterval, [this, call_id] { send_call(call_id); });
+  environment_.set_timer(kRetryDelayLimit, [this, call_id] { send_call(call_id); });
 }
 
 void TopologyClient::finish_call(std::uint64_t call_id, const TopologyChangeResult& result) {

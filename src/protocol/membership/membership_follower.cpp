@@ -9,8 +9,6 @@
 namespace gridse::protocol {
 namespace {
 
-constexpr Duration kFirstRequestInterval{250};
-constexpr Duration kRequestInterval{5000};
 // Both intervals grow with the cluster, which bounds the rate of requests at a coordinator.
 constexpr std::ptrdiff_t kNodesPerInterval = 150;
 
@@ -80,7 +78,7 @@ class MembershipFollower final : public Role {
     }
     environment_.send_message(coordinators_[request_count_++ % coordinators_.size()], message);
     const Duration interval =
-        (record ? kRequestInterval : kFirstRequestInterval) * (1 + (std::ssize(configured_nodes_) / kNodesPerInterval));
+        (record ? kSlowPollInterval : kRetryDelayLimit) * (1 + (std::ssize(configured_nodes_) / kNodesPerInterval));
     environment_.set_timer(interval - draw_random_phase(environment_, interval / 2), [this] { request_record(); });
   }
 

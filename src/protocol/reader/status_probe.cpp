@@ -5,11 +5,7 @@
 #include "protocol/placement.h"
 
 namespace gridse::protocol {
-namespace {
-
-constexpr Duration kProbeTimeout{1000};
-
-}  // namespace
+namespace {}  // namespace
 
 std::optional<std::size_t> ClusterStatus::count_workers_per_feeder() const {
   if (!placement) {

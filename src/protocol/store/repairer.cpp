@@ -19,8 +19,6 @@ constexpr Duration kMinPollInterval{1000};
 constexpr Duration kPollIntervalPerPeer{50};
 constexpr int kMaxMissedPolls = 4;
 constexpr std::size_t kBatchSize = 256;
-// After a batch, repair waits as long as its disk access took, up to this limit.
-constexpr Duration kMaxIdleTime{1000};
 
 }  // namespace
 
@@ -175,7 +173,7 @@ void Repairer::find_missing_blobs() {
 
 void Repairer::schedule_next_batch(Duration start_time) {
   const Duration busy_time = environment_.get_monotonic_time() - start_time;
-  set_idle_phase_timer(environment_, period_, std::min(busy_time, kMaxIdleTime), [this] { fetch_next_batch(); });
+  set_idle_phase_timer(environment_, period_, std::min(busy_time, kMinPollInterval), [this] { fetch_next_batch(); });
 }
 
 void Repairer::fetch_next_batch() {
@@ -219,7 +217,7 @@ void Repairer::store_batch(std::vector<Blob> blobs) {
       schedule_next_batch(start_time);
     } else {
       jobs_.front().has_failed = true;
-      environment_.set_timer(kMaxIdleTime, [this] { finish_job(); });
+      environment_.set_timer(kMinPollInterval, [this] { finish_job(); });
     }
   });
 }

@@ -17,9 +17,6 @@ namespace gridse::protocol {
 
 class StoreChannel;
 
-inline constexpr Duration kHedgeDelay{25};
-inline constexpr Duration kRetryDelayLimit{200};
-
 inline std::size_t get_majority_count(std::size_t store_count) { return store_count / 2 + 1; }
 
 // A long timeout indicates large blobs, whose transfers should not be repeated at a high rate.
