@@ -179,7 +179,7 @@ def write_telemetry_files(directory: Path, reports: list[Report], port: int) -> 
         f"allow_anonymous true\nset_tcp_nodelay true\nlog_type error\nlistener {port} 127.0.0.1\n"
     )
     config_file = directory / "telemetry.toml"
-    source = f'[sources.scada]\nprotocol = "mqtt"\naddress = "127.0.0.1:{port}"\n'
+    source = f'[sources.scada]\nprotocol = "mqtt"\naddress = "127.0.0.1:{port}"\nstatus_encoding = "single_point"\n'
     config_file.write_text(f'format_version = 1\npoints = "points.csv"\n{source}')
     return config_file
 

@@ -129,6 +129,16 @@ bool Attempt::add_shard(const ShardReport& report) {
   return false;
 }
 
+bool Attempt::is_in_progress() const {
+  const auto is_alive = [this](const std::string& worker) {
+    return context_.environment.get_monotonic_time() - context_.last_message_times[worker] <
+           context_.cluster.cutoffs.get_resend_interval();
+  };
+  return std::ranges::all_of(factors_, [&](const auto& entry) {
+    return has_shard(entry.first) || std::ranges::any_of(entry.second->workers, is_alive);
+  });
+}
+
 Duration Attempt::get_duration() const {
   return Duration((is_finished() ? statistics_.manifest_ms() : get_elapsed_ms()) - statistics_.factors_ms() -
                   manifest_wait_ms_);

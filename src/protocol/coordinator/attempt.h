@@ -46,6 +46,8 @@ class Attempt {
   }
   [[nodiscard]] const std::vector<PartialFeeder>& get_partial_feeders() const { return partial_feeders_; }
   [[nodiscard]] bool has_all_shards() const { return shards_.size() == factors_.size(); }
+  // Whether each missing shard has a worker that holds its pass and has sent a message within the resend interval.
+  [[nodiscard]] bool is_in_progress() const;
   [[nodiscard]] estimation::Evidence sum_evidence() const;
   [[nodiscard]] bool is_solved() const { return !solution_.digest.empty(); }
   // Whether the manifest is durable.

@@ -73,7 +73,8 @@ void StreamMonitor::add_absent_streams(const Manifest& previous, const Topology&
     Manifest::AbsentStream& absent = *manifest.add_absent_streams();
     absent.set_name(topology.network->directory->stream_names(static_cast<int>(stream)));
     const bool has_returned = get_arrivals(topology, stream).timely_time_ms >= previous.snapshot_id();
-    absent.set_estimate_count(expected_streams.count(stream) + (has_returned ? 0 : previous_counts[absent.name()]));
+    const bool is_counted = expected_streams.contains(stream) || get_arrivals(topology, stream).snapshot_id == 0;
+    absent.set_estimate_count((is_counted ? 1 : 0) + (has_returned ? 0 : previous_counts[absent.name()]));
   }
 }
 

@@ -29,7 +29,8 @@ class StreamMonitor {
   // In both, `previous` is the manifest of the newest published estimate.
   [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const Topology& topology) const;
   // `frameless_streams` are those for which the coordinator knows no frame of the manifest's snapshot. Gateways
-  // delay the sources of shed feeders, so only the absence of a stream in `expected_streams` is counted.
+  // delay the sources of shed feeders, so a stream that has ever delivered is counted only if it is in
+  // `expected_streams`.
   void add_absent_streams(const Manifest& previous, const Topology& topology, const StreamSet& frameless_streams,
                           const StreamSet& expected_streams, Manifest& manifest) const;
 

@@ -5,7 +5,6 @@
 #include "protocol/placement.h"
 
 namespace gridse::protocol {
-namespace {}  // namespace
 
 std::optional<std::size_t> ClusterStatus::count_workers_per_feeder() const {
   if (!placement) {

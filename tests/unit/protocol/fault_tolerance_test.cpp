@@ -254,6 +254,20 @@ TEST_F(FaultToleranceTest, TwinOfAWorkerWithSlowWritesHasAResendIntervalForItsSh
   expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.cutoffs.commit);
 }
 
+TEST_F(FaultToleranceTest, SecondAttemptDoesNotBeatAFirstOneWhoseWorkersAreAlive) {
+  start_cluster();
+  const SnapshotId snapshot_id = begin_snapshot();
+  std::optional<Id> slow_feeder_id;
+  drop_messages([&](auto&&, auto&&, const Envelope& message) {
+    const auto& reports = message.shard_batch().reports();
+    slow_feeder_id = slow_feeder_id || reports.empty() ? slow_feeder_id : reports[0].feeder_id();
+    return std::ranges::count(reports, slow_feeder_id, &ShardReport::feeder_id) > 0 &&
+           simulation.get_time_ms() < snapshot_id + 1150;
+  });
+  send_frames(snapshot_id);
+  expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.cutoffs.commit);
+}
+
 TEST_F(FaultToleranceTest, MalformedReportsOfOnePeerCostNoSnapshot) {
   start_cluster();
   const FeederLayout feeder = read_feeder_layouts(run_snapshot().manifest.layout(), get_blob_reader()).back();
