@@ -5,9 +5,13 @@
 
 namespace gridse::protocol {
 
-// A publication needs a majority of these stores anyway.
-std::vector<std::string> select_frame_witnesses(std::span<const NodeDescription> stores) {
-  return select_nodes(stores, kManifestKey, kCopyCount);
+// The area's gateways already have connections to these stores.
+std::vector<std::string> select_frame_witnesses(std::span<const NodeDescription> stores, const std::set<Index>& areas) {
+  std::set<std::string> witnesses;
+  for (const Index area : areas) {
+    std::ranges::move(select_nodes(stores, get_area_key(area), kCopyCount), std::inserter(witnesses, witnesses.end()));
+  }
+  return {witnesses.begin(), witnesses.end()};
 }
 
 // During a model activation, a snapshot has two entries.

@@ -1,19 +1,20 @@
 #pragma once
 
 // A coordinator that lacks a frame cannot tell an absent frame from a broken link to a gateway. Gateways therefore
-// announce their frames to three stores as well, the witnesses. Any majority of them includes one on a working machine,
-// which knows the frames of every working gateway (journal/cutoffs.md).
+// announce their frames to three stores per area as well, the witnesses. Any majority of them includes one on a working
+// machine, which knows the frames of every working gateway (journal/cutoffs.md).
 
 #include <map>
 #include <set>
 #include <span>
 
+#include "grid/types.h"
 #include "protocol/cluster.h"
 #include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
 
-std::vector<std::string> select_frame_witnesses(std::span<const NodeDescription> stores);
+std::vector<std::string> select_frame_witnesses(std::span<const NodeDescription> stores, const std::set<Index>& areas);
 
 class FrameWitness {
  public:

@@ -61,6 +61,15 @@ void Committer::record_heartbeat(const std::string& sender, const Heartbeat& hea
   }
 }
 
+void Committer::start_interval() {
+  const Duration time = context_.environment.get_monotonic_time();
+  if (time - std::exchange(interval_start_time_, time) > context_.cluster.get_heartbeat_interval() + kHedgeDelay) {
+    for (auto& [snapshot_id, round] : rounds_) {
+      round.record_activity();
+    }
+  }
+}
+
 SnapshotRound* Committer::find_or_add_round(SnapshotId snapshot_id) {
   if (snapshot_id <= get_expired_snapshot_id()) {
     return nullptr;

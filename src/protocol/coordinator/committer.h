@@ -18,6 +18,8 @@ class Committer {
   // Records frame notices, factors, shards and the twins' notices, and ignores other messages.
   void record_message(const std::string& sender, const Envelope& message);
   void record_heartbeat(const std::string& sender, const Heartbeat& heartbeat);
+  // Called once per heartbeat interval. A late call shows that this coordinator itself has been busy.
+  void start_interval();
   // The topology log must have its initial version.
   void advance_committer();
   // Snapshots up to this one are decided or past their commit cutoff.
@@ -45,6 +47,7 @@ class Committer {
   TwinTimeout twin_timeout_{context_};
   // The last snapshot whose publication this coordinator has tried to append.
   SnapshotId appended_publication_id_ = 0;
+  Duration interval_start_time_{0};  // monotonic
   bool is_append_in_flight_ = false;
 };
 

@@ -83,6 +83,7 @@ class Coordinator final : public Role {
     clock_request.mutable_store()->mutable_status_request();
     broadcast_message(context_.environment, context_.clock_stores, clock_request);
     worker_pool_.start_interval();
+    committer_.start_interval();
     if (std::optional<Topology> topology = context_.view.find_newest_topology()) {
       newest_topology_ = std::move(topology);
     }

@@ -21,6 +21,12 @@ void SnapshotRound::add_witness_reply(const std::string& witness, const FrameNot
   if (reply.model_version() == model_version_) {
     slots_.add_frames(witness, reply);
     answering_witnesses_.insert(witness);
+    std::erase_if(unconfirmed_areas_, [this](Index area) {
+      const std::vector<std::string> witnesses = select_frame_witnesses(context_.stores, {area});
+      return 2 * std::ranges::count_if(
+                     witnesses, [this](const std::string& name) { return answering_witnesses_.contains(name); }) >
+             std::ssize(witnesses);
+    });
   }
 }
 
@@ -154,6 +160,7 @@ void SnapshotRound::send_due_requests() {
   };
   if (!has_passed_input_cutoff_ && context_.check_time_reached(snapshot_id_ + context_.get_cutoffs().inputs.count())) {
     has_passed_input_cutoff_ = true;
+    unconfirmed_areas_ = find_areas_with_absent_frames();
     record_activity(get_resend_interval());  // The wait must not count toward the passes that start now.
     request_factors(is_pass_due);
     query_witnesses();
@@ -171,12 +178,18 @@ void SnapshotRound::query_witnesses() {
     Envelope message;
     message.mutable_frame_query()->set_snapshot_id(snapshot_id_);
     message.mutable_frame_query()->set_model_version(model_version_);
-    broadcast_message(context_.environment, select_frame_witnesses(context_.stores), message);
+    broadcast_message(context_.environment, select_frame_witnesses(context_.stores, unconfirmed_areas_), message);
   }
 }
 
-bool SnapshotRound::has_witness_quorum() const {
-  return answering_witnesses_.size() > select_frame_witnesses(context_.stores).size() / 2;
+std::set<Index> SnapshotRound::find_areas_with_absent_frames() const {
+  std::set<Index> areas;
+  for (Index stream = 0; const Index area : topology_.network->directory->stream_areas()) {
+    if (!slots_.has_frame(stream++)) {
+      areas.insert(area);
+    }
+  }
+  return areas;
 }
 
 // If the only worker with a complete pass delivers no shard, the second attempt needs whatever its twin can compute.

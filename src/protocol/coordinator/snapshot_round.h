@@ -30,6 +30,8 @@ class SnapshotRound {
   void add_shard(const ShardReport& report);
   void add_twin_attempt(const std::string& twin, const AttemptNotice& notice);
   void add_heartbeat(const std::string& sender, const Heartbeat& heartbeat);
+  // Adds the interval since the last activity to the busy duration, unless it exceeds `interval_limit`.
+  void record_activity(Duration interval_limit = Duration::max());
 
   void advance_round();
   // Only for the oldest undecided snapshot, directly after advance_round().
@@ -47,8 +49,6 @@ class SnapshotRound {
   // Returns false for an outdated model. A newer model discards all frames, factors and attempts.
   bool admit_model(TopologyVersion model_version);
   void adopt_topology(Topology topology);
-  // Adds the interval since the last activity to the busy duration, unless it exceeds `interval_limit`.
-  void record_activity(Duration interval_limit = Duration::max());
   void record_progress();
   void update_expectations();
   [[nodiscard]] bool is_admitted(const FeederLayout& feeder) const {
@@ -56,7 +56,8 @@ class SnapshotRound {
   }
   void send_due_requests();
   void query_witnesses();
-  [[nodiscard]] bool has_witness_quorum() const;
+  [[nodiscard]] std::set<Index> find_areas_with_absent_frames() const;
+  [[nodiscard]] bool has_witness_quorum() const { return has_passed_input_cutoff_ && unconfirmed_areas_.empty(); }
   [[nodiscard]] bool needs_factor_request(const FeederLayout& feeder) const;
   void request_factors(const FeederPredicate& is_selected);
   void request_omitted_factors();
@@ -94,6 +95,8 @@ class SnapshotRound {
   // The index into `admitted_feeders_` at which the last search for an unsettled feeder stopped.
   std::size_t unsettled_index_ = 0;
   bool has_passed_input_cutoff_ = false;
+  // Those that lacked a frame at the input cutoff, until a majority of their witnesses has answered.
+  std::set<Index> unconfirmed_areas_;
   bool have_frames_ended_ = false;
 
   // Cluster times.

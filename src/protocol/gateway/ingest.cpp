@@ -83,8 +83,7 @@ class GatewayIngest final : public Ingest {
         view_(environment, cluster_, blobs_, [this] { update_models(); }),
         routers_(environment, cluster_, blobs_, view_, [this] { update_models(); }),
         topology_client_(environment, cluster) {
-    environment.get_membership().add_observer(
-        [this] { frame_witnesses_ = select_frame_witnesses(environment_.get_membership().get_stores()); });
+    environment.get_membership().add_observer([this] { stores_ = environment_.get_membership().get_stores(); });
   }
 
   void start() override {
@@ -160,6 +159,11 @@ class GatewayIngest final : public Ingest {
   [[nodiscard]] std::optional<std::int64_t> get_cluster_time_ms() const override { return clock_.get_time_ms(); }
 
  private:
+  struct UnsentNotice {
+    Envelope message;
+    std::set<Index> areas;
+  };
+
   struct CoordinatorStatus {
     Duration reply_time;
     std::string unready_reason;
@@ -351,7 +355,9 @@ class GatewayIngest final : public Ingest {
     if (frame->snapshot_id <= expired_snapshot_id_) {
       return make_late_result(frame->snapshot_id);
     }
-    append_frame(frame->stream, frame->digest, *schedule_notice(frame->snapshot_id, model.version).mutable_frames());
+    const Index area = model.directory->stream_areas(static_cast<int>(frame->stream));
+    append_frame(frame->stream, frame->digest,
+                 *schedule_notice(frame->snapshot_id, model.version, area).mutable_frames());
     if (model.router->add_frame(frame)->digest == frame->digest) {
       return {};
     }
@@ -363,13 +369,15 @@ class GatewayIngest final : public Ingest {
   }
 
   void announce_unrouted_frame(const Submission& submission) {
-    if (const auto stream = routers_.find_stream_index(submission.snapshot_id, submission.stream)) {
-      schedule_notice(submission.snapshot_id, stream->first).add_unrouted_streams(stream->second);
+    if (const auto stream = routers_.find_model_stream(submission.snapshot_id, submission.stream)) {
+      schedule_notice(submission.snapshot_id, stream->model_version, stream->area).add_unrouted_streams(stream->index);
     }
   }
 
-  FrameNotice& schedule_notice(SnapshotId snapshot_id, TopologyVersion model_version) {
-    FrameNotice& notice = *unsent_notices_[{snapshot_id, model_version}].mutable_frame_notice();
+  FrameNotice& schedule_notice(SnapshotId snapshot_id, TopologyVersion model_version, Index area) {
+    UnsentNotice& unsent = unsent_notices_[{snapshot_id, model_version}];
+    unsent.areas.insert(area);
+    FrameNotice& notice = *unsent.message.mutable_frame_notice();
     notice.set_snapshot_id(snapshot_id);
     notice.set_model_version(model_version);
     notice_trigger_.schedule_run(std::max(cluster_.get_notice_linger(), Duration(1)));
@@ -377,16 +385,16 @@ class GatewayIngest final : public Ingest {
   }
 
   void send_frame_notices() {
-    for (const auto& [key, message] : std::exchange(unsent_notices_, {})) {
-      broadcast_message(environment_, coordinators_, message);
-      broadcast_message(environment_, frame_witnesses_, message);
+    for (const auto& [key, unsent] : std::exchange(unsent_notices_, {})) {
+      broadcast_message(environment_, coordinators_, unsent.message);
+      broadcast_message(environment_, select_frame_witnesses(stores_, unsent.areas), unsent.message);
     }
   }
 
   Environment& environment_;
   ClusterDescription cluster_;
   std::vector<std::string> coordinators_;
-  std::vector<std::string> frame_witnesses_ = select_frame_witnesses(cluster_.get_nodes(NodeRole::kStore));
+  std::vector<NodeDescription> stores_ = cluster_.get_nodes(NodeRole::kStore);
   BlobClient blobs_;
   ClusterClock clock_;
   ClusterView view_;
@@ -395,7 +403,7 @@ class GatewayIngest final : public Ingest {
   Batcher<DecodeJob> decode_jobs_{environment_, Duration(0), std::bind_front(&GatewayIngest::start_decode_tasks, this)};
 
   // By snapshot ID and model version.
-  std::map<std::pair<SnapshotId, TopologyVersion>, Envelope> unsent_notices_;
+  std::map<std::pair<SnapshotId, TopologyVersion>, UnsentNotice> unsent_notices_;
   Trigger notice_trigger_{environment_, [this] { send_frame_notices(); }};
   std::map<std::string, CoordinatorStatus> coordinator_statuses_;
   // Also read by decoding tasks.

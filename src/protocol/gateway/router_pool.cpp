@@ -28,15 +28,17 @@ const AreaModel* RouterPool::find_or_load_model(SnapshotId snapshot_id, std::str
   return find_or_load_area(*record, index ? directory->stream_areas(static_cast<int>(*index)) : 0);
 }
 
-std::optional<std::pair<TopologyVersion, Index>> RouterPool::find_stream_index(SnapshotId snapshot_id,
-                                                                               std::string_view stream) {
+std::optional<ModelStream> RouterPool::find_model_stream(SnapshotId snapshot_id, std::string_view stream) {
   const TopologyRecord* record = find_record(snapshot_id);
   if (record == nullptr) {
     return std::nullopt;
   }
   const std::shared_ptr<const Directory> directory = find_directory(*record);
   const std::optional<Index> index = directory ? find_stream(*directory, stream) : std::nullopt;
-  return index ? std::optional(std::pair(record->model_version(), *index)) : std::nullopt;
+  if (!index) {
+    return std::nullopt;
+  }
+  return ModelStream{record->model_version(), *index, directory->stream_areas(static_cast<int>(*index))};
 }
 
 void RouterPool::update_routers(const OutdatedFrameHandler& on_outdated_frame) {

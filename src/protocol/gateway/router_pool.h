@@ -17,6 +17,12 @@ struct AreaModel {
   Duration last_use_time{};
 };
 
+struct ModelStream {
+  TopologyVersion model_version = 0;
+  Index index = 0;
+  Index area = 0;
+};
+
 class RouterPool {
  public:
   using OutdatedFrameHandler = std::function<void(const std::string& stream, const Frame&)>;
@@ -27,8 +33,8 @@ class RouterPool {
   // Returns nullptr while the model is loading. A decided snapshot gets the model of the first undecided one, and an
   // unknown stream that of any area.
   const AreaModel* find_or_load_model(SnapshotId snapshot_id, std::string_view stream);
-  // Returns the model version and the index of `stream` in it, unless it is unknown or the directory is loading.
-  std::optional<std::pair<TopologyVersion, Index>> find_stream_index(SnapshotId snapshot_id, std::string_view stream);
+  // Returns std::nullopt if `stream` is unknown or the directory is loading.
+  std::optional<ModelStream> find_model_stream(SnapshotId snapshot_id, std::string_view stream);
   // Called when the view has changed or a blob is loaded. Removes the frames whose snapshot now has another model.
   void update_routers(const OutdatedFrameHandler& on_outdated_frame);
 

@@ -50,7 +50,7 @@ std::vector<std::string> make_arguments(const ConsensusOptions& options, bool is
       std::string("--initial-cluster-state=") + (is_bootstrap ? "new" : "existing"),
       "--initial-cluster-token=" + options.cluster_id,
       "--heartbeat-interval=10",
-      // A split vote costs one more timeout. At 70 ms, a loaded cluster has spurious elections (journal/machine-failure.md).
+      // A split vote costs one more timeout. 70 ms causes spurious elections (journal/machine-failure.md).
       "--election-timeout=100",
       "--pre-vote",
       // At the quota, etcd would refuse the very writes with which archiving frees space.

@@ -256,16 +256,13 @@ TEST_F(FaultToleranceTest, TwinOfAWorkerWithSlowWritesHasAResendIntervalForItsSh
 
 TEST_F(FaultToleranceTest, SecondAttemptDoesNotBeatAFirstOneWhoseWorkersAreAlive) {
   start_cluster();
-  const SnapshotId snapshot_id = begin_snapshot();
-  std::optional<Id> slow_feeder_id;
-  drop_messages([&](auto&&, auto&&, const Envelope& message) {
-    const auto& reports = message.shard_batch().reports();
-    slow_feeder_id = slow_feeder_id || reports.empty() ? slow_feeder_id : reports[0].feeder_id();
-    return std::ranges::count(reports, slow_feeder_id, &ShardReport::feeder_id) > 0 &&
-           simulation.get_time_ms() < snapshot_id + 1150;
-  });
-  send_frames(snapshot_id);
-  expect_complete_estimate(wait_for_outcome(snapshot_id), cluster.cutoffs.commit);
+  const std::vector<std::string> twins =
+      find_placed_workers(read_placement(), run_snapshot().feeders.back().feeder_id());
+  simulation.get_fault_model().get_message_delays = [&](const auto& sender, auto&&, const Envelope& message) {
+    const bool is_slow = message.store().has_put_request() && std::ranges::count(twins, sender) > 0;
+    return std::vector{Duration(is_slow ? 1250 : 1)};
+  };
+  expect_complete_estimate(run_snapshot(), cluster.cutoffs.commit);
 }
 
 TEST_F(FaultToleranceTest, MalformedReportsOfOnePeerCostNoSnapshot) {
