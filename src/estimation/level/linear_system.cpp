@@ -2,6 +2,7 @@
 
 #include "estimation/level/frame_alignment.h"
 #include "estimation/linear/covariance.h"
+#include "estimation/linear/row_covariance.h"
 
 namespace gridse::estimation {
 namespace {
@@ -56,6 +57,18 @@ void append_priors(const Problem& problem, const Partition& partition, std::span
         to_vector(unit * Complex(0, 1)) / (problem.fragments[fragment].has_phasor ? kFreeAngleSigma : kFixedAngleSigma),
         0, blocks);
   }
+}
+
+// A coordinator with wide fronts tests few of its rows. Returns those, if computing only their covariances is faster.
+std::optional<RowCovariances> select_tested_rows(const Problem& problem, const Partition& partition) {
+  if (problem.children.empty() || partition.junction_count > 0) return std::nullopt;
+  std::vector<bool> is_tested(partition.tree->pattern.block_variables.size());
+  for (std::size_t block = partition.trunk_variables.size(); const Index row : partition.trunk_rows)
+    is_tested[block++] = problem.rows[row].prior_odds > 0 || problem.rows[row].has_soft_prior;
+  RowCovariances rows(*partition.tree, is_tested);
+  // Below the root, the last sweep needs all covariances anyway.
+  if (rows.compute_relative_cost() > (problem.is_root ? 1 : 0.25)) return std::nullopt;
+  return rows;
 }
 
 }  // namespace
@@ -127,14 +140,27 @@ void LinearSystem::eliminate(const Problem& problem, std::shared_ptr<const Parti
   elimination_.eliminate_interior(*partition_->tree, blocks);
 }
 
+void LinearSystem::complete_row_covariances(Posterior& posterior) const {
+  if (std::exchange(posterior.has_all_trunk_covariances, true)) return;
+  const std::size_t first_block = partition_->trunk_variables.size();
+  const Covariance covariance(elimination_, {}, jacobians_,
+                              {first_block, first_block + partition_->trunk_rows.size(), 0, false});
+  for (std::size_t index = 0; const Index row : partition_->trunk_rows)
+    posterior.rows[row].covariance = covariance.get_row_covariance(index++);
+}
+
 void LinearSystem::solve(const Problem& problem, const LinearSolution& columns, Detail detail,
                          Posterior& posterior) const {
   const Partition& partition = *partition_;
   const std::size_t first_block = partition.trunk_variables.size();
   const std::size_t first_child = first_block + partition.trunk_rows.size();
   const std::vector<double> steps = elimination_.substitute_back(columns.steps);
-  Covariance covariance(elimination_, columns.covariance_root, jacobians_,
-                        {first_block, first_child, partition.junction_count, detail == Detail::kAll});
+  const auto tested_rows = detail == Detail::kAll ? std::nullopt : select_tested_rows(problem, partition);
+  posterior.has_all_trunk_covariances = !tested_rows;
+  Covariance covariance =
+      tested_rows ? Covariance(first_block, tested_rows->compute_covariances(elimination_, jacobians_, first_block))
+                  : Covariance(elimination_, columns.covariance_root, jacobians_,
+                               {first_block, first_child, partition.junction_count, detail == Detail::kAll});
   posterior.steps.resize(problem.variables.size());
   posterior.covariances.resize(problem.variables.size());
   posterior.rows.resize(problem.rows.size());

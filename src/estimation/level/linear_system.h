@@ -12,6 +12,8 @@ class LinearSystem {
   void eliminate(const Problem& problem, std::shared_ptr<const Partition> partition);
   // `problem` must not have changed since `eliminate`.
   void solve(const Problem& problem, const LinearSolution& columns, Detail detail, Posterior& posterior) const;
+  // Adds the covariances of the trunk's rows that the last `solve` has left out.
+  void complete_row_covariances(Posterior& posterior) const;
 
   void prefetch_data() const {
     partition_->prefetch_data();

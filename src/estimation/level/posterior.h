@@ -26,6 +26,7 @@ struct Posterior {
   UninitializedVector<Matrix2> covariances;
   UninitializedVector<RowStatistics> rows;
   std::vector<LinearSolution> children;
+  bool has_all_trunk_covariances = true;
 };
 
 }  // namespace gridse::estimation

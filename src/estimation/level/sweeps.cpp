@@ -142,9 +142,11 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
     const bool has_changed = reweight_rows(problem, posterior);
     if (apply_step(problem, partition->roots, posterior) < kLinearStep && !has_changed) break;
   }
-  if (problem.is_root) return;
-  if (!problem.children.empty())
+  if (problem.is_root || stop.stop_requested()) return;
+  if (!problem.children.empty()) {
+    system.complete_row_covariances(posterior);
     problem.contradicted_drop_count = count_contradicted_drops(problem, *partition, posterior);
+  }
   if (problem.settings.is_repetition) problem.values = start_values;
 }
 

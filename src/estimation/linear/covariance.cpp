@@ -291,18 +291,17 @@ Covariance::Covariance(const Elimination& elimination, std::span<const double> b
       block_roots_(elimination.get_tree().pattern.block_variables.size() - ranges.first_factor) {
   const EliminationTree& tree = elimination.get_tree();
   const std::span roots(reserve_entries(get_workspace().roots, tree.root_size), tree.root_size);
-  const Index block_count = tree.pattern.block_variables.size();
   const auto propagate_to_front = [&](Index index, auto root) {
     root.compute_rows(elimination, border_root);
     for (const Index entry : tree.front_blocks[index]) {
-      const auto [block, is_top] = entry < block_count ? BlockPart{entry, true} : tree.parts[entry - block_count];
+      const auto [block, is_top] = tree.get_part(entry);
       if (block < ranges.first_measurement || !is_top) continue;
       const auto positions = tree.positions_in_front[entry];
       if (block < ranges.first_factor) {
         const std::size_t first_cross = ranges.first_factor - ranges.cross_count;
         const MatrixView<const double> rows = blocks[block - ranges.first_measurement];
         row_covariances_[block - ranges.first_measurement] =
-            root.compute_row_covariance(entry == block ? rows : gather_part(tree, entry - block_count, rows), positions,
+            root.compute_row_covariance(get_part_rows(tree, entry, rows), positions,
                                         block < first_cross ? nullptr : &cross_covariances_[block - first_cross]);
       } else if (ranges.needs_factor_roots) {
         block_roots_[block - ranges.first_factor] = root.compute_block_root(positions);

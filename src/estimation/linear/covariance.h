@@ -25,6 +25,9 @@ class Covariance {
   // `border_root` is square and row-major. `blocks` starts with the block `first_measurement`.
   Covariance(const Elimination& elimination, std::span<const double> border_root, const MatrixList<double>& blocks,
              BlockRanges ranges);
+  // For rows whose covariances are known. Those of the variables are zero.
+  Covariance(std::size_t variable_count, UninitializedVector<Matrix2> row_covariances)
+      : variable_covariances_(variable_count, Matrix2{}), row_covariances_(std::move(row_covariances)) {}
 
   [[nodiscard]] const Matrix2& get_variable_covariance(std::size_t variable) const {
     return variable_covariances_[variable];

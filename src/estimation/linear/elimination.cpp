@@ -39,9 +39,7 @@ Workspace& get_workspace() {
 }
 
 MatrixView<const double> get_block_rows(const EliminationTree& tree, const MatrixList<double>& blocks, Index block) {
-  const Index block_count = tree.pattern.block_variables.size();
-  if (block < block_count) return blocks[block];
-  return gather_part(tree, block - block_count, blocks[tree.parts[block - block_count].block]);
+  return get_part_rows(tree, block, blocks[tree.get_part(block).block]);
 }
 
 // A front whose rows are one panel long. It works in place on the stack.

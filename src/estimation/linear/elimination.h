@@ -30,6 +30,13 @@ struct Conditional {
 // Returns the rows of tree.parts[part], given those of its block. The next call on this thread invalidates them.
 MatrixView<const double> gather_part(const EliminationTree& tree, Index part, MatrixView<const double> block);
 
+// The same for any entry of tree.front_blocks.
+inline MatrixView<const double> get_part_rows(const EliminationTree& tree, Index entry,
+                                              MatrixView<const double> block) {
+  const Index block_count = tree.pattern.block_variables.size();
+  return entry < block_count ? block : gather_part(tree, entry - block_count, block);
+}
+
 class Elimination {
  public:
   void eliminate_interior(const EliminationTree& tree, const MatrixList<double>& blocks);

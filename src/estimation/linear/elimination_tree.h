@@ -60,6 +60,11 @@ struct EliminationTree {
   [[nodiscard]] std::span<const FrontMember> get_members(const Front& front) const {
     return {members.data() + front.first_member, front.member_count};
   }
+  // A block that was not split is its own top part.
+  [[nodiscard]] BlockPart get_part(Index entry) const {
+    const Index block_count = pattern.block_variables.size();
+    return entry < block_count ? BlockPart{entry, true} : parts[entry - block_count];
+  }
   void prefetch_data() const {
     prefetch_arrays(pattern.border, fronts, members);
     front_blocks.prefetch_data();

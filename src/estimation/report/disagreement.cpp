@@ -20,15 +20,18 @@ void write_residual_system(MatrixView<const double> rows, const LinearSolution& 
     std::copy_n(&solution.covariance_root[unknown * size], size, root[unknown]);
   }
   for (std::size_t row = 0; row < rows.row_count; ++row) {
+    // The rows are triangular.
+    const std::size_t first_unknown =
+        std::find_if(rows[row], rows[row] + size, [](double entry) { return entry != 0; }) - rows[row];
+    double residual = rows[row][size];
+    for (std::size_t unknown = first_unknown; unknown < size; ++unknown)
+      residual -= solution.steps[unknown] * rows[row][unknown];
+    system[row][rows.row_count] = residual;
     for (std::size_t first = 0; first < root.column_count; first += kRowPanelSize) {
       Row response;
-      double residual = rows[row][size];
-      for (std::size_t unknown = 0; unknown < size; ++unknown) {
+      for (std::size_t unknown = first_unknown; unknown < size; ++unknown)
         response = response + Row::load(root[unknown] + first) * rows[row][unknown];
-        residual -= solution.steps[unknown] * rows[row][unknown];
-      }
       response.store(responses[row] + first);
-      system[row][rows.row_count] = residual;
     }
     for (std::size_t other = 0; other <= row; ++other) {
       system[other][row] = -multiply_vectors<Row>(responses[row], responses[other], root.column_count);

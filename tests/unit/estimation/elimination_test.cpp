@@ -9,6 +9,7 @@
 #include "estimation/linear/covariance.h"
 #include "estimation/linear/panel.h"
 #include "estimation/linear/rank_analysis.h"
+#include "estimation/linear/row_covariance.h"
 
 namespace gridse::estimation {
 namespace {
@@ -51,6 +52,7 @@ struct Solution {
   std::vector<double> values;
   std::vector<double> variances;
   std::vector<double> row_variances;
+  std::vector<double> forward_entries;
 
   bool operator==(const Solution&) const = default;
 };
@@ -68,6 +70,16 @@ Solution solve_system(const RandomSystem& system) {
   }
   for (std::size_t block = 0; block < block_count; ++block)
     solution.row_variances.push_back(covariance.get_row_covariance(block)(0, 0));
+
+  std::vector<bool> is_selected(block_count);
+  for (std::size_t block = 0; block < block_count; block += 5) is_selected[block] = true;
+  const auto forward = RowCovariances(tree, is_selected).compute_covariances(elimination, system.blocks, 0);
+  for (std::size_t block = 0; block < block_count; block += 5) {
+    for (const auto& [row, column] : {std::pair(0, 0), std::pair(0, 1), std::pair(1, 1)}) {
+      solution.forward_entries.push_back(forward[block](row, column));
+      EXPECT_NEAR(forward[block](row, column), covariance.get_row_covariance(block)(row, column), 1e-9);
+    }
+  }
   return solution;
 }
 
