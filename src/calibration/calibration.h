@@ -10,6 +10,10 @@
 
 namespace gridse::calibration {
 
+// No correction removes more than this fraction of a value.
+inline constexpr double kLargestError = 0.75;
+inline constexpr double kLargestVarianceFactor = 65536;
+
 struct BranchEntry {
   Id id = 0;
   std::uint8_t leg = 0;  // 0 to 2 in a three-winding transformer
@@ -44,7 +48,7 @@ struct BusEntry {
   bool operator==(const BusEntry&) const = default;
 };
 
-// Each vector is ascending by ID. Only the legs of a transformer, and findings, share an ID.
+// Each vector is ascending by ID. Only the legs of a transformer share an ID.
 struct Calibration {
   std::vector<BranchEntry> branches;
   std::vector<SensorEntry> sensors;
@@ -68,6 +72,14 @@ struct Proposal {
   bool operator==(const Proposal&) const = default;
 };
 
+template <typename Entry>
+std::span<const Entry> find_entries(const std::vector<Entry>& entries, Id id) {
+  return std::ranges::equal_range(entries, id, {}, &Entry::id);
+}
+
+// Whether an entry of `calibration` corrects the error that `finding` reports.
+bool is_corrected(const Finding& finding, const Calibration& calibration);
+
 // Idempotent. A later proposal replaces an earlier one, and a finding that persists keeps its `since`.
 void merge_proposals(std::span<const Proposal> proposals, Calibration& calibration);
 
@@ -76,5 +88,10 @@ void merge_proposals(std::span<const Proposal> proposals, Calibration& calibrati
 // omits those. Neighbors share border buses and branches, so their plans need the same entries for them.
 std::shared_ptr<const grid::FeederPlan> apply_calibration(const Calibration& calibration,
                                                           std::shared_ptr<const grid::FeederPlan> plan);
+
+// Returns what remains of `entry` for a branch whose model now has these values. A new tap position clears the tap
+// offset, and any other change all of it.
+std::optional<grid::BranchCorrection> adapt_correction(const BranchEntry& entry, Complex impedance, Complex ratio,
+                                                       double tap_step);
 
 }  // namespace gridse::calibration

@@ -13,6 +13,8 @@ void configure_estimate(CLI::App& command) {
   command.add_flag("--converge", options->solver.converge, "Repeat the pass until it reaches the centralized optimum");
   command.add_flag_callback(
       "--keep-bad-data", [options] { options->solver.estimator.reject_bad_data = false; }, "Reject no reading");
+  command.add_option("--calibration", options->calibration_path, "Apply this output of gridse calibrate")
+      ->excludes("--keep-bad-data");
   command.add_flag("--keep-unlisted-values", options->keep_unlisted_values,
                    "Reuse the network file's readings where a snapshot gives none");
   command.add_flag("--weights", options->solver.estimator.report_weights,

@@ -18,6 +18,12 @@ void configure_generate(CLI::App& command) {
   command.add_option("--output", options->output_directory, "Output directory")->required();
   command.add_option("--snapshots", options->snapshot_count, "Number of snapshots; 0 writes only input.json")
       ->capture_default_str();
+  command.add_option("--first-snapshot", options->first_snapshot_index, "Index of the first snapshot")
+      ->check(CLI::Range(0, 1'000'000));
+  command.add_option("--snapshot-step", options->snapshot_step, "Write every Nth snapshot; 30 is a minute")
+      ->check(CLI::Range(1, 10'000));
+  command.add_option("--load-factor", generator_options->load_factor, "Multiplies the true power of every load")
+      ->check(make_range_validator(0, 2));
   command.add_flag("--power-flow-updates", options->include_power_flow_updates,
                    "Also write each snapshot's true powers and switch states");
   options->thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount);

@@ -3,9 +3,7 @@
 #include <fmt/format.h>
 
 namespace gridse::cli {
-namespace {
 
-// CLI::Range accepts NaN.
 CLI::Validator make_range_validator(double minimum, double maximum) {
   const std::string range = fmt::format("[{}, {}]", minimum, maximum);
   const auto validate_text = [=](const std::string& text) {
@@ -14,6 +12,8 @@ CLI::Validator make_range_validator(double minimum, double maximum) {
   };
   return {validate_text, range};
 }
+
+namespace {
 
 CLI::Option* add_conditions_option(CLI::App& command, synthetic::Conditions& conditions) {
   const std::map<std::string, synthetic::EffectMask> masks = synthetic::list_named_effects();

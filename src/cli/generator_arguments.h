@@ -8,6 +8,9 @@
 
 namespace gridse::cli {
 
+// CLI::Range accepts NaN.
+CLI::Validator make_range_validator(double minimum, double maximum);
+
 // Adds an option whose argument is one of the keys of `values`. The current value of `target` is the default.
 template <typename Enumeration>
 CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Enumeration& target,

@@ -69,6 +69,10 @@ struct PlanBranch {
   std::optional<BranchCorrection> correction;
 
   [[nodiscard]] bool is_closed() const { return ends[0].is_closed && ends[1].is_closed; }
+  // Returns N at the tap position that a calibration has found.
+  [[nodiscard]] Complex get_actual_ratio() const {
+    return correction ? ratio * (1 + (correction->tap_offset * tap_step)) : ratio;
+  }
   bool operator==(const PlanBranch&) const = default;
 };
 
@@ -88,7 +92,7 @@ struct PlanAppliance {
   Index node = 0;
   bool is_connected = false;
   bool has_wrong_status = false;  // a calibration has found that of a shunt
-  Complex admittance;  // shunts only
+  Complex admittance;             // shunts only
   // p_specified + j q_specified, summed over the phases: consumed by a load, produced by a generator. Empty if the file
   // has no finite p_specified, and in a plan of release 0.1.0.
   std::optional<Complex> specified_power;

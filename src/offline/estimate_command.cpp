@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "calibration/text_formats.h"
 #include "common/error_context.h"
 #include "common/parallel_for.h"
 #include "grid/json/dataset_writer.h"
@@ -20,7 +21,8 @@ double compute_elapsed_ms(Clock::time_point start) {
 }
 
 void check_output_path(const EstimateOptions& options) {
-  for (const std::filesystem::path& input_path : {options.network_path, options.updates_path.value_or("")}) {
+  for (const std::filesystem::path& input_path :
+       {options.network_path, options.updates_path.value_or(""), options.calibration_path.value_or("")}) {
     if (std::error_code not_found; std::filesystem::equivalent(input_path, options.output_path, not_found)) {
       throw InputError("--output: {} is also an input file", options.output_path.string());
     }
@@ -54,6 +56,11 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
   auto pending_catalog = std::async(policy, [&] { return grid::SensorCatalog(network); });
   auto pending_index = std::async(policy, [&] { return grid::ElementIndex(network); });
   SnapshotEstimator estimator(network, options.solver);
+  if (options.calibration_path) {
+    calibration::CalibrationFile file = calibration::load_calibration(*options.calibration_path);
+    estimator.set_calibration(std::move(file.calibration));
+    estimator.set_tolerances(file.tolerances);
+  }
   const grid::SensorCatalog catalog = pending_catalog.get();
   const grid::ElementIndex index = pending_index.get();
   const double setup_ms = compute_elapsed_ms(setup_start);

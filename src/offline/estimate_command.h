@@ -10,6 +10,7 @@ struct EstimateOptions {
   std::filesystem::path network_path;
   // Without it, the network file's own readings are the one snapshot.
   std::optional<std::filesystem::path> updates_path;
+  std::optional<std::filesystem::path> calibration_path;
   std::filesystem::path output_path;
   // Reuses the network file's readings where a scenario gives none.
   bool keep_unlisted_values = false;

@@ -23,6 +23,7 @@ SnapshotEstimator::SnapshotEstimator(const grid::Network& network, const SolverO
     : loaded_network_(&network),
       options_(options),
       planner_(network, options.planner, options.thread_count),
+      plan_(planner_.get_plan()),
       estimator_(get_plan().get_feeder_plans(), options.estimator, options.thread_count),
       learner_(network.tolerances),
       tolerances_(grid::apply_fixed_tolerances(network.tolerances)) {}
@@ -37,8 +38,32 @@ void SnapshotEstimator::set_topology(const grid::TopologyChange& change, const g
   grid::apply_topology_change(inverse_change_, index, *changed_network_);
   inverse_change_ = grid::apply_topology_change(change, index, *changed_network_);
   change_ = change;
-  const grid::NetworkPlan plan = planner_.replan_network(*changed_network_);
-  estimator_.update_plans(plan.get_feeder_plans());
+  planner_.replan_network(*changed_network_);
+  update_plans();
+}
+
+void SnapshotEstimator::set_calibration(calibration::Calibration calibration) {
+  calibration_ = std::move(calibration);
+  calibrated_plans_.clear();
+  update_plans();
+}
+
+void SnapshotEstimator::set_tolerances(const grid::Tolerances& tolerances) {
+  tolerances_ = grid::apply_fixed_tolerances(loaded_network_->tolerances, tolerances);
+}
+
+void SnapshotEstimator::update_plans() {
+  plan_ = planner_.get_plan();
+  if (calibration_ != calibration::Calibration()) {
+    const auto previous = std::exchange(calibrated_plans_, {});
+    for (grid::PlannedFeeder& feeder : plan_.feeders) {
+      const auto match = previous.find(feeder.plan);
+      auto& calibrated = calibrated_plans_[feeder.plan];
+      calibrated = match == previous.end() ? calibration::apply_calibration(calibration_, feeder.plan) : match->second;
+      feeder.plan = calibrated;
+    }
+  }
+  estimator_.update_plans(plan_.get_feeder_plans());
 }
 
 SnapshotEstimate SnapshotEstimator::estimate_snapshot(std::span<const grid::Reading> readings) {

@@ -2,6 +2,7 @@
 
 // Estimates snapshots of one network in this process, with the cluster's planner and estimator.
 
+#include "calibration/calibration.h"
 #include "estimation/network_estimator.h"
 #include "grid/planning/planner.h"
 
@@ -43,16 +44,26 @@ class SnapshotEstimator {
   // `change` is relative to the network as loaded, and replaces the previous change.
   void set_topology(const grid::TopologyChange& change, const grid::ElementIndex& index);
 
+  void set_calibration(calibration::Calibration calibration);
+  // Replaces the starting values of the tolerances that the network does not fix.
+  void set_tolerances(const grid::Tolerances& tolerances);
+
   // `readings` is by sensor index. The tolerances are learned from every call for the next one. The first call has no
   // earlier one to learn from, so it repeats its pass until they have settled.
   [[nodiscard]] SnapshotEstimate estimate_snapshot(std::span<const grid::Reading> readings);
 
-  [[nodiscard]] const grid::NetworkPlan& get_plan() const { return planner_.get_plan(); }
+  [[nodiscard]] const grid::NetworkPlan& get_plan() const { return plan_; }
 
  private:
+  void update_plans();
+
   const grid::Network* loaded_network_;
   SolverOptions options_;
   grid::Planner planner_;
+  calibration::Calibration calibration_;
+  // By the planner's plan of each feeder.
+  std::map<std::shared_ptr<const grid::FeederPlan>, std::shared_ptr<const grid::FeederPlan>> calibrated_plans_;
+  grid::NetworkPlan plan_;  // with calibration_
   estimation::NetworkEstimator estimator_;
   estimation::ToleranceLearner learner_;
   grid::Tolerances tolerances_;

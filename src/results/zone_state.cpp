@@ -34,12 +34,7 @@ OptionalComplex compute_end_power(const grid::PlanBranch& branch, std::size_t en
       end_voltages[side] = *voltages[*terminal.bus];
     }
   }
-  Complex current = branch.admittance[end][0] * end_voltages[0] + branch.admittance[end][1] * end_voltages[1];
-  // Adding 0 would change the sign of -0 in the responses for stored estimates.
-  if (current_correction != Complex{}) {
-    current += end == 1 ? current_correction : -current_correction / std::conj(branch.ratio);
-  }
-  return end_voltages[end] * std::conj(current);
+  return end_voltages[end] * std::conj(compute_end_current(branch, end, end_voltages, current_correction));
 }
 
 void compute_branch_powers(const grid::ZonePlan& plan, const estimation::ZoneResult& result, ZoneState& state) {
@@ -91,6 +86,21 @@ void compute_node_outflows(const grid::ZonePlan& plan, ZoneState& state) {
 }
 
 }  // namespace
+
+Complex compute_end_current(const grid::PlanBranch& branch, std::size_t end, const std::array<Complex, 2>& voltages,
+                            Complex current_correction) {
+  const auto& admittance = branch.admittance;
+  Complex current = admittance[end][0] * voltages[0] + admittance[end][1] * voltages[1];
+  // Adding 0 would change the sign of -0 in the responses for stored estimates.
+  if (current_correction != Complex{}) {
+    current += end == 1 ? current_correction : -current_correction / std::conj(branch.ratio);
+  }
+  if (end == 0 && branch.correction && branch.correction->tap_offset != 0) {
+    const Complex shunt_current = (admittance[0][0] + admittance[0][1] / branch.ratio) * voltages[0];
+    current = shunt_current + (current - shunt_current) * (branch.ratio / branch.get_actual_ratio());
+  }
+  return current;
+}
 
 void check_result_matches_plan(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
   const std::size_t expected_bus_count = result.status == estimation::ZoneStatus::kStale ? 0 : plan.buses.size();

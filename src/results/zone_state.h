@@ -60,4 +60,8 @@ ZoneState compute_branch_state(const grid::ZonePlan& plan, const estimation::Zon
 ZoneState compute_zone_state(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                              std::span<const grid::Reading> readings);
 
+// Returns the current into `branch` at `end`. The voltage of an open end is 0.
+Complex compute_end_current(const grid::PlanBranch& branch, std::size_t end, const std::array<Complex, 2>& voltages,
+                            Complex current_correction);
+
 }  // namespace gridse::results

@@ -12,6 +12,7 @@ from gridse_check.estimate import Estimate, get_node_voltages
 from gridse_check.reference.arrays import ComplexArray
 from gridse_check.reference.dataset import (
     Dataset,
+    Element,
     apply_snapshot,
     parse_scenarios,
     read_dataset,
@@ -93,6 +94,14 @@ class Case:
             parse_scenarios(document), document["gridse"]["snapshots"], document["gridse"]["solve_ms"], strict=True
         )
         return [Estimate(*scenario) for scenario in scenarios]
+
+    def calibrate_files(self, *options: str) -> Element:
+        """Writes calibration.json, and returns its content."""
+        self._run_command(
+            "calibrate", "input.json", "--updates=updates.json", "--output=calibration.json", "--threads=2", *options
+        )
+        document: Element = json.loads((self.directory / "calibration.json").read_bytes())
+        return document
 
     def estimate_network(self, network: Dataset, *options: str) -> Estimate:
         self.write_files(network)

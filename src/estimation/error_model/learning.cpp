@@ -150,7 +150,7 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
     double value = used[tolerance];
     if (tolerance == grid::Tolerance::kResistance) {
       value = learn_resistance(seems_exact, smallest_sigma_count);
-    } else if (tolerance < grid::Tolerance::kSensorFault) {
+    } else if (!grid::is_probability(tolerance)) {
       const bool is_present = is_inexact && std::ranges::count(kBranchTolerances, tolerance) > 0;
       const double starting_variance = square(definition.starting_value);
       value =

@@ -56,8 +56,8 @@ struct Problem {
   [[nodiscard]] Matrix2 compute_covariance(const Row& row) const {
     if (row.kind != RowKind::kDrop) return Matrix2::create_diagonal(row.total_variance);
     return Matrix2::create_diagonal(row.total_variance) +
-           get_error_shape(row, 0, get_terms(row), values) * square(settings.tolerances[grid::Tolerance::kImpedance]) +
-           get_error_shape(row, 1, get_terms(row), values) * square(settings.tolerances[grid::Tolerance::kRatio]);
+           get_error_shape(row, 0, get_terms(row), values) * square(settings.tolerances[row.error_classes[0]]) +
+           get_error_shape(row, 1, get_terms(row), values) * square(settings.tolerances[row.error_classes[1]]);
   }
 
   // Returns the inverse of the row's covariance.

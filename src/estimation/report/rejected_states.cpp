@@ -38,15 +38,18 @@ std::optional<RejectedState> judge_tap(const FeederTree& tree, std::span<const Z
   };
   const auto [weaker, stronger] = std::minmax({find_evidence(branch.ends[0]), find_evidence(branch.ends[1])});
   if (weaker == LevelEvidence::kUnconfirmed || stronger != LevelEvidence::kConfirmed) return std::nullopt;
-  return RejectedState{branch.id, StateAttribute::kTapPosition, step_count, sigma_count};
+  const double offset = step_count + (branch.correction ? branch.correction->tap_offset : 0);
+  if (std::abs(offset) < 0.5) return std::nullopt;
+  return RejectedState{branch.id, StateAttribute::kTapPosition, offset, sigma_count};
 }
 
 // While another shunt could be the faulty one, its variance keeps the chi-square low.
 std::optional<RejectedState> judge_shunt(const ZoneSolution& zone, const RowSource& source, const Verdict& verdict) {
   if (!std::isfinite(verdict.chi_square) || verdict.chi_square < kSuspectChiSquare) return std::nullopt;
   const Id id = zone.circuit->variables[zone.circuit->terms[source.first_term].variable].id;
-  const bool is_connected = std::ranges::find(zone.plan->appliances, id, &grid::PlanAppliance::id)->is_connected;
-  return RejectedState{id, StateAttribute::kStatus, is_connected ? -1.0 : 1.0, std::sqrt(verdict.chi_square)};
+  const grid::PlanAppliance& shunt = *std::ranges::find(zone.plan->appliances, id, &grid::PlanAppliance::id);
+  if (shunt.has_wrong_status) return std::nullopt;
+  return RejectedState{id, StateAttribute::kStatus, shunt.is_connected ? -1.0 : 1.0, std::sqrt(verdict.chi_square)};
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ constexpr double kPlainSigmaLimit = 0.2;
 // Keeps a published statistic finite.
 double limit_statistic(double value) { return std::fmax(std::fmin(value, 1e30), 0); }
 
-BusEstimate classify_bus(const VariableSolution& bus, bool is_plain) {
+BusEstimate classify_bus(const VariableSolution& bus, double systematic_sigma, bool is_plain) {
   const bool is_determined = bus.null_entries[0].is_zero();
   if (!is_determined) {
     if (!bus.has_live_owner) return {BusStatus::kUnobservable, StatusReason::kNoReadings};
@@ -22,14 +22,15 @@ BusEstimate classify_bus(const VariableSolution& bus, bool is_plain) {
     if (is_plain) return {BusStatus::kUnobservable, StatusReason::kUnderdetermined};
   }
   const double magnitude = compute_magnitude(bus.value);
-  if (!std::isfinite(magnitude + bus.magnitude_sigma)) return {BusStatus::kUnobservable, StatusReason::kDiverged};
-  if (bus.magnitude_sigma > (is_plain ? kPlainSigmaLimit : kSigmaLimit))
+  const double sigma = std::sqrt(square(bus.magnitude_sigma) + square(systematic_sigma));
+  if (!std::isfinite(magnitude + sigma)) return {BusStatus::kUnobservable, StatusReason::kDiverged};
+  if (sigma > (is_plain ? kPlainSigmaLimit : kSigmaLimit))
     return {BusStatus::kUnobservable, StatusReason::kSigmaAboveLimit};
   const bool has_angle = is_determined ? bus.null_entries[1].is_zero() : bus.fragment.has_frame;
   const BusStatus status = has_angle ? BusStatus::kEstimated : BusStatus::kMagnitudeOnly;
   return {is_determined ? status : BusStatus::kInferred,
           has_angle ? StatusReason::kNone : StatusReason::kNoAngleReference, magnitude, compute_angle(bus.value),
-          bus.magnitude_sigma};
+          sigma};
 }
 
 // Returns by bus the relative change of the voltage, to first order.
@@ -43,13 +44,24 @@ std::vector<Complex> round_buses(std::span<BusEstimate> buses) {
   return changes;
 }
 
+std::array<Term, 3> get_uncalibrated_terms(const ZoneSolution& solution, const RowSource& drop) {
+  std::array<Term, 3> terms;
+  std::copy_n(&solution.circuit->terms[drop.first_term], terms.size(), terms.begin());
+  if (drop.is_calibrated) {
+    const grid::PlanBranch& branch = solution.plan->branches[drop.branch];
+    terms[1].coefficient = -1.0 / branch.ratio;
+    terms[2].coefficient = compute_series_impedance(branch);
+  }
+  return terms;
+}
+
 // The corrections refer to the published voltages, so a large admittance does not amplify their rounding.
 void report_branches(const ZoneSolution& solution, bool rounds_values, ZoneResult& result) {
   const auto changes = rounds_values ? round_buses(result.buses) : std::vector<Complex>(result.buses.size());
   result.branch_errors.resize(solution.plan->branches.size());
   for (const RowSource& source : solution.circuit->rows) {
     if (source.kind != RowKind::kDrop || source.branch == kNoIndex) continue;
-    const auto terms = std::span(solution.circuit->terms).subspan(source.first_term, source.term_count);
+    const std::array<Term, 3> terms = get_uncalibrated_terms(solution, source);
     const auto has_value = [&](const Term& term) {
       return result.buses[solution.circuit->variable_buses[term.variable]].status != BusStatus::kUnobservable;
     };
@@ -58,7 +70,7 @@ void report_branches(const ZoneSolution& solution, bool rounds_values, ZoneResul
     if (current.null_entries != std::array<Residue, 2>{}) result.undetermined_branches.push_back(source.branch);
     Complex drop_error;
     for (const Term& term : terms) drop_error += term.coefficient * solution.variables[term.variable].value;
-    for (const Term& term : terms.first(2)) {
+    for (const Term& term : std::span(terms).first(2)) {
       drop_error += term.coefficient * solution.variables[term.variable].value *
                     changes[solution.circuit->variable_buses[term.variable]];
     }
@@ -136,7 +148,7 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& s
   for (Index bus = 0; bus < plan.buses.size(); ++bus) {
     const Index variable = solution.circuit->bus_variables[bus];
     if (variable == kNoIndex) continue;
-    result.buses[bus] = classify_bus(solution.variables[variable], settings.is_plain);
+    result.buses[bus] = classify_bus(solution.variables[variable], plan.buses[bus].systematic_sigma, settings.is_plain);
     if (bus < plan.owned_bus_count && result.status != ZoneStatus::kFresh) {
       result.status =
           result.buses[bus].status == BusStatus::kUnobservable ? ZoneStatus::kUnobservable : ZoneStatus::kFresh;

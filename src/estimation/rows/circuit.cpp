@@ -14,9 +14,6 @@ using grid::SensorKind;
 using Indices = boost::container::small_vector<Index, 2>;
 using Terms = boost::container::small_vector<Term, 4>;
 
-// Meters up to this voltage, in V, are connected without an instrument transformer.
-constexpr double kLowVoltageLimit = 1000;
-
 double compute_power(double current, double u_rated) { return std::numbers::sqrt3 * u_rated * current / kBasePower; }
 
 struct Injection {
@@ -48,6 +45,11 @@ class CircuitBuilder {
     }
     for (Index bus = 0; bus < plan_.owned_bus_count; ++bus) {
       if (plan_.buses[bus].is_energized) add_balance(bus);
+    }
+    for (RowSource& row : circuit_.rows) {
+      if (row.sensor == kNoIndex) continue;
+      row.is_calibrated = plan_.sensors[row.sensor].correction.has_bias;
+      row.is_faulty = plan_.sensors[row.sensor].correction.is_faulty;
     }
     // Loops over rows of equal kinds have predictable branches.
     std::ranges::stable_sort(circuit_.rows, {},
@@ -97,7 +99,8 @@ class CircuitBuilder {
     const Index current = circuit_.branch_variables[index];
     if (current == kNoIndex) return {{voltage, 0, admittance[0] + admittance[1]}};
     if (end == 1) return {{voltage, 0, admittance[1] + admittance[0] * branch.ratio}, {current, -1, -1}};
-    return {{voltage, 0, admittance[0] + admittance[1] / branch.ratio}, {current, 1, 1.0 / std::conj(branch.ratio)}};
+    return {{voltage, 0, admittance[0] + admittance[1] / branch.ratio},
+            {current, 1, 1.0 / std::conj(branch.get_actual_ratio())}};
   }
 
   void add_branch(Index index) {
@@ -108,15 +111,17 @@ class CircuitBuilder {
     if (branch.is_closed() && from.bus != to.bus && plan_.buses[*to.bus].is_energized) {
       current =
           add_variable({branch.id, VariableKind::kBranchCurrent, static_cast<std::uint8_t>(branch.kind)}, *to.bus);
+      const double ratio_error = branch.correction ? branch.correction->ratio_error : 0;
       add_row({.kind = RowKind::kDrop,
                .is_transformer = is_transformer(branch),
+               .is_calibrated = branch.correction.has_value(),
                .capacity = capacity,
                .tap_step = static_cast<float>(branch.tap_step),
                .bus = *to.bus,
                .branch = index},
               {{circuit_.bus_variables[*to.bus], 0, 1},
-               {circuit_.bus_variables[*from.bus], 0, -1.0 / branch.ratio},
-               {current, 1, compute_series_impedance(branch)}});
+               {circuit_.bus_variables[*from.bus], 0, -1.0 / (branch.get_actual_ratio() * (1 + ratio_error))},
+               {current, 1, compute_calibrated_impedance(branch)}});
     }
     for (std::size_t end = 0; end < 2; ++end) {
       const std::optional<Index> bus = branch.ends[end].bus;
@@ -179,11 +184,11 @@ class CircuitBuilder {
                          .appliance_id = appliance.id,
                          .specified_power = appliance.specified_power.value_or(0) * static_cast<double>(sign)}};
     injection.source.has_specified_power = injection.source.specified_power != Complex();
-    if (appliance.is_connected) injection.sensors = appliance_sensors_[index];
+    const bool is_connected = appliance.is_connected != appliance.has_wrong_status;
+    if (is_connected) injection.sensors = appliance_sensors_[index];
     if (appliance.kind == ApplianceKind::kShunt) {
-      injection.admittance = appliance.is_connected ? appliance.admittance : 0;
-      injection.source.specified_power =
-          std::conj(appliance.is_connected ? appliance.admittance : -appliance.admittance);
+      injection.admittance = is_connected ? appliance.admittance : 0;
+      injection.source.specified_power = std::conj(is_connected ? appliance.admittance : -appliance.admittance);
     }
     return injection;
   }

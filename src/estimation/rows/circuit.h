@@ -19,6 +19,9 @@ struct RowSource {
   std::optional<grid::ApplianceKind> appliance_kind;
   bool is_transformer = false;
   bool has_specified_power = false;
+  // Its sensor has a bias, or the branch of a drop row has a correction.
+  bool is_calibrated = false;
+  bool is_faulty = false;  // by a calibration
   float capacity = 0;
   float tap_step = 0;
   Index first_term = 0;
@@ -45,9 +48,17 @@ struct Circuit {
   std::vector<Index> variable_buses;
 };
 
-// Returns the series impedance of a closed branch, at its to end.
+// Meters up to this voltage, in V, are connected without an instrument transformer.
+inline constexpr double kLowVoltageLimit = 1000;
+
+// Returns the model's series impedance of a closed branch, at its to end.
 inline Complex compute_series_impedance(const grid::PlanBranch& branch) {
   return -1.0 / (branch.admittance[1][0] * branch.ratio);
+}
+
+inline Complex compute_calibrated_impedance(const grid::PlanBranch& branch) {
+  const Complex impedance = compute_series_impedance(branch);
+  return branch.correction ? impedance * (1.0 + Complex(branch.correction->impedance_error)) : impedance;
 }
 
 inline bool is_transformer(const grid::PlanBranch& branch) {

@@ -64,8 +64,8 @@ Graph build_graph(const grid::FeederPlan& plan) {
 }
 
 FeederTree::Vertex create_child(const FeederTree& tree, Index parent, const Edge& edge) {
-  const Complex ratio = edge.branch->ratio;
-  const Complex impedance = compute_series_impedance(*edge.branch);
+  const Complex ratio = edge.branch->get_actual_ratio();
+  const Complex impedance = compute_calibrated_impedance(*edge.branch);
   return {.parent = parent,
           .root = tree.vertices[parent].root,
           .section =

@@ -134,7 +134,7 @@ void sum_losses(const FeederTree& tree, std::span<VertexState> states) {
 
 // The error of an impedance also acts on the part of its current that no zone knows, such as one between two ties.
 void add_flow_uncertainty(const Problem& problem, double flow_variance, Row& row) {
-  const double variance = square(problem.settings.tolerances[grid::Tolerance::kImpedance]) * row.error_sizes[0] *
+  const double variance = square(problem.settings.tolerances[row.error_classes[0]]) * row.error_sizes[0] *
                           compute_squared_magnitude(problem.get_terms(row)[2].coefficient) *
                           std::min(flow_variance, square(kTypicalTieFlow * row.capacity));
   row.variance += variance;

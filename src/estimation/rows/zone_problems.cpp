@@ -27,6 +27,25 @@ bool is_load_or_generator(const RowSource& source) {
   return is_generator(source) || source.appliance_kind == ApplianceKind::kLoad;
 }
 
+Tolerance get_instrument_tolerance(const RowSource& source) {
+  return source.is_calibrated ? Tolerance::kCalibratedInstrument : Tolerance::kInstrument;
+}
+
+void correct_reading(const CorrectedSensor& sensor, Reading& reading) {
+  if (reading.origin == Origin::kPseudo) return;
+  const Complex factor = 1.0 + Complex(sensor.correction.bias);
+  auto& [first, second] = reading.value;
+  if (sensor.kind == grid::SensorKind::kVoltage) {
+    reading.value = {first / factor.real(), second - factor.imag()};
+  } else if (reading.is_usable(0) && reading.is_usable(1)) {
+    const Complex value = Complex(first, second) / factor;
+    reading.value = {value.real(), value.imag()};
+  } else {
+    reading.value = {first / factor.real(), second / factor.real()};
+  }
+  for (double& variance : reading.variance) variance *= sensor.correction.variance_factor;
+}
+
 // A held voltage is off by what the injections have moved it since.
 struct Drift {
   // Of the vertex, and then of its subtree.
@@ -211,18 +230,19 @@ class ProblemBuilder {
     }
     row.fallback = row.value;
     set_fault_class(Tolerance::kSensorFault, row);
+    if (source.is_faulty) row.prior_odds = kInfinity;
     if (reading.origin == Origin::kPseudo) row.prior_odds = 0;
   }
 
   void fill_voltage(const RowSource& source, const Reading& reading, Fragment& fragment, Row& row) const {
     set_reading(source, reading, 1, row);
     row.fault_variance = square(kVoltageFaultSize) + Vector2{square(row.value[0] - 1), 0};
-    if (source.has_instrument_transformer) add_tolerance(0, Tolerance::kInstrument, 1, row);
+    if (source.has_instrument_transformer) add_tolerance(0, get_instrument_tolerance(source), 1, row);
 
     if (reading.origin == Origin::kHeld) add_tolerance(1, Tolerance::kHeldVoltage, 1, row);
     if (row.value[0] < kDeadVoltage || row.value[0] > (settings_.is_plain ? kVoltageLimit : kHighestVoltage)) {
       row.prior_odds = kInfinity;
-    } else {
+    } else if (row.prior_odds < kInfinity) {
       fragment.has_voltage_reading = true;
       fragment.has_phasor |= row.is_delivered(1);
     }
@@ -236,7 +256,7 @@ class ProblemBuilder {
     const double squared_range =
         squared_size + (square(kSensorRange) * sum_entries(row.variance < kInfinity ? row.variance : Vector2{}) / 2);
     if (squared_size >= square(kFlowLimit)) row.prior_odds = kInfinity;
-    if (source.has_instrument_transformer) add_tolerance(0, Tolerance::kInstrument, squared_size, row);
+    if (source.has_instrument_transformer) add_tolerance(0, get_instrument_tolerance(source), squared_size, row);
     return squared_range;
   }
 
@@ -266,7 +286,7 @@ class ProblemBuilder {
     const Vector2 distance = row.variance < kInfinity ? row.value - row.fallback : Vector2{};
     row.prior_odds *= square(1 + (sum_entries(distance * distance / (plausible_variance + row.variance)) / 8));
     // An overload is far from its prior too. So only other readings may reject one that the bus's branches can carry.
-    if (sum_entries(row.value * row.value) < squared_capacity)
+    if (sum_entries(row.value * row.value) < squared_capacity && !source.is_faulty)
       row.prior_odds = std::min(row.prior_odds, kHighestPriorOdds);
     if (!is_load_or_generator(source) || (is_delivered(reading) && reading.origin == Origin::kMeasured)) return;
     if (reading.origin == Origin::kHeld) add_tolerance(0, Tolerance::kHeldPower, squared_size, row);
@@ -294,7 +314,9 @@ class ProblemBuilder {
   void fill_drop(const RowSource& source, Complex impedance, Row& row) const {
     row.variance = Vector2{} + square(kSmallestDropSigma) +
                    (square(floor_factor_ * kDropFloor * row.capacity) * compute_squared_magnitude(impedance));
-    row.error_classes = {Tolerance::kImpedance, source.is_transformer ? Tolerance::kRatio : Tolerance::kResistance};
+    row.error_classes = source.is_calibrated ? std::array{Tolerance::kCalibratedImpedance, Tolerance::kCalibratedRatio}
+                                             : std::array{Tolerance::kImpedance, Tolerance::kRatio};
+    if (!source.is_transformer) row.error_classes[1] = Tolerance::kResistance;
     row.error_sizes = source.is_transformer ? std::array<float, 2>{square(kTransformerImpedanceShare), 1}
                                             : std::array<float, 2>{1, 0};
     row.fault_variance[0] = square(source.tap_step);
@@ -315,6 +337,12 @@ class ProblemBuilder {
 
 std::vector<Problem> build_zone_problems(const std::shared_ptr<const FeederModel>& model,
                                          std::span<const Reading> readings, const PassSettings& settings) {
+  std::vector<Reading> corrected;
+  if (!model->sensor_corrections.empty()) {
+    corrected.assign(readings.begin(), readings.end());
+    for (const CorrectedSensor& sensor : model->sensor_corrections) correct_reading(sensor, corrected[sensor.reading]);
+    readings = corrected;
+  }
   ProblemBuilder builder(*model, readings, settings);
   std::vector<Problem> problems(model->circuits.size());
   for (std::size_t zone = 0; zone < problems.size(); ++zone) {

@@ -132,7 +132,8 @@ void generate_region_output(const GeneratorOptions& generator_options, const Reg
   std::vector<std::string> truths;
   std::vector<std::string> power_flow_updates;
   for (Index index = 0; index < options.snapshot_count; ++index) {
-    GeneratedSnapshot snapshot = generator.generate_snapshot(index);
+    GeneratedSnapshot snapshot =
+        generator.generate_snapshot(options.first_snapshot_index + (std::uint64_t{index} * options.snapshot_step));
     scenarios.push_back(std::move(snapshot.scenario));
     truths.push_back(format_truth(network, snapshot.truth));
     output.errors.push_back(std::move(snapshot.errors));

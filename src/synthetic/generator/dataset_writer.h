@@ -11,6 +11,8 @@ namespace gridse::synthetic {
 struct DatasetOptions {
   std::filesystem::path output_directory;
   Index snapshot_count = 1;
+  Index first_snapshot_index = 0;
+  Index snapshot_step = 1;
   bool include_power_flow_updates = false;
   std::optional<Part> part;
   unsigned thread_count = 1;

@@ -49,10 +49,12 @@ OperatingPoint scale_specified_powers(const grid::Network& network, double load_
           .generator_powers = scale_powers(network.sym_generators, [&](Id) { return generation_factor; })};
 }
 
-OperatingPoint draw_operating_point(const grid::Network& network, std::uint64_t seed, std::int64_t snapshot_index) {
+OperatingPoint draw_operating_point(const grid::Network& network, std::uint64_t seed, std::int64_t snapshot_index,
+                                    double load_factor) {
   const Complex individual_phasor = kIndividualOscillation.compute_phasor(snapshot_index);
-  const auto draw_powers = [&](const std::vector<grid::SymLoadOrGenerator>& appliances, const Oscillation& common) {
-    const double common_factor = 1 + common.compute_phasor(snapshot_index).imag();
+  const auto draw_powers = [&](const std::vector<grid::SymLoadOrGenerator>& appliances, const Oscillation& common,
+                               double factor) {
+    const double common_factor = factor * (1 + common.compute_phasor(snapshot_index).imag());
     return scale_powers(appliances, [&](Id id) {
       const Complex phase = Random(seed, RandomPurpose::kLoadPhase, 0, id).draw_unit_phasor();
       const double fluctuation = Random(seed, RandomPurpose::kLoadFluctuation, snapshot_index, id)
@@ -62,8 +64,8 @@ OperatingPoint draw_operating_point(const grid::Network& network, std::uint64_t 
   };
   const double angle = kInitialAngle + kMeanAngleStep * static_cast<double>(snapshot_index) +
                        kAngleOscillation.compute_phasor(snapshot_index).imag();
-  return {.load_powers = draw_powers(network.sym_loads, kCommonLoadOscillation),
-          .generator_powers = draw_powers(network.sym_generators, kCommonSolarOscillation),
+  return {.load_powers = draw_powers(network.sym_loads, kCommonLoadOscillation, load_factor),
+          .generator_powers = draw_powers(network.sym_generators, kCommonSolarOscillation, 1),
           .source_angle = wrap_angle(angle),
           .border_voltage_factor = 1.0 + kBorderVoltageOscillation.compute_phasor(snapshot_index)};
 }

@@ -23,7 +23,8 @@ OperatingPoint scale_specified_powers(const grid::Network& network, double load_
 
 // Returns the powers of one snapshot, which vary around the network's specified powers. The source angle advances with
 // every snapshot, as phasors do off the nominal frequency.
-OperatingPoint draw_operating_point(const grid::Network& network, std::uint64_t seed, std::int64_t snapshot_index);
+OperatingPoint draw_operating_point(const grid::Network& network, std::uint64_t seed, std::int64_t snapshot_index,
+                                    double load_factor = 1);
 
 // Stores `point` as the network's specified powers and source angles.
 void store_operating_point(const OperatingPoint& point, grid::Network& network);

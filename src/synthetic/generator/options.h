@@ -26,6 +26,7 @@ struct GeneratorOptions {
   Conditions conditions;
 
   // These affect only the snapshots. Each fraction is a probability per snapshot.
+  double load_factor = 1;  // of the power of every load
   double gross_error_fraction = 0;
   double sensor_dropout_fraction = 0;
   double stream_dropout_fraction = 0;

@@ -52,8 +52,8 @@ GeneratedSnapshot RegionGenerator::generate_snapshot(std::uint64_t snapshot_inde
   if (options_.conditions.has_effect(Effect::kHeld)) poll_held_meters(signed_index, overrides);
   GeneratedSnapshot snapshot;
   snapshot.scenario.topology_change = compute_reported_topology(snapshot_index, overrides);
-  snapshot.truth =
-      solve_state(snapshot.scenario.topology_change, draw_operating_point(grid_.network, seed_, signed_index));
+  snapshot.truth = solve_state(snapshot.scenario.topology_change,
+                               draw_operating_point(grid_.network, seed_, signed_index, options_.load_factor));
   if (has_unreported_switching(snapshot_index)) add_unreported_switching(snapshot_index, snapshot);
 
   snapshot.scenario.sensors.reserve(grid_.network.sensors.size());
@@ -138,8 +138,9 @@ void RegionGenerator::poll_held_meters(std::int64_t snapshot_index, const grid::
   for (Index group = 0; group < kPollingGroupCount; ++group) {
     const std::int64_t polling_index = compute_polling_index(group, snapshot_index);
     if (std::exchange(polling_indices_[group], polling_index) == polling_index) continue;
-    const TrueState state = solve_state(compute_reported_topology(std::max<std::int64_t>(polling_index, 0), overrides),
-                                        draw_operating_point(grid_.network, seed_, polling_index));
+    const TrueState state =
+        solve_state(compute_reported_topology(std::max<std::int64_t>(polling_index, 0), overrides),
+                    draw_operating_point(grid_.network, seed_, polling_index, options_.load_factor));
     for (Index index = 0; index < sensors_.size(); ++index) {
       const Instrument& instrument = sensors_[index].instrument;
       if (instrument.origin != grid::Origin::kHeld || instrument.polling_group != group) continue;

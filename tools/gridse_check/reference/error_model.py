@@ -21,10 +21,13 @@ class Tolerances(NamedTuple):
     sensor_fault: float = 0
     tap_fault: float = 0
     shunt_fault: float = 0
+    calibrated_impedance: float = 0
+    calibrated_ratio: float = 0
+    calibrated_instrument: float = 0
 
 
 NO_FAULTS = Tolerances(sensor_fault=NEGLIGIBLE_PROBABILITY)
-STARTING_TOLERANCES = Tolerances(0, 0.12, 0.003, 0.003, 0.01, 0.2, 0.25, 0.25, 0.01, 0.03, 0.01)
+STARTING_TOLERANCES = Tolerances(0, 0.12, 0.003, 0.003, 0.01, 0.2, 0.25, 0.25, 0.01, 0.03, 0.01, 0.04, 0.001, 0.001)
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,125 @@
+#include "calibration/calibration.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "calibration/plan_elements.h"
+#include "estimation/rows/circuit.h"
+
+namespace gridse::calibration {
+namespace {
+
+using estimation::compute_magnitude;
+
+// Above the relative rounding error of a float.
+constexpr double kModelResolution = 1e-6;
+
+// By element ID.
+using LatestProposals = boost::unordered_flat_map<Id, const Proposal*>;
+
+template <typename Entry>
+void merge_entries(std::span<const Proposal> proposals, const LatestProposals& latest,
+                   std::vector<Entry> Calibration::* member, Calibration& calibration) {
+  std::vector<Entry>& entries = calibration.*member;
+  std::erase_if(entries, [&](const Entry& entry) { return latest.contains(entry.id); });
+  const auto kept_count = std::ssize(entries);
+  for (const Proposal& proposal : proposals) {
+    std::ranges::copy_if(proposal.calibration.*member, std::back_inserter(entries), [&](const Entry& entry) {
+      const auto match = latest.find(entry.id);
+      return match != latest.end() && match->second == &proposal;
+    });
+  }
+  std::ranges::stable_sort(entries.begin() + kept_count, entries.end(), {}, &Entry::id);
+  std::ranges::inplace_merge(entries, entries.begin() + kept_count, {}, &Entry::id);
+}
+
+void calibrate_zone(const Calibration& calibration, grid::ZonePlan& zone) {
+  for (grid::PlanBus& bus : zone.buses) {
+    for (const BusEntry& entry : find_entries(calibration.buses, bus.id)) bus.systematic_sigma = entry.systematic_sigma;
+  }
+  for (grid::PlanBranch& branch : zone.branches) {
+    for (const BranchEntry& entry : find_entries(calibration.branches, branch.id)) {
+      if (entry.leg != get_leg(branch) || !branch.is_closed()) continue;
+      branch.correction =
+          adapt_correction(entry, estimation::compute_series_impedance(branch), branch.ratio, branch.tap_step);
+    }
+  }
+  for (grid::PlanAppliance& appliance : zone.appliances) {
+    if (appliance.kind != grid::ApplianceKind::kShunt) continue;
+    for (const ShuntEntry& entry : find_entries(calibration.shunts, appliance.id))
+      appliance.has_wrong_status = entry.is_connected != appliance.is_connected;
+  }
+  for (grid::PlanSensor& sensor : zone.sensors) {
+    for (const SensorEntry& entry : find_entries(calibration.sensors, sensor.id)) {
+      if (entry.object_id == get_object_id(zone, sensor)) sensor.correction = entry.correction;
+    }
+  }
+}
+
+}  // namespace
+
+bool is_corrected(const Finding& finding, const Calibration& calibration) {
+  const auto sensors = find_entries(calibration.sensors, finding.id);
+  const auto branches = find_entries(calibration.branches, finding.id);
+  switch (finding.kind) {
+    case FindingKind::kNoisySensor:
+      return !sensors.empty() && sensors[0].correction.variance_factor > 1;
+    case FindingKind::kWrongTap:
+      return std::ranges::any_of(branches, [](const BranchEntry& entry) { return entry.correction.tap_offset != 0; });
+    case FindingKind::kWrongShuntStatus:
+      return !find_entries(calibration.shunts, finding.id).empty();
+    case FindingKind::kWrongImpedance:
+      return std::ranges::any_of(branches, [&](const BranchEntry& entry) {
+        return entry.correction.impedance_error.real() * finding.reported / (finding.estimated - finding.reported) >
+               0.5;
+      });
+    default:
+      return !sensors.empty() && sensors[0].correction.is_faulty;
+  }
+}
+
+void merge_proposals(std::span<const Proposal> proposals, Calibration& calibration) {
+  LatestProposals latest;
+  for (const Proposal& proposal : proposals) {
+    for (const Id id : proposal.element_ids) latest[id] = &proposal;
+  }
+  const std::vector<Finding> previous_findings = calibration.findings;
+  merge_entries(proposals, latest, &Calibration::branches, calibration);
+  merge_entries(proposals, latest, &Calibration::sensors, calibration);
+  merge_entries(proposals, latest, &Calibration::shunts, calibration);
+  merge_entries(proposals, latest, &Calibration::buses, calibration);
+  merge_entries(proposals, latest, &Calibration::findings, calibration);
+  for (const Finding& previous : previous_findings) {
+    const auto match = std::ranges::lower_bound(calibration.findings, previous.id, {}, &Finding::id);
+    if (match != calibration.findings.end() && match->id == previous.id) {
+      match->since = std::min(match->since, previous.since);
+    } else if (is_corrected(previous, calibration)) {
+      calibration.findings.insert(match, previous);
+    }
+  }
+}
+
+std::shared_ptr<const grid::FeederPlan> apply_calibration(const Calibration& calibration,
+                                                          std::shared_ptr<const grid::FeederPlan> plan) {
+  grid::FeederPlan calibrated = *plan;
+  for (grid::ZonePlan& zone : calibrated.zones) calibrate_zone(calibration, zone);
+  if (calibrated == *plan) return plan;
+  return std::make_shared<const grid::FeederPlan>(std::move(calibrated));
+}
+
+std::optional<grid::BranchCorrection> adapt_correction(const BranchEntry& entry, Complex impedance, Complex ratio,
+                                                       double tap_step) {
+  const double ratio_factor = compute_magnitude(ratio) / entry.model_ratio;
+  const double impedance_change = compute_magnitude(impedance / Complex(entry.model_impedance) - 1.0);
+  if (std::abs(ratio_factor - 1) < kModelResolution)
+    return impedance_change < kModelResolution ? std::optional(entry.correction) : std::nullopt;
+  // The ratio is linear in the position of a tap changer on the from side, and else its reciprocal is.
+  const auto is_multiple = [](double change, double step) {
+    return std::abs(std::remainder(change, step)) < kModelResolution;
+  };
+  const bool is_tap_change =
+      is_multiple((1 / ratio_factor) - 1, tap_step) || is_multiple(ratio_factor - 1, tap_step / (1 + tap_step));
+  if (!is_tap_change) return std::nullopt;
+  return grid::BranchCorrection{entry.correction.impedance_error, entry.correction.ratio_error};
+}
+
+}  // namespace gridse::calibration

@@ -1,0 +1,133 @@
+#include "calibration/feeder_calibrator.h"
+
+#include <utility>
+
+#include "calibration/calibrator_state.h"
+#include "calibration/fit.h"
+#include "calibration/plan_elements.h"
+#include "estimation/error_model/constants.h"
+#include "grid/planning/plan_codec.h"
+
+namespace gridse::calibration {
+namespace {
+
+// Older samples fade so that at most this many count.
+constexpr float kSampleLimit = 120;
+// By sample. After 35 samples with few readings, those are the usual number.
+constexpr double kReadingCountDecay = 0.98;
+
+bool is_trusted(const estimation::ZoneResult& zone) {
+  return zone.status != estimation::ZoneStatus::kStale && !zone.suspicion;
+}
+
+// Whether the grid has changed between two windows. The logarithm of a chi-square has the variance 2 / dof.
+bool has_worsened(const Misfit& earlier, const Misfit& later) {
+  if (earlier.degrees_of_freedom < 1) return false;
+  const double factor = std::exp(estimation::kVisibleSigmaCount * std::sqrt(4 / earlier.degrees_of_freedom));
+  const double expected = std::max(earlier.chi_square, earlier.degrees_of_freedom);
+  return later.chi_square > std::clamp(factor, 2.0, estimation::kSuspectChiSquare) * expected;
+}
+
+}  // namespace
+
+class FeederCalibrator::State {
+ public:
+  State(CalibratorState state, const CalibratorOptions& options) : state_(std::move(state)), options_(options) {}
+
+  std::optional<Proposal> add_sample(const Sample& sample) {
+    if (sample.zones.empty() || !std::ranges::all_of(sample.results, is_trusted)) return std::nullopt;
+    const auto copy_plan = [&] {
+      return grid::FeederPlan{sample.zones[0].feeder_id, {sample.zones.begin(), sample.zones.end()}};
+    };
+    update_layout(remove_calibration(copy_plan()));
+    if (!admit_readings(sample.readings)) return std::nullopt;
+    if (state_.history.add_sample(*layout_, sample)) state_.remaining_sample_count = 0;
+    --state_.remaining_sample_count;
+    if (state_.history.window.sample_count < static_cast<float>(options_.window_size)) return std::nullopt;
+    return close_window(copy_plan(), sample.tolerances);
+  }
+
+  [[nodiscard]] const CalibratorState& get_state() const { return state_; }
+
+ private:
+  void clear_history() {
+    state_.history = History(*layout_);
+    state_.misfit = {};
+    state_.remaining_sample_count = 0;
+  }
+
+  void update_layout(grid::FeederPlan plan) {
+    if (layout_ && layout_->plan == plan) return;
+    const Digest digest = compute_digest(grid::encode_feeder_plan(plan));
+    layout_.emplace(std::move(plan));
+    const Averages& past = state_.history.past;
+    if (digest == state_.plan_digest && past.sensors.size() == layout_->sensors.size() &&
+        past.phasors.size() == layout_->tree.vertices.size() + layout_->terminals.size())
+      return;
+    state_.plan_digest = digest;
+    state_.usual_reading_count = 0;
+    clear_history();
+  }
+
+  // During the outage of a stream, the estimate rests on priors. Such samples must not mix with complete ones.
+  bool admit_readings(std::span<const grid::Reading> readings) {
+    const auto count = static_cast<double>(
+        std::ranges::count_if(readings, [](const grid::Reading& reading) { return reading.is_usable(0); }));
+    if (count > 2 * state_.usual_reading_count) clear_history();
+    state_.usual_reading_count = std::max(count, kReadingCountDecay * state_.usual_reading_count);
+    return 2 * count > state_.usual_reading_count;
+  }
+
+  std::optional<Proposal> close_window(const grid::FeederPlan& plan, const grid::Tolerances& tolerances) {
+    History& history = state_.history;
+    auto [misfit, proposal] = validate_candidate(*layout_, history, plan, state_.candidate, tolerances);
+    if (has_worsened(std::exchange(state_.misfit, misfit), misfit)) {
+      state_.candidate.reset();
+      clear_history();
+      return std::nullopt;
+    }
+    // It is proposed again unless it has come into force by the end of the next window.
+    state_.candidate = proposal;
+    history.past.add_averages(history.window);
+    history.past.scale_counts(std::min(kSampleLimit / history.past.sample_count, 1.0F));
+    history.window.scale_counts(0);
+    if (state_.remaining_sample_count <= 0) {
+      state_.candidate = fit_calibration(*layout_, history, tolerances);
+      state_.remaining_sample_count = (options_.refit_growth - 1) * history.past.sample_count;
+    }
+    return proposal;
+  }
+
+  CalibratorState state_;
+  CalibratorOptions options_;
+  std::optional<Layout> layout_;
+};
+
+std::vector<Sample> split_samples(std::int64_t snapshot_id, const grid::FeederPlan& plan,
+                                  std::span<const grid::Reading> readings, const estimation::FeederResult& result,
+                                  const grid::Tolerances& tolerances) {
+  std::vector<Sample> samples;
+  for (std::size_t first = 0, end = 0; first < plan.zones.size(); first = end) {
+    std::size_t reading_count = 0;
+    while (end < plan.zones.size() && plan.zones[end].feeder_id == plan.zones[first].feeder_id)
+      reading_count += plan.zones[end++].sensors.size();
+    samples.push_back({snapshot_id, std::span(plan.zones).subspan(first, end - first), readings.first(reading_count),
+                       std::span(result.zones).subspan(first, end - first), tolerances});
+    readings = readings.subspan(reading_count);
+  }
+  return samples;
+}
+
+FeederCalibrator::FeederCalibrator(const CalibratorOptions& options)
+    : state_(std::make_unique<State>(CalibratorState(), options)) {}
+FeederCalibrator::FeederCalibrator(std::string_view state, const CalibratorOptions& options)
+    : state_(std::make_unique<State>(decode_calibrator_state(state), options)) {}
+FeederCalibrator::FeederCalibrator(FeederCalibrator&&) noexcept = default;
+FeederCalibrator& FeederCalibrator::operator=(FeederCalibrator&&) noexcept = default;
+FeederCalibrator::~FeederCalibrator() = default;
+
+std::optional<Proposal> FeederCalibrator::add_sample(const Sample& sample) { return state_->add_sample(sample); }
+
+std::string FeederCalibrator::encode_state() const { return encode_calibrator_state(state_->get_state()); }
+
+}  // namespace gridse::calibration

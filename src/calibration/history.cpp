@@ -1,0 +1,242 @@
+#include "calibration/history.h"
+
+#include <utility>
+
+#include "calibration/plan_elements.h"
+#include "estimation/error_model/constants.h"
+#include "results/zone_state.h"
+
+namespace gridse::calibration {
+namespace {
+
+using estimation::compute_magnitude;
+using estimation::square;
+using grid::SensorKind;
+
+// Fewer consecutive outliers are spikes.
+constexpr float kLastingChangeCount = 3;
+
+// One snapshot's published values, indexed like Averages::phasors. The count is 0 where there is none.
+std::vector<MeanPhasor> collect_phasors(const Layout& layout, const Sample& sample, std::vector<Complex>& values) {
+  std::vector<MeanPhasor> phasors(layout.tree.vertices.size() + layout.terminals.size());
+  values.resize(phasors.size());
+  for (std::size_t zone = 0; zone < sample.zones.size(); ++zone) {
+    for (std::size_t index = 0; const estimation::BusEstimate& bus : sample.results[zone].buses) {
+      const Index vertex = layout.tree.bus_vertices[zone][index++];
+      if (bus.u_pu == 0) continue;
+      values[vertex] = bus.u_pu * estimation::create_rotor(bus.u_angle);
+      phasors[vertex] = {.count = 1, .variance = static_cast<float>(square(bus.u_sigma_pu))};
+    }
+  }
+  for (const Terminal& terminal : layout.terminals) {
+    const grid::PlanBranch& branch = sample.zones[terminal.zone].branches[terminal.branch];
+    const std::vector<Index>& vertices = layout.tree.bus_vertices[terminal.zone];
+    const std::array voltages{values[vertices[*branch.ends[0].bus]], values[vertices[*branch.ends[1].bus]]};
+    if (voltages[0] * voltages[1] == Complex()) continue;
+    const auto [correction, sigma] = sample.results[terminal.zone].branch_errors[terminal.branch];
+    values[terminal.current] = results::compute_end_current(branch, terminal.end, voltages, correction);
+    phasors[terminal.current] = {.count = 1, .variance = sigma * sigma};
+  }
+  return phasors;
+}
+
+// Turns each tree of the snapshot into the angle frame of the earlier ones.
+void align_phasors(const Layout& layout, const History& history, std::span<const Complex> values,
+                   std::span<MeanPhasor> phasors) {
+  const auto& vertices = layout.tree.vertices;
+  std::vector<Complex> rotors(vertices.size());
+  for (std::size_t index = 0; index < vertices.size(); ++index) {
+    const Complex earlier = history.past.phasors[index].mean + history.window.phasors[index].mean;
+    rotors[vertices[index].root] += earlier * std::conj(values[index]);
+  }
+  for (std::size_t index = 0; index < vertices.size(); ++index) {
+    rotors[index] = vertices[index].root == index ? estimation::normalize(rotors[index]) : rotors[vertices[index].root];
+    phasors[index].mean = values[index] * rotors[index];
+  }
+  for (const Terminal& terminal : layout.terminals)
+    phasors[terminal.current].mean = values[terminal.current] * rotors[terminal.vertex];
+}
+
+std::array<double, 2> compute_residual(const LayoutSensor& entry, SensorKind kind, const grid::Reading& reading,
+                                       std::span<const Complex> values) {
+  const auto [first, second] = reading.value;
+  const Complex voltage = values[entry.vertex];
+  if (kind == SensorKind::kVoltage) {
+    return {first - compute_magnitude(voltage),
+            reading.is_usable(1) ? estimation::wrap_angle(second - estimation::compute_angle(voltage)) : 0};
+  }
+  const Complex estimate = compute_flow_value(kind, voltage, values[entry.current]);
+  if (kind != SensorKind::kBranchPower && std::isnan(second)) return {first - compute_magnitude(estimate), 0};
+  return {first - estimate.real(), second - estimate.imag()};
+}
+
+// The conjugate of the current is what adds up. Without both components, the voltage's angle is unknown to it.
+std::array<double, 2> convert_injection(const grid::Reading& reading, Complex aligned_voltage) {
+  if (!reading.is_usable(0) || !reading.is_usable(1)) return reading.value;
+  const Complex value = Complex(reading.value[0], reading.value[1]) / aligned_voltage;
+  return {value.real(), value.imag()};
+}
+
+SensorMoments create_moments(const grid::Reading& reading, const std::array<double, 2>& values) {
+  // Keeps the squares within the range of a float.
+  constexpr double kValueLimit = 1e8;
+  SensorMoments moments;
+  for (std::size_t component = 0; component < 2; ++component) {
+    if (!reading.is_usable(component)) continue;
+    moments[component] = {1, static_cast<float>(std::clamp(values[component], -kValueLimit, kValueLimit)), 0,
+                          static_cast<float>(std::clamp(reading.variance[component], 1 / square(square(kValueLimit)),
+                                                        square(kValueLimit)))};
+  }
+  return moments;
+}
+
+void add_moments(const SensorMoments& source, SensorMoments& target) {
+  target[0].add_moments(source[0]);
+  target[1].add_moments(source[1]);
+}
+
+bool is_outlier(const SensorMoments& value, const SensorMoments& earlier) {
+  return std::ranges::any_of(std::array{0, 1}, [&](int component) {
+    const auto [count, mean, scatter, stated_variance] = earlier[component];
+    return value[component].count * count > 0 &&
+           square(value[component].mean - mean) > square(estimation::kVisibleSigmaCount) * (1 + (1 / count)) *
+                                                      std::max(scatter, value[component].stated_variance);
+  });
+}
+
+void track_value(const grid::Reading& reading, SensorTrack& track) {
+  // Readings after this many have a constant weight in the change rate.
+  constexpr float kRateMemory = 100;
+  const auto value = static_cast<float>(reading.value[reading.is_usable(0) ? 0 : 1]);
+  const bool has_changed = std::exchange(track.last_value, value) != value || track.reading_count == 0;
+  track.repeat_count = has_changed ? 0 : track.repeat_count + 1;
+  track.reading_count = std::min(track.reading_count + 1, kRateMemory);
+  track.change_rate += (static_cast<float>(has_changed) - track.change_rate) / track.reading_count;
+}
+
+}  // namespace
+
+void Moments::add_moments(const Moments& other) {
+  if (other.count == 0) return;
+  count += other.count;
+  const float share = other.count / count;
+  const float distance = other.mean - mean;
+  mean = std::lerp(mean, other.mean, share);
+  scatter = std::lerp(scatter, other.scatter, share) + (share * (1 - share) * distance * distance);
+  stated_variance = std::lerp(stated_variance, other.stated_variance, share);
+}
+
+double compute_variance_chi_square(const Moments& moments, double variance) {
+  const double ratio = moments.scatter / variance;
+  return ratio > 0 ? (moments.count - 1) * (ratio - 1 - std::log(ratio)) : 0;
+}
+
+bool exceeds_variance(const Moments& moments, double variance) {
+  return moments.scatter > variance && compute_variance_chi_square(moments, variance) > estimation::kSuspectChiSquare;
+}
+
+void MeanPhasor::add_phasor(const MeanPhasor& other) {
+  if (other.count == 0) return;
+  count += other.count;
+  mean += (other.mean - mean) * (other.count / count);
+  variance += (other.variance - variance) * (other.count / count);
+}
+
+void Averages::add_averages(const Averages& other) {
+  if (sample_count == 0) first_snapshot_id = other.first_snapshot_id;
+  sample_count += other.sample_count;
+  for (std::size_t index = 0; index < phasors.size(); ++index) phasors[index].add_phasor(other.phasors[index]);
+  for (std::size_t index = 0; index < sensors.size(); ++index) add_moments(other.sensors[index], sensors[index]);
+}
+
+void Averages::scale_counts(float factor) {
+  sample_count *= factor;
+  for (MeanPhasor& phasor : phasors) phasor.count *= factor;
+  for (SensorMoments& moments : sensors) {
+    for (Moments& component : moments) component.count *= factor;
+  }
+}
+
+Layout::Layout(grid::FeederPlan uncalibrated_plan) : plan(std::move(uncalibrated_plan)), tree(plan) {
+  const auto add_terminal = [&](Index zone, Index branch, std::uint8_t end) {
+    const Index vertex = tree.bus_vertices[zone][*plan.zones[zone].branches[branch].ends[end].bus];
+    terminals.push_back({zone, branch, end, vertex, static_cast<Index>(tree.vertices.size() + terminals.size())});
+    return terminals.back().current;
+  };
+  for (Index zone = 0; zone < plan.zones.size(); ++zone) {
+    for (Index index = 0; const grid::PlanBranch& branch : plan.zones[zone].branches) {
+      for (std::uint8_t end = 0; end < 2 && branch.is_closed(); ++end) {
+        const Index bus = *branch.ends[end].bus;
+        if (plan.zones[zone].buses[bus].is_energized && !tree.vertices[tree.bus_vertices[zone][bus]].is_owned)
+          add_terminal(zone, index, end);
+      }
+      ++index;
+    }
+  }
+  boundary_count = terminals.size();
+  for (Index zone = 0, reading = 0; zone < plan.zones.size(); ++zone) {
+    for (Index index = 0; index < plan.zones[zone].sensors.size(); ++index, ++reading) {
+      const grid::PlanSensor& sensor = plan.zones[zone].sensors[index];
+      if (const auto bus = find_sensor_bus(plan.zones[zone], sensor)) {
+        sensors.push_back({zone, index, reading, tree.bus_vertices[zone][*bus],
+                           is_flow(sensor) ? add_terminal(zone, sensor.object, sensor.end) : estimation::kNoIndex});
+      }
+    }
+  }
+}
+
+History::History(const Layout& layout)
+    : past{.phasors = std::vector<MeanPhasor>(layout.tree.vertices.size() + layout.terminals.size()),
+           .sensors = std::vector<SensorMoments>(layout.sensors.size())},
+      window(past),
+      tracks(layout.sensors.size()) {}
+
+bool History::add_sample(const Layout& layout, const Sample& sample) {
+  if (window.sample_count++ == 0) window.first_snapshot_id = sample.snapshot_id;
+  std::vector<Complex> values;
+  std::vector<MeanPhasor> phasors = collect_phasors(layout, sample, values);
+  align_phasors(layout, *this, values, phasors);
+  for (std::size_t index = 0; index < phasors.size(); ++index) window.phasors[index].add_phasor(phasors[index]);
+
+  bool has_changed = false;
+  for (std::size_t index = 0; index < layout.sensors.size(); ++index) {
+    const LayoutSensor& entry = layout.sensors[index];
+    const grid::PlanSensor& sensor = layout.get_sensor(entry);
+    const grid::Reading& reading = sample.readings[entry.reading];
+    if (!reading.is_usable(0) && !reading.is_usable(1)) continue;
+    if (phasors[is_flow(sensor) ? entry.current : entry.vertex].count == 0) continue;
+    const SensorMoments value =
+        create_moments(reading, is_injection(sensor) ? convert_injection(reading, phasors[entry.vertex].mean)
+                                                     : compute_residual(entry, sensor.kind, reading, values));
+    SensorTrack& track = tracks[index];
+    track_value(reading, track);
+    SensorMoments earlier = past.sensors[index];
+    add_moments(window.sensors[index], earlier);
+    const bool is_first = earlier[0].count + earlier[1].count == 0;
+    const bool is_complete = reading.is_usable(0) && reading.is_usable(1);
+    const bool has_other_form = reading.origin != track.origin || is_complete != track.is_complete;
+    // An injection may really jump, so only the estimator can tell an outlier.
+    const bool is_trusted =
+        is_injection(sensor) && std::ranges::count(sample.results[entry.zone].rejected_values, entry.sensor,
+                                                   &estimation::RejectedValue::sensor) == 0;
+    if (!is_first && !has_other_form && (is_trusted || !is_outlier(value, earlier))) {
+      add_moments(value, window.sensors[index]);
+      track.outliers = {};
+      continue;
+    }
+    add_moments(value, track.outliers);
+    if (!is_first && std::max(track.outliers[0].count, track.outliers[1].count) < kLastingChangeCount) continue;
+    has_changed |= !is_first;
+    past.sensors[index] = {};
+    window.sensors[index] = has_other_form ? value : track.outliers;
+    track = {{}, sample.snapshot_id, track.last_value, 0, 1, 1, reading.origin, is_complete};
+  }
+  return has_changed;
+}
+
+Complex compute_flow_value(SensorKind kind, Complex voltage, Complex current) {
+  if (kind == SensorKind::kGlobalCurrent) return current;
+  return (kind == SensorKind::kLocalCurrent ? estimation::normalize(voltage) : voltage) * std::conj(current);
+}
+
+}  // namespace gridse::calibration

@@ -1,0 +1,119 @@
+#pragma once
+
+// Sums over one feeder's sampled snapshots, under one topology.
+//
+// Ohm's and Kirchhoff's laws are linear in voltages and currents. So the mean of estimates in one angle frame satisfies
+// them as exactly as each estimate does. A sensor's mean reading is its value in that mean state plus its mean
+// residual, which no gap or spike disturbs.
+
+#include "calibration/feeder_calibrator.h"
+#include "estimation/rows/feeder_tree.h"
+
+namespace gridse::calibration {
+
+// Of one component of a sensor's residuals. For an injection, which few other readings check, of its readings.
+struct Moments {
+  float count = 0;
+  float mean = 0;
+  float scatter = 0;  // the mean squared distance from `mean`
+  float stated_variance = 0;
+
+  void add_moments(const Moments& other);
+};
+using SensorMoments = std::array<Moments, 2>;
+
+inline const Moments& get_first_component(const SensorMoments& moments) {
+  return moments[moments[0].count > 0 ? 0 : 1];
+}
+
+// Returns twice the log likelihood ratio of the observed scatter and `variance`.
+double compute_variance_chi_square(const Moments& moments, double variance);
+// Whether the scatter is significantly above `variance`.
+bool exceeds_variance(const Moments& moments, double variance);
+
+struct MeanPhasor {
+  float count = 0;
+  std::complex<float> mean;
+  float variance = 0;  // the mean of the published ones
+
+  void add_phasor(const MeanPhasor& other);
+};
+
+// The vectors are indexed by a Layout.
+struct Averages {
+  float sample_count = 0;
+  std::int64_t first_snapshot_id = 0;
+  std::vector<MeanPhasor> phasors;
+  std::vector<SensorMoments> sensors;
+
+  void add_averages(const Averages& other);
+  // Gives the samples so far this fraction of their weight.
+  void scale_counts(float factor);
+};
+
+// What one sensor did lately.
+struct SensorTrack {
+  // The latest consecutive readings that contradict the earlier ones.
+  SensorMoments outliers;
+  std::int64_t first_snapshot_id = 0;  // of its moments
+  float last_value = 0;
+  float repeat_count = 0;  // of last_value
+  float change_rate = 0;   // the share of its readings that differ from the previous one
+  float reading_count = 0;
+  grid::Origin origin = grid::Origin::kMeasured;
+  bool is_complete = false;  // its readings have both components
+};
+
+// The end of a branch whose current is averaged.
+struct Terminal {
+  Index zone = 0;
+  Index branch = 0;
+  std::uint8_t end = 0;
+  Index vertex = 0;
+  Index current = 0;  // index into Averages::phasors
+};
+
+struct LayoutSensor {
+  Index zone = 0;
+  Index sensor = 0;   // index into ZonePlan::sensors
+  Index reading = 0;  // index into the feeder's readings
+  Index vertex = 0;
+  Index current = estimation::kNoIndex;  // of a flow sensor
+};
+
+// Averages::phasors has the voltage of each vertex of `tree`, and then the currents of `terminals`.
+struct Layout {
+  explicit Layout(grid::FeederPlan uncalibrated_plan);
+  Layout(const Layout&) = delete;
+  Layout& operator=(const Layout&) = delete;
+  ~Layout() = default;
+
+  [[nodiscard]] const grid::PlanSensor& get_sensor(const LayoutSensor& entry) const {
+    return plan.zones[entry.zone].sensors[entry.sensor];
+  }
+  [[nodiscard]] std::span<const Terminal> get_boundaries() const { return std::span(terminals).first(boundary_count); }
+
+  grid::FeederPlan plan;
+  estimation::FeederTree tree;
+  // The far ends of the branches that leave the feeder, and then the measured ends.
+  std::vector<Terminal> terminals;
+  std::size_t boundary_count = 0;
+  std::vector<LayoutSensor> sensors;  // those that have a row
+};
+
+struct History {
+  History() = default;
+  explicit History(const Layout& layout);
+
+  // Adds to `window`. Returns whether a sensor has changed its behavior, which clears its earlier moments.
+  bool add_sample(const Layout& layout, const Sample& sample);
+
+  Averages past;
+  Averages window;
+  std::vector<SensorTrack> tracks;
+};
+
+// Returns what a flow sensor of `kind` measures.
+Complex compute_flow_value(grid::SensorKind kind, Complex voltage, Complex current);
+
+}  // namespace gridse::calibration

@@ -1,0 +1,159 @@
+#include "calibration/mean_snapshot.h"
+
+#include "calibration/plan_elements.h"
+#include "estimation/error_model/constants.h"
+#include "estimation/feeder_estimator.h"
+#include "estimation/substation_solver.h"
+
+namespace gridse::calibration {
+namespace {
+
+using estimation::compute_angle;
+using estimation::compute_magnitude;
+using estimation::square;
+using grid::Origin;
+using grid::Reading;
+using grid::SensorKind;
+
+// No element has this ID: it is power-grid-model's null.
+constexpr Id kBoundarySensorId = std::numeric_limits<Id>::min();
+
+// A sensor is frozen if it has repeated a value other than 0 for longer than chance allows for its kind.
+std::vector<bool> find_frozen_sensors(const Layout& layout, std::span<const SensorTrack> tracks) {
+  // However seldom the others repeat a value, one sensor with a coarse resolution may do so this often.
+  constexpr double kSmallestRepeatRate = 0.3;
+  constexpr double kChance = 1e-7;
+  std::array<Moments, static_cast<std::size_t>(SensorKind::kGlobalCurrent) + 1> rates;
+  const auto get_rate = [&](std::size_t index) -> Moments& {
+    return rates[static_cast<std::size_t>(layout.get_sensor(layout.sensors[index]).kind)];
+  };
+  const auto is_live = [](const SensorTrack& track) {
+    return track.origin == Origin::kMeasured && track.last_value != 0;
+  };
+  for (std::size_t index = 0; index < tracks.size(); ++index) {
+    if (is_live(tracks[index])) get_rate(index).add_moments({1, 1 - tracks[index].change_rate});
+  }
+  std::vector<bool> is_frozen(tracks.size());
+  for (std::size_t index = 0; index < tracks.size(); ++index) {
+    is_frozen[index] =
+        is_live(tracks[index]) && tracks[index].repeat_count > 0 &&
+        std::pow(std::fmax(get_rate(index).mean, kSmallestRepeatRate), tracks[index].repeat_count) < kChance;
+  }
+  return is_frozen;
+}
+
+// Returns the sensor's value in the mean state, to which its mean residual adds.
+Complex compute_mean_estimate(const LayoutSensor& entry, SensorKind kind, const Averages& averages, bool is_complete) {
+  const Complex voltage = averages.phasors[entry.vertex].mean;
+  if (kind == SensorKind::kVoltage) return {compute_magnitude(voltage), is_complete ? compute_angle(voltage) : 0};
+  const Complex value = compute_flow_value(kind, voltage, averages.phasors[entry.current].mean);
+  return is_complete || kind == SensorKind::kBranchPower ? value : compute_magnitude(value);
+}
+
+Reading average_reading(const LayoutSensor& entry, const grid::PlanSensor& sensor, const Averages& averages,
+                        const SensorMoments& moments, const SensorTrack& track) {
+  Complex value(moments[0].mean, moments[1].mean);
+  if (!is_injection(sensor)) {
+    value += compute_mean_estimate(entry, sensor.kind, averages, track.is_complete);
+  } else if (track.is_complete) {
+    value *= averages.phasors[entry.vertex].mean;
+  }
+  Reading reading{.origin = track.origin};
+  for (std::size_t component = 0; component < 2; ++component) {
+    const auto [count, mean, scatter, stated_variance] = moments[component];
+    if (count == 0) continue;
+    // A repeated value repeats its error, and so does a forecast.
+    const double independent_count = track.origin == Origin::kPseudo ? 1 : std::fmax(count * track.change_rate, 1);
+    double variance = stated_variance / independent_count;
+    if (is_injection(sensor)) {
+      // The other readings include what it injected during its gaps.
+      const double spread = std::fmax(moments[0].scatter + moments[1].scatter,
+                                      square(estimation::kSmallestLoadSpread) * std::norm(value) / count);
+      variance += spread * square(1 - (count / averages.sample_count));
+    } else if (track.origin == Origin::kMeasured && exceeds_variance(moments[component], stated_variance)) {
+      variance = scatter / independent_count;
+    }
+    reading.value[component] = component == 0 ? value.real() : value.imag();
+    reading.variance[component] = variance;
+  }
+  return reading;
+}
+
+std::array<Reading, 2> average_boundary(const Layout& layout, const Terminal& boundary, const Averages& averages) {
+  const MeanPhasor& voltage = averages.phasors[boundary.vertex];
+  const MeanPhasor& current = averages.phasors[boundary.current];
+  if (current.count == 0) return {};
+  const auto get_near_vertex = [&](const Terminal& terminal) {
+    const grid::PlanBranch& branch = layout.plan.zones[terminal.zone].branches[terminal.branch];
+    return layout.tree.bus_vertices[terminal.zone][*branch.ends[1 - terminal.end].bus];
+  };
+  // The voltages around one busbar have one error.
+  const auto sibling_count = std::ranges::count(layout.get_boundaries(), get_near_vertex(boundary), get_near_vertex);
+  const double variance = static_cast<double>(sibling_count) * voltage.variance;
+  const Complex power = compute_flow_value(SensorKind::kBranchPower, voltage.mean, current.mean);
+  return {{{{compute_magnitude(voltage.mean), compute_angle(voltage.mean)}, {variance, variance}, Origin::kPseudo},
+           {{power.real(), power.imag()}, {current.variance, current.variance}, Origin::kPseudo}}};
+}
+
+std::pair<Id, std::uint8_t> get_key(const estimation::RowWeight& weight) { return {weight.id, weight.leg}; }
+
+}  // namespace
+
+MeanSnapshot::MeanSnapshot(const Layout& layout, const Averages& averages, std::span<const SensorTrack> tracks)
+    : readings(tracks.size()), is_frozen(find_frozen_sensors(layout, tracks)) {
+  Moments held_values;
+  for (std::size_t index = 0; index < tracks.size(); ++index) {
+    const LayoutSensor& entry = layout.sensors[index];
+    const SensorMoments& moments = averages.sensors[index];
+    if (!is_frozen[index])
+      readings[index] = average_reading(entry, layout.get_sensor(entry), averages, moments, tracks[index]);
+    if (tracks[index].origin == Origin::kHeld)
+      held_values.add_moments({1, moments[0].count * tracks[index].change_rate});
+  }
+  held_value_count = std::fmax(held_values.mean, 1);
+  for (const Terminal& boundary : layout.get_boundaries())
+    boundary_readings.push_back(average_boundary(layout, boundary, averages));
+}
+
+const estimation::RowWeight* MeanEstimate::find_weight(Id id, std::uint8_t leg) const {
+  const auto matches = std::ranges::equal_range(weights, std::pair(id, leg), {}, get_key);
+  return matches.empty() ? nullptr : matches.data();
+}
+
+double MeanEstimate::get_fault_probability(Id sensor_id) const {
+  const estimation::RowWeight* const weight = find_weight(sensor_id);
+  return weight != nullptr ? weight->fault_probability : 0;
+}
+
+MeanEstimate estimate_mean(const Layout& layout, grid::FeederPlan plan, const MeanSnapshot& snapshot,
+                           grid::Tolerances tolerances) {
+  using enum grid::Tolerance;
+  for (const grid::Tolerance drift : {kHeldVoltage, kHeldPower, kCommonLoad, kCommonGeneration})
+    tolerances.values[static_cast<std::size_t>(drift)] /= std::sqrt(snapshot.held_value_count);
+
+  std::vector<std::vector<Reading>> zone_readings;
+  zone_readings.reserve(plan.zones.size());
+  for (const grid::ZonePlan& zone : plan.zones) zone_readings.emplace_back(zone.sensors.size());
+  for (std::size_t index = 0; const LayoutSensor& entry : layout.sensors)
+    zone_readings[entry.zone][entry.sensor] = snapshot.readings[index++];
+  for (std::size_t index = 0; const Terminal& boundary : layout.get_boundaries()) {
+    grid::ZonePlan& zone = plan.zones[boundary.zone];
+    // A node of its own, without a rated voltage, keeps the instrument tolerance off this voltage.
+    zone.nodes.push_back({.bus = *zone.branches[boundary.branch].ends[boundary.end].bus});
+    zone.sensors.push_back({kBoundarySensorId, SensorKind::kVoltage, static_cast<Index>(zone.nodes.size() - 1)});
+    zone.sensors.push_back({kBoundarySensorId, SensorKind::kBranchPower, boundary.branch, boundary.end});
+    std::ranges::copy(snapshot.boundary_readings[index++], std::back_inserter(zone_readings[boundary.zone]));
+  }
+  std::vector<Reading> readings;
+  for (const std::vector<Reading>& part : zone_readings) readings.insert(readings.end(), part.begin(), part.end());
+
+  const estimation::FeederEstimator estimator(std::make_shared<const grid::FeederPlan>(std::move(plan)),
+                                              {.report_weights = true});
+  const auto pass = estimator.estimate_zones(readings, tolerances);
+  const auto corrections = estimation::solve_substation(std::array{&estimation::get_border_factor(*pass)});
+  estimation::FeederResult result = estimator.apply_correction(*pass, corrections[0]);
+  std::ranges::stable_sort(result.row_weights, {}, get_key);
+  return {std::move(result.zones), std::move(result.row_weights)};
+}
+
+}  // namespace gridse::calibration

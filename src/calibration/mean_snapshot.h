@@ -1,0 +1,37 @@
+#pragma once
+
+// Estimates the average of many snapshots as if it were one with little noise.
+//
+// The feeder is solved alone. The rest of the network enters as pseudo readings of the mean published voltage and flow
+// at the far end of each branch that leaves it. So neighbors fit their models to the same border values.
+
+#include "calibration/history.h"
+
+namespace gridse::calibration {
+
+struct MeanSnapshot {
+  // `tracks` and `readings` are by Layout::sensors. A frozen sensor has no reading.
+  MeanSnapshot(const Layout& layout, const Averages& averages, std::span<const SensorTrack> tracks);
+
+  std::vector<grid::Reading> readings;
+  std::vector<bool> is_frozen;
+  // The voltage and the power of each boundary.
+  std::vector<std::array<grid::Reading, 2>> boundary_readings;
+  // How many different values a held sensor has delivered, on average.
+  double held_value_count = 1;
+};
+
+struct MeanEstimate {
+  // Returns nullptr if the element has no row.
+  [[nodiscard]] const estimation::RowWeight* find_weight(Id id, std::uint8_t leg = 0) const;
+  [[nodiscard]] double get_fault_probability(Id sensor_id) const;
+
+  std::vector<estimation::ZoneResult> zones;
+  std::vector<estimation::RowWeight> weights;  // ascending by ID and leg
+};
+
+// `plan` is that of `layout`, with any calibration.
+MeanEstimate estimate_mean(const Layout& layout, grid::FeederPlan plan, const MeanSnapshot& snapshot,
+                           grid::Tolerances tolerances);
+
+}  // namespace gridse::calibration

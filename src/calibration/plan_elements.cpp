@@ -1,0 +1,91 @@
+#include "calibration/plan_elements.h"
+
+#include "estimation/rows/circuit.h"
+
+namespace gridse::calibration {
+namespace {
+
+template <typename Predicate>
+void clear_elements(grid::FeederPlan& plan, const Predicate& is_selected) {
+  const auto clear_member = [&](auto& elements, auto member) {
+    for (auto& element : elements) {
+      if (is_selected(element.id)) element.*member = {};
+    }
+  };
+  for (grid::ZonePlan& zone : plan.zones) {
+    clear_member(zone.buses, &grid::PlanBus::systematic_sigma);
+    clear_member(zone.branches, &grid::PlanBranch::correction);
+    clear_member(zone.appliances, &grid::PlanAppliance::has_wrong_status);
+    clear_member(zone.sensors, &grid::PlanSensor::correction);
+  }
+}
+
+void extract_zone(const grid::ZonePlan& zone, std::vector<Id>& ids, Calibration& calibration) {
+  for (const grid::PlanBus& bus : std::span(zone.buses).first(zone.owned_bus_count)) {
+    if (!bus.is_energized) continue;
+    ids.push_back(bus.id);
+    if (bus.systematic_sigma > 0) calibration.buses.push_back({bus.id, bus.systematic_sigma});
+  }
+  for (const grid::PlanBranch& branch : zone.branches) {
+    if (!is_fitted(zone, branch)) continue;
+    ids.push_back(branch.id);
+    if (!branch.correction) continue;
+    calibration.branches.push_back({branch.id, get_leg(branch), *branch.correction,
+                                    std::complex<float>(estimation::compute_series_impedance(branch)),
+                                    static_cast<float>(estimation::compute_magnitude(branch.ratio))});
+  }
+  for (const grid::PlanAppliance& appliance : zone.appliances) {
+    if (appliance.kind != grid::ApplianceKind::kShunt || !zone.buses[zone.nodes[appliance.node].bus].is_energized)
+      continue;
+    ids.push_back(appliance.id);
+    if (appliance.has_wrong_status) calibration.shunts.push_back({appliance.id, !appliance.is_connected});
+  }
+  for (const grid::PlanSensor& sensor : zone.sensors) {
+    if (!find_sensor_bus(zone, sensor)) continue;
+    ids.push_back(sensor.id);
+    if (sensor.correction != grid::SensorCorrection())
+      calibration.sensors.push_back({sensor.id, sensor.correction, get_object_id(zone, sensor)});
+  }
+}
+
+}  // namespace
+
+std::optional<Index> find_sensor_bus(const grid::ZonePlan& zone, const grid::PlanSensor& sensor) {
+  std::optional<Index> bus;
+  if (is_flow(sensor)) {
+    if (zone.branches[sensor.object].is_closed()) bus = zone.branches[sensor.object].ends[sensor.end].bus;
+  } else if (sensor.kind != grid::SensorKind::kAppliancePower) {
+    bus = zone.nodes[sensor.object].bus;
+  } else if (zone.appliances[sensor.object].is_connected) {
+    bus = zone.nodes[zone.appliances[sensor.object].node].bus;
+  }
+  return bus && zone.buses[*bus].is_energized ? bus : std::nullopt;
+}
+
+Id get_object_id(const grid::ZonePlan& zone, const grid::PlanSensor& sensor) {
+  if (is_flow(sensor)) return zone.branches[sensor.object].id;
+  return sensor.kind == grid::SensorKind::kAppliancePower ? zone.appliances[sensor.object].id
+                                                          : zone.nodes[sensor.object].id;
+}
+
+grid::FeederPlan remove_calibration(grid::FeederPlan plan) {
+  clear_elements(plan, [](Id /*id*/) { return true; });
+  return plan;
+}
+
+Proposal extract_calibration(const grid::FeederPlan& plan) {
+  Proposal unsorted;
+  for (const grid::ZonePlan& zone : plan.zones) extract_zone(zone, unsorted.element_ids, unsorted.calibration);
+  Proposal proposal{plan.id, unsorted.element_ids};
+  std::ranges::sort(proposal.element_ids);
+  proposal.element_ids.erase(std::ranges::unique(proposal.element_ids).begin(), proposal.element_ids.end());
+  merge_proposals({&unsorted, 1}, proposal.calibration);
+  return proposal;
+}
+
+grid::FeederPlan replace_calibration(const Proposal& proposal, grid::FeederPlan plan) {
+  clear_elements(plan, [&](Id id) { return std::ranges::binary_search(proposal.element_ids, id); });
+  return *apply_calibration(proposal.calibration, std::make_shared<const grid::FeederPlan>(std::move(plan)));
+}
+
+}  // namespace gridse::calibration

@@ -1,0 +1,38 @@
+#pragma once
+
+// Which elements one feeder calibrates, and the way from its plan back to a calibration.
+
+#include "calibration/calibration.h"
+
+namespace gridse::calibration {
+
+inline std::uint8_t get_leg(const grid::PlanBranch& branch) {
+  return std::max(static_cast<int>(branch.kind) - static_cast<int>(grid::BranchKind::kLeg1), 0);
+}
+
+// Whether `branch` carries a current, and `zone` is the one of the zones that hold it that calibrates it.
+inline bool is_fitted(const grid::ZonePlan& zone, const grid::PlanBranch& branch) {
+  const auto& [from, to] = branch.ends;
+  return branch.is_closed() && from.bus != to.bus && *to.bus < zone.owned_bus_count && zone.buses[*to.bus].is_energized;
+}
+
+// Returns the bus whose voltage enters the value of `sensor`, or nothing if the sensor has no row.
+std::optional<Index> find_sensor_bus(const grid::ZonePlan& zone, const grid::PlanSensor& sensor);
+
+inline bool is_injection(const grid::PlanSensor& sensor) {
+  return sensor.kind == grid::SensorKind::kNodePower || sensor.kind == grid::SensorKind::kAppliancePower;
+}
+
+inline bool is_flow(const grid::PlanSensor& sensor) { return sensor.kind >= grid::SensorKind::kBranchPower; }
+
+Id get_object_id(const grid::ZonePlan& zone, const grid::PlanSensor& sensor);
+
+grid::FeederPlan remove_calibration(grid::FeederPlan plan);
+
+// Returns the IDs and entries of the energized elements that the feeder calibrates.
+Proposal extract_calibration(const grid::FeederPlan& plan);
+
+// Returns `plan` with its entries for proposal.element_ids replaced.
+grid::FeederPlan replace_calibration(const Proposal& proposal, grid::FeederPlan plan);
+
+}  // namespace gridse::calibration

@@ -1,0 +1,92 @@
+#include "calibration/validation.h"
+
+#include "calibration/fit.h"
+#include "calibration/mean_snapshot.h"
+#include "calibration/plan_elements.h"
+#include "estimation/error_model/constants.h"
+
+namespace gridse::calibration {
+namespace {
+
+using enum grid::Tolerance;
+
+// The candidate's model must be 20 times as likely as the one in force.
+constexpr double kWinningChiSquare = 6;
+// A rejected value costs as much as one that is just accepted.
+constexpr double kRejectionChiSquare = estimation::square(estimation::kVisibleSigmaCount);
+
+struct Prediction {
+  MeanEstimate estimate;
+  Misfit misfit;
+};
+
+// Takes the model and the biases of `plan` as exact, and tests every sensor anew.
+Prediction predict_window(const Layout& layout, grid::FeederPlan plan, const MeanSnapshot& snapshot,
+                          grid::Tolerances tolerances) {
+  for (const grid::Tolerance tolerance : {kImpedance, kRatio, kInstrument, kTapFault, kShuntFault, kCalibratedImpedance,
+                                          kCalibratedRatio, kCalibratedInstrument})
+    tolerances.values[static_cast<std::size_t>(tolerance)] = 0;
+  for (grid::ZonePlan& zone : plan.zones) {
+    for (grid::PlanSensor& sensor : zone.sensors) sensor.correction = {sensor.correction.bias};
+  }
+  Prediction prediction{estimate_mean(layout, std::move(plan), snapshot, tolerances)};
+  for (const estimation::ZoneResult& zone : prediction.estimate.zones) {
+    const auto rejected_count = static_cast<double>(zone.rejected_values.size());
+    prediction.misfit.chi_square += zone.cost + (kRejectionChiSquare * rejected_count);
+    prediction.misfit.degrees_of_freedom += zone.degrees_of_freedom + rejected_count;
+  }
+  return prediction;
+}
+
+// Takes each of the candidate's verdicts on a sensor only if the window favors it.
+void choose_verdicts(const grid::SensorCorrection& current, const grid::SensorCorrection& candidate, bool seems_faulty,
+                     const Moments& moments, grid::SensorCorrection& result) {
+  const auto compute_misfit = [&](const grid::SensorCorrection& correction) {
+    return compute_variance_chi_square(moments, correction.variance_factor * moments.stated_variance);
+  };
+  const double change = candidate.variance_factor / current.variance_factor;
+  const bool has_better_variance =
+      std::max(change, 1 / change) > 2 && compute_misfit(candidate) < compute_misfit(current);
+  result.variance_factor = has_better_variance ? candidate.variance_factor : current.variance_factor;
+  result.is_faulty = moments.count > 0 && seems_faulty == candidate.is_faulty ? candidate.is_faulty : current.is_faulty;
+}
+
+}  // namespace
+
+Validation validate_candidate(const Layout& layout, const History& history, const grid::FeederPlan& plan,
+                              const std::optional<Proposal>& candidate, const grid::Tolerances& tolerances) {
+  const grid::Tolerances prior = restore_fault_probabilities(tolerances);
+  const MeanSnapshot snapshot(layout, history.window, history.tracks);
+  const Prediction current = predict_window(layout, plan, snapshot, prior);
+  if (!candidate) return {current.misfit};
+  const grid::FeederPlan candidate_plan = replace_calibration(*candidate, plan);
+  if (candidate_plan == plan) return {current.misfit};
+  const Prediction proposed = predict_window(layout, candidate_plan, snapshot, prior);
+  const double improvement = current.misfit.chi_square - proposed.misfit.chi_square;
+  const bool has_better_model = improvement > kWinningChiSquare;
+  const Prediction& winner = has_better_model ? proposed : current;
+
+  grid::FeederPlan result = has_better_model ? candidate_plan : plan;
+  for (std::size_t index = 0; const LayoutSensor& entry : layout.sensors) {
+    const auto get_correction = [&](auto& source) -> auto& {
+      return source.zones[entry.zone].sensors[entry.sensor].correction;
+    };
+    // The window is short. So it confirms a fault if it makes it more probable, and a repair unless it rejects the
+    // sensor.
+    const double threshold = get_correction(candidate_plan).is_faulty ? prior[kSensorFault] : 0.5;
+    const bool seems_faulty =
+        snapshot.is_frozen[index] || winner.estimate.get_fault_probability(layout.get_sensor(entry).id) > threshold;
+    choose_verdicts(get_correction(plan), get_correction(candidate_plan), seems_faulty,
+                    get_first_component(history.window.sensors[index]), get_correction(result));
+    ++index;
+  }
+  if (result == plan) return {winner.misfit};
+  Proposal proposal = extract_calibration(result);
+  std::ranges::copy_if(candidate->calibration.findings, std::back_inserter(proposal.calibration.findings),
+                       [&](const Finding& finding) { return is_corrected(finding, proposal.calibration); });
+  proposal.fitted_snapshot_count = candidate->fitted_snapshot_count;
+  proposal.improvement = has_better_model ? improvement : 0;
+  return {winner.misfit, std::move(proposal)};
+}
+
+}  // namespace gridse::calibration
