@@ -32,13 +32,27 @@ void merge_entries(std::span<const Proposal> proposals, const LatestProposals& l
   std::ranges::inplace_merge(entries, entries.begin() + kept_count, {}, &Entry::id);
 }
 
-void calibrate_zone(const Calibration& calibration, grid::ZonePlan& zone) {
-  for (grid::PlanBus& bus : zone.buses) {
+// Whether a zone of the feeder of `zone` owns its bus `index`.
+bool is_in_feeder(const grid::FeederPlan& plan, const grid::ZonePlan& zone, Index index) {
+  const grid::PlanBus& bus = zone.buses[index];
+  return index < zone.owned_bus_count || bus.scope != grid::BusScope::kSubstation ||
+         std::ranges::any_of(
+             plan.zones,
+             [&](const grid::ZonePlan& other) {
+               return other.feeder_id == zone.feeder_id &&
+                      std::ranges::count(std::span(other.buses).first(other.owned_bus_count), bus.id,
+                                         &grid::PlanBus::id) > 0;
+             });
+}
+
+void calibrate_zone(const Calibration& calibration, const grid::FeederPlan& plan, grid::ZonePlan& zone) {
+  for (grid::PlanBus& bus : std::span(zone.buses).first(zone.owned_bus_count)) {
     for (const BusEntry& entry : find_entries(calibration.buses, bus.id)) bus.systematic_sigma = entry.systematic_sigma;
   }
   for (grid::PlanBranch& branch : zone.branches) {
     for (const BranchEntry& entry : find_entries(calibration.branches, branch.id)) {
-      if (entry.leg != get_leg(branch) || !branch.is_closed()) continue;
+      if (entry.leg != get_leg(branch) || !branch.is_closed() || !is_in_feeder(plan, zone, *branch.ends[1].bus))
+        continue;
       branch.correction =
           adapt_correction(entry, estimation::compute_series_impedance(branch), branch.ratio, branch.tap_step);
     }
@@ -101,7 +115,7 @@ void merge_proposals(std::span<const Proposal> proposals, Calibration& calibrati
 std::shared_ptr<const grid::FeederPlan> apply_calibration(const Calibration& calibration,
                                                           std::shared_ptr<const grid::FeederPlan> plan) {
   grid::FeederPlan calibrated = *plan;
-  for (grid::ZonePlan& zone : calibrated.zones) calibrate_zone(calibration, zone);
+  for (grid::ZonePlan& zone : calibrated.zones) calibrate_zone(calibration, *plan, zone);
   if (calibrated == *plan) return plan;
   return std::make_shared<const grid::FeederPlan>(std::move(calibrated));
 }

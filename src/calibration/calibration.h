@@ -85,7 +85,7 @@ void merge_proposals(std::span<const Proposal> proposals, Calibration& calibrati
 
 // Returns `plan` with the entries that still apply, or the same pointer if there is none. `plan` is the planner's, of
 // one feeder or a group. Only the members of grid/corrections.h and systematic_sigma are set, and encode_feeder_plan
-// omits those. Neighbors share border buses and branches, so their plans need the same entries for them.
+// omits those. A branch between two feeders gets its entry only in the feeder of its to bus.
 std::shared_ptr<const grid::FeederPlan> apply_calibration(const Calibration& calibration,
                                                           std::shared_ptr<const grid::FeederPlan> plan);
 

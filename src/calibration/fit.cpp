@@ -19,6 +19,8 @@ using grid::Tolerance;
 constexpr double kCertainFault = 0.99;
 // A variance or an impedance is reported if it is this many times as far off as stated.
 constexpr double kReportedFactor = 3;
+// In standard deviations.
+constexpr double kVoltageResolution = 0.01;
 // No sensor is taken to be more than four times as precise as it states.
 constexpr double kSmallestVarianceFactor = 1.0 / 16;
 
@@ -134,9 +136,11 @@ class Fitter {
     const Complex source = std::conj(to) * from / branch.get_actual_ratio();
     const Complex residual = std::norm(to) - source + drop;
     const auto [variance_0, covariance, variance_1] = weight->covariance;
-    const Complex multiplier =
-        estimation::to_complex(estimation::Matrix2::create_symmetric(variance_0, covariance, variance_1).invert() *
-                               estimation::to_vector(residual));
+    // The voltages are rounded, which must not pass for the error of a branch with a tiny drop.
+    const double floor = square(kVoltageResolution * result.buses[*branch.ends[1].bus].u_sigma_pu);
+    const Complex multiplier = estimation::to_complex(
+        estimation::Matrix2::create_symmetric(variance_0 + floor, covariance, variance_1 + floor).invert() *
+        estimation::to_vector(residual));
     const Complex gradient = -square(sigma) * multiplier * std::conj(drop);
     const Complex error(gradient.real(), gradient.imag() / 9);
 

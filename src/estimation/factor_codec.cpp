@@ -70,7 +70,7 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.tolerances.values, record.is_plain, record.is_repetition);
   } else if constexpr (std::is_same_v<Record, Variable>) {
     visit_all(record.id, record.kind, record.branch_kind, record.is_angle_reference, record.has_live_owner,
-              record.fragment);
+              record.fragment, record.systematic_sigma);
   } else if constexpr (std::is_same_v<Record, Fragment>) {
     visit_all(record.has_voltage_reading, record.has_phasor, record.has_frame, record.has_level);
   } else if constexpr (std::is_same_v<Record, Term>) {

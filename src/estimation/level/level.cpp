@@ -173,11 +173,12 @@ LevelSolution Level::solve(const Correction& correction) const {
     const double variance =
         squared_magnitude > 0 ? covariance.compute_quadratic_form(to_vector(problem_.values[index])) / squared_magnitude
                               : compute_trace(covariance);
-    solution.variables[index] = {scale * value,
-                                 std::sqrt(std::abs(variance) * compute_squared_magnitude(scale)),
-                                 {},
-                                 fragments[variable.fragment],
-                                 variable.has_live_owner};
+    solution.variables[index] = {
+        scale * value,
+        std::sqrt((std::abs(variance) * compute_squared_magnitude(scale)) + square(variable.systematic_sigma)),
+        {},
+        fragments[variable.fragment],
+        variable.has_live_owner};
   };
   std::ranges::for_each(partition.trunk_variables, solve_variable);
   for (const LateralNode& node : partition.nodes) {

@@ -15,15 +15,23 @@ void merge_variables(Problem& problem) {
     for (const Variable& variable : child.factor->variables) {
       const auto [entry, is_new] = indices.try_emplace(variable.get_key(), problem.variables.size());
       if (is_new) problem.variables.emplace_back(variable).fragment = kNoIndex;
-      problem.variables[entry->second].has_live_owner |= variable.has_live_owner;
+      Variable& merged = problem.variables[entry->second];
+      merged.has_live_owner |= variable.has_live_owner;
+      merged.systematic_sigma = std::max(merged.systematic_sigma, variable.systematic_sigma);
       child.variables.push_back(entry->second);
     }
   }
   problem.values.resize(problem.variables.size());
 }
 
-// Keeps the variance of the side that knows the flow better, and a drop that either side has fixed.
-void merge_drop(const Row& row, Row& target, std::span<Term> terms) {
+// Keeps the variance of the side that knows the flow better, and a drop that either side has calibrated or fixed.
+void merge_drop(const Row& row, const BorderFactor& factor, Row& target, std::span<Term> terms) {
+  if (row.error_classes[0] == grid::Tolerance::kCalibratedImpedance) {
+    target.error_classes = row.error_classes;
+    terms[target.first_term + 1].coefficient = factor.terms[row.first_term + 1].coefficient;
+    if (to_complex(target.value) == Complex())
+      terms[target.first_term + 2].coefficient = factor.terms[row.first_term + 2].coefficient;
+  }
   if (row.variance[0] < target.variance[0]) target.variance = row.variance;
   if (to_complex(row.value) == Complex()) return;
   target.fallback = target.value = row.value;
@@ -57,7 +65,7 @@ void merge_rows(Problem& problem) {
     for (const Row& row : child.factor->rows) {
       const Index current = get_current(child, row);
       Index& index = child.rows.emplace_back(row.kind == RowKind::kDrop ? drop_rows[current] : kNoIndex);
-      if (index != kNoIndex) merge_drop(row, problem.rows[index], *terms);
+      if (index != kNoIndex) merge_drop(row, *child.factor, problem.rows[index], *terms);
       if (index != kNoIndex || (row.kind == RowKind::kBoundary && side_counts[current] > 1)) continue;
       index = problem.rows.size();
       if (row.kind == RowKind::kDrop) drop_rows[current] = index;

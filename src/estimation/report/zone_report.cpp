@@ -14,7 +14,7 @@ constexpr double kPlainSigmaLimit = 0.2;
 // Keeps a published statistic finite.
 double limit_statistic(double value) { return std::fmax(std::fmin(value, 1e30), 0); }
 
-BusEstimate classify_bus(const VariableSolution& bus, double systematic_sigma, bool is_plain) {
+BusEstimate classify_bus(const VariableSolution& bus, bool is_plain) {
   const bool is_determined = bus.null_entries[0].is_zero();
   if (!is_determined) {
     if (!bus.has_live_owner) return {BusStatus::kUnobservable, StatusReason::kNoReadings};
@@ -22,15 +22,14 @@ BusEstimate classify_bus(const VariableSolution& bus, double systematic_sigma, b
     if (is_plain) return {BusStatus::kUnobservable, StatusReason::kUnderdetermined};
   }
   const double magnitude = compute_magnitude(bus.value);
-  const double sigma = std::sqrt(square(bus.magnitude_sigma) + square(systematic_sigma));
-  if (!std::isfinite(magnitude + sigma)) return {BusStatus::kUnobservable, StatusReason::kDiverged};
-  if (sigma > (is_plain ? kPlainSigmaLimit : kSigmaLimit))
+  if (!std::isfinite(magnitude + bus.magnitude_sigma)) return {BusStatus::kUnobservable, StatusReason::kDiverged};
+  if (bus.magnitude_sigma > (is_plain ? kPlainSigmaLimit : kSigmaLimit))
     return {BusStatus::kUnobservable, StatusReason::kSigmaAboveLimit};
   const bool has_angle = is_determined ? bus.null_entries[1].is_zero() : bus.fragment.has_frame;
   const BusStatus status = has_angle ? BusStatus::kEstimated : BusStatus::kMagnitudeOnly;
   return {is_determined ? status : BusStatus::kInferred,
           has_angle ? StatusReason::kNone : StatusReason::kNoAngleReference, magnitude, compute_angle(bus.value),
-          sigma};
+          bus.magnitude_sigma};
 }
 
 // Returns by bus the relative change of the voltage, to first order.
@@ -148,7 +147,7 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& s
   for (Index bus = 0; bus < plan.buses.size(); ++bus) {
     const Index variable = solution.circuit->bus_variables[bus];
     if (variable == kNoIndex) continue;
-    result.buses[bus] = classify_bus(solution.variables[variable], plan.buses[bus].systematic_sigma, settings.is_plain);
+    result.buses[bus] = classify_bus(solution.variables[variable], settings.is_plain);
     if (bus < plan.owned_bus_count && result.status != ZoneStatus::kFresh) {
       result.status =
           result.buses[bus].status == BusStatus::kUnobservable ? ZoneStatus::kUnobservable : ZoneStatus::kFresh;

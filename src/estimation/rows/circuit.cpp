@@ -86,6 +86,7 @@ class CircuitBuilder {
       if (fragment == kNoIndex) fragment = circuit_.fragment_count++;
       circuit_.bus_variables[bus] =
           add_variable({.id = entry.id, .is_angle_reference = entry.is_angle_reference, .fragment = fragment}, bus);
+      if (bus < plan_.owned_bus_count) circuit_.variables.back().systematic_sigma = entry.systematic_sigma;
       buses_[bus].balance.push_back({circuit_.bus_variables[bus]});
     }
     for (const grid::PlanNode& node : plan_.nodes) buses_[node.bus].u_rated = node.u_rated;

@@ -28,6 +28,7 @@ struct Variable {
   // The zone that owns the bus has delivered a reading.
   bool has_live_owner = false;
   Index fragment = 0;
+  float systematic_sigma = 0;  // of the bus, from the zone that owns it
 
   [[nodiscard]] bool is_voltage() const { return kind <= VariableKind::kTerminalVoltage; }
   [[nodiscard]] std::uint32_t get_kind_code() const { return (4U * branch_kind) + static_cast<std::uint32_t>(kind); }
