@@ -83,7 +83,8 @@ bool is_corrected(const Finding& finding, const Calibration& calibration) {
       return !find_entries(calibration.shunts, finding.id).empty();
     case FindingKind::kWrongImpedance:
       return std::ranges::any_of(branches, [&](const BranchEntry& entry) {
-        return entry.correction.impedance_error.real() * finding.reported / (finding.estimated - finding.reported) >
+        return entry.correction.impedance_error.real() * finding.reported /
+                   (finding.estimated.value_or(0) - finding.reported) >
                0.5;
       });
     default:

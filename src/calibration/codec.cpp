@@ -43,8 +43,10 @@ void map_calibration(MaybeConstCalibration& calibration, stored::Calibration& me
       .map_column(message.mutable_finding_feeder_id(), &Finding::feeder_id)
       .map_column(message.mutable_finding_since(), &Finding::since)
       .map_column(message.mutable_finding_reported(), &Finding::reported)
-      .map_column(message.mutable_finding_estimated(), &Finding::estimated)
-      .map_column(message.mutable_finding_normalized_residual(), &Finding::normalized_residual)
+      .map_optional_column(message.mutable_finding_has_estimated(), message.mutable_finding_estimated(),
+                           &Finding::estimated)
+      .map_optional_column(message.mutable_finding_has_normalized_residual(),
+                           message.mutable_finding_normalized_residual(), &Finding::normalized_residual)
       .map_column(message.mutable_finding_snapshot_count(), &Finding::snapshot_count)
       .map_column(message.mutable_finding_effect_pu(), &Finding::effect_pu);
 }
@@ -79,6 +81,7 @@ void map_history(MaybeConstHistory& history, stored::CalibratorState& message) {
   }
   ColumnTable tracks("tracks", history.tracks, sensor_count);
   tracks.map_column(message.mutable_track_first_snapshot_id(), &SensorTrack::first_snapshot_id)
+      .map_column(message.mutable_track_first_outlier_id(), &SensorTrack::first_outlier_id)
       .map_column(message.mutable_track_last_value(), &SensorTrack::last_value)
       .map_column(message.mutable_track_repeat_count(), &SensorTrack::repeat_count)
       .map_column(message.mutable_track_change_rate(), &SensorTrack::change_rate)

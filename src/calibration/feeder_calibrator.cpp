@@ -11,8 +11,6 @@
 namespace gridse::calibration {
 namespace {
 
-// Older samples fade so that at most this many count.
-constexpr float kSampleLimit = 120;
 // By sample. After 35 samples with few readings, those are the usual number.
 constexpr double kReadingCountDecay = 0.98;
 
@@ -88,9 +86,7 @@ class FeederCalibrator::State {
     }
     // It is proposed again unless it has come into force by the end of the next window.
     state_.candidate = proposal;
-    history.past.add_averages(history.window);
-    history.past.scale_counts(std::min(kSampleLimit / history.past.sample_count, 1.0F));
-    history.window.scale_counts(0);
+    if (history.close_window(*layout_)) state_.remaining_sample_count = 0;
     if (state_.remaining_sample_count <= 0) {
       state_.candidate = fit_calibration(*layout_, history, tolerances);
       state_.remaining_sample_count = (options_.refit_growth - 1) * history.past.sample_count;

@@ -3,6 +3,7 @@
 // An error in the model or a sensor that someone should repair (docs/calibration.md#findings).
 
 #include <array>
+#include <optional>
 #include <string_view>
 
 #include "grid/types.h"
@@ -31,8 +32,8 @@ struct Finding {
   // The evidence: what the sensor or model says, what the other readings say, and their distance in standard
   // deviations, over this many snapshots. The values are in SI units, or in tap steps from the reported position.
   float reported = 0;
-  float estimated = 0;
-  float normalized_residual = 0;
+  std::optional<float> estimated;  // these two are empty for a frozen injection
+  std::optional<float> normalized_residual;
   std::uint32_t snapshot_count = 0;
   // About how far the error would move a voltage if it were accepted.
   float effect_pu = 0;

@@ -200,8 +200,9 @@ class Fitter {
     const SensorTrack& track = history_.tracks[index];
     const Moments& moments = get_moments(index);
     if (is_injection(layout_.get_sensor(layout_.sensors[index]))) {
-      report_sensor(index, FindingKind::kFrozenSensor, track.last_value, NAN,
-                    estimation::kSmallestLoadSpread * std::abs(track.last_value), NAN);
+      report_sensor(index, FindingKind::kFrozenSensor, track.last_value, 0,
+                    estimation::kSmallestLoadSpread * std::abs(track.last_value), 0);
+      findings_.back().estimated = findings_.back().normalized_residual = std::nullopt;
     } else {
       const double error = std::sqrt(square(moments.mean) + moments.scatter);
       report_sensor(index, FindingKind::kFrozenSensor, track.last_value, track.last_value - moments.mean, error,

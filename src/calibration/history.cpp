@@ -15,6 +15,8 @@ using grid::SensorKind;
 
 // Fewer consecutive outliers are spikes.
 constexpr float kLastingChangeCount = 3;
+// Older samples fade so that at most this many count.
+constexpr float kSampleLimit = 120;
 
 // One snapshot's published values, indexed like Averages::phasors. The count is 0 where there is none.
 std::vector<MeanPhasor> collect_phasors(const Layout& layout, const Sample& sample, std::vector<Complex>& values) {
@@ -224,13 +226,35 @@ bool History::add_sample(const Layout& layout, const Sample& sample) {
       track.outliers = {};
       continue;
     }
+    if (track.outliers[0].count + track.outliers[1].count == 0) track.first_outlier_id = sample.snapshot_id;
     add_moments(value, track.outliers);
     if (!is_first && std::max(track.outliers[0].count, track.outliers[1].count) < kLastingChangeCount) continue;
     has_changed |= !is_first;
     past.sensors[index] = {};
     window.sensors[index] = has_other_form ? value : track.outliers;
-    track = {{}, sample.snapshot_id, track.last_value, 0, 1, 1, reading.origin, is_complete};
+    track = {{}, 0, track.first_outlier_id, track.last_value, 0, 1, 1, reading.origin, is_complete};
   }
+  return has_changed;
+}
+
+bool History::close_window(const Layout& layout) {
+  bool has_changed = false;
+  for (std::size_t index = 0; index < tracks.size(); ++index) {
+    const Moments& earlier = get_first_component(past.sensors[index]);
+    const Moments& latest = get_first_component(window.sensors[index]);
+    if (is_injection(layout.get_sensor(layout.sensors[index])) || tracks[index].origin != grid::Origin::kMeasured ||
+        !exceeds_variance(earlier, earlier.stated_variance))
+      continue;
+    if (compute_variance_chi_square(latest, earlier.scatter) <
+        compute_variance_chi_square(latest, latest.stated_variance) + kWinningChiSquare)
+      continue;
+    past.sensors[index] = {};
+    tracks[index].first_snapshot_id = window.first_snapshot_id;
+    has_changed = true;
+  }
+  past.add_averages(window);
+  past.scale_counts(std::min(kSampleLimit / past.sample_count, 1.0F));
+  window.scale_counts(0);
   return has_changed;
 }
 

@@ -11,6 +11,9 @@
 
 namespace gridse::calibration {
 
+// A hypothesis replaces the one in force if it makes a window 20 times as likely.
+inline constexpr double kWinningChiSquare = 6;
+
 // Of one component of a sensor's residuals. For an injection, which few other readings check, of its readings.
 struct Moments {
   float count = 0;
@@ -55,6 +58,7 @@ struct Averages {
 struct SensorTrack {
   // The latest consecutive readings that contradict the earlier ones.
   SensorMoments outliers;
+  std::int64_t first_outlier_id = 0;
   std::int64_t first_snapshot_id = 0;  // of its moments
   float last_value = 0;
   float repeat_count = 0;  // of last_value
@@ -107,6 +111,8 @@ struct History {
 
   // Adds to `window`. Returns whether a sensor has changed its behavior, which clears its earlier moments.
   bool add_sample(const Layout& layout, const Sample& sample);
+  // Moves `window` into `past`. Returns whether a sensor has ceased to be noisy, which clears its earlier moments too.
+  bool close_window(const Layout& layout);
 
   Averages past;
   Averages window;

@@ -139,8 +139,8 @@ std::vector<std::array<std::string, kFindingColumns.size()>> format_cells(std::s
                                                                           std::string_view null) {
   std::vector ranked(findings.begin(), findings.end());
   std::ranges::sort(ranked, {}, [](const Finding& finding) { return std::pair(-finding.effect_pu, finding.id); });
-  const auto format_number = [&](float value) {
-    return std::isfinite(value) ? fmt::format("{:.5g}", value) : std::string(null);
+  const auto format_number = [&](std::optional<float> value) {
+    return value && std::isfinite(*value) ? fmt::format("{:.5g}", *value) : std::string(null);
   };
   std::vector<std::array<std::string, kFindingColumns.size()>> rows;
   rows.reserve(ranked.size());

@@ -10,8 +10,6 @@ namespace {
 
 using enum grid::Tolerance;
 
-// The candidate's model must be 20 times as likely as the one in force.
-constexpr double kWinningChiSquare = 6;
 // A rejected value costs as much as one that is just accepted.
 constexpr double kRejectionChiSquare = estimation::square(estimation::kVisibleSigmaCount);
 

@@ -97,6 +97,8 @@ class Case:
 
     def calibrate_files(self, *options: str) -> Element:
         """Writes calibration.json, and returns its content."""
+        if self.tolerances:
+            self._declare_tolerances()
         self._run_command(
             "calibrate", "input.json", "--updates=updates.json", "--output=calibration.json", "--threads=2", *options
         )

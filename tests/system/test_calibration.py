@@ -1,0 +1,239 @@
+"""gridse calibrate and gridse estimate --calibration."""
+
+import copy
+import csv
+import json
+
+import numpy as np
+import pytest
+
+from gridse_check.case import CommandError
+from gridse_check.estimate import get_node_column
+from gridse_check.reference.dataset import read_dataset
+from gridse_check.simulation import PowerFlow
+from small_networks import Feeder, find_element
+
+CALIBRATED = "--calibration=calibration.json"
+
+
+class Village(Feeder):
+    """A metered 20 kV feeder with an open capacitor, and a 400 V line behind a transformer."""
+
+    def __init__(self):
+        super().__init__(node_count=8)
+        self.rng = np.random.default_rng(1)
+        self.head_sensor = self.add_power_sensor(self.lines[0])
+        self.add_current_sensor(self.lines[3])
+        self.capacitor = self.add_element("shunt", node=self.nodes[5], status=0, g1=0, b1=2e-3)
+        self.houses = [self.add_node(400) for _ in range(10)]
+        self.transformer = self.add_transformer(self.nodes[-1], self.houses[0], 4e5)
+        self.cables = [self.add_line(self.houses[index], self.houses[index + 1], 0.05) for index in range(9)]
+        for load in self.loads.values():
+            self.add_power_sensor(load)
+        for house in self.houses:
+            self.add_power_sensor(self.add_load(house, 1e4 + 2e3j), sigma=200)
+        self.add_power_sensor(self.transformer, sigma=500)
+        for index, node in enumerate(self.nodes):
+            self.add_voltage_sensor(node, has_angle=index % 4 == 0)
+        self.meters = [self.add_voltage_sensor(house, 2e-3) for house in self.houses]
+
+    def change_element(self, element_id, **attributes):
+        network = copy.deepcopy(self.dataset)
+        find_element(network, element_id).update(attributes)
+        return network
+
+    def simulate_history(self, count, true_network=None):
+        power_flow = PowerFlow(true_network or self.dataset)
+        return [power_flow.simulate_readings(self.rng) for _ in range(count)]
+
+
+@pytest.fixture
+def village(case):
+    village = Village()
+    case.write_files(village.dataset)
+    return village
+
+
+def calibrate_network(case, village, history, *options):
+    case.write_files(village.dataset, history)
+    return case.calibrate_files(*options)
+
+
+def list_findings(calibration):
+    return [(finding["id"], finding["kind"]) for finding in calibration["findings"]]
+
+
+def change_voltages(history, sensor_id, function):
+    for update in history:
+        reading = find_element(update, sensor_id)
+        reading["u_measured"] = function(reading["u_measured"])
+
+
+def compute_largest_error(case, model, true_network):
+    """Returns that of the calibrated estimate of noise-free readings."""
+    truth = PowerFlow(true_network)
+    case.write_files(model, [truth.simulate_readings()])
+    (estimate,) = case.estimate_files(CALIBRATED)
+    assert (estimate.named_element_ids, estimate.rejected_sensor_ids, estimate.suspect_zones) == (set(), set(), [])
+    return abs(get_node_column(estimate.output, "u_pu") - abs(truth.node_voltages)).max()
+
+
+def generate_minutes(case, first_minute, count, *options):
+    case.generate_files(
+        "--scale=0.04", f"--first-snapshot={30 * first_minute}", f"--snapshots={count}", "--snapshot-step=30", *options
+    )
+
+
+def score_estimates(case, *options):
+    """Returns the RMS error and the coverage."""
+    errors, sigmas = [], []
+    for estimate, snapshot in zip(case.estimate_files(*options), case.iterate_generated_snapshots(), strict=True):
+        errors += list((get_node_column(estimate.output, "u_pu") - abs(snapshot.true_voltages))[estimate.has_magnitude])
+        sigmas += list(get_node_column(estimate.output, "u_sigma_pu")[estimate.has_magnitude])
+    return np.sqrt(np.mean(np.square(errors))), np.mean(np.abs(errors) < 1.96 * np.array(sigmas))
+
+
+@pytest.mark.parametrize("later_options", [[], ["--switch-every=10"]])
+def test_calibration_lowers_the_error_under_field_conditions(case, later_options):
+    generate_minutes(case, 0, 36, "--conditions=field", "--meshing=dense")
+    case.calibrate_files()
+    generate_minutes(case, 36, 3, "--conditions=field", "--meshing=dense", *later_options)
+
+    error, coverage = score_estimates(case, CALIBRATED)
+
+    assert error < 0.7 * score_estimates(case)[0]
+    assert 0.9 < coverage < 0.999
+
+
+def test_exact_model_gets_no_entries(case):
+    generate_minutes(case, 0, 24)
+
+    calibration = case.calibrate_files()
+
+    assert [calibration[key] for key in ("findings", "branches", "sensors", "shunts", "buses")] == [[]] * 5
+
+
+def test_wrong_tap_and_capacitor_are_ranked_corrected_and_exported(case, village):
+    true_network = village.change_element(village.transformer, tap_pos=-1)
+    find_element(true_network, village.capacitor)["status"] = 1
+    history = village.simulate_history(24, true_network)
+
+    calibration = calibrate_network(case, village, history, "--findings=list.csv", "--corrected-network=new.json")
+
+    assert list_findings(calibration) == [(village.transformer, "wrong_tap"), (village.capacitor, "wrong_shunt_status")]
+    tap, _ = csv.DictReader((case.directory / "list.csv").read_text().splitlines())
+    assert (tap["estimated"], tap["effect_pu"], tap["since"]) == ("-1", "0.025", "0")
+    exported = read_dataset(case.directory / "new.json")
+    assert find_element(exported, village.transformer)["tap_pos"] == -1
+    assert abs(PowerFlow(exported).node_voltages - PowerFlow(true_network).node_voltages).max() < 1e-3
+    # A model that has been repaired is not corrected twice.
+    for model in (village.dataset, true_network, exported):
+        assert compute_largest_error(case, model, true_network) < 1e-3
+
+
+def test_wrong_impedance_is_listed_and_exported(case, village):
+    true_network = village.change_element(village.cables[3], r1=0.06, x1=0.036)
+    village.elements[village.cables[3]].update(r1=0.04, x1=0.024)
+    case.tolerances = {"impedance": 0.1, "resistance": 0}
+
+    calibration = calibrate_network(
+        case, village, village.simulate_history(30, true_network), "--corrected-network=new.json"
+    )
+
+    assert list_findings(calibration) == [(village.cables[3], "wrong_impedance")]
+    exported = read_dataset(case.directory / "new.json")
+    assert find_element(exported, village.cables[3])["r1"] == pytest.approx(0.06, rel=0.1)
+    for model in (village.dataset, exported):
+        assert compute_largest_error(case, model, true_network) < 1e-3
+
+
+@pytest.mark.parametrize("kind", ["faulty_sensor", "frozen_sensor", "noisy_sensor"])
+def test_bad_sensor_is_listed_until_it_is_repaired(case, village, kind):
+    history = village.simulate_history(49)
+    first_voltage = find_element(history[0], village.meters[4])["u_measured"]
+    faults = {
+        "faulty_sensor": lambda voltage: 1.04 * voltage,
+        "frozen_sensor": lambda _: first_voltage,
+        "noisy_sensor": lambda voltage: voltage + 4 * village.rng.normal(),
+    }
+    change_voltages(history[:29], village.meters[4], faults[kind])
+
+    assert list_findings(calibrate_network(case, village, history[:29])) == [(village.meters[4], kind)]
+    case.write_files(village.dataset, history[:1])
+    (estimate,) = case.estimate_files(CALIBRATED)
+    assert estimate.rejected_sensor_ids == (set() if kind == "noisy_sensor" else {village.meters[4]})
+    assert list_findings(calibrate_network(case, village, history)) == []
+
+
+def test_finding_dates_from_the_start_of_the_fault(case, village):
+    history = village.simulate_history(36)
+    change_voltages(history[20:], village.meters[4], lambda voltage: 0.9 * voltage)
+
+    (finding,) = calibrate_network(case, village, history)["findings"]
+
+    assert finding["since"] == 20
+    assert finding["reported"] == pytest.approx(0.9 * finding["estimated"], rel=0.005)
+
+
+def test_spikes_and_gaps_are_no_findings(case, village):
+    history = village.simulate_history(24)
+    change_voltages(history[::7], village.meters[2], lambda voltage: 1.2 * voltage)
+    for update in history[::3]:
+        del update["sym_power_sensor"][3]
+
+    assert list_findings(calibrate_network(case, village, history)) == []
+
+
+@pytest.mark.parametrize(("old_position", "new_position"), [(0, 1), (1, 0)])
+def test_unreported_tap_step_is_followed_within_three_windows(case, village, old_position, new_position):
+    networks = [village.change_element(village.transformer, tap_pos=tap) for tap in (old_position, new_position)]
+
+    calibration = calibrate_network(
+        case, village, village.simulate_history(39, networks[0]) + village.simulate_history(18, networks[1])
+    )
+
+    assert list_findings(calibration) == [(village.transformer, "wrong_tap")] * new_position
+    assert compute_largest_error(case, village.dataset, networks[1]) < 1.5e-3
+
+
+@pytest.mark.parametrize(("element", "attribute"), [("source", "u_ref"), ("transformer", "u2")])
+def test_slow_drift_of_the_voltage_is_not_learned_away(case, village, element, attribute):
+    element_id = getattr(village, element)
+    values = village.elements[element_id][attribute] * np.linspace(1, 0.97, 61)
+    networks = [village.change_element(element_id, **{attribute: value}) for value in values]
+    history = [village.simulate_history(1, network)[0] for network in networks]
+    calibrate_network(case, village, history[:-1])
+    case.write_files(village.dataset, history[-1:])
+
+    (estimate,) = case.estimate_files(CALIBRATED)
+
+    assert abs(get_node_column(estimate.output, "u_pu") - abs(PowerFlow(networks[-1]).node_voltages)).max() < 2e-3
+    assert estimate.rejected_sensor_ids == set()
+
+
+def test_short_history_and_overwritten_input_are_refused(case, village):
+    with pytest.raises(CommandError, match="at least 12 snapshots, got 11"):
+        calibrate_network(case, village, village.simulate_history(11))
+    with pytest.raises(CommandError, match=r"--corrected-network: \./input\.json is also an input file"):
+        case.calibrate_files("--corrected-network=./input.json")
+    assert not (case.directory / "calibration.json").exists()
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        ({"gridse_calibration": None}, "expected the output of gridse calibrate"),
+        ({"gridse_calibration": 2}, "expected version 1, got 2"),
+        ({"tolerances": {"ratio": 7}}, "ratio"),
+        ({"buses": [{"id": 1}]}, r"buses\[0\]: systematic_sigma_pu: missing"),
+        ({"buses": [{"id": 1, "systematic_sigma_pu": -1}]}, "expected a number from 0 to 1, got -1"),
+        ({"shunts": [{"id": 1, "connected": True}] * 2}, "shunts: duplicate id 1"),
+    ],
+)
+@pytest.mark.usefixtures("village")
+def test_malformed_calibration_is_refused(case, change, message):
+    empty = {"gridse_calibration": 1, "tolerances": {}, "branches": [], "sensors": [], "shunts": [], "buses": []}
+    (case.directory / "calibration.json").write_text(json.dumps(empty | change))
+
+    with pytest.raises(CommandError, match=rf"(?s)exited with 2: .*calibration\.json: .*{message}"):
+        case.estimate_files(CALIBRATED)
