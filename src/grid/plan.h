@@ -69,9 +69,9 @@ struct PlanBranch {
   std::optional<BranchCorrection> correction;
 
   [[nodiscard]] bool is_closed() const { return ends[0].is_closed && ends[1].is_closed; }
-  // Returns N at the tap position that a calibration has found.
+  // Returns N with the tap offset and the ratio error of `correction`.
   [[nodiscard]] Complex get_actual_ratio() const {
-    return correction ? ratio * (1 + (correction->tap_offset * tap_step)) : ratio;
+    return correction ? ratio * (1 + (correction->tap_offset * tap_step)) * (1.0 + correction->ratio_error) : ratio;
   }
   bool operator==(const PlanBranch&) const = default;
 };

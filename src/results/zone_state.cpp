@@ -95,7 +95,7 @@ Complex compute_end_current(const grid::PlanBranch& branch, std::size_t end, con
   if (current_correction != Complex{}) {
     current += end == 1 ? current_correction : -current_correction / std::conj(branch.ratio);
   }
-  if (end == 0 && branch.correction && branch.correction->tap_offset != 0) {
+  if (end == 0 && branch.get_actual_ratio() != branch.ratio) {
     const Complex shunt_current = (admittance[0][0] + admittance[0][1] / branch.ratio) * voltages[0];
     current = shunt_current + (current - shunt_current) * (branch.ratio / branch.get_actual_ratio());
   }

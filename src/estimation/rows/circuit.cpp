@@ -112,7 +112,6 @@ class CircuitBuilder {
     if (branch.is_closed() && from.bus != to.bus && plan_.buses[*to.bus].is_energized) {
       current =
           add_variable({branch.id, VariableKind::kBranchCurrent, static_cast<std::uint8_t>(branch.kind)}, *to.bus);
-      const double ratio_error = branch.correction ? branch.correction->ratio_error : 0;
       add_row({.kind = RowKind::kDrop,
                .is_transformer = is_transformer(branch),
                .is_calibrated = branch.correction.has_value(),
@@ -121,7 +120,7 @@ class CircuitBuilder {
                .bus = *to.bus,
                .branch = index},
               {{circuit_.bus_variables[*to.bus], 0, 1},
-               {circuit_.bus_variables[*from.bus], 0, -1.0 / (branch.get_actual_ratio() * (1 + ratio_error))},
+               {circuit_.bus_variables[*from.bus], 0, -1.0 / branch.get_actual_ratio()},
                {current, 1, compute_calibrated_impedance(branch)}});
     }
     for (std::size_t end = 0; end < 2; ++end) {
