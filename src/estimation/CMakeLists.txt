@@ -3,3 +3,5 @@ gridse_add_module(estimation gridse_grid Eigen3::Eigen)
 # No panel is passed between translation units, so its calling convention does not matter.
 # Complex values are near 1, so their arithmetic needs no range checks.
 target_compile_options(gridse_estimation PRIVATE -O3 -fcx-limited-range -Wno-psabi)
+# With AVX-512, that pass of g++ fuses a complex product even under -ffp-contract=off.
+set_source_files_properties(level/lateral_smoother.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)

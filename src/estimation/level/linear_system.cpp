@@ -124,7 +124,7 @@ void LinearSystem::eliminate(const Problem& problem, std::shared_ptr<const Parti
   jacobians_.reserve(rows.size(), 14 * rows.size());
   junction_weights_.clear();
   junction_weights_.reserve(partition_->junction_count);
-  const auto junctions = laterals_.eliminate_laterals(problem, *partition_);
+  const auto junctions = eliminate_laterals(problem, *partition_);
   run_vectorized<4>([&]<std::size_t>() {
     append_priors(problem, *partition_, junctions, blocks);
     const std::size_t first_junction = rows.size() - junctions.size();
@@ -198,7 +198,9 @@ void LinearSystem::solve(const Problem& problem, const LinearSolution& columns, 
     }
     for (std::size_t index = 0; index < partition.trunk_rows.size(); ++index) solve_row(index);
   });
-  laterals_.solve_laterals(problem, partition, junctions, detail, posterior);
+  // Repeating the elimination costs less than keeping it in memory.
+  if (detail == Detail::kAll) eliminate_laterals(problem, partition);
+  solve_laterals(problem, partition, junctions, detail, posterior);
 
   posterior.children.clear();
   for (std::size_t index = 0; index < problem.children.size() && detail == Detail::kAll; ++index) {

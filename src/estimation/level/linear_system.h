@@ -10,7 +10,8 @@ namespace gridse::estimation {
 class LinearSystem {
  public:
   void eliminate(const Problem& problem, std::shared_ptr<const Partition> partition);
-  // `problem` must not have changed since `eliminate`.
+  // `problem` must not have changed since `eliminate`. Under kFaultTests, this thread must not have eliminated another
+  // since.
   void solve(const Problem& problem, const LinearSolution& columns, Detail detail, Posterior& posterior) const;
   // Adds the covariances of the trunk's rows that the last `solve` has left out.
   void complete_row_covariances(Posterior& posterior) const;
@@ -19,7 +20,6 @@ class LinearSystem {
     partition_->prefetch_data();
     elimination_.prefetch_data();
     jacobians_.prefetch_data();
-    laterals_.prefetch_data();
   }
   [[nodiscard]] const Partition& get_partition() const { return *partition_; }
   [[nodiscard]] const std::vector<double>& get_border_rows() const { return elimination_.get_border_rows(); }
@@ -28,7 +28,6 @@ class LinearSystem {
   void append_row(const Problem& problem, const Row& row, const NodeState* laterals, MatrixList<double>& blocks);
 
   std::shared_ptr<const Partition> partition_;
-  LateralSmoother laterals_;
   Elimination elimination_;
   // The unweighted blocks of the trunk's rows. A junction's include its laterals, and so does its weight.
   MatrixList<double> jacobians_;

@@ -33,7 +33,7 @@ void Observability::number_variables(const Problem& problem, const Partition& pa
     positions_[variable] = ordered_variables_.size();
     ordered_variables_.push_back(variable);
   };
-  std::vector<bool> carries_current(partition.nodes.size() + partition.junction_count);
+  std::vector<bool> carries_current(partition.get_state_count());
   for (std::size_t index = 0; const LateralNode& node : partition.nodes) {
     const Row& balance = problem.rows[node.balance_row];
     if (!carries_current[index++] && is_measured(balance, 0) && is_measured(balance, 1)) continue;

@@ -1,11 +1,16 @@
 #include "estimation/level/partition.h"
 
+#include <queue>
+#include <ranges>
+
 #include "estimation/linear/incidence.h"
 
 namespace gridse::estimation {
 namespace {
 
 constexpr std::size_t kCachedPartitionCount = 6;
+// The lanes of the widest register. The order of the nodes must not depend on the CPU.
+constexpr std::size_t kWaveSize = 8;
 
 class PartitionBuilder {
  public:
@@ -33,7 +38,6 @@ class PartitionBuilder {
   }
 
   void peel_laterals() {
-    // Breadth first, so that consecutive nodes rarely depend on each other and the CPU can overlap them.
     std::vector<Index> queue;
     for (Index variable = 0; variable < usages_.size(); ++variable) {
       if (usages_[variable].drops.count == 1) queue.push_back(variable);
@@ -42,15 +46,32 @@ class PartitionBuilder {
       const Index parent = peel_leaf(queue[next]);
       if (parent != kNoIndex && usages_[parent].drops.count == 1) queue.push_back(parent);
     }
+    form_waves();
+    for (LateralNode& node : partition_.nodes) take_observations(node);
     for (LateralNode& node : partition_.nodes) {
       Usage& parent = usages_[node.parent_voltage];
       if (parent.node == kNoIndex) {
-        parent.node = partition_.nodes.size() + junction_rows_.size();
+        parent.node = partition_.nodes.size() + partition_.coupled_nodes.size() + junction_rows_.size();
         junction_rows_.push_back(parent.balances.row);
         is_trunk_row_[parent.balances.row] = false;
       }
-      node.parent = parent.node;
+      node.port = node.parent = parent.node;
     }
+    for (Index port = partition_.nodes.size(); const CoupledNode& coupled : partition_.coupled_nodes)
+      partition_.nodes[coupled.node].port = port++;
+  }
+
+  // Of a tree, only its center is left.
+  void select_roots() {
+    partition_.roots.resize(problem_.fragments.size(), kNoIndex);
+    for (Index index = 0; index < usages_.size(); ++index) {
+      const Variable& variable = problem_.variables[index];
+      Index& root = partition_.roots[variable.fragment];
+      if (variable.is_angle_reference ||
+          (root == kNoIndex && variable.is_voltage() && usages_[index].node >= partition_.nodes.size()))
+        root = index;
+    }
+    for (const Index root : partition_.roots) usages_[root].is_used = true;
   }
 
   void analyze_trunk() {
@@ -105,16 +126,10 @@ class PartitionBuilder {
     for (const Child& child : problem_.children) {
       for (const Index variable : child.get_columns()) usages_[variable].is_used = usages_[variable].is_pinned = true;
     }
-    std::vector<Index> roots(problem_.fragments.size(), kNoIndex);
     for (Index index = 0; index < usages_.size(); ++index) {
-      const Variable& variable = problem_.variables[index];
-      if (variable.is_angle_reference && scope == Scope::kFactor) usages_[index].is_border = true;
-      if (variable.is_angle_reference || (variable.is_voltage() && roots[variable.fragment] == kNoIndex))
-        roots[variable.fragment] = index;
+      if (problem_.variables[index].is_angle_reference)
+        (scope == Scope::kFactor ? usages_[index].is_border : usages_[index].is_pinned) = true;
     }
-    if (scope == Scope::kFactor) return;
-    for (const Index root : roots) usages_[root].is_used = usages_[root].is_pinned = true;
-    partition_.roots = std::move(roots);
   }
 
   // Returns the parent of `voltage`, or kNoIndex if it is no leaf.
@@ -129,22 +144,16 @@ class PartitionBuilder {
     const Index current = drop[2].variable;
     if (!is_free(current) || usages_[parent.variable].balances.count != 1) return kNoIndex;
 
-    const auto balance = get_terms(usage.balances.row);
-    const Complex current_scale = std::ranges::find(balance, current, &Term::variable)->coefficient;
-    LateralNode& node =
-        partition_.nodes.emplace_back(LateralNode{.voltage = voltage,
+    const std::array coefficients{own.coefficient, parent.coefficient, drop[2].coefficient,
+                                  get_terms(usage.balances.row)[0].coefficient};
+    const LateralNode& node =
+        partition_.nodes.emplace_back(LateralNode{.coefficients = std::bit_cast<std::array<double, 8>>(coefficients),
+                                                  .voltage = voltage,
                                                   .current = current,
                                                   .balance_row = usage.balances.row,
                                                   .drop_row = drop_row,
                                                   .parent_voltage = parent.variable,
-                                                  .first_row = static_cast<Index>(partition_.lateral_rows.size()),
-                                                  .current_scale = current_scale,
-                                                  .drop_scale = 1.0 / own.coefficient,
-                                                  .impedance = -drop[2].coefficient / (own.coefficient * current_scale),
-                                                  .unit_impedance = -1.0 / (own.coefficient * current_scale),
-                                                  .ratio = -parent.coefficient / own.coefficient});
-    node.first_flow_row = take_observations(voltage);
-    node.end_row = take_observations(current);
+                                                  .to_voltage = drop[0].variable});
     is_trunk_row_[node.balance_row] = is_trunk_row_[drop_row] = false;
     usage.node = partition_.nodes.size() - 1;
     usage.drops = {};
@@ -152,13 +161,52 @@ class PartitionBuilder {
     return parent.variable;
   }
 
-  Index take_observations(Index variable) {
-    usages_[variable].is_used = false;
-    for (const Index row : observations_[variable]) {
-      partition_.lateral_rows.push_back(row);
-      is_trunk_row_[row] = false;
+  // Reorders the nodes. Each wave takes the deepest nodes whose children are done, which gives the fewest waves.
+  void form_waves() {
+    const std::vector<LateralNode> nodes = std::exchange(partition_.nodes, {});
+    partition_.nodes.reserve(nodes.size());
+    const auto get_parent = [&](Index node) {
+      return std::min<Index>(usages_[nodes[node].parent_voltage].node, nodes.size());
+    };
+    std::vector<Index> depths(nodes.size() + 1);
+    std::vector<Index> child_counts(nodes.size() + 1);
+    for (Index node = nodes.size(); node-- > 0;) {
+      depths[node] = depths[get_parent(node)] + 1;
+      ++child_counts[get_parent(node)];
     }
-    return partition_.lateral_rows.size();
+    std::priority_queue<std::pair<Index, Index>> ready;
+    for (Index node = 0; node < nodes.size(); ++node) {
+      if (child_counts[node] == 0) ready.emplace(depths[node], node);
+    }
+    for (std::vector<Index> parents; !ready.empty(); parents.clear()) {
+      for (; !ready.empty() && parents.size() < kWaveSize; ready.pop()) {
+        const Index node = ready.top().second;
+        parents.push_back(get_parent(node));
+        usages_[nodes[node].voltage].node = partition_.nodes.size();
+        partition_.nodes.push_back(nodes[node]);
+      }
+      partition_.wave_starts.push_back(partition_.nodes.size());
+      for (const Index parent : parents) {
+        if (--child_counts[parent] == 0 && parent < nodes.size()) ready.emplace(depths[parent], parent);
+      }
+    }
+  }
+
+  void take_observations(LateralNode& node) {
+    node.index = usages_[node.voltage].node;
+    for (const Index row : observations_[node.voltage])
+      partition_.voltage_rows.push_back({row, node.voltage, node.index});
+    const auto drop = get_terms(node.drop_row);
+    if (problem_.rows[node.drop_row].is_transformer() || drop[0].coefficient != -drop[1].coefficient ||
+        !observations_[node.current].empty()) {
+      const auto first_row = static_cast<Index>(partition_.flow_rows.size());
+      std::ranges::copy(observations_[node.current], std::back_inserter(partition_.flow_rows));
+      partition_.coupled_nodes.push_back({node.index, first_row, static_cast<Index>(partition_.flow_rows.size())});
+    }
+    for (const Index variable : {node.voltage, node.current}) {
+      usages_[variable].is_used = false;
+      for (const Index row : observations_[variable]) is_trunk_row_[row] = false;
+    }
   }
 
   SparsityPattern list_trunk_variables() {
@@ -206,6 +254,7 @@ void describe_structure(const Problem& problem, Scope scope, std::vector<std::ui
 Partition::Partition(const Problem& problem, Scope scope) {
   PartitionBuilder builder(problem, scope, *this);
   builder.peel_laterals();
+  if (scope == Scope::kLocal) builder.select_roots();
   builder.analyze_trunk();
 }
 

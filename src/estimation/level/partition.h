@@ -9,27 +9,35 @@
 
 namespace gridse::estimation {
 
-// One bus of a lateral, with the branch to its parent. J = current_scale * current flows from the bus into the branch:
-//   V - impedance J - ratio * parent's V = 0
+// One bus of a lateral, with the branch to its parent.
 struct LateralNode {
+  // Complex numbers: those of its own voltage, its parent's and its current in the drop row, and of its voltage in its
+  // balance. In a balance, the current has minus the conjugate of that bus's coefficient in the drop row.
+  std::array<double, 8> coefficients{};
   Index voltage = 0;
   Index current = 0;
   Index balance_row = 0;
   Index drop_row = 0;
   Index parent_voltage = 0;
-  Index parent = 0;  // a later node, or the node count plus the index of a junction
-  // The observations of the voltage, and then those of the current, in Partition::lateral_rows.
-  Index first_row = 0;
-  Index first_flow_row = 0;
-  Index end_row = 0;
-  Complex current_scale;
-  Complex drop_scale;  // from the sum of the drop row's terms to the equation above
-  Complex impedance;
-  Complex unit_impedance;  // if the current had the coefficient 1 in the drop row
-  Complex ratio;
+  Index to_voltage = 0;
+  // These index the smoother's states: those of the nodes, then one for each coupled node, then those of the junctions.
+  Index index = 0;
+  Index parent = 0;
+  Index port = 0;  // the parent as its equations see it, which is another state only for a coupled node
+};
 
-  // Whether the parent's unknowns enter its equations unchanged.
-  [[nodiscard]] bool is_plain() const { return first_flow_row == end_row && ratio == 1.0; }
+// A node whose branch is a transformer or has observations.
+struct CoupledNode {
+  Index node = 0;
+  // A range of Partition::flow_rows.
+  Index first_flow_row = 0;
+  Index end_flow_row = 0;
+};
+
+struct LateralVoltageRow {
+  Index row = 0;
+  Index voltage = 0;
+  Index node = 0;
 };
 
 // kLocal has all rows and no border. kFactor leaves out the deferred rows, and has their variables as its border.
@@ -40,18 +48,24 @@ struct Partition {
   Partition(const Problem& problem, Scope scope);
 
   [[nodiscard]] std::span<const Index> get_junction_rows() const { return std::span(trunk_rows).last(junction_count); }
+  [[nodiscard]] std::size_t get_state_count() const { return nodes.size() + coupled_nodes.size() + junction_count; }
   [[nodiscard]] bool is_in_trunk(const Term& term) const { return trunk_indices[term.variable] != kNoIndex; }
   [[nodiscard]] std::span<const Index> get_columns() const {
     return std::span(border).first(tree->pattern.border.size());
   }
 
   void prefetch_data() const {
-    prefetch_arrays(nodes, lateral_rows, trunk_variables, trunk_indices, trunk_rows, border);
+    prefetch_arrays(nodes, wave_starts, coupled_nodes, voltage_rows, flow_rows, trunk_variables, trunk_indices,
+                    trunk_rows, border);
     tree->prefetch_data();
   }
 
   std::vector<LateralNode> nodes;  // children before parents
-  std::vector<Index> lateral_rows;
+  // A wave is a range of nodes that do not depend on each other. The last entry is the number of nodes.
+  std::vector<Index> wave_starts{0};
+  std::vector<CoupledNode> coupled_nodes;
+  std::vector<LateralVoltageRow> voltage_rows;
+  std::vector<Index> flow_rows;
   std::vector<Index> trunk_variables;
   std::vector<Index> trunk_indices;  // by variable; kNoIndex outside the trunk
   // Ends with the junctions: the balances that laterals add to.

@@ -53,6 +53,11 @@ struct Problem {
     return result;
   }
 
+  // For a balance: the target that gives it the residual of `linearize`.
+  [[nodiscard, gnu::noinline]] Vector2 compute_plain_target(const Row& row) const {
+    return row.get_target() + (linearize(row).residual - linearize_row(row, get_terms(row), values).residual);
+  }
+
   [[nodiscard]] Matrix2 compute_covariance(const Row& row) const {
     if (row.kind != RowKind::kDrop) return Matrix2::create_diagonal(row.total_variance);
     return Matrix2::create_diagonal(row.total_variance) +

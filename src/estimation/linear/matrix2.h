@@ -18,8 +18,14 @@ inline double sum_entries(Vector2 vector) { return vector[0] + vector[1]; }
 struct alignas(4 * sizeof(double)) Matrix2 {
   using Entries = double __attribute__((vector_size(4 * sizeof(double))));
 
+  using Scalar = double;
+  using Vector = Vector2;
+
   Entries entries;  // column-major
 
+  static Matrix2 create_from_columns(Vector2 first, Vector2 second) {
+    return {__builtin_shufflevector(first, second, 0, 1, 2, 3)};
+  }
   static Matrix2 create_symmetric(double first, double mixed, double second) {
     return {Entries{first, mixed, mixed, second}};
   }
@@ -32,6 +38,10 @@ struct alignas(4 * sizeof(double)) Matrix2 {
   static Matrix2 create_product(Vector2 factor) { return {Entries{factor[0], factor[1], -factor[1], factor[0]}}; }
   static Matrix2 create_conjugate_product(Vector2 factor) {
     return {Entries{factor[0], factor[1], factor[1], -factor[0]}};
+  }
+
+  void set_columns(Vector2 first, Vector2 second) {
+    Panel<2, 4>{{first}, {second}}.store(static_cast<double*>(static_cast<void*>(&entries)));
   }
 
   double operator()(int row, int column) const { return entries[row + (2 * column)]; }
@@ -50,6 +60,7 @@ struct alignas(4 * sizeof(double)) Matrix2 {
   }
 
   [[nodiscard]] Matrix2 transpose() const { return select_entries<0, 2, 1, 3>(); }
+  [[nodiscard]] Matrix2 add_diagonal(Vector2 diagonal) const { return *this + create_diagonal(diagonal); }
   [[nodiscard]] Vector2 get_diagonal() const { return __builtin_shufflevector(entries, entries, 0, 3); }
   [[nodiscard]] double compute_determinant() const { return (entries[0] * entries[3]) - (entries[1] * entries[2]); }
   // Returns x' M x.

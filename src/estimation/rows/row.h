@@ -8,7 +8,7 @@
 #include <span>
 
 #include "estimation/linear/complex_math.h"
-#include "estimation/linear/matrix2.h"
+#include "estimation/linear/lanes.h"
 #include "grid/tolerances.h"
 
 namespace gridse::estimation {
@@ -95,6 +95,8 @@ struct Row {
   // Unlike a balance or a drop, it may be left out without leaving a variable undetermined.
   [[nodiscard]] bool is_observation() const { return kind < RowKind::kInjection; }
   [[nodiscard]] bool is_flow() const { return is_observation() && kind != RowKind::kVoltage; }
+  // For a drop.
+  [[nodiscard]] bool is_transformer() const { return error_sizes[1] > 0; }
   [[nodiscard]] bool is_rejected() const { return fault_probability > 0.5; }
   [[nodiscard]] bool is_delivered(int component) const { return variance[component] < kInfinity; }
   [[nodiscard]] bool is_weightless() const { return total_variance[0] == kInfinity && total_variance[1] == kInfinity; }
@@ -124,16 +126,25 @@ inline Complex sum_terms(std::span<const Term> terms, std::span<const Complex> v
   return sum;
 }
 
+inline double compute_angle_residual(const Row& row, Complex voltage) {
+  return row.is_delivered(1) ? wrap_angle(row.value[1] - compute_angle(voltage)) : 0;
+}
+
+// Returns the derivative of a voltage's magnitude and angle.
+template <typename Real>
+LaneMatrix<Real> differentiate_polar_form(const LanePair<Real>& voltage, const Real& magnitude) {
+  const Real scale = 1 / magnitude;
+  const LanePair<Real> unit = voltage * scale;
+  return {{unit.first, -unit.second * scale}, {unit.second, unit.first * scale}};
+}
+
 inline Linearization linearize_row(const Row& row, std::span<const Term> terms, std::span<const Complex> values) {
   const Complex voltage = values[terms[0].variable];
   const Vector2 target = row.get_target();
   if (row.kind == RowKind::kVoltage) {
     const double magnitude = compute_magnitude(voltage);
-    const double scale = 1 / magnitude;
-    const Complex unit = voltage * scale;
-    return {Vector2{target[0] - magnitude, row.is_delivered(1) ? wrap_angle(target[1] - compute_angle(voltage)) : 0},
-            Matrix2{},
-            {Matrix2::Entries{unit.real(), -unit.imag() * scale, unit.imag(), unit.real() * scale}}};
+    return {Vector2{row.value[0] - magnitude, compute_angle_residual(row, voltage)}, Matrix2{},
+            to_matrix(differentiate_polar_form({voltage.real(), voltage.imag()}, magnitude))};
   }
   const Complex sum = sum_terms(terms, values);
   switch (row.kind) {
@@ -160,7 +171,7 @@ inline Linearization linearize_row(const Row& row, std::span<const Term> terms, 
 
 // For a drop row. It is 0 for a transformer.
 inline double get_line_resistance(const Row& row, std::span<const Term> terms) {
-  return row.error_sizes[1] > 0 ? 0 : terms[2].coefficient.real();
+  return row.is_transformer() ? 0 : terms[2].coefficient.real();
 }
 
 // For a drop row: its derivative by the relative error of a line's resistance.
@@ -168,17 +179,28 @@ inline Vector2 get_resistive_drop(const Row& row, std::span<const Term> terms, s
   return to_vector(std::conj(values[terms[0].variable]) * values[terms[2].variable]) * get_line_resistance(row, terms);
 }
 
-// Returns the covariance that row.error_classes[index] adds per squared unit. An impedance is a third as uncertain in
-// its angle as in its magnitude.
+// These return the covariance that a tolerance adds to a drop row, per squared unit. `drop` is conj(V) Z I. An
+// impedance is a third as uncertain in its angle as in its magnitude.
+template <typename Real>
+LaneMatrix<Real> compute_impedance_shape(const LanePair<Real>& drop, const Real& size) {
+  const LanePair<Real> scaled = drop * (size * (8.0 / 9));
+  const Real across = drop.compute_squared_magnitude() * size * (1.0 / 9);
+  return LaneMatrix<Real>{scaled * drop.first, scaled * drop.second}.add_diagonal({across, across}).mirror_triangle();
+}
+template <typename Real>
+Real compute_ratio_shape(const LanePair<Real>& voltage, const Real& size) {
+  return size * voltage.compute_squared_magnitude() * voltage.compute_squared_magnitude();
+}
+
+// Returns the covariance that row.error_classes[index] adds per squared unit.
 inline Matrix2 get_error_shape(const Row& row, std::size_t index, std::span<const Term> terms,
                                std::span<const Complex> values) {
   const double size = row.error_sizes[index];
   if (row.kind != RowKind::kDrop) return Matrix2::create_identity() * size;
   const Complex voltage = values[terms[0].variable];
-  if (index == 1) return Matrix2::create_symmetric(size * square(compute_squared_magnitude(voltage)), 0, 0);
+  if (index == 1) return Matrix2::create_symmetric(compute_ratio_shape({voltage.real(), voltage.imag()}, size), 0, 0);
   const Complex drop = std::conj(voltage) * terms[2].coefficient * values[terms[2].variable];
-  return Matrix2::create_outer_product(to_vector(drop), to_vector(drop) * (size * (8.0 / 9))) +
-         Matrix2::create_identity() * (compute_squared_magnitude(drop) * size * (1.0 / 9));
+  return to_matrix(compute_impedance_shape({drop.real(), drop.imag()}, size));
 }
 
 }  // namespace gridse::estimation
