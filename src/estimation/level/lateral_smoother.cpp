@@ -1,91 +1,62 @@
 #include "estimation/level/lateral_smoother.h"
 
-#include <ranges>
+#include "estimation/level/lateral_node.h"
 
 namespace gridse::estimation {
 namespace {
 
-// The upper triangle and the vector of a state, beginning with the entries of the voltage.
-constexpr std::size_t kPackedSize = 16;
-template <typename Real>
-using PackedState = std::array<Real, kPackedSize>;
+// The last register of an array may reach this far beyond its end. Those lanes have arbitrary values.
+constexpr std::size_t kPadding = 8;
 
-template <typename Block, typename Real = Block::Scalar>
-PackedState<Real> pack_state(const BasicNodeState<Block>& state) {
-  const auto& [own, mixed, unused, other] = state.matrix;
-  const auto& [top, bottom] = state.vector;
-  return {own(0, 0),   own(0, 1),   own(1, 1),   top[0],      top[1],      other(0, 0), other(0, 1),
-          other(1, 1), mixed(0, 0), mixed(1, 0), mixed(0, 1), mixed(1, 1), bottom[0],   bottom[1]};
+// Unlike reserve_entries, it leaves no lane uninitialized.
+template <typename Record>
+Record* reserve_records(Buffer<Record>& buffer, std::size_t count) {
+  if (buffer.size() < count) [[unlikely]] {
+    [&]() __attribute__((noinline)) { buffer.resize(2 * count, Record()); }();
+  }
+  return buffer.data();
 }
 
-template <typename Block>
-BasicNodeState<Block> unpack_state(const PackedState<typename Block::Scalar>& packed) {
-  const auto get_vector = [&](std::size_t first) { return typename Block::Vector{packed[first], packed[first + 1]}; };
-  const Block mixed = Block::create_from_columns(get_vector(8), get_vector(10));
-  return {{Block::create_symmetric(packed[0], packed[1], packed[2]), mixed, mixed.transpose(),
-           Block::create_symmetric(packed[5], packed[6], packed[7])},
-          {get_vector(3), get_vector(12)}};
-}
-
-NodeState transform_state(const Matrix4<Matrix2>& map, const NodeState& state) {
-  return {map * state.matrix * map.transpose(), map * state.vector};
-}
-
-// An observation of a flow at the bus's end couples V and J. Substituting `shear` b for b
-// removes that term.
+// An observation of a flow at the bus's end couples V and J. Substituting `shear` b for b removes that term.
 struct Coupling {
   Matrix4<Matrix2> parent;  // F
   Matrix4<Matrix2> shear;
 };
 
-// A row's covariance, and its product with the transposed map from the row's error to that of the node's equation.
+NodeState transform_state(const Matrix4<Matrix2>& map, const NodeState& state) {
+  return {map * state.matrix * map.transpose(), map * state.vector};
+}
+
+// A row's statistics, and the step of a variable.
 template <typename Block>
-struct RowError {
+struct alignas(64) RowOutput {
   Block covariance;
-  Block response;
-
-  // The row's multiplier is -map' times the equation's, whose covariance is minus its `block` of the inverse matrix.
-  [[nodiscard]] std::pair<typename Block::Vector, Block> solve_row(const Block::Vector& multiplier,
-                                                                   const Block& block) const {
-    return {-(response * multiplier), covariance + response.transform_covariance(block)};
-  }
+  Block::Vector residual;
+  Block::Vector step;
 };
 
-// n = N (F' p + node_offset) and b = branch_offset - K N F' p.
-template <typename Block>
-struct NodeConditional {
-  Matrix4<Block> gain;        // N
-  Matrix4<Block> admittance;  // K N
-  Vector4<Block> node_offset;
-  Vector4<Block> branch_offset;
-
-  // `input` is F' p.
-  [[nodiscard]] Matrix4<Block> compute_remainder(const BasicNodeState<Block>& input) const {
-    return (input.matrix * admittance).subtract_from_identity();
-  }
-  [[nodiscard]] BasicNodeState<Block> solve_branch(const BasicNodeState<Block>& input) const {
-    return {Matrix4<Block>{} - admittance * compute_remainder(input), branch_offset - admittance * input.vector};
-  }
-};
-
-// One Record<Block> for each node, with an array for each of its numbers. A register holds consecutive nodes.
+// One Record for each node, with an array for each of its fields. A register holds consecutive nodes.
 template <template <typename> typename Record>
 class NodeColumns {
  public:
   NodeColumns(Buffer<double>& storage, std::size_t node_count)
-      : stride_(round_up(node_count, 16) + 8), entries_(reserve_entries(storage, kSize * stride_)) {}
+      : stride_(round_up(node_count, 2 * kPadding) + kPadding), entries_(reserve_records(storage, kSize * stride_)) {}
 
-  template <typename Block>
+  template <typename Block, typename Real = Block::Scalar>
   [[nodiscard]] Record<Block> load_records(std::size_t node) const {
-    std::array<typename Block::Scalar, kSize> numbers;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-    visit_unrolled<kSize>([&](std::size_t index) { load_lanes(entries_ + (index * stride_) + node, numbers[index]); });
-    return std::bit_cast<Record<Block>>(numbers);
+    Record<Block> record;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+    visit_unrolled<kSize>([&](std::size_t index) {
+      *static_cast<Real*>(get_writable_field<Real>(record, index)) =
+          load_lanes<Real>(entries_ + (index * stride_) + node);
+    });
+    return record;
   }
 
-  template <typename Block>
+  template <typename Block, typename Real = Block::Scalar>
   void store_records(std::size_t node, const Record<Block>& record) const {
-    const auto numbers = std::bit_cast<std::array<typename Block::Scalar, kSize>>(record);
-    visit_unrolled<kSize>([&](std::size_t index) { store_lanes(numbers[index], entries_ + (index * stride_) + node); });
+    visit_unrolled<kSize>([&](std::size_t index) {
+      store_lanes(*static_cast<const Real*>(get_field<Real>(record, index)), entries_ + (index * stride_) + node);
+    });
   }
 
  private:
@@ -97,7 +68,10 @@ class NodeColumns {
 
 struct Workspace {
   Buffer<PackedState<double>> states;
-  Buffer<Vector2> child_currents;
+  Buffer<Complex> child_currents;
+  Buffer<NodeInput<Vector2>> nodes;
+  Buffer<VoltageInput<Vector2>> voltages;
+  Buffer<RowOutput<Matrix2>> outputs;
   std::array<Buffer<double>, 4> columns;
   std::vector<Coupling> couplings;
   std::vector<NodeState> junctions;
@@ -108,68 +82,66 @@ struct Workspace {
   return workspace;
 }
 
+// Scalar loops copy between the problem and the workspace. Only the recurrence goes by waves; all other arithmetic
+// fills every lane.
 template <std::size_t kLaneCount>
 class Smoother {
  public:
   Smoother(const Problem& problem, const Partition& partition)
       : problem_(problem),
         partition_(partition),
+        nodes_(partition.nodes),
         workspace_(get_workspace()),
-        rows_(problem.rows.data()),
-        values_(problem.values.data()),
-        state_count_(partition.get_state_count()),
-        states_(reserve_entries(workspace_.states, state_count_)),
-        child_currents_(reserve_entries(workspace_.child_currents, state_count_)),
-        branches_(workspace_.columns[0], partition.nodes.size()),
-        conditionals_(workspace_.columns[1], partition.nodes.size()),
-        balances_(workspace_.columns[2], partition.nodes.size()),
-        drops_(workspace_.columns[3], partition.nodes.size()) {}
+        states_(reserve_records(workspace_.states, partition.get_state_count() + kPadding)),
+        voltages_(reserve_records(workspace_.voltages, partition.voltage_rows.size() + kPadding)),
+        outputs_(reserve_records(workspace_.outputs,
+                                 std::max(2 * nodes_.size(), partition.voltage_rows.size()) + (2 * kPadding))),
+        branches_(workspace_.columns[0], nodes_.size()),
+        conditionals_(workspace_.columns[1], nodes_.size()),
+        balances_(workspace_.columns[2], nodes_.size()),
+        drops_(workspace_.columns[3], nodes_.size()) {}
 
-  // Only the recurrence goes by waves. All other steps fill every lane.
   void eliminate_nodes() const {
-    std::fill(states_ + partition_.nodes.size(), states_ + state_count_, PackedState<double>{});
-    std::fill_n(child_currents_, state_count_, Vector2{});
-    visit_batches<kLaneCount>(std::span(partition_.nodes), [&](const NodeBatch& batch) { linearize_nodes(batch); });
-    visit_batches<kLaneCount>(std::span(partition_.voltage_rows),
-                              [&](const VoltageBatch& batch) { add_voltage_rows(batch); });
+    linearize_nodes();
+    std::fill(states_ + nodes_.size(), states_ + partition_.get_state_count(), PackedState<double>{});
+    add_voltage_rows();
     workspace_.couplings.clear();
     for (const CoupledNode& coupled : partition_.coupled_nodes) workspace_.couplings.push_back(add_flow_rows(coupled));
     std::size_t coupled = 0;
     for (std::size_t wave = 1; wave < partition_.wave_starts.size(); ++wave) {
-      visit_batches<kLaneCount>(get_wave(wave), [&](const NodeBatch& batch) { eliminate_batch(batch); });
-      for (; coupled < workspace_.couplings.size() &&
-             partition_.coupled_nodes[coupled].node < partition_.wave_starts[wave];
-           ++coupled) {
-        const LateralNode& node = partition_.nodes[partition_.coupled_nodes[coupled].node];
-        add_state(transform_state(workspace_.couplings[coupled].parent, get_state(node.port)), node.parent);
+      const std::size_t end = partition_.wave_starts[wave];
+      for (std::size_t first = partition_.wave_starts[wave - 1]; first < end; first += kLaneCount)
+        eliminate_batch(first, end);
+      for (; coupled < workspace_.couplings.size() && partition_.coupled_nodes[coupled].node < end; ++coupled) {
+        const Index node = partition_.coupled_nodes[coupled].node;
+        add_state(pack_state(transform_state(workspace_.couplings[coupled].parent, get_state(partition_.ports[node]))),
+                  nodes_[node].parent);
       }
     }
     workspace_.junctions.clear();
-    for (std::size_t index = state_count_ - partition_.junction_count; index < state_count_; ++index)
-      workspace_.junctions.push_back(get_state(index));
+    for (const auto& packed : std::span(states_, partition_.get_state_count()).last(partition_.junction_count))
+      workspace_.junctions.push_back(unpack_state<Matrix2>(packed));
   }
 
   void solve_nodes(std::span<const NodeState> junctions, Detail detail, Posterior& posterior) const {
-    for (std::size_t index = state_count_ - junctions.size(); const NodeState& state : junctions)
-      states_[index++] = pack_state(state);
+    std::ranges::transform(junctions, states_ + partition_.get_state_count() - junctions.size(),
+                           [](const NodeState& state) { return pack_state(state); });
     std::size_t coupled = workspace_.couplings.size();
     for (std::size_t wave = partition_.wave_starts.size(); --wave > 0;) {
-      while (coupled > 0 && partition_.coupled_nodes[coupled - 1].node >= partition_.wave_starts[wave - 1]) {
-        const LateralNode& node = partition_.nodes[partition_.coupled_nodes[--coupled].node];
-        states_[node.port] =
-            pack_state(transform_state(workspace_.couplings[coupled].parent.transpose(), get_state(node.parent)));
+      std::size_t first = partition_.wave_starts[wave - 1];
+      while (coupled > 0 && partition_.coupled_nodes[coupled - 1].node >= first) {
+        const Index node = partition_.coupled_nodes[--coupled].node;
+        states_[partition_.ports[node]] = pack_state(
+            transform_state(workspace_.couplings[coupled].parent.transpose(), get_state(nodes_[node].parent)));
       }
-      visit_batches<kLaneCount>(get_wave(wave), [&](const NodeBatch& batch) { solve_batch(batch); });
+      for (const std::size_t end = partition_.wave_starts[wave]; first < end; first += kLaneCount)
+        solve_batch(first, end);
     }
-    const Output output{posterior.steps.data(), posterior.covariances.data(), posterior.rows.data()};
-    visit_batches<kLaneCount>(std::span(partition_.nodes), [&](const NodeBatch& batch) {
-      store_steps(batch, output);
-      if (detail == Detail::kAll) store_covariances(batch, output);
-    });
-    visit_batches<kLaneCount>(std::span(partition_.voltage_rows),
-                              [&](const VoltageBatch& batch) { solve_voltage_rows(batch, output); });
+    solve_balances(posterior);
+    if (detail == Detail::kAll) solve_drops(posterior);
+    solve_voltage_rows(posterior);
     for (const CoupledNode& node : partition_.coupled_nodes)
-      solve_coupled_branch(node, workspace_.couplings[coupled++], output);
+      solve_coupled_branch(node, workspace_.couplings[coupled++], posterior);
   }
 
  private:
@@ -177,271 +149,233 @@ class Smoother {
   using Pair = LanePair<Real>;
   using Block = LaneMatrix<Real>;
   using State = BasicNodeState<Block>;
-  using NodeBatch = Batch<Real, const LateralNode>;
-  using VoltageBatch = Batch<Real, const LateralVoltageRow>;
 
-  // The arrays of a Posterior.
-  struct Output {
-    Vector2* steps;
-    Matrix2* covariances;
-    RowStatistics* rows;
-  };
-
-  [[nodiscard]] std::span<const LateralNode> get_wave(std::size_t end) const {
-    return {&partition_.nodes[partition_.wave_starts[end - 1]],
-            partition_.wave_starts[end] - partition_.wave_starts[end - 1]};
+  template <typename LaneRecord, typename Record>
+  static LaneRecord load_records(const Record* records) {
+    return gather_records<Real, LaneRecord>([&](std::size_t lane) -> const Record& { return records[lane]; });
+  }
+  [[nodiscard]] State load_buses(std::size_t first) const {
+    return unpack_state<Block>(load_records<PackedState<Real>>(states_ + first));
+  }
+  [[nodiscard]] State load_ports(std::size_t first) const {
+    return unpack_state<Block>(gather_records<Real, PackedState<Real>>(
+        [&](std::size_t lane) -> const auto& { return states_[partition_.ports[first + lane]]; }));
   }
   [[nodiscard]] NodeState get_state(std::size_t index) const { return unpack_state<Matrix2>(states_[index]); }
-  void add_state(const NodeState& state, std::size_t index) const {
-    std::ranges::transform(pack_state(state), states_[index], states_[index].begin(), std::plus());
+  void add_state(const PackedState<double>& state, std::size_t index) const {
+    using Entries = Panel<kLaneCount, std::tuple_size_v<PackedState<double>>>;
+    (Entries::load(states_[index].data()) + Entries::load(state.data())).store(states_[index].data());
   }
-
-  [[nodiscard]] State load_buses(const NodeBatch& batch) const {
-    return unpack_state<Block>(
-        batch.template load_records<kPackedSize>([&](const LateralNode& node) { return states_[node.index].data(); }));
-  }
-  [[nodiscard]] State load_ports(const NodeBatch& batch) const {
-    return unpack_state<Block>(
-        batch.template load_records<kPackedSize>([&](const LateralNode& node) { return states_[node.port].data(); }));
-  }
-  void store_buses(const NodeBatch& batch, const State& state) const {
-    batch.store_records(pack_state(state), [&](const LateralNode& node) { return states_[node.index].data(); });
-  }
-
-  template <typename Item>
-  [[nodiscard]] Pair load_values(const Batch<Real, const Item>& batch, Index Item::* variable) const {
-    return batch.load_pairs([&](const Item& item) { return to_vector(values_[item.*variable]); });
-  }
-
-  // Returns the residuals and the derivatives.
-  [[nodiscard]] std::pair<Pair, Block> linearize_voltage_rows(const VoltageBatch& batch) const {
-    const Pair voltage = load_values(batch, &LateralVoltageRow::voltage);
-    const Pair target = batch.load_pairs([&](const LateralVoltageRow& item) {
-      const Row& row = rows_[item.row];
-      return Vector2{row.value[0], compute_angle_residual(row, values_[item.voltage])};
-    });
-    const Real magnitude = compute_square_roots(voltage.compute_squared_magnitude());
-    return {{target.first - magnitude, target.second}, differentiate_polar_form(voltage, magnitude)};
-  }
-
-  void add_voltage_rows(const VoltageBatch& batch) const {
-    const auto [residual, derivative] = linearize_voltage_rows(batch);
-    const Pair variance =
-        batch.load_pairs([&](const LateralVoltageRow& item) { return rows_[item.row].total_variance; });
-    const Block weighted = derivative.transpose().scale_columns({1 / variance.first, 1 / variance.second});
-    const Block information = weighted * derivative;
-    const Pair gradient = weighted * residual;
-    batch.add_records(
-        std::array<Real, 8>{information(0, 0), information(0, 1), information(1, 1), gradient.first, gradient.second},
-        [&](const LateralVoltageRow& item) { return states_[item.node].data(); });
-  }
-
-  void solve_voltage_rows(const VoltageBatch& batch, const Output& output) const {
-    const auto [residual, derivative] = linearize_voltage_rows(batch);
-    const auto state =
-        batch.template load_records<8>([&](const LateralVoltageRow& item) { return states_[item.node].data(); });
-    store_statistics(batch, &LateralVoltageRow::row,
-                     {residual - derivative * Pair{state[3], state[4]},
-                      derivative.transform_covariance(Block::create_symmetric(state[0], state[1], state[2]))},
-                     output);
-  }
-
-  template <typename Item>
-  static void store_statistics(const Batch<Real, const Item>& batch, Index Item::* row,
-                               const std::pair<Pair, Block>& statistics, const Output& output) {
-    batch.store_pairs(statistics.first, [&](const Item& item) -> Vector2& { return output.rows[item.*row].residual; });
-    batch.store_matrices(statistics.second,
-                         [&](const Item& item) -> Matrix2& { return output.rows[item.*row].covariance; });
-  }
-
-  // Returns the buses' states. `current` is the sum of all that leave the bus.
-  [[nodiscard]] State linearize_balances(const NodeBatch& batch, const Pair& voltage, const Pair& shunt,
-                                         const Pair& current) const {
-    const Pair target = batch.load_pairs([&](const LateralNode& node) {
-      const Row& row = rows_[node.balance_row];
-      if (problem_.settings.is_plain) [[unlikely]]
-        return problem_.compute_plain_target(row);
-      return row.get_target();
-    });
-    const Pair variance =
-        batch.load_pairs([&](const LateralNode& node) { return rows_[node.balance_row].total_variance; });
-    const Pair factor = voltage * (1 / voltage.compute_squared_magnitude());
-    const Block map = Block::create_conjugate_product(factor);
-    const Block response = map.scale_columns(variance).transpose();
-    const Block derivative = Block::create_product(shunt) + Block::create_conjugate_product(factor * current);
-    balances_.store_records<Block>(batch.get_items()[0].index,
-                                   {Block::create_symmetric(variance.first, Real{}, variance.second), response});
-    return {{Block{}, derivative.transpose(), derivative, -(map * response)}, {Pair{}, map * target - current}};
-  }
-
-  // Returns the branches' states. `voltages` is the sum of the voltages' terms in the drop row.
-  [[nodiscard]] State linearize_drops(const NodeBatch& batch, const Pair& own, const Pair& voltages, Pair impedance,
-                                      const Pair& current) const {
-    using enum grid::Tolerance;
-    const grid::Tolerances& tolerances = problem_.settings.tolerances;
-    const auto load_pairs = [&](const auto& get) {
-      return batch.load_pairs([&](const LateralNode& node) { return get(rows_[node.drop_row]); });
-    };
-    const Pair sizes = load_pairs([](const Row& row) { return Vector2{row.error_sizes[0], row.error_sizes[1]}; });
-    Pair variance = load_pairs([](const Row& row) { return row.total_variance; });
-    const Pair to_voltage = load_values(batch, &LateralNode::to_voltage);
-    variance.first += compute_ratio_shape<Real>(to_voltage, sizes.second * square(tolerances[kRatio]));
-    const Block covariance = compute_impedance_shape<Real>(to_voltage.conjugate() * impedance * current,
-                                                           sizes.first * square(tolerances[kImpedance]))
-                                 .add_diagonal(variance);
-    impedance.first += (sizes.second > 0 ? 0 : impedance.first) * tolerances[kResistance];
-
-    const Real own_scale = 1 / own.compute_squared_magnitude();
-    const Pair inverse = own.conjugate() * own_scale;
-    const Block map = Block::create_product(inverse * to_voltage * (1 / to_voltage.compute_squared_magnitude()));
-    const Block response = covariance * map.transpose();
-    drops_.store_records<Block>(batch.get_items()[0].index, {covariance, response});
-    const Block series = Block::create_product(-impedance * own_scale);
-    const Pair target = load_pairs([](const Row& row) { return row.value; });
-    return {{-(map * response).mirror_triangle(), series, series.transpose(), Block{}},
-            {map * target - inverse * (voltages + impedance * current), Pair{}}};
-  }
-
-  static std::array<Pair, 4> load_coefficients(const NodeBatch& batch) {
-    return std::bit_cast<std::array<Pair, 4>>(
-        batch.template load_records<8>([](const LateralNode& node) { return node.coefficients.data(); }));
-  }
-
-  void linearize_nodes(const NodeBatch& batch) const {
-    const auto [own, parent, impedance, shunt] = load_coefficients(batch);
-    const Pair voltage = load_values(batch, &LateralNode::voltage);
-    const Pair current = load_values(batch, &LateralNode::current);
-    batch.add_pairs(-(parent.conjugate() * current),
-                    [&](const LateralNode& node) { return &child_currents_[node.parent]; });
-    const Pair voltages = own * voltage + parent * load_values(batch, &LateralNode::parent_voltage);
-    branches_.store_records(batch.get_items()[0].index, linearize_drops(batch, own, voltages, impedance, current));
-    const Pair children = batch.load_pairs([&](const LateralNode& node) { return child_currents_[node.index]; });
-    store_buses(batch,
-                linearize_balances(batch, voltage, shunt, children + shunt * voltage - own.conjugate() * current));
-  }
-
-  void eliminate_batch(const NodeBatch& batch) const {
-    const State branch = branches_.load_records<Block>(batch.get_items()[0].index);
-    const State bus = load_buses(batch);
-    const Matrix4<Block> gain = (branch.matrix * bus.matrix).subtract_from_identity().invert();
-    const Matrix4<Block> admittance = (bus.matrix * gain).mirror_triangle();
-    const Vector4<Block> branch_offset = gain.transpose() * bus.vector - admittance * branch.vector;
-    batch.add_records(pack_state(State{admittance, branch_offset}),
-                      [&](const LateralNode& node) { return states_[node.port].data(); });
-    conditionals_.store_records<Block>(batch.get_items()[0].index,
-                                       {gain, admittance, branch.vector - branch.matrix * bus.vector, branch_offset});
-  }
-
   [[nodiscard]] std::span<const Index> get_flow_rows(const CoupledNode& node) const {
     return {partition_.flow_rows.data() + node.first_flow_row, node.end_flow_row - node.first_flow_row};
   }
 
-  // Returns the factor from J to the branch's variable.
-  static Complex get_current_factor(const LateralNode& node) {
-    return -1.0 / Complex(node.coefficients[0], -node.coefficients[1]);
+  [[nodiscard]] const NodeInput<Vector2>* collect_inputs() const {
+    NodeInput<Vector2>* const inputs = reserve_records(workspace_.nodes, nodes_.size() + kPadding);
+    Complex* const child_currents = reserve_records(workspace_.child_currents, partition_.get_state_count());
+    std::fill_n(child_currents, partition_.get_state_count(), Complex());
+    const Row* const rows = problem_.rows.data();
+    const Complex* const values = problem_.values.data();
+    for (std::size_t index = 0; const LateralNode& node : nodes_) {
+      const Row& balance = rows[node.balance_row];
+      const Row& drop = rows[node.drop_row];
+      const Complex voltage = values[node.voltage];
+      const Complex current = values[node.current];
+      child_currents[node.parent] -= std::conj(node.parent_coefficient) * current;
+      Complex voltages = (node.own_coefficient * voltage) + (node.parent_coefficient * values[node.parent_voltage]);
+      if (to_complex(drop.value) != Complex()) [[unlikely]]
+        voltages -= to_complex(drop.value) / std::conj(values[node.to_voltage]);
+      inputs[index] = {
+          to_vector(voltage),
+          to_vector(node.admittance),
+          to_vector(child_currents[index] + (node.admittance * voltage) - (std::conj(node.own_coefficient) * current)),
+          problem_.settings.is_plain ? problem_.compute_plain_target(balance) : balance.get_target(),
+          balance.total_variance,
+          to_vector(node.own_coefficient),
+          to_vector(values[node.to_voltage]),
+          to_vector(voltages),
+          to_vector(node.impedance),
+          to_vector(current),
+          drop.total_variance,
+          Vector2{drop.error_sizes[0], drop.error_sizes[1]}};
+      ++index;
+    }
+    return inputs;
+  }
+
+  void linearize_nodes() const {
+    const NodeInput<Vector2>* const inputs = collect_inputs();
+    for (std::size_t first = 0; first < nodes_.size(); first += kLaneCount) {
+      const auto input = load_records<NodeInput<Pair>>(inputs + first);
+      RowError<Block> error{};
+      scatter_records<Real>(pack_state(linearize_bus(input, error)), states_ + first);
+      balances_.store_records(first, error);
+      branches_.store_records(first, linearize_branch(input, problem_.settings.tolerances, error));
+      drops_.store_records(first, error);
+    }
+  }
+
+  void add_voltage_rows() const {
+    for (VoltageInput<Vector2>* input = voltages_; const auto [index, variable, node] : partition_.voltage_rows) {
+      const Row& row = problem_.rows[index];
+      const Complex voltage = problem_.values[variable];
+      *input++ = {to_vector(voltage), Vector2{row.value[0], compute_angle_residual(row, voltage)}, row.total_variance};
+    }
+    for (std::size_t first = 0; first < partition_.voltage_rows.size(); first += kLaneCount) {
+      const auto input = load_records<VoltageInput<Pair>>(voltages_ + first);
+      const auto [residual, derivative] = input.linearize();
+      const Block weighted =
+          derivative.transpose().scale_columns({1 / input.variance.first, 1 / input.variance.second});
+      const Block information = weighted * derivative;
+      const Pair gradient = weighted * residual;
+      scatter_records<Real>(
+          std::array<Real, 8>{information(0, 0), information(0, 1), information(1, 1), gradient.first, gradient.second},
+          outputs_ + first);
+    }
+    for (const RowOutput<Matrix2>* output = outputs_; const LateralVoltageRow& row : partition_.voltage_rows) {
+      using Entries = Panel<kLaneCount, 8>;
+      double* const state = states_[row.node].data();
+      (Entries::load(state) + Entries::load(static_cast<const double*>(get_field<double>(*output++, 0)))).store(state);
+    }
   }
 
   [[nodiscard]] Coupling add_flow_rows(const CoupledNode& coupled) const {
-    const LateralNode& node = partition_.nodes[coupled.node];
-    NodeState branch = branches_.load_records<Matrix2>(node.index);
-    const Complex inverse = get_current_factor(node);
+    const LateralNode& node = nodes_[coupled.node];
     const Matrix2 ratio =
-        Matrix2::create_product(to_vector(inverse * Complex(node.coefficients[2], -node.coefficients[3])));
+        Matrix2::create_product(to_vector(node.get_current_factor() * std::conj(node.parent_coefficient)));
     Coupling coupling{{ratio, Matrix2{}, Matrix2{}, ratio}, Matrix4<Matrix2>::create_identity()};
+    if (get_flow_rows(coupled).empty()) return coupling;
+    NodeState branch = branches_.load_records<Matrix2>(coupled.node);
     for (const Index index : get_flow_rows(coupled)) {
-      const auto terms = problem_.get_terms(rows_[index]);
-      const Linearization flow = problem_.linearize(rows_[index]);
-      const Matrix2 weight = problem_.compute_weight(rows_[index]);
+      const Row& row = problem_.rows[index];
+      const auto terms = problem_.get_terms(row);
+      const Linearization flow = problem_.linearize(row);
+      const Matrix2 weight = problem_.compute_weight(row);
       const Matrix2 by_voltage = flow.differentiate(terms, 0);
-      const Matrix2 by_current = flow.differentiate(terms, 1) * Matrix2::create_product(to_vector(inverse));
+      const Matrix2 by_current =
+          flow.differentiate(terms, 1) * Matrix2::create_product(to_vector(node.get_current_factor()));
       const bool is_at_bus = terms[0].variable == node.voltage;
       const Matrix2 weighted = by_voltage.transpose() * weight;
-      add_state({{weighted * by_voltage, Matrix2{}, Matrix2{}, Matrix2{}}, {weighted * flow.residual, Vector2{}}},
-                is_at_bus ? node.index : node.parent);
+      add_state(pack_state(NodeState{{weighted * by_voltage, Matrix2{}, Matrix2{}, Matrix2{}},
+                                     {weighted * flow.residual, Vector2{}}}),
+                is_at_bus ? coupled.node : node.parent);
       branch.matrix.bottom_right += by_current.transpose().transform_covariance(weight);
       branch.vector.bottom += by_current.transpose() * (weight * flow.residual);
       (is_at_bus ? coupling.shear : coupling.parent).top_right += -(weighted * by_current);
     }
-    if (get_flow_rows(coupled).empty()) return coupling;
-    branches_.store_records(node.index, transform_state(coupling.shear.transpose(), branch));
+    branches_.store_records(coupled.node, transform_state(coupling.shear.transpose(), branch));
     return {coupling.parent * coupling.shear, coupling.shear};
   }
 
-  void solve_batch(const NodeBatch& batch) const {
-    const State input = load_ports(batch);
-    const auto conditional = conditionals_.load_records<Block>(batch.get_items()[0].index);
-    const State branch = branches_.load_records<Block>(batch.get_items()[0].index);
-    store_buses(batch, {conditional.gain * (input.matrix * conditional.gain.transpose() - branch.matrix),
-                        conditional.gain * (input.vector + conditional.node_offset)});
+  // The lanes from `end` overwrite the conditionals of later waves.
+  void eliminate_batch(std::size_t first, std::size_t end) const {
+    const auto conditional =
+        NodeConditional<Block>::eliminate_node(load_buses(first), branches_.load_records<Block>(first));
+    std::array<PackedState<double>, kLaneCount> outputs;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+    scatter_records<Real>(pack_state(State{conditional.admittance, conditional.branch_offset}), outputs.data());
+    for (std::size_t lane = 0; lane < std::min(kLaneCount, end - first); ++lane)
+      add_state(outputs[lane], partition_.ports[first + lane]);
+    conditionals_.store_records(first, conditional);
   }
 
-  void store_steps(const NodeBatch& batch, const Output& output) const {
-    const std::size_t first = batch.get_items()[0].index;
-    const State bus = load_buses(batch);
-    const State branch = conditionals_.load_records<Block>(first).solve_branch(load_ports(batch));
-    const Pair own = load_coefficients(batch)[0];
-    batch.store_pairs(bus.vector.top, [&](const LateralNode& node) -> Vector2& { return output.steps[node.voltage]; });
-    batch.store_pairs(own * branch.vector.bottom * (-1 / own.compute_squared_magnitude()),
-                      [&](const LateralNode& node) -> Vector2& { return output.steps[node.current]; });
-    store_statistics(batch, &LateralNode::balance_row,
-                     balances_.load_records<Block>(first).solve_row(bus.vector.bottom, bus.matrix.bottom_right),
-                     output);
+  void solve_batch(std::size_t first, std::size_t end) const {
+    const State bus =
+        conditionals_.load_records<Block>(first).solve_bus(load_ports(first), branches_.load_records<Block>(first));
+    std::array<PackedState<double>, kLaneCount> outputs;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+    scatter_records<Real>(pack_state(bus), outputs.data());
+    for (std::size_t lane = 0; lane < std::min(kLaneCount, end - first); ++lane)
+      Panel<kLaneCount, 16>::load(outputs[lane].data()).store(states_[first + lane].data());
   }
 
-  void store_covariances(const NodeBatch& batch, const Output& output) const {
-    const std::size_t first = batch.get_items()[0].index;
-    const State branch = conditionals_.load_records<Block>(first).solve_branch(load_ports(batch));
-    for (const LateralNode& node : batch.get_items())
-      output.covariances[node.voltage] = get_state(node.index).matrix.top_left;
-    // Without a ratio, J is the branch's variable or its negative.
-    batch.store_matrices(branch.matrix.bottom_right.mirror_triangle(),
-                         [&](const LateralNode& node) -> Matrix2& { return output.covariances[node.current]; });
-    store_statistics(
-        batch, &LateralNode::drop_row,
-        drops_.load_records<Block>(first).solve_row(branch.vector.top, branch.matrix.top_left.mirror_triangle()),
-        output);
-  }
-
-  void solve_coupled_branch(const CoupledNode& coupled, const Coupling& coupling, const Output& output) const {
-    const LateralNode& node = partition_.nodes[coupled.node];
-    const auto conditional = conditionals_.load_records<Matrix2>(node.index);
-    const NodeState input = get_state(node.port);
-    const NodeState branch = transform_state(coupling.shear, conditional.solve_branch(input));
-    const Matrix2 current_map = Matrix2::create_product(to_vector(get_current_factor(node)));
-    output.covariances[node.current] = current_map.transform_covariance(branch.matrix.bottom_right);
-    const auto [residual, covariance] =
-        drops_.load_records<Matrix2>(node.index).solve_row(branch.vector.top, branch.matrix.top_left);
-    output.rows[node.drop_row] = {residual, covariance};
-    for (const Index row : get_flow_rows(coupled)) {
-      const bool is_at_bus = problem_.get_terms(rows_[row])[0].variable == node.voltage;
-      const NodeState end = get_state(is_at_bus ? node.index : node.parent);
-      const Matrix2 cross = is_at_bus ? (conditional.gain * conditional.compute_remainder(input)).top_right
-                                      : -(end.matrix * coupling.parent * conditional.admittance).top_right;
-      solve_flow_row(row, end.matrix.top_left, cross * current_map.transpose(), output);
+  // Also gives the steps.
+  void solve_balances(Posterior& posterior) const {
+    for (std::size_t first = 0; first < nodes_.size(); first += kLaneCount) {
+      const State bus = load_buses(first);
+      const State branch = conditionals_.load_records<Block>(first).solve_branch(load_ports(first));
+      const auto error = balances_.load_records<Block>(first);
+      scatter_records<Real>(RowOutput<Block>{error.compute_covariance(bus.matrix.bottom_right),
+                                             error.compute_residual(bus.vector.bottom), branch.vector.bottom},
+                            outputs_ + first);
+    }
+    for (std::size_t index = 0; const LateralNode& node : nodes_) {
+      posterior.steps[node.voltage] = get_state(index).vector.top;
+      // Only a coupled node has a coefficient other than 1 or -1.
+      posterior.steps[node.current] = outputs_[index].step * -node.own_coefficient.real();
+      posterior.rows[node.balance_row] = {outputs_[index].residual, outputs_[index].covariance};
+      ++index;
     }
   }
 
-  // `own` is the covariance of the row's voltage, and `cross` that of the voltage with the current.
-  void solve_flow_row(Index row, const Matrix2& own, const Matrix2& cross, const Output& output) const {
-    const auto terms = problem_.get_terms(rows_[row]);
-    const Linearization flow = problem_.linearize(rows_[row]);
-    const Matrix2 by_voltage = flow.differentiate(terms, 0);
-    const Matrix2 by_current = flow.differentiate(terms, 1);
-    const Matrix2 mixed = by_voltage * cross * by_current.transpose();
-    output.rows[row] = {
-        flow.residual - (by_voltage * output.steps[terms[0].variable]) - (by_current * output.steps[terms[1].variable]),
-        by_voltage.transform_covariance(own) + by_current.transform_covariance(output.covariances[terms[1].variable]) +
-            mixed + mixed.transpose()};
+  // Also gives the covariances of the variables.
+  void solve_drops(Posterior& posterior) const {
+    RowOutput<Matrix2>* const currents = outputs_ + nodes_.size() + kPadding;
+    for (std::size_t first = 0; first < nodes_.size(); first += kLaneCount) {
+      const State branch = conditionals_.load_records<Block>(first).solve_branch(load_ports(first));
+      const auto error = drops_.load_records<Block>(first);
+      scatter_records<Real>(RowOutput<Block>{error.compute_covariance(branch.matrix.top_left.mirror_triangle()),
+                                             error.compute_residual(branch.vector.top), Pair()},
+                            outputs_ + first);
+      scatter_records<Real>(branch.matrix.bottom_right.mirror_triangle(), currents + first);
+    }
+    for (std::size_t index = 0; const LateralNode& node : nodes_) {
+      posterior.covariances[node.voltage] = get_state(index).matrix.top_left;
+      posterior.covariances[node.current] = currents[index].covariance;
+      posterior.rows[node.drop_row] = {outputs_[index].residual, outputs_[index].covariance};
+      ++index;
+    }
+  }
+
+  void solve_voltage_rows(Posterior& posterior) const {
+    const std::span rows(partition_.voltage_rows);
+    for (std::size_t first = 0; first < rows.size(); first += kLaneCount) {
+      const auto [residual, derivative] = load_records<VoltageInput<Pair>>(voltages_ + first).linearize();
+      const auto state = gather_records<Real, std::array<Real, 5>>(
+          [&](std::size_t lane) -> const auto& { return states_[rows[std::min(first + lane, rows.size() - 1)].node]; });
+      scatter_records<Real>(
+          RowOutput<Block>{derivative.transform_covariance(Block::create_symmetric(state[0], state[1], state[2])),
+                           residual - derivative * Pair{state[3], state[4]}, Pair()},
+          outputs_ + first);
+    }
+    for (std::size_t index = 0; index < rows.size(); ++index)
+      posterior.rows[rows[index].row] = {outputs_[index].residual, outputs_[index].covariance};
+  }
+
+  void solve_coupled_branch(const CoupledNode& coupled, const Coupling& coupling, Posterior& posterior) const {
+    const LateralNode& node = nodes_[coupled.node];
+    const auto conditional = conditionals_.load_records<Matrix2>(coupled.node);
+    const NodeState input = get_state(partition_.ports[coupled.node]);
+    NodeState branch = conditional.solve_branch(input);
+    if (!get_flow_rows(coupled).empty()) branch = transform_state(coupling.shear, branch);
+    const Matrix2 current_map = Matrix2::create_product(to_vector(node.get_current_factor()));
+    posterior.steps[node.current] = current_map * branch.vector.bottom;
+    posterior.covariances[node.current] = current_map.transform_covariance(branch.matrix.bottom_right);
+    const auto error = drops_.load_records<Matrix2>(coupled.node);
+    posterior.rows[node.drop_row] = {error.compute_residual(branch.vector.top),
+                                     error.compute_covariance(branch.matrix.top_left)};
+    for (const Index row : get_flow_rows(coupled)) {
+      const auto terms = problem_.get_terms(problem_.rows[row]);
+      const bool is_at_bus = terms[0].variable == node.voltage;
+      const NodeState end = get_state(is_at_bus ? coupled.node : node.parent);
+      const Matrix2 cross = is_at_bus ? (conditional.gain * conditional.compute_remainder(input)).top_right
+                                      : -(end.matrix * coupling.parent * conditional.admittance).top_right;
+      const Linearization flow = problem_.linearize(problem_.rows[row]);
+      const Matrix2 by_voltage = flow.differentiate(terms, 0);
+      const Matrix2 by_current = flow.differentiate(terms, 1) * current_map;
+      const Matrix2 mixed = by_voltage * cross * by_current.transpose();
+      posterior.rows[row] = {flow.residual - (by_voltage * end.vector.top) - (by_current * branch.vector.bottom),
+                             by_voltage.transform_covariance(end.matrix.top_left) +
+                                 by_current.transform_covariance(branch.matrix.bottom_right) + mixed +
+                                 mixed.transpose()};
+    }
   }
 
   const Problem& problem_;
   const Partition& partition_;
+  std::span<const LateralNode> nodes_;
   Workspace& workspace_;
-  const Row* rows_;
-  const Complex* values_;
-  std::size_t state_count_;
   PackedState<double>* states_;
-  Vector2* child_currents_;  // by state: the sum of those that leave the bus toward its children
+  VoltageInput<Vector2>* voltages_;
+  RowOutput<Matrix2>* outputs_;
   NodeColumns<BasicNodeState> branches_;
   NodeColumns<NodeConditional> conditionals_;
   NodeColumns<RowError> balances_;

@@ -47,7 +47,7 @@ class PartitionBuilder {
       if (parent != kNoIndex && usages_[parent].drops.count == 1) queue.push_back(parent);
     }
     form_waves();
-    for (LateralNode& node : partition_.nodes) take_observations(node);
+    for (const LateralNode& node : partition_.nodes) take_observations(node);
     for (LateralNode& node : partition_.nodes) {
       Usage& parent = usages_[node.parent_voltage];
       if (parent.node == kNoIndex) {
@@ -55,10 +55,11 @@ class PartitionBuilder {
         junction_rows_.push_back(parent.balances.row);
         is_trunk_row_[parent.balances.row] = false;
       }
-      node.port = node.parent = parent.node;
+      node.parent = partition_.ports.emplace_back(parent.node);
     }
     for (Index port = partition_.nodes.size(); const CoupledNode& coupled : partition_.coupled_nodes)
-      partition_.nodes[coupled.node].port = port++;
+      partition_.ports[coupled.node] = port++;
+    partition_.ports.resize(partition_.nodes.size() + kWaveSize);
   }
 
   // Of a tree, only its center is left.
@@ -144,10 +145,11 @@ class PartitionBuilder {
     const Index current = drop[2].variable;
     if (!is_free(current) || usages_[parent.variable].balances.count != 1) return kNoIndex;
 
-    const std::array coefficients{own.coefficient, parent.coefficient, drop[2].coefficient,
-                                  get_terms(usage.balances.row)[0].coefficient};
     const LateralNode& node =
-        partition_.nodes.emplace_back(LateralNode{.coefficients = std::bit_cast<std::array<double, 8>>(coefficients),
+        partition_.nodes.emplace_back(LateralNode{.own_coefficient = own.coefficient,
+                                                  .parent_coefficient = parent.coefficient,
+                                                  .impedance = drop[2].coefficient,
+                                                  .admittance = get_terms(usage.balances.row)[0].coefficient,
                                                   .voltage = voltage,
                                                   .current = current,
                                                   .balance_row = usage.balances.row,
@@ -192,16 +194,15 @@ class PartitionBuilder {
     }
   }
 
-  void take_observations(LateralNode& node) {
-    node.index = usages_[node.voltage].node;
-    for (const Index row : observations_[node.voltage])
-      partition_.voltage_rows.push_back({row, node.voltage, node.index});
+  void take_observations(const LateralNode& node) {
+    const Index index = usages_[node.voltage].node;
+    for (const Index row : observations_[node.voltage]) partition_.voltage_rows.push_back({row, node.voltage, index});
     const auto drop = get_terms(node.drop_row);
     if (problem_.rows[node.drop_row].is_transformer() || drop[0].coefficient != -drop[1].coefficient ||
         !observations_[node.current].empty()) {
       const auto first_row = static_cast<Index>(partition_.flow_rows.size());
       std::ranges::copy(observations_[node.current], std::back_inserter(partition_.flow_rows));
-      partition_.coupled_nodes.push_back({node.index, first_row, static_cast<Index>(partition_.flow_rows.size())});
+      partition_.coupled_nodes.push_back({index, first_row, static_cast<Index>(partition_.flow_rows.size())});
     }
     for (const Index variable : {node.voltage, node.current}) {
       usages_[variable].is_used = false;

@@ -11,19 +11,23 @@ namespace gridse::estimation {
 
 // One bus of a lateral, with the branch to its parent.
 struct LateralNode {
-  // Complex numbers: those of its own voltage, its parent's and its current in the drop row, and of its voltage in its
+  // The coefficients of its own voltage, its parent's and its current in the drop row, and of its voltage in its
   // balance. In a balance, the current has minus the conjugate of that bus's coefficient in the drop row.
-  std::array<double, 8> coefficients{};
+  Complex own_coefficient;
+  Complex parent_coefficient;
+  Complex impedance;
+  Complex admittance;
   Index voltage = 0;
   Index current = 0;
   Index balance_row = 0;
   Index drop_row = 0;
   Index parent_voltage = 0;
   Index to_voltage = 0;
-  // These index the smoother's states: those of the nodes, then one for each coupled node, then those of the junctions.
-  Index index = 0;
+  // Indexes the smoother's states: those of the nodes, then one for each coupled node, then those of the junctions.
   Index parent = 0;
-  Index port = 0;  // the parent as its equations see it, which is another state only for a coupled node
+
+  // Returns the factor from the current that leaves the bus to the branch's variable.
+  [[nodiscard]] Complex get_current_factor() const { return -1.0 / std::conj(own_coefficient); }
 };
 
 // A node whose branch is a transformer or has observations.
@@ -55,12 +59,15 @@ struct Partition {
   }
 
   void prefetch_data() const {
-    prefetch_arrays(nodes, wave_starts, coupled_nodes, voltage_rows, flow_rows, trunk_variables, trunk_indices,
+    prefetch_arrays(nodes, ports, wave_starts, coupled_nodes, voltage_rows, flow_rows, trunk_variables, trunk_indices,
                     trunk_rows, border);
     tree->prefetch_data();
   }
 
   std::vector<LateralNode> nodes;  // children before parents
+  // By node, and for one more wave: the state of the parent as the node's equations see it. Only for a coupled node is
+  // that not the parent's own.
+  std::vector<Index> ports;
   // A wave is a range of nodes that do not depend on each other. The last entry is the number of nodes.
   std::vector<Index> wave_starts{0};
   std::vector<CoupledNode> coupled_nodes;

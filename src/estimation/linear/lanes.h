@@ -82,15 +82,22 @@ inline Matrix2 to_matrix(const LaneMatrix<double>& matrix) {
   return {Matrix2::Entries{matrix(0, 0), matrix(1, 0), matrix(0, 1), matrix(1, 1)}};
 }
 
-inline void load_lanes(const double* source, double& target) { target = *source; }
-inline void store_lanes(double source, double* target) { *target = source; }
 template <typename Real>
-void load_lanes(const double* source, Real& target) {
-  target = Panel<kLanesIn<Real>, kLanesIn<Real>>::load(source).lanes;
+Real load_lanes(const void* source) {
+  if constexpr (kLanesIn<Real> == 1) {
+    return *static_cast<const double*>(source);
+  } else {
+    return Panel<kLanesIn<Real>, kLanesIn<Real>>::load(source).lanes;
+  }
 }
+
 template <typename Real>
-void store_lanes(const Real& source, double* target) {
-  Panel<kLanesIn<Real>, kLanesIn<Real>>{source}.store(target);
+void store_lanes(const Real& source, void* target) {
+  if constexpr (kLanesIn<Real> == 1) {
+    *static_cast<double*>(target) = source;
+  } else {
+    Panel<kLanesIn<Real>, kLanesIn<Real>>{source}.store(target);
+  }
 }
 
 template <typename Real>
@@ -99,11 +106,11 @@ Real compute_square_roots(Real values) {
   return values;
 }
 
-// Calls visit(index) for each index below kCount in descending order, without a loop.
+// Calls visit(index) for each index below kCount, without a loop.
 template <std::size_t kCount, typename Visitor>
 void visit_unrolled(const Visitor& visit) {
   [&]<std::size_t... kIndex>(std::index_sequence<kIndex...>) {
-    (visit(std::integral_constant<std::size_t, kCount - 1 - kIndex>()), ...);
+    (visit(std::integral_constant<std::size_t, kIndex>()), ...);
   }(std::make_index_sequence<kCount>());
 }
 
@@ -127,119 +134,46 @@ void transpose_registers(std::array<Real, kCount>& registers) {
   if constexpr (2 * kSize < kLanesIn<Real>) transpose_registers<2 * kSize>(registers);
 }
 
-// The items in the lanes of a register. The last item fills the lanes that remain, and its own lane is stored last.
-// Each method takes a function from an item to its value, or to the storage of its value.
-template <typename RealType, typename Item>
-class Batch {
- public:
-  using Real = RealType;
-  static constexpr std::size_t kLaneCount = kLanesIn<Real>;
+// A record is a struct of numbers only. These return the address of one of them.
+template <typename Real, typename Record>
+const void* get_field(const Record& record, std::size_t index) {
+  return &std::as_bytes(std::span(&record, 1))[index * sizeof(Real)];
+}
+template <typename Real, typename Record>
+void* get_writable_field(Record& record, std::size_t index) {
+  return &std::as_writable_bytes(std::span(&record, 1))[index * sizeof(Real)];
+}
 
-  explicit Batch(std::span<Item> items) : items_(items) {}
+// Returns the record whose lanes are the records get_record(lane), which have the same fields as doubles.
+template <typename Real, typename LaneRecord, typename Getter>
+LaneRecord gather_records(const Getter& get_record) {
+  constexpr std::size_t kCount = sizeof(LaneRecord) / sizeof(Real);
+  std::array<Real, round_up(kCount, kLanesIn<Real>)> registers;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  static_assert(sizeof(get_record(0)) >= registers.size() * sizeof(double));
+  visit_unrolled<registers.size()>([&](std::size_t index) {
+    const std::size_t lane = index % kLanesIn<Real>;
+    registers[index] = load_lanes<Real>(get_field<double>(get_record(lane), index - lane));
+  });
+  transpose_registers(registers);
+  LaneRecord record;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  visit_unrolled<kCount>(
+      [&](std::size_t index) { *static_cast<Real*>(get_writable_field<Real>(record, index)) = registers[index]; });
+  return record;
+}
 
-  [[nodiscard]] std::span<Item> get_items() const { return items_; }
-
-  template <typename Getter>
-  [[nodiscard]] Real load_numbers(const Getter& get) const {
-    return [&]<std::size_t... kLane>(std::index_sequence<kLane...>) {
-      return Real{static_cast<double>(get(get_item(kLane)))...};
-    }(std::make_index_sequence<kLaneCount>());
-  }
-
-  template <typename Getter>
-  [[nodiscard]] LanePair<Real> load_pairs(const Getter& get) const {
-    LanePair<Real> pair{join_pairs<kLaneCount>(get, 0), join_pairs<kLaneCount>(get, 1)};
-    exchange_blocks<1>(pair.first, pair.second);
-    return pair;
-  }
-
-  template <typename Getter>
-  void store_pairs(const LanePair<Real>& pair, const Getter& get) const {
-    const auto vectors = split_pairs(pair);
-    visit_unrolled<kLaneCount>([&](std::size_t lane) { get(get_item(lane)) = vectors[lane]; });
-  }
-
-  template <typename Getter>
-  void store_matrices(const LaneMatrix<Real>& matrix, const Getter& get) const {
-    const auto lefts = split_pairs(matrix.left);
-    const auto rights = split_pairs(matrix.right);
-    visit_unrolled<kLaneCount>([&](std::size_t lane) { get(get_item(lane)).set_columns(lefts[lane], rights[lane]); });
-  }
-
-  // The storage begins with kCount doubles.
-  template <std::size_t kCount, typename Getter>
-  [[nodiscard]] std::array<Real, kCount> load_records(const Getter& get) const {
-    std::array<Real, kCount> registers;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-    visit_unrolled<kCount>([&](std::size_t index) {
-      registers[index] = Part::load(get(get_item(index % kLaneCount)) + index - (index % kLaneCount)).lanes;
-    });
-    transpose_registers(registers);
-    return registers;
-  }
-
-  template <std::size_t kCount, typename Getter>
-  void store_records(std::array<Real, kCount> registers, const Getter& get) const {
-    transpose_registers(registers);
-    visit_unrolled<kCount>([&](std::size_t index) {
-      Part{registers[index]}.store(get(get_item(index % kLaneCount)) + index - (index % kLaneCount));
-    });
-  }
-
-  // In these two, several items may have the same storage.
-  template <typename Getter>
-  void add_pairs(const LanePair<Real>& pair, const Getter& get) const {
-    const auto vectors = split_pairs(pair);
-    for (std::size_t lane = 0; Item & item : items_) *get(item) += vectors[lane++];
-  }
-
-  template <std::size_t kCount, typename Getter>
-  void add_records(std::array<Real, kCount> registers, const Getter& get) const {
-    transpose_registers(registers);
-    std::array<double, kCount> unused{};
-    visit_unrolled<kLaneCount>([&](std::size_t index) {
-      const std::size_t lane = kLaneCount - 1 - index;  // the order of the items
-      double* const target = std::array{unused.data(), get(get_item(lane))}[lane < items_.size() ? 1 : 0];
-      visit_unrolled<kCount / kLaneCount>([&](std::size_t part) {
-        double* const entries = target + (part * kLaneCount);
-        (Part::load(entries) + Part{registers[(part * kLaneCount) + lane]}).store(entries);
-      });
-    });
-  }
-
- private:
-  using Part = Panel<kLaneCount, kLaneCount>;
-
-  [[nodiscard]] Item& get_item(std::size_t lane) const { return items_[std::min(lane, items_.size() - 1)]; }
-
-  // Joins the pairs of every second lane from `lane`.
-  template <std::size_t kSize, typename Getter>
-  [[nodiscard]] Lanes<kSize> join_pairs(const Getter& get, std::size_t lane) const {
-    if constexpr (kSize == 2) {
-      return get(get_item(lane));
-    } else {
-      return [&]<std::size_t... kIndex>(std::index_sequence<kIndex...>) {
-        return __builtin_shufflevector(join_pairs<kSize / 2>(get, lane), join_pairs<kSize / 2>(get, lane + (kSize / 2)),
-                                       kIndex...);
-      }(std::make_index_sequence<kSize>());
-    }
-  }
-
-  static std::array<Vector2, kLaneCount> split_pairs(LanePair<Real> pair) {
-    exchange_blocks<1>(pair.first, pair.second);
-    return [&]<std::size_t... kLane>(std::index_sequence<kLane...>) {
-      return std::array<Vector2, kLaneCount>{
-          __builtin_shufflevector(pair[kLane % 2], pair[kLane % 2], kLane / 2 * 2, (kLane / 2 * 2) + 1)...};
-    }(std::make_index_sequence<kLaneCount>());
-  }
-
-  std::span<Item> items_;
-};
-
-// Calls visit(batch) for consecutive parts of `items`.
-template <std::size_t kLaneCount, typename Item, typename Visitor>
-void visit_batches(std::span<Item> items, const Visitor& visit) {
-  for (std::size_t first = 0; first < items.size(); first += kLaneCount)
-    visit(Batch<Lanes<kLaneCount>, Item>(items.subspan(first, std::min(kLaneCount, items.size() - first))));
+// Writes the lanes of `record` to as many consecutive `targets`.
+template <typename Real, typename LaneRecord, typename Record>
+void scatter_records(const LaneRecord& record, Record* targets) {
+  constexpr std::size_t kCount = sizeof(LaneRecord) / sizeof(Real);
+  std::array<Real, round_up(kCount, kLanesIn<Real>)> registers{};
+  static_assert(sizeof(Record) >= registers.size() * sizeof(double));
+  visit_unrolled<kCount>(
+      [&](std::size_t index) { registers[index] = *static_cast<const Real*>(get_field<Real>(record, index)); });
+  transpose_registers(registers);
+  visit_unrolled<registers.size()>([&](std::size_t index) {
+    const std::size_t lane = index % kLanesIn<Real>;
+    store_lanes(registers[index], get_writable_field<double>(targets[lane], index - lane));
+  });
 }
 
 }  // namespace gridse::estimation
