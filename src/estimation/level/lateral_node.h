@@ -71,7 +71,7 @@ struct alignas(64) NodeInput {
   Pair impedance;
   Pair branch_current;
   Pair drop_variance;
-  Pair error_sizes;
+  Pair error_variances;  // the error sizes times the squared tolerances
 };
 
 // Returns K and k without the observations.
@@ -89,16 +89,15 @@ BasicNodeState<Block> linearize_bus(const NodeInput<LanePair<Real>>& input, RowE
 
 // Returns B and c without the observations.
 template <typename Real, typename Block = LaneMatrix<Real>>
-BasicNodeState<Block> linearize_branch(NodeInput<LanePair<Real>> input, const grid::Tolerances& tolerances,
+BasicNodeState<Block> linearize_branch(NodeInput<LanePair<Real>> input, const Real& extra_resistance,
                                        RowError<Block>& error) {
-  using enum grid::Tolerance;
-  const auto [impedance_size, ratio_size] = input.error_sizes;
-  input.drop_variance.first += compute_ratio_shape<Real>(input.to_voltage, ratio_size * square(tolerances[kRatio]));
+  const auto [impedance_variance, ratio_variance] = input.error_variances;
+  input.drop_variance.first += compute_ratio_shape<Real>(input.to_voltage, ratio_variance);
   const Block covariance =
       compute_impedance_shape<Real>(input.to_voltage.conjugate() * input.impedance * input.branch_current,
-                                    impedance_size * square(tolerances[kImpedance]))
+                                    impedance_variance)
           .add_diagonal(input.drop_variance);
-  input.impedance.first += (ratio_size > 0 ? 0 : input.impedance.first) * tolerances[kResistance];
+  input.impedance.first += extra_resistance;
 
   const Real scale = 1 / input.own_coefficient.compute_squared_magnitude();
   const LanePair<Real> inverse = input.own_coefficient.conjugate() * scale;

@@ -70,6 +70,7 @@ struct Workspace {
   Buffer<PackedState<double>> states;
   Buffer<Complex> child_currents;
   Buffer<NodeInput<Vector2>> nodes;
+  Buffer<double> extra_resistances;
   Buffer<VoltageInput<Vector2>> voltages;
   Buffer<RowOutput<Matrix2>> outputs;
   std::array<Buffer<double>, 4> columns;
@@ -174,6 +175,11 @@ class Smoother {
     NodeInput<Vector2>* const inputs = reserve_records(workspace_.nodes, nodes_.size() + kPadding);
     Complex* const child_currents = reserve_records(workspace_.child_currents, partition_.get_state_count());
     std::fill_n(child_currents, partition_.get_state_count(), Complex());
+    double* const resistances = reserve_records(workspace_.extra_resistances, nodes_.size() + kPadding);
+    const grid::Tolerances& tolerances = problem_.settings.tolerances;
+    const auto get_error_variance = [&](const Row& row, std::size_t index) {
+      return row.error_sizes[index] * square(tolerances[row.error_classes[index]]);
+    };
     const Row* const rows = problem_.rows.data();
     const Complex* const values = problem_.values.data();
     for (std::size_t index = 0; const LateralNode& node : nodes_) {
@@ -197,7 +203,8 @@ class Smoother {
           to_vector(node.impedance),
           to_vector(current),
           drop.total_variance,
-          Vector2{drop.error_sizes[0], drop.error_sizes[1]}};
+          Vector2{get_error_variance(drop, 0), get_error_variance(drop, 1)}};
+      resistances[index] = drop.is_transformer() ? 0 : node.impedance.real() * tolerances[grid::Tolerance::kResistance];
       ++index;
     }
     return inputs;
@@ -210,7 +217,8 @@ class Smoother {
       RowError<Block> error{};
       scatter_records<Real>(pack_state(linearize_bus(input, error)), states_ + first);
       balances_.store_records(first, error);
-      branches_.store_records(first, linearize_branch(input, problem_.settings.tolerances, error));
+      branches_.store_records(first,
+                              linearize_branch(input, load_lanes<Real>(&workspace_.extra_resistances[first]), error));
       drops_.store_records(first, error);
     }
   }
