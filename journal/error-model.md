@@ -60,6 +60,8 @@ would be exact, but couples all rows of a section and so ends the tree structure
 - **The shared resistance error was in the residual but not in the Jacobian.** A tie flow that a feeder did not know then missed 6% of its drop, and so did the flows
   behind an error bar. The checker's limits of 1 σ and 30% had hidden it; the comparison with listed weights showed it at once. The guess was a bad linearization point.
   On two networks of 4,000 buses, the largest distance from the reference fell from 3.1e-4 to 3.5e-5 pu, and that of a sigma from 5% to 0.6%.
+- **A coordinator remembered the contradictions of its first sweep.** Beside a silent, meshed feeder, the frames were 0.08 rad apart there, and nine good readings seemed faulty.
+  A lone voltage then stayed in doubt, and 17 buses were withheld. Such a sweep now leaves no doubt behind. Coverage under `harsh` rose from 0.854 to 0.864 on four networks.
 - **The feeder's tree counted a branch between two zones twice**, and so as a loop. No accuracy figure showed it. The independent reference did.
 
 ## Feeders without a voltage reading

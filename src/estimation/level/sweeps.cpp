@@ -140,7 +140,12 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
     system.eliminate(problem, partition);
     system.solve(problem, {}, Detail::kFaultTests, posterior);
     const bool has_changed = reweight_rows(problem, posterior);
-    if (apply_step(problem, partition->roots, posterior) < kLinearStep && !has_changed) break;
+    const bool is_linear = apply_step(problem, partition->roots, posterior) < kLinearStep;
+    if (is_linear && !has_changed) break;
+    // The children's frames did not fit together yet, so what seemed a contradiction may be a linearization error.
+    if (sweep == 0 && !is_linear && !problem.children.empty()) {
+      for (Row& row : problem.rows) row.suspected_error_squares = Vector2{};
+    }
   }
   if (problem.is_root || stop.stop_requested()) return;
   if (!problem.children.empty()) {
