@@ -75,6 +75,17 @@ def test_disputed_flow_is_accepted(case):
     assert estimate.find_disagreements(snapshot.dataset) == {}
 
 
+def test_mean_of_a_branch_inside_a_feeder_is_reported(case):
+    feeder = MeteredFeeder()
+    network = feeder.simulate_network()
+    estimate = case.estimate_network(network, "--weights")
+    weights = estimate.report["weights"]
+
+    weights["mean_0"][weights["id"].index(feeder.lines[-1])] = 1e-3
+
+    assert "disputed branch" in estimate.find_disagreements(network)
+
+
 def test_deenergized_bus_of_a_stale_zone_is_stale(case):
     network = MeteredFeeder().simulate_network()
     network["line"][-1]["to_status"] = 0

@@ -189,10 +189,22 @@ class WeightComparison:
         message = f"the median branch has {median:.3g} times its documented standard deviation"
         return Deviation("listed branch", len(ratios), abs(median - 1) / BRANCH_SIGMA_TOLERANCE, message)
 
+    def _check_disputed_branches(self) -> Deviation:
+        """The reference follows a branch's mean, so only a measured branch between two feeders may have one."""
+        sensors = iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS)
+        measured_ids = {sensor["measured_object"] for sensor in sensors if (sensor["id"], 0) in self._weights}
+        margins: dict[int, float] = {}
+        for branch, *_ in self._network.closed_branches:
+            if self._weights.get((branch.id, branch.leg), NO_WEIGHT).is_disputed_branch:
+                feeder_ids = {self._model.feeder_by_node.get(node_id) for node_id in branch.nodes}
+                margins[branch.id] = 0 if branch.id in measured_ids and len(feeder_ids) > 1 else math.inf
+        return _summarize_margins("disputed branch", margins, "branches have a mean, but no flow to dispute")
+
     def list_deviations(self) -> list[Deviation]:
         return [
             *self._compare_rows(),
             self._check_kept_readings(),
             self._check_doubted_readings(),
             self._compare_branches(),
+            self._check_disputed_branches(),
         ]
