@@ -6,10 +6,12 @@ import numpy as np
 import pytest
 from scipy import linalg
 
-from gridse_check.comparison import ONE_PASS_LIMITS
+from gridse_check.comparison import ONE_PASS_LIMITS, Limits
 from gridse_check.reference.error_model import NO_FAULTS, STARTING_TOLERANCES
 
 MAX_RELATIVE_ERROR = 0.1
+# Against a reference that chooses its own weights for an inexact model.
+INDEPENDENT_WEIGHT_LIMITS = Limits(2e-4, 1, MAX_RELATIVE_ERROR, MAX_RELATIVE_ERROR)
 EXACT_ROW_VARIANCE = 1e-24
 
 
@@ -31,6 +33,7 @@ def assert_matches_dense_solve(case, network, stale_feeder_ids):
     options = [f"--stale-feeder={feeder_id}" for feeder_id in stale_feeder_ids]
     comparison = case.estimate_network(network, *options).compare_with_reference(network)
     if case.tolerances["impedance"]:
+        assert comparison.find_disagreements(INDEPENDENT_WEIGHT_LIMITS) == {}, options
         assert case.estimate_network(network, "--weights", *options).find_disagreements(network) == {}, options
     else:
         assert comparison.find_disagreements(ONE_PASS_LIMITS) == {}, options
