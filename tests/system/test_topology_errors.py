@@ -70,6 +70,18 @@ def simulate_unreported_switching(builder, switching):
     return apply_update(builder.dataset, power_flow.simulate_readings(np.random.default_rng(1)))
 
 
+@pytest.mark.parametrize("taps", [{"tap_min": 2, "tap_max": -2}, {"tap_side": 1, "tap_size": 10}], ids=str)
+def test_offset_of_a_tap_is_in_its_own_direction(case, taps):
+    feeder = MeteredFeeder()
+    transformer, _ = add_low_voltage_grid(feeder, voltage_sensor_count=3)
+    feeder.elements[transformer] |= taps
+    network = simulate_unreported_switching(feeder, {"transformer": [{"id": transformer, "tap_pos": 1}]})
+
+    (state,) = case.estimate_network(network).report["rejected_states"]
+
+    assert state["estimated_offset"] == pytest.approx(1, abs=0.2)
+
+
 def test_tap_is_not_named_for_the_error_of_a_lone_voltage_sensor(case, zone_option):
     feeder = MeteredFeeder()
     _, busbar = add_low_voltage_grid(feeder, load_count=2)
