@@ -68,3 +68,14 @@ The reference expected `deenergized` for a bus of a stale zone. The product is r
 ## Left
 
 With sparse metering or under `harsh`, `--late` marks under half of its cases. That figure includes zones that are inaccurate for other reasons, and was not separated from them.
+
+## A disputed flow that the other side confirms
+
+Such a flow made its feeder suspect only if the other side saw the suspected error with a χ² above 80. Below that, neither a suspect zone nor a
+rejected sensor reported the contradiction. The other side starts at fault odds of 2, so keeping the reading already takes evidence, and the threshold is deleted.
+
+| | With the threshold | Without |
+|---|---|---|
+| `switch_states.py --conditions field --scale 0.02`, seeds 7001 to 7048 and 7101 to 7164: cases in which every inaccurate zone is suspect | 121 of 125 | 122 of 125 |
+| `field_conditions.py --scale 0.2`, seeds 7001 to 7012: suspect share under `field` and `harsh` | 0.49%, 0.83% | The same |
+| The same at scale 0.1, seeds 7101 to 7124, under `field` | 0.40% | The same |

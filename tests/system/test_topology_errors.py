@@ -170,3 +170,10 @@ def test_unreported_tie_that_rejects_only_the_head_flow_is_suspect_on_both_sides
     tie = find_element(case.read_network(), switching["id"])
 
     assert case.estimate_files()[-1].suspect_node_ids >= {tie["from_node"], tie["to_node"]}
+
+
+def test_disputed_flow_that_the_other_side_confirms_is_suspect(case):
+    switching = "--switch-every=2", "--unreported-switch-every=1"
+    case.generate_files("--seed=224", "--scale=0.02", "--snapshots=5", "--conditions=field", *switching)
+
+    assert case.estimate_files()[-1].suspect_zones != []

@@ -86,13 +86,12 @@ void reject_overruled_injection(const Problem& problem, const Posterior& posteri
   verdict.chi_square = static_cast<float>(compute_chi_square(problem.rows[best.second], predict(best.second)));
 }
 
-// Whether the other side has kept a disputed flow although it could have seen the error, or cannot confirm a large
-// error. That is so for the two heads that a wrong tie joins on one busbar.
+// Whether the other side has confirmed the reading of a disputed flow, or cannot confirm a large error. That is so for
+// the two heads that a wrong tie joins on one busbar.
 bool is_overruled(const Row& row, const Verdict& verdict) {
-  if (verdict.is_rejected && verdict.chi_square > square(kVisibleSigmaCount)) return false;
-  return sum_entries(row.suspected_error_squares) > square(kVisibleSigmaCount * kVisibleFlow * row.capacity) ||
-         (!verdict.is_rejected &&
-          verdict.redundancy * sum_entries(row.suspected_error_squares / row.variance) > 2 * kSuspectChiSquare);
+  if (!verdict.is_rejected) return true;
+  if (verdict.chi_square > square(kVisibleSigmaCount)) return false;
+  return sum_entries(row.suspected_error_squares) > square(kVisibleSigmaCount * kVisibleFlow * row.capacity);
 }
 
 void count_contradictions(const Problem& problem, std::span<const Index> border, LevelSolution& solution) {
