@@ -80,6 +80,37 @@ moves nothing. This was not run on a large real cluster.
 | A second attempt should wait while shards arrive | A faulty worker's trickle of shards delayed it beyond the cutoff (seed 101255) | It waits only if it would have a stale zone |
 | The input cutoff can end the wait abruptly | One cluster saw the meters up to 985 ms late, apparently because its clocks led the replayer's by 60 ms. It had 494 hits in 500. Five misses came about when an incomplete attempt's delay ends, and the three that were read back lacked streams | Since `841de0e` no incomplete attempt starts during a burst. The repeated run had other VMs, so it does not isolate this change |
 
-**Left.** On three servers, two snapshots took 927 and 956 ms when a machine failed 144 and 207 ms after their time, which is just before the
+**Left at that time,** and taken up below. On three servers, two snapshots took 927 and 956 ms when a machine failed 144 and 207 ms after their time, which is just before the
 commit. A second round of etcd's election would explain that, but its log does not record elections. A switching storm defers the
 attempt beyond the freeze cutoff, and an election after that exceeds 750 ms too (simulator seed 535744 at `1cf669b`, 870 ms).
+
+## An election after the input cutoff
+
+**Problem.** Two limits of the simulator had been weakened: the 750 ms counted from a version's append, and elections took at most 200 ms
+in seeds with late or dead streams. With both restored (`71e591d`), 7 of 60,000 seeds of mode `single` failed. Five had waits of 786 to 916 ms
+(see [the restart window](switching-storms.md#the-restart-window)), one was skipped, and one had stale zones.
+
+An election of 460 ms, a hedge of 30 ms and the delivery leave until about 1,000 ms to start the commit. But with a newly dead stream and a
+failed worker or coordinator, the commit started after 1,100 ms, because only the agreement of both twins proved that a frame was absent.
+
+| Option | Verdict |
+|---|---|
+| Earlier cutoffs | Not built: meters 900 ms late would be lost |
+| Run the incomplete attempt in advance, and commit it at the input cutoff | Not built: it doubles the work and the stored bytes whenever meters are late, and a coordinator that is cut off would still have to wait for its twin |
+| One worker on another machine confirms | Not built: on three servers, the surviving worker often shares the coordinator's machine |
+| **Two of three stores confirm** (`c18d886`) | Chosen. Stores are on three machines, so one of the two works and has heard every working gateway. In the unit test, a dead stream and a failed machine together cost under 1,000 ms |
+
+The first version used the manifest's three stores for all areas. They then heard from every gateway, and the test of the traffic per node failed (67 peers
+against a limit of 58). Each area now has its own (`8740664`).
+
+**Races that the simulator found or that a late election opens.** Each has a unit test.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| By reasoning | Fixed delays order a good and a bad outcome, but an election releases both appends at once | The delay of a bad outcome ends only 50 ms after etcd has answered. The early skip's own timeout did the same, and is replaced |
+| 2525446 | After the election, a change for the next snapshot went first. The commit's comparison failed, and the round had expired | A round whose commit was tried lasts 100 ms longer (`1c805d3`) |
+| 2067117, 2084752, 2685994, 2065509 | A shard counted as overdue one resend interval after the solve. A faulty worker that still sent keepalives had prevented the hedge, so its twin was asked at that same moment | The interval counts from the hedge |
+| 2085525 | The attempt without the overdue feeder finished first, with 460 ms left | It waits while the better attempt's workers are alive (`99c2933`) |
+| 2515347 | Only a complete set of factors started a second attempt, so one dead stream excluded another's late frame | Any attempt with all known frames does (`0f1462a`) |
+
+Seeds draw other histories after any change of the messages, so the unit tests are the lasting evidence.

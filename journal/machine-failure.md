@@ -107,3 +107,31 @@ by at most 76 ms. The traces of the longest ones show two causes.
 
 Two suspects were wrong. A returning worker's first pass is slow, but it rejoins as a backup and hardly any result waits for it. And a
 restarted coordinator delayed nothing that the traces show.
+
+## Split votes
+
+**Problem.** On three servers, one of them 20 ms away, two of 67 faults had cost 927 and 956 ms.
+
+**Method.** Three such clusters ran side by side under field conditions, with etcd's log at level `info`. Every 6 s the leader's machine was paused for
+1.3 s, 100 to 220 ms after a snapshot's time, which is just before the commit. The VMs differ in speed.
+
+**Cause.** The four longest waits that were examined all had a split vote. The two survivors were in different sites, and timed out within 10 ms of
+each other, so each voted for itself. Pre-vote does not prevent that. In two of them, the first candidate had also been ignored because the other's lease on
+the dead leader had not run out. Each of these costs one more timeout, which etcd draws from one to two times the configured one.
+
+| Election timeout, heartbeat | Wait without a fault, p50 | With one: p50, p90 | Over 600 ms | Terms for 64 faults |
+|---|---|---|---|---|
+| 150 ms, 25 ms | 223 | 432, 683 | 7, at most 763 | 71 |
+| **100 ms, 10 ms** (`20635df`) | 240 | 373, 526 | 1, of 859 | 70 |
+| 70 ms, 10 ms | 270 | 438, 738 | 11, at most 1,048 | 101 |
+
+Each row has 65 faults. The fourth column leaves out the four that fell on a snapshot with a newly dead stream. At 70 ms, elections also start without a
+fault or need more rounds. Two clusters of twelve one-core machines then ran the same 40 faults with 100 and with 150 ms, and reached terms 13 and 11.
+
+**Left.** The tail is shorter, but random timeouts have no bound: the 859 ms were two split votes in a row. Three ways to a bound were not built.
+
+| Option | Why not |
+|---|---|
+| Disjoint ranges of timeouts per member | Three ranges need 50, 100 and 200 ms. The first is too short, and the lease of the last delays every election |
+| Keep the leader in the remote site, so that the survivors are neighbors | Every commit would take another round trip between the sites |
+| Supervisors choose the successor | etcd's API can transfer the leadership only from a working leader |

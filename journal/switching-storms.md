@@ -77,3 +77,18 @@ It no longer excuses a miss after a switch in flight with late frames.
 
 - Storms are measured only at 40,000 buses. A snapshot waits for all changed plans, and they are not compressed.
 - A gateway with switch telemetry, and the console, still read the log from its start or from the model's activation.
+
+## The restart window
+
+The weaker limit of the section before last was a mistake, and `71e591d` restores the 750 ms. A freeze at 380 ms and an election of 460 ms cannot
+both fit into that.
+
+| Option | Verdict |
+|---|---|
+| Always freeze near 100 ms | Not built: a single report that arrives at 200 ms, while the snapshot waits for its meters anyway, would be too late |
+| Freeze earlier the more versions a snapshot has | Not built: it cuts a fault's burst of reports in two |
+| Defer appends while the snapshot is in flight | Not built: replies would take over 250 ms |
+| **Freeze 47 ms after the first restart** (`ffcceef`) | Chosen. A lone report or burst still counts until 380 ms, and a lasting storm freezes the snapshot at 47 ms |
+
+The price is a second report that arrives over 47 ms after the first, both after the snapshot's time and before its commit. It is now reported as too late.
+The simulator's check that no version starts later than the freeze requires has the new rule too.

@@ -74,3 +74,10 @@ Three alternating pairs of 15 snapshots, with `nice -n -15` at a load of 140 to 
 The telemetry threads take 140 to 150 ms of CPU per snapshot on that machine. `convert_sample` and `match_samples` had 26%
 of it, from cache misses on the points; prefetching them brought that below 20%, and the total from 2,834 to 2,567 samples
 in 8 s (one profile each). Next would be points stored in message order, and decoding only STAT between snapshots.
+
+## Meters that are 900 ms late
+
+The wait was 3/4 of the input cutoff, 712 ms, so that two ranks of 59 ms still preceded it. It is now 912 ms (`876c5b8`), which leaves 12 ms per rank. That
+is too short for the better frame to be committed before the worse one arrives, and a conflict went to the smaller digest, so to either. The
+digest's first three bytes now rank a frame by its values. Releasing the worse ranks after the input cutoff was not built: with the broker down for both
+gateways, their streams would become silent, and held values would never be used.

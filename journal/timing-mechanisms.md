@@ -39,3 +39,19 @@ So the reading was wrong about most of the large ones: they are idle until a mac
 
 Named durations in `src/protocol` went from 58 to 44, not to 29. Most of that is `timeouts.h` (`0bf35ae`), where 21 constants
 became 7, which removes no mechanism.
+
+`4734603` brings that to 37. It deletes one mechanism, the poll for overdue corrections every 3 ms, and merges six durations with another of the same purpose.
+The rest differ in purpose, and giving them one name would only hide that.
+
+## Stalled zones again
+
+Deleting the handling of stalled zones also deleted three fault tests, and one slow zone is the first failure that the design must bear. `a6349fe` restores
+the tests with another mechanism.
+
+| Option | Verdict |
+|---|---|
+| As in 0.1.0, restart a slow pass with one task per zone | Not rebuilt: it doubles the work of an overloaded worker, and zones now share a start point |
+| **Sample the zone that each pass is in** | Chosen. One atomic write per zone. Only a pass that stays in one zone for five samples is repeated |
+
+The first version entered the zone again as soon as its stall had ended, in the middle of a snapshot. That stall then outlasted the injected fault, and the
+restored test failed. The estimate now comes after the factor cutoff, at 1,100 ms instead of 550, since the stalled pass may still finish.
