@@ -115,7 +115,7 @@ restarted coordinator delayed nothing that the traces show.
 **Method.** Three such clusters ran side by side under field conditions, with etcd's log at level `info`. Every 6 s the leader's machine was paused for
 1.3 s, 100 to 220 ms after a snapshot's time, which is just before the commit. The VMs differ in speed.
 
-**Cause.** The four longest waits that were examined all had a split vote. The two survivors were in different sites, and timed out within 10 ms of
+**Cause.** Four long waits were examined, and all had a split vote. The two survivors were in different sites, and timed out within 10 ms of
 each other, so each voted for itself. Pre-vote does not prevent that. In two of them, the first candidate had also been ignored because the other's lease on
 the dead leader had not run out. Each of these costs one more timeout, which etcd draws from one to two times the configured one.
 
