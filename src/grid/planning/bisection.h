@@ -1,6 +1,6 @@
 #pragma once
 
-// Cuts a mesh into halves along a minimum cut (journal/zone-drawing.md).
+// Cuts a mesh into halves along a minimum cut (journal/network-shapes.md).
 //
 // Two sides grow from distant vertices. Each takes all that it can reach past a maximum flow to the other. The smaller
 // side then takes one vertex beyond its cut, if possible one that leaves the flow unchanged.
