@@ -31,6 +31,10 @@ START_POLL_INTERVAL_S = 0.02
 START_TIMEOUT_S = 120
 # The times after a snapshot at which a worker is paused, in turn. They cover all of its stages.
 PAUSE_OFFSETS_MS = range(0, 30, 3)
+# Not a multiple of the period, so that the kills have different phases.
+KILL_INTERVAL_S = 40.7
+# Held while a node is restarting.
+NODE_LOCK = threading.Lock()
 
 
 def read_cpu_ms(pid: int) -> float:
@@ -83,11 +87,46 @@ def pause_worker_periodically(cluster: dict[str, Any], stop: threading.Event) ->
             os.kill(pid, signal.SIGCONT)
 
 
-def print_stages(cluster: dict[str, Any]) -> None:
+def kill_nodes_periodically(cluster: dict[str, Any], cluster_file: Path, stop: threading.Event) -> None:
+    """Kill a store, a coordinator and a worker at once, and update `cluster` when they have been restarted."""
+    for index in itertools.cycle(range(2)):
+        if stop.wait(KILL_INTERVAL_S):
+            return
+        names = {f"{role}-{index}" for role in ("store", "coordinator", "worker")}
+        killed = {node["name"]: node for node in cluster["nodes"] if node["name"] in names}
+        with NODE_LOCK:
+            for node in killed.values():
+                node["ended_cpu_ms"] = node.get("ended_cpu_ms", 0) + read_cpu_ms(node["pid"])
+                os.kill(node["pid"], signal.SIGKILL)
+            while killed and not stop.wait(START_POLL_INTERVAL_S):
+                for node in json.loads(cluster_file.read_text())["nodes"]:
+                    if node["name"] in killed and node["pid"] != killed[node["name"]]["pid"]:
+                        killed.pop(node["name"])["pid"] = node["pid"]
+
+
+def sum_cpu_times(cluster: dict[str, Any]) -> dict[str, float]:
+    with NODE_LOCK:
+        sums = sum_by_role(cluster, read_cpu_ms)
+        for node in cluster["nodes"]:
+            for key in (node["role"], "total"):
+                sums[key] += node.get("ended_cpu_ms", 0)
+    return sums
+
+
+def fetch_json(cluster: dict[str, Any], path: str) -> dict[str, Any]:
     headers = {"Authorization": f"Bearer {cluster['token']}"}
-    request = urllib.request.Request(f"{cluster['gateways'][0]}/v1/timings", headers=headers)
-    with urllib.request.urlopen(request) as body:
-        timings = sorted(json.load(body)["timings"], key=lambda timing: -timing["wait_ms"])
+    with urllib.request.urlopen(urllib.request.Request(cluster["gateways"][0] + path, headers=headers)) as body:
+        return json.load(body)
+
+
+def print_calibration(cluster: dict[str, Any]) -> None:
+    status = fetch_json(cluster, "/v1/calibration")
+    change_count = len(fetch_json(cluster, "/v1/calibration/changes")["changes"])
+    print(f"calibration: {change_count} changes, {len(status['parts'])} parts, {status['finding_count']} findings")
+
+
+def print_stages(cluster: dict[str, Any]) -> None:
+    timings = sorted(fetch_json(cluster, "/v1/timings")["timings"], key=lambda timing: -timing["wait_ms"])
     rows = [timing["stages_ms"] for timing in timings if "delivery" in timing["stages_ms"]]
     for label, selected_rows in (("all", rows), ("the slowest 2%", rows[: len(rows) // 50 + 1])):
         means = {stage: statistics.mean(row[stage] for row in selected_rows) for stage in rows[0]}
@@ -107,18 +146,20 @@ def measure_replay(command: list[str], cluster: dict[str, Any], summary_file: Pa
     with subprocess.Popen([*command, "--summary", summary_file], stdout=subprocess.PIPE, text=True) as replay:
         waits = (match[1] for line in replay.stdout or () if (match := re.search(r"wait +([\d.]+) ms", line)))
         first_wait = next(waits)
-        start_times = sum_by_role(cluster, read_cpu_ms)
+        start_times = sum_cpu_times(cluster)
         start_sizes = read_transferred_mb(summary_file.parent)
         later_count = len(list(waits))
-    print_rates("CPU ms per snapshot", start_times, sum_by_role(cluster, read_cpu_ms), later_count)
+    print_rates("CPU ms per snapshot", start_times, sum_cpu_times(cluster), later_count)
     print_rates("MB per snapshot", start_sizes, read_transferred_mb(summary_file.parent), later_count, precision=2)
-    print(f"memory, MB: {format_figures(sum_by_role(cluster, read_memory_mb))}")
+    with NODE_LOCK:
+        print(f"memory, MB: {format_figures(sum_by_role(cluster, read_memory_mb))}")
     time.sleep(IDLE_MEASUREMENT_S)
-    start_times = sum_by_role(cluster, read_cpu_ms)
+    start_times = sum_cpu_times(cluster)
     time.sleep(IDLE_MEASUREMENT_S)
-    print_rates("idle CPU ms per second", start_times, sum_by_role(cluster, read_cpu_ms), IDLE_MEASUREMENT_S)
+    print_rates("idle CPU ms per second", start_times, sum_cpu_times(cluster), IDLE_MEASUREMENT_S)
     with contextlib.suppress(urllib.error.HTTPError):  # The tag `baseline` has no timings.
         print_stages(cluster)
+        print_calibration(cluster)
     summary = json.loads(summary_file.read_text())
     percentiles = ", ".join(
         f"{name} {summary[f'wait_{name}_ms'] or float('inf'):.1f}" for name in ("p50", "p99", "max")
@@ -137,6 +178,10 @@ def main() -> None:
     parser.add_argument("--scale", default="1")
     parser.add_argument("--conditions", default="clean")
     parser.add_argument("--pause-worker", action="store_true", help="pause one worker during each snapshot")
+    parser.add_argument("--kill-nodes", action="store_true", help="kill a store, a coordinator and a worker every 41 s")
+    parser.add_argument(
+        "--no-calibration", action="store_true", help="freeze the calibration before the first snapshot"
+    )
     for name in ("--period-ms", "--workers", "--base-port"):
         parser.add_argument(name, action="append", dest="up_options", type=f"{name}={{}}".format, metavar="N")
     parser.add_argument("--pin-threads", action="append_const", dest="up_options", const="--pin-threads")
@@ -160,6 +205,10 @@ def main() -> None:
                 print(f"ready after {time.monotonic() - start_time:.2f} s")
                 if options.pause_worker:
                     threading.Thread(target=pause_worker_periodically, args=(cluster, stop)).start()
+                if options.kill_nodes:
+                    threading.Thread(target=kill_nodes_periodically, args=(cluster, cluster_file, stop)).start()
+                if options.no_calibration:
+                    subprocess.run([options.gridse, "calibration", "freeze", "--cluster", cluster_file], check=True)
                 sys.exit(0 if measure_replay(replay_command, cluster, Path(directory, "summary.json")) else 1)
             finally:
                 stop.set()

@@ -380,6 +380,121 @@ paths:
       parameters: [{name: version, in: path, required: true, schema: {type: integer}}, *request_id, *dry_run]
       responses: *activation_responses
 
+  /v1/topology/{version}/calibration:
+    get:
+      operationId: getCalibration
+      summary: The calibration under a version
+      parameters:
+        - *version
+        - {name: feeder, in: query, description: Only what this feeder's pass uses, schema: {type: integer}}
+      responses:
+        "200":
+          description: The file format of `gridse calibrate`
+          content: {application/json: {schema: {type: object}}}
+        default: *problem
+
+  /v1/topology/{version}/findings:
+    get:
+      operationId: getFindings
+      summary: The bad sensors and model errors in a version's calibration, by descending effect
+      parameters:
+        - *version
+        - $ref: "#/components/parameters/Feeder"
+        - {name: limit, in: query, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: calibration.md defines the members of a finding
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [topology_version, finding_count, findings]
+                properties:
+                  topology_version: {type: integer}
+                  finding_count: {type: integer, description: Regardless of `limit`}
+                  findings: {type: array, items: {type: object, required: [id, kind, feeder_id, since, effect_pu]}}
+            text/csv: {schema: {type: string}}
+        default: *problem
+
+  /v1/topology/{version}/corrected-network:
+    get:
+      operationId: getCorrectedNetwork
+      summary: The network under a version, with the corrections of its calibration
+      parameters: [*version]
+      responses:
+        "200":
+          description: A power-grid-model input dataset
+          content: {application/json: {schema: {type: object}}}
+        default: *problem
+
+  /v1/calibration:
+    get:
+      operationId: getCalibrationStatus
+      summary: The state of the calibration under the newest topology version
+      responses:
+        "200":
+          description: The state
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [topology_version, calibration_version, frozen, round_snapshot_id, finding_count, parts]
+                properties:
+                  topology_version: {type: integer}
+                  calibration_version: {type: [integer, "null"]}
+                  frozen: {type: boolean}
+                  round_snapshot_id: {type: [integer, "null"], description: The newest sample of the last round}
+                  finding_count: {type: integer}
+                  parts:
+                    type: array
+                    description: One per calibrated feeder or group, newest first
+                    items:
+                      type: object
+                      properties:
+                        feeder_ids: {type: array, items: {type: integer}}
+                        snapshot_id: *snapshot_id
+                        finding_count: {type: integer}
+        default: *problem
+
+  /v1/calibration/changes:
+    get:
+      operationId: listCalibrationChanges
+      summary: The last 20 versions with a calibration_action, newest first
+      responses:
+        "200":
+          description: The changes
+          content:
+            application/json:
+              schema: {type: object, required: [changes], properties: {changes: {type: array, items: *change}}}
+        default: *problem
+
+  /v1/calibration/freeze:
+    post:
+      operationId: freezeCalibration
+      summary: Keep the active calibration
+      security: &calibration_security [token: [operator]]
+      parameters:
+        - &calibration_request_id {name: request_id, in: query, required: true, schema: {type: string}}
+      responses: &calibration_responses
+        "200": {description: The durable version, content: {application/json: {schema: *change}}}
+        default: *problem
+
+  /v1/calibration/resume:
+    post:
+      operationId: resumeCalibration
+      summary: Let the cluster update the calibration again
+      security: *calibration_security
+      parameters: [*calibration_request_id]
+      responses: *calibration_responses
+
+  /v1/calibration/rollback:
+    post:
+      operationId: rollBackCalibration
+      summary: Restore the calibration of a topology version, and freeze it
+      security: *calibration_security
+      parameters: [*calibration_request_id, {name: to, in: query, required: true, schema: {type: integer}}]
+      responses: *calibration_responses
+
   /v1/telemetry:
     get:
       operationId: getTelemetry
@@ -863,6 +978,9 @@ components:
           type: object
           description: By name (tolerances.md). In a list of versions, only in those that set them
           additionalProperties: {type: number}
+        calibration_version: {type: integer, description: The newest version up to this one with a calibration_action}
+        calibration_action: {enum: [update, freeze, resume, rollback]}
+        restored_topology_version: {type: integer, description: Only in a rollback}
         too_late_for: *too_late_for
 
     ModelDifference:

@@ -17,6 +17,7 @@ class RoutedService final : public Service {
     add_ingest_routes(router_, services_);
     add_alarm_routes(router_, services_);
     add_backup_routes(router_, services_);
+    add_calibration_routes(router_, services_);
     add_estimate_routes(router_, services_);
     add_event_routes(router_, services_);
     add_history_routes(router_, services_);

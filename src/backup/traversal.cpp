@@ -139,6 +139,9 @@ MissingBlobError::MissingBlobError(const BlobReference& reference)
 void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor) {
   References references;
   for (const Checkpoint::Entry& entry : checkpoint.entries()) {
+    if (entry.key() == protocol::kCalibrationKey) {
+      add_record_references(protocol::CalibrationProgress::descriptor(), entry.value(), references);
+    }
     for (const protocol::LogKeys& log : {protocol::kCommitLog, protocol::kTopologyLog}) {
       if (entry.key() >= log.get_archive_key(0) && entry.key() < log.get_archive_key(protocol::kEndPosition)) {
         add_record_references(protocol::ArchiveRecord::descriptor(), entry.value(), references);

@@ -145,7 +145,8 @@ std::int64_t export_case(ClusterClient& client, const std::string& snapshot,
   }
   const std::string topology_target = "/v1/topology/" + estimate.metadata.at("topology_version").dump();
   grid::Network network = grid::parse_network(client.fetch_body(topology_target + "/network"));
-  network.tolerances = read_tolerances(client.fetch_json(topology_target));
+  const api::Json topology = client.fetch_json(topology_target);
+  network.tolerances = read_tolerances(topology);
   const api::Report inputs = client.fetch_report(fmt::format("/v1/estimates/{}/inputs", snapshot_id));
   const std::unordered_map<Id, grid::Reading> readings = collect_readings(inputs.get_table("readings"));
   apply_readings(readings, network);
@@ -153,6 +154,9 @@ std::int64_t export_case(ClusterClient& client, const std::string& snapshot,
   write_file_atomically(output_directory / "input.json", grid::format_network(network));
   write_file_atomically(output_directory / "updates.json", format_updates(readings, network));
   write_file_atomically(output_directory / "sym_output.json", format_voltages(estimate));
+  if (topology.contains("calibration_version")) {
+    write_file_atomically(output_directory / "calibration.json", client.fetch_body(topology_target + "/calibration"));
+  }
   return snapshot_id;
 }
 

@@ -6,6 +6,8 @@
 
 #include "estimation/group_estimator.h"
 #include "estimation/substation_solver.h"
+#include "protocol/calibration/index.h"
+#include "protocol/calibration/proposals.h"
 #include "protocol/plan_cache.h"
 #include "protocol/scheduling.h"
 #include "protocol/slices.h"
@@ -25,7 +27,26 @@ struct StoredEstimate {
   std::vector<std::vector<std::string>> plans;
   std::vector<Shard> shards;
   std::vector<std::string> inputs;
+  CalibrationIndex calibration;
+  // The encoded proposals that the plans select, by digest.
+  std::map<Digest, std::string> proposals;
 };
+
+grid::FeederPlan decode_group_plan(const std::vector<std::string>& members) {
+  grid::FeederPlan group;
+  for (const std::string& member : members) {
+    std::ranges::move(decode_member_plan(member).zones, std::back_inserter(group.zones));
+  }
+  return group;
+}
+
+std::vector<BlobReference> list_selected_proposals(const StoredEstimate& stored) {
+  std::vector<BlobReference> references;
+  for (const std::vector<std::string>& members : stored.plans) {
+    std::ranges::move(select_proposals(stored.calibration, decode_group_plan(members)), std::back_inserter(references));
+  }
+  return references;
+}
 
 std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::GroupEstimator& estimator,
                                                          const FeederManifest& feeder, const FeederInputs& inputs) {
@@ -42,12 +63,10 @@ std::optional<std::vector<estimation::FeederResult>> recompute_results(const Sto
   std::vector<std::shared_ptr<const estimation::GroupPass>> passes;
   std::vector<const estimation::BorderFactor*> factors;
   for (std::size_t index = 0; index < stored.feeders.size(); ++index) {
-    std::vector<std::shared_ptr<const estimation::GroupEstimator>> members;
-    for (const std::string& plan : stored.plans[index]) {
-      members.push_back(std::make_shared<estimation::GroupEstimator>(
-          std::make_shared<grid::FeederPlan>(decode_member_plan(plan)), options));
-    }
-    estimators.emplace_back(members);
+    const auto get_content = [&stored](const BlobReference& blob) { return stored.proposals.at(blob.digest()); };
+    const grid::FeederPlan plan = decode_group_plan(stored.plans[index]);
+    estimators.push_back(*compile_calibrated_plan(
+        plan, decode_selected_proposals(select_proposals(stored.calibration, plan), get_content), options));
     const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
     if (!inputs.has_tolerances()) {
       return std::nullopt;
@@ -161,11 +180,36 @@ class Audit : public std::enable_shared_from_this<Audit> {
     std::ranges::transform(shards, std::back_inserter(stored_.shards), decode_record<Shard>);
     std::vector<BlobReference> references;
     std::ranges::transform(stored_.shards, std::back_inserter(references), &Shard::inputs);
-    read_blobs(std::move(references), &Audit::start_computation);
+    read_blobs(std::move(references), &Audit::read_calibration);
   }
 
-  void start_computation(std::vector<std::string> inputs) {
+  // All inputs of an estimate have the same tolerances.
+  void read_calibration(std::vector<std::string> inputs) {
     stored_.inputs = std::move(inputs);
+    const auto first = stored_.inputs.empty() ? FeederInputs() : decode_record<FeederInputs>(stored_.inputs.front());
+    if (first.tolerances().has_calibration()) {
+      read_blobs({first.tolerances().calibration()}, &Audit::read_proposals);
+    } else {
+      start_computation({});
+    }
+  }
+
+  void read_proposals(std::vector<std::string> index) {
+    stored_.calibration = decode_record<CalibrationIndex>(index.front());
+    const auto stored = std::make_shared<StoredEstimate>(std::move(stored_));
+    run_task(
+        environment_, [stored] { return list_selected_proposals(*stored); },
+        [self = shared_from_this(), stored](std::vector<BlobReference> references) {
+          self->stored_ = std::move(*stored);
+          self->proposal_references_ = references;
+          self->read_blobs(std::move(references), &Audit::start_computation);
+        });
+  }
+
+  void start_computation(std::vector<std::string> proposals) {
+    for (std::size_t index = 0; index < proposals.size(); ++index) {
+      stored_.proposals[proposal_references_[index].digest()] = std::move(proposals[index]);
+    }
     run_task(
         environment_,
         [compute_report = compute_report_, stored = std::move(stored_)] { return compute_report(stored); }, callback_);
@@ -192,6 +236,7 @@ class Audit : public std::enable_shared_from_this<Audit> {
   Computation compute_report_;
   AuditCallback callback_;
   StoredEstimate stored_;
+  std::vector<BlobReference> proposal_references_;
 };
 
 }  // namespace

@@ -44,15 +44,13 @@ class BlobCache {
 
   // Keeps every value that is still referenced.
   void evict_idle_entries() {
-    const Duration oldest_use_time = environment_.get_monotonic_time() - kIdleTimeout;
+    const Duration oldest_use_time = environment_.get_monotonic_time() - kCacheIdleTimeout;
     std::erase_if(entries_, [oldest_use_time](const auto& entry) {
       return entry.second.value.use_count() == 1 && entry.second.last_use_time < oldest_use_time;
     });
   }
 
  private:
-  static constexpr Duration kIdleTimeout{10'000};
-
   struct Entry {
     Pointer value;
     Duration last_use_time{};

@@ -73,6 +73,9 @@ struct ClusterDescription {
   Cutoffs cutoffs;  // set to scale_cutoffs(period) unless configured
   // How far before the newest published snapshot estimates are kept. Empty: for ever.
   std::optional<Duration> retention;
+  // Calibration samples one snapshot in this many, and runs a round whenever it has this many samples.
+  int periods_per_calibration_sample = 10;
+  int samples_per_calibration_round = 6;
   // With more gateways or workers than this, a coordinator's traffic matters more than a round trip: its broadcasts
   // pass through relays, and backup workers send a factor only on request.
   std::size_t small_role_limit = 32;

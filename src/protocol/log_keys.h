@@ -14,6 +14,7 @@
 namespace gridse::protocol {
 
 inline constexpr const char* kBarrierKey = "gridse/barrier";
+inline constexpr const char* kCalibrationKey = "gridse/calibration";
 inline constexpr const char* kFreshnessKey = "gridse/freshness";
 inline constexpr const char* kLayoutsKey = "gridse/layouts";
 inline constexpr const char* kPlacementKey = "gridse/placement";

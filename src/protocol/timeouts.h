@@ -20,6 +20,8 @@ inline constexpr Duration kSlowPollInterval{5000};
 inline constexpr Duration kProbeTimeout{1000};
 // A peer or etcd that has not answered for this long counts as failed.
 inline constexpr Duration kFailureTimeout{2000};
+// After its last use, a cached value is kept this long.
+inline constexpr Duration kCacheIdleTimeout{10'000};
 // Of blob transfers: one that a reader's request waits for, one in the background, and one of a model or its plans.
 inline constexpr Duration kForegroundTransferTimeout{3000};
 inline constexpr Duration kBackgroundTransferTimeout{10'000};

@@ -12,10 +12,11 @@ ToleranceRecord encode_tolerances(const grid::FixedTolerances& fixed, const grid
 
 // Whether a coordinator appended the version to change only the tolerances.
 inline bool is_tolerance_change(const TopologyRecord& record) {
-  return record.tolerances().version() == record.version() && record.model_version() != record.version();
+  return record.tolerances().version() == record.version() && record.model_version() != record.version() &&
+         !record.has_calibration_change();
 }
 
-// `version` is that of `record`.
+// `version` is that of `record`, which keeps its calibration.
 void set_tolerances(ToleranceRecord tolerances, std::int64_t version, TopologyRecord& record);
 
 // A value that the record lacks is the starting value, and is not fixed.

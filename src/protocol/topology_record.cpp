@@ -38,6 +38,21 @@ void set_effective_snapshot(const ClusterDescription& cluster, const CommitRecor
   }
 }
 
+void apply_calibration_change(const CalibrationChange& change, TopologyRecord& record) {
+  const CalibrationChange::Action action = change.action();
+  *record.mutable_calibration_change() = change;
+  record.set_calibration_version(record.version());
+  record.set_is_calibration_frozen(action == CalibrationChange::FREEZE || action == CalibrationChange::ROLLBACK);
+  if (action == CalibrationChange::UPDATE || action == CalibrationChange::ROLLBACK) {
+    ToleranceRecord& tolerances = *record.mutable_tolerances();
+    tolerances.set_version(record.version());
+    tolerances.clear_calibration();
+    if (change.has_calibration()) {
+      *tolerances.mutable_calibration() = change.calibration();
+    }
+  }
+}
+
 }  // namespace
 
 SnapshotId get_expiry_id(const BlobReference& reference) {
@@ -85,6 +100,7 @@ bool is_record_of_request(const TopologyRecord& record, const TopologyRequest& r
                                    ? record.update_blob().digest() == compute_digest(request.update_json())
                                    : record.update_json() == request.update_json();
   return record.request_id() == request.request_id() && has_same_update &&
+         record.calibration_change().SerializeAsString() == request.calibration_change().SerializeAsString() &&
          (is_activation(record) ? record.network_digest() : "") == request.network_digest();
 }
 
@@ -99,6 +115,10 @@ TopologyRecord make_next_record(const TopologyRecord& previous, const TopologyRe
   record.set_update_json(request.update_json());
   if (request.has_tolerances()) {
     set_tolerances(request.tolerances(), record.version(), record);
+  }
+  record.clear_calibration_change();
+  if (request.has_calibration_change()) {
+    apply_calibration_change(request.calibration_change(), record);
   }
   record.clear_update_blob();
   record.clear_update_blob_size();

@@ -35,7 +35,7 @@ void extend_range(SnapshotRange& range, const SnapshotRange& addition);
 bool is_record_of_request(const TopologyRecord& record, const TopologyRequest& request);
 
 // Returns the version that `request` creates after `previous`, if it is appended at `time_ms` while `commit_head` is
-// the newest outcome. It inherits the model, the tolerances, the checkpoint, the base layout and
+// the newest outcome. It inherits the model, the tolerances, the calibration, the checkpoint, the base layout and
 // first_recognized_version.
 TopologyRecord make_next_record(const TopologyRecord& previous, const TopologyRequest& request,
                                 const ClusterDescription& cluster, const CommitRecord& commit_head,

@@ -31,6 +31,8 @@ struct SentChange {
   std::optional<std::int64_t> effective_time_ms;
   // Set in an activation, which has no update: an index into Context::models.
   std::optional<std::size_t> model_index;
+  // Set in a change of the calibration, which has no update either: the request target.
+  std::string calibration_target;
   bool is_acknowledged = false;
 };
 

@@ -116,6 +116,9 @@ Scenario draw_scenario(Random random) {
   }
   // An update of two lines exceeds 60 bytes.
   scenario.inline_update_byte_limit = random.draw_choice({60, 4096, 4096});
+  // A run has about ten snapshots.
+  cluster.periods_per_calibration_sample = 1;
+  cluster.samples_per_calibration_round = random.draw_choice({1, 2, 2});
   return scenario;
 }
 

@@ -76,6 +76,17 @@ export interface TopologyChange {
   effective_snapshot_id: number;
   update: Update;
   author?: string;
+  calibration_version?: number;
+}
+
+export interface Finding {
+  id: number;
+  kind: string;
+  since: number;
+  reported: number | null;
+  estimated: number | null;
+  normalized_residual: number | null;
+  effect_pu: number;
 }
 
 /** A power-grid-model input dataset in compact form. */

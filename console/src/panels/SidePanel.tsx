@@ -5,12 +5,13 @@ import { AlarmsPanel } from "./AlarmsPanel";
 import { BordersPanel } from "./BordersPanel";
 import { BusesPanel } from "./BusesPanel";
 import { ClusterPanel } from "./ClusterPanel";
+import { FindingsPanel } from "./FindingsPanel";
 import { SensorsPanel } from "./SensorsPanel";
 import { SwitchingPanel } from "./SwitchingPanel";
 
 const SNAPSHOT_PANELS = { Buses: BusesPanel, Borders: BordersPanel, Sensors: SensorsPanel };
 // A pause must not hide a new alarm or failure.
-const PRESENT_PANELS: PanelName[] = ["Alarms", "Cluster"];
+const PRESENT_PANELS: PanelName[] = ["Alarms", "Findings", "Cluster"];
 
 /** Returns the number of problems in each panel, in tab order, or "?" if it is unknown. */
 function countProblems(): [PanelName, number | "?" | undefined][] {
@@ -21,6 +22,7 @@ function countProblems(): [PanelName, number | "?" | undefined][] {
     ["Alarms", alarmList.value.error ? "?" : alarms.value?.filter((alarm) => !alarm.acknowledged).length],
     ["Borders", snapshot?.zones.suspect.filter(Boolean).length],
     ["Sensors", new Set(snapshot?.rejected.map(({ id }) => id)).size],
+    ["Findings", 0],
     ["Switching", 0],
     ["Cluster", clusterStatus.value.error ? "?" : status && status.problems.length + status.warnings.length],
   ];
@@ -29,6 +31,7 @@ function countProblems(): [PanelName, number | "?" | undefined][] {
 function PanelContent({ model }: { model: Model }) {
   const name = selectedPanel.value;
   if (name === "Alarms") return <AlarmsPanel model={model} />;
+  if (name === "Findings") return <FindingsPanel model={model} />;
   if (name === "Cluster") return <ClusterPanel />;
   const snapshot = displayedSnapshot.value;
   // Switching is possible before the first estimate.

@@ -7,7 +7,7 @@ import { isOutcomeOutdated, newestOutcome, newestSnapshot, serviceLossReason } f
 import { loadOutcome, modelVersion, topologyChanges } from "./outcomes";
 import { type Resource, settleResource } from "./resource";
 
-export type PanelName = "Buses" | "Alarms" | "Borders" | "Sensors" | "Switching" | "Cluster";
+export type PanelName = "Buses" | "Alarms" | "Borders" | "Sensors" | "Findings" | "Switching" | "Cluster";
 
 export const selectedPanel = signal<PanelName>("Buses");
 export const selectedBus = signal<number | undefined>(undefined);

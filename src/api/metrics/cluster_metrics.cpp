@@ -87,6 +87,13 @@ std::vector<prometheus::MetricFamily> make_cluster_metrics(const protocol::Clust
     writer.add_gauge("gridse_workers_per_feeder", "The smallest number of live workers that any feeder has.",
                      *worker_count);
   }
+  if (status.heads && status.heads->topology) {
+    const protocol::TopologyRecord& record = status.heads->topology->record;
+    writer.add_gauge("gridse_calibration_version", "The topology version of the last calibration change, or 0.",
+                     record.calibration_version());
+    writer.add_gauge("gridse_calibration_frozen", "Whether an operator has frozen the calibration.",
+                     record.is_calibration_frozen());
+  }
   for (const protocol::NodeDescription& node : cluster.nodes) {
     const SeriesWriter node_writer{registry, {{"node", node.name}, {"machine", node.machine}}};
     const auto report = status.reports.find(node.name);
@@ -99,6 +106,18 @@ std::vector<prometheus::MetricFamily> make_cluster_metrics(const protocol::Clust
   for (const auto& [name, health] : combine_telemetry_reports(status)) {
     add_source_series({registry, {{"source", name}}}, health);
   }
+  return registry.Collect();
+}
+
+std::vector<prometheus::MetricFamily> make_calibration_metrics(const protocol::CalibrationProgress& progress) {
+  prometheus::Registry registry;
+  const SeriesWriter writer{registry};
+  writer.add_gauge("gridse_calibration_round_timestamp_seconds",
+                   "The newest sample of the last finished calibration round, or 0.",
+                   static_cast<double>(progress.finished_snapshot_id()) / 1000);
+  writer.add_gauge("gridse_calibration_unfinished_jobs", "Jobs of that round that no worker finished.",
+                   progress.unfinished_job_count());
+  writer.add_gauge("gridse_calibration_findings", "Findings after that round.", progress.finding_count());
   return registry.Collect();
 }
 

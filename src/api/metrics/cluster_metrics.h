@@ -10,4 +10,6 @@ namespace gridse::api {
 std::vector<prometheus::MetricFamily> make_cluster_metrics(const protocol::ClusterDescription& cluster,
                                                            const protocol::ClusterStatus& status, bool is_ready);
 
+std::vector<prometheus::MetricFamily> make_calibration_metrics(const protocol::CalibrationProgress& progress);
+
 }  // namespace gridse::api

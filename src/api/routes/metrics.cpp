@@ -9,11 +9,19 @@ namespace {
 constexpr std::string_view kMetricsMediaType = "text/plain; version=0.0.4; charset=utf-8";
 
 Future<net::HttpResponse> get_metrics(Services& services, const Request& /*request*/) {
-  const auto encode_metrics = [&services](const protocol::ClusterStatus& status) {
+  // The other metrics matter most while etcd does not answer.
+  const Future<std::string> calibration_text;
+  services.reader.calibrations.read_progress().on_ready([calibration_text](const auto& progress) {
+    calibration_text.set_result(
+        progress.get_error() ? ""
+                             : prometheus::TextSerializer().Serialize(make_calibration_metrics(progress.get_value())));
+  });
+  const auto encode_metrics = [&services, calibration_text](const protocol::ClusterStatus& status) {
     const prometheus::TextSerializer serializer;
     const bool is_ready = !services.ingest->find_unready_reason();
-    return net::share_bytes(serializer.Serialize(services.outcomes.collect_metrics()) +
-                            serializer.Serialize(make_cluster_metrics(services.cluster, status, is_ready)));
+    const std::string text = serializer.Serialize(services.outcomes.collect_metrics()) +
+                             serializer.Serialize(make_cluster_metrics(services.cluster, status, is_ready));
+    return calibration_text.then([text](const std::string& suffix) { return net::share_bytes(text + suffix); });
   };
   const auto status = services.reader.status.probe_cluster(services.cluster, protocol::ProbeScope::kCoordinators);
   return respond_with_body(status.then(encode_metrics), kMetricsMediaType);

@@ -1,3 +1,4 @@
+#include <boost/algorithm/string/case_conv.hpp>
 #include <ranges>
 
 #include "api/routes/routes.h"
@@ -101,19 +102,11 @@ Future<net::SharedBytes> load_topology(Services& services, const protocol::Estim
 
 Future<net::SharedBytes> load_network(Services& services, const TopologyRecord& record) {
   protocol::Reader& reader = services.reader;
-  const auto load_sources = [&reader, record](const std::shared_ptr<const protocol::Model>& model) {
-    if (is_too_large_to_load(*model)) {
-      throw InputError("the network file of topology version {} exceeds the download limit of {} MiB", record.version(),
-                       protocol::kLoadableNetworkMib);
-    }
-    return reader.networks.load_sources(record);
-  };
   const auto encode_network = [&reader](const protocol::NetworkSources& sources) {
     return reader.bulk_tasks.run_task([=] { return make_cached_body(grid::format_network(sources.build_network())); });
   };
-  return services.bodies.find_or_load(fmt::format("network/{}", record.version()), [&] {
-    return reader.networks.load_model_record(record).then(load_sources).then(encode_network);
-  });
+  return services.bodies.find_or_load(fmt::format("network/{}", record.version()),
+                                      [&] { return load_network_sources(services, record).then(encode_network); });
 }
 
 Future<net::HttpResponse> get_topology(Services& services, const Request& request) {
@@ -173,6 +166,17 @@ Future<net::HttpResponse> get_changes(Services& services, const Request& request
 
 }  // namespace
 
+Future<protocol::NetworkSources> load_network_sources(Services& services, const TopologyRecord& record) {
+  protocol::NetworkLoader& networks = services.reader.networks;
+  return networks.load_model_record(record).then([&networks, record](const auto& model) {
+    if (is_too_large_to_load(*model)) {
+      throw InputError("the network file of topology version {} exceeds the download limit of {} MiB", record.version(),
+                       protocol::kLoadableNetworkMib);
+    }
+    return networks.load_sources(record);
+  });
+}
+
 Json describe_topology_record(const TopologyRecord& record) {
   Json json = {{"topology_version", record.version()}, {"effective_snapshot_id", record.effective_snapshot_id()}};
   json["model_version"] = record.model_version();
@@ -185,7 +189,16 @@ Json describe_topology_record(const TopologyRecord& record) {
     json["recorded_time_ms"] = record.recorded_time_ms();
     json["update"] = record.update_json().empty() ? Json::object() : Json::parse(record.update_json());
   }
-  if (record.tolerances().version() == record.version()) {
+  if (record.calibration_version() > 0) {
+    json["calibration_version"] = record.calibration_version();
+  }
+  if (record.has_calibration_change()) {
+    const protocol::CalibrationChange& change = record.calibration_change();
+    json["calibration_action"] = boost::to_lower_copy(protocol::CalibrationChange::Action_Name(change.action()));
+    if (change.action() == protocol::CalibrationChange::ROLLBACK) {
+      json["restored_topology_version"] = change.source_version();
+    }
+  } else if (record.tolerances().version() == record.version()) {
     json["tolerances"] = describe_tolerances(record);
   }
   if (record.has_effective_time_ms()) {

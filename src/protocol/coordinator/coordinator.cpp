@@ -1,5 +1,6 @@
 #include "protocol/coordinator/coordinator.h"
 
+#include "protocol/calibration/scheduler.h"
 #include "protocol/coordinator/committer.h"
 #include "protocol/coordinator/hint_delivery.h"
 #include "protocol/coordinator/log_archiver.h"
@@ -62,6 +63,8 @@ class Coordinator final : public Role {
     } else if (message.has_topology_request()) {
       topology_writer_.add_request(sender, message.topology_request());
       context_.trigger.schedule_run();
+    } else if (message.has_calibration_report()) {
+      calibration_scheduler_.add_report(message.calibration_report());
     } else if (has_started_) {
       committer_.record_message(sender, message);
       progress_relay_.relay_reports(sender, message);
@@ -110,6 +113,7 @@ class Coordinator final : public Role {
       committer_.advance_committer();
     }
     model_upgrader_.advance_upgrader();
+    calibration_scheduler_.advance_scheduler();
     topology_writer_.advance_writer();
     worker_pool_.advance_pool();
     // The slower twins stop at once, which frees their cores for the next snapshot or for a gateway on the same
@@ -160,6 +164,7 @@ class Coordinator final : public Role {
   HintDelivery hint_delivery_{context_.environment, context_.blobs};
   TopologyWriter topology_writer_;
   ModelUpgrader model_upgrader_{context_, topology_writer_};
+  CalibrationScheduler calibration_scheduler_{context_, topology_writer_};
   Committer committer_;
   ProgressRelay progress_relay_;
   WorkerPool worker_pool_;

@@ -254,6 +254,15 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
         (request.has_model() && !loader_.has_commit_since_load(request.model()))) {
       continue;
     }
+    if (request.has_calibration_change()) {
+      // An update must not follow an operator's change that overtook it.
+      const CalibrationChange& change = request.calibration_change();
+      if (change.action() == CalibrationChange::UPDATE &&
+          (change.source_version() != head.calibration_version() ||
+           std::ranges::any_of(selected, &TopologyRequest::has_calibration_change))) {
+        continue;
+      }
+    }
     if (request.has_model()) {
       return selected.empty() ? std::vector{&request} : selected;
     }
@@ -262,7 +271,7 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
       break;
     }
     try {
-      if (!gateway.empty()) {
+      if (!gateway.empty() && !request.has_calibration_change()) {
         planners_.at(head.model_version()).validate_update(request.update_json());
       }
       request_ids.insert(request.request_id());

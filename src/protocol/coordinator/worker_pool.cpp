@@ -94,6 +94,7 @@ void WorkerPool::advance_pool() {
   const bool has_placement = context_.view.get_placement_revision() > 0;
   if (has_placement) {
     update_assignments(topology->layout);
+    assign_calibration(context_.view.get_calibration());
   }
   if (is_placement_check_due_ && (!has_placement || !is_ready_ || check_idle_phase())) {
     is_placement_check_due_ = false;
@@ -144,12 +145,22 @@ void WorkerPool::update_assignments(const std::shared_ptr<const Layout>& layout)
   std::ranges::for_each(changed_workers, std::bind_front(&WorkerPool::update_assignment, this));
 }
 
+void WorkerPool::assign_calibration(const BlobReference& calibration) {
+  if (calibration.digest() != assigned_calibration_.digest()) {
+    assigned_calibration_ = calibration;
+    for (const auto& [name, worker] : workers_) {
+      update_assignment(name);
+    }
+  }
+}
+
 void WorkerPool::update_assignment(const std::string& worker) {
   WorkerState& state = workers_.at(worker);
   Assignment assignment;
   for (const int index : state.feeder_indices) {
     *assignment.add_plans() = assigned_layout_->feeders(index).plan();
   }
+  *assignment.mutable_calibration() = context_.view.get_calibration();
   assignment.set_digest(compute_digest(assignment.SerializeAsString()));
   if (assignment.digest() != state.assignment.digest()) {
     state.assignment = std::move(assignment);

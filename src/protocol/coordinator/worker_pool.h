@@ -38,6 +38,7 @@ class WorkerPool {
 
   void update_workers();
   void update_assignments(const std::shared_ptr<const Layout>& layout);
+  void assign_calibration(const BlobReference& calibration);
   void update_assignment(const std::string& worker);
   void send_assignment(const std::string& worker);
   [[nodiscard]] std::vector<NodeDescription> get_live_workers() const;
@@ -57,6 +58,7 @@ class WorkerPool {
   // The placement revision and the layout of the assignments.
   std::int64_t assigned_revision_ = 0;
   std::shared_ptr<const Layout> assigned_layout_;
+  BlobReference assigned_calibration_;
   bool is_placement_check_due_ = false;
   bool is_writing_placement_ = false;
   bool is_ready_ = false;

@@ -37,6 +37,8 @@ struct TopologyChangeRequest {
   // A durable Model to activate instead of an update, and its network_digest.
   std::optional<BlobReference> model;
   std::string network_digest;
+  // Also replaces the update.
+  std::optional<CalibrationChange> calibration_change;
 };
 
 struct TopologyChangeResult {

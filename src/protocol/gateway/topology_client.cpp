@@ -43,6 +43,9 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
     *message.mutable_model() = *request.model;
     message.set_network_digest(request.network_digest);
   }
+  if (request.calibration_change) {
+    *message.mutable_calibration_change() = *request.calibration_change;
+  }
   if (request.effective_time_ms) {
     message.set_effective_time_ms(*request.effective_time_ms);
   }

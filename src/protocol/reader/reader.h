@@ -4,6 +4,7 @@
 // reads (old estimates, histories and network models) have their own threads and caches, so that they neither delay nor
 // evict live estimates.
 
+#include "protocol/reader/calibration_loader.h"
 #include "protocol/reader/estimate_loader.h"
 #include "protocol/reader/history_loader.h"
 #include "protocol/reader/network_loader.h"
@@ -40,6 +41,7 @@ struct Reader final : Role {
   // that they put on the stores.
   ReadQueue bulk_reads{environment, kRunningBulkReadLimit};
   NetworkLoader networks{environment, blobs, bulk_tasks, log};
+  CalibrationLoader calibrations{environment, blobs, bulk_tasks, log};
   bool has_preloaded_plans = false;
 };
 

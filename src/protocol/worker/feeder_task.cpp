@@ -68,7 +68,7 @@ void FeederTask::advance_task() {
 
 void FeederTask::enqueue_pass_if_due() {
   if (!estimator_) {
-    estimator_ = estimators_.find_or_load(feeder_.plan());
+    estimator_ = estimators_.find_or_load(feeder_.plan(), common_inputs_.tolerances().calibration());
   }
   if (!estimator_) {
     return;
@@ -101,7 +101,7 @@ bool FeederTask::check_standby_delay_ended() {
 }
 
 bool FeederTask::start_pass() {
-  if (is_on_standby() && has_primary_reported()) {
+  if (!estimator_ || (is_on_standby() && has_primary_reported())) {
     is_pass_pending_ = false;
     return false;
   }

@@ -8,12 +8,10 @@
 
 #include <list>
 
-#include "protocol/plan_cache.h"
+#include "protocol/worker/estimator_cache.h"
 #include "protocol/worker/pass_execution.h"
 
 namespace gridse::protocol {
-
-using EstimatorCache = PlanCache<estimation::GroupEstimator>;
 
 class FeederTask;
 
@@ -52,6 +50,7 @@ class FeederTask {
   // Called after a change of `common_inputs`.
   void invalidate_inputs() {
     have_inputs_changed_ = true;
+    estimator_.reset();
     advance_task();
   }
   [[nodiscard]] bool has_slice(Index stream) const { return slices_.contains(stream); }
@@ -65,7 +64,8 @@ class FeederTask {
                       const CorrectionBatch::Entry& correction);
   // Idempotent. The worker calls it after adding a slice or loading a plan.
   void advance_task();
-  // Called by the scheduler when it takes this task from the queue. Returns false if the pass has become redundant.
+  // Called by the scheduler when it takes this task from the queue. Returns false if the pass has become redundant,
+  // or must wait for a new calibration.
   bool start_pass();
 
  private:

@@ -1,14 +1,11 @@
 #include "protocol/worker/worker.h"
 
 #include "protocol/broadcaster.h"
+#include "protocol/calibration/job_runner.h"
 #include "protocol/worker/feeder_task.h"
 
 namespace gridse::protocol {
 namespace {
-
-EstimatorCache::Pointer compile_plan(grid::FeederPlan plan) {
-  return std::make_shared<const estimation::GroupEstimator>(std::make_shared<const grid::FeederPlan>(std::move(plan)));
-}
 
 class Worker final : public Role {
  public:
@@ -24,7 +21,7 @@ class Worker final : public Role {
                         load_assigned_plans();
                         advance_tasks();
                       }),
-        estimators_(environment, context_.blobs, compile_plan, [this] { plan_trigger_.schedule_run(); }) {}
+        estimators_(environment, context_.blobs, [this] { plan_trigger_.schedule_run(); }) {}
 
   void start() override {
     run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { send_heartbeat(); });
@@ -53,6 +50,9 @@ class Worker final : public Role {
       case Envelope::kAssignment:
         assignment_ = message.assignment();
         load_assigned_plans();
+        break;
+      case Envelope::kCalibrationJobs:
+        calibration_jobs_.add_jobs(sender, message.calibration_jobs());
         break;
       default:
         has_write_progress_ |= is_write_acknowledgement(message.store());
@@ -185,7 +185,7 @@ class Worker final : public Role {
   void load_assigned_plans() {
     bool is_loaded = !assignment_.digest().empty();
     for (const BlobReference& plan : assignment_.plans()) {
-      is_loaded &= estimators_.find_or_load(plan) != nullptr;
+      is_loaded &= estimators_.find_or_load(plan, assignment_.calibration()) != nullptr;
       open_connections(context_.environment, plan.stores());
     }
     has_loaded_plans_ |= is_loaded;
@@ -241,6 +241,11 @@ class Worker final : public Role {
     }
   }
 
+  // Slices may arrive several periods early.
+  [[nodiscard]] bool is_snapshot_in_flight() const {
+    return !snapshots_.empty() && snapshots_.begin()->first <= context_.environment.get_wall_time_ms();
+  }
+
   void advance_tasks() {
     for (auto& [snapshot_id, snapshot] : snapshots_) {
       for (auto& [plan_digest, task] : snapshot.tasks) {
@@ -253,6 +258,7 @@ class Worker final : public Role {
   Trigger pass_trigger_;
   Trigger plan_trigger_;
   EstimatorCache estimators_;
+  CalibrationJobRunner calibration_jobs_{context_, estimators_, [this] { return is_snapshot_in_flight(); }};
   Assignment assignment_;
   bool has_loaded_plans_ = false;
   bool has_write_progress_ = false;

@@ -2,6 +2,8 @@
 
 #include "estimation/substation_solver.h"
 #include "grid/topology_change.h"
+#include "protocol/calibration/index.h"
+#include "protocol/calibration/proposals.h"
 #include "protocol/record_codec.h"
 #include "protocol/slices.h"
 #include "protocol/tolerance_record.h"
@@ -74,8 +76,13 @@ void EstimateChecker::add_version(const protocol::TopologyRecord& record) {
     blobs_.add_blob(area.catalog());
   }
   add_layout(record.base_layout(), protocol::kNoExpiry);
+  const protocol::CalibrationIndex calibration = read_calibration(record);
+  for (const protocol::CalibrationIndex::Entry& entry : calibration.entries()) {
+    blobs_.add_blob(entry.proposals());
+  }
   const grid::NetworkPlan previous = planner_.get_plan();
-  if (record.version() > protocol::kInitialTopologyVersion && !protocol::is_tolerance_change(record)) {
+  if (record.version() > protocol::kInitialTopologyVersion && !protocol::is_tolerance_change(record) &&
+      !record.has_calibration_change()) {
     if (const SentChange& sent = history_.sent_changes.at(record.request_id()); sent.model_index) {
       blobs_.add_blob(record.activation());
       activate_model(context_.models[*sent.model_index]);
@@ -181,7 +188,9 @@ EstimateChecker::FeederPass EstimateChecker::repeat_upward_pass(int feeder_index
   recomputation.estimate.stale_zone_count += label.stale_zones_size();
   context_.log.increment_counter(label.has_shard() ? "published: feeder partly stale" : "published: feeder stale",
                                  label.stale_zones_size() > 0);
-  return label.has_shard() ? get_estimator(feeder).estimate_zones(readings, tolerances, stale_zone_ids) : nullptr;
+  const TopologyVersion version = recomputation.estimate.topology_version;
+  return label.has_shard() ? get_estimator(feeder, version).estimate_zones(readings, tolerances, stale_zone_ids)
+                           : nullptr;
 }
 
 std::vector<grid::Reading> EstimateChecker::collect_sent_readings(const grid::PlannedFeeder& feeder,
@@ -227,10 +236,12 @@ void EstimateChecker::check_downward_pass(const std::vector<FeederPass>& passes,
   auto correction = corrections.begin();
   for (std::size_t index = 0; index < passes.size(); ++index) {
     const grid::PlannedFeeder& feeder = published.plan.feeders[index];
-    check_property(!passes[index] || get_estimator(feeder).apply_correction(*passes[index], *correction++).zones ==
-                                         published.feeders[index].zones,
-                   kProvenance, "snapshot {}: feeder {} differs from its recomputation under topology version {}",
-                   recomputation.manifest.snapshot_id(), feeder.id, published.topology_version);
+    check_property(
+        !passes[index] ||
+            get_estimator(feeder, published.topology_version).apply_correction(*passes[index], *correction++).zones ==
+                published.feeders[index].zones,
+        kProvenance, "snapshot {}: feeder {} differs from its recomputation under topology version {}",
+        recomputation.manifest.snapshot_id(), feeder.id, published.topology_version);
   }
 }
 
@@ -266,7 +277,6 @@ grid::NetworkPlan EstimateChecker::group_substations(const grid::NetworkPlan& pl
   for (const auto& [substation_id, estimators] : members) {
     const estimation::GroupEstimator group(estimators);
     const auto group_plan = std::make_shared<grid::FeederPlan>(group.get_plan());
-    estimators_.emplace(group_plan, group);
     grouped.feeders.push_back({group_plan->id, grid::FeederKind::kSubstation, substation_id, group_plan,
                                std::make_shared<std::vector<Index>>(sensor_indices[substation_id])});
   }
@@ -274,8 +284,24 @@ grid::NetworkPlan EstimateChecker::group_substations(const grid::NetworkPlan& pl
   return grouped;
 }
 
-const estimation::GroupEstimator& EstimateChecker::get_estimator(const grid::PlannedFeeder& feeder) {
-  return estimators_.try_emplace(feeder.plan, feeder.plan).first->second;
+protocol::CalibrationIndex EstimateChecker::read_calibration(const protocol::TopologyRecord& record) {
+  return record.tolerances().has_calibration()
+             ? decode_record<protocol::CalibrationIndex>(blobs_.add_blob(record.tolerances().calibration()))
+             : protocol::CalibrationIndex();
+}
+
+const estimation::GroupEstimator& EstimateChecker::get_estimator(const grid::PlannedFeeder& feeder,
+                                                                 TopologyVersion version) {
+  const protocol::TopologyRecord& record = history_.versions.at(version);
+  auto& estimator = estimators_[{feeder.plan, record.tolerances().calibration().digest()}];
+  if (!estimator) {
+    const auto references = protocol::select_proposals(read_calibration(record), *feeder.plan);
+    context_.log.increment_counter("calibration: used by a feeder", !references.empty());
+    context_.log.increment_counter("calibration: taken from a neighbor", references.size() > 1);
+    estimator =
+        protocol::compile_calibrated_plan(*feeder.plan, decode_selected_proposals(references, get_blob_reader()));
+  }
+  return *estimator;
 }
 
 }  // namespace gridse::simulation

@@ -41,9 +41,10 @@ class EstimateChecker {
   void check_downward_pass(const std::vector<FeederPass>& passes, const Recomputation& recomputation);
   void check_gap_labels(const Recomputation& recomputation);
   auto get_blob_reader() { return std::bind_front(&AcknowledgedBlobs::add_blob, &blobs_); }
-  // Returns one entry per substation, and adds its estimator.
+  // Returns one entry per substation.
   grid::NetworkPlan group_substations(const grid::NetworkPlan& plan);
-  const estimation::GroupEstimator& get_estimator(const grid::PlannedFeeder& feeder);
+  protocol::CalibrationIndex read_calibration(const protocol::TopologyRecord& record);
+  const estimation::GroupEstimator& get_estimator(const grid::PlannedFeeder& feeder, TopologyVersion version);
 
   Context& context_;
   const History& history_;
@@ -52,7 +53,10 @@ class EstimateChecker {
   grid::PlannerOptions planner_options_{.target_zone_size = context_.scenario.zone_size};
   grid::Planner planner_{network_, planner_options_};
   std::map<TopologyVersion, grid::NetworkPlan> plans_;
-  std::map<std::shared_ptr<const grid::FeederPlan>, estimation::GroupEstimator> estimators_;
+  // By plan and calibration.
+  std::map<std::pair<std::shared_ptr<const grid::FeederPlan>, Digest>,
+           std::shared_ptr<const estimation::GroupEstimator>>
+      estimators_;
   std::map<TopologyVersion, SnapshotId> first_expiry_ids_;
   // By zone ID.
   std::map<Id, SnapshotId> last_fresh_ids_;

@@ -122,7 +122,7 @@ void check_topology_changes(const History& history) {
     }
     const SnapshotId effective_id = record.effective_snapshot_id();
     const std::int64_t time_ms =
-        protocol::is_tolerance_change(record)
+        protocol::is_tolerance_change(record) || record.has_calibration_change()
             ? effective_id
             : history.sent_changes.at(record.request_id()).effective_time_ms.value_or(effective_id);
     const protocol::SnapshotRange& range = record.too_late_for();

@@ -88,13 +88,27 @@ void LogChecker::check_version(const TopologyRecord& record) {
                    kTopologyLog, "version {} repeats the request of version {}, or starts before it", version,
                    earlier_version);
   }
+  if (version > protocol::kInitialTopologyVersion) {
+    check_calibration(record, history_.versions.at(version - 1));
+  }
   if (protocol::is_tolerance_change(record)) {
-    const TopologyRecord& previous = history_.versions.at(version - 1);
-    check_property(
-        record.update_json().empty() && !history_.sent_changes.contains(record.request_id()) &&
-            history_.versions.at(previous.tolerances().version()).effective_snapshot_id() <= history_.last_published_id,
-        kTopologyLog, "version {} changes more than the tolerances, or replaces some that no estimate used", version);
+    const TopologyRecord* previous = &record;
+    while (previous == &record || previous->has_calibration_change()) {
+      previous = &history_.versions.at(history_.versions.at(previous->version() - 1).tolerances().version());
+    }
+    check_property(record.update_json().empty() && !history_.sent_changes.contains(record.request_id()) &&
+                       previous->effective_snapshot_id() <= history_.last_published_id,
+                   kTopologyLog, "version {} changes more than the tolerances, or replaces some that no estimate used",
+                   version);
     context_.log.increment_counter("topology: tolerances learned");
+  } else if (record.has_calibration_change() &&
+             record.calibration_change().action() == protocol::CalibrationChange::UPDATE) {
+    const TopologyRecord& previous = history_.versions.at(version - 1);
+    check_property(record.update_json().empty() && !previous.is_calibration_frozen() &&
+                       record.calibration_change().source_version() == previous.calibration_version() &&
+                       std::ranges::equal(record.tolerances().values(), previous.tolerances().values()),
+                   kTopologyLog, "version {} changes more than the calibration, or replaces a frozen or newer one",
+                   version);
   } else if (version > protocol::kInitialTopologyVersion) {
     check_property(
         std::ranges::equal(record.tolerances().values(), history_.versions.at(version - 1).tolerances().values()),
@@ -120,6 +134,25 @@ void LogChecker::check_version(const TopologyRecord& record) {
   }
   history_.versions[version] = record;
   estimates_.add_version(record);
+}
+
+void LogChecker::check_calibration(const TopologyRecord& record, const TopologyRecord& previous) {
+  using Change = protocol::CalibrationChange;
+  const auto has_action = [&record](Change::Action action) {
+    return record.has_calibration_change() && record.calibration_change().action() == action;
+  };
+  const TopologyRecord& source =
+      has_action(Change::ROLLBACK) ? history_.versions.at(record.calibration_change().source_version()) : previous;
+  const bool is_frozen = has_action(Change::FREEZE) || has_action(Change::ROLLBACK) ||
+                         (previous.is_calibration_frozen() && !has_action(Change::RESUME));
+  check_property(record.is_calibration_frozen() == is_frozen &&
+                     (has_action(Change::UPDATE) ||
+                      record.tolerances().calibration().digest() == source.tolerances().calibration().digest()),
+                 kTopologyLog, "version {} lacks the calibration of version {}, or is_calibration_frozen is not {}",
+                 record.version(), source.version(), is_frozen);
+  context_.log.increment_counter("calibration: updated", has_action(Change::UPDATE));
+  context_.log.increment_counter("calibration: rolled back",
+                                 has_action(Change::ROLLBACK) && previous.tolerances().has_calibration());
 }
 
 void LogChecker::check_commit(const CommitRecord& record) {

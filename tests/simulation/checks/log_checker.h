@@ -23,6 +23,7 @@ class LogChecker {
   void check_new_archives(const protocol::LogKeys& keys);
   [[nodiscard]] SnapshotId find_first_unfrozen_id(std::int64_t time_ms) const;
   void check_version(const protocol::TopologyRecord& record);
+  void check_calibration(const protocol::TopologyRecord& record, const protocol::TopologyRecord& previous);
   void check_commit(const protocol::CommitRecord& record);
   void record_late_changes(SnapshotId first_id, SnapshotId last_id);
   Outcome check_publication(const protocol::Publication& publication);

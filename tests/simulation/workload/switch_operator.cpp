@@ -36,6 +36,11 @@ void SwitchOperator::schedule_changes() {
   if (random_.draw_bernoulli(0.05)) {
     schedule_chatter();
   }
+  const int calibration_change_count = random_.draw_choice({0, 0, 0, 1, 3});
+  for (int index = 0; index < calibration_change_count; ++index) {
+    context_.schedule_at(context_.scenario.draw_event_time(random_),
+                         [this, index] { start_calibration_change(fmt::format("calibration-{}", index)); });
+  }
 }
 
 // The shortest storm exceeds one append, and the longest covers all cutoffs of a snapshot.
@@ -98,6 +103,16 @@ void SwitchOperator::start_activation(const std::string& request_id) {
   send_valid_change(request_id);
 }
 
+void SwitchOperator::start_calibration_change(const std::string& request_id) {
+  const int version = random_.draw_integer(1, std::max(static_cast<int>(history_.versions.size()), 1));
+  const std::string action =
+      random_.draw_choice<std::string>({"freeze?", "resume?", fmt::format("rollback?to={}&", version)});
+  const std::string target = fmt::format("/v1/calibration/{}request_id={}", action, request_id);
+  history_.sent_changes[request_id].calibration_target = target;
+  context_.log.add_line("operator sends {}", target);
+  send_valid_change(request_id);
+}
+
 void SwitchOperator::send_valid_change(const std::string& request_id) {
   const auto handle_response = [this, request_id](int status, const std::string& response) {
     context_.log.increment_counter(fmt::format("http: valid change {}", status));
@@ -111,6 +126,12 @@ void SwitchOperator::send_valid_change(const std::string& request_id) {
   if (const std::optional<std::size_t> model_index = history_.sent_changes.at(request_id).model_index) {
     send_request(context_, random_.draw_element(context_.gateways), "/v1/models?request_id=" + request_id,
                  context_.models[*model_index].json, {200, 429}, handle_response);
+    return;
+  }
+  // A rollback gets 404 before the initial version.
+  if (const std::string& target = history_.sent_changes.at(request_id).calibration_target; !target.empty()) {
+    send_request(context_, random_.draw_element(context_.gateways), target, "",
+                 {200, history_.versions.empty() ? 404 : 200}, handle_response);
     return;
   }
   // A gateway whose cluster time lags answers 400, because the effective time seems too far ahead.

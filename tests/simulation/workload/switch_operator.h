@@ -17,6 +17,7 @@ class SwitchOperator {
   void schedule_changes();
 
  private:
+  void start_calibration_change(const std::string& request_id);
   void schedule_storm();
   void schedule_chatter();
   void schedule_report(const std::string& request_id, std::int64_t time_ms, const SentChange& change);

@@ -1,5 +1,6 @@
 """One method per operation of the HTTP API (docs/http-api.md)."""
 
+import io
 import json
 import os
 import time
@@ -214,6 +215,35 @@ class Client:
             raise GridseError("the active model is the initial one, so there is no earlier model")
         return self.activate_model(models[1].topology_version)
 
+    def get_calibration_status(self) -> dict[str, Any]:
+        """Return whether the calibration is frozen, its last round and its parts."""
+        return self._exchange_json("GET", "/v1/calibration")
+
+    def get_calibration(self, version: int | Literal["latest"] = "latest") -> dict[str, Any]:
+        """Return the calibration of that topology version, in the format of `gridse calibrate`."""
+        return self._exchange_json("GET", f"/v1/topology/{version}/calibration")
+
+    def get_findings(
+        self, version: int | Literal["latest"] = "latest", *, feeder: int | Collection[int] | None = None
+    ) -> pd.DataFrame:
+        """Return the bad sensors and model errors that the calibration has found, by descending effect."""
+        body = self._fetch_resource(f"/v1/topology/{version}/findings", {"feeder": feeder}, "text/csv")
+        return pd.read_csv(io.BytesIO(body))
+
+    def get_corrected_network(self, version: int | Literal["latest"] = "latest") -> dict[str, Any]:
+        """Return the network with the calibration's corrections, as a power-grid-model input dataset."""
+        return self._exchange_json("GET", f"/v1/topology/{version}/corrected-network")
+
+    def freeze_calibration(self, *, request_id: str | None = None) -> TopologyChange:
+        return self._change_calibration("freeze", request_id)
+
+    def resume_calibration(self, *, request_id: str | None = None) -> TopologyChange:
+        return self._change_calibration("resume", request_id)
+
+    def roll_back_calibration(self, version: int, *, request_id: str | None = None) -> TopologyChange:
+        """Restore and freeze the calibration of that topology version. Version 1 has none."""
+        return self._change_calibration("rollback", request_id, to=version)
+
     def get_alarms(self) -> AlarmList:
         document = self._exchange_json("GET", "/v1/alarms")
         return AlarmList.from_json(document | {"alarms": [Alarm.from_json(alarm) for alarm in document["alarms"]]})
@@ -232,6 +262,10 @@ class Client:
 
     def get_status(self) -> dict[str, Any]:
         return self._exchange_json("GET", "/v1/status")
+
+    def _change_calibration(self, action: str, request_id: str | None, **parameters: int) -> TopologyChange:
+        query = urlencode({"request_id": str(uuid.uuid4()) if request_id is None else request_id, **parameters})
+        return TopologyChange.from_json(self._exchange_json("POST", f"/v1/calibration/{action}?{query}"))
 
     def _post_model(self, model: Model, parameters: Mapping[str, str]) -> dict[str, Any]:
         path, body = "/v1/models", None

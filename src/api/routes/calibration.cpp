@@ -1,0 +1,207 @@
+#include "api/http/report_format.h"
+#include "api/routes/routes.h"
+#include "calibration/corrected_network.h"
+#include "calibration/text_formats.h"
+#include "grid/network_json.h"
+#include "protocol/calibration/index.h"
+#include "protocol/reader/version_loader.h"
+#include "protocol/tolerance_record.h"
+
+namespace gridse::api {
+namespace {
+
+using protocol::CalibrationChange;
+using protocol::CalibrationIndex;
+using protocol::SelectedProposals;
+using protocol::TopologyRecord;
+using IndexPointer = std::shared_ptr<const CalibrationIndex>;
+
+constexpr std::size_t kListedChangeLimit = 20;
+constexpr std::string_view kCsvMediaType = "text/csv";
+
+Json make_nullable(std::int64_t value) { return value == 0 ? Json() : Json(value); }
+
+net::HttpResponse make_status_response(const TopologyRecord& record, const CalibrationIndex& index,
+                                       const protocol::CalibrationProgress& progress) {
+  Json::array_t parts;
+  for (const CalibrationIndex::Entry& entry : std::views::reverse(index.entries())) {
+    parts.push_back({{"feeder_ids", entry.feeder_ids()},
+                     {"snapshot_id", entry.snapshot_id()},
+                     {"finding_count", entry.finding_count()}});
+  }
+  return make_json_response({{"topology_version", record.version()},
+                             {"calibration_version", make_nullable(record.calibration_version())},
+                             {"frozen", record.is_calibration_frozen()},
+                             {"round_snapshot_id", make_nullable(progress.finished_snapshot_id())},
+                             {"finding_count", count_findings(index)},
+                             {"parts", std::move(parts)}});
+}
+
+Future<net::HttpResponse> get_status(Services& services, const Request& /*request*/) {
+  protocol::Reader& reader = services.reader;
+  return reader.log.read_topology(std::nullopt).then([&reader](const TopologyRecord& record) {
+    return reader.calibrations.load_index(record).then([&reader, record](const IndexPointer& index) {
+      return reader.calibrations.read_progress().then([=, &reader](const protocol::CalibrationProgress& progress) {
+        return reader.bulk_tasks.run_task([=] { return make_status_response(record, *index, progress); });
+      });
+    });
+  });
+}
+
+Future<net::HttpResponse> get_changes(Services& services, const Request& /*request*/) {
+  protocol::Reader& reader = services.reader;
+  return reader.log.read_topology(std::nullopt)
+      .then(
+          [&reader](const auto& head) { return reader.calibrations.read_changes(head.version(), kListedChangeLimit); })
+      .then([](const std::vector<TopologyRecord>& records) {
+        Json::array_t changes(records.size());
+        std::ranges::transform(records, changes.begin(), describe_topology_record);
+        return make_json_response({{"changes", changes}});
+      });
+}
+
+Future<net::HttpResponse> submit_change(Services& services, const protocol::TopologyChangeRequest& change) {
+  return submit_topology_change(services, change).then([](const TopologyRecord& record) {
+    return make_json_response(describe_topology_record(record));
+  });
+}
+
+Future<net::HttpResponse> post_change(Services& services, CalibrationChange::Action action, const Request& request) {
+  const std::optional<std::string> request_id = request.find_text("request_id");
+  if (!request_id) {
+    throw InputError("request_id: the parameter is required");
+  }
+  protocol::TopologyChangeRequest change{.request_id = *request_id, .author = request.client_name};
+  change.calibration_change.emplace().set_action(action);
+  if (action != CalibrationChange::ROLLBACK) {
+    return submit_change(services, change);
+  }
+  const std::optional<protocol::TopologyVersion> version = request.find_integer("to");
+  if (!version) {
+    throw InputError("to: the parameter is required; expected the topology version whose calibration is restored");
+  }
+  return services.reader.log.read_topology(version).then([&services, change](const TopologyRecord& source) mutable {
+    CalibrationChange& rollback = change.calibration_change.value();
+    rollback.set_source_version(source.version());
+    if (source.tolerances().has_calibration()) {
+      *rollback.mutable_calibration() = source.tolerances().calibration();
+    }
+    return submit_change(services, change);
+  });
+}
+
+Future<net::HttpResponse> get_findings(Services& services, const Request& request) {
+  const bool is_csv = negotiate_format(request.message.headers).media_type == kCsvMediaType;
+  const std::set<Id> feeder_ids = request.get_ids("feeder");
+  const std::size_t limit = request.find_integer("limit").value_or(IntegerRange().maximum);
+  const auto encode_findings = [=](protocol::TopologyVersion version, std::span<const calibration::Finding> all) {
+    const std::span findings = all.first(std::min(limit, all.size()));
+    return net::share_bytes(is_csv ? calibration::format_findings_csv(findings)
+                                   : fmt::format(R"({{"topology_version":{},"finding_count":{},"findings":{}}})",
+                                                 version, all.size(), calibration::format_findings_json(findings)));
+  };
+  const auto load_body = [=, &reader = services.reader](const TopologyRecord& record) {
+    return reader.calibrations.load_index(record)
+        .then([=, &reader](const IndexPointer& index) { return reader.calibrations.load_findings(*index, feeder_ids); })
+        .then([=, &reader, version = record.version()](const std::vector<calibration::Finding>& findings) {
+          return reader.bulk_tasks.run_task([=] { return encode_findings(version, findings); });
+        });
+  };
+  return respond_with_body(services.reader.log.read_topology(request.get_integer_or_latest("version")).then(load_body),
+                           is_csv ? kCsvMediaType : kJsonMediaType);
+}
+
+Future<SelectedProposals> load_all_proposals(protocol::Reader& reader, const TopologyRecord& record) {
+  const auto load_index = [&reader, record](const std::shared_ptr<const protocol::Model>& model) {
+    if (is_too_large_to_load(*model)) {
+      throw InputError("feeder: the parameter is required for a network file above {} MiB",
+                       protocol::kLoadableNetworkMib);
+    }
+    return reader.calibrations.load_index(record);
+  };
+  return reader.networks.load_model_record(record).then(load_index).then([&reader](const IndexPointer& index) {
+    std::vector<protocol::BlobReference> references(index->entries_size());
+    std::ranges::transform(index->entries(), references.begin(), &CalibrationIndex::Entry::proposals);
+    return reader.calibrations.load_proposals(references);
+  });
+}
+
+Future<SelectedProposals> load_feeder_proposals(protocol::Reader& reader, const TopologyRecord& record, Id feeder_id) {
+  const auto select_references = [](const CalibrationIndex& index, const protocol::VersionFeeders& feeders) {
+    grid::FeederPlan group;
+    for (const auto& [id, feeder] : feeders) {
+      std::ranges::copy(feeder.plan->zones, std::back_inserter(group.zones));
+    }
+    return select_proposals(index, group);
+  };
+  return load_version_feeders(reader, record, {.feeder_ids = {feeder_id}})
+      .then([=, &reader](const protocol::VersionFeeders& feeders) {
+        return reader.calibrations.load_index(record).then([=, &reader](const IndexPointer& index) {
+          return reader.bulk_tasks.run_task([=] { return select_references(*index, feeders); });
+        });
+      })
+      .then(std::bind_front(&protocol::CalibrationLoader::load_proposals, &reader.calibrations));
+}
+
+Future<net::SharedBytes> load_calibration(Services& services, std::optional<Id> feeder_id,
+                                          const TopologyRecord& record) {
+  protocol::Reader& reader = services.reader;
+  const auto encode_calibration = [&reader, tolerances = decode_tolerances(record.tolerances())](const auto& selected) {
+    return reader.bulk_tasks.run_task([=] {
+      return make_cached_body(
+          calibration::format_calibration_json({protocol::merge_selected_proposals(selected), tolerances}));
+    });
+  };
+  const std::string key =
+      fmt::format("calibration/{}/{}", record.version(), feeder_id ? fmt::to_string(*feeder_id) : "");
+  return services.bodies.find_or_load(key, [&] {
+    return (feeder_id ? load_feeder_proposals(reader, record, *feeder_id) : load_all_proposals(reader, record))
+        .then(encode_calibration);
+  });
+}
+
+Future<net::SharedBytes> load_corrected_network(Services& services, const TopologyRecord& record) {
+  const auto encode_network = [&reader = services.reader, record](const protocol::NetworkSources& sources) {
+    return load_all_proposals(reader, record).then([&reader, sources](const SelectedProposals& selected) {
+      return reader.bulk_tasks.run_task([=] {
+        return make_cached_body(grid::format_network(
+            calibration::correct_network(protocol::merge_selected_proposals(selected), sources.build_network())));
+      });
+    });
+  };
+  return services.bodies.find_or_load(fmt::format("corrected-network/{}", record.version()),
+                                      [&] { return load_network_sources(services, record).then(encode_network); });
+}
+
+Future<net::HttpResponse> get_calibration(Services& services, const Request& request) {
+  const std::optional<Id> feeder_id = request.find_integer("feeder", kIdRange);
+  return respond_with_body(services.reader.log.read_topology(request.get_integer_or_latest("version"))
+                               .then(std::bind_front(load_calibration, std::ref(services), feeder_id)));
+}
+
+Future<net::HttpResponse> get_corrected_network(Services& services, const Request& request) {
+  return respond_with_body(services.reader.log.read_topology(request.get_integer_or_latest("version"))
+                               .then(bind_services(load_corrected_network, services)));
+}
+
+}  // namespace
+
+void add_calibration_routes(Router& router, Services& services) {
+  const auto add_read = [&](const char* path, std::vector<std::string> parameters, auto handler) {
+    router.add_route({"GET", path, AccessRole::kViewer, std::move(parameters), bind_services(handler, services)});
+  };
+  add_read("/v1/calibration", {}, get_status);
+  add_read("/v1/calibration/changes", {}, get_changes);
+  add_read("/v1/topology/{version}/calibration", {"feeder"}, get_calibration);
+  add_read("/v1/topology/{version}/findings", {"feeder", "limit"}, get_findings);
+  add_read("/v1/topology/{version}/corrected-network", {}, get_corrected_network);
+  const auto add_change = [&](const char* path, std::vector<std::string> parameters, CalibrationChange::Action action) {
+    router.add_route({"POST", path, AccessRole::kOperator, std::move(parameters),
+                      std::bind_front(post_change, std::ref(services), action)});
+  };
+  add_change("/v1/calibration/freeze", {"request_id"}, CalibrationChange::FREEZE);
+  add_change("/v1/calibration/resume", {"request_id"}, CalibrationChange::RESUME);
+  add_change("/v1/calibration/rollback", {"request_id", "to"}, CalibrationChange::ROLLBACK);
+}
+
+}  // namespace gridse::api

@@ -1,0 +1,83 @@
+"""A cluster under field conditions calibrates itself, and an operator inspects, backs up and rolls back the result."""
+
+import io
+import json
+
+import pandas as pd
+import pytest
+
+import gridse
+
+from .harness import SMALL_PRESET, wait_until
+
+FIELD = ("--conditions", "field")
+# A round takes 60 periods.
+SHORT_PERIOD = ("--period-ms", 100)
+
+
+@pytest.fixture
+def field_network(run_gridse, tmp_path):
+    run_gridse("generate", *SMALL_PRESET, *FIELD, "--snapshots", 0, "--output", tmp_path / "network")
+    return tmp_path / "network/input.json"
+
+
+def wait_for_version(client, version):
+    def read_estimate():
+        estimate = client.get_latest_estimate()
+        is_complete = "stale" not in set(estimate.zones["status"])
+        return estimate if estimate.topology_version >= version and is_complete else None
+
+    return wait_until(read_estimate, f"a complete estimate has topology version {version}")
+
+
+def test_calibration_is_found_exported_restored_and_rolled_back(start_cluster, field_network, run_gridse, tmp_path):
+    cluster = start_cluster(*SHORT_PERIOD, network=field_network)
+
+    def run_command(*arguments):
+        return run_gridse(*arguments, "--cluster", cluster.cluster_file).stdout
+
+    with cluster.start_replay(*FIELD), gridse.Client.from_cluster_file(cluster.cluster_file) as client:
+        wait_until(lambda: client.get_calibration_status()["round_snapshot_id"], "a round has finished")
+        cluster.kill_node("worker-0")
+        wait_until(lambda: client.get_calibration_status()["finding_count"], "the calibration has a finding")
+        version = client.freeze_calibration().topology_version
+        estimate = wait_for_version(client, version)
+        findings = client.get_findings()
+        calibration = client.get_calibration(version)
+        assert client.get_network() == client.get_network(1) != client.get_corrected_network()
+    assert len(findings) > 0
+    assert findings["effect_pu"].is_monotonic_decreasing
+    pd.testing.assert_frame_equal(pd.read_csv(io.StringIO(run_command("calibration", "findings"))), findings)
+    assert "State: frozen" in run_command("calibration", "status")
+    assert "gridse_calibration_frozen 1" in cluster.send_request("GET", "/metrics").text
+    run_command("calibration", "export", "--output", tmp_path / "export")
+    run_gridse("validate", tmp_path / "export/corrected_network.json")
+
+    case = tmp_path / "case"
+    run_command("export", "--snapshot", estimate.snapshot_id, "--output", case)
+    files = "--updates", case / "updates.json", "--calibration", case / "calibration.json"
+    run_gridse("estimate", case / "input.json", *files, "--output", case / "output.json")
+    (scenario,) = json.loads((case / "output.json").read_text())["data"]
+    expected = estimate.buses["u_pu"].dropna().to_dict()
+    assert {node["id"]: node["u_pu"] for node in scenario["node"] if node["id"] in expected} == pytest.approx(
+        expected, abs=1e-6
+    )
+
+    backup = tmp_path / "backup"
+    run_command("backup", "create", backup)
+    cluster.stop_process()
+    cluster = start_cluster(*SHORT_PERIOD, "--await-restore", network=backup / "network.json", name="restored")
+    run_command("backup", "restore", backup)
+    cluster.wait_until_ready()
+    run_command("audit", estimate.snapshot_id)
+    with cluster.start_replay(*FIELD), gridse.Client.from_cluster_file(cluster.cluster_file) as client:
+        assert client.get_calibration(version) == calibration
+        assert client.get_calibration_status()["frozen"]
+        assert client.get_calibration_status()["round_snapshot_id"]
+        rollback = json.loads(run_command("calibration", "rollback", "--json"))
+        assert rollback["restored_topology_version"] < version
+        estimate = wait_for_version(client, client.roll_back_calibration(1).topology_version)
+        assert client.get_findings().empty
+        run_command("audit", estimate.snapshot_id)
+        run_command("calibration", "resume")
+        assert not client.get_calibration_status()["frozen"]
