@@ -5,3 +5,7 @@ gridse_add_module(estimation gridse_grid Eigen3::Eigen)
 target_compile_options(gridse_estimation PRIVATE -O3 -fcx-limited-range -Wno-psabi)
 # With AVX-512, that pass of g++ fuses a complex product even under -ffp-contract=off.
 set_source_files_properties(level/lateral_smoother.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  # The default tuning clears small structs with `rep stos`, which takes longer than computing their contents.
+  target_compile_options(gridse_estimation PRIVATE -mtune=skylake)
+endif()

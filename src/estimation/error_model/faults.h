@@ -3,25 +3,16 @@
 // A row is good, or with its prior odds faulty. Each sweep compares it with what all other rows predict, and from that
 // computes the probability of a fault and the row's new variance. Nothing else reacts to bad data.
 
-#include "estimation/error_model/constants.h"
+#include "estimation/error_model/fault_test.h"
 #include "estimation/level/posterior.h"
 
 namespace gridse::estimation {
 
-// What all other rows say about a row.
-struct Prediction {
-  Vector2 error;       // the row's target minus the predicted value
-  Matrix2 covariance;  // of the predicted value
-};
+using Prediction = BasicPrediction<Matrix2>;
 
 inline Prediction predict_row(const RowStatistics& statistics, const Matrix2& weight) {
-  const Matrix2 inflation =
-      (Matrix2::create_identity() * (1 + kLeverageError) - statistics.covariance * weight).invert();
-  return {inflation * statistics.residual, inflation * statistics.covariance};
+  return remove_leverage(statistics, statistics.covariance * weight);
 }
-
-// Approximates exp(exponent) with the same bits on every CPU. The result is between 1e-38 and 1e38.
-double approximate_exponential(double exponent);
 
 // Returns the row's value minus the predicted one, and the covariance of that if the row is good.
 Prediction add_row_error(const Problem& problem, const Row& row, const Prediction& prediction);

@@ -309,7 +309,7 @@ class Smoother {
       posterior.steps[node.voltage] = get_state(index).vector.top;
       // Only a coupled node has a coefficient other than 1 or -1.
       posterior.steps[node.current] = outputs_[index].step * -node.own_coefficient.real();
-      posterior.rows[node.balance_row] = {outputs_[index].residual, outputs_[index].covariance};
+      posterior.rows[node.balance_row] = {outputs_[index].covariance, outputs_[index].residual};
       ++index;
     }
   }
@@ -328,7 +328,7 @@ class Smoother {
     for (std::size_t index = 0; const LateralNode& node : nodes_) {
       posterior.covariances[node.voltage] = get_state(index).matrix.top_left;
       posterior.covariances[node.current] = currents[index].covariance;
-      posterior.rows[node.drop_row] = {outputs_[index].residual, outputs_[index].covariance};
+      posterior.rows[node.drop_row] = {outputs_[index].covariance, outputs_[index].residual};
       ++index;
     }
   }
@@ -345,7 +345,7 @@ class Smoother {
           outputs_ + first);
     }
     for (std::size_t index = 0; index < rows.size(); ++index)
-      posterior.rows[rows[index].row] = {outputs_[index].residual, outputs_[index].covariance};
+      posterior.rows[rows[index].row] = {outputs_[index].covariance, outputs_[index].residual};
   }
 
   void solve_coupled_branch(const CoupledNode& coupled, const Coupling& coupling, Posterior& posterior) const {
@@ -358,8 +358,8 @@ class Smoother {
     posterior.steps[node.current] = current_map * branch.vector.bottom;
     posterior.covariances[node.current] = current_map.transform_covariance(branch.matrix.bottom_right);
     const auto error = drops_.load_records<Matrix2>(coupled.node);
-    posterior.rows[node.drop_row] = {error.compute_residual(branch.vector.top),
-                                     error.compute_covariance(branch.matrix.top_left)};
+    posterior.rows[node.drop_row] = {error.compute_covariance(branch.matrix.top_left),
+                                     error.compute_residual(branch.vector.top)};
     for (const Index row : get_flow_rows(coupled)) {
       const auto terms = problem_.get_terms(problem_.rows[row]);
       const bool is_at_bus = terms[0].variable == node.voltage;
@@ -370,10 +370,10 @@ class Smoother {
       const Matrix2 by_voltage = flow.differentiate(terms, 0);
       const Matrix2 by_current = flow.differentiate(terms, 1) * current_map;
       const Matrix2 mixed = by_voltage * cross * by_current.transpose();
-      posterior.rows[row] = {flow.residual - (by_voltage * end.vector.top) - (by_current * branch.vector.bottom),
-                             by_voltage.transform_covariance(end.matrix.top_left) +
+      posterior.rows[row] = {by_voltage.transform_covariance(end.matrix.top_left) +
                                  by_current.transform_covariance(branch.matrix.bottom_right) + mixed +
-                                 mixed.transpose()};
+                                 mixed.transpose(),
+                             flow.residual - (by_voltage * end.vector.top) - (by_current * branch.vector.bottom)};
     }
   }
 

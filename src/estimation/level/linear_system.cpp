@@ -172,7 +172,7 @@ void LinearSystem::solve(const Problem& problem, const LinearSolution& columns, 
     const MatrixView<const double> jacobian = jacobians_[index];
     const auto get_column = [&](std::size_t column) { return Vector2{jacobian[0][column], jacobian[1][column]}; };
     RowStatistics& statistics = posterior.rows[partition.trunk_rows[index]];
-    statistics = {get_column(jacobian.column_count - 1), covariance.get_row_covariance(index)};
+    statistics = {covariance.get_row_covariance(index), get_column(jacobian.column_count - 1)};
     for (std::size_t column = 0; const Term& term : terms) {
       if (!partition.is_in_trunk(term)) continue;
       const Vector2 step = posterior.steps[term.variable];
@@ -183,7 +183,8 @@ void LinearSystem::solve(const Problem& problem, const LinearSolution& columns, 
     const Matrix2& weight = junction_weights_[index - first_junction];
     const Vector2 multiplier = weight * statistics.residual;
     const Matrix2 multiplier_covariance = weight - weight * statistics.covariance * weight;
-    statistics = RowStatistics::convert_multiplier(problem.compute_covariance(row), multiplier, multiplier_covariance);
+    const Matrix2 own = problem.compute_covariance(row);
+    statistics = {own - own * multiplier_covariance * own, own * multiplier};
     const Index voltage = terms[0].variable;
     const Matrix2 map = Matrix2::create_conjugate_product(to_vector(problem.values[voltage]));
     const Matrix2 cross = map * weight * covariance.get_cross_covariance(index - first_junction);

@@ -6,18 +6,14 @@
 
 namespace gridse::estimation {
 
-struct RowStatistics {
-  Vector2 residual;    // target minus solution
-  Matrix2 covariance;  // of the solution's value for the row
-
-  // The multiplier is the weighted residual. A solver that holds rows as covariances knows it without cancellation.
-  static RowStatistics convert_multiplier(const Matrix2& row_covariance, Vector2 multiplier,
-                                          const Matrix2& multiplier_covariance) {
-    return {row_covariance * multiplier, row_covariance - row_covariance * multiplier_covariance * row_covariance};
-  }
+template <typename Block>
+struct BasicRowStatistics {
+  Block covariance;        // of the solution's value for the row
+  Block::Vector residual;  // target minus solution
 };
+using RowStatistics = BasicRowStatistics<Matrix2>;
 
-// Under kFaultTests, only the rows that can be faulty get statistics, and no current gets a covariance.
+// Under kFaultTests, only the rows that can be faulty get statistics, and no variable of a lateral gets a covariance.
 enum class Detail : std::uint8_t { kFaultTests, kAll };
 
 // The entries of deferred rows and of border variables that are no columns are unspecified.

@@ -78,6 +78,11 @@ struct LaneMatrix {
   }
 };
 
+inline LanePair<double> to_pair(Vector2 vector) { return {vector[0], vector[1]}; }
+inline Vector2 to_vector(const LanePair<double>& pair) { return Vector2{pair.first, pair.second}; }
+inline LaneMatrix<double> to_lane_matrix(const Matrix2& matrix) {
+  return {{matrix(0, 0), matrix(1, 0)}, {matrix(0, 1), matrix(1, 1)}};
+}
 inline Matrix2 to_matrix(const LaneMatrix<double>& matrix) {
   return {Matrix2::Entries{matrix(0, 0), matrix(1, 0), matrix(0, 1), matrix(1, 1)}};
 }
@@ -102,8 +107,22 @@ void store_lanes(const Real& source, void* target) {
 
 template <typename Real>
 Real compute_square_roots(Real values) {
-  for (std::size_t lane = 0; lane < kLanesIn<Real>; ++lane) values[lane] = std::sqrt(values[lane]);
-  return values;
+  if constexpr (kLanesIn<Real> == 1) {
+    return std::sqrt(values);
+  } else {
+    for (std::size_t lane = 0; lane < kLanesIn<Real>; ++lane) values[lane] = std::sqrt(values[lane]);
+    return values;
+  }
+}
+
+// These return `left` if either is NaN.
+template <typename Real>
+Real get_minimum(const Real& left, const Real& right) {
+  return right < left ? right : left;
+}
+template <typename Real>
+Real get_maximum(const Real& left, const Real& right) {
+  return right > left ? right : left;
 }
 
 // Calls visit(index) for each index below kCount, without a loop.

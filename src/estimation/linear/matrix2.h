@@ -29,7 +29,9 @@ struct alignas(4 * sizeof(double)) Matrix2 {
   static Matrix2 create_symmetric(double first, double mixed, double second) {
     return {Entries{first, mixed, mixed, second}};
   }
-  static Matrix2 create_diagonal(Vector2 diagonal) { return create_symmetric(diagonal[0], 0, diagonal[1]); }
+  static Matrix2 create_diagonal(Vector2 diagonal) {
+    return {__builtin_shufflevector(diagonal, Vector2{}, 0, 2, 2, 1)};
+  }
   static Matrix2 create_identity() { return create_symmetric(1, 0, 1); }
   static Matrix2 create_outer_product(Vector2 column, Vector2 row) {
     return {__builtin_shufflevector(column, column, 0, 1, 0, 1) * __builtin_shufflevector(row, row, 0, 0, 1, 1)};
