@@ -17,35 +17,38 @@ void record_error(const Problem& problem, const Row& row, const Prediction& pred
       static_cast<float>(row.is_flow() ? compute_trace(covariance) / 2 : covariance(0, 0) - (slope * covariance(0, 1)));
 }
 
-Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& statistics) {
+// `verdict` has its initial state.
+void judge_row(const Problem& problem, const Row& row, const RowStatistics& statistics, Verdict& verdict) {
   // A missing observation and the drop of a terminal have nothing to report.
-  if (row.kind == RowKind::kDrop ? row.capacity == 0 : row.is_weightless() && !row.is_rejected()) return {};
+  if (row.kind == RowKind::kDrop ? row.capacity == 0 : row.is_weightless() && !row.is_rejected()) return;
   const Vector2 estimate = row.get_target() - statistics.residual;
+  const std::array shapes{get_error_shape(row, 0, problem.get_terms(row), problem.values),
+                          get_error_shape(row, 1, problem.get_terms(row), problem.values)};
   const Matrix2 covariance = problem.compute_covariance(row);
   const Matrix2 weight = problem.compute_weight(row);
   const Vector2 multiplier = weight * statistics.residual;
   const Prediction prediction = predict_row(statistics, weight);
   const Matrix2 remainder = Matrix2::create_identity() - statistics.covariance * weight;
   const double chi_square = sum_entries(multiplier * prediction.error);
-  Verdict verdict{
-      .estimate = {estimate[0], estimate[1]},
-      .is_used = (row.is_delivered(0) || row.is_delivered(1)) && !row.is_weightless() && !row.is_rejected(),
-      .is_rejected = row.is_rejected(),
-      .is_checked = row.is_checked,
-      .cost = static_cast<float>(sum_entries(multiplier * statistics.residual)),
-      .redundancy = static_cast<float>(sum_entries(weight.get_diagonal() > 0 ? remainder.get_diagonal() : Vector2{})),
-      .remaining_chi_square = static_cast<float>(chi_square),
-      .fault_probability = static_cast<float>(row.fault_probability),
-      .residual = {static_cast<float>(statistics.residual[0]), static_cast<float>(statistics.residual[1])},
-      .covariance = {static_cast<float>(covariance(0, 0)), static_cast<float>(covariance(0, 1)),
-                     static_cast<float>(covariance(1, 1))}};
+  verdict.estimate = {estimate[0], estimate[1]};
+  verdict.is_used = (row.is_delivered(0) || row.is_delivered(1)) && !row.is_weightless() && !row.is_rejected();
+  verdict.is_rejected = row.is_rejected();
+  verdict.is_checked = row.is_checked;
+  verdict.cost = static_cast<float>(sum_entries(multiplier * statistics.residual));
+  verdict.redundancy =
+      static_cast<float>(sum_entries(weight.get_diagonal() > 0 ? remainder.get_diagonal() : Vector2{}));
+  verdict.remaining_chi_square = static_cast<float>(chi_square);
+  verdict.fault_probability = static_cast<float>(row.fault_probability);
+  verdict.residual = {static_cast<float>(statistics.residual[0]), static_cast<float>(statistics.residual[1])};
+  verdict.covariance = {static_cast<float>(covariance(0, 0)), static_cast<float>(covariance(0, 1)),
+                        static_cast<float>(covariance(1, 1))};
   if (verdict.is_rejected) verdict.chi_square = static_cast<float>(compute_chi_square(row, prediction));
   const bool is_complete = row.is_delivered(0) && (row.is_delivered(1) || row.kind == RowKind::kVoltage);
   if (!row.is_balance() && row.prior_odds > 0 && !row.is_weightless() && is_complete)
     record_error(problem, row, prediction, verdict);
   for (std::size_t index = 0; index < verdict.scores.size(); ++index) {
     if (row.error_sizes[index] == 0 || !verdict.is_used) continue;
-    const Matrix2 shape = get_error_shape(row, index, problem.get_terms(row), problem.values);
+    const Matrix2& shape = shapes[index];
     const Matrix2 product = weight * remainder * shape;
     // A row that contradicts the model counts like one that barely fits.
     const double observed = shape.compute_quadratic_form(multiplier) *
@@ -59,7 +62,6 @@ Verdict judge_row(const Problem& problem, const Row& row, const RowStatistics& s
     const auto information = static_cast<float>(std::abs((weight * remainder).compute_quadratic_form(derivative)));
     verdict.scores[1] = {static_cast<float>(sum_entries(derivative * multiplier)), std::sqrt(information), information};
   }
-  return verdict;
 }
 
 // Flows that a coordinator added may outweigh an injection that its zone could not check. It has then lost its
@@ -165,37 +167,43 @@ LevelSolution Level::solve(const Correction& correction) const {
   solution.variables.resize(problem_.variables.size());
   const auto solve_variable = [&](Index index) {
     const Variable& variable = problem_.variables[index];
-    const auto [origin_scale, scale] = scales[variable.fragment];
+    const auto& [origin_scale, scale] = scales[variable.fragment];
     const Complex value = (origin_scale * problem_.values[index]) + to_complex(posterior.steps[index]);
     const double squared_magnitude = compute_squared_magnitude(problem_.values[index]);
     const Matrix2& covariance = posterior.covariances[index];
     const double variance =
         squared_magnitude > 0 ? covariance.compute_quadratic_form(to_vector(problem_.values[index])) / squared_magnitude
                               : compute_trace(covariance);
-    solution.variables[index] = {
-        scale * value,
-        std::sqrt((std::abs(variance) * compute_squared_magnitude(scale)) + square(variable.systematic_sigma)),
-        {},
-        fragments[variable.fragment],
-        variable.has_live_owner};
+    VariableSolution& target = solution.variables[index];
+    target.value = scale * value;
+    target.magnitude_sigma =
+        std::sqrt((std::abs(variance) * compute_squared_magnitude(scale)) + square(variable.systematic_sigma));
+    target.fragment = fragments[variable.fragment];
+    target.has_live_owner = variable.has_live_owner;
   };
-  std::ranges::for_each(partition.trunk_variables, solve_variable);
-  for (const LateralNode& node : partition.nodes) {
-    solve_variable(node.voltage);
-    solve_variable(node.current);
-  }
+  run_vectorized<4>([&]<std::size_t>() {
+    std::ranges::for_each(partition.trunk_variables, solve_variable);
+    for (const LateralNode& node : partition.nodes) {
+      solve_variable(node.voltage);
+      solve_variable(node.current);
+    }
+  });
   for (std::size_t position = 0; const Index variable : partition.border)
     solution.variables[variable] = correction.variables[position++];
   observability_.extend_null_vector(problem_, partition, solution.variables);
 
-  solution.verdicts.reserve(problem_.rows.size());
+  solution.verdicts.resize(problem_.rows.size());
   run_vectorized<4>([&]<std::size_t>() {
     auto deferred = correction.verdicts.begin();
-    for (const Row& row : problem_.rows) {
-      solution.verdicts.push_back(row.is_deferred ? *deferred++
-                                                  : judge_row(problem_, row, posterior.rows[solution.verdicts.size()]));
-      Verdict& verdict = solution.verdicts.back();
-      verdict.is_overruled |= row.is_disputed && is_overruled(row, verdict);
+    for (std::size_t index = 0; index < problem_.rows.size(); ++index) {
+      const Row& row = problem_.rows[index];
+      Verdict& verdict = solution.verdicts[index];
+      if (row.is_deferred) {
+        verdict = *deferred++;
+        verdict.is_overruled |= row.is_disputed && is_overruled(row, verdict);
+      } else {
+        judge_row(problem_, row, posterior.rows[index], verdict);
+      }
     }
   });
   count_contradictions(problem_, partition.border, solution);

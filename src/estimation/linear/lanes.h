@@ -84,7 +84,7 @@ inline LaneMatrix<double> to_lane_matrix(const Matrix2& matrix) {
   return {{matrix(0, 0), matrix(1, 0)}, {matrix(0, 1), matrix(1, 1)}};
 }
 inline Matrix2 to_matrix(const LaneMatrix<double>& matrix) {
-  return {Matrix2::Entries{matrix(0, 0), matrix(1, 0), matrix(0, 1), matrix(1, 1)}};
+  return Matrix2::create_from_columns(to_vector(matrix.left), to_vector(matrix.right));
 }
 
 template <typename Real>

@@ -27,7 +27,7 @@ struct alignas(4 * sizeof(double)) Matrix2 {
     return {__builtin_shufflevector(first, second, 0, 1, 2, 3)};
   }
   static Matrix2 create_symmetric(double first, double mixed, double second) {
-    return {Entries{first, mixed, mixed, second}};
+    return create_from_columns(Vector2{first, mixed}, Vector2{mixed, second});
   }
   static Matrix2 create_diagonal(Vector2 diagonal) {
     return {__builtin_shufflevector(diagonal, Vector2{}, 0, 2, 2, 1)};
@@ -40,10 +40,6 @@ struct alignas(4 * sizeof(double)) Matrix2 {
   static Matrix2 create_product(Vector2 factor) { return {Entries{factor[0], factor[1], -factor[1], factor[0]}}; }
   static Matrix2 create_conjugate_product(Vector2 factor) {
     return {Entries{factor[0], factor[1], factor[1], -factor[0]}};
-  }
-
-  void set_columns(Vector2 first, Vector2 second) {
-    Panel<2, 4>{{first}, {second}}.store(static_cast<double*>(static_cast<void*>(&entries)));
   }
 
   double operator()(int row, int column) const { return entries[row + (2 * column)]; }

@@ -86,6 +86,7 @@ std::optional<Id> find_open_branch(const FeederTree& tree, std::span<const ZoneS
 
 void count_readings(const ZoneSolution& zone, std::span<const Index> bus_vertices, std::span<SupplyEvidence> evidence) {
   const grid::ZonePlan& plan = *zone.plan;
+  prefetch_arrays(plan.buses, plan.nodes, plan.appliances);
   for (Index bus = 0; bus < plan.buses.size(); ++bus)
     evidence[bus_vertices[bus]].is_energized = plan.buses[bus].is_energized;
   for (const grid::Reading* next = zone.readings.data(); const grid::PlanSensor& sensor : plan.sensors) {

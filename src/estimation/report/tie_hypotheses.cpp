@@ -13,15 +13,22 @@ struct Residual {
   double variance = 0;
   const Row* row = nullptr;
 
+  // Only a hypothesis that is tested needs these. They are 0 until then.
+  mutable double fault_density = 0;
+  mutable double present_density = 0;
+
   // Returns the likelihood ratio of a model that raises the prediction by `shift`. The row may be faulty in both.
   [[nodiscard]] double compute_likelihood_ratio(Complex shift) const {
-    const auto compute_density = [&](Complex distance, double total_variance) {
-      return approximate_exponential(-compute_squared_magnitude(distance) / (2 * total_variance)) /
-             (row->is_flow() ? total_variance : std::sqrt(total_variance));
+    const auto compute_density = [](Complex distance, double total_variance) {
+      return approximate_exponential(-compute_squared_magnitude(distance) / (2 * total_variance));
     };
-    const double fault_density = row->prior_odds * compute_density(error, variance + row->fault_variance[0]);
-    return (compute_density(error - shift, variance) + fault_density) /
-           (compute_density(error, variance) + fault_density);
+    if (present_density == 0) {
+      const double share = variance / (variance + row->fault_variance[0]);
+      fault_density = row->prior_odds * compute_density(error, variance + row->fault_variance[0]) *
+                      (row->is_flow() ? share : std::sqrt(share));
+      present_density = compute_density(error, variance) + fault_density;
+    }
+    return (compute_density(error - shift, variance) + fault_density) / present_density;
   }
 };
 
@@ -93,8 +100,9 @@ class TieTester {
 
  private:
   void add_ties(const ZoneSolution& zone) {
-    for (const grid::PlanBranch& branch : zone.plan->branches) {
-      if (branch.is_closed()) continue;
+    for (const Index* current = zone.circuit->branch_variables.data();
+         const grid::PlanBranch& branch : zone.plan->branches) {
+      if (*current++ != kNoIndex || branch.is_closed()) continue;
       for (const grid::BranchEnd& end : branch.ends) {
         if (!end.bus || *end.bus >= zone.plan->owned_bus_count || !zone.plan->buses[*end.bus].is_energized) continue;
         Index vertex = tie_vertices_.emplace_back(tree_.bus_vertices[zone.zone][*end.bus]);
