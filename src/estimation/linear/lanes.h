@@ -15,7 +15,7 @@ template <std::size_t kLaneCount>
 using Lanes = typename Register<kLaneCount>::Lanes;
 
 template <typename Real>
-inline constexpr std::size_t kLanesIn = sizeof(Real) / sizeof(double);
+inline constexpr std::size_t kLanesIn = sizeof(Real) / sizeof(double);  // NOLINT(bugprone-sizeof-expression)
 
 // A complex number, or the two components of a row.
 template <typename Real>
