@@ -169,11 +169,11 @@ LevelSolution Level::solve(const Correction& correction) const {
     const Variable& variable = problem_.variables[index];
     const auto& [origin_scale, scale] = scales[variable.fragment];
     const Complex value = (origin_scale * problem_.values[index]) + to_complex(posterior.steps[index]);
-    const double squared_magnitude = compute_squared_magnitude(problem_.values[index]);
+    const double squared_magnitude = compute_squared_magnitude(value);
     const Matrix2& covariance = posterior.covariances[index];
-    const double variance =
-        squared_magnitude > 0 ? covariance.compute_quadratic_form(to_vector(problem_.values[index])) / squared_magnitude
-                              : compute_trace(covariance);
+    const double variance = squared_magnitude > 0
+                                ? covariance.compute_quadratic_form(to_vector(value)) / squared_magnitude
+                                : compute_trace(covariance);
     VariableSolution& target = solution.variables[index];
     target.value = scale * value;
     target.magnitude_sigma =
