@@ -12,7 +12,7 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
-from calibration_findings import count_findings
+from calibration_findings import classify_errors, count_findings
 from field_conditions import SnapshotScore, pool_scores, score_snapshot
 from harness import Metric, Options, create_case, create_preset_parser, map_seeds, report_and_exit, sum_counters
 
@@ -101,14 +101,21 @@ def find_errors(conditions: str, options: Options, seed: int) -> Counter[str]:
         errors = json.loads((case.directory / "errors.json").read_bytes())
         minutes = range(options.history, options.history + 1)
         generate_minutes(case, options, seed, minutes, f"--conditions={conditions} --power-flow-updates")
-        return count_findings(case, findings, errors)
+        return count_findings(case, findings, classify_errors(case, errors))
 
 
 def measure_findings(options: Options) -> Iterator[Metric]:
     counts = sum_counters(map_seeds(partial(find_errors, options.findings_conditions), options))
-    for name in ("entries", "wrong states", "influential faults", "revealed faults", "all faults"):
+    for name in (
+        "entries",
+        "wrong states",
+        "influential faults",
+        "detectable faults",
+        "identifiable faults",
+        "all faults",
+    ):
         label = "real" if name == "entries" else "listed"
-        minimum = 0.95 if name in ("entries", "wrong states", "revealed faults") else -math.inf
+        minimum = 0.95 if name in ("entries", "wrong states", "identifiable faults") else -math.inf
         yield Metric(f"findings: {label} of {counts[name]} {name}", counts[f"{label} {name}"] / counts[name], minimum)
 
 

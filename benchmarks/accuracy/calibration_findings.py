@@ -10,6 +10,7 @@ import numpy as np
 
 from gridse_check.case import Case
 from gridse_check.estimate import Estimate, get_node_column
+from gridse_check.network_builder import APPLIANCE_TERMINAL_TYPES
 from gridse_check.reference.dataset import (
     SENSORS,
     Dataset,
@@ -19,9 +20,10 @@ from gridse_check.reference.dataset import (
     remove_elements,
 )
 
-# A fault is influential if it moves some voltage by this much, and revealed if it also raises the cost by that much.
+# A fault is influential if it moves some voltage by this much, and detectable if it also raises the cost by that much.
+# It is identifiable if that increase remains without the power sensor that is most easily mistaken for it.
 INFLUENCE_PU = 0.002
-REVEALING_COST = 16
+DETECTABLE_COST = 16
 BATCH_SIZE = 8
 
 
@@ -35,7 +37,22 @@ def iterate_estimates(case: Case, network: Dataset, update: Dataset, removals: l
         yield from case.estimate_files("--keep-bad-data")
 
 
-def count_findings(case: Case, findings: list[Element], errors: Element) -> Counter[str]:
+def find_most_affected_sensor(network: Dataset, baseline: Estimate, estimate: Estimate, excluded_ids: set[int]) -> int:
+    """Returns the appliance's power sensor whose weighted residual has changed most."""
+
+    def compute_change(sensor: Element) -> float:
+        before, after = (result.elements[sensor["id"]].get("p_residual", 0) for result in (baseline, estimate))
+        return float(abs(after - before) / (sensor.get("p_sigma") or sensor["power_sigma"] / 2**0.5) ** 2)
+
+    sensors = [
+        sensor
+        for sensor in network["sym_power_sensor"]
+        if sensor["id"] not in excluded_ids and sensor["measured_terminal_type"] in APPLIANCE_TERMINAL_TYPES.values()
+    ]
+    return int(max(sensors, key=compute_change)["id"])
+
+
+def classify_errors(case: Case, errors: Element) -> dict[str, set[int]]:
     """`errors` is errors.json of the history. `case` has one later snapshot, and the true network."""
     planted = (error for snapshot in errors["snapshots"] for error in snapshot["gross_errors"])
     faulty_ids = {error["sensor_id"] for error in planted if error["persistent"]}
@@ -48,20 +65,32 @@ def count_findings(case: Case, findings: list[Element], errors: Element) -> Coun
     expected = {
         "wrong states": set(errors["wrong_element_ids"]) - idle_ids,
         "influential faults": set(),
-        "revealed faults": set(),
+        "detectable faults": set(),
+        "identifiable faults": set(),
         "all faults": faulty_ids,
     }
     tested_ids = sorted(faulty_ids & snapshot.bad_sensor_ids)
     removals = [snapshot.bad_sensor_ids - {sensor_id} for sensor_id in (None, *tested_ids)]
     estimates = iterate_estimates(case, network, update, removals)
     baseline = next(estimates)
+    alternatives: dict[int, set[int]] = {}
     for sensor_id, estimate in zip(tested_ids, estimates, strict=True):
         shifts = abs(get_node_column(estimate.output, "u_pu") - get_node_column(baseline.output, "u_pu"))
         if not np.all(shifts[baseline.has_magnitude] <= INFLUENCE_PU):
             expected["influential faults"].add(sensor_id)
-            if compute_cost(estimate) - compute_cost(baseline) > REVEALING_COST:
-                expected["revealed faults"].add(sensor_id)
+            if compute_cost(estimate) - compute_cost(baseline) > DETECTABLE_COST:
+                expected["detectable faults"].add(sensor_id)
+                other_id = find_most_affected_sensor(network, baseline, estimate, snapshot.bad_sensor_ids)
+                alternatives[sensor_id] = snapshot.bad_sensor_ids ^ {sensor_id, other_id}
+    estimates = iterate_estimates(case, network, update, list(alternatives.values()))
+    for sensor_id, estimate in zip(alternatives, estimates, strict=True):
+        if compute_cost(estimate) - compute_cost(baseline) > DETECTABLE_COST:
+            expected["identifiable faults"].add(sensor_id)
+    return expected
 
+
+def count_findings(case: Case, findings: list[Element], expected: dict[str, set[int]]) -> Counter[str]:
+    network = read_dataset(case.directory / "true_network.json")
     listed_ids = {finding["id"] for finding in findings}
     counts = Counter(
         {"entries": len(findings), "real entries": len(listed_ids & (faulty_ids | expected["wrong states"]))}

@@ -3,6 +3,7 @@
 #include "calibration/mean_snapshot.h"
 #include "calibration/plan_elements.h"
 #include "estimation/error_model/constants.h"
+#include "estimation/median.h"
 #include "grid/planning/branch_model.h"
 #include "results/zone_state.h"
 
@@ -16,7 +17,7 @@ using grid::SensorKind;
 using grid::Tolerance;
 
 // A sensor is marked as faulty above this probability.
-constexpr double kCertainFault = 0.99;
+constexpr double kCertainFault = 0.9;
 // A variance or an impedance is reported if it is this many times as far off as stated.
 constexpr double kReportedFactor = 3;
 // In standard deviations.
@@ -46,6 +47,36 @@ std::vector<double> sum_impedances(const estimation::FeederTree& tree) {
   return sums;
 }
 
+bool is_voltage_meter(const Layout& layout, const LayoutSensor& entry) {
+  const grid::PlanSensor& sensor = layout.get_sensor(entry);
+  return sensor.kind == SensorKind::kVoltage &&
+         layout.plan.zones[entry.zone].nodes[sensor.object].u_rated <= estimation::kLowVoltageLimit;
+}
+
+// Returns the variance of the bias of the voltage sensors without an instrument transformer, or 0 unless it is
+// significant. An error of the model moves the mean residuals of neighbors alike, so their differences show the bias.
+double estimate_meter_variance(const Layout& layout, const History& history, const MeanSnapshot& snapshot) {
+  // Of a chi-square with one degree of freedom: its median, and n times the variance of the logarithm of a sample's.
+  constexpr double kMedian = 0.455;
+  constexpr double kMedianVariance = 5.4;
+  std::vector<double> squares;
+  std::vector<double> noise_variances;
+  std::optional<double> previous;
+  for (std::size_t index = 0; index < layout.sensors.size(); ++index) {
+    const grid::Reading& reading = snapshot.readings[index];
+    if (!is_voltage_meter(layout, layout.sensors[index]) || !reading.is_usable(0)) continue;
+    const double residual = history.past.sensors[index][0].mean;
+    if (previous) squares.push_back(square(residual - *previous) / 2);
+    noise_variances.push_back(reading.variance[0]);
+    previous = residual;
+  }
+  if (squares.empty()) return 0;
+  const double variance = estimation::compute_median(squares) / kMedian;
+  const double noise_variance = estimation::compute_median(noise_variances);
+  const double margin = std::exp(2 * std::sqrt(kMedianVariance / static_cast<double>(squares.size())));
+  return variance > margin * noise_variance ? variance - noise_variance : 0;
+}
+
 class Fitter {
  public:
   Fitter(const Layout& layout, const History& history, const grid::Tolerances& tolerances)
@@ -54,8 +85,15 @@ class Fitter {
         tolerances_(restore_fault_probabilities(tolerances)),
         snapshot_(layout, history.past, history.tracks),
         path_impedances_(sum_impedances(layout.tree)),
-        plan_(layout.plan),
-        estimate_(estimate_mean(layout, plan_, snapshot_, tolerances_)) {}
+        meter_variance_(estimate_meter_variance(layout, history, snapshot_)),
+        plan_(layout.plan) {
+    for (std::size_t index = 0; index < layout.sensors.size(); ++index) {
+      if (is_voltage_meter(layout, layout.sensors[index])) {
+        for (double& variance : snapshot_.readings[index].variance) variance += get_bias_variance(index, 1);
+      }
+    }
+    estimate_ = estimate_mean(layout, plan_, snapshot_, tolerances_);
+  }
 
   Proposal build_proposal() {
     for (Index zone = 0; zone < plan_.zones.size(); ++zone) {
@@ -171,11 +209,14 @@ class Fitter {
     return history_.past.phasors[is_flow(layout_.get_sensor(entry)) ? entry.current : entry.vertex].variance;
   }
 
-  [[nodiscard]] double get_instrument_variance(const LayoutSensor& entry, Complex value) const {
+  [[nodiscard]] double get_bias_variance(std::size_t index, Complex value) const {
+    const LayoutSensor& entry = layout_.sensors[index];
     const grid::PlanSensor& sensor = layout_.get_sensor(entry);
     const double variance = square(tolerances_[Tolerance::kInstrument]);
     if (is_flow(sensor)) return variance * std::norm(value);
-    return sensor.kind == SensorKind::kVoltage && get_unit(entry) > estimation::kLowVoltageLimit ? variance : 0;
+    // A meter's sigma includes its bias.
+    if (is_voltage_meter(layout_, entry)) return std::fmin(meter_variance_, get_moments(index).stated_variance);
+    return sensor.kind == SensorKind::kVoltage ? variance : 0;
   }
 
   [[nodiscard]] const Moments& get_moments(std::size_t index) const {
@@ -212,10 +253,10 @@ class Fitter {
   }
 
   // The scatter of the residuals is the sensor's variance, give or take that of the estimate.
-  void fit_variance(std::size_t index, double instrument_variance, grid::SensorCorrection& correction) {
+  void fit_variance(std::size_t index, double bias_variance, grid::SensorCorrection& correction) {
     const LayoutSensor& entry = layout_.sensors[index];
     const Moments& moments = get_moments(index);
-    const double margin = get_estimate_variance(entry) + (is_flow(layout_.get_sensor(entry)) ? instrument_variance : 0);
+    const double margin = get_estimate_variance(entry) + (is_flow(layout_.get_sensor(entry)) ? bias_variance : 0);
     const double factor = moments.scatter / moments.stated_variance;
     if (exceeds_variance(moments, moments.stated_variance + margin)) {
       correction.variance_factor = round_value(std::min(factor, kLargestVarianceFactor));
@@ -255,7 +296,7 @@ class Fitter {
   }
 
   // Returns whether the mean reading is off by more than a single reading could be by chance.
-  bool report_fault(std::size_t index, double instrument_variance) {
+  bool report_fault(std::size_t index, double bias_variance) {
     const LayoutSensor& entry = layout_.sensors[index];
     const bool is_voltage = layout_.get_sensor(entry).kind == SensorKind::kVoltage;
     const estimation::RejectedValue* first = nullptr;
@@ -266,8 +307,7 @@ class Fitter {
       const double difference = value.measured - *value.expected;
       const double error = is_voltage && value.component == 1 ? estimation::wrap_angle(difference) : difference;
       squared_error += square(error);
-      chi_square +=
-          square(error) / (history_.past.sensors[index][value.component].stated_variance + instrument_variance);
+      chi_square += square(error) / (history_.past.sensors[index][value.component].stated_variance + bias_variance);
       if (first == nullptr) first = &value;
     }
     if (first == nullptr || chi_square < square(kVisibleSigmaCount)) return false;
@@ -294,20 +334,20 @@ class Fitter {
       return Complex(reading.is_usable(0) ? value.real() : 0, reading.is_usable(1) ? value.imag() : 0);
     };
     const Complex value = select_delivered({reading.value[0], reading.value[1]});
-    const double instrument_variance = get_instrument_variance(entry, value);
+    const double bias_variance = get_bias_variance(index, value);
     const bool is_rejected = weight->fault_probability > kCertainFault;
-    sensor.correction.is_faulty = is_rejected && report_fault(index, instrument_variance);
+    sensor.correction.is_faulty = is_rejected && report_fault(index, bias_variance);
     if (sensor.correction.is_faulty || is_injection(sensor)) return;
 
-    if (reading.origin == grid::Origin::kMeasured) fit_variance(index, instrument_variance, sensor.correction);
+    if (reading.origin == grid::Origin::kMeasured) fit_variance(index, bias_variance, sensor.correction);
     const bool is_voltage = sensor.kind == SensorKind::kVoltage;
     // A small but certain error of a voltage is a bias, even without an instrument transformer.
     const bool is_all_bias = is_rejected && is_voltage;
-    if (instrument_variance == 0 && !is_all_bias) return;
+    if (bias_variance == 0 && !is_all_bias) return;
     Complex error = select_delivered(value - compute_estimate(entry, reading));
     if (is_voltage) error.imag(estimation::wrap_angle(error.imag()));
     if (!is_all_bias)
-      error = instrument_variance * Complex(error.real() / weight->covariance[0], error.imag() / weight->covariance[2]);
+      error = bias_variance * Complex(error.real() / weight->covariance[0], error.imag() / weight->covariance[2]);
     sensor.correction.bias = round_error(error / (is_voltage ? value.real() : value));
     sensor.correction.has_bias = true;
   }
@@ -324,6 +364,7 @@ class Fitter {
   grid::Tolerances tolerances_;
   MeanSnapshot snapshot_;
   std::vector<double> path_impedances_;
+  double meter_variance_;
   // Collects the corrections. Of the zones that hold an element, only the one that calibrates it has them.
   grid::FeederPlan plan_;
   MeanEstimate estimate_;

@@ -3,6 +3,8 @@
 import copy
 import csv
 import json
+import operator
+from functools import partial
 
 import numpy as np
 import pytest
@@ -163,6 +165,21 @@ def test_bad_sensor_is_listed_until_it_is_repaired(case, village, kind):
     (estimate,) = case.estimate_files(CALIBRATED)
     assert estimate.rejected_sensor_ids == (set() if kind == "noisy_sensor" else {village.meters[4]})
     assert list_findings(calibrate_network(case, village, history)) == []
+
+
+def test_biases_of_customer_meters_are_not_taken_for_errors_of_the_model(case, village):
+    true_network = village.change_element(village.transformer, tap_pos=1)
+    history = village.simulate_history(60, true_network)
+    gain_errors = dict(zip(village.meters, 0.002 * village.rng.normal(size=len(village.meters)), strict=True))
+    for meter, gain_error in gain_errors.items():
+        change_voltages(history, meter, partial(operator.mul, 1 + gain_error))
+    case.tolerances = {"impedance": 0.12}
+
+    calibration = calibrate_network(case, village, history)
+
+    assert list_findings(calibration) == [(village.transformer, "wrong_tap")]
+    learned = {sensor["id"]: sensor["gain_error"] for sensor in calibration["sensors"]}
+    assert np.std([learned[meter] - gain_error for meter, gain_error in gain_errors.items()]) < 0.001
 
 
 def test_finding_dates_from_the_start_of_the_fault(case, village):

@@ -168,7 +168,10 @@ void add_evidence(const ZoneSolution& solution, const Problem& problem, bool is_
     information += score.information;
   };
   for (std::size_t index = 0; const Row& row : problem.rows) {
+    const RowSource& source = solution.circuit->rows[index];
     const Verdict& verdict = solution.verdicts[index++];
+    // Of the two zones that hold a branch, only the owner of its to bus knows whether it is calibrated.
+    if (row.kind == RowKind::kDrop && source.bus >= solution.plan->owned_bus_count) continue;
     for (std::size_t slot = 0; slot < verdict.scores.size(); ++slot) {
       add_score(row.error_classes[slot], verdict.scores[slot]);
     }
