@@ -89,7 +89,9 @@ def measure_accuracy(name: str, options: Options) -> Iterator[Metric]:
     yield Metric(f"{name}: the same in the worst network", max(ratios))
     if math.isfinite(variant.baseline_ratio_limit):
         yield Metric(f"{name}: over the baseline's", after["baseline_ratio"], maximum=variant.baseline_ratio_limit)
-    yield Metric(f"{name}: coverage", after["coverage"], *variant.coverage_range)
+    yield Metric(
+        f"{name}: coverage (uncalibrated {before['coverage']:.3g})", after["coverage"], *variant.coverage_range
+    )
     for figure in ("max_error_pu", "answered_share", "suspect_share", "misleading_share"):
         yield Metric(f"{name}: {figure} (uncalibrated {before[figure]:.3g})", after[figure])
 

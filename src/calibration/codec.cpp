@@ -143,6 +143,7 @@ std::string encode_calibrator_state(const CalibratorState& state) {
   message.set_degrees_of_freedom(state.misfit.degrees_of_freedom);
   message.set_remaining_sample_count(state.remaining_sample_count);
   message.set_usual_reading_count(state.usual_reading_count);
+  message.set_suspect_count(state.suspect_count);
   return message.SerializeAsString();
 }
 
@@ -151,7 +152,8 @@ CalibratorState decode_calibrator_state(std::string_view bytes) {
   CalibratorState state{.plan_digest = message.plan_digest(),
                         .misfit = {message.chi_square(), message.degrees_of_freedom()},
                         .remaining_sample_count = message.remaining_sample_count(),
-                        .usual_reading_count = message.usual_reading_count()};
+                        .usual_reading_count = message.usual_reading_count(),
+                        .suspect_count = message.suspect_count()};
   state.history.past = {message.past().sample_count(), message.past().first_snapshot_id()};
   state.history.window = {message.window().sample_count(), message.window().first_snapshot_id()};
   map_history(state.history, message);

@@ -14,8 +14,15 @@ namespace {
 // By sample. After 35 samples with few readings, those are the usual number.
 constexpr double kReadingCountDecay = 0.98;
 
-bool is_trusted(const estimation::ZoneResult& zone) {
-  return zone.status != estimation::ZoneStatus::kStale && !zone.suspicion;
+// Returns the proposal that keeps only the wrong taps and shunts and the faulty sensors, if that is a change.
+std::optional<Proposal> withdraw_calibration(const grid::FeederPlan& plan) {
+  const Proposal current = extract_calibration(plan);
+  Proposal proposal = current;
+  std::erase_if(proposal.calibration.branches,
+                [](const BranchEntry& entry) { return entry.correction.tap_offset == 0; });
+  std::erase_if(proposal.calibration.sensors, [](const SensorEntry& entry) { return !entry.correction.is_faulty; });
+  proposal.calibration.buses.clear();
+  return proposal == current ? std::nullopt : std::optional(std::move(proposal));
 }
 
 // Whether the grid has changed between two windows. The logarithm of a chi-square has the variance 2 / dof.
@@ -33,10 +40,21 @@ class FeederCalibrator::State {
   State(CalibratorState state, const CalibratorOptions& options) : state_(std::move(state)), options_(options) {}
 
   std::optional<Proposal> add_sample(const Sample& sample) {
-    if (sample.zones.empty() || !std::ranges::all_of(sample.results, is_trusted)) return std::nullopt;
+    if (sample.zones.empty() ||
+        std::ranges::count(sample.results, estimation::ZoneStatus::kStale, &estimation::ZoneResult::status) > 0)
+      return std::nullopt;
     const auto copy_plan = [&] {
       return grid::FeederPlan{sample.zones[0].feeder_id, {sample.zones.begin(), sample.zones.end()}};
     };
+    if (std::ranges::any_of(sample.results,
+                            [](const estimation::ZoneResult& zone) { return zone.suspicion.has_value(); })) {
+      // An outdated calibration may be the cause, and would then never be replaced.
+      if (++state_.suspect_count < options_.window_size) return std::nullopt;
+      state_ = {};
+      layout_.reset();
+      return withdraw_calibration(copy_plan());
+    }
+    state_.suspect_count = 0;
     update_layout(remove_calibration(copy_plan()));
     if (!admit_readings(sample.readings)) return std::nullopt;
     if (state_.history.add_sample(*layout_, sample)) state_.remaining_sample_count = 0;

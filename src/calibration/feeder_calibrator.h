@@ -21,7 +21,7 @@ struct Sample {
   std::int64_t snapshot_id = 0;
   // As estimated, so with the calibration in force. A candidate must beat that one.
   std::span<const grid::ZonePlan> zones;
-  std::span<const grid::Reading> readings;  // as delivered
+  std::span<const grid::Reading> readings;          // as delivered
   std::span<const estimation::ZoneResult> results;  // as published
   grid::Tolerances tolerances;
 };
@@ -41,7 +41,7 @@ class FeederCalibrator {
   ~FeederCalibrator();
 
   // Samples must have increasing snapshot IDs. It detects switching and new calibrations by itself, and ignores a
-  // sample with a stale or suspect zone. Only the last sample of a window can cost passes and return a proposal.
+  // sample with a stale or suspect zone. Only the last sample of a window can cost passes.
   // A proposal may be dropped: a later one replaces it.
   std::optional<Proposal> add_sample(const Sample& sample);
 

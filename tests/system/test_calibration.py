@@ -3,15 +3,13 @@
 import copy
 import csv
 import json
-import operator
-from functools import partial
 
 import numpy as np
 import pytest
 
 from gridse_check.case import CommandError
 from gridse_check.estimate import get_node_column
-from gridse_check.reference.dataset import read_dataset
+from gridse_check.reference.dataset import read_dataset, read_scenarios
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, find_element
 
@@ -167,19 +165,38 @@ def test_bad_sensor_is_listed_until_it_is_repaired(case, village, kind):
     assert list_findings(calibrate_network(case, village, history)) == []
 
 
-def test_biases_of_customer_meters_are_not_taken_for_errors_of_the_model(case, village):
-    true_network = village.change_element(village.transformer, tap_pos=1)
-    history = village.simulate_history(60, true_network)
-    gain_errors = dict(zip(village.meters, 0.002 * village.rng.normal(size=len(village.meters)), strict=True))
-    for meter, gain_error in gain_errors.items():
-        change_voltages(history, meter, partial(operator.mul, 1 + gain_error))
-    case.tolerances = {"impedance": 0.12}
+def test_biases_of_customer_meters_are_not_taken_for_errors_of_the_model(case):
+    def generate_biased_minutes(first_minute, count):
+        generate_minutes(case, first_minute, count, "--conditions=lines,transformers")
+        network, updates = case.read_network(), read_scenarios(case.directory / "updates.json")
+        for update in updates:
+            for reading in update["sym_voltage_sensor"]:
+                reading["u_measured"] *= 1 + 0.004 * np.sin(reading["id"])
+        case.write_files(network, updates)
 
-    calibration = calibrate_network(case, village, history)
+    generate_biased_minutes(0, 48)
+    assert case.calibrate_files()["findings"] == []
+    generate_biased_minutes(48, 3)
 
-    assert list_findings(calibration) == [(village.transformer, "wrong_tap")]
-    learned = {sensor["id"]: sensor["gain_error"] for sensor in calibration["sensors"]}
-    assert np.std([learned[meter] - gain_error for meter, gain_error in gain_errors.items()]) < 0.001
+    error, coverage = score_estimates(case, CALIBRATED)
+
+    assert error < score_estimates(case)[0]
+    assert coverage > 0.9
+
+
+def test_calibration_that_makes_its_feeder_suspect_is_replaced(case, village):
+    old_network = copy.deepcopy(village.dataset)
+    for cable in village.cables:
+        find_element(old_network, cable)["r1"] *= 1.5
+    case.tolerances = {"impedance": 0.3, "resistance": 0, "calibrated_impedance": 0}
+    old_history, new_history = village.simulate_history(24, old_network), village.simulate_history(18)
+    calibrate_network(case, village, old_history)
+    case.write_files(village.dataset, new_history[:1])
+    assert case.estimate_files(CALIBRATED)[0].suspect_zones != []
+
+    calibrate_network(case, village, old_history + new_history)
+
+    assert compute_largest_error(case, village.dataset, village.dataset) < 1e-3
 
 
 def test_finding_dates_from_the_start_of_the_fault(case, village):
