@@ -18,7 +18,7 @@ struct CalibratorState {
   double remaining_sample_count = 0;
   // The recent maximum of the number of readings in a sample.
   double usual_reading_count = 0;
-  std::uint32_t suspect_count = 0;  // of the latest consecutive samples
+  std::uint32_t suspect_count = 0;  // the recent suspect samples minus the others
 };
 
 std::string encode_calibrator_state(const CalibratorState& state);

@@ -54,7 +54,7 @@ class FeederCalibrator::State {
       layout_.reset();
       return withdraw_calibration(copy_plan());
     }
-    state_.suspect_count = 0;
+    if (state_.suspect_count > 0) --state_.suspect_count;
     update_layout(remove_calibration(copy_plan()));
     if (!admit_readings(sample.readings)) return std::nullopt;
     if (state_.history.add_sample(*layout_, sample)) state_.remaining_sample_count = 0;

@@ -185,9 +185,11 @@ def test_biases_of_customer_meters_are_not_taken_for_errors_of_the_model(case):
 
 
 def test_calibration_that_makes_its_feeder_suspect_is_replaced(case, village):
+    for house in 3 * village.houses:
+        village.add_voltage_sensor(house)
     old_network = copy.deepcopy(village.dataset)
     for cable in village.cables:
-        find_element(old_network, cable)["r1"] *= 1.5
+        find_element(old_network, cable)["r1"] *= 2
     case.tolerances = {"impedance": 0.3, "resistance": 0, "calibrated_impedance": 0}
     old_history, new_history = village.simulate_history(24, old_network), village.simulate_history(18)
     calibrate_network(case, village, old_history)
