@@ -88,7 +88,9 @@ both fit into that.
 | Always freeze near 100 ms | Not built: a single report that arrives at 200 ms, while the snapshot waits for its meters anyway, would be too late |
 | Freeze earlier the more versions a snapshot has | Not built: it cuts a fault's burst of reports in two |
 | Defer appends while the snapshot is in flight | Not built: replies would take over 250 ms |
-| **Freeze 47 ms after the first restart** (`ffcceef`) | Chosen. A lone report or burst still counts until 380 ms, and a lasting storm freezes the snapshot at 47 ms |
+| Freeze 47 ms after the first restart (`ffcceef`) | Built, and removed in @REVERT@. A lone report or burst still counts until 380 ms, and a lasting storm freezes the snapshot at 47 ms |
+| **Keep the freeze at 380 ms** | Chosen |
 
-The price is a second report that arrives over 47 ms after the first, both after the snapshot's time and before its commit. It is now reported as too late.
-The simulator's check that no version starts later than the freeze requires has the new rule too.
+With the window, the five of 60,000 seeds that had taken 786 to 916 ms passed, and so did this limit in 100,000 others. But a second report that came over 47 ms
+after the first was too late, although the deadline had room for it, and the simulator's check of the topology log had to be weakened for that. An estimate with the
+right topology matters more than one within 750 ms. So both checks stay strict, and a seed in which a long election follows a storm's freeze violates the limit.

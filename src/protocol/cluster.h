@@ -55,8 +55,6 @@ struct Cutoffs {
   [[nodiscard]] Duration get_resend_interval() const { return std::max(factors - inputs, Duration(1)); }
   // Later topology changes no longer apply to the snapshot.
   [[nodiscard]] Duration get_freeze_cutoff() const { return inputs * 2 / 5; }
-  // A snapshot freezes earlier than that: this long after a topology change has first restarted it.
-  [[nodiscard]] Duration get_restart_window() const { return get_freeze_cutoff() / 8; }
   // A snapshot without a frame is skipped if it delays a later one. It precedes `commit` only at a short period.
   [[nodiscard]] Duration get_skip_cutoff() const { return std::min(factors + (2 * get_resend_interval()), commit); }
 };

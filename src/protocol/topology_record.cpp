@@ -19,12 +19,8 @@ void set_effective_snapshot(const ClusterDescription& cluster, const CommitRecor
       record.has_effective_time_ms() ? record.effective_time_ms()
                                      : record.recorded_time_ms() + kClockLagTolerance.count());
   const SnapshotId undecided_id = commit_head.snapshot_id() + cluster.period.count();
-  const bool has_restart_window_ended =
-      record.restart_time_ms() > 0 &&
-      record.recorded_time_ms() >= record.restart_time_ms() + cluster.cutoffs.get_restart_window().count();
   const SnapshotId unfrozen_id =
-      cluster.round_up_to_snapshot(1 + std::max(record.recorded_time_ms() - cluster.cutoffs.get_freeze_cutoff().count(),
-                                                has_restart_window_ended ? record.effective_snapshot_id() : 0));
+      cluster.round_up_to_snapshot(record.recorded_time_ms() + 1 - cluster.cutoffs.get_freeze_cutoff().count());
   const SnapshotId effective_id = std::max({requested_id, undecided_id, unfrozen_id, record.effective_snapshot_id()});
   record.set_effective_snapshot_id(effective_id);
 
@@ -133,10 +129,6 @@ TopologyRecord make_next_record(const TopologyRecord& previous, const TopologyRe
   } else {
     record.set_first_version_of_snapshot(record.version());
     record.clear_combined_too_late_for();
-    record.clear_restart_time_ms();
-  }
-  if (record.restart_time_ms() == 0 && time_ms >= record.effective_snapshot_id()) {
-    record.set_restart_time_ms(time_ms);
   }
   if (record.has_too_late_for()) {
     extend_range(*record.mutable_combined_too_late_for(), record.too_late_for());

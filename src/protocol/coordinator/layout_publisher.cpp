@@ -84,8 +84,8 @@ void LayoutPublisher::withdraw_layouts_with(const UnavailableBlobs& unavailable)
 }
 
 // A version is planned shortly before its snapshot, so that the other nodes can load it. The more versions it has
-// superseded, the more likely it is to be superseded too, and the longer it waits for that. A change after the restart
-// window ends the wait, and a second window is for an append in flight.
+// superseded, the more likely it is to be superseded too, and the longer it waits for that. A change after the freeze
+// cutoff ends the wait, and the margin beyond that cutoff is for an append in flight.
 bool LayoutPublisher::check_planning_due(const TopologyRecord& record, const TopologyRecord& head) {
   const SnapshotId snapshot_id = record.effective_snapshot_id();
   const std::int64_t freeze_ms = context_.cluster.cutoffs.get_freeze_cutoff().count();
@@ -96,9 +96,8 @@ bool LayoutPublisher::check_planning_due(const TopologyRecord& record, const Top
       head.effective_snapshot_id() > snapshot_id
           ? 0
           : record.recorded_time_ms() + (freeze_ms * superseded_count / kVersionCountOfLongestWait);
-  const std::int64_t latest_time_ms =
-      std::max(snapshot_id, record.restart_time_ms()) + (2 * context_.cluster.cutoffs.get_restart_window().count());
-  return context_.check_time_reached(std::clamp(wait_end_ms, snapshot_id - margin_ms, latest_time_ms));
+  return context_.check_time_reached(
+      std::clamp(wait_end_ms, snapshot_id - margin_ms, snapshot_id + freeze_ms + margin_ms));
 }
 
 void LayoutPublisher::advance_layout(const TopologyRecord& record, SnapshotId snapshot_id) {

@@ -63,18 +63,6 @@ void LogChecker::check_new_archives(const protocol::LogKeys& keys) {
   }
 }
 
-SnapshotId LogChecker::find_first_unfrozen_id(std::int64_t time_ms) const {
-  const protocol::ClusterDescription& cluster = context_.scenario.cluster;
-  std::int64_t frozen_time_ms = time_ms - cluster.cutoffs.get_freeze_cutoff().count();
-  for (const auto& [version, record] : history_.versions) {
-    if (record.effective_snapshot_id() <= record.recorded_time_ms() &&
-        record.recorded_time_ms() + cluster.cutoffs.get_restart_window().count() <= time_ms) {
-      frozen_time_ms = std::max(frozen_time_ms, record.effective_snapshot_id());
-    }
-  }
-  return cluster.round_up_to_snapshot(frozen_time_ms + 1);
-}
-
 void LogChecker::check_version(const TopologyRecord& record) {
   const TopologyVersion version = record.version();
   const SnapshotId effective_id = record.effective_snapshot_id();
@@ -122,7 +110,8 @@ void LogChecker::check_version(const TopologyRecord& record) {
                                                  latest_time_ms + protocol::kClockLagTolerance.count())),
                                              history_.last_decided_id + cluster.period.count(),
                                              history_.versions.rbegin()->second.effective_snapshot_id()});
-    const SnapshotId unfrozen_id = find_first_unfrozen_id(latest_time_ms);
+    const SnapshotId unfrozen_id =
+        cluster.round_up_to_snapshot(latest_time_ms + 1 - cluster.cutoffs.get_freeze_cutoff().count());
     check_property(effective_id <= std::max(earliest_id, unfrozen_id), kTopologyLog,
                    "version {} starts at snapshot {}, although an earlier one is not frozen", version, effective_id);
     context_.log.increment_counter("topology: switch after the freeze cutoff", effective_id > earliest_id);

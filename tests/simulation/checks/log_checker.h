@@ -21,7 +21,6 @@ class LogChecker {
   template <typename Record>
   std::vector<Record> read_new_records(const protocol::LogKeys& keys, std::string& previous_bytes);
   void check_new_archives(const protocol::LogKeys& keys);
-  [[nodiscard]] SnapshotId find_first_unfrozen_id(std::int64_t time_ms) const;
   void check_version(const protocol::TopologyRecord& record);
   void check_calibration(const protocol::TopologyRecord& record, const protocol::TopologyRecord& previous);
   void check_commit(const protocol::CommitRecord& record);

@@ -70,7 +70,7 @@ TEST_F(SwitchingStormTest, ThousandLateChangesPerSecondCostNoSnapshotAndUnderTwo
   run_snapshot();
   schedule_changes(kChangeCount, Duration(1), cluster.period);
   for (const SnapshotOutcome& outcome : {run_snapshot(), run_snapshot(), run_snapshot()}) {
-    expect_complete_estimate(outcome, cluster.cutoffs.get_restart_window() + 2 * kPromptWait);
+    expect_complete_estimate(outcome, cluster.cutoffs.get_freeze_cutoff() + 2 * kPromptWait);
   }
   simulation.run_for(2 * cluster.period);
   expect_one_version_per_change();
@@ -98,16 +98,14 @@ TEST_F(SwitchingStormTest, ChangeAfterTheFreezeCutoffIsTooLateForTheSnapshotInFl
   EXPECT_EQ(second.too_late_for().first_snapshot_id(), snapshot_id);
 }
 
-TEST_F(SwitchingStormTest, SnapshotFreezesOneRestartWindowAfterItsFirstRestart) {
+TEST_F(SwitchingStormTest, EveryReportBeforeTheFreezeCutoffAppliesToAnUndecidedSnapshot) {
   start_cluster();
   const SnapshotId snapshot_id = begin_snapshot();
-  simulation.run_for(Duration(100));
-  schedule_changes(3, cluster.cutoffs.get_restart_window() * 2 / 3, Duration(500));
-  simulation.run_for(Duration(100));
+  schedule_changes(3, Duration(180), Duration(500));
+  simulation.run_for(cluster.cutoffs.get_freeze_cutoff());
   send_frames(snapshot_id);
   expect_one_version_per_change();
-  EXPECT_EQ(wait_for_outcome(snapshot_id).manifest.topology_version(), results_.at(1).record.version());
-  EXPECT_EQ(results_.at(2).record.too_late_for().last_snapshot_id(), snapshot_id);
+  EXPECT_EQ(wait_for_outcome(snapshot_id).manifest.topology_version(), results_.back().record.version());
 }
 
 TEST_F(SwitchingStormTest, ChangeThatOvertakesACommitAtTheCutoffCostsNoSnapshot) {
