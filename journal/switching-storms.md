@@ -88,7 +88,7 @@ both fit into that.
 | Always freeze near 100 ms | Not built: a single report that arrives at 200 ms, while the snapshot waits for its meters anyway, would be too late |
 | Freeze earlier the more versions a snapshot has | Not built: it cuts a fault's burst of reports in two |
 | Defer appends while the snapshot is in flight | Not built: replies would take over 250 ms |
-| Freeze 47 ms after the first restart (`ffcceef`) | Built, and removed in @REVERT@. A lone report or burst still counts until 380 ms, and a lasting storm freezes the snapshot at 47 ms |
+| Freeze 47 ms after the first restart (`ffcceef`) | Built, and removed in `c261a9a`. A lone report or burst still counts until 380 ms, and a lasting storm freezes the snapshot at 47 ms |
 | **Keep the freeze at 380 ms** | Chosen |
 
 With the window, the five of 60,000 seeds that had taken 786 to 916 ms passed, and so did this limit in 100,000 others. But a second report that came over 47 ms
