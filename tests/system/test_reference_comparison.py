@@ -1,5 +1,7 @@
 """Checks that the comparison with the reference accepts correct estimates and reports injected errors."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -10,6 +12,7 @@ from gridse_check.comparison import (
     PublishedNodes,
 )
 from gridse_check.planted_errors import PLANTED_ERRORS, scale_variances
+from gridse_check.reference.calibration import parse_calibration
 from gridse_check.reference.error_model import PLAIN_WLS
 from gridse_check.reference.estimator import compute_reference_estimate
 from gridse_check.reference.weights import NO_WEIGHT, parse_weights
@@ -60,6 +63,42 @@ def field_network(case):
 
 def test_estimate_under_field_conditions_is_accepted(case, field_network):
     assert case.estimate_network(field_network, "--weights").find_disagreements(field_network) == {}
+
+
+def calibrate_case(case, conditions, snapshot_count):
+    snapshots = f"--snapshots={snapshot_count}", "--snapshot-step=30"
+    case.generate_files("--scale=0.02", "--seed=1", f"--conditions={conditions}", *snapshots)
+    return parse_calibration(case.calibrate_files())
+
+
+def estimate_calibrated_snapshot(case, conditions):
+    calibrate_case(case, conditions, 24)
+    *_, snapshot = case.iterate_generated_snapshots()
+    return snapshot.dataset, case.estimate_files("--weights", "--calibration=calibration.json")[-1]
+
+
+def test_only_the_right_calibration_is_accepted(case):
+    earlier = calibrate_case(case, "field", 12)
+    network, estimate = estimate_calibrated_snapshot(case, "field")
+
+    def find_disagreements(**entries):
+        return replace(estimate, calibration=estimate.calibration._replace(**entries)).find_disagreements(network)
+
+    assert find_disagreements() == {}
+    assert "listed mean" in find_disagreements(**earlier._asdict())
+    assert "magnitude" in find_disagreements(branches={})
+    assert "relative sigma" in find_disagreements(systematic_sigmas={})
+    all_faulty = {key: entry | {"faulty": True} for key, entry in estimate.calibration.sensors.items()}
+    assert "fault probability" in find_disagreements(sensors=all_faulty)
+
+
+def test_held_and_pseudo_values_need_their_further_variance(case):
+    network, estimate = estimate_calibrated_snapshot(case, "harsh")
+
+    assert estimate.find_disagreements(network) == {}
+    for component, origin in ("power", "held"), ("power", "pseudo"), ("voltage", "held"):
+        ids = {item["id"] for item in network[f"sym_{component}_sensor"] if estimate.origins.get(item["id"]) == origin}
+        assert "listed variance" in scale_variances(estimate, ids, 0.9).find_disagreements(network)
 
 
 def test_disputed_flow_is_accepted(case):

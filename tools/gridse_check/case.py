@@ -10,10 +10,12 @@ from typing import NamedTuple
 
 from gridse_check.estimate import Estimate, get_node_voltages
 from gridse_check.reference.arrays import ComplexArray
+from gridse_check.reference.calibration import NO_CALIBRATION, parse_calibration
 from gridse_check.reference.dataset import (
     Dataset,
     Element,
     apply_snapshot,
+    parse_origins,
     parse_scenarios,
     read_dataset,
     read_scenarios,
@@ -93,7 +95,12 @@ class Case:
         scenarios = zip(
             parse_scenarios(document), document["gridse"]["snapshots"], document["gridse"]["solve_ms"], strict=True
         )
-        return [Estimate(*scenario) for scenario in scenarios]
+        calibration, origins = NO_CALIBRATION, {}
+        if "--calibration=calibration.json" in options:
+            calibration = parse_calibration(json.loads((self.directory / "calibration.json").read_bytes()))
+        if updates_options and "--weights" in options:
+            origins = parse_origins(json.loads((self.directory / "updates.json").read_bytes()))
+        return [Estimate(*scenario, calibration, origins) for scenario in scenarios]
 
     def calibrate_files(self, *options: str) -> Element:
         """Writes calibration.json, and returns its content."""

@@ -7,10 +7,11 @@ import numpy as np
 
 from gridse_check.comparison import ONE_PASS_LIMITS, Comparison, Limits, PublishedNodes, describe_violations
 from gridse_check.reference.arrays import BoolArray, ComplexArray, FloatArray, StringArray
+from gridse_check.reference.calibration import NO_CALIBRATION, Calibration
 from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements, remove_elements
 from gridse_check.reference.error_model import ErrorModel, Tolerances
 from gridse_check.reference.estimator import compute_reference_estimate
-from gridse_check.reference.feeder_trees import find_feeder_end
+from gridse_check.reference.network import find_feeder_end
 from gridse_check.reference.observability import BusStatus
 from gridse_check.reference.readings import GLOBAL_ANGLE
 from gridse_check.reference.weights import parse_weights
@@ -52,11 +53,16 @@ def _find_sensor_zones(dataset: Dataset, zone_by_node: dict[int, Element]) -> di
 
 @dataclass(frozen=True)
 class Estimate:
-    """What `gridse estimate` wrote for one snapshot: the elements, and its entry of `gridse.snapshots`."""
+    """What `gridse estimate` wrote for one snapshot: the elements, and its entry of `gridse.snapshots`.
+
+    The reference solves with `calibration`, and with the held and pseudo labels of `origins`.
+    """
 
     output: Dataset
     report: Element
     solve_ms: float = field(default=np.nan, compare=False)
+    calibration: Calibration = field(default=NO_CALIBRATION, compare=False, repr=False)
+    origins: dict[int, str] = field(default_factory=dict, compare=False, repr=False)
 
     @cached_property
     def elements(self) -> dict[int, Element]:
@@ -116,6 +122,8 @@ class Estimate:
             silent_node_ids={node_id for node_id, zone in zones.items() if zone["id"] not in delivering_zone_ids},
             rejected_sensor_ids=self.rejected_sensor_ids,
             weights=parse_weights(self.report["weights"]) if "weights" in self.report else None,
+            calibration=self.calibration,
+            origins=self.origins,
             has_priors=self.report["tolerances"] is not None,
         )
         dataset = remove_elements(dataset, {key for key, zone in sensor_zones.items() if zone["status"] == "stale"})

@@ -14,7 +14,7 @@ import numpy as np
 
 from gridse_check.comparison import Deviation
 from gridse_check.reference.branches import BRANCH_TERMINALS
-from gridse_check.reference.dataset import CURRENT_SENSORS, POWER_SENSORS, iterate_elements
+from gridse_check.reference.dataset import CURRENT_SENSORS, POWER_SENSORS, SENSORS, iterate_elements
 from gridse_check.reference.estimator import ReferenceEstimate
 from gridse_check.reference.priors import Prior, compute_priors, mix_with_prior
 from gridse_check.reference.problem import Problem
@@ -90,6 +90,7 @@ class WeightComparison:
             self._network.select_buses(node_ids) & self._listed.is_live & self._listed.has_voltage_reading
         )
         self._is_trusted = self._is_checked & ~self._network.select_buses(suspect_node_ids)
+        self._faulty_ids = {item["id"] for item in iterate_elements(self._dataset, *SENSORS) if item.get("faulty")}
         expectations = (*self._iterate_sensor_expectations(), *self._iterate_injection_expectations())
         self._expectations = [item for item in expectations if self._is_checked[item.bus]]
 
@@ -161,13 +162,23 @@ class WeightComparison:
         for key, bus, row, undoubted, chi_square in self._expectations:
             listed, _, probability = self._weights.get((key, 0), NO_WEIGHT)
             row_counts[feeder_ids[bus]] += 1
-            if _has_larger_variance(listed, undoubted) and chi_square < SUPPORTING_CHI_SQUARE and self._is_trusted[bus]:
+            is_supported = chi_square >= SUPPORTING_CHI_SQUARE or key in self._faulty_ids
+            if _has_larger_variance(listed, undoubted) and not is_supported and self._is_trusted[bus]:
                 unsupported_counts[feeder_ids[bus]] += 1 if _has_larger_variance(listed, row) else probability
         margins = {
             key: unsupported_counts[key] / max(MAX_UNSUPPORTED_COUNT, MAX_UNSUPPORTED_SHARE * count)
             for key, count in row_counts.items()
         }
         return _summarize_margins("doubted reading", margins, "feeders doubt many readings that nothing contradicts")
+
+    def _check_certain_readings(self) -> Deviation:
+        """A sensor that the calibration calls faulty has a fault probability of 1, and a pseudo value one of 0."""
+        margins = {
+            key: 2.0 * (self._weights.get((key, 0), NO_WEIGHT).fault_probability != (key in self._faulty_ids))
+            for key, *_ in self._expectations
+            if key in self._faulty_ids or self._model.origins.get(key) == "pseudo"
+        }
+        return _summarize_margins("fault probability", margins, "faulty or pseudo readings have the wrong probability")
 
     def _compare_branches(self) -> Deviation:
         problem, ratios = self._documented, {}
@@ -205,6 +216,7 @@ class WeightComparison:
             *self._compare_rows(),
             self._check_kept_readings(),
             self._check_doubted_readings(),
+            self._check_certain_readings(),
             self._compare_branches(),
             self._check_disputed_branches(),
         ]

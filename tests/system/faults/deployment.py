@@ -118,6 +118,9 @@ class Deployment(ClusterClient):
 
         wait_until(has_exact_model, "an estimate has the tolerances of an exact model")
 
+    def is_calibrated(self):
+        return self._read_document("/v1/calibration").get("calibration_version") is not None
+
     def wait_for_recovery(self):
         self.wait_until_ready()
         self.wait_for_complete_estimate()
@@ -141,9 +144,11 @@ class Deployment(ClusterClient):
 
 
 @contextlib.contextmanager
-def start_deployment(binary, workload_directory, directory, has_fake_clocks=False, init_options=()):
+def start_deployment(
+    binary, workload_directory, directory, has_fake_clocks=False, init_options=(), period_ms=PERIOD_MS
+):
     with reserve_ports() as base_port, contextlib.ExitStack() as stack:
-        options = [f"--hosts={','.join(HOSTS)}", f"--base-port={base_port}", f"--period-ms={PERIOD_MS}", "--tls"]
+        options = [f"--hosts={','.join(HOSTS)}", f"--base-port={base_port}", f"--period-ms={period_ms}", "--tls"]
         paths = [f"--network={workload_directory / 'input.json'}", f"--output={directory}"]
         subprocess.run([binary, "init", "--retention=forever", *options, *init_options, *paths], check=True)
         machines = [

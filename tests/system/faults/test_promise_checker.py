@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from cluster.harness import SMALL_PRESET
+from cluster.harness import SMALL_PRESET, wait_until
 from gridse_check.promises.checks.findings import Check
 from gridse_check.promises.checks.inputs import read_sent_frames
 from gridse_check.promises.checks.runner import check_record
@@ -192,6 +192,37 @@ def test_cluster_under_field_conditions_passes(gridse_binary, run_gridse, tmp_pa
         process = run_checker(*list_run_arguments(deployment, workload))
     assert process.returncode == 0, process.stdout + process.stderr
     assert "compared, of an inexact model" in process.stdout
+
+
+@pytest.fixture(scope="module")
+def calibrated_directory(gridse_binary, run_gridse, tmp_path_factory):
+    """The records of a scope and of the whole network, after a replay has calibrated the cluster."""
+    directory, field = tmp_path_factory.mktemp("calibrated"), "--conditions=field"
+    workload, part = directory / "workload", directory / "part"
+    run_gridse("generate", *SMALL_PRESET, field, "--snapshots=12", "--switch-every=2", "--output", workload)
+    run_gridse("generate", *SMALL_PRESET, field, "--snapshots=12", "--part=1/2", "--output", part)
+    with start_deployment(gridse_binary, workload, directory / "deployment", period_ms=200) as deployment:
+        with deployment.start_replay(field):
+            wait_until(deployment.is_calibrated, "the cluster has a calibration")
+        start_time = f"--start-time-ms={1000 * time.time() + 3000:.0f}"
+        files = part / "input.json", *(f"--{key}={part / key}.json" for key in ("updates", "scope"))
+        with deployment.start_replay(field, "--snapshots=12", start_time):
+            options = f"--cluster={deployment.cluster_file}", f"--record={directory / 'scope.sqlite'}", start_time
+            observer = run_checker("observe", *files, *options)
+        for process in observer, run_checker(*list_run_arguments(deployment, workload)):
+            assert process.returncode == 0, process.stdout + process.stderr
+    deployment.record_path.rename(directory / "network.sqlite")
+    return directory
+
+
+@pytest.mark.parametrize("name", ["scope", "network"])
+def test_estimate_with_another_calibration_than_its_version(calibrated_directory, tmp_path, name):
+    path = shutil.copy(calibrated_directory / f"{name}.sqlite", tmp_path / "edited.sqlite")
+    with open_record(path) as record:
+        digest = record.add_body(b'{"branches": [], "sensors": [], "shunts": [], "buses": []}')
+        record.execute_sql("UPDATE operations SET response_digest = ? WHERE kind = ?", digest, Kind.CALIBRATION)
+    findings = check_record(path, CHECKER_PROCESS_COUNT, solve_interval=4).findings
+    assert findings.violated_checks >= {Check.VOLTAGES, Check.WEIGHTS}
 
 
 def test_recomputed_values_are_accepted(editor, case):

@@ -25,6 +25,7 @@ class Kind(StrEnum):
     CHANGE = "change"
     TOPOLOGY_LOG = "topology_log"
     TOPOLOGY = "topology"
+    CALIBRATION = "calibration"
     LATEST = "latest"
     SUBSCRIPTION = "subscription"
     EVENT = "event"

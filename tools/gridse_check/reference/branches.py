@@ -36,6 +36,7 @@ class Branch(NamedTuple):
     """A two-terminal branch. The star point of a three-winding transformer is a node with the transformer's ID.
 
     `capacity` is in pu. `tap_step` is the relative change of the ratio by one step, or 0 without a tap changer.
+    `ratio_step` is the signed one by a step up from the present position.
     """
 
     id: int
@@ -47,6 +48,8 @@ class Branch(NamedTuple):
     tap_step: float = 0
     terminal_types: tuple[int, ...] = BRANCH_TERMINALS
     leg: int = 0
+    ratio_step: float = 0
+    is_calibrated: bool = False
 
 
 def get_base_current(rated_voltage: float) -> float:
@@ -62,6 +65,12 @@ def _get_capacity(element: Element, rated_voltage: float) -> float:
 def _get_tap_step(transformer: Element) -> float:
     step: float = transformer["tap_size"] / transformer[f"u{transformer['tap_side'] + 1}"]
     return step if transformer["tap_min"] != transformer["tap_max"] else 0
+
+
+def _get_ratio_step(transformer: Element, exponent: int) -> float:
+    """`exponent` is that of the tapped winding's voltage in the ratio."""
+    step = math.copysign(1, transformer["tap_max"] - transformer["tap_min"]) * _get_tap_step(transformer)
+    return (1 + step) ** exponent - 1
 
 
 def _apply_tap(transformer: Element, interpolated_names: list[str]) -> Element:
@@ -130,6 +139,7 @@ def _iterate_legs(element: Element, rated_voltages: dict[int, float]) -> Iterato
             _get_tap_step(transformer) * (int(side) == transformer["tap_side"] + 1),
             (terminal_type,),
             int(side) - 1,
+            _get_ratio_step(transformer, int(side) == transformer["tap_side"] + 1),
         )
 
 
@@ -156,6 +166,7 @@ def iterate_branches(dataset: Dataset, rated_voltages: dict[int, float], frequen
         transformer = _apply_tap(element, ["uk", "pk"])
         voltages = rated_voltages[transformer["from_node"]], rated_voltages[transformer["to_node"]]
         model = _build_transformer_model(transformer, *voltages)
-        yield create_branch(transformer, model, BranchKind.TRANSFORMER, _get_tap_step(transformer))
+        tapped_branch = create_branch(transformer, model, BranchKind.TRANSFORMER, _get_tap_step(transformer))
+        yield tapped_branch._replace(ratio_step=_get_ratio_step(transformer, -1 if transformer["tap_side"] else 1))
     for transformer in iterate_elements(dataset, "three_winding_transformer"):
         yield from _iterate_legs(transformer, rated_voltages)

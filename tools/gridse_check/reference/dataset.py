@@ -39,6 +39,11 @@ def parse_scenarios(document: dict[str, Any]) -> list[Dataset]:
     ]
 
 
+def parse_origins(document: dict[str, Any]) -> dict[int, str]:
+    """Returns the label of each held or pseudo value, by sensor ID."""
+    return {key: origin for origin in ("held", "pseudo") for key in document.get("gridse", {}).get(origin, [])}
+
+
 def read_scenarios(path: Path) -> list[Dataset]:
     return parse_scenarios(json.loads(path.read_bytes()))
 

@@ -33,8 +33,10 @@ class EquipmentErrors:
         self._to_buses = np.array([closed.buses[1] for closed in closed_branches], dtype=np.int64)
         is_transformer = np.array([branch.kind == BranchKind.TRANSFORMER for branch in branches], dtype=np.bool_)
         impedances = np.array([1 / branch.model.series for branch in branches], dtype=np.complex128)
-        self._impedance_errors = tolerances.impedance * np.where(is_transformer, 0.5, 1) * impedances
-        self._ratio_errors = tolerances.ratio * is_transformer
+        is_calibrated = np.array([branch.is_calibrated for branch in branches], dtype=np.bool_)
+        impedance_tolerances = np.where(is_calibrated, tolerances.calibrated_impedance, tolerances.impedance)
+        self._impedance_errors = impedance_tolerances * np.where(is_transformer, 0.5, 1) * impedances
+        self._ratio_errors = np.where(is_calibrated, tolerances.calibrated_ratio, tolerances.ratio) * is_transformer
         self._flow_sigmas = compute_flow_sigmas(network, rows, model)[self._currents - network.bus_count]
 
         self._tap_steps = np.array([branch.tap_step for branch in branches])

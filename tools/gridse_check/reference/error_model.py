@@ -4,6 +4,7 @@ from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from gridse_check.reference.calibration import NO_CALIBRATION, Calibration
 from gridse_check.reference.weights import Weights
 
 NEGLIGIBLE_PROBABILITY = 1e-9
@@ -36,6 +37,7 @@ class ErrorModel:
 
     `silent_node_ids` are the nodes of the zones that delivered no reading. `fixed_voltages` are exact, by node ID.
     With `weights`, each row has the listed mean and covariance instead of those that the reference would choose.
+    `origins` has the label of each `held` or `pseudo` value, by sensor ID.
     Without `fits_priors`, the prior of a specified power S is 0.7 S, with the standard deviation |S|.
     """
 
@@ -46,6 +48,8 @@ class ErrorModel:
     rejected_sensor_ids: Set[int] = frozenset()
     fixed_voltages: Mapping[int, complex] = field(default_factory=dict)
     weights: Weights | None = None
+    calibration: Calibration = NO_CALIBRATION
+    origins: Mapping[int, str] = field(default_factory=dict)
     has_priors: bool = True
     fits_priors: bool = True
 

@@ -5,6 +5,7 @@ from functools import cached_property
 import numpy as np
 
 from gridse_check.reference.arrays import ComplexArray, FloatArray, StringArray
+from gridse_check.reference.calibration import correct_dataset
 from gridse_check.reference.dataset import Dataset
 from gridse_check.reference.error_model import PLAIN_WLS, ErrorModel
 from gridse_check.reference.network import Network
@@ -35,9 +36,14 @@ class ReferenceEstimate:
         columns = np.concatenate([self._buses, self.problem.network.state_size + self._buses])
         return AugmentedSystem(self.problem, self.solution).compute_sigmas(columns).reshape(2, -1)
 
-    @property
+    @cached_property
     def sigmas(self) -> FloatArray:
-        return self.polar_sigmas[0]
+        """Those of the magnitudes, with the calibration's systematic part."""
+        network, sigmas_by_node = self.problem.network, self.model.calibration.systematic_sigmas
+        systematic_sigmas = np.zeros(network.bus_count)
+        for node_id, bus in sorted(network.bus_by_node.items(), reverse=True):
+            systematic_sigmas[bus] = sigmas_by_node.get(node_id, 0)
+        return np.hypot(self.polar_sigmas[0], systematic_sigmas[self._buses])
 
     @cached_property
     def rank_statuses(self) -> StringArray:
@@ -54,4 +60,5 @@ def compute_reference_estimate(
     dataset: Dataset, model: ErrorModel = PLAIN_WLS, frequency_hz: float = 50
 ) -> ReferenceEstimate:
     """Raises ConvergenceError if no optimum is near the flat start, as in plain WLS on barely determined flows."""
-    return ReferenceEstimate(dataset, Network(dataset, frequency_hz), model)
+    dataset = correct_dataset(dataset, model.calibration, model.origins)
+    return ReferenceEstimate(dataset, Network(dataset, frequency_hz, model), model)

@@ -1,7 +1,6 @@
 """The breadth-first tree of each feeder that is not stale. A branch is its index in `closed_branches`."""
 
 from collections import defaultdict
-from collections.abc import Container
 from typing import NamedTuple
 
 from gridse_check.reference.error_model import ErrorModel
@@ -9,23 +8,20 @@ from gridse_check.reference.network import Network
 
 
 class FeederTree(NamedTuple):
-    """`heads` and `ties` lead to other feeders, and are not in `branches`."""
+    """`heads` and `ties` lead to other feeders, and are not in `branches`.
+
+    `branches` has the near and the far bus of each, in breadth-first order.
+    """
 
     buses: set[int]
-    branches: set[int]
+    branches: dict[int, tuple[int, int]]
     heads: set[int]
     ties: set[int]
 
 
-def find_feeder_end(feeder_ids: list[int | None], node_ids: Container[int]) -> int | None:
-    """Returns the feeder's end of a branch between a substation and a feeder, given the feeder ID at each end."""
-    is_substation = [feeder_id in node_ids for feeder_id in feeder_ids]
-    return is_substation.index(False) if sorted(is_substation) == [False, True] else None
-
-
 def _build_tree(network: Network, feeder_id: int | None, buses: set[int]) -> FeederTree:
     """A feeder has the ID of its head branch. The tree of one without a head starts at its source."""
-    closed_branches, tree = network.closed_branches, FeederTree(buses, set(), set(), set())
+    closed_branches, tree = network.closed_branches, FeederTree(buses, {}, set(), set())
     neighbors, roots = defaultdict(list), [bus for bus in buses if network.source_buses[bus] == bus]
     for bus in buses:
         for index, _ in network.list_branch_signs(bus, network.injections[bus]):
@@ -46,7 +42,7 @@ def _build_tree(network: Network, feeder_id: int | None, buses: set[int]) -> Fee
                 if far_bus not in visited:
                     visited.add(far_bus)
                     queue.append(far_bus)
-                    tree.branches.add(index)
+                    tree.branches[index] = bus, far_bus
     return tree
 
 

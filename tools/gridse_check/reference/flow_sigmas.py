@@ -39,7 +39,7 @@ class _StartSweep:
                     self._readings[branch].append((real.bus, variance))
 
     def compute_tree_sigmas(self, tree: FeederTree) -> dict[int, float]:
-        branches, sigmas = tree.branches | tree.heads | tree.ties, {}
+        branches, sigmas = tree.branches.keys() | tree.heads | tree.ties, {}
         rows: list[Terms] = [[(tie, 1 / (TIE_SIGMA * self.capacities[tie]))] for tie in tree.ties]
         for bus in tree.buses:
             variance = self._bus_variances.get(bus, math.inf)
@@ -63,7 +63,7 @@ class _StartSweep:
 
 def compute_flow_sigmas(network: Network, rows: list[Row], model: ErrorModel) -> FloatArray:
     """Returns one value per closed branch: the smaller one if the branch joins two feeders."""
-    if not model.tolerances.impedance:
+    if not model.tolerances.impedance and not model.calibration.branches:
         return np.zeros(len(network.closed_branches))
     sweep = _StartSweep(network, rows)
     sigmas = MAX_SIGMA * sweep.capacities

@@ -5,7 +5,7 @@ The state is complex: the voltage of each bus, then the series current of each c
 
 import cmath
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Container, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +15,9 @@ from scipy.sparse.csgraph import connected_components
 
 from gridse_check.reference.arrays import BoolArray, IntArray
 from gridse_check.reference.branches import BASE_POWER, Branch, iterate_branches
+from gridse_check.reference.calibration import correct_branch
 from gridse_check.reference.dataset import POWER_SENSORS, Dataset, Element, iterate_elements, remove_elements
+from gridse_check.reference.error_model import PLAIN_WLS, ErrorModel
 
 SHUNT_TERMINAL = 3
 NODE_TERMINAL = 9
@@ -69,6 +71,12 @@ def label_components(edges: Iterable[tuple[int, int]], vertex_count: int) -> Int
     return connected_components(graph, directed=False)[1].astype(np.int64)
 
 
+def find_feeder_end(feeder_ids: list[int | None], node_ids: Container[int]) -> int | None:
+    """Returns the feeder's end of a branch between a substation and a feeder, given the feeder ID at each end."""
+    is_substation = [feeder_id in node_ids for feeder_id in feeder_ids]
+    return is_substation.index(False) if sorted(is_substation) == [False, True] else None
+
+
 def _find_merged_links(dataset: Dataset) -> list[Element]:
     if any(sensor["measured_terminal_type"] == NODE_TERMINAL for sensor in iterate_elements(dataset, *POWER_SENSORS)):
         return []
@@ -94,7 +102,8 @@ class Network:
         capacities: For each bus, the largest capacity of its closed branches.
     """
 
-    def __init__(self, dataset: Dataset, frequency_hz: float = 50) -> None:
+    def __init__(self, dataset: Dataset, frequency_hz: float = 50, model: ErrorModel = PLAIN_WLS) -> None:
+        self._model = model
         self.rated_voltages: dict[int, float] = {node["id"]: node["u_rated"] for node in dataset["node"]}
         merged_links = _find_merged_links(dataset)
         node_sets = DisjointSet(node["id"] for node in iterate_elements(dataset, "node", "three_winding_transformer"))
@@ -158,8 +167,13 @@ class Network:
     def _add_closed_branch(self, branch: Branch) -> None:
         buses = self.bus_by_node[branch.nodes[0]], self.bus_by_node[branch.nodes[1]]
         (_, shunt, ratio), index = branch.model, self.state_size
+        if branch.nodes[1] not in self._model.stale_node_ids:
+            branch = correct_branch(branch, self._model.calibration)
+        # Only the feeder of the to bus has the calibrated ratio.
+        feeder_ids = [self._model.feeder_by_node.get(node_id) for node_id in branch.nodes]
+        current_ratio = ratio if len(set(feeder_ids) - {None}) > 1 else branch.model.ratio
         currents: tuple[Terms, Terms] = (
-            [(index, 1 / ratio.conjugate()), (buses[0], shunt / 2 / abs(ratio) ** 2)],
+            [(index, 1 / current_ratio.conjugate()), (buses[0], shunt / 2 / abs(ratio) ** 2)],
             [(index, -1), (buses[1], shunt / 2)],
         )
         self.closed_branches.append(ClosedBranch(branch, buses, index, currents))
@@ -168,6 +182,8 @@ class Network:
             self.capacities[bus] = max(self.capacities[bus], branch.capacity)
         self._neighbor_shifts[buses[0]][buses[1]] = -cmath.phase(ratio)
         self._neighbor_shifts[buses[1]][buses[0]] = cmath.phase(ratio)
+        if find_feeder_end(feeder_ids, self.bus_by_node) == 1:
+            currents = [(index, 1 / branch.model.ratio.conjugate()), currents[0][1]], currents[1]
         for end, terminal_type in enumerate(branch.terminal_types):
             rated_voltage = self.rated_voltages[branch.nodes[end]]
             self.terminals[branch.id, terminal_type] = Terminal(buses[end], rated_voltage, currents[end])

@@ -50,8 +50,9 @@ def _compute_independent_priors(
 
     ratios: dict[tuple[int | None, int], list[complex]] = {get_group(item): [] for item in network.appliances}
     for appliance in network.appliances:
-        if appliance.specified_power and readings[appliance.id] and network.is_energized[appliance.bus]:
-            power = average_readings(list(readings[appliance.id].values())).value
+        measured = [item for key, item in readings[appliance.id].items() if model.origins.get(key) != "pseudo"]
+        if appliance.specified_power and measured and network.is_energized[appliance.bus]:
+            power = average_readings(measured).value
             ratios[get_group(appliance)].append(power / appliance.specified_power)
     relative_priors = {
         group: _fit_relative_prior(values) if model.fits_priors else Prior(DEFAULT_LEVEL, 1)
@@ -97,7 +98,7 @@ def mix_with_prior(reading: ComplexReading, prior: Prior, fault_probability: flo
     )
 
 
-def _label_sections(network: Network, model: ErrorModel) -> list[int]:
+def label_sections(network: Network, model: ErrorModel) -> list[int]:
     branches = (
         network.closed_branches[index] for tree in build_feeder_trees(network, model) for index in tree.branches
     )
@@ -107,7 +108,7 @@ def _label_sections(network: Network, model: ErrorModel) -> list[int]:
 
 def compute_priors(network: Network, model: ErrorModel, readings: defaultdict[int, ReadingsBySensor]) -> list[Prior]:
     """Returns one prior for each of `network.appliances`. `readings` is by appliance ID, rejected ones included."""
-    sections = _label_sections(network, model)
+    sections = label_sections(network, model)
     unmeasured_sizes: dict[tuple[int, int], float] = defaultdict(float)
     for appliance in network.appliances:
         if not readings[appliance.id]:

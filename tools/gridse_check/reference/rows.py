@@ -10,10 +10,17 @@ from typing import NamedTuple
 
 from gridse_check.reference import readings
 from gridse_check.reference.branches import BranchKind
-from gridse_check.reference.dataset import CURRENT_SENSORS, POWER_SENSORS, VOLTAGE_SENSORS, Dataset, iterate_elements
+from gridse_check.reference.dataset import (
+    CURRENT_SENSORS,
+    POWER_SENSORS,
+    VOLTAGE_SENSORS,
+    Dataset,
+    Element,
+    iterate_elements,
+)
+from gridse_check.reference.drift import InjectionDrift, compute_injection_drifts, compute_voltage_drifts
 from gridse_check.reference.error_model import ErrorModel
-from gridse_check.reference.feeder_trees import find_feeder_end
-from gridse_check.reference.network import NODE_TERMINAL, SHUNT_TERMINAL, Network, Terms
+from gridse_check.reference.network import NODE_TERMINAL, SHUNT_TERMINAL, Network, Terms, find_feeder_end
 from gridse_check.reference.priors import ReadingsBySensor, compute_appliance_powers
 from gridse_check.reference.readings import ComplexReading, Scalar
 from gridse_check.reference.weights import NO_WEIGHT, Weight, Weights
@@ -129,18 +136,40 @@ class RowBuilder:
         error = (shunt_id, row.is_imaginary), math.sqrt(variance)
         return row._replace(quantity=Quantity.POWER, value=row.value - mean, shared_errors=(*row.shared_errors, error))
 
-    def _add_instrument_error(self, reading: ComplexReading) -> ComplexReading:
-        error = _create_zero(self._model.tolerances.instrument * abs(reading.value))
+    def _get_instrument_tolerance(self, sensor: Element) -> float:
+        tolerances = self._model.tolerances
+        return tolerances.calibrated_instrument if sensor.get("has_bias") else tolerances.instrument
+
+    def _add_instrument_error(self, sensor: Element, reading: ComplexReading) -> ComplexReading:
+        error = _create_zero(self._get_instrument_tolerance(sensor) * abs(reading.value))
         return readings.sum_readings([(1, reading), (1, error)])
 
+    @functools.cached_property
+    def _injection_drifts(self) -> dict[int, InjectionDrift]:
+        return compute_injection_drifts(self._network, self._model, self._stated_appliance_readings)
+
+    def _compute_held_voltage_variances(self) -> dict[int, float]:
+        """Returns the further variances by sensor ID."""
+        buses = {
+            sensor["id"]: self._network.bus_by_node[sensor["measured_object"]]
+            for sensor in iterate_elements(self._dataset, *VOLTAGE_SENSORS)
+            if self._model.origins.get(sensor["id"]) == "held" and "u_measured" in sensor
+        }
+        variances = compute_voltage_drifts(self._network, self._model, self._injection_drifts, list(buses.values()))
+        return {sensor_id: variances[bus] for sensor_id, bus in buses.items()}
+
     def _iterate_voltage_rows(self) -> Iterator[Row]:
+        held_variances = self._compute_held_voltage_variances()
         for sensor in iterate_elements(self._dataset, *VOLTAGE_SENSORS):
             node = sensor["measured_object"]
             bus, rated_voltage = self._network.bus_by_node[node], self._network.rated_voltages[node]
             reading = readings.convert_voltage_sensor(sensor, rated_voltage)
             if not reading or not self.is_live[bus]:
                 continue
-            variance = reading.variance + (rated_voltage > MAX_DIRECT_VOLTAGE) * self._model.tolerances.instrument**2
+            variance = (
+                reading.variance + (rated_voltage > MAX_DIRECT_VOLTAGE) * self._get_instrument_tolerance(sensor) ** 2
+            )
+            variance += held_variances.get(sensor["id"], 0)
             angle = readings.ABSENT if reading.angle is None else Scalar(reading.angle, variance)
             parts = self._select_reading(sensor["id"], ComplexReading(Scalar(reading.magnitude, variance), angle))
             for quantity, part in zip((Quantity.MAGNITUDE, Quantity.ANGLE), parts, strict=True):
@@ -171,7 +200,7 @@ class RowBuilder:
             if reading and self._network.is_energized[bus]:
                 is_shunt = sensor["measured_terminal_type"] == SHUNT_TERMINAL
                 reading = self._select_reading(
-                    sensor["id"], reading if is_shunt else self._add_instrument_error(reading)
+                    sensor["id"], reading if is_shunt else self._add_instrument_error(sensor, reading)
                 )
                 for row in _split_reading(Origin.SENSOR, quantity, bus, current, reading):
                     row = row._replace(sensor_id=sensor["id"])
@@ -179,13 +208,23 @@ class RowBuilder:
 
     def collect_appliance_readings(self) -> defaultdict[int, ReadingsBySensor]:
         """Returns them by appliance ID, rejected ones included."""
+        result: defaultdict[int, ReadingsBySensor] = defaultdict(dict)
+        for element_id, stated_readings in self._stated_appliance_readings.items():
+            for sensor_id, reading in stated_readings.items():
+                if drift := self._injection_drifts.get(sensor_id):
+                    reading = readings.sum_readings([(1, reading), (1, _create_zero(math.sqrt(drift.extra_variance)))])
+                result[element_id][sensor_id] = reading
+        return result
+
+    @functools.cached_property
+    def _stated_appliance_readings(self) -> defaultdict[int, ReadingsBySensor]:
         is_source = {appliance.id: appliance.is_source for appliance in self._network.appliances}
         result: defaultdict[int, ReadingsBySensor] = defaultdict(dict)
         for sensor in iterate_elements(self._dataset, *POWER_SENSORS):
             element_id = sensor["measured_object"]
             if element_id in is_source and (reading := readings.convert_power_sensor(sensor)):
                 result[element_id][sensor["id"]] = (
-                    self._add_instrument_error(reading) if is_source[element_id] else reading
+                    self._add_instrument_error(sensor, reading) if is_source[element_id] else reading
                 )
         return result
 

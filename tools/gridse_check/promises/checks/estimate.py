@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from gridse_check.promises.bodies import Document
+from gridse_check.promises.checks.calibration import read_calibration
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.inputs import check_inputs, check_missing_streams, read_sent_frames
 from gridse_check.promises.checks.subnetwork import compare_subnetwork
@@ -74,8 +75,15 @@ def check_publication(record_path: Path, publication: Publication) -> EstimateRe
     if publication.has_late_change and any(zone["suspect"] for zone in estimate["zones"]):
         findings.coverage["estimates not compared: suspect, and a change was too late for them"] += 1
     elif is_well_formed and publication.is_solved:
+        with open_record(record_path) as record:
+            calibration = read_calibration(record, grid, topology, [estimate, *neighbors])
+        if calibration is None:
+            findings.add_violation(Check.DURABILITY, f"snapshot {snapshot_id}: its calibration was never readable")
+            return result
+        findings.coverage["estimates compared under a calibration"] += any(calibration)
         dataset = build_dataset(grid, publication.switch_state, frames, inputs)
-        model = build_error_model(Tolerances(**topology["tolerances"]), estimate, inputs, sensors, weights, values)
+        tolerances = Tolerances(**topology["tolerances"])
+        model = build_error_model(tolerances, calibration, estimate, inputs, sensors, weights, values)
         compare_values = partial(compare_subnetwork, findings=findings) if grid.scope else compare_network
         try:
             add_deviations(

@@ -9,7 +9,7 @@ from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.zones import get_bus_values
 from gridse_check.promises.grid import Grid
 from gridse_check.promises.record import Kind, Record
-from gridse_check.reference.dataset import SENSORS, Dataset, iterate_elements
+from gridse_check.reference.dataset import SENSORS, Dataset, iterate_elements, parse_origins
 
 UNIT_CONVERSION_TOLERANCE = 1e-12
 
@@ -17,12 +17,23 @@ FramesByStream = dict[str, list[Dataset]]
 
 
 def read_sent_frames(record: Record, snapshot_id: int) -> FramesByStream:
-    """Returns each stream's distinct frames, whether or not a gateway confirmed them."""
+    """Returns each stream's distinct frames, whether or not a gateway confirmed them. A label is an `origin`."""
     operations = record.read_operations(Kind.FRAME, snapshot_id=snapshot_id)
     frames: FramesByStream = {}
     for path, digest in sorted({(operation.path, operation.request_digest) for operation in operations}):
-        frames.setdefault(unquote(path.rpartition("/")[2]), []).append(record.read_document(digest)["data"])
+        document = record.read_document(digest)
+        origins = parse_origins(document)
+        for reading in iterate_elements(document["data"], *SENSORS):
+            if reading["id"] in origins:
+                reading["origin"] = origins[reading["id"]]
+        frames.setdefault(unquote(path.rpartition("/")[2]), []).append(document["data"])
     return frames
+
+
+def get_origins(inputs: Document) -> dict[int, str]:
+    """Returns the label of each held or pseudo value, by sensor ID."""
+    rows = zip(inputs["readings"]["id"], inputs["readings"]["origin"], strict=True)
+    return {sensor_id: origin for sensor_id, origin in rows if origin != "measured"}
 
 
 def _get_sensor_ids(frame: Dataset) -> set[int]:
@@ -34,30 +45,33 @@ def _get_sensor_ids(frame: Dataset) -> set[int]:
     }
 
 
-def _contains_inputs(grid: Grid, frame: Dataset, sensor_ids: set[int], magnitudes: dict[int, float]) -> bool:
+def _contains_inputs(
+    grid: Grid, frame: Dataset, labels: set[tuple[int, str | None]], magnitudes: dict[int, float]
+) -> bool:
+    """`labels` has the ID of each sensor, and its origin unless it is measured."""
     for reading in iterate_elements(frame, "sym_voltage_sensor"):
         if (magnitude := magnitudes.get(reading["id"])) is not None:
             voltage = magnitude * grid.elements[grid.elements[reading["id"]]["measured_object"]]["u_rated"]
             if not math.isclose(voltage, reading.get("u_measured", math.inf), rel_tol=UNIT_CONVERSION_TOLERANCE):
                 return False
-    return sensor_ids <= {reading["id"] for reading in iterate_elements(frame, *SENSORS)}
+    return labels <= {(reading["id"], reading.get("origin")) for reading in iterate_elements(frame, *SENSORS)}
 
 
 def check_inputs(grid: Grid, frames: FramesByStream, inputs: Document, findings: Findings) -> None:
     """All inputs of a stream must come from one frame of this snapshot. The voltage magnitudes identify the frame."""
-    sensors_by_stream: dict[str, set[int]] = defaultdict(set)
-    magnitudes = {}
+    labels_by_stream: dict[str, set[tuple[int, str | None]]] = defaultdict(set)
+    magnitudes, origins = {}, get_origins(inputs)
     columns = (inputs["readings"][name] for name in ("id", "quantity", "value"))
     for sensor_id, quantity, value in zip(*columns, strict=True):
         if grid.scope and sensor_id not in grid.stream_by_sensor:
             continue
-        sensors_by_stream[grid.stream_by_sensor[sensor_id]].add(sensor_id)
+        labels_by_stream[grid.stream_by_sensor[sensor_id]].add((sensor_id, origins.get(sensor_id)))
         if quantity == "u_pu":
             magnitudes[sensor_id] = value
-    for stream, sensor_ids in sensors_by_stream.items():
-        is_sent = any(_contains_inputs(grid, frame, sensor_ids, magnitudes) for frame in frames.get(stream, []))
+    for stream, labels in labels_by_stream.items():
+        is_sent = any(_contains_inputs(grid, frame, labels, magnitudes) for frame in frames.get(stream, []))
         message = f"the inputs of stream {stream} match none of its {len(frames.get(stream, []))} frames"
-        findings.add_result(Check.INPUTS, is_sent, f"snapshot {inputs['snapshot_id']}: {message}", len(sensor_ids))
+        findings.add_result(Check.INPUTS, is_sent, f"snapshot {inputs['snapshot_id']}: {message}", len(labels))
     findings.coverage["estimates with conflicting frames"] += any(len(bodies) > 1 for bodies in frames.values())
 
 

@@ -37,7 +37,7 @@ class TopologyLog:
     def has_late_change(self, snapshot_id: int) -> bool:
         """Returns whether the snapshot was measured after a switching that its topology version lacks."""
         later_changes = self.changes[self.find_version(snapshot_id) - INITIAL_VERSION :]
-        return any(_get_effective_time(change) <= snapshot_id for change in later_changes)
+        return any(_get_effective_time(change) <= snapshot_id for change in later_changes if change["update"])
 
 
 def _check_log_structure(log: TopologyLog, findings: Findings) -> None:
@@ -48,6 +48,10 @@ def _check_log_structure(log: TopologyLog, findings: Findings) -> None:
         is_consecutive = change["topology_version"] == previous["topology_version"] + 1
         if not is_consecutive or change["effective_snapshot_id"] < previous["effective_snapshot_id"]:
             findings.add_violation(Check.TOPOLOGY_LOG, f"in the log, {change} follows {previous}")
+        own_version = change["topology_version"] if "calibration_action" in change else None
+        if change.get("calibration_version") != (own_version or previous.get("calibration_version")):
+            findings.add_violation(Check.TOPOLOGY_LOG, f"{change} has the wrong calibration_version after {previous}")
+        findings.coverage["versions that change the calibration"] += own_version is not None
     for request_id, count in Counter(change["request_id"] for change in log.changes).items():
         if count > 1:
             findings.add_violation(Check.TOPOLOGY_LOG, f"request_id {request_id} has {count} versions")

@@ -9,9 +9,10 @@ import numpy as np
 from gridse_check.comparison import ONE_PASS_LIMITS, Comparison, Deviation, PublishedNodes
 from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
-from gridse_check.promises.checks.inputs import FramesByStream
-from gridse_check.promises.checks.zones import BusValue
+from gridse_check.promises.checks.inputs import FramesByStream, get_origins
+from gridse_check.promises.checks.zones import BusValue, get_feeder_ids
 from gridse_check.promises.grid import Grid, SwitchState
+from gridse_check.reference.calibration import Calibration
 from gridse_check.reference.dataset import SENSORS, Dataset, apply_snapshot
 from gridse_check.reference.error_model import ErrorModel, Tolerances
 from gridse_check.reference.estimator import compute_reference_estimate
@@ -33,22 +34,24 @@ def build_dataset(grid: Grid, state: SwitchState, frames: FramesByStream, inputs
 
 def build_error_model(
     tolerances: Tolerances,
+    calibration: Calibration,
     estimate: Document,
     inputs: Document,
     sensors: Document,
     weights: Document,
     values: dict[int, BusValue],
 ) -> ErrorModel:
-    feeder_by_zone = {zone["id"]: zone["feeder_id"] for zone in estimate["zones"]}
     zone_by_node = dict(zip(estimate["buses"]["id"], estimate["buses"]["zone_id"], strict=True))
     delivering_zone_ids = set(inputs["readings"]["zone_id"])
     return ErrorModel(
         tolerances,
-        feeder_by_node={node_id: feeder_by_zone[zone_id] for node_id, zone_id in zone_by_node.items()},
+        feeder_by_node=get_feeder_ids(estimate),
         stale_node_ids={node_id for node_id, value in values.items() if value.status == "stale"},
         silent_node_ids={node_id for node_id, zone_id in zone_by_node.items() if zone_id not in delivering_zone_ids},
         rejected_sensor_ids={rejected["id"] for rejected in sensors["rejected"]},
         weights=parse_weights(weights),
+        calibration=calibration,
+        origins=get_origins(inputs),
     )
 
 

@@ -38,6 +38,12 @@ def get_bus_values(estimate: Document) -> dict[int, BusValue]:
     return {bus_id: BusValue(*values) for bus_id, *values in zip(*columns, strict=True)}
 
 
+def get_feeder_ids(estimate: Document) -> dict[int, int]:
+    """Returns them by bus ID."""
+    buses, feeder_by_zone = estimate["buses"], {zone["id"]: zone["feeder_id"] for zone in estimate["zones"]}
+    return {bus_id: feeder_by_zone[zone_id] for bus_id, zone_id in zip(buses["id"], buses["zone_id"], strict=True)}
+
+
 def check_flags(estimate: Document, node_ids: list[int], findings: Findings) -> None:
     prefix = f"snapshot {estimate['snapshot_id']}"
     if sorted(estimate["buses"]["id"]) != sorted(node_ids):

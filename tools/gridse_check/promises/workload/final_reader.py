@@ -11,7 +11,11 @@ from gridse_check.promises.bodies import Document, decode_body
 from gridse_check.promises.grid import Grid
 from gridse_check.promises.record import FINAL_READER, Kind
 from gridse_check.promises.workload.client import ClusterClient, Request, UnavailableError
-from gridse_check.promises.workload.requests import build_detail_requests, build_estimate_request
+from gridse_check.promises.workload.requests import (
+    build_calibration_paths,
+    build_detail_requests,
+    build_estimate_request,
+)
 
 AUDIT_INTERVAL = 4
 THREAD_COUNT = 4
@@ -25,20 +29,24 @@ ReadBody = Callable[[Request], bytes | None]
 ReadDetails = Callable[[Document, ReadBody], None]
 
 
-def read_neighbors(estimate: Document, zone_bodies: list[bytes | None], bus_ids: set[int], read_body: ReadBody) -> None:
+def read_neighbors(
+    estimate: Document, zone_bodies: list[bytes | None], bus_ids: set[int], read_body: ReadBody
+) -> list[bytes]:
     """Reads the buses of `zone_bodies` and of `bus_ids` that the filtered `estimate` lacks."""
-    snapshot_id = estimate["snapshot_id"]
+    snapshot_id, bodies = estimate["snapshot_id"], []
     zone_bus_ids = (decode_body(body)["buses"]["id"] for body in zone_bodies if body)
     ids = list(map(str, sorted(bus_ids.union(*zone_bus_ids).difference(estimate["buses"]["id"]))))
     for start in range(0, len(ids), MAX_IDS_PER_FILTER):
         path = f"/v1/estimates/{snapshot_id}?bus={','.join(ids[start : start + MAX_IDS_PER_FILTER])}"
-        read_body(Request(FINAL_READER, Kind.NEIGHBORS, path, snapshot_id))
+        if body := read_body(Request(FINAL_READER, Kind.NEIGHBORS, path, snapshot_id)):
+            bodies.append(body)
+    return bodies
 
 
-def read_grid_details(grid: Grid, estimate: Document, read_body: ReadBody) -> None:
-    """Reads what the independent solve needs, and a sample of zones."""
+def read_grid_details(grid: Grid, calibration_paths: set[str], estimate: Document, read_body: ReadBody) -> None:
+    """Reads what the independent solve needs, and a sample of zones. `calibration_paths` collects those read so far."""
     path = f"/v1/topology/{estimate['topology_version']}?bus={estimate['buses']['id'][0]}"
-    read_body(Request(FINAL_READER, Kind.TOPOLOGY, path, estimate["snapshot_id"]))
+    topology = read_body(Request(FINAL_READER, Kind.TOPOLOGY, path, estimate["snapshot_id"]))
     with _WEIGHTS_LOCK:
         read_body(
             Request(
@@ -46,9 +54,15 @@ def read_grid_details(grid: Grid, estimate: Document, read_body: ReadBody) -> No
             )
         )
     details = [(request.kind, read_body(request)) for request in build_detail_requests(FINAL_READER, estimate)]
+    views = [estimate]
     if grid.scope:
         zone_bodies = [body for kind, body in details if kind == Kind.ZONE]
-        read_neighbors(estimate, zone_bodies, grid.find_neighbors(estimate["buses"]["id"]), read_body)
+        neighbor_ids = grid.find_neighbors(estimate["buses"]["id"])
+        views += map(decode_body, read_neighbors(estimate, zone_bodies, neighbor_ids, read_body))
+    for path in build_calibration_paths(grid, decode_body(topology or b"{}"), views).values():
+        if path not in calibration_paths:
+            calibration_paths.add(path)
+            read_body(Request(FINAL_READER, Kind.CALIBRATION, path))
 
 
 class FinalReader:

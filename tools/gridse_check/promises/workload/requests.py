@@ -3,6 +3,7 @@
 import random
 
 from gridse_check.promises.bodies import Document
+from gridse_check.promises.grid import Grid
 from gridse_check.promises.record import Kind
 from gridse_check.promises.workload.client import Request
 
@@ -20,6 +21,16 @@ def build_estimate_request(name: str, snapshot_id: int, wait_ms: int = 0) -> Req
 
 def build_zone_request(name: str, snapshot_id: int, zone_id: int) -> Request:
     return Request(name, Kind.ZONE, f"/v1/estimates/{snapshot_id}/zones/{zone_id}", snapshot_id)
+
+
+def build_calibration_paths(grid: Grid, topology: Document, views: list[Document]) -> dict[int | None, str]:
+    """Returns one path for the whole network or, in a scope, one for each feeder of `views`, by its ID."""
+    if "calibration_version" not in topology:
+        return {}
+    if not grid.scope:
+        return {None: f"/v1/topology/{topology['calibration_version']}/calibration"}
+    feeder_ids = sorted({zone["feeder_id"] for view in views for zone in view["zones"]})
+    return {key: f"/v1/topology/{topology['topology_version']}/calibration?feeder={key}" for key in feeder_ids}
 
 
 def sample_zone_ids(estimate: Document) -> list[int]:

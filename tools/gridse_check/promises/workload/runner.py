@@ -120,7 +120,7 @@ def run_workload(options: WorkloadOptions, grid_options: GridOptions) -> Iterato
                 last_id = min(last_id, first_id + (len(scenarios) - 1) * client.period_ms)
             record.add_run(run := Run(client.period_ms, first_id, last_id, *digests))
         final_reader = FinalReader(client, timeout_s)
-        published_ids = final_reader.read_outcomes(run.snapshot_ids, partial(read_grid_details, grid))
+        published_ids = final_reader.read_outcomes(run.snapshot_ids, partial(read_grid_details, grid, set()))
         if grid.scope:
             record_replayed_frames(client, schedule, run.snapshot_ids)
         else:

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from gridse_check.promises.grid import Grid, SwitchState, extract_switch_state, parse_datasets
-from gridse_check.reference.dataset import SENSORS, Dataset
+from gridse_check.reference.dataset import SENSORS, Dataset, iterate_elements, parse_origins
 
 # Large enough to identify the frame in the stored inputs, and too small to change an estimate measurably.
 CONFLICT_FACTOR = 1 + 1e-9
@@ -22,17 +22,23 @@ class Scenario(NamedTuple):
     conflicting_frames: dict[str, bytes]
 
 
-def _encode_frame(readings: Dataset, voltage_factor: float) -> bytes:
+def _encode_frame(readings: Dataset, origins: dict[int, str], voltage_factor: float) -> bytes:
     voltages = [
         reading | {"u_measured": reading["u_measured"] * voltage_factor} if "u_measured" in reading else reading
         for reading in readings.get("sym_voltage_sensor", [])
     ]
     data = readings | {"sym_voltage_sensor": voltages} if voltages else readings
     document = {"version": "1.0", "type": "update", "is_batch": False, "data": data}
+    labels = defaultdict(list)
+    for reading in iterate_elements(readings, *SENSORS):
+        if reading["id"] in origins:
+            labels[origins[reading["id"]]].append(reading["id"])
+    if labels:
+        document["gridse"] = labels
     return json.dumps(document, separators=(",", ":")).replace("Infinity", '"inf"').encode()
 
 
-def _build_scenario(grid: Grid, update: Dataset) -> Scenario:
+def _build_scenario(grid: Grid, update: Dataset, origins: dict[int, str]) -> Scenario:
     readings_by_stream: dict[str, Dataset] = defaultdict(dict)
     for component, elements in update.items():
         for index, element in enumerate(elements):
@@ -42,14 +48,15 @@ def _build_scenario(grid: Grid, update: Dataset) -> Scenario:
             if component in SENSORS:
                 readings_by_stream[grid.stream_by_sensor[element_id]].setdefault(component, []).append(element)
     frames, conflicting_frames = (
-        {stream: _encode_frame(readings, factor) for stream, readings in readings_by_stream.items()}
+        {stream: _encode_frame(readings, origins, factor) for stream, readings in readings_by_stream.items()}
         for factor in (1, CONFLICT_FACTOR)
     )
     return Scenario(extract_switch_state(update), frames, conflicting_frames)
 
 
 def load_scenarios(grid: Grid, updates_path: Path) -> list[Scenario]:
-    updates = parse_datasets(json.loads(updates_path.read_bytes()))
+    document = json.loads(updates_path.read_bytes())
+    updates, origins = parse_datasets(document), parse_origins(document)
     if len(updates) < MIN_SCENARIO_COUNT:
         raise ValueError(f"{updates_path}: expected at least {MIN_SCENARIO_COUNT} scenarios, got {len(updates)}")
-    return [_build_scenario(grid, update) for update in updates]
+    return [_build_scenario(grid, update, origins) for update in updates]
