@@ -78,9 +78,19 @@ def _summarize_margins(quantity: str, margins: dict[int, float], description: st
 
 
 class WeightComparison:
-    """`reference` has listed weights. Only the rows at `node_ids` are checked."""
+    """`reference` has listed weights. Only the rows at `node_ids` are checked.
 
-    def __init__(self, reference: ReferenceEstimate, node_ids: Set[int], suspect_node_ids: Set[int]) -> None:
+    `reference` lacks some readings of `incomplete_feeder_ids`, so the priors of those feeders are unknown.
+    """
+
+    def __init__(
+        self,
+        reference: ReferenceEstimate,
+        node_ids: Set[int],
+        suspect_node_ids: Set[int],
+        incomplete_feeder_ids: Set[int] = frozenset(),
+    ) -> None:
+        self._incomplete_feeder_ids = incomplete_feeder_ids
         assert reference.model.weights is not None
         self._dataset, self._weights, self._state = reference.dataset, reference.model.weights, reference.solution.state
         self._model = replace(reference.model, weights=None, rejected_sensor_ids=frozenset())
@@ -130,7 +140,10 @@ class WeightComparison:
                 delivered = {next(listed_ids, appliance.id): NO_WEIGHT.reading}
             for key, reading in delivered.items():
                 probability = self._weights.get((key, 0), NO_WEIGHT).fault_probability
-                yield _expect_injection(key, appliance.bus, reading, prior, probability)
+                if self._model.feeder_by_node.get(appliance.node) not in self._incomplete_feeder_ids:
+                    yield _expect_injection(key, appliance.bus, reading, prior, probability)
+                elif probability <= 0.5 and all(math.isfinite(part.variance) for part in reading):
+                    yield _Expectation(key, appliance.bus, reading, reading, math.inf)
 
     def _compare_rows(self) -> Iterator[Deviation]:
         mean_margins, variance_margins = {}, {}

@@ -97,6 +97,7 @@ def compare_subnetwork(
         findings.coverage["buses fixed at their published values"] += len(subnetwork.fixed)
     is_overstated = np.isin(conditional.published.statuses, DETERMINED_STATUSES)
     is_overstated &= ~np.isin(conditional.reference.rank_statuses, DETERMINED_STATUSES)
+    incomplete_feeder_ids = {key for node_id, key in model.feeder_by_node.items() if node_id not in subnetwork.internal}
     return {
         Check.VOLTAGES: voltage_deviations,
         Check.OBSERVABILITY: [conditional.summarize_statuses(is_overstated)],
@@ -105,6 +106,6 @@ def compare_subnetwork(
             *local.compare_sigmas(ONE_PASS_LIMITS, is_upper_bound=True),
         ],
         Check.WEIGHTS: WeightComparison(
-            conditional.reference, subnetwork.internal - subnetwork.fixed, suspect_node_ids
+            conditional.reference, subnetwork.internal - subnetwork.fixed, suspect_node_ids, incomplete_feeder_ids
         ).list_deviations(),
     }
