@@ -80,10 +80,16 @@ protocol::SizedValue<net::SharedBytes> make_cached_body(std::string body) {
 
 Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Publication& publication,
                                                           const EstimateQuery& query) {
-  if (is_live(publication) && live_queries_.size() < kPrefetchedQueryLimit) {
-    live_queries_.try_emplace(format_query(query), query);
+  if (is_live(publication)) {
+    add_live_query(query);
   }
   return find_or_encode(publication, query);
+}
+
+void EstimateEncoder::add_live_query(const EstimateQuery& query) {
+  if (live_queries_.size() < kPrefetchedQueryLimit) {
+    live_queries_.try_emplace(format_query(query), query);
+  }
 }
 
 Future<std::vector<net::SharedBytes>> EstimateEncoder::prefetch_estimate(const protocol::Publication& publication) {

@@ -45,6 +45,8 @@ class EstimateEncoder {
   EstimateEncoder(protocol::Reader& reader, BodyCache& bodies) : reader_(reader), bodies_(bodies) {}
 
   Future<net::SharedBytes> encode_estimate(const protocol::Publication& publication, const EstimateQuery& query);
+  // Adds `query` to those of the next prefetch.
+  void add_live_query(const EstimateQuery& query);
   // Starts the encodings that readers requested of the previous estimate. `publication` need not be committed: they are
   // cached by manifest digest, so a reader reaches them only through a commit record. Returns the newest such
   // encodings.

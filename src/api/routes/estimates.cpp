@@ -47,6 +47,9 @@ Future<net::HttpResponse> get_view(Services& services, const Request& request, c
                                    protocol::EstimateFilter filter) {
   const EstimateQuery query{view, std::move(filter), request.find_text("table"),
                             negotiate_format(request.message.headers)};
+  if (request.get_integer_or_latest("snapshot_id") > services.reader.log.get_followed_id()) {
+    services.encoder.add_live_query(query);
+  }
   const auto encode_outcome = [&services, query](const Outcome& outcome) {
     if (const auto* publication = std::get_if<protocol::Publication>(&outcome)) {
       return deliver_estimate(services, *publication, query);

@@ -23,6 +23,19 @@ TEST_F(EstimatesTest, DistinguishesUndecidedSkippedAndPublished) {
   EXPECT_EQ(send_request({.target = make_target(0)}).status, 404);
 }
 
+TEST_F(EstimatesTest, EncodesTheFirstResponseOfAWaitingReaderDuringTheCommit) {
+  protocol::FaultModel& faults = simulation.get_fault_model();
+  faults.get_compute_duration = [](const std::string& name) { return Duration(name == "gateway-1" ? 30 : 1); };
+  faults.get_transaction_delays = [](auto&&...) {
+    return protocol::FaultModel::TransactionDelays{.request = Duration(200)};
+  };
+  const SnapshotId next_id = cluster.round_up_to_snapshot(simulation.get_time_ms() + 1);
+  const Exchange& exchange = start_request({.target = make_target(next_id, "?wait_ms=10000")}, 1);
+  ASSERT_EQ(publish_snapshot(), next_id);
+  simulation.run_for(Duration(10));
+  EXPECT_EQ(exchange.status, 200);
+}
+
 TEST_F(EstimatesTest, ListsEveryBusOnceInAscendingOrder) {
   std::vector<Id> expected_ids;
   for (const grid::Node& node : network.get_network().nodes) {
