@@ -9,6 +9,7 @@ import collections
 import contextlib
 import itertools
 import json
+import math
 import os
 import re
 import signal
@@ -35,6 +36,8 @@ PAUSE_OFFSETS_MS = range(0, 30, 3)
 KILL_INTERVAL_S = 40.7
 # Held while a node is restarting.
 NODE_LOCK = threading.Lock()
+ABSENCES_UNTIL_SILENT = 3
+NO_ZONE_QUERY = "zone=-1&allow_absent=true"
 
 
 def read_cpu_ms(pid: int) -> float:
@@ -125,6 +128,22 @@ def print_calibration(cluster: dict[str, Any]) -> None:
     print(f"calibration: {change_count} changes, {len(status['parts'])} parts, {status['finding_count']} findings")
 
 
+def print_waits_by_cause(cluster: dict[str, Any], waits_ms: dict[int, float]) -> None:
+    """Separate the snapshots that waited for a stream that was not yet silent, or began during such a wait."""
+    groups = collections.defaultdict(list)
+    history: list[set[str]] = [set()]
+    delay_end_ms = 0.0
+    for snapshot_id, wait_ms in waits_ms.items():
+        missing_streams = set(fetch_json(cluster, f"/v1/estimates/{snapshot_id}?{NO_ZONE_QUERY}")["missing_streams"])
+        if not all(missing_streams <= earlier for earlier in history[-ABSENCES_UNTIL_SILENT:]):
+            delay_end_ms = snapshot_id + wait_ms
+        history.append(missing_streams)
+        groups["with" if snapshot_id < delay_end_ms else "without"].append(wait_ms)
+    for label, waits in groups.items():
+        figures = {f"p{rank}": sorted(waits)[math.ceil(len(waits) * rank / 100) - 1] for rank in (50, 99, 100)}
+        print(f"wait of the {len(waits)} {label} a newly dead stream, ms: {format_figures(figures, precision=1)}")
+
+
 def print_stages(cluster: dict[str, Any]) -> None:
     timings = sorted(fetch_json(cluster, "/v1/timings")["timings"], key=lambda timing: -timing["wait_ms"])
     rows = [timing["stages_ms"] for timing in timings if "delivery" in timing["stages_ms"]]
@@ -144,11 +163,13 @@ def print_rates(label: str, start: dict[str, float], end: dict[str, float], divi
 def measure_replay(command: list[str], cluster: dict[str, Any], summary_file: Path) -> bool:
     """Return whether every snapshot was an accurate hit. The CPU times exclude the first snapshot."""
     with subprocess.Popen([*command, "--summary", summary_file], stdout=subprocess.PIPE, text=True) as replay:
-        waits = (match[1] for line in replay.stdout or () if (match := re.search(r"wait +([\d.]+) ms", line)))
-        first_wait = next(waits)
+        matches = (re.search(r"snapshot (\d+).* wait +([\d.]+) ms", line) for line in replay.stdout or ())
+        waits = ((int(match[1]), float(match[2])) for match in matches if match)
+        first_id, first_wait = next(waits)
         start_times = sum_cpu_times(cluster)
         start_sizes = read_transferred_mb(summary_file.parent)
-        later_count = len(list(waits))
+        later_waits = dict(waits)
+    later_count = len(later_waits)
     print_rates("CPU ms per snapshot", start_times, sum_cpu_times(cluster), later_count)
     print_rates("MB per snapshot", start_sizes, read_transferred_mb(summary_file.parent), later_count, precision=2)
     with NODE_LOCK:
@@ -165,6 +186,7 @@ def measure_replay(command: list[str], cluster: dict[str, Any], summary_file: Pa
         f"{name} {summary[f'wait_{name}_ms'] or float('inf'):.1f}" for name in ("p50", "p99", "max")
     )
     print(f"wait, ms: first {first_wait}, {percentiles}")
+    print_waits_by_cause(cluster, {first_id: first_wait} | later_waits)
     print(f"hits: {summary['hit_count']} of {summary['snapshot_count']}, RMS error {summary['rms_error_pu']:.2e} pu")
     for reason, count in summary.get("reason_counts", {}).items():
         print(f"{count} times: {reason}")
