@@ -79,3 +79,70 @@ I expected the variances alone to give 1.1 MB. I had assumed that the catalog an
 A snapshot now takes 2.33 MB with its index, against 2.46. zstd 1 would save 6% of the inputs and 13% of the other blobs, 10% in
 all. The cost is in permanent blobs: plans are no longer compressed, so the preset's model and plans take 18 MB, where zstd
 would leave 13.
+
+## Decimal readings and rounded results
+
+With 12 bytes per branch added, a store took 2.85 MB per snapshot, and 25 MB crossed the network. The goals were 1 and 9 MB.
+A temporary trace counted each message's bytes in three alternating runs of 36 snapshots on an idle 32-core VM: the preset under field
+conditions, a period of 250 ms, and a switch in every fifth snapshot. The runs differ by under 0.3%, apart from the row "other".
+
+| kB per snapshot | Copies | Before, `9d97819` | Both codes, `92fb33c` | And [standby backups](twins-or-hedging.md#standby-backups), `dda7979` |
+|---|---|---|---|---|
+| Slices | 4 | 4,417 | 1,242 | 1,241 |
+| Writes of inputs, shards, manifests and plans | 3 | 8,692 | 2,956 | 2,956 |
+| Shards for the gateways | 2 | 3,324 | 1,088 | 1,088 |
+| Factors | 4, then 2 | 1,587 | 1,587 | 796 |
+| Corrections | 2 | 752 | 752 | 752 |
+| Shard reports | 2 | 328 | 328 | 328 |
+| Other: plan reads and repair polls | | 470 | 470 | 470 |
+| **Between the nodes** | | **19,570** | **8,420** | **7,630** |
+| The replayer's frames and reads, etcd, small messages and TCP headers | 2 | 5,580 | 5,690 | 5,700 |
+| **The loopback interface** | | **25,150** | **14,110** | **13,330** |
+| **One store's files** | | **2,850** | **950** | **950** |
+
+By itself, the code for readings saves 0.80 MB per copy, so 5.6 MB of traffic. That for results saves 1.12 MB, so also 5.6 MB.
+Together they moved the median wait from 66.2, 68.7, 67.2 ms to 60.9, 63.3, 68.5, and the stores' CPU time from 78, 82, 78 ms to 67, 68, 74.
+Gateways and workers spend on the codes what they save on hashing and copying. With warm caches, 78,400 readings take 1.9 ms to
+encode and 1.0 ms to decode, and 40,000 buses 1.4 and 1.1 ms. Writing an integer as one field instead of two gained a tenth, and was not kept.
+
+**The 9 MB are met between the nodes, and missed with the client's traffic.** The replayer sends 1.3 MB of frames to two gateways and
+reads 1.4 MB from both. Those are the public formats of 0.1.0, with 64-bit floats.
+
+### Readings
+
+The earlier sections concluded that the mantissas are noise. That was wrong: a meter sends 399.7 V, and only the division by the base
+fills the mantissa. The encoder now multiplies back, and checks that the decoder's two divisions restore the bits. It needs no rounding, so
+`/inputs` and the promise checker's comparison at 1e-12 are unchanged.
+
+| Readings of one snapshot | kB |
+|---|---|
+| Packed doubles | 1,100 |
+| Coded: 200 of meters, 31 of phasor units, and 56 of digests, tolerances and framing | 287 |
+| The floor for a code without history: the entropy of each attribute's histogram, 8.8 bits per voltage, 13.2 per P and 12.0 per Q | 164 |
+
+Prediction from the previous snapshot was not built: a blob could then not be read, repaired or expired by itself. Currents keep their 64 bits,
+because restoring them from polar digits would make stored data depend on the C library's `sincos`.
+
+### Results
+
+A result has no natural resolution, so the floor is a choice: each guard bit of a column costs 5 kB per snapshot and 26 kB of traffic.
+
+| Steps of voltage, current and sigma, relative to sigma | Shards, kB | One store, MB |
+|---|---|---|
+| None | 1,662 | 2.85 |
+| 2^-16, 2^-10, 2^-12 | 644 | 1.08, on a loaded machine |
+| **2^-12, 2^-8, 2^-8** | 544 | 0.95 |
+
+The chosen steps add 5e-9 of a voltage's variance and 1.3e-6 of a current's. Rounding the voltages alone would ruin the flows: a step of
+1e-7 pu across an admittance of 1e6 pu is 100 kW. Each branch already has a correction to its current, so that is now computed from the rounded
+voltages, and then rounded relative to the current's own sigma.
+
+The estimator rounds, not the codec. Offline runs, the audit and the simulator's recomputation therefore needed no change, and no
+tolerance of a test moved. A step depends only on the bus's own sigma, so all zones round a border bus alike.
+Each zone has its own bit stream, because a store cuts one zone out of a shard for a history.
+
+### A shorter retention for inputs
+
+Not built. Before the codes it would have left 1.7 MB per snapshot, which misses the goal. After them, inputs with their index are 0.32 of
+0.95 MB. Dropping them would end the audit, the residuals, the appliance flows and the export of an old estimate, and would need a second series of segments with its own
+fsync. It saves no traffic.
