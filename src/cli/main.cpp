@@ -12,12 +12,11 @@ const char* malloc_conf =
 namespace gridse::cli {
 namespace {
 
-// Huge pages speed up `gridse estimate` by a tenth, and nodes nearly as much. Each allocator arena then holds
-// megabytes, so a node has few (journal/latency.md).
+// Huge pages speed up `gridse estimate` by a tenth. Nodes go without, because each allocator arena would hold
+// megabytes.
 void configure_allocator(int argument_count, char** arguments, char** /*environment*/) {
-  const std::string_view subcommand = argument_count > 1 ? arguments[1] : "";
-  if (subcommand == "estimate") malloc_conf = "thp:always,metadata_thp:always";
-  if (subcommand == "node") malloc_conf = "thp:always,narenas:4";
+  if (argument_count > 1 && std::string_view(arguments[1]) == "estimate")
+    malloc_conf = "thp:always,metadata_thp:always";
 }
 
 // Runs before the constructors of the shared libraries, which allocate.
