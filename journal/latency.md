@@ -221,3 +221,49 @@ The next figures do not alternate: those of 0.1.0 are its published medians, fro
 | With 2% gross errors | 6,200 | 5,032 |
 
 The causes of the larger errors and of the slower border solve were not investigated in these runs.
+
+## Field conditions, with smaller blobs and standby backups
+
+The goal is a p99 of 50 ms over 1,000 snapshots with switching. **It is missed.** One run of `26ba0bc` with `5e8eacf` and `ba8d5cc`, at a
+period of 250 ms on a 32-core VM, had 1,000 hits:
+
+| Snapshots | Count | p50, ms | p99, ms | Longest, ms |
+|---|---|---|---|---|
+| That waited for a newly dead stream, or began during such a wait. The first is among them | 44 | 289 | 310 | 310 |
+| The others | 956 | 63.5 | 213.5 | 441 |
+
+The vCPUs waited 62 s for the host in that run, and about 0.1 s in most short runs around it. That may explain the tail, but not the median. A run of 120 snapshots
+with `--frames-per-request 16 --pin-threads` had 55.6 and 66.6 ms, with 6 s of such waiting.
+
+| Stage | Ends at, ms | Roofline of the stage, ms | Bound |
+|---|---|---|---|
+| First copies of the frames | 16 | 4 | 218 sends of 19 µs from one client thread |
+| Factors | 26 | 3 | The last feeder's pass and two messages; 130 ms of passes on 32 threads overlap the frames |
+| Corrections | 38 | 2 | As before; the solve belongs to the estimator |
+| Shards computed | 45 | 3 | About 80 ms on 32 threads |
+| Shards durable | 50 | 2 | SHA-256 of 0.54 MB, and one write with fsync |
+| Manifest and commit | 56 | 2 | Two fsyncs and three round trips |
+| Reader | 63 | 1.5 | Copying and decoding 1.4 MB |
+
+The times are from a message trace of the middle one of three runs of `dda7979`. The rooflines are estimates, and add up to 18 ms. No single gap
+dominates: the largest are one HTTP request per frame, and the solve.
+
+| Change, alternating runs 1, 2, 3 | Median wait without, ms | With | Cluster's CPU ms without | With |
+|---|---|---|---|---|
+| [Coded blobs](compression.md#decimal-readings-and-rounded-results) | 66.2, 68.7, 67.2 | 60.9, 63.3, 68.5 | 751, 773, 759 | 733, 742, 803 |
+| [Standby backups](twins-or-hedging.md#standby-backups) | 60.9, 63.3, 68.5 | 59.0, 65.2, 63.2 | 733, 742, 803 | 609, 652, 635 |
+| `--frames-per-request 16 --pin-threads` | 59.0, 65.2, 63.2 | 48.3, 53.5, 51.4 | 609, 652, 635 | 590, 608, 633 |
+| Huge pages and no purging, in the replayer too | 59.0, 65.2, 63.2 | 55.9, 53.7, 56.4 | 609, 652, 635 | 581, 566, 587 |
+| Huge pages in four arenas per node, on another VM | 66.7, 62.7, 66.2 | 62.3, 56.7, 67.4 | 665, 636, 671 | 625, 581, 658 |
+
+The last row was added in `ba8d5cc` and removed in `f25d23c`. It took 1,230 MB instead of 1,020, and 1,570 MB after the long run. A page
+fault may also wait for the kernel's compaction, and that run cannot tell this from the host's delays.
+
+**The first snapshot is mostly not cold.** On clean input it took 161, 162 and 170 ms against a median of 53 to 55. But its shards were computed after
+58, 52 and 60 ms, against 39 to 40. It then waited until 143 ms for the skip of its empty predecessor, whose cutoff only a short period puts after the next
+snapshot's time. Under field conditions it also waits for the streams that are dead from the start. What is cold is 12 to 20 ms of computation, and
+the response, which was encoded only after the commit. `5e8eacf` fixes the latter; its gain was not timed, and neither was the first snapshot at a period of 2 s.
+
+**CPU time outside the estimator.** With groups, at 160,000 buses on a loaded machine, each 40,000 buses cost the two gateways 120 ms and the three stores 35 ms.
+They moved 5.7 MB between the nodes, and a store kept 0.79 MB. Consensus is idle load, and does not grow with the network. The gateways' profile is flat: about 30% for
+decoding, hashing and slicing frames, 23% in the kernel, 15% for shards and the response, and 10% for alarms. Both gateways do all of it.

@@ -63,3 +63,35 @@ The expected gain was 40 ms of the median. It is only in the tail, and only on o
 
 The first version sent a keepalive at once at every size. One more message from each of 300 workers costs a one-core
 coordinator about 60 ms, so at 1,000 nodes the first keepalive waits 100 ms.
+
+## Standby backups
+
+With the estimator of 0.2.0, the second upward pass took a third of the workers' CPU time. The hedged design above lost because a backup cannot
+tell a slow primary from a dead one. It need not: the coordinators' progress notices already name the feeders whose primary has reported, and
+backups already run after a worker's own feeders. So since `dda7979` a notice cancels the backup's pass instead of postponing it, and
+a backup waits 20 ms for that notice. On slow machines the queue supplies the delay, and a fast worker still takes over a slow one's last feeders.
+
+A hedge by the coordinator, on a worker's silence, was designed but not built. It would cost 25 to 50 ms for a dead worker, and a resend interval
+for one that is alive but stalled.
+
+Alternating runs on idle 32-core VMs, under field conditions at a period of 250 ms. "Full twins" is the same build with the standby disabled by a temporary switch.
+
+| Runs 1, 2, 3 | Full twins | Standby |
+|---|---|---|
+| Workers' CPU ms per snapshot, 36 snapshots | 384, 389, 414 | 259, 273, 269 |
+| Cluster's CPU ms | 733, 742, 803 | 609, 652, 635 |
+| Factors, kB | 1,587 | 796 |
+| Median wait, ms | 60.9, 63.3, 68.5 | 59.0, 65.2, 63.2 |
+| With `--pause-worker`, on another VM: median of the 12 snapshots without a newly dead stream, ms | 83.3, 78.6, 84.6 | 91.3, 84.6, 83.9 |
+| The longest of them | 91, 84, 92 | 108, 104, 117 |
+
+Standby stays. A failure costs up to 25 ms more, presumably when the primary stops after its factor, so that the backup runs both passes after the solve.
+3,000 simulator seeds of mode `single` had no violation. Machine failures on VMs were not measured again.
+
+- The first version always waited 20 ms, and failed the test of a frame that arrives at 920 ms at only one twin, by exactly that much. The wait now ends
+  one freeze cutoff after the worker first hears of the snapshot.
+- At the input cutoff, a coordinator asked the twin of every feeder that had one holder and no shard. That would now start all backups during a slow
+  solve, so it asks only once the correction has been hedged.
+- The cost model now rarely has two timings of a feeder. `MeasuredPlacementTest`, changed to primaries' reports only, converges to imbalances of
+  1.06, 1.05 and 1.09 for 5, 10 and 40 workers, against 1.02, 1.06 and 1.06. But it then rebalances 2, 3 and 7 times in 200 report intervals, against never.
+  With 15%, 28% and 50% of the backups' timings it did so 2, 0 and 2 times in all. That sampling is not built.

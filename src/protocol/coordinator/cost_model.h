@@ -5,7 +5,7 @@
 //   CPU time of feeder f on worker w = planned_cost(f) * cost_factor(f) / speed(w)
 //   capacity(w) = speed(w) * core count
 //
-// Both twins time the same work, which separates a costly feeder from a slow worker. An estimate is used only once it
+// The median over a worker's feeders separates a costly feeder from a slow worker. An estimate is used only once it
 // differs clearly from the value in the stored placement, so noise moves nothing and all coordinators agree.
 
 #include <map>
