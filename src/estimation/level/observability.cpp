@@ -29,6 +29,7 @@ std::vector<RankAnalysis::Entry>& get_empty_row() {
 
 void Observability::number_variables(const Problem& problem, const Partition& partition) {
   positions_.assign(problem.variables.size(), kNoIndex);
+  ordered_variables_.reserve(2 * partition.trunk_variables.size());
   const auto append_variable = [&](Index variable) {
     positions_[variable] = ordered_variables_.size();
     ordered_variables_.push_back(variable);
@@ -57,6 +58,9 @@ void Observability::add_row(const Problem& problem, const Row& row) {
   const auto terms = problem.get_terms(row);
   for (int component = 0; component < 2; ++component) {
     if (!is_measured(row, component)) continue;
+    if (row.kind == RowKind::kVoltage &&
+        analysis_.is_determined((kUnknownsPerVariable * positions_[terms[0].variable]) + component))
+      continue;
     std::vector<RankAnalysis::Entry>& entries = get_empty_row();
     const auto add_entry = [&](const Term& term, int part, Residue value) {
       const Index position = positions_[term.variable];

@@ -1,5 +1,6 @@
 #include "estimation/level/partition.h"
 
+#include <bit>
 #include <queue>
 #include <ranges>
 
@@ -244,9 +245,11 @@ void describe_structure(const Problem& problem, Scope scope, std::vector<std::ui
     key.insert(key.end(), {kNoIndex, factor.column_count, factor.variables.size(), factor.rows.size()});
     for (const Variable& variable : factor.variables) key.push_back(variable.get_key());
     for (const Row& row : factor.rows) key.insert(key.end(), {static_cast<std::uint64_t>(row.kind), row.term_count});
-    // A lateral's node holds coefficients. They are constant, except that a dispute sets one to zero.
-    for (const Term& term : factor.terms)
-      key.push_back((2 * std::uint64_t{term.variable}) + (term.coefficient == 0.0 ? 1 : 0));
+    // A lateral's node holds coefficients, which a dispute or another version of a child changes.
+    for (const Term& term : factor.terms) {
+      const auto [real, imaginary] = std::bit_cast<std::array<std::uint64_t, 2>>(term.coefficient);
+      key.insert(key.end(), {term.variable, real, imaginary});
+    }
   }
 }
 

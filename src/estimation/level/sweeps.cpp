@@ -117,8 +117,7 @@ void prepare_sweeps(Problem& problem) {
   for (Row& row : problem.rows) {
     if (row.is_observation()) {
       // A row that a lower level has rejected starts three standard deviations off. That is too weak to reject
-      // another, yet the
-      // flows at the two ends of a wrong tie can confirm each other.
+      // another, yet the flows at the two ends of a wrong tie can confirm each other.
       const Vector2 suspected_variance = row.is_rejected() ? row.fault_variance / 9 : Vector2{};
       reset_row(row, problem.linearize(row).residual);
       row.total_variance += suspected_variance;

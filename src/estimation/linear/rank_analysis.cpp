@@ -29,15 +29,14 @@ void RankAnalysis::add_row(std::vector<Entry>& row) {
   thread_local std::vector<Entry> remainder;
   std::erase_if(row, [&](const Entry& entry) { return is_redundant(entry); });
   std::ranges::sort(row, {}, &Entry::column);
-  while (!row.empty()) {
-    const auto pivot = get_pivot_row(row[0].column);
-    remainder.clear();
-    if (!pivot.empty()) eliminate_first_entry(row, pivot, remainder);
-    if (pivot.empty() || row.size() < pivot.size()) {
-      pivots_[row[0].column] = {static_cast<Index>(entries_.size()), static_cast<Index>(row.size())};
-      entries_.insert(entries_.end(), row.begin(), row.end());
+  for (auto *current = &row, *next = &remainder; !current->empty(); std::swap(current, next)) {
+    const auto pivot = get_pivot_row(current->front().column);
+    next->clear();
+    if (!pivot.empty()) eliminate_first_entry(*current, pivot, *next);
+    if (pivot.empty() || current->size() < pivot.size()) {
+      pivots_[current->front().column] = {static_cast<Index>(entries_.size()), static_cast<Index>(current->size())};
+      entries_.insert(entries_.end(), current->begin(), current->end());
     }
-    row.swap(remainder);
   }
 }
 

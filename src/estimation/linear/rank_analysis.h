@@ -19,7 +19,10 @@ class RankAnalysis {
     Residue value;
   };
 
-  explicit RankAnalysis(std::size_t column_count = 0) : pivots_(column_count) {}
+  explicit RankAnalysis(std::size_t column_count = 0) : pivots_(column_count) { entries_.reserve(4 * column_count); }
+
+  // Whether the column has a row of its own.
+  [[nodiscard]] bool is_determined(std::size_t column) const { return pivots_[column].entry_count == 1; }
 
   // `row` has distinct columns in any order, and is destroyed. Adding rows with one entry first saves work.
   void add_row(std::vector<Entry>& row);
@@ -42,7 +45,7 @@ class RankAnalysis {
   }
   // Leaving out the entries of an unknown that has a row of its own keeps the null space.
   [[nodiscard]] bool is_redundant(const Entry& entry) const {
-    return entry.value.is_zero() || pivots_[entry.column].entry_count == 1;
+    return entry.value.is_zero() || is_determined(entry.column);
   }
   void eliminate_first_entry(std::span<const Entry> row, std::span<const Entry> pivot,
                              std::vector<Entry>& result) const;
