@@ -36,8 +36,7 @@ its unknowns into the border. A zone's time is latency: each 4 by 4 step waits f
 | At most 3 or 4 sweeps instead of 6 | None; few levels use them |
 | A border prior of 0.1 of the capacity, for fewer sweeps | Rejected: noise-free input was no longer exact |
 
-## Not built
+## Later work
 
-- One zone per SIMD lane, or several nodes of one depth. The smoother's steps have the same shape at every node, so this is the largest remaining gain.
-- Recomputing the laterals on the way down instead of storing them.
-- Keeping the last sweep's elimination as the factor, which needs the border priors to be subtracted exactly.
+[zone-kernel.md](zone-kernel.md) puts one node in each SIMD lane, and recomputes the laterals on the way down. [ordering.md](ordering.md) halves the root's time.
+Keeping the last sweep's elimination as the factor was not built; it needs the border priors to be subtracted exactly.

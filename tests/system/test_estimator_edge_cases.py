@@ -52,8 +52,6 @@ def test_unmetered_leaf_load_is_observable_from_upstream(case, zone_option):
 
 @pytest.mark.parametrize("impedance", [1e-4, 1e-7, 1e-10])
 def test_near_zero_impedance_at_the_source_ahead_of_a_mesh(case, zone_option, impedance):
-    # With the default sensor_fault, this network differs from the reference by 3e-4 pu, whatever the impedance.
-    case.tolerances = case.tolerances | {"sensor_fault": 1e-9}
     feeder = Feeder(6)
     feeder.add_line(feeder.nodes[1], feeder.nodes[5])
     feeder.add_line(feeder.nodes[2], feeder.nodes[4])
@@ -64,7 +62,7 @@ def test_near_zero_impedance_at_the_source_ahead_of_a_mesh(case, zone_option, im
     well_conditioned, network = feeder.simulate_network(), feeder.simulate_network()
     find_element(network, feeder.lines[0]).update(r1=impedance, x1=impedance)
 
-    estimate = case.estimate_network(network, zone_option)
+    estimate = case.estimate_network(network, zone_option, "--weights")
 
     assert set(estimate.statuses) == {"estimated"}
     assert_matches_reference(estimate, well_conditioned)
