@@ -75,6 +75,7 @@ bool is_corrected(const Finding& finding, const Calibration& calibration) {
   const auto sensors = find_entries(calibration.sensors, finding.id);
   const auto branches = find_entries(calibration.branches, finding.id);
   switch (finding.kind) {
+    case FindingKind::kFrozenSensor:
     case FindingKind::kNoisySensor:
       return !sensors.empty() && sensors[0].correction.variance_factor > 1;
     case FindingKind::kWrongTap:

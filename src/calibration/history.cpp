@@ -211,7 +211,14 @@ bool History::add_sample(const Layout& layout, const Sample& sample) {
         create_moments(reading, is_injection(sensor) ? convert_injection(reading, phasors[entry.vertex].mean)
                                                      : compute_residual(entry, sensor.kind, reading, values));
     SensorTrack& track = tracks[index];
+    const bool was_repeating = track.repeat_count >= kLastingChangeCount;
     track_value(reading, track);
+    if (was_repeating && track.repeat_count == 0 &&
+        sample.zones[entry.zone].sensors[entry.sensor].correction.variance_factor > 1) {
+      // A frozen sensor has been repaired.
+      past.sensors[index] = window.sensors[index] = track.outliers = {};
+      has_changed = true;
+    }
     SensorMoments earlier = past.sensors[index];
     add_moments(window.sensors[index], earlier);
     const bool is_first = earlier[0].count + earlier[1].count == 0;

@@ -105,8 +105,7 @@ MeanSnapshot::MeanSnapshot(const Layout& layout, const Averages& averages, std::
   for (std::size_t index = 0; index < tracks.size(); ++index) {
     const LayoutSensor& entry = layout.sensors[index];
     const SensorMoments& moments = averages.sensors[index];
-    if (!is_frozen[index])
-      readings[index] = average_reading(entry, layout.get_sensor(entry), averages, moments, tracks[index]);
+    readings[index] = average_reading(entry, layout.get_sensor(entry), averages, moments, tracks[index]);
     if (tracks[index].origin == Origin::kHeld)
       held_values.add_moments({1, moments[0].count * tracks[index].change_rate});
   }

@@ -10,7 +10,7 @@
 namespace gridse::calibration {
 
 struct MeanSnapshot {
-  // `tracks` and `readings` are by Layout::sensors. A frozen sensor has no reading.
+  // `tracks` and `readings` are by Layout::sensors.
   MeanSnapshot(const Layout& layout, const Averages& averages, std::span<const SensorTrack> tracks);
 
   std::vector<grid::Reading> readings;

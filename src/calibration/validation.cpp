@@ -76,6 +76,12 @@ Validation validate_candidate(const Layout& layout, const History& history, cons
         snapshot.is_frozen[index] || winner.estimate.get_fault_probability(layout.get_sensor(entry).id) > threshold;
     choose_verdicts(get_correction(plan), get_correction(candidate_plan), seems_faulty,
                     get_first_component(history.window.sensors[index]), get_correction(result));
+    // The moments of an injection say nothing about its noise, so only freezing changes its variance.
+    if (snapshot.is_frozen[index] || is_injection(layout.get_sensor(entry))) {
+      const float factor = get_correction(candidate_plan).variance_factor;
+      get_correction(result).variance_factor =
+          (factor > 1) == (history.tracks[index].repeat_count > 0) ? factor : get_correction(plan).variance_factor;
+    }
     ++index;
   }
   if (result == plan) return {winner.misfit};

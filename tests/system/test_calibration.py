@@ -161,7 +161,7 @@ def test_bad_sensor_is_listed_until_it_is_repaired(case, village, kind):
     assert list_findings(calibrate_network(case, village, history[:29])) == [(village.meters[4], kind)]
     case.write_files(village.dataset, history[:1])
     (estimate,) = case.estimate_files(CALIBRATED)
-    assert estimate.rejected_sensor_ids == (set() if kind == "noisy_sensor" else {village.meters[4]})
+    assert estimate.rejected_sensor_ids == ({village.meters[4]} if kind == "faulty_sensor" else set())
     assert list_findings(calibrate_network(case, village, history)) == []
 
 
