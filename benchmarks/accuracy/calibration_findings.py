@@ -93,7 +93,10 @@ def count_findings(case: Case, findings: list[Element], expected: dict[str, set[
     network = read_dataset(case.directory / "true_network.json")
     listed_ids = {finding["id"] for finding in findings}
     counts = Counter(
-        {"entries": len(findings), "real entries": len(listed_ids & (faulty_ids | expected["wrong states"]))}
+        {
+            "entries": len(findings),
+            "real entries": len(listed_ids & (expected["all faults"] | expected["wrong states"])),
+        }
     )
     for name, ids in expected.items():
         counts.update({name: len(ids), f"listed {name}": len(ids & listed_ids)})
