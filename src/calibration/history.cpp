@@ -233,6 +233,8 @@ bool History::add_sample(const Layout& layout, const Sample& sample) {
       track.outliers = {};
       continue;
     }
+    // A spike that is held is still one spike.
+    if (!is_first && reading.origin == grid::Origin::kHeld && track.repeat_count > 0 && track.last_value != 0) continue;
     if (track.outliers[0].count + track.outliers[1].count == 0) track.first_outlier_id = sample.snapshot_id;
     add_moments(value, track.outliers);
     if (!is_first && std::max(track.outliers[0].count, track.outliers[1].count) < kLastingChangeCount) continue;

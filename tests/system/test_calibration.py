@@ -220,6 +220,16 @@ def test_spikes_and_gaps_are_no_findings(case, village):
     assert list_findings(calibrate_network(case, village, history)) == []
 
 
+def test_spike_that_is_held_is_no_finding(case, village):
+    history = village.simulate_history(30)
+    change_voltages(history[15:], village.meters[2], lambda _: 330)
+    case.write_files(village.dataset, history)
+    path = case.directory / "updates.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"gridse": {"held": [village.meters[2]]}}))
+
+    assert list_findings(case.calibrate_files()) == []
+
+
 @pytest.mark.parametrize(("old_position", "new_position"), [(0, 1), (1, 0)])
 def test_unreported_tap_step_is_followed_within_three_windows(case, village, old_position, new_position):
     networks = [village.change_element(village.transformer, tap_pos=tap) for tap in (old_position, new_position)]
