@@ -50,12 +50,12 @@ class SnapshotScore:
 def score_snapshot(
     estimate: Estimate, snapshot: GeneratedSnapshot, wrong_element_ids: list[int], *, has_baseline: bool = True
 ) -> SnapshotScore:
-    """`wrong_element_ids` are the elements whose state in the model is wrong. Without a baseline, its errors are NaN."""
+    """`wrong_element_ids` are the elements whose state in the model is wrong. An omitted baseline is NaN."""
     true_magnitudes, wrong_ids = abs(snapshot.true_voltages), snapshot.bad_sensor_ids.union(wrong_element_ids)
     errors = abs(get_node_column(estimate.output, "u_pu") - true_magnitudes)
     is_energized = true_magnitudes > 0
     is_answered = is_energized & np.isfinite(errors)
-    baseline = abs(snapshot.compute_baseline().voltages) if has_baseline else np.nan
+    baseline = abs(snapshot.compute_baseline().voltages) if has_baseline else np.full_like(true_magnitudes, np.nan)
     return SnapshotScore(
         errors=errors[is_answered],
         baseline_errors=abs(baseline - true_magnitudes)[is_answered],

@@ -134,7 +134,10 @@ std::optional<grid::BranchCorrection> adapt_correction(const BranchEntry& entry,
   };
   const bool is_tap_change =
       is_multiple((1 / ratio_factor) - 1, tap_step) || is_multiple(ratio_factor - 1, tap_step / (1 + tap_step));
-  if (!is_tap_change) return std::nullopt;
+  const Complex corrected = Complex(entry.model_impedance) * (1.0 + Complex(entry.correction.impedance_error));
+  const bool is_exported =
+      impedance_change >= kModelResolution && compute_magnitude(impedance / corrected - 1.0) < kModelResolution;
+  if (!is_tap_change || is_exported) return std::nullopt;
   return grid::BranchCorrection{entry.correction.impedance_error, entry.correction.ratio_error};
 }
 

@@ -116,6 +116,40 @@ void track_value(const grid::Reading& reading, SensorTrack& track) {
   track.change_rate += (static_cast<float>(has_changed) - track.change_rate) / track.reading_count;
 }
 
+struct SensorSample {
+  std::size_t index = 0;  // into Layout::sensors
+  std::int64_t snapshot_id = 0;
+  SensorMoments value;
+  grid::Origin origin = grid::Origin::kMeasured;
+  bool is_trusted = false;  // it is no outlier, however far it is from the mean
+};
+
+// Returns whether the sensor's moments have started anew.
+bool add_reading(const SensorSample& sample, History& history) {
+  SensorTrack& track = history.tracks[sample.index];
+  SensorMoments& window = history.window.sensors[sample.index];
+  SensorMoments earlier = history.past.sensors[sample.index];
+  add_moments(window, earlier);
+  const bool is_first = get_first_component(earlier).count == 0;
+  const bool is_complete = sample.value[0].count * sample.value[1].count > 0;
+  const bool has_other_form = sample.origin != track.origin || is_complete != track.is_complete;
+  if (!is_first && !has_other_form && (sample.is_trusted || !is_outlier(sample.value, earlier))) {
+    add_moments(sample.value, window);
+    track.outliers = {};
+    return false;
+  }
+  // A spike that is held is still one spike.
+  if (!is_first && sample.origin == grid::Origin::kHeld && track.repeat_count > 0 && track.last_value != 0)
+    return false;
+  if (get_first_component(track.outliers).count == 0) track.first_outlier_id = sample.snapshot_id;
+  add_moments(sample.value, track.outliers);
+  if (!is_first && get_first_component(track.outliers).count < kLastingChangeCount) return false;
+  history.past.sensors[sample.index] = {};
+  window = has_other_form ? sample.value : track.outliers;
+  track = {{}, 0, track.first_outlier_id, track.last_value, 0, 1, 1, sample.origin, is_complete};
+  return !is_first;
+}
+
 }  // namespace
 
 void Moments::add_moments(const Moments& other) {
@@ -210,38 +244,18 @@ bool History::add_sample(const Layout& layout, const Sample& sample) {
     const SensorMoments value =
         create_moments(reading, is_injection(sensor) ? convert_injection(reading, phasors[entry.vertex].mean)
                                                      : compute_residual(entry, sensor.kind, reading, values));
-    SensorTrack& track = tracks[index];
-    const bool was_repeating = track.repeat_count >= kLastingChangeCount;
-    track_value(reading, track);
-    if (was_repeating && track.repeat_count == 0 &&
-        sample.zones[entry.zone].sensors[entry.sensor].correction.variance_factor > 1) {
-      // A frozen sensor has been repaired.
-      past.sensors[index] = window.sensors[index] = track.outliers = {};
-      has_changed = true;
-    }
-    SensorMoments earlier = past.sensors[index];
-    add_moments(window.sensors[index], earlier);
-    const bool is_first = earlier[0].count + earlier[1].count == 0;
-    const bool is_complete = reading.is_usable(0) && reading.is_usable(1);
-    const bool has_other_form = reading.origin != track.origin || is_complete != track.is_complete;
     // An injection may really jump, so only the estimator can tell an outlier.
     const bool is_trusted =
         is_injection(sensor) && std::ranges::count(sample.results[entry.zone].rejected_values, entry.sensor,
                                                    &estimation::RejectedValue::sensor) == 0;
-    if (!is_first && !has_other_form && (is_trusted || !is_outlier(value, earlier))) {
-      add_moments(value, window.sensors[index]);
-      track.outliers = {};
-      continue;
+    const bool was_frozen = tracks[index].repeat_count >= kLastingChangeCount &&
+                            sample.zones[entry.zone].sensors[entry.sensor].correction.variance_factor > 1;
+    track_value(reading, tracks[index]);
+    if (was_frozen && tracks[index].repeat_count == 0) {
+      past.sensors[index] = window.sensors[index] = tracks[index].outliers = {};
+      has_changed = true;
     }
-    // A spike that is held is still one spike.
-    if (!is_first && reading.origin == grid::Origin::kHeld && track.repeat_count > 0 && track.last_value != 0) continue;
-    if (track.outliers[0].count + track.outliers[1].count == 0) track.first_outlier_id = sample.snapshot_id;
-    add_moments(value, track.outliers);
-    if (!is_first && std::max(track.outliers[0].count, track.outliers[1].count) < kLastingChangeCount) continue;
-    has_changed |= !is_first;
-    past.sensors[index] = {};
-    window.sensors[index] = has_other_form ? value : track.outliers;
-    track = {{}, 0, track.first_outlier_id, track.last_value, 0, 1, 1, reading.origin, is_complete};
+    has_changed |= add_reading({index, sample.snapshot_id, value, reading.origin, is_trusted}, *this);
   }
   return has_changed;
 }
