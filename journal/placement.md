@@ -48,6 +48,30 @@ largest feeders and received 59 slice batches, against 120 on each other one. A 
 A deadband in each coordinator's memory was rejected on paper: two coordinators would hold values up to 20% apart and undo
 each other's moves. So the values that a placement was computed from are stored in it, and the deadband is relative to those.
 
+## Timings from primaries only
+
+With [standby backups](twins-or-hedging.md#standby-backups) no feeder links two workers' timings. Scaling one worker's speed and its
+feeders' factors alike then changes no time. The decay toward 1 moved along exactly that direction, until a worker with costly feeders
+counted as slow. Each move revealed the error, and the drift began again. The unit test still fed both twins' timings, and hid this.
+
+The test's scenario with 100 other seeds. Each cell has the placements written in all 100 runs of 200 reports after convergence, and the
+mean peak load over perfect balance at their end.
+
+| Timings | Model | 5 workers | 10 workers | 40 workers |
+|---|---|---|---|---|
+| Both twins | Speed from the running factors | 29; 1.05 | 31; 1.05 | 68; 1.08 |
+| Primaries | The same | 131; 1.06 | 267; 1.08 | 900; 1.12 |
+| Primaries | Speed from the stored factors | 15; 1.05 | 31; 1.06 | 56; 1.09 |
+| Primaries | **Also a continuous deadband** | 23; 1.05 | 21; 1.07 | 26; 1.11 |
+| Primaries | Instead 10% subtracted from every difference | 17; 1.05 | 24; 1.06 | 29; 1.11 |
+
+The third row still wrote one placement with the test's seed. A stored value can be nearly 20% off, and noise that crosses the edge of a
+hard deadband then changes it by all of that at once. The last two rows are alike, and the last fails with the test's seed.
+On seeds 1 to 20, slower averages, faster ones and no decay did not help.
+
+**"No further placement" above was a property of the test's seed**, and still is: a quarter to a half of the seeds had one before, and a
+quarter have one now. They lower the true peak slightly on average, so I take them for real gains just below the required 5%, which noise lifts over it.
+
 ## Areas
 
 Slices and reports are batched per pair of nodes, but the balancer scattered an area's 14 groups over up to 28 workers. A fixed

@@ -94,4 +94,4 @@ Standby stays. A failure costs up to 25 ms more, presumably when the primary sto
   solve, so it asks only once the correction has been hedged.
 - The cost model now rarely has two timings of a feeder. `MeasuredPlacementTest`, changed to primaries' reports only, converges to imbalances of
   1.06, 1.05 and 1.09 for 5, 10 and 40 workers, against 1.02, 1.06 and 1.06. But it then rebalances 2, 3 and 7 times in 200 report intervals, against never.
-  With 15%, 28% and 50% of the backups' timings it did so 2, 0 and 2 times in all. That sampling is not built.
+  With 15%, 28% and 50% of the backups' timings it did so 2, 0 and 2 times in all. That sampling is not built; [the model was changed](placement.md#timings-from-primaries-only) instead.

@@ -15,9 +15,15 @@ constexpr double kFactorDecay = 0.99;
 // The ratio by which an estimate must differ from the stored value.
 constexpr double kDeadband = 1.2;
 
+// Returns `stored` within the deadband, and approaches `estimate` beyond it. The result is continuous, so that noise
+// which just crosses the edge changes it only slightly.
 std::optional<double> apply_deadband(std::optional<double> estimate, std::optional<double> stored) {
-  const bool is_confirmed = estimate && stored && std::max(*estimate / *stored, *stored / *estimate) < kDeadband;
-  return is_confirmed || !estimate ? stored : estimate;
+  if (!estimate || !stored) {
+    return estimate ? estimate : stored;
+  }
+  const double ratio = *estimate / *stored;
+  const double distance = std::max(1.0, std::abs(std::log(ratio)) / std::log(kDeadband));
+  return *stored * std::pow(ratio, 1 - (1 / (distance * distance)));
 }
 
 double get_stored_factor(const Placement& placement, Id feeder_id) {
@@ -30,20 +36,20 @@ double get_stored_factor(const Placement& placement, Id feeder_id) {
 void CostModel::add_report(const std::string& worker, const CostReport& report, const Placement& placement) {
   std::vector<double> log_speeds;
   for (const CostReport::Entry& entry : report.entries()) {
-    const auto factor =
-        log_cost_factors_.try_emplace(entry.feeder_id(), std::log(get_stored_factor(placement, entry.feeder_id())));
-    log_speeds.push_back(factor.first->second - std::log(entry.microseconds_per_planned_cost()));
+    log_speeds.push_back(
+        std::log(get_stored_factor(placement, entry.feeder_id()) / entry.microseconds_per_planned_cost()));
   }
   if (log_speeds.empty()) {
     return;
   }
-  std::vector<double> reordered_speeds = log_speeds;
-  const double log_speed = estimation::compute_median(reordered_speeds);
+  const double log_speed = estimation::compute_median(log_speeds);
   WorkerEstimate& estimate = workers_.try_emplace(worker, WorkerEstimate{log_speed}).first->second;
   estimate = {std::lerp(estimate.log_speed, log_speed, kSpeedWeight), static_cast<double>(report.core_count())};
-  for (std::size_t index = 0; const CostReport::Entry& entry : report.entries()) {
-    double& log_factor = log_cost_factors_[entry.feeder_id()];
-    log_factor = kFactorDecay * (log_factor + (kCostWeight * (log_speed - log_speeds[index++])));
+  for (const CostReport::Entry& entry : report.entries()) {
+    const double stored_factor = get_stored_factor(placement, entry.feeder_id());
+    double& log_factor = log_cost_factors_.try_emplace(entry.feeder_id(), std::log(stored_factor)).first->second;
+    log_factor =
+        kFactorDecay * std::lerp(log_factor, log_speed + std::log(entry.microseconds_per_planned_cost()), kCostWeight);
   }
 }
 

@@ -5,8 +5,10 @@
 //   CPU time of feeder f on worker w = planned_cost(f) * cost_factor(f) / speed(w)
 //   capacity(w) = speed(w) * core count
 //
-// The median over a worker's feeders separates a costly feeder from a slow worker. An estimate is used only once it
-// differs clearly from the value in the stored placement, so noise moves nothing and all coordinators agree.
+// The median over a worker's feeders separates a costly feeder from a slow worker. Normally only a feeder's primary
+// times it, so a worker's speed and its feeders' factors could drift together. The speed is therefore measured against
+// the factors in the stored placement. An estimate is used only once it differs clearly from the stored value, so noise
+// moves nothing and all coordinators agree.
 
 #include <map>
 

@@ -232,6 +232,7 @@ TEST(PlacementTest, LosingOneOfManyWorkersMovesLittle) {
 }
 
 // Every second worker is half as fast, every tenth feeder costs five times its plan, and each report has 10% noise.
+// Backups are on standby, so only a feeder's primary reports its cost.
 class MeasuredPlacementTest : public testing::TestWithParam<int> {
  public:
   MeasuredPlacementTest() {
@@ -249,7 +250,7 @@ class MeasuredPlacementTest : public testing::TestWithParam<int> {
       CostReport report;
       report.set_core_count(1);
       for (const PlacementProblem::Feeder& feeder : truth.feeders) {
-        if (std::ranges::count(find_placed_workers(placement, feeder.id), worker.node.name) > 0) {
+        if (find_placed_workers(placement, feeder.id).front() == worker.node.name) {
           CostReport::Entry& entry = *report.add_entries();
           entry.set_feeder_id(feeder.id);
           entry.set_microseconds_per_planned_cost(
