@@ -71,11 +71,21 @@ CLI::Option* add_generator_options(CLI::App& command, synthetic::GeneratorOption
                                "Fraction of streams that deliver nothing in each snapshot"),
            command.add_option("--switch-every", options.switching_interval,
                               "Snapshots between switching events (default 0: none)"),
+           command.add_option("--switch-events", options.switching_event_count, "Events at each of those times")
+               ->check(CLI::PositiveNumber)
+               ->needs("--switch-every")
+               ->capture_default_str(),
+           command
+               .add_option("--burst-at", options.burst_snapshot_index, "Index of a snapshot with more switching events")
+               ->needs("--switch-every"),
+           command.add_option("--burst-events", options.burst_event_count, "The number of those events")
+               ->needs("--burst-at"),
            command.add_option("--unreported-switch-every", options.unreported_switching_interval,
                               "Snapshots between wrongly reported switch states (default 0: none)"),
        }) {
     option->needs(preset)->group("Generator");
   }
+  command.get_option("--burst-at")->needs("--burst-events");
   return preset;
 }
 

@@ -206,6 +206,12 @@ std::string encode_correction(const Correction& correction) {
   return message.SerializeAsString();
 }
 
+std::vector<std::string> encode_corrections(std::span<const Correction> corrections) {
+  std::vector<std::string> encoded(corrections.size());
+  std::ranges::transform(corrections, encoded.begin(), encode_correction);
+  return encoded;
+}
+
 Correction decode_correction(std::string_view bytes) {
   const auto message = parse_message<wire::Correction>(bytes);
   const std::size_t size = message.steps_size();

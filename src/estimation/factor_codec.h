@@ -14,6 +14,7 @@ std::string encode_factor(const BorderFactor& factor);
 BorderFactor decode_factor(std::string_view bytes);
 
 std::string encode_correction(const Correction& correction);
+std::vector<std::string> encode_corrections(std::span<const Correction> corrections);
 Correction decode_correction(std::string_view bytes);
 
 }  // namespace gridse::estimation

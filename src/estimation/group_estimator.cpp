@@ -1,14 +1,14 @@
 #include "estimation/group_estimator.h"
 
-#include "common/input_error.h"
-#include "estimation/level/level.h"
+#include "estimation/level/partition.h"
+#include "estimation/reduction_tree.h"
 
 namespace gridse::estimation {
 
 struct GroupPass {
   std::vector<std::shared_ptr<const FeederPass>> feeders;
   // Empty if the plan has one feeder.
-  std::optional<Level> level;
+  std::optional<Reduction> reduction;
 };
 
 namespace {
@@ -69,22 +69,16 @@ std::shared_ptr<const GroupPass> GroupEstimator::estimate_zones(std::span<const 
     factors.push_back(&get_border_factor(*pass->feeders.back()));
   }
   if (feeders_.size() == 1) return pass;
-  Problem problem = stack_factors(factors);
-  run_sweeps(problem, partitions_->get_partition(problem, Scope::kLocal));
-  pass->level = reduce_problem(std::move(problem), *partitions_);
+  pass->reduction.emplace(factors, *partitions_);
   return pass;
 }
 
 FeederResult GroupEstimator::apply_correction(const GroupPass& pass, const Correction& correction) const {
-  if (!pass.level) return feeders_.front().estimator.apply_correction(*pass.feeders.front(), correction);
-  if (!correction.matches_factor(pass.level->get_factor())) {
-    throw InputError("the correction for the group of feeder {} does not match its factor", plan_->id);
-  }
-  LevelSolution solution = pass.level->solve(correction);
+  if (!pass.reduction) return feeders_.front().estimator.apply_correction(*pass.feeders.front(), correction);
+  const std::vector<Correction> corrections = pass.reduction->expand_correction(correction);
   FeederResult result{plan_->id};
   for (std::size_t index = 0; index < feeders_.size(); ++index) {
-    FeederResult member = feeders_[index].estimator.apply_correction(
-        *pass.feeders[index], solution.take_correction(pass.level->get_problem(), index));
+    FeederResult member = feeders_[index].estimator.apply_correction(*pass.feeders[index], corrections[index]);
     std::ranges::move(member.zones, std::back_inserter(result.zones));
     result.evidence += member.evidence;
     std::ranges::copy(member.row_weights, std::back_inserter(result.row_weights));
@@ -93,7 +87,7 @@ FeederResult GroupEstimator::apply_correction(const GroupPass& pass, const Corre
 }
 
 const BorderFactor& get_border_factor(const GroupPass& pass) {
-  return pass.level ? pass.level->get_factor() : get_border_factor(*pass.feeders.front());
+  return pass.reduction ? pass.reduction->get_factor() : get_border_factor(*pass.feeders.front());
 }
 
 }  // namespace gridse::estimation

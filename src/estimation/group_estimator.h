@@ -31,6 +31,7 @@ class GroupEstimator {
                                                                 const ZoneCallback& before_zone = {}) const;
   [[nodiscard]] FeederResult apply_correction(const GroupPass& pass, const Correction& correction) const;
 
+  [[nodiscard]] bool is_group() const { return feeders_.size() > 1; }
   // Includes every bus that another plan holds.
   [[nodiscard]] const std::unordered_set<Id>& get_border_ids() const { return border_ids_; }
 

@@ -5,9 +5,9 @@
 #include <ranges>
 
 #include "estimation/group_estimator.h"
-#include "estimation/substation_solver.h"
 #include "protocol/calibration/index.h"
 #include "protocol/calibration/proposals.h"
+#include "estimation/reduction_tree.h"
 #include "protocol/plan_cache.h"
 #include "protocol/scheduling.h"
 #include "protocol/slices.h"
@@ -21,7 +21,9 @@ namespace {
 
 // The vectors have one entry per feeder with a shard.
 struct StoredEstimate {
+  Index area_count = 0;
   std::vector<FeederManifest> feeders;
+  std::vector<Index> areas;
   std::vector<bool> is_reported;
   // By member.
   std::vector<std::vector<std::string>> plans;
@@ -62,6 +64,7 @@ std::optional<std::vector<estimation::FeederResult>> recompute_results(const Sto
   std::deque<estimation::GroupEstimator> estimators;
   std::vector<std::shared_ptr<const estimation::GroupPass>> passes;
   std::vector<const estimation::BorderFactor*> factors;
+  std::vector<estimation::TreeLeaf> leaves;
   for (std::size_t index = 0; index < stored.feeders.size(); ++index) {
     const auto get_content = [&stored](const BlobReference& blob) { return stored.proposals.at(blob.digest()); };
     const grid::FeederPlan plan = decode_group_plan(stored.plans[index]);
@@ -73,8 +76,10 @@ std::optional<std::vector<estimation::FeederResult>> recompute_results(const Sto
     }
     passes.push_back(repeat_pass(estimators.back(), stored.feeders[index], inputs));
     factors.push_back(&estimation::get_border_factor(*passes.back()));
+    leaves.push_back(estimation::describe_leaf(*factors.back(), stored.areas[index]));
   }
-  const std::vector<estimation::Correction> corrections = estimation::solve_substation(factors);
+  const std::vector<estimation::Correction> corrections =
+      estimation::solve_reduction_tree(factors, estimation::build_tree_shape(leaves, stored.area_count));
   std::vector<estimation::FeederResult> feeder_results;
   for (std::size_t index = 0; index < stored.feeders.size(); ++index) {
     if (stored.is_reported[index]) {
@@ -136,6 +141,7 @@ class Audit : public std::enable_shared_from_this<Audit> {
   void read_areas(std::vector<std::string> manifest_and_index) {
     const auto manifest = decode_record<Manifest>(manifest_and_index.front());
     const auto index = decode_record<LayoutIndex>(manifest_and_index.back());
+    stored_.area_count = index.areas_size();
     std::vector<BlobReference> references;
     for (int area = 0; area < index.areas_size(); ++area) {
       if (is_selected(scope_.area_ids, area)) {
@@ -146,24 +152,27 @@ class Audit : public std::enable_shared_from_this<Audit> {
   }
 
   void read_plans(std::vector<std::string> manifests_and_layouts) {
-    std::map<Id, std::pair<FeederManifest, FeederContents>> feeders;
+    std::map<Id, std::tuple<FeederManifest, FeederContents, Index>> feeders;
     for (std::size_t offset = 0; offset < manifests_and_layouts.size(); offset += 2) {
       const auto manifest = decode_record<AreaManifest>(manifests_and_layouts[offset]);
       const auto layout = decode_record<Layout>(manifests_and_layouts[offset + 1]);
       for (int index = 0; index < manifest.feeders_size(); ++index) {
         if (manifest.feeders(index).has_shard()) {
-          feeders[layout.feeders(index).feeder_id()] = {manifest.feeders(index), layout.contents(index)};
+          feeders[layout.feeders(index).feeder_id()] = {manifest.feeders(index), layout.contents(index),
+                                                        layout.feeders(index).area()};
         }
       }
     }
     std::vector<BlobReference> references;
     for (const auto& [feeder_id, feeder] : feeders) {
-      stored_.feeders.push_back(feeder.first);
-      stored_.is_reported.push_back(std::ranges::any_of(feeder.second.members(), [this](const auto& member) {
+      const auto& [manifest, contents, area] = feeder;
+      stored_.feeders.push_back(manifest);
+      stored_.areas.push_back(area);
+      stored_.is_reported.push_back(std::ranges::any_of(contents.members(), [this](const auto& member) {
         return is_selected(scope_.feeder_ids, member.feeder_id());
       }));
-      stored_.plans.emplace_back(feeder.second.members_size());
-      std::ranges::transform(feeder.second.members(), std::back_inserter(references), &FeederContents::Member::plan);
+      stored_.plans.emplace_back(contents.members_size());
+      std::ranges::transform(contents.members(), std::back_inserter(references), &FeederContents::Member::plan);
     }
     read_blobs(std::move(references), &Audit::read_shards);
   }

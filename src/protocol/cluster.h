@@ -75,7 +75,7 @@ struct ClusterDescription {
   int periods_per_calibration_sample = 10;
   int samples_per_calibration_round = 6;
   // With more gateways or workers than this, a coordinator's traffic matters more than a round trip: its broadcasts
-  // pass through relays, and backup workers send a factor only on request.
+  // pass through relays.
   std::size_t small_role_limit = 32;
 
   // In the order of `nodes`.
@@ -97,9 +97,6 @@ struct ClusterDescription {
   [[nodiscard]] Duration get_etcd_poll_interval() const;
   // How long a notice or report may wait for others, so that a coordinator of a large cluster gets fewer messages.
   [[nodiscard]] Duration get_notice_linger() const { return Duration(std::ssize(nodes) / 20); }
-  // Of a worker that owes the coordinators a shard. In a large cluster, most shards precede the first keepalive.
-  [[nodiscard]] Duration get_first_keepalive_delay() const { return 2 * get_notice_linger(); }
-  [[nodiscard]] Duration get_keepalive_interval() const { return Duration(10) + get_first_keepalive_delay(); }
   // The number of heartbeat intervals without a message after which a peer counts as failed. Intervals are counted
   // instead of timed, so that a node that was paused does not suspect its peers.
   [[nodiscard]] int get_missed_heartbeat_limit() const;

@@ -30,6 +30,8 @@ struct Problem {
   // No level lies above it. Only then `references` has, for each fragment, the voltage whose angle is 0, or kNoIndex.
   bool is_root = false;
   std::vector<Index> references;
+  // An inner node of the reduction tree. Its cost is cubic in its border, so it defers no unchecked row but a voltage.
+  bool is_tree_node = false;
 
   [[nodiscard]] std::span<const Term> get_terms(const Row& row) const {
     return {terms->data() + row.first_term, row.term_count};

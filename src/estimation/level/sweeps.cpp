@@ -78,6 +78,7 @@ bool is_checkable_above(const Problem& problem, const Row& row, const Partition&
                         const Boundaries& boundaries) {
   if (boundaries.count == 0) return false;
   if (row.kind == RowKind::kVoltage) return true;
+  if (problem.is_tree_node) return false;
   if (row.is_checked) return partition.is_in_trunk(problem.get_terms(row)[0]);
   // A smaller error disappears in the flows of the next level.
   const double visible_square = square(kVisibleFlow * boundaries.smallest_capacity);

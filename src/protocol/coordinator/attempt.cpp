@@ -9,12 +9,14 @@
 namespace gridse::protocol {
 
 Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
-                 Callback on_solved)
+                 SolveHandler on_solved)
     : context_(context),
       snapshot_id_(snapshot_id),
       topology_(std::move(topology)),
       scope_(context.environment),
-      factors_(std::move(selection)) {
+      factors_(std::move(selection)),
+      root_(context.environment, context.cluster, snapshot_id, plan_tree()),
+      on_solved_(std::move(on_solved)) {
   statistics_.set_factors_ms(get_elapsed_ms());
   for (const FeederLayout& feeder : topology_.layout->feeders()) {
     const auto entry = factors_.find(feeder.feeder_id());
@@ -24,109 +26,126 @@ Attempt::Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology t
       partial_feeders_.push_back({&feeder, factor});
     }
   }
-  scope_.run_task(
-      [snapshot_id, version = topology_.version, factors = factors_, stop_token = scope_.get_stop_token()] {
-        return solve_borders(snapshot_id, version, factors, stop_token);
-      },
-      [this, on_solved = std::move(on_solved)](Solution solution) {
-        solution_ = std::move(solution);
-        statistics_.set_solve_ms(get_elapsed_ms());
-        start_downward_pass();
-        on_solved();
-        context_.trigger.schedule_run();
-      });
+  for (int index = 0; index < root_.get_node().children_size(); ++index) {
+    const ReductionNode& child = root_.get_node().children(index);
+    if (const auto factor = is_leaf(child) ? factors_.at(child.feeder_id()) : nullptr; factor && factor->content) {
+      root_.set_factor(index, {factor, &*factor->content});
+    }
+  }
+  if (root_.is_complete()) {
+    start_solve();
+  } else {
+    root_.request_factors();
+  }
 }
 
-Attempt::Solution Attempt::solve_borders(SnapshotId snapshot_id, TopologyVersion version,
-                                         const FactorSelection& factors, const std::stop_token& stop_token) {
-  std::vector<const estimation::BorderFactor*> pointers;
-  pointers.reserve(factors.size());
-  for (const auto& [feeder_id, factor] : factors) {
-    pointers.push_back(&factor->content.value());
+ReductionNode Attempt::plan_tree() const {
+  std::vector<ReductionNode> leaves;
+  std::vector<estimation::TreeLeaf> descriptions;
+  leaves.reserve(factors_.size());
+  for (const FeederLayout& feeder : topology_.layout->feeders()) {
+    if (const auto factor = factors_.find(feeder.feeder_id()); factor != factors_.end()) {
+      ReductionNode& leaf = leaves.emplace_back();
+      const FactorReport& report = factor->second->report;
+      leaf.set_digest(report.pass_digest());
+      leaf.set_feeder_id(feeder.feeder_id());
+      leaf.set_plan_digest(feeder.plan().digest());
+      for (std::string& worker : list_workers(feeder.feeder_id())) {
+        leaf.add_workers(std::move(worker));
+      }
+      descriptions.push_back({feeder.area(),
+                              {report.inner_bus_ids().begin(), report.inner_bus_ids().end()},
+                              {report.outer_bus_ids().begin(), report.outer_bus_ids().end()}});
+    }
   }
-  const std::vector<estimation::Correction> corrections = estimation::solve_substation(pointers, stop_token);
-  if (stop_token.stop_requested()) {
-    return {};
-  }
-
-  Solution solution;
-  std::string identity = fmt::format("{} {} ", snapshot_id, version);
-  auto correction = corrections.begin();
-  for (const auto& [feeder_id, factor] : factors) {
-    identity += factor->report.pass_digest();
-    identity += solution.corrections[feeder_id] = estimation::encode_correction(*correction++);
-  }
-  solution.digest = compute_digest(identity);
-  return solution;
+  return plan_reduction_tree(std::move(leaves),
+                             estimation::build_tree_shape(descriptions, topology_.network->areas.size()));
 }
 
-// Those with the pass come first, and among them the primary.
 std::vector<std::string> Attempt::list_workers(Id feeder_id) const {
-  const std::set<std::string>& holders = factors_.at(feeder_id)->workers;
   std::vector<std::string> workers = context_.view.get_workers(feeder_id);
-  std::ranges::copy_if(holders, std::back_inserter(workers),
+  std::ranges::copy_if(factors_.at(feeder_id)->workers, std::back_inserter(workers),
                        [&](const std::string& holder) { return std::ranges::count(workers, holder) == 0; });
+  return workers;
+}
+
+// Those with the pass come first.
+std::vector<std::string> Attempt::list_child_workers(std::size_t child) const {
+  const ReductionNode& node = root_.get_node().children(static_cast<int>(child));
+  if (!is_leaf(node)) {
+    return root_.list_workers(child);
+  }
+  const std::set<std::string>& holders = factors_.at(node.feeder_id())->workers;
+  std::vector<std::string> workers = list_workers(node.feeder_id());
   std::ranges::stable_partition(workers, [&](const std::string& worker) { return holders.contains(worker); });
   return workers;
 }
 
-void Attempt::start_downward_pass() {
-  std::map<std::string, Envelope> messages;
-  std::map<Id, std::string> first_workers;
-  std::size_t byte_count = 0;
-  for (const auto& [feeder_id, correction] : solution_.corrections) {
-    const std::string& worker = first_workers[feeder_id] = list_workers(feeder_id).front();
-    add_correction(feeder_id, messages[worker]);
-    byte_count += correction.size();
+void Attempt::add_subtree_factors(const std::string& worker, const SubtreeFactorBatch& batch) {
+  if (root_.add_factors(worker, batch)) {
+    start_solve();
   }
-  send_batches(std::move(messages));
-  hedge_ = std::make_unique<CorrectionHedge>(context_, std::move(first_workers), byte_count,
-                                             std::bind_front(&Attempt::send_corrections_to_twins, this));
+}
+
+void Attempt::start_solve() {
+  scope_.run_task(
+      [identity = fmt::format("{} {} ", snapshot_id_, topology_.version) + root_.get_node().digest(),
+       factors = root_.get_factors(), stop_token = scope_.get_stop_token()]() mutable {
+        std::vector corrections =
+            estimation::encode_corrections(estimation::solve_substation(get_factor_pointers(factors), stop_token));
+        for (const std::string& correction : corrections) {
+          identity += correction;
+        }
+        return std::pair(compute_digest(identity), std::move(corrections));
+      },
+      [this](std::pair<Digest, std::vector<std::string>> solution) {
+        solve_digest_ = solution.first;
+        statistics_.set_solve_ms(get_elapsed_ms());
+        CorrectionBatch batch = root_.address_corrections(std::move(solution.second));
+        batch.set_solve_digest(solve_digest_);
+        corrections_ =
+            std::make_unique<CorrectionSender>(context_.environment, context_.last_message_times, root_.get_node(),
+                                               std::move(batch), std::bind_front(&Attempt::list_child_workers, this));
+        on_solved_(get_descent_duration());
+        context_.trigger.schedule_run();
+      });
 }
 
 void Attempt::send_corrections() {
-  std::vector<Id> feeder_ids;
-  std::ranges::copy_if(solution_.corrections | std::views::keys, std::back_inserter(feeder_ids),
-                       [this](Id feeder_id) { return !has_shard(feeder_id); });
-  send_corrections_to_twins(feeder_ids);
-}
-
-void Attempt::send_corrections_to_twins(const std::vector<Id>& feeder_ids) {
-  std::map<std::string, Envelope> messages;
-  for (const Id feeder_id : feeder_ids) {
-    hedge_times_ms_.try_emplace(feeder_id, get_elapsed_ms());
-    for (const std::string& worker : list_workers(feeder_id)) {
-      add_correction(feeder_id, messages[worker]);
-    }
-  }
-  send_batches(std::move(messages));
-}
-
-void Attempt::add_correction(Id feeder_id, Envelope& message) const {
-  const FactorReport& report = factors_.at(feeder_id)->report;
-  CorrectionBatch::Entry& entry = *message.mutable_correction_batch()->add_entries();
-  entry.set_plan_digest(report.plan_digest());
-  entry.set_pass_digest(report.pass_digest());
-  entry.set_correction(solution_.corrections.at(feeder_id));
-}
-
-void Attempt::send_batches(std::map<std::string, Envelope> messages) const {
-  for (auto& [worker, message] : messages) {
-    message.mutable_correction_batch()->set_snapshot_id(snapshot_id_);
-    message.mutable_correction_batch()->set_solve_digest(solution_.digest);
-    context_.environment.send_message(worker, message);
+  if (corrections_) {
+    corrections_->resend_corrections();
   }
 }
 
 bool Attempt::add_shard(const ShardReport& report) {
-  if (report.solve_digest() == solution_.digest && factors_.contains(report.feeder_id()) &&
-      shards_.try_emplace(report.feeder_id(), report).second) {
-    border_check_.add_report(report.border());
-    statistics_.set_shards_ms(get_elapsed_ms());
-    hedge_->record_shard(report.feeder_id());
-    return true;
+  if (!corrections_ || !corrections_->record_shard(report)) {
+    return false;
   }
-  return false;
+  shards_.emplace(report.feeder_id(), report);
+  border_check_.add_report(report.border());
+  statistics_.set_shards_ms(get_elapsed_ms());
+  return true;
+}
+
+bool Attempt::is_awaiting(Id feeder_id) const {
+  const auto factor = factors_.find(feeder_id);
+  return factor != factors_.end() &&
+         (is_solved() ? !shards_.contains(feeder_id)
+                      : missing_pass_digests_.contains(factor->second->report.pass_digest()));
+}
+
+bool Attempt::is_overdue(Id feeder_id) const {
+  return is_awaiting(feeder_id) && (!is_solved() || find_hedge_time_ms(feeder_id));
+}
+
+// Inner nodes hedge by themselves.
+std::optional<std::int64_t> Attempt::find_hedge_time_ms(Id feeder_id) const {
+  if (has_inner_nodes()) {
+    return statistics_.solve_ms() + get_descent_duration().count();
+  }
+  const std::optional<Duration> time = corrections_->find_hedge_time(feeder_id);
+  return time ? std::optional(get_elapsed_ms() - (context_.environment.get_monotonic_time() - *time).count())
+              : std::nullopt;
 }
 
 bool Attempt::is_in_progress() const {
@@ -145,19 +164,24 @@ Duration Attempt::get_duration() const {
 }
 
 FactorSelection Attempt::take_overdue_factors(const FactorSlots& slots, std::int64_t cutoff_ms) {
-  if (has_timed_out_ || !is_solved() || !context_.check_time_reached(cutoff_ms)) {
+  if (has_timed_out_ || is_solving() || !context_.check_time_reached(cutoff_ms)) {
     return {};
   }
-  auto pending = factors_ | std::views::filter([this](const auto& entry) { return !has_shard(entry.first); });
+  auto pending = factors_ | std::views::filter([this](const auto& entry) { return is_awaiting(entry.first); });
+  if (!is_solved()) {
+    has_timed_out_ = !pending.empty();
+    return {pending.begin(), pending.end()};
+  }
   std::int64_t start_ms = statistics_.solve_ms();
   for (const auto& [feeder_id, factor] : pending) {
     if (slots.has_substitute(*factor)) {
       continue;
     }
-    if (!hedge_times_ms_.contains(feeder_id)) {
+    const std::optional<std::int64_t> hedge_time_ms = find_hedge_time_ms(feeder_id);
+    if (!hedge_time_ms) {
       return {};
     }
-    start_ms = std::max({start_ms, statistics_.shards_ms(), hedge_times_ms_.at(feeder_id)});
+    start_ms = std::max({start_ms, statistics_.shards_ms(), *hedge_time_ms});
   }
   has_timed_out_ =
       context_.check_time_reached(snapshot_id_ + start_ms + context_.cluster.cutoffs.get_resend_interval().count());
@@ -180,7 +204,7 @@ Manifest Attempt::build_manifest(const FactorSlots& slots) const {
   manifest.set_snapshot_id(snapshot_id_);
   manifest.set_topology_version(topology_.version);
   *manifest.mutable_layout() = topology_.layout_reference;
-  manifest.set_solve_digest(solution_.digest);
+  manifest.set_solve_digest(solve_digest_);
   StreamSet missing_streams;
   StreamSet frameless_streams;
   for (const auto& [feeder, factor] : partial_feeders_) {

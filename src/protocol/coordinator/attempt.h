@@ -1,11 +1,13 @@
 #pragma once
 
-// One solve of one snapshot from a fixed selection of factors: it computes the corrections, collects the shards that
-// name its solve digest, compares their border values and stores the manifest.
+// One solve of one snapshot from a fixed selection of factors: it runs the root of the reduction tree, collects the
+// shards that name its solve digest, compares their border values and stores the manifest.
 
 #include "protocol/border_check.h"
-#include "protocol/coordinator/correction_hedge.h"
+#include "protocol/coordinator/coordinator_context.h"
 #include "protocol/coordinator/factor_slots.h"
+#include "protocol/reduction/correction_sender.h"
+#include "protocol/reduction/factor_collector.h"
 
 namespace gridse::protocol {
 
@@ -22,34 +24,42 @@ class Attempt {
     const Factor* factor = nullptr;
   };
 
-  // Starts the solve. `on_solved` runs when the corrections have been sent.
-  Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
-          Callback on_solved);
+  using SolveHandler = std::function<void(Duration descent_duration)>;
 
+  // Starts the solve. `on_solved` runs when the corrections have been sent, with the time that they may take to reach
+  // the leaves.
+  Attempt(CoordinatorContext& context, SnapshotId snapshot_id, Topology topology, FactorSelection selection,
+          SolveHandler on_solved);
+
+  void add_subtree_factors(const std::string& worker, const SubtreeFactorBatch& batch);
+  void add_missing_passes(const MissingPasses& notice) {
+    missing_pass_digests_.insert(notice.pass_digests().begin(), notice.pass_digests().end());
+  }
   // Sends the corrections of the feeders without a shard to both twins.
   void send_corrections();
   // Returns whether the attempt lacked this shard.
   bool add_shard(const ShardReport& report);
 
   // Returns the factors whose shard is missing at `cutoff_ms` and one resend interval after the solve. If `slots`
-  // has no substitute for one, that interval counts from the last shard and from the hedge of its correction. Returns
-  // them once, and nothing on every other call.
+  // has no substitute for one, that interval counts from the last shard and from the hedge of its correction. Before
+  // the solve, returns those that the reduction tree has reported as missing. Returns them once, and nothing on every
+  // other call.
   FactorSelection take_overdue_factors(const FactorSlots& slots, std::int64_t cutoff_ms);
 
   // Returns std::nullopt until all shards and the manifest are durable. The first call after the last shard stores the
   // manifest, so the snapshot must be the oldest undecided one.
   std::optional<Publication> prepare_publication(const FactorSlots& slots);
 
-  [[nodiscard]] bool has_shard(Id feeder_id) const { return shards_.contains(feeder_id); }
-  [[nodiscard]] bool is_shard_overdue(Id feeder_id) const {
-    return hedge_times_ms_.contains(feeder_id) && !has_shard(feeder_id);
-  }
+  // Whether the feeder's shard is missing after a hedge, or before the solve, whether its pass was reported as missing.
+  [[nodiscard]] bool is_overdue(Id feeder_id) const;
   [[nodiscard]] const std::vector<PartialFeeder>& get_partial_feeders() const { return partial_feeders_; }
   [[nodiscard]] bool has_all_shards() const { return shards_.size() == factors_.size(); }
   // Whether each missing shard has a worker that holds its pass and has sent a message within the resend interval.
   [[nodiscard]] bool is_in_progress() const;
   [[nodiscard]] estimation::Evidence sum_evidence() const;
-  [[nodiscard]] bool is_solved() const { return !solution_.digest.empty(); }
+  [[nodiscard]] bool is_solved() const { return corrections_ != nullptr; }
+  // Whether the root's compute task is running.
+  [[nodiscard]] bool is_solving() const { return !is_solved() && root_.is_complete(); }
   // Whether the manifest is durable.
   [[nodiscard]] bool is_finished() const { return publication_.has_value(); }
   // Until it was finished, or until now. Excludes the wait for earlier snapshots.
@@ -57,20 +67,20 @@ class Attempt {
   [[nodiscard]] SkipReason describe_failure() const;
 
  private:
-  struct Solution {
-    Digest digest;
-    // By feeder ID.
-    std::map<Id, std::string> corrections;
-  };
-
-  static Solution solve_borders(SnapshotId snapshot_id, TopologyVersion version, const FactorSelection& factors,
-                                const std::stop_token& stop_token);
+  [[nodiscard]] ReductionNode plan_tree() const;
+  // The placed workers, the primary first, and any others that hold the pass.
   [[nodiscard]] std::vector<std::string> list_workers(Id feeder_id) const;
-  void start_downward_pass();
-  void send_corrections_to_twins(const std::vector<Id>& feeder_ids);
-  void add_correction(Id feeder_id, Envelope& message) const;
-  // `messages` is keyed by worker.
-  void send_batches(std::map<std::string, Envelope> messages) const;
+  [[nodiscard]] std::vector<std::string> list_child_workers(std::size_t child) const;
+  void start_solve();
+  // Like is_overdue(), but also before a hedge.
+  [[nodiscard]] bool is_awaiting(Id feeder_id) const;
+  [[nodiscard]] bool has_inner_nodes() const { return !is_leaf(root_.get_node().children(0)); }
+  // Inner nodes take no longer downward than they took upward.
+  [[nodiscard]] Duration get_descent_duration() const {
+    return Duration(has_inner_nodes() ? statistics_.solve_ms() - statistics_.factors_ms() : 0);
+  }
+  // From the snapshot's time until both twins can have the correction of a feeder without a shard.
+  [[nodiscard]] std::optional<std::int64_t> find_hedge_time_ms(Id feeder_id) const;
   [[nodiscard]] Manifest build_manifest(const FactorSlots& slots) const;
   [[nodiscard]] std::vector<AreaManifest> build_area_manifests() const;
   void store_manifest(Manifest manifest, std::vector<AreaManifest> areas);
@@ -87,12 +97,13 @@ class Attempt {
   std::vector<PartialFeeder> partial_feeders_;
   // By feeder ID.
   std::map<Id, ShardReport> shards_;
-  Solution solution_;
+  FactorCollector root_;
+  SolveHandler on_solved_;
+  std::set<Digest> missing_pass_digests_;
+  Digest solve_digest_;
   bool has_timed_out_ = false;
   // Null until the solve has ended.
-  std::unique_ptr<CorrectionHedge> hedge_;
-  // From the snapshot's time until the correction was first sent to both twins, by feeder ID.
-  std::map<Id, std::int64_t> hedge_times_ms_;
+  std::unique_ptr<CorrectionSender> corrections_;
   BorderCheck border_check_;
   bool is_manifest_started_ = false;
   // From the last shard to the start of the manifest.

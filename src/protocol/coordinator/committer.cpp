@@ -45,6 +45,12 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
       round->add_factor(sender, report);
     }
   }
+  if (SnapshotRound* round = find_or_add_round(message.subtree_factor_batch().snapshot_id())) {
+    round->add_subtree_factors(sender, message.subtree_factor_batch());
+  }
+  if (SnapshotRound* round = find_or_add_round(message.missing_passes().snapshot_id())) {
+    round->add_missing_passes(message.missing_passes());
+  }
   for (const ShardReport& report : message.shard_batch().reports()) {
     if (SnapshotRound* round = find_or_add_round(report.snapshot_id())) {
       round->add_shard(report);

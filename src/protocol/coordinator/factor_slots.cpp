@@ -56,25 +56,20 @@ bool FactorSlots::add_factor(const std::string& worker, const FactorReport& repo
     return false;
   }
   const bool is_first = !slots_.contains(report.plan_digest());
-  std::shared_ptr<Factor>& factor = slots_[report.plan_digest()][report.pass_digest()];
-  if (!factor) {
-    factor = std::make_shared<Factor>(Factor{.report = report});
+  auto& slot = slots_[report.plan_digest()];
+  if (!slot.contains(report.pass_digest())) {
+    Factor factor{report, report.has_factor() ? try_decode_factor(worker, report) : std::nullopt};
+    if (report.has_factor() && !factor.content) {
+      return false;
+    }
+    slot[report.pass_digest()] = std::make_shared<Factor>(std::move(factor));
     for (int index = 0; const Index stream : report.frames().streams()) {
       const std::uint64_t fingerprint = report.frames().fingerprints(index++);
       Stream& entry = record_frame(stream, fingerprint);
       entry.eligible_fingerprint = std::min(entry.eligible_fingerprint, fingerprint);
     }
   }
-  if (!factor->content && report.has_factor()) {
-    factor->content = try_decode_factor(worker, report);
-    if (!factor->content) {
-      return false;
-    }
-    omitted_factors_.erase(report.plan_digest());
-  } else if (!factor->content) {
-    omitted_factors_[report.plan_digest()] = worker;
-  }
-  factor->workers.insert(worker);
+  slot.at(report.pass_digest())->workers.insert(worker);
   return is_first;
 }
 
@@ -88,8 +83,7 @@ std::shared_ptr<const Factor> FactorSlots::select_factor(const FeederLayout& fee
   };
   std::shared_ptr<const Factor> best;
   for (const auto& [pass_digest, factor] : slot->second) {
-    if (factor->content && is_eligible(factor->report) &&
-        (!best || get_sort_key(factor->report) < get_sort_key(best->report))) {
+    if (is_eligible(factor->report) && (!best || get_sort_key(factor->report) < get_sort_key(best->report))) {
       best = factor;
     }
   }
@@ -99,7 +93,7 @@ std::shared_ptr<const Factor> FactorSlots::select_factor(const FeederLayout& fee
 bool FactorSlots::has_substitute(const Factor& factor) const {
   return std::ranges::any_of(slots_.at(factor.report.plan_digest()), [&](const auto& entry) {
     const Factor& other = *entry.second;
-    return other.content && is_eligible(other.report) && !std::ranges::includes(factor.workers, other.workers);
+    return is_eligible(other.report) && !std::ranges::includes(factor.workers, other.workers);
   });
 }
 

@@ -18,9 +18,9 @@
 namespace gridse::protocol {
 
 struct Factor {
-  // Neither is modified once the factor is eligible, so compute tasks may read them.
+  // Neither is ever modified, so compute tasks may read them.
   FactorReport report;
-  // Empty while only backups have reported the pass, and omitted this.
+  // Empty for a group.
   std::optional<estimation::BorderFactor> content;
   // The workers that reported this pass.
   std::set<std::string> workers;
@@ -49,8 +49,6 @@ class FactorSlots {
   // malformed message.
   bool add_frames(const std::string& gateway, const FrameNotice& notice);
   bool add_factor(const std::string& worker, const FactorReport& report);
-  // Returns the workers whose reports since the last call omitted a factor that is still missing, by plan digest.
-  std::map<Digest, std::string> take_omitted_factors() { return std::exchange(omitted_factors_, {}); }
   // Only the passes with these tolerances are eligible.
   void set_tolerance_version(TopologyVersion version) { tolerance_version_ = version; }
   // For a pass whose workers did not deliver its shard.
@@ -91,7 +89,6 @@ class FactorSlots {
   std::map<Digest, std::map<Digest, std::shared_ptr<Factor>>> slots_;
   std::set<Digest> excluded_passes_;
   TopologyVersion tolerance_version_ = 0;
-  std::map<Digest, std::string> omitted_factors_;
 };
 
 }  // namespace gridse::protocol

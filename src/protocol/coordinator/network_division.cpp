@@ -1,85 +1,67 @@
 #include "protocol/coordinator/network_division.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "common/parallel_for.h"
+#include "grid/planning/graph_bisection.h"
 #include "grid/sensor_catalog_codec.h"
 #include "protocol/areas.h"
 
 namespace gridse::protocol {
 namespace {
 
-struct Substation {
-  std::size_t bus_count = 0;
-  std::set<Id> neighbor_ids;
+// Each vertex is a substation with its number of buses, and each edge a closed branch.
+struct SubstationGraph {
+  std::vector<Id> ids;  // ascending
+  grid::WeightedGraph graph;
 };
 
-// By ID.
-using Substations = std::map<Id, Substation>;
-
-// Two substations are neighbors if they share a border bus.
-Substations collect_substations(const grid::NetworkPlan& plan) {
-  Substations substations;
-  std::unordered_map<Id, std::set<Id>> holders_by_bus;
+SubstationGraph build_substation_graph(const grid::NetworkPlan& plan) {
+  std::map<Id, std::vector<const grid::ZonePlan*>> zones_by_substation;
   for (const grid::PlannedFeeder& feeder : plan.feeders) {
     for (const grid::ZonePlan& zone : feeder.plan->zones) {
-      substations[feeder.substation_id].bus_count += zone.get_owned_nodes().size();
-      for (const grid::PlanBus& bus : zone.buses) {
-        if (bus.scope == grid::BusScope::kSubstation) {
-          holders_by_bus[bus.id].insert(feeder.substation_id);
-        }
-      }
+      zones_by_substation[feeder.substation_id].push_back(&zone);
     }
   }
-  for (const auto& [bus_id, holders] : holders_by_bus) {
-    for (const Id holder : holders) {
-      substations[holder].neighbor_ids.insert(holders.begin(), holders.end());
+  SubstationGraph substations;
+  // By branch ID. The zones at both ends of a branch hold it.
+  std::unordered_map<Id, Index> first_holders;
+  for (const auto& [substation_id, zones] : zones_by_substation) {
+    const Index vertex = substations.ids.size();
+    substations.ids.push_back(substation_id);
+    substations.graph.emplace_back();
+    for (const grid::ZonePlan* zone : zones) {
+      substations.graph[vertex].weight += std::ssize(zone->get_owned_nodes());
+      for (const grid::PlanBranch& branch : zone->branches) {
+        const Index other = first_holders.try_emplace(branch.id, vertex).first->second;
+        if (other != vertex && branch.is_closed()) {
+          substations.graph[vertex].neighbors.push_back(other);
+          substations.graph[other].neighbors.push_back(vertex);
+        }
+      }
     }
   }
   return substations;
 }
 
-// Returns `ids` in breadth-first order from the last of them.
-std::vector<Id> order_by_distance(const Substations& substations, const std::vector<Id>& ids) {
-  std::set<Id> unvisited(ids.begin(), ids.end());
-  std::vector<Id> order;
-  for (const Id root : ids | std::views::reverse) {
-    if (unvisited.erase(root) == 0) {
-      continue;
-    }
-    order.push_back(root);
-    for (std::size_t next = order.size() - 1; next < order.size(); ++next) {
-      std::ranges::copy_if(substations.at(order[next]).neighbor_ids, std::back_inserter(order),
-                           [&unvisited](Id neighbor) { return unvisited.erase(neighbor) > 0; });
-    }
-  }
-  return order;
-}
-
-// Recursive bisection: the first part has the substations nearest to a peripheral one.
-void add_areas(const Substations& substations, std::vector<Id> ids, Index area_size, Directory& directory) {
-  std::size_t bus_count = 0;
-  for (const Id id : ids) {
-    bus_count += substations.at(id).bus_count;
-  }
-  const std::size_t area_count = std::min((bus_count + area_size / 2) / area_size, ids.size());
+// The reduction tree halves the range of areas in the same way, and its cost is cubic in the branches that are cut.
+void add_areas(const SubstationGraph& substations, std::int64_t area_count, Directory& directory) {
   if (area_count <= 1) {
-    std::ranges::sort(ids);
     Area& area = *directory.add_areas();
-    area.mutable_substation_ids()->Assign(ids.begin(), ids.end());
-    area.set_bus_count(bus_count);
+    area.mutable_substation_ids()->Assign(substations.ids.begin(), substations.ids.end());
+    area.set_bus_count(grid::sum_weights(substations.graph));
     return;
   }
-  ids = order_by_distance(substations, order_by_distance(substations, ids));
-  const std::size_t target_count = bus_count * (area_count / 2) / area_count;
-  auto cut = std::next(ids.begin());
-  std::size_t first_count = substations.at(ids.front()).bus_count;
-  while (std::next(cut) != ids.end() && first_count + substations.at(*cut).bus_count / 2 < target_count) {
-    first_count += substations.at(*cut++).bus_count;
+  const auto parts =
+      grid::bisect_graph(substations.graph, grid::sum_weights(substations.graph) * (area_count / 2) / area_count);
+  const std::int64_t first_count = std::clamp(area_count / 2, area_count - std::ssize(parts[1]), std::ssize(parts[0]));
+  for (const auto& [vertices, count] : {std::pair(parts[0], first_count), {parts[1], area_count - first_count}}) {
+    SubstationGraph part{.graph = grid::extract_subgraph(substations.graph, vertices)};
+    for (const Index vertex : vertices) {
+      part.ids.push_back(substations.ids[vertex]);
+    }
+    add_areas(part, count, directory);
   }
-  add_areas(substations, {ids.begin(), cut}, area_size, directory);
-  add_areas(substations, {cut, ids.end()}, area_size, directory);
 }
 
 void add_streams(const grid::NetworkPlan& plan, const grid::SensorCatalog& catalog, Directory& directory) {
@@ -103,9 +85,9 @@ void add_streams(const grid::NetworkPlan& plan, const grid::SensorCatalog& catal
 NetworkDivision divide_network(const grid::NetworkPlan& plan, const grid::SensorCatalog& catalog, Index area_size,
                                unsigned thread_count) {
   NetworkDivision division;
-  const Substations substations = collect_substations(plan);
-  const auto ids = substations | std::views::keys;
-  add_areas(substations, {ids.begin(), ids.end()}, area_size, division.directory);
+  const SubstationGraph substations = build_substation_graph(plan);
+  const std::int64_t area_count = (grid::sum_weights(substations.graph) + (area_size / 2)) / area_size;
+  add_areas(substations, std::min(area_count, std::ssize(substations.ids)), division.directory);
   add_streams(plan, catalog, division.directory);
   std::vector<std::vector<Index>> streams_by_area(division.directory.areas_size());
   for (Index stream = 0; const Index area : division.directory.stream_areas()) {

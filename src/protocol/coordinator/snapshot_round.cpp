@@ -47,6 +47,24 @@ bool SnapshotRound::admit_model(TopologyVersion model_version) {
   return model_version == model_version_;
 }
 
+void SnapshotRound::add_subtree_factors(const std::string& worker, const SubtreeFactorBatch& batch) {
+  for (Attempt& attempt : attempts_) {
+    attempt.add_subtree_factors(worker, batch);
+  }
+}
+
+void SnapshotRound::add_missing_passes(const MissingPasses& notice) {
+  for (Attempt& attempt : attempts_) {
+    attempt.add_missing_passes(notice);
+  }
+  if (!attempts_.empty()) {
+    request_factors([&](const FeederLayout& feeder) {
+      const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
+      return factor && std::ranges::count(notice.pass_digests(), factor->report.pass_digest()) > 0;
+    });
+  }
+}
+
 void SnapshotRound::add_shard(const ShardReport& report) {
   for (Attempt& attempt : attempts_) {
     if (attempt.add_shard(report)) {
@@ -90,6 +108,8 @@ void SnapshotRound::advance_round() {
   }
   if (!std::ranges::all_of(attempts_, &Attempt::is_solved)) {
     record_activity();
+  }
+  if (std::ranges::any_of(attempts_, &Attempt::is_solving)) {
     record_progress();
   }
   update_expectations();
@@ -152,7 +172,6 @@ void SnapshotRound::update_expectations() {
 }
 
 void SnapshotRound::send_due_requests() {
-  request_omitted_factors();
   const auto is_pass_due = [this](const FeederLayout& feeder) {
     return has_passed_input_cutoff_ || std::ranges::all_of(feeder.streams(), [this](Index stream) {
              return slots_.has_frame(stream) || silent_streams_.contains(stream);
@@ -196,7 +215,7 @@ std::set<Index> SnapshotRound::find_areas_with_absent_frames() const {
 bool SnapshotRound::needs_factor_request(const FeederLayout& feeder) const {
   const std::shared_ptr<const Factor> factor = slots_.select_factor(feeder);
   return !factor || slots_.count_gaps(feeder, factor.get(), silent_streams_) != Gaps() ||
-         (factor->workers.size() == 1 && !attempts_.empty() && attempts_.back().is_shard_overdue(feeder.feeder_id()));
+         (factor->workers.size() == 1 && !attempts_.empty() && attempts_.back().is_overdue(feeder.feeder_id()));
 }
 
 void SnapshotRound::request_factors(const FeederPredicate& is_selected) {
@@ -221,28 +240,6 @@ void SnapshotRound::request_factors(const FeederPredicate& is_selected) {
       *messages[worker].mutable_factor_request()->add_entries() = entry;
     }
   }
-  send_factor_requests(std::move(messages));
-}
-
-// Until every feeder has a report, a late primary delays nothing.
-void SnapshotRound::request_omitted_factors() {
-  if (slots_.get_slot_count() < topology_.layout->feeders_size()) {
-    return;
-  }
-  const std::map<Digest, std::string> backups = slots_.take_omitted_factors();
-  if (backups.empty()) {
-    return;
-  }
-  std::map<std::string, Envelope> messages;
-  for (const FeederLayout& feeder : topology_.layout->feeders()) {
-    if (const auto backup = backups.find(feeder.plan().digest()); backup != backups.end()) {
-      *messages[backup->second].mutable_factor_request()->add_entries()->mutable_feeder() = feeder;
-    }
-  }
-  send_factor_requests(std::move(messages));
-}
-
-void SnapshotRound::send_factor_requests(std::map<std::string, Envelope> messages) {
   for (auto& [worker, message] : messages) {
     message.mutable_factor_request()->set_snapshot_id(snapshot_id_);
     message.mutable_factor_request()->set_model_version(model_version_);
@@ -299,8 +296,11 @@ void SnapshotRound::start_attempt() {
   if (attempts_.empty()) {
     upward_duration_ = busy_duration_;
   }
-  const Gaps gaps = count_gaps(
-      attempts_.emplace_back(context_, snapshot_id_, topology_, std::move(selection), [this] { record_progress(); }));
+  const Gaps gaps = count_gaps(attempts_.emplace_back(context_, snapshot_id_, topology_, std::move(selection),
+                                                      [this](Duration descent_duration) {
+                                                        record_progress();
+                                                        resend_time_ms_ += descent_duration.count();
+                                                      }));
   record_progress();
 
   Envelope message;

@@ -27,6 +27,8 @@ class SnapshotRound {
   void add_frame(const std::string& gateway, const FrameNotice& notice);
   void add_witness_reply(const std::string& witness, const FrameNotice& reply);
   void add_factor(const std::string& worker, const FactorReport& report);
+  void add_subtree_factors(const std::string& worker, const SubtreeFactorBatch& batch);
+  void add_missing_passes(const MissingPasses& notice);
   void add_shard(const ShardReport& report);
   void add_twin_attempt(const std::string& twin, const AttemptNotice& notice);
   void add_heartbeat(const std::string& sender, const Heartbeat& heartbeat);
@@ -60,9 +62,6 @@ class SnapshotRound {
   [[nodiscard]] bool has_witness_quorum() const { return has_passed_input_cutoff_ && unconfirmed_areas_.empty(); }
   [[nodiscard]] bool needs_factor_request(const FeederLayout& feeder) const;
   void request_factors(const FeederPredicate& is_selected);
-  void request_omitted_factors();
-  // `messages` are by worker.
-  void send_factor_requests(std::map<std::string, Envelope> messages);
   [[nodiscard]] bool is_settled(const FeederLayout& feeder) const;
   bool are_all_feeders_settled();
   bool exclude_overdue_factors();

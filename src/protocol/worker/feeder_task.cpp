@@ -26,7 +26,6 @@ void FeederTask::add_slice(const std::string& gateway, const Slice& slice, bool 
 
 void FeederTask::request_factor(const google::protobuf::RepeatedField<Index>& optional_streams) {
   optional_streams_.insert(optional_streams.begin(), optional_streams.end());
-  is_factor_requested_ = true;
   is_pass_requested_ |= has_primary_reported();
   const auto passes = std::views::reverse(passes_);
   if (const auto pass = std::ranges::find_if(passes, &PassExecution::has_factor); pass != passes.end()) {
@@ -36,9 +35,9 @@ void FeederTask::request_factor(const google::protobuf::RepeatedField<Index>& op
   advance_task();
 }
 
-void FeederTask::add_correction(const std::string& coordinator, const Digest& solve_digest,
+void FeederTask::add_correction(const std::string& parent, const Digest& solve_digest,
                                 const CorrectionBatch::Entry& correction) {
-  pending_corrections_[{coordinator, solve_digest}] = correction;
+  pending_corrections_[{parent, solve_digest}] = correction;
   // A hedged correction makes a backup's pass the most urgent work of the snapshot.
   if (is_pass_pending_ &&
       std::erase_if(queue_.waiting_tasks, [this](const auto& entry) { return entry.second == this; }) > 0) {
@@ -57,9 +56,9 @@ void FeederTask::advance_task() {
     if (pass == passes_.end()) {
       ++entry;
     } else {
-      const auto& [coordinator, solve_digest] = entry->first;
+      const auto& [parent, solve_digest] = entry->first;
       queue_.pending_shard_count +=
-          pass->apply_correction(coordinator, solve_digest, entry->second.correction(), gateways_, on_shard) ? 1 : 0;
+          pass->apply_correction(parent, solve_digest, entry->second.correction(), gateways_, on_shard) ? 1 : 0;
       entry = pending_corrections_.erase(entry);
     }
   }
@@ -121,7 +120,7 @@ bool FeederTask::start_pass() {
 
 void FeederTask::finish_pass(PassExecution& pass) {
   if (pass.has_factor()) {
-    pass.report_factor(is_backup_ && !is_factor_requested_ && context_.has_many_workers);
+    pass.report_factor();
     context_.costs.add_pass(feeder_, pass.get_cpu_timer());
     if (!is_backup_) {
       pass.store_inputs();

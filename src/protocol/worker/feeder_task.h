@@ -60,8 +60,7 @@ class FeederTask {
   [[nodiscard]] std::int64_t get_cost() const { return static_cast<std::int64_t>(feeder_.cost()); }
   // Repeats the newest factor, if there is one.
   void request_factor(const google::protobuf::RepeatedField<Index>& optional_streams);
-  void add_correction(const std::string& coordinator, const Digest& solve_digest,
-                      const CorrectionBatch::Entry& correction);
+  void add_correction(const std::string& parent, const Digest& solve_digest, const CorrectionBatch::Entry& correction);
   // Idempotent. The worker calls it after adding a slice or loading a plan.
   void advance_task();
   // Called by the scheduler when it takes this task from the queue. Returns false if the pass has become redundant,
@@ -93,7 +92,6 @@ class FeederTask {
   // A pass is waiting or running.
   bool is_pass_pending_ = false;
   bool have_inputs_changed_ = true;
-  bool is_factor_requested_ = false;
   bool is_pass_requested_ = false;
   // Monotonic.
   std::optional<Duration> standby_end_time_;
@@ -102,7 +100,7 @@ class FeederTask {
   // The newest pass, until it ends or stalls.
   const PassExecution* running_pass_ = nullptr;
   std::vector<Id> stalled_zone_ids_;
-  // By coordinator and solve digest. The slower twin receives a correction before it has finished the pass that the
+  // By sender and solve digest. The slower twin receives a correction before it has finished the pass that the
   // correction names.
   std::map<std::pair<std::string, Digest>, CorrectionBatch::Entry> pending_corrections_;
 };

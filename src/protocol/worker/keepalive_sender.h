@@ -1,10 +1,9 @@
 #pragma once
 
-// Tells the coordinators that this worker is alive while it owes them a shard (coordinator/correction_hedge.h).
+// Tells the senders of corrections that this worker is alive while it owes them a shard (reduction/correction_hedge.h).
 
-#include "protocol/cluster.h"
 #include "protocol/messages.pb.h"
-#include "protocol/scheduling.h"
+#include "protocol/reduction/correction_hedge.h"
 
 namespace gridse::protocol {
 
@@ -12,33 +11,37 @@ class KeepaliveSender {
  public:
   using Token = std::shared_ptr<const void>;
 
-  KeepaliveSender(Environment& environment, const ClusterDescription& cluster)
-      : environment_(environment), cluster_(cluster) {}
+  explicit KeepaliveSender(Environment& environment) : environment_(environment) {}
 
-  // Keepalives are sent as long as any token exists.
-  Token acquire_token() {
-    if (!has_tokens()) {
-      trigger_.schedule_run(cluster_.get_first_keepalive_delay());
+  // Keepalives are sent to `recipient` as long as any of its tokens exists.
+  Token acquire_token(const std::string& recipient) {
+    Token token = tokens_[recipient].lock();
+    if (!token) {
+      tokens_[recipient] = token = std::make_shared<bool>();
+      send_keepalive(recipient);
     }
-    return token_;
+    return token;
   }
 
  private:
-  [[nodiscard]] bool has_tokens() const { return token_.use_count() > 1; }
+  void send_keepalive(const std::string& recipient) {
+    Envelope message;
+    message.mutable_shard_batch();
+    environment_.send_message(recipient, message);
+    trigger_.schedule_run(kKeepaliveInterval);
+  }
 
-  void send_keepalive() {
-    if (has_tokens()) {
-      Envelope message;
-      message.mutable_shard_batch();
-      broadcast_message(environment_, cluster_.get_node_names(NodeRole::kCoordinator), message);
-      trigger_.schedule_run(cluster_.get_keepalive_interval());
+  void send_keepalives() {
+    std::erase_if(tokens_, [](const auto& entry) { return entry.second.expired(); });
+    for (const auto& [recipient, token] : tokens_) {
+      send_keepalive(recipient);
     }
   }
 
   Environment& environment_;
-  const ClusterDescription& cluster_;
-  Token token_ = std::make_shared<bool>();
-  Trigger trigger_{environment_, [this] { send_keepalive(); }};
+  // By recipient.
+  std::map<std::string, Token::weak_type> tokens_;
+  Trigger trigger_{environment_, [this] { send_keepalives(); }};
 };
 
 }  // namespace gridse::protocol

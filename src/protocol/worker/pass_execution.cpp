@@ -1,6 +1,7 @@
 #include "protocol/worker/pass_execution.h"
 
 #include "estimation/factor_codec.h"
+#include "estimation/reduction_tree.h"
 #include "protocol/border_check.h"
 #include "protocol/frame_list.h"
 #include "protocol/placement.h"
@@ -44,6 +45,9 @@ UpwardResult run_upward_pass(const estimation::GroupEstimator& estimator, const 
                       describe_inputs(plan.id, inputs)};
   result.report.mutable_stale_zone_ids()->Add(stale_zone_ids.begin(), stale_zone_ids.end());
   result.report.set_factor(estimation::encode_factor(estimation::get_border_factor(*result.pass)));
+  const estimation::TreeLeaf leaf = estimation::describe_leaf(estimation::get_border_factor(*result.pass), /*area=*/0);
+  result.report.mutable_inner_bus_ids()->Add(leaf.inner_bus_ids.begin(), leaf.inner_bus_ids.end());
+  result.report.mutable_outer_bus_ids()->Add(leaf.outer_bus_ids.begin(), leaf.outer_bus_ids.end());
   result.report.set_pass_digest(compute_digest(result.inputs.reference().digest() + result.report.SerializeAsString()));
   return result;
 }
@@ -117,24 +121,24 @@ void PassExecution::store_inputs() {
   context_.input_writes.add_item({std::move(blob), on_durable});
 }
 
-void PassExecution::report_factor(bool omits_content) {
+void PassExecution::report_factor() {
   FactorReport report = factor_report_;
-  if (omits_content) {
+  context_.reductions.add_pass(report);
+  if (estimator_->is_group()) {
     report.clear_factor();
   }
   context_.factor_reports.add_item(std::move(report));
 }
 
-bool PassExecution::apply_correction(const std::string& coordinator, const Digest& solve_digest,
+bool PassExecution::apply_correction(const std::string& parent, const Digest& solve_digest,
                                      const std::string& correction, const std::set<std::string>& gateways,
                                      Callback on_shard) {
   const auto [entry, is_new] = shards_.try_emplace(solve_digest);
-  entry->second.waiting_coordinators.insert(coordinator);
+  entry->second.waiting_parents[parent] = context_.keepalives.acquire_token(parent);
   if (!is_new) {
     report_shard(solve_digest);
     return false;
   }
-  entry->second.keepalive_token = context_.keepalives.acquire_token();
   store_inputs();
   context_.input_writes.flush_items();
   scope_.run_task(
@@ -156,9 +160,8 @@ bool PassExecution::apply_correction(const std::string& coordinator, const Diges
 
 void PassExecution::report_shard(const Digest& solve_digest) {
   if (ShardState& shard = shards_.at(solve_digest); shard.report && are_inputs_durable_) {
-    shard.keepalive_token.reset();
-    for (const std::string& coordinator : std::exchange(shard.waiting_coordinators, {})) {
-      context_.shard_reports.add_item({coordinator, *shard.report});
+    for (const auto& [parent, keepalive_token] : std::exchange(shard.waiting_parents, {})) {
+      context_.shard_reports.add_item({parent, *shard.report});
     }
   }
 }

@@ -21,10 +21,10 @@ class PassExecution {
   // Requires has_factor(). Idempotent, and implied by a correction.
   void store_inputs();
   // Requires has_factor().
-  void report_factor(bool omits_content = false);
-  // Writes the shard, copies it to `gateways`, reports it to `coordinator`, and then calls `on_shard`. For a repeated
+  void report_factor();
+  // Writes the shard, copies it to `gateways`, reports it to `parent`, and then calls `on_shard`. For a repeated
   // correction it only repeats the report, and returns false.
-  bool apply_correction(const std::string& coordinator, const Digest& solve_digest, const std::string& correction,
+  bool apply_correction(const std::string& parent, const Digest& solve_digest, const std::string& correction,
                         const std::set<std::string>& gateways, Callback on_shard);
 
   [[nodiscard]] bool has_factor() const { return feeder_pass_ != nullptr; }
@@ -37,8 +37,8 @@ class PassExecution {
   struct ShardState {
     // Empty until the shard is durable.
     std::optional<ShardReport> report;
-    std::set<std::string> waiting_coordinators;
-    KeepaliveSender::Token keepalive_token;
+    // The senders of the correction that lack the report.
+    std::map<std::string, KeepaliveSender::Token> waiting_parents;
   };
 
   void report_shard(const Digest& solve_digest);

@@ -28,6 +28,7 @@ class Worker final : public Role {
   }
 
   void handle_message(const std::string& sender, const Envelope& message) override {
+    context_.reductions.handle_message(sender, message);
     switch (message.body_case()) {
       case Envelope::kSliceBatch:
         handle_slices(sender, message.slice_batch());
@@ -180,6 +181,7 @@ class Worker final : public Role {
   void handle_heartbeat_reply(const HeartbeatReply& reply) {
     expired_snapshot_id_ = std::max(expired_snapshot_id_, reply.expired_snapshot_id());
     snapshots_.erase(snapshots_.begin(), snapshots_.upper_bound(expired_snapshot_id_));
+    context_.reductions.expire_snapshots(expired_snapshot_id_);
   }
 
   void load_assigned_plans() {

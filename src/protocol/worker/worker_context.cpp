@@ -19,11 +19,11 @@ void send_factor_reports(WorkerContext& context, std::vector<FactorReport> repor
 
 void send_shard_reports(WorkerContext& context, std::vector<std::pair<std::string, ShardReport>> reports) {
   std::map<std::string, Envelope> messages;
-  for (auto& [coordinator, report] : reports) {
-    *messages[coordinator].mutable_shard_batch()->add_reports() = std::move(report);
+  for (auto& [parent, report] : reports) {
+    *messages[parent].mutable_shard_batch()->add_reports() = std::move(report);
   }
-  for (const auto& [coordinator, message] : messages) {
-    context.environment.send_message(coordinator, message);
+  for (const auto& [parent, message] : messages) {
+    context.environment.send_message(parent, message);
   }
 }
 
@@ -64,8 +64,7 @@ WorkerContext::WorkerContext(Environment& environment, const ClusterDescription&
       stalls(environment, std::move(on_stall_change)),
       factor_reports(environment, kBatchLinger + cluster.get_notice_linger(),
                      [this](auto reports) { send_factor_reports(*this, std::move(reports)); }),
-      shard_reports(environment, cluster.get_notice_linger(),
-                    [this](auto reports) { send_shard_reports(*this, std::move(reports)); }),
+      shard_reports(environment, Duration(0), [this](auto reports) { send_shard_reports(*this, std::move(reports)); }),
       input_writes(environment, kInputLinger + cluster.get_notice_linger(),
                    std::bind_front(write_blobs, std::ref(*this))),
       shard_writes(environment, kBatchLinger, std::bind_front(write_blobs, std::ref(*this))) {

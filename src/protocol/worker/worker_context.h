@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/messages.pb.h"
+#include "protocol/reduction/reduction_host.h"
 #include "protocol/scheduling.h"
 #include "protocol/store/blob_client.h"
 #include "protocol/worker/cost_meter.h"
@@ -30,17 +31,17 @@ struct WorkerContext {
   WorkerOptions options;
   std::vector<NodeDescription> stores;
   std::vector<std::string> coordinators;
-  bool has_many_workers = cluster.get_nodes(NodeRole::kWorker).size() > cluster.small_role_limit;
   BlobClient blobs;
   CostMeter costs;
   StallDetector stalls;
   // The compute task of each downward pass holds a copy until it has ended.
   std::shared_ptr<const void> task_token = std::make_shared<bool>();
-  KeepaliveSender keepalives{environment, cluster};
+  KeepaliveSender keepalives{environment};
+  ReductionHost reductions{environment, cluster};
 
   // Each batch becomes one message per peer.
   Batcher<FactorReport> factor_reports;
-  // Each with the coordinator that it answers.
+  // Each with the sender of the correction that it answers.
   Batcher<std::pair<std::string, ShardReport>> shard_reports;
   Batcher<BlobWrite> input_writes;
   Batcher<BlobWrite> shard_writes;

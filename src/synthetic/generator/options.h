@@ -32,6 +32,11 @@ struct GeneratorOptions {
   double stream_dropout_fraction = 0;
   // Snapshots from one switching event to the next; 0 disables switching.
   std::uint32_t switching_interval = 0;
+  // The events of the whole network in each interval. Its regions take turns.
+  std::uint32_t switching_event_count = 1;
+  // The snapshot with this index has `burst_event_count` more events.
+  std::uint32_t burst_snapshot_index = 0;
+  std::uint32_t burst_event_count = 0;
   // Snapshots from one wrongly reported switch state to the next; 0 disables them.
   std::uint32_t unreported_switching_interval = 0;
 };

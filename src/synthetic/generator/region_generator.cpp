@@ -117,10 +117,11 @@ Complex RegionGenerator::compute_true_value(Index sensor_index, const TrueState&
   return (is_global ? current : power / compute_magnitude(voltage)) * grid::compute_base_current(u_rated);
 }
 
-// The regions take turns, so that the whole network has one event per interval.
+// The regions take turns, so that the whole network has switching_event_count events per interval.
 grid::TopologyChange RegionGenerator::compute_switching_state(std::uint64_t snapshot_index) const {
   if (options_.switching_interval == 0) return {};
-  const std::uint64_t event_count = snapshot_index / options_.switching_interval;
+  const std::uint64_t event_count = (snapshot_index / options_.switching_interval * options_.switching_event_count) +
+                                    (snapshot_index >= options_.burst_snapshot_index ? options_.burst_event_count : 0);
   return get_switching_state(grid_.switching_operations,
                              (event_count + region_count_ - 1 - region_index_) / region_count_);
 }

@@ -1,6 +1,6 @@
 #include "simulation/checks/estimate_checker.h"
 
-#include "estimation/substation_solver.h"
+#include "estimation/reduction_tree.h"
 #include "grid/topology_change.h"
 #include "protocol/calibration/index.h"
 #include "protocol/calibration/proposals.h"
@@ -226,12 +226,17 @@ std::vector<grid::Reading> EstimateChecker::collect_sent_readings(const grid::Pl
 
 void EstimateChecker::check_downward_pass(const std::vector<FeederPass>& passes, const Recomputation& recomputation) {
   std::vector<const estimation::BorderFactor*> factors;
-  for (const FeederPass& pass : passes) {
-    if (pass) {
+  const protocol::BlobReference& layout = recomputation.manifest.layout();
+  std::vector<estimation::TreeLeaf> leaves;
+  for (std::size_t index = 0; const auto& feeder : protocol::read_feeder_layouts(layout, get_blob_reader())) {
+    if (const FeederPass& pass = passes.at(index++)) {
       factors.push_back(&estimation::get_border_factor(*pass));
+      leaves.push_back(estimation::describe_leaf(*factors.back(), feeder.area()));
     }
   }
-  const std::vector<estimation::Correction> corrections = estimation::solve_substation(factors);
+  const Index area_count = decode_record<protocol::LayoutIndex>(blobs_.add_blob(layout)).areas_size();
+  const std::vector<estimation::Correction> corrections =
+      estimation::solve_reduction_tree(factors, estimation::build_tree_shape(leaves, area_count));
   const ExpectedEstimate& published = recomputation.estimate;
   auto correction = corrections.begin();
   for (std::size_t index = 0; index < passes.size(); ++index) {

@@ -11,12 +11,12 @@ using enum DelayFault::Effect;
 constexpr Duration kMaximumElectionTime{460};
 constexpr Duration kMaximumDelay{4000};
 
-constexpr std::array kMessageTypes{Envelope::kStore,           Envelope::kCommitNotice,    Envelope::kTopologyNotice,
-                                   Envelope::kPlacementNotice, Envelope::kHeartbeat,       Envelope::kHeartbeatReply,
-                                   Envelope::kFrameNotice,     Envelope::kSliceBatch,      Envelope::kFactorBatch,
-                                   Envelope::kFactorRequest,   Envelope::kCorrectionBatch, Envelope::kShardBatch,
-                                   Envelope::kAttemptNotice,   Envelope::kTopologyRequest, Envelope::kTopologyReply,
-                                   Envelope::kAssignment,      Envelope::kProgressNotice};
+constexpr std::array kMessageTypes{
+    Envelope::kStore,          Envelope::kCommitNotice,    Envelope::kTopologyNotice,     Envelope::kPlacementNotice,
+    Envelope::kHeartbeat,      Envelope::kHeartbeatReply,  Envelope::kFrameNotice,        Envelope::kSliceBatch,
+    Envelope::kFactorBatch,    Envelope::kFactorRequest,   Envelope::kCorrectionBatch,    Envelope::kShardBatch,
+    Envelope::kAttemptNotice,  Envelope::kTopologyRequest, Envelope::kTopologyReply,      Envelope::kAssignment,
+    Envelope::kProgressNotice, Envelope::kSubtreeRequest,  Envelope::kSubtreeFactorBatch, Envelope::kMissingPasses};
 
 }  // namespace
 

@@ -1,6 +1,7 @@
 // Generated networks with several areas, on a simulated cluster that grows with the network.
 
 #include <cstring>
+#include <random>
 
 #include "grid/network_json.h"
 #include "protocol/topology_record.h"
@@ -41,7 +42,7 @@ class GeneratedCluster : public ServiceCluster {
   static int get_gateway(const Json& url) { return std::stoi(url.get<std::string>().substr(std::strlen("gateway-"))); }
 
   // Sends each frame to the gateways of its area, or else to `only_gateway`.
-  SnapshotId publish_generated_snapshot(std::optional<int> only_gateway = std::nullopt) {
+  SnapshotId send_generated_snapshot(std::optional<int> only_gateway = std::nullopt) {
     const SnapshotId snapshot_id = begin_snapshot();
     for (const Json& area : areas) {
       for (const std::string stream : area.at("streams")) {
@@ -51,6 +52,11 @@ class GeneratedCluster : public ServiceCluster {
         }
       }
     }
+    return snapshot_id;
+  }
+
+  SnapshotId publish_generated_snapshot(std::optional<int> only_gateway = std::nullopt) {
+    const SnapshotId snapshot_id = send_generated_snapshot(only_gateway);
     for (const Json& area : areas) {
       const Json estimate = read_estimate(snapshot_id, fmt::format("table=zones&area={}", area.at("id").dump()),
                                           get_gateway(area.at("gateways").front()));
@@ -72,8 +78,9 @@ class GeneratedCluster : public ServiceCluster {
     const auto traffic = std::make_shared<std::map<std::string, Traffic>>();
     simulation.get_fault_model().get_message_delays = [traffic](const auto& sender, const auto& receiver,
                                                                 const protocol::Envelope& message) {
+      const bool is_tree_message = message.has_subtree_factor_batch() || message.has_correction_batch();
       for (const auto& [node, peer] : {std::tie(sender, receiver), std::tie(receiver, sender)}) {
-        Traffic& entry = (*traffic)[node];
+        Traffic& entry = (*traffic)[is_tree_message && node.starts_with("worker") ? "tree on " + node : node];
         ++entry.message_count;
         entry.byte_count += static_cast<double>(message.ByteSizeLong());
         entry.peers.insert(peer);
@@ -119,11 +126,12 @@ TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
   constexpr int kGrowth = 4;
   const auto small = GeneratedCluster(6, kAreaSize).measure_traffic();
   const auto large = GeneratedCluster(6 * kGrowth, kAreaSize).measure_traffic();
-  for (const std::string_view role : {"gateway", "worker", "store", "coordinator"}) {
+  for (const auto& [role, limit] :
+       {std::pair("gateway", 2), {"worker", 2}, {"store", 2}, {"tree", kGrowth}, {"coordinator", 2 * kGrowth}}) {
     const std::array small_peaks = find_peak_traffic(small, role);
     const std::array large_peaks = find_peak_traffic(large, role);
-    // Substations differ in size, so the maximum over more nodes is somewhat higher.
-    const double limit = role == "coordinator" ? 2 * kGrowth : 2;
+    // Substations differ in size, so the maximum over more nodes is somewhat higher. A factor is quadratic in its
+    // border, so those at the top of the tree are linear in the network.
     for (std::size_t quantity = 0; quantity < small_peaks.size(); ++quantity) {
       EXPECT_LE(large_peaks.at(quantity), limit * small_peaks.at(quantity)) << role << ", quantity " << quantity;
     }
@@ -181,6 +189,62 @@ TEST(AreasTest, AreasPartitionTheEstimateOfAnUndividedCluster) {
   EXPECT_EQ(Json(bus_ids), buses.at("id"));
   EXPECT_EQ(divided.get_json("/v1/topology/1"), undivided.get_json("/v1/topology/1"));
   EXPECT_EQ(divided.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
+}
+
+TEST(AreasTest, DuplicatedAndReorderedMessagesOfADeepTreeChangeNoBit) {
+  GeneratedCluster cluster(20, 3000);
+  ASSERT_GT(cluster.areas.size(), 16);
+  const Json expected = cluster.read_estimate(cluster.publish_generated_snapshot(), "area=7").at("buses");
+  std::minstd_rand random;
+  cluster.simulation.get_fault_model().get_message_delays = [&](const auto&, const auto&, const auto&) {
+    return std::vector{Duration(1 + (random() % 5)), Duration(1 + (random() % 30))};
+  };
+  const SnapshotId snapshot_id = cluster.publish_generated_snapshot();
+  EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=7").at("buses"), expected);
+  EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
+}
+
+TEST(AreasTest, TwinOfATreeNodeFinishesWithoutRetransmission) {
+  using protocol::Envelope;
+  GeneratedCluster cluster(4, 4000);
+  const Json expected = cluster.read_estimate(cluster.publish_generated_snapshot(), "area=1").at("buses");
+  for (const Envelope::BodyCase stage : {Envelope::kSubtreeRequest, Envelope::kCorrectionBatch}) {
+    SCOPED_TRACE(stage);
+    // The first worker to which a coordinator sends such a message is cut off.
+    const auto failed_worker = std::make_shared<std::string>();
+    cluster.simulation.get_fault_model().get_message_delays = [=](const auto& sender, const auto& receiver,
+                                                                  const Envelope& message) {
+      if (failed_worker->empty() && message.body_case() == stage) {
+        *failed_worker = receiver;
+      }
+      return std::vector(sender == *failed_worker || receiver == *failed_worker ? 0 : 1, Duration(1));
+    };
+    const SnapshotId snapshot_id = cluster.publish_generated_snapshot();
+    EXPECT_THAT(*failed_worker, testing::StartsWith("worker"));
+    EXPECT_LT(cluster.simulation.get_time_ms() - snapshot_id, cluster.cluster.cutoffs.get_resend_interval().count());
+    EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=1").at("buses"), expected);
+  }
+}
+
+TEST(AreasTest, GroupWhoseFactorNeverReachesTheTreeIsStale) {
+  GeneratedCluster cluster(4, 4000);
+  cluster.publish_generated_snapshot();
+  const auto lost_digest = std::make_shared<Digest>();
+  cluster.simulation.get_fault_model().get_message_delays = [=](const auto&, const auto&,
+                                                                const protocol::Envelope& message) {
+    if (lost_digest->empty() && message.has_factor_batch()) {
+      *lost_digest = message.factor_batch().reports(0).pass_digest();
+    }
+    const auto& factors = message.subtree_factor_batch().factors();
+    return std::vector(1 - std::ranges::count(factors, *lost_digest, &protocol::SubtreeFactor::digest), Duration(1));
+  };
+  const SnapshotId snapshot_id = cluster.send_generated_snapshot();
+  const Json zones = cluster.read_estimate(snapshot_id, "table=zones").at("zones");
+  const auto stale_count =
+      std::count_if(zones.begin(), zones.end(), [](const Json& zone) { return zone.at("status") == "stale"; });
+  EXPECT_GT(stale_count, 0);
+  EXPECT_LT(stale_count, zones.size() / 2);
+  EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
 }
 
 TEST(AreasTest, AnyGatewayServesEveryArea) {

@@ -31,24 +31,10 @@ TEST_F(FaultToleranceTest, OneMachineFailingAtAnyPointAddsNoWait) {
   }
 }
 
-TEST_F(FaultToleranceTest, LargeClusterRequestsAFactorFromTheBackupOnlyIfThePrimaryFails) {
+TEST_F(FaultToleranceTest, RelayedBroadcastsSurviveTheFailureOfAnyWorker) {
   cluster.small_role_limit = 0;
   start_cluster();
-  // A feeder without frames has no backup: both of its workers act as primaries.
-  std::map<Id, std::set<std::string>> senders_by_feeder;
-  drop_messages([&](const std::string& sender, const auto&, const Envelope& message) {
-    for (const FactorReport& report : message.factor_batch().reports()) {
-      if (report.has_factor() && report.has_frames()) {
-        senders_by_feeder[report.feeder_id()].insert(sender);
-      }
-    }
-    return false;
-  });
   expect_complete_estimate(run_snapshot());
-  EXPECT_EQ(senders_by_feeder.size(), ThreeFeederNetwork::kFeederCount);
-  for (const auto& [feeder_id, senders] : senders_by_feeder) {
-    EXPECT_THAT(senders, ElementsAre(find_placed_workers(read_placement(), feeder_id).front()));
-  }
   for (const std::string& worker : cluster.get_node_names(NodeRole::kWorker)) {
     SCOPED_TRACE(worker);
     simulation.get_node(worker).kill();

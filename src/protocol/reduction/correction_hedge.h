@@ -4,9 +4,19 @@
 // long as the median shard. A hedge repeats the downward pass and the writes, so it must not fire only because all
 // workers or stores are slow (journal/twins-or-hedging.md).
 
-#include "protocol/coordinator/coordinator_context.h"
+#include <map>
+#include <unordered_map>
+
+#include "grid/types.h"
+#include "protocol/scheduling.h"
 
 namespace gridse::protocol {
+
+// Of a worker that owes a shard.
+inline constexpr Duration kKeepaliveInterval{10};
+
+// Monotonic times, by sender.
+using MessageTimes = std::unordered_map<std::string, Duration>;
 
 class CorrectionHedge {
  public:
@@ -14,8 +24,8 @@ class CorrectionHedge {
 
   // Call it after sending `byte_count` bytes of corrections to `first_workers`, which is keyed by feeder ID. `on_hedge`
   // receives each feeder at most once.
-  CorrectionHedge(CoordinatorContext& context, std::map<Id, std::string> first_workers, std::size_t byte_count,
-                  HedgeHandler on_hedge);
+  CorrectionHedge(Environment& environment, const MessageTimes& last_message_times,
+                  std::map<Id, std::string> first_workers, std::size_t byte_count, HedgeHandler on_hedge);
 
   // At most once per feeder.
   void record_shard(Id feeder_id);
@@ -23,16 +33,16 @@ class CorrectionHedge {
  private:
   void hedge_overdue_feeders();
 
-  CoordinatorContext& context_;
+  Environment& environment_;
+  const MessageTimes& last_message_times_;
   // Of the feeders that have no shard and are not hedged yet.
   std::map<Id, std::string> first_workers_;
   HedgeHandler on_hedge_;
   std::ptrdiff_t shards_until_median_;
-  Duration silence_timeout_;
   // Monotonic times.
   Duration start_time_;
   Duration straggler_time_ = Duration::max();
-  Trigger trigger_{context_.environment, [this] { hedge_overdue_feeders(); }};
+  Trigger trigger_{environment_, [this] { hedge_overdue_feeders(); }};
 };
 
 }  // namespace gridse::protocol

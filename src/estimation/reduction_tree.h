@@ -1,0 +1,54 @@
+#pragma once
+
+// The substation coordinator of a network with several areas is a tree of levels. Each inner node reduces the factors
+// of its children to one, and the root runs solve_substation (journal/reduction-tree.md).
+
+#include "estimation/border_factor.h"
+
+namespace gridse::estimation {
+
+class Level;
+class PartitionCache;
+
+// A level that has only the factors of its children.
+class Reduction {
+ public:
+  // For an inner node of the tree (see TreeShape). `factors` must outlive the object and its copies.
+  Reduction(std::span<const BorderFactor* const> factors, std::span<const Id> stale_bus_ids);
+  // For a group, which leaves more unchecked rows to the next level.
+  Reduction(std::span<const BorderFactor* const> factors, PartitionCache& partitions);
+
+  [[nodiscard]] const BorderFactor& get_factor() const;
+  // Returns one correction per child. Throws InputError unless `correction` matches get_factor().
+  [[nodiscard]] std::vector<Correction> expand_correction(const Correction& correction) const;
+
+ private:
+  std::shared_ptr<const Level> level_;
+};
+
+// A node has either factors or children. Only the root can have neither.
+struct TreeShape {
+  std::vector<std::size_t> factor_indices;  // ascending
+  std::vector<TreeShape> children;
+  // The buses of stale zones that only this subtree's factors have, ascending. No higher node needs their boundaries.
+  std::vector<Id> stale_bus_ids;
+};
+
+// All that the shape depends on, of one factor.
+struct TreeLeaf {
+  Index area = 0;
+  // The buses at the two ends of its boundaries.
+  std::vector<Id> inner_bus_ids;
+  std::vector<Id> outer_bus_ids;
+};
+
+TreeLeaf describe_leaf(const BorderFactor& factor, Index area);
+
+// Areas are numbered by recursive bisection, so halving their
+// range is a nested dissection. With one area the root has all factors.
+TreeShape build_tree_shape(std::span<const TreeLeaf> leaves, Index area_count);
+
+// Runs the whole tree in one thread, and returns one correction per factor.
+std::vector<Correction> solve_reduction_tree(std::span<const BorderFactor* const> factors, const TreeShape& shape);
+
+}  // namespace gridse::estimation
