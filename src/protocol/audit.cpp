@@ -5,9 +5,9 @@
 #include <ranges>
 
 #include "estimation/group_estimator.h"
+#include "estimation/reduction_tree.h"
 #include "protocol/calibration/index.h"
 #include "protocol/calibration/proposals.h"
-#include "estimation/reduction_tree.h"
 #include "protocol/plan_cache.h"
 #include "protocol/scheduling.h"
 #include "protocol/slices.h"

@@ -20,6 +20,8 @@ inline constexpr const char* kLayoutsKey = "gridse/layouts";
 inline constexpr const char* kPlacementKey = "gridse/placement";
 inline constexpr const char* kRestoreKey = "gridse/restore";
 
+inline std::string get_freshness_part_key(std::size_t index) { return fmt::format("{}/{:019}", kFreshnessKey, index); }
+
 // A position is the snapshot_id of a commit record or the version of a topology record. It is never negative.
 using LogPosition = std::int64_t;
 inline constexpr LogPosition kEndPosition = std::numeric_limits<LogPosition>::max();

@@ -272,7 +272,7 @@ void Attempt::store_manifest(Manifest manifest, std::vector<AreaManifest> areas)
   *publication.mutable_manifest() = add_blob(encode_record(std::move(manifest)));
   context_.blobs.cache_blob(blobs.back().content());
   *publication.mutable_layout() = topology_.layout_reference;
-  context_.freshness.add_proposal(publication, *topology_.layout, areas);
+  context_.freshness.add_proposal(publication, *topology_.network, areas);
   context_.blobs.put_blobs(blobs, context_.cluster.get_frame_lead_limit(),
                            scope_.guard_callback([this, publication](bool is_durable) {
                              if (is_durable) {

@@ -21,10 +21,12 @@ class FreshnessTracker {
   // Sets the field in every zone that `areas` list. Returns false if that must wait for the load. The field stays
   // absent if the previous estimate predates an upgrade or a restore, and its blobs are unavailable too.
   bool add_last_fresh_snapshots(std::span<AreaManifest> areas);
-  // Keeps the ZoneFreshness of an estimate that may be committed, until one of a later snapshot is added.
-  void add_proposal(const Publication& publication, const Layout& layout, std::span<AreaManifest> areas);
-  // Returns the write that belongs in the commit of a proposal.
-  [[nodiscard]] PutOperation make_freshness_write(const Publication& publication) const;
+  // Keeps the ZoneFreshness of an estimate that may be committed, until a later publication is tracked.
+  void add_proposal(const Publication& publication, const NetworkLayout& layout, std::span<AreaManifest> areas);
+  // Returns the writes that belong in the commit of a proposal. That commit must fail unless `previous` is the newest
+  // publication.
+  [[nodiscard]] std::vector<PutOperation> make_freshness_writes(const Publication& previous,
+                                                                const Publication& publication) const;
   // Of the newest tracked publication whose manifest has been loaded. Empty before the first.
   [[nodiscard]] const Manifest& get_previous_manifest() const { return *last_loaded_manifest_; }
 
@@ -46,9 +48,10 @@ class FreshnessTracker {
   std::shared_ptr<const NetworkLayout> previous_layout_;
   // Present once etcd has been read for the tracked publication. It has another snapshot_id if that has none.
   std::optional<ZoneFreshness> stored_freshness_;
+  std::vector<KeyValue> stored_parts_;
   bool is_reading_ = false;
-  // Encoded ZoneFreshness, by snapshot ID and manifest digest.
-  std::map<std::pair<SnapshotId, Digest>, std::string> proposals_;
+  // Encoded FreshnessParts, by snapshot ID and manifest digest.
+  std::map<std::pair<SnapshotId, Digest>, std::vector<std::string>> proposals_;
 };
 
 }  // namespace gridse::protocol

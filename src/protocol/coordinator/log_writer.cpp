@@ -55,7 +55,10 @@ void append_records(CoordinatorContext& context, const Log<Record>& log, std::ve
   transaction.on_success.emplace_back(PutOperation{log.keys.get_head_key(), notice.record()});
   if constexpr (std::is_same_v<Record, CommitRecord>) {
     if (is_published(records.back())) {
-      transaction.on_success.emplace_back(context.freshness.make_freshness_write(records.back().last_publication()));
+      const CommitRecord& head = known_heads.commit ? known_heads.commit->record : CommitRecord::default_instance();
+      std::ranges::move(
+          context.freshness.make_freshness_writes(head.last_publication(), records.back().last_publication()),
+          std::back_inserter(transaction.on_success));
     }
   }
   auto apply_result = [&context, log, known_heads, notice = std::move(notice),
