@@ -12,6 +12,10 @@ void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& l
   auto& durations_ms = *record.mutable_attempt_durations_ms() = previous.attempt_durations_ms();
   if (load.attempt_duration) {
     durations_ms.Add(std::max(*load.attempt_duration + load.delivery_duration, Duration(0)).count());
+    // Shedding shortens the attempts. Later cutoffs would then leave no time for the feeders that are admitted again.
+    if (previous.load_shedding().shed_fraction() > 0) {
+      *durations_ms.rbegin() = std::ranges::max(durations_ms);
+    }
   }
   if (durations_ms.size() > kAttemptDurationCount) {
     durations_ms.erase(durations_ms.begin());
