@@ -154,7 +154,7 @@ bool Attempt::is_in_progress() const {
            context_.cluster.cutoffs.get_resend_interval();
   };
   return std::ranges::all_of(factors_, [&](const auto& entry) {
-    return has_shard(entry.first) || std::ranges::any_of(entry.second->workers, is_alive);
+    return shards_.contains(entry.first) || std::ranges::any_of(entry.second->workers, is_alive);
   });
 }
 

@@ -5,6 +5,9 @@ solve fixes, at its published voltage, every bus that an unknown reading or cons
 buses must agree as closely as with a solve of the whole network. The second fixes nothing. It has less information than
 the cluster, and tests the fixed buses too, within its own standard deviations. The published standard deviations lie
 between those of the two solves.
+
+Impedances are uncertain, so fixed voltages do not fix a flow. A feeder that has a bus with unknown readings is
+therefore compared only with the second solve.
 """
 
 import cmath
@@ -15,7 +18,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridse_check.comparison import ONE_PASS_LIMITS
+from gridse_check.comparison import ONE_PASS_LIMITS, Comparison
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.values import DeviationsByCheck, create_comparison
 from gridse_check.promises.checks.zones import BusValue
@@ -46,6 +49,13 @@ def _select_subnetwork(grid: Grid, node_ids: Iterable[int]) -> _Subnetwork:
     external = grid.find_neighbors(internal)
     fixed = grid.find_neighbors(external).union(*foreign_nodes) & internal
     return _Subnetwork(internal, external, fixed | external)
+
+
+def _select_voltages(comparison: Comparison, node_ids: list[int]) -> Comparison:
+    published = comparison.published
+    mask = np.where(np.isin(published.ids, node_ids), 1, np.nan)
+    selected = published._replace(magnitudes=published.magnitudes * mask, angles=published.angles * mask)
+    return Comparison(selected, comparison.reference)
 
 
 def _allocate_ids(dataset: Dataset) -> "itertools.count[int]":
@@ -89,15 +99,17 @@ def compare_subnetwork(
     published = {node: cmath.rect(*voltage) for node in subnetwork.fixed if (voltage := values[node].polar_voltage)}
     fixed_voltages = {node_id: local_voltages[node_id] for node_id in subnetwork.fixed} | published
     conditional = create_comparison(grid, dataset, replace(model, fixed_voltages=fixed_voltages), values)
+    incomplete_feeder_ids = {key for node_id, key in model.feeder_by_node.items() if node_id not in subnetwork.internal}
+    free_ids = subnetwork.internal - subnetwork.fixed
     if len(published) < len(fixed_voltages):
         findings.coverage["estimates compared only with the local solve: a bus to be fixed has no value"] += 1
     else:
-        voltage_deviations += conditional.compare_voltages(ONE_PASS_LIMITS)
-        findings.coverage["buses solved"] += len(subnetwork.internal - subnetwork.fixed)
+        compared_ids = [node_id for node_id in free_ids if model.feeder_by_node[node_id] not in incomplete_feeder_ids]
+        voltage_deviations += _select_voltages(conditional, compared_ids).compare_voltages(ONE_PASS_LIMITS)
+        findings.coverage["buses solved"] += len(compared_ids)
         findings.coverage["buses fixed at their published values"] += len(subnetwork.fixed)
     is_overstated = np.isin(conditional.published.statuses, DETERMINED_STATUSES)
     is_overstated &= ~np.isin(conditional.reference.rank_statuses, DETERMINED_STATUSES)
-    incomplete_feeder_ids = {key for node_id, key in model.feeder_by_node.items() if node_id not in subnetwork.internal}
     return {
         Check.VOLTAGES: voltage_deviations,
         Check.OBSERVABILITY: [conditional.summarize_statuses(is_overstated)],
@@ -106,6 +118,6 @@ def compare_subnetwork(
             *local.compare_sigmas(ONE_PASS_LIMITS, is_upper_bound=True),
         ],
         Check.WEIGHTS: WeightComparison(
-            conditional.reference, subnetwork.internal - subnetwork.fixed, suspect_node_ids, incomplete_feeder_ids
+            conditional.reference, free_ids, suspect_node_ids, incomplete_feeder_ids
         ).list_deviations(),
     }
