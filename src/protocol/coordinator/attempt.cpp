@@ -103,9 +103,9 @@ void Attempt::start_solve() {
         statistics_.set_solve_ms(get_elapsed_ms());
         CorrectionBatch batch = root_.address_corrections(std::move(solution.second));
         batch.set_solve_digest(solve_digest_);
-        corrections_ =
-            std::make_unique<CorrectionSender>(context_.environment, context_.last_message_times, root_.get_node(),
-                                               std::move(batch), std::bind_front(&Attempt::list_child_workers, this));
+        corrections_ = std::make_unique<CorrectionSender>(context_.environment, context_.last_message_times,
+                                                          root_.get_node(), std::move(batch), HedgeRule::kSilentOrSlow,
+                                                          std::bind_front(&Attempt::list_child_workers, this));
         on_solved_(get_descent_duration());
         context_.trigger.schedule_run();
       });
@@ -138,11 +138,7 @@ bool Attempt::is_overdue(Id feeder_id) const {
   return is_awaiting(feeder_id) && (!is_solved() || find_hedge_time_ms(feeder_id));
 }
 
-// Inner nodes hedge by themselves.
 std::optional<std::int64_t> Attempt::find_hedge_time_ms(Id feeder_id) const {
-  if (has_inner_nodes()) {
-    return statistics_.solve_ms() + get_descent_duration().count();
-  }
   const std::optional<Duration> time = corrections_->find_hedge_time(feeder_id);
   return time ? std::optional(get_elapsed_ms() - (context_.environment.get_monotonic_time() - *time).count())
               : std::nullopt;

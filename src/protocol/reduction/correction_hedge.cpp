@@ -9,11 +9,13 @@ constexpr std::size_t kCorrectionBytesPerMillisecond = 64'000;
 }  // namespace
 
 CorrectionHedge::CorrectionHedge(Environment& environment, const MessageTimes& last_message_times,
-                                 std::map<Id, std::string> first_workers, std::size_t byte_count, HedgeHandler on_hedge)
+                                 std::map<Id, std::string> first_workers, std::size_t byte_count, HedgeRule rule,
+                                 HedgeHandler on_hedge)
     : environment_(environment),
       last_message_times_(last_message_times),
       first_workers_(std::move(first_workers)),
       on_hedge_(std::move(on_hedge)),
+      rule_(rule),
       shards_until_median_(std::ssize(first_workers_) / 2),
       start_time_(environment.get_monotonic_time()) {
   const Duration transfer_duration(byte_count / kCorrectionBytesPerMillisecond);
@@ -22,7 +24,7 @@ CorrectionHedge::CorrectionHedge(Environment& environment, const MessageTimes& l
 
 void CorrectionHedge::record_shard(Id feeder_id) {
   first_workers_.erase(feeder_id);
-  if (--shards_until_median_ == 0) {
+  if (rule_ == HedgeRule::kSilentOrSlow && --shards_until_median_ == 0) {
     const Duration median_duration = environment_.get_monotonic_time() - start_time_;
     straggler_time_ = start_time_ + (2 * median_duration) + kHedgeDelay;
     trigger_.schedule_run(median_duration + kHedgeDelay);

@@ -18,6 +18,9 @@ inline constexpr Duration kKeepaliveInterval{10};
 // Monotonic times, by sender.
 using MessageTimes = std::unordered_map<std::string, Duration>;
 
+// An area's few shards give no usable median, because their workers also serve other areas.
+enum class HedgeRule : std::uint8_t { kSilentOrSlow, kOnlySilent };
+
 class CorrectionHedge {
  public:
   using HedgeHandler = std::function<void(const std::vector<Id>& feeder_ids)>;
@@ -25,7 +28,8 @@ class CorrectionHedge {
   // Call it after sending `byte_count` bytes of corrections to `first_workers`, which is keyed by feeder ID. `on_hedge`
   // receives each feeder at most once.
   CorrectionHedge(Environment& environment, const MessageTimes& last_message_times,
-                  std::map<Id, std::string> first_workers, std::size_t byte_count, HedgeHandler on_hedge);
+                  std::map<Id, std::string> first_workers, std::size_t byte_count, HedgeRule rule,
+                  HedgeHandler on_hedge);
 
   // At most once per feeder.
   void record_shard(Id feeder_id);
@@ -38,6 +42,7 @@ class CorrectionHedge {
   // Of the feeders that have no shard and are not hedged yet.
   std::map<Id, std::string> first_workers_;
   HedgeHandler on_hedge_;
+  HedgeRule rule_;
   std::ptrdiff_t shards_until_median_;
   // Monotonic times.
   Duration start_time_;
