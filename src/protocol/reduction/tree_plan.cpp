@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include <unordered_map>
-
 #include "common/digest.h"
 
 namespace gridse::protocol {
@@ -22,36 +20,7 @@ void build_node(const estimation::TreeShape& shape, std::span<ReductionNode> lea
     identity += child.digest();
   }
   node.set_digest(compute_digest(identity));
-}
-
-std::vector<ReductionNode*> list_inner_children(std::span<ReductionNode* const> nodes) {
-  std::vector<ReductionNode*> children;
-  for (ReductionNode* node : nodes) {
-    for (ReductionNode& child : *node->mutable_children()) {
-      if (!is_leaf(child)) {
-        children.push_back(&child);
-      }
-    }
-  }
-  return children;
-}
-
-// `nodes` run at the same time, so each takes the workers that have the fewest of them.
-void assign_workers(std::span<ReductionNode* const> nodes) {
-  std::unordered_map<std::string_view, int> node_counts;
-  const auto count_nodes = [&node_counts](const ReductionNode* leaf) {
-    int count = 0;
-    for (const std::string& worker : leaf->workers()) {
-      count += node_counts[worker];
-    }
-    return count;
-  };
-  for (ReductionNode* node : nodes) {
-    *node->mutable_workers() = std::ranges::min(list_leaves(*node), {}, count_nodes)->workers();
-    for (const std::string& worker : node->workers()) {
-      ++node_counts[worker];
-    }
-  }
+  *node.mutable_workers() = node.children(0).workers();
 }
 
 }  // namespace
@@ -59,9 +28,6 @@ void assign_workers(std::span<ReductionNode* const> nodes) {
 ReductionNode plan_reduction_tree(std::vector<ReductionNode> leaves, const estimation::TreeShape& shape) {
   ReductionNode root;
   build_node(shape, leaves, root);
-  for (std::vector nodes = list_inner_children(std::array{&root}); !nodes.empty(); nodes = list_inner_children(nodes)) {
-    assign_workers(nodes);
-  }
   return root;
 }
 

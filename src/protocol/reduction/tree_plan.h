@@ -9,8 +9,8 @@ namespace gridse::protocol {
 
 inline bool is_leaf(const ReductionNode& node) { return node.children().empty(); }
 
-// Returns the root, which has no workers. `leaves` has one entry per factor of `shape`. Every
-// other inner node gets the workers of one of its leaves, so it has twins, and follows the placement.
+// Returns the root. `leaves` has one entry per factor of `shape`, and at least one. An inner node gets the workers of
+// its first child, so it has twins, and needs new connections only when one group moves.
 ReductionNode plan_reduction_tree(std::vector<ReductionNode> leaves, const estimation::TreeShape& shape);
 
 // Returns `node` itself if it is a leaf.
