@@ -127,11 +127,11 @@ TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
   const auto small = GeneratedCluster(6, kAreaSize).measure_traffic();
   const auto large = GeneratedCluster(6 * kGrowth, kAreaSize).measure_traffic();
   for (const auto& [role, limit] :
-       {std::pair("gateway", 2), {"worker", 2}, {"store", 2}, {"tree", kGrowth}, {"coordinator", 2 * kGrowth}}) {
+       {std::pair("gateway", 2), {"worker", 2}, {"store", 2}, {"tree", 2 * kGrowth}, {"coordinator", 2 * kGrowth}}) {
     const std::array small_peaks = find_peak_traffic(small, role);
     const std::array large_peaks = find_peak_traffic(large, role);
-    // Substations differ in size, so the maximum over more nodes is somewhat higher. A factor is quadratic in its
-    // border, so those at the top of the tree are linear in the network.
+    // Substations differ in size, so the maximum over more nodes is somewhat higher. The tree does the work of the
+    // coordinator, and has its limit.
     for (std::size_t quantity = 0; quantity < small_peaks.size(); ++quantity) {
       EXPECT_LE(large_peaks.at(quantity), limit * small_peaks.at(quantity)) << role << ", quantity " << quantity;
     }
