@@ -38,6 +38,7 @@ KILL_INTERVAL_S = 40.7
 NODE_LOCK = threading.Lock()
 ABSENCES_UNTIL_SILENT = 3
 NO_ZONE_QUERY = "zone=-1&allow_absent=true"
+MISS_CAUSE_KEYS = ("lost_frame_snapshot_count", "stale_zone_count", "withheld_bus_count", "unmeasured_bus_count")
 
 
 def read_cpu_ms(pid: int) -> float:
@@ -188,6 +189,8 @@ def measure_replay(command: list[str], cluster: dict[str, Any], summary_file: Pa
     print(f"wait, ms: first {first_wait}, {percentiles}")
     print_waits_by_cause(cluster, {first_id: first_wait} | later_waits)
     print(f"hits: {summary['hit_count']} of {summary['snapshot_count']}, RMS error {summary['rms_error_pu']:.2e} pu")
+    if summary["hit_rate"] < 1:
+        print(format_figures({key: summary[key] for key in MISS_CAUSE_KEYS if key in summary}))
     for reason, count in summary.get("reason_counts", {}).items():
         print(f"{count} times: {reason}")
     return bool(summary["hit_rate"] == 1 and summary["rms_error_pu"] <= MAX_ERROR_RATIO * summary["rms_sigma_pu"])
