@@ -84,6 +84,14 @@ struct BranchError {
   bool operator==(const BranchError&) const = default;
 };
 
+// The ratio of a calibrated branch is PlanBranch::ratio * (1 + error).
+struct RatioError {
+  Index branch = 0;  // index into ZonePlan::branches
+  float error = 0;
+
+  bool operator==(const RatioError&) const = default;
+};
+
 // A stale zone has only `id` and `status`; its vectors are empty. A bus is published from the zone that owns it.
 struct ZoneResult {
   Id id = 0;
@@ -107,6 +115,9 @@ struct ZoneResult {
   // One per ZonePlan::branches, or none if the model was taken as exact.
   std::vector<BranchError> branch_errors;
   std::vector<RejectedState> rejected_states;
+  // What the flows need of the calibration, so that they follow from the uncalibrated plan. Both are ascending.
+  std::vector<RatioError> ratio_errors;
+  std::vector<Index> wrong_status_shunts;  // indices into ZonePlan::appliances
 
   bool operator==(const ZoneResult&) const = default;
 };

@@ -150,8 +150,9 @@ ZoneFlows compute_flows(const grid::ZonePlan& plan, const estimation::ZoneResult
     flows.appliances.push_back(
         {.id = appliance.id,
          .kind = appliance.kind,
-         .is_energized = is_energized(plan, appliance),
-         .flow = convert_node_flow(state.appliance_powers[index++], plan.nodes[appliance.node], state)});
+         .is_energized = is_appliance_energized(plan, result, index),
+         .flow = convert_node_flow(state.appliance_powers[index], plan.nodes[appliance.node], state)});
+    ++index;
   }
   return flows;
 }

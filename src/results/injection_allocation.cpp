@@ -72,11 +72,11 @@ class BusAllocation {
   Index unmeasured_count_ = 0;
 };
 
-grid::IndexGroups group_injecting_appliances(const grid::ZonePlan& plan) {
+grid::IndexGroups group_injecting_appliances(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
   std::vector<grid::IndexGroups::Entry> entries;
   for (Index index = 0; index < plan.appliances.size(); ++index) {
     const grid::PlanAppliance& appliance = plan.appliances[index];
-    if (appliance.kind != grid::ApplianceKind::kShunt && is_energized(plan, appliance)) {
+    if (appliance.kind != grid::ApplianceKind::kShunt && is_appliance_energized(plan, result, index)) {
       entries.push_back({plan.nodes[appliance.node].bus, index});
     }
   }
@@ -94,7 +94,7 @@ void allocate_injections(const grid::ZonePlan& plan, const estimation::ZoneResul
   const bool has_readings = readings.size() == plan.sensors.size();
   const std::vector<WeightedMean> p_means = average_readings(plan, result, readings, 0);
   const std::vector<WeightedMean> q_means = average_readings(plan, result, readings, 1);
-  const grid::IndexGroups appliances_by_bus = group_injecting_appliances(plan);
+  const grid::IndexGroups appliances_by_bus = group_injecting_appliances(plan, result);
   const auto get_node = [&](Index appliance) { return plan.appliances[appliance].node; };
 
   std::ranges::fill(state.node_injections, Complex{});

@@ -32,13 +32,14 @@ std::array<Quantity, 2> get_quantities(const grid::ZonePlan& plan, const grid::P
   return {{{"p", kBasePower}, {"q", kBasePower}}};
 }
 
-bool is_terminal_energized(const grid::ZonePlan& plan, const grid::PlanSensor& sensor) {
+bool is_terminal_energized(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
+                           const grid::PlanSensor& sensor) {
   switch (sensor.kind) {
     case SensorKind::kVoltage:
     case SensorKind::kNodePower:
       return is_energized(plan, plan.nodes[sensor.object]);
     case SensorKind::kAppliancePower:
-      return is_energized(plan, plan.appliances[sensor.object]);
+      return is_appliance_energized(plan, result, sensor.object);
     default:
       return is_energized(plan, plan.branches[sensor.object].ends[sensor.end]);
   }
@@ -117,7 +118,8 @@ std::vector<SensorResidual> compute_residuals(const grid::ZonePlan& plan, const 
   residuals.reserve(plan.sensors.size());
   for (Index index = 0; index < plan.sensors.size(); ++index) {
     const grid::PlanSensor& sensor = plan.sensors[index];
-    SensorResidual entry{.id = sensor.id, .kind = sensor.kind, .is_energized = is_terminal_energized(plan, sensor)};
+    SensorResidual entry{
+        .id = sensor.id, .kind = sensor.kind, .is_energized = is_terminal_energized(plan, result, sensor)};
     if (entry.is_energized && !readings.empty()) {
       entry.residual = compute_residual(plan, result, state, sensor, readings[index]);
     } else if (!entry.is_energized && result.status != estimation::ZoneStatus::kStale) {

@@ -50,6 +50,11 @@ void map_other_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
       .map_column(message.mutable_state_attribute(), &RejectedState::attribute)
       .map_column(message.mutable_state_estimated_offset(), &RejectedState::estimated_offset)
       .map_column(message.mutable_state_normalized_residual(), &RejectedState::normalized_residual);
+  ColumnTable("ratio_errors", zone.ratio_errors, message.ratio_branch_size())
+      .map_column(message.mutable_ratio_branch(), &estimation::RatioError::branch)
+      .map_column(message.mutable_ratio_error(), &estimation::RatioError::error);
+  ColumnTable("wrong_status_shunts", zone.wrong_status_shunts, message.wrong_status_shunts_size())
+      .map_column(message.mutable_wrong_status_shunts(), std::identity());
 }
 
 void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message) {

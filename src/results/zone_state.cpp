@@ -20,8 +20,24 @@ std::vector<OptionalComplex> convert_voltages(const grid::ZonePlan& plan, const 
   return voltages;
 }
 
+Complex compute_current(const grid::PlanBranch& branch, std::size_t end, const std::array<Complex, 2>& voltages,
+                        Complex current_correction, double ratio_error) {
+  const auto& admittance = branch.admittance;
+  Complex current = admittance[end][0] * voltages[0] + admittance[end][1] * voltages[1];
+  // Adding 0 would change the sign of -0 in the responses for stored estimates.
+  if (current_correction != Complex{}) {
+    current += end == 1 ? current_correction : -current_correction / std::conj(branch.ratio);
+  }
+  if (end == 0 && ratio_error != 0) {
+    const Complex shunt_current = (admittance[0][0] + admittance[0][1] / branch.ratio) * voltages[0];
+    current = shunt_current + (current - shunt_current) / (1 + ratio_error);
+  }
+  return current;
+}
+
 OptionalComplex compute_end_power(const grid::PlanBranch& branch, std::size_t end,
-                                  std::span<const OptionalComplex> voltages, Complex current_correction) {
+                                  std::span<const OptionalComplex> voltages, Complex current_correction,
+                                  double ratio_error) {
   if (!branch.ends[end].is_closed) {
     return Complex{};
   }
@@ -34,7 +50,7 @@ OptionalComplex compute_end_power(const grid::PlanBranch& branch, std::size_t en
       end_voltages[side] = *voltages[*terminal.bus];
     }
   }
-  return end_voltages[end] * std::conj(compute_end_current(branch, end, end_voltages, current_correction));
+  return end_voltages[end] * std::conj(compute_current(branch, end, end_voltages, current_correction, ratio_error));
 }
 
 void compute_branch_powers(const grid::ZonePlan& plan, const estimation::ZoneResult& result, ZoneState& state) {
@@ -44,8 +60,10 @@ void compute_branch_powers(const grid::ZonePlan& plan, const estimation::ZoneRes
     if (!branch.is_closed() ||
         has_angle(result.buses[*branch.ends[0].bus]) == has_angle(result.buses[*branch.ends[1].bus])) {
       const Complex correction = state.branch_errors.empty() ? 0 : state.branch_errors[index].current_correction;
-      state.branch_powers[index] = {compute_end_power(branch, 0, state.voltages, correction),
-                                    compute_end_power(branch, 1, state.voltages, correction)};
+      const auto entries = std::ranges::equal_range(result.ratio_errors, index, {}, &estimation::RatioError::branch);
+      const double ratio_error = entries.empty() ? 0 : entries.front().error;
+      state.branch_powers[index] = {compute_end_power(branch, 0, state.voltages, correction, ratio_error),
+                                    compute_end_power(branch, 1, state.voltages, correction, ratio_error)};
     }
   }
   for (const Index index : result.undetermined_branches) {
@@ -64,7 +82,7 @@ Index find_node(const grid::ZonePlan& plan, const grid::BranchEnd& end) {
 }
 
 // Also sets the powers of the shunts.
-void compute_node_outflows(const grid::ZonePlan& plan, ZoneState& state) {
+void compute_node_outflows(const grid::ZonePlan& plan, const estimation::ZoneResult& result, ZoneState& state) {
   std::ranges::fill(state.node_outflows, Complex{});
   for (Index branch = 0; branch < plan.branches.size(); ++branch) {
     // The to end of a leg is the star point, which has no node.
@@ -76,7 +94,7 @@ void compute_node_outflows(const grid::ZonePlan& plan, ZoneState& state) {
   }
   for (Index index = 0; index < plan.appliances.size(); ++index) {
     const grid::PlanAppliance& appliance = plan.appliances[index];
-    if (appliance.kind == grid::ApplianceKind::kShunt && is_energized(plan, appliance)) {
+    if (appliance.kind == grid::ApplianceKind::kShunt && is_appliance_energized(plan, result, index)) {
       const OptionalComplex& voltage = state.voltages[plan.nodes[appliance.node].bus];
       state.appliance_powers[index] =
           voltage ? OptionalComplex(std::norm(*voltage) * std::conj(appliance.admittance)) : std::nullopt;
@@ -89,17 +107,8 @@ void compute_node_outflows(const grid::ZonePlan& plan, ZoneState& state) {
 
 Complex compute_end_current(const grid::PlanBranch& branch, std::size_t end, const std::array<Complex, 2>& voltages,
                             Complex current_correction) {
-  const auto& admittance = branch.admittance;
-  Complex current = admittance[end][0] * voltages[0] + admittance[end][1] * voltages[1];
-  // Adding 0 would change the sign of -0 in the responses for stored estimates.
-  if (current_correction != Complex{}) {
-    current += end == 1 ? current_correction : -current_correction / std::conj(branch.ratio);
-  }
-  if (end == 0 && branch.get_actual_ratio() != branch.ratio) {
-    const Complex shunt_current = (admittance[0][0] + admittance[0][1] / branch.ratio) * voltages[0];
-    current = shunt_current + (current - shunt_current) * (branch.ratio / branch.get_actual_ratio());
-  }
-  return current;
+  return compute_current(branch, end, voltages, current_correction,
+                         ((branch.get_actual_ratio() - branch.ratio) / branch.ratio).real());
 }
 
 void check_result_matches_plan(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
@@ -142,7 +151,7 @@ ZoneState compute_zone_state(const grid::ZonePlan& plan, const estimation::ZoneR
   state.node_outflows.resize(owned_node_count);
   if (result.status != estimation::ZoneStatus::kStale) {
     std::ranges::fill(state.appliance_powers, Complex{});
-    compute_node_outflows(plan, state);
+    compute_node_outflows(plan, result, state);
     allocate_injections(plan, result, readings, state);
   }
   return state;

@@ -3,6 +3,7 @@
 // The per-unit voltages and powers at one zone's elements, from which flows.h and residuals.h derive SI values.
 // An empty value is one that the estimate does not determine.
 
+#include <algorithm>
 #include <span>
 
 #include "estimation/result.h"
@@ -37,8 +38,10 @@ inline bool is_energized(const grid::ZonePlan& plan, const grid::PlanNode& node)
   return plan.buses[node.bus].is_energized;
 }
 
-inline bool is_energized(const grid::ZonePlan& plan, const grid::PlanAppliance& appliance) {
-  return appliance.is_connected && is_energized(plan, plan.nodes[appliance.node]);
+inline bool is_appliance_energized(const grid::ZonePlan& plan, const estimation::ZoneResult& result, Index index) {
+  const grid::PlanAppliance& appliance = plan.appliances[index];
+  return appliance.is_connected != std::ranges::binary_search(result.wrong_status_shunts, index) &&
+         is_energized(plan, plan.nodes[appliance.node]);
 }
 
 struct ZoneState {
@@ -60,7 +63,7 @@ ZoneState compute_branch_state(const grid::ZonePlan& plan, const estimation::Zon
 ZoneState compute_zone_state(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
                              std::span<const grid::Reading> readings);
 
-// Returns the current into `branch` at `end`. The voltage of an open end is 0.
+// Returns the current into `branch` at `end`. The voltage of an open end is 0. `branch` has its calibration.
 Complex compute_end_current(const grid::PlanBranch& branch, std::size_t end, const std::array<Complex, 2>& voltages,
                             Complex current_correction);
 

@@ -131,6 +131,22 @@ def test_wrong_tap_and_capacitor_are_ranked_corrected_and_exported(case, village
         assert compute_largest_error(case, model, true_network) < 1e-3
 
 
+def test_flows_follow_the_calibrated_tap_and_capacitor(case, village):
+    true_network = village.change_element(village.transformer, tap_pos=-1)
+    find_element(true_network, village.capacitor)["status"] = 1
+    calibrate_network(case, village, village.simulate_history(24, true_network))
+    readings = PowerFlow(true_network).simulate_readings()
+    case.write_files(true_network, [readings])
+    (expected,) = case.estimate_files()
+    case.write_files(village.dataset, [readings])
+
+    (actual,) = case.estimate_files(CALIBRATED)
+
+    assert actual.elements[village.capacitor]["energized"] == 1
+    for element_id, attribute in (village.capacitor, "q"), (village.nodes[5], "q"), (village.transformer, "p_from"):
+        assert actual.elements[element_id][attribute] == pytest.approx(expected.elements[element_id][attribute], 5e-3)
+
+
 def test_wrong_impedance_is_listed_and_exported(case, village):
     true_network = village.change_element(village.cables[3], r1=0.06, x1=0.036)
     village.elements[village.cables[3]].update(r1=0.04, x1=0.024)

@@ -80,6 +80,16 @@ void report_branches(const ZoneSolution& solution, bool rounds_values, ZoneResul
   }
 }
 
+void report_calibration(const grid::ZonePlan& plan, ZoneResult& result) {
+  for (Index index = 0; index < plan.branches.size(); ++index) {
+    if (const grid::PlanBranch& branch = plan.branches[index]; branch.get_actual_ratio() != branch.ratio)
+      result.ratio_errors.push_back({index, static_cast<float>((branch.get_actual_ratio() / branch.ratio).real() - 1)});
+  }
+  for (Index index = 0; index < plan.appliances.size(); ++index) {
+    if (plan.appliances[index].has_wrong_status) result.wrong_status_shunts.push_back(index);
+  }
+}
+
 void report_rejection(const RowSource& source, const grid::Reading& reading, const Verdict& verdict,
                       ZoneResult& result) {
   const bool has_estimate = result.buses[source.bus].status != BusStatus::kUnobservable &&
@@ -155,6 +165,7 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& s
   }
   // Plain and converged estimates are references for other solvers, and no cluster stores them.
   report_branches(solution, /*rounds_values=*/!settings.is_plain && !settings.is_repetition, result);
+  report_calibration(plan, result);
   report_readings(solution, result);
   return result;
 }

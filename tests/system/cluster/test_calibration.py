@@ -42,6 +42,7 @@ def test_calibration_is_found_exported_restored_and_rolled_back(start_cluster, f
         wait_until(lambda: client.get_calibration_status()["finding_count"], "the calibration has a finding")
         version = client.freeze_calibration().topology_version
         estimate = wait_for_version(client, version)
+        flows = client.get_outcome(estimate.snapshot_id, "flows").tables["branches"]
         findings = client.get_findings()
         calibration = client.get_calibration(version)
         assert client.get_network() == client.get_network(1) != client.get_corrected_network()
@@ -62,6 +63,8 @@ def test_calibration_is_found_exported_restored_and_rolled_back(start_cluster, f
     assert {node["id"]: node["u_pu"] for node in scenario["node"] if node["id"] in expected} == pytest.approx(
         expected, abs=1e-6
     )
+    powers = {transformer["id"]: transformer["p_from"] for transformer in scenario["transformer"]}
+    assert flows["p_from"][list(powers)].to_dict() == pytest.approx(powers, rel=1e-4)
 
     backup = tmp_path / "backup"
     run_command("backup", "create", backup)

@@ -34,7 +34,9 @@ TEST(ShardCodecTest, RestoresEveryMember) {
       .undetermined_branches = {5},
       .branch_errors = {{{0.1F, -0.2F}, 0.3F}, {}},
       .rejected_states = {{-6, estimation::StateAttribute::kTapPosition, -1.1, 7},
-                          {2, estimation::StateAttribute::kStatus, 1, 30}}};
+                          {2, estimation::StateAttribute::kStatus, 1, 30}},
+      .ratio_errors = {{1, -0.025F}},
+      .wrong_status_shunts = {3}};
   const FeederResult result{-4, {fresh, {.id = 8}, {.id = 9, .suspicion = {{SuspectReason::kResiduals}}}}};
   EXPECT_EQ(decode_feeder_result(encode_feeder_result(result)), result);
 }
