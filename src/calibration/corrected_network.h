@@ -7,6 +7,6 @@ namespace gridse::calibration {
 
 // Returns `network` with the corrections that power-grid-model's attributes can express (docs/calibration.md#files).
 // `resistance` is the tolerance of that name, which all lines share.
-grid::Network correct_network(const Calibration& calibration, grid::Network network, double resistance = 0);
+grid::Network correct_network(const Calibration& calibration, grid::Network network, double resistance);
 
 }  // namespace gridse::calibration

@@ -162,10 +162,11 @@ Future<net::SharedBytes> load_calibration(Services& services, std::optional<Id> 
 
 Future<net::SharedBytes> load_corrected_network(Services& services, const TopologyRecord& record) {
   const auto encode_network = [&reader = services.reader, record](const protocol::NetworkSources& sources) {
-    return load_all_proposals(reader, record).then([&reader, sources](const SelectedProposals& selected) {
+    const double resistance = decode_tolerances(record.tolerances())[grid::Tolerance::kResistance];
+    return load_all_proposals(reader, record).then([=, &reader](const SelectedProposals& selected) {
       return reader.bulk_tasks.run_task([=] {
-        return make_cached_body(grid::format_network(
-            calibration::correct_network(protocol::merge_selected_proposals(selected), sources.build_network())));
+        return make_cached_body(grid::format_network(calibration::correct_network(
+            protocol::merge_selected_proposals(selected), sources.build_network(), resistance)));
       });
     });
   };

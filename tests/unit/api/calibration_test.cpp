@@ -182,6 +182,16 @@ TEST_P(CalibrationTest, SwitchingAndActivationKeepTheCalibration) {
   expect_confirmed_audit(snapshot_id);
 }
 
+TEST_P(CalibrationTest, CorrectedNetworkIncludesTheResistanceTolerance) {
+  post_change("freeze?request_id=a");
+  publish_snapshots(kSnapshotsPerRound);
+  const double resistance = get_json("/v1/topology/latest").at("tolerances").at("resistance");
+  ASSERT_GT(resistance, 0.01);
+  const grid::Network corrected =
+      grid::parse_network(send_request({.target = "/v1/topology/latest/corrected-network"}).body);
+  EXPECT_DOUBLE_EQ(corrected.lines.at(0).r1, generator.get_network().lines.at(0).r1 * (1 + resistance));
+}
+
 TEST_F(ServiceTest, InvalidCalibrationRequestAddsNoVersion) {
   EXPECT_EQ(post_body("/v1/calibration/freeze?request_id=a", "").status, 200);
   EXPECT_EQ(post_body("/v1/calibration/resume?request_id=a", "").status, 409);
