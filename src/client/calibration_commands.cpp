@@ -45,8 +45,7 @@ std::int64_t fetch_previous_version(const CalibrationOptions& options) {
       return change.at("topology_version").get<std::int64_t>() - 1;
     }
   }
-  throw InputError("none of the last {} calibration changes replaced the calibration; name a version with --to",
-                   changes.size());
+  throw InputError("there is no recent update or rollback of the calibration to undo; name a version with --to");
 }
 
 }  // namespace
