@@ -14,6 +14,10 @@ namespace {
 // By sample. After 35 samples with few readings, those are the usual number.
 constexpr double kReadingCountDecay = 0.98;
 
+grid::FeederPlan copy_plan(const Sample& sample) {
+  return {sample.zones[0].feeder_id, {sample.zones.begin(), sample.zones.end()}};
+}
+
 // Returns the proposal that keeps only the wrong taps and shunts and the faulty sensors, if that is a change.
 std::optional<Proposal> withdraw_calibration(const grid::FeederPlan& plan) {
   const Proposal current = extract_calibration(plan);
@@ -43,24 +47,21 @@ class FeederCalibrator::State {
     if (sample.zones.empty() ||
         std::ranges::count(sample.results, estimation::ZoneStatus::kStale, &estimation::ZoneResult::status) > 0)
       return std::nullopt;
-    const auto copy_plan = [&] {
-      return grid::FeederPlan{sample.zones[0].feeder_id, {sample.zones.begin(), sample.zones.end()}};
-    };
     if (std::ranges::any_of(sample.results,
                             [](const estimation::ZoneResult& zone) { return zone.suspicion.has_value(); })) {
       // An outdated calibration may be the cause, and would then never be replaced.
       if (++state_.suspect_count < options_.window_size) return std::nullopt;
       state_ = {};
       layout_.reset();
-      return withdraw_calibration(copy_plan());
+      return withdraw_calibration(copy_plan(sample));
     }
     if (state_.suspect_count > 0) --state_.suspect_count;
-    update_layout(remove_calibration(copy_plan()));
+    update_layout(remove_calibration(copy_plan(sample)));
     if (!admit_readings(sample.readings)) return std::nullopt;
     if (state_.history.add_sample(*layout_, sample)) state_.remaining_sample_count = 0;
     --state_.remaining_sample_count;
     if (state_.history.window.sample_count < static_cast<float>(options_.window_size)) return std::nullopt;
-    return close_window(copy_plan(), sample.tolerances);
+    return close_window(copy_plan(sample), sample.tolerances);
   }
 
   [[nodiscard]] const CalibratorState& get_state() const { return state_; }
@@ -130,6 +131,15 @@ std::vector<Sample> split_samples(std::int64_t snapshot_id, const grid::FeederPl
     readings = readings.subspan(reading_count);
   }
   return samples;
+}
+
+std::optional<Proposal> remove_obsolete_entries(const Calibration& stored, const Sample& sample) {
+  if (stored.findings.empty() || sample.zones.empty()) return std::nullopt;
+  Proposal current = extract_calibration(copy_plan(sample));
+  const auto is_obsolete = [&current](const Finding& finding) {
+    return std::ranges::binary_search(current.element_ids, finding.id) && !is_corrected(finding, current.calibration);
+  };
+  return std::ranges::any_of(stored.findings, is_obsolete) ? std::optional(std::move(current)) : std::nullopt;
 }
 
 FeederCalibrator::FeederCalibrator(const CalibratorOptions& options)

@@ -31,6 +31,10 @@ std::vector<Sample> split_samples(std::int64_t snapshot_id, const grid::FeederPl
                                   std::span<const grid::Reading> readings, const estimation::FeederResult& result,
                                   const grid::Tolerances& tolerances);
 
+// Returns a proposal if the model no longer has the error of a finding in `stored`, the calibration of `sample`. Such
+// an entry is absent from the plan, so no FeederCalibrator sees it, and it would apply again after the next switching.
+std::optional<Proposal> remove_obsolete_entries(const Calibration& stored, const Sample& sample);
+
 class FeederCalibrator {
  public:
   explicit FeederCalibrator(const CalibratorOptions& options = {});

@@ -27,15 +27,16 @@ void check_output_paths(const CalibrateOptions& options) {
 }
 
 std::vector<calibration::Proposal> sample_feeders(const SnapshotEstimate& estimate, std::int64_t snapshot_id,
-                                                  unsigned thread_count,
+                                                  const calibration::Calibration& stored, unsigned thread_count,
                                                   std::map<Id, calibration::FeederCalibrator>& calibrators) {
   const std::vector<grid::PlannedFeeder>& feeders = estimate.plan.feeders;
   for (const grid::PlannedFeeder& feeder : feeders) calibrators.try_emplace(feeder.id, kCalibratorOptions);
   std::vector<std::optional<calibration::Proposal>> outcomes(feeders.size());
   visit_in_parallel(feeders.size(), thread_count, [&](std::size_t index) {
-    outcomes[index] = calibrators.at(feeders[index].id)
-                          .add_sample({snapshot_id, feeders[index].plan->zones, estimate.readings[index],
-                                       estimate.results[index].zones, *estimate.tolerances});
+    const calibration::Sample sample{snapshot_id, feeders[index].plan->zones, estimate.readings[index],
+                                     estimate.results[index].zones, *estimate.tolerances};
+    outcomes[index] = calibrators.at(feeders[index].id).add_sample(sample);
+    if (!outcomes[index]) outcomes[index] = calibration::remove_obsolete_entries(stored, sample);
   });
   std::vector<calibration::Proposal> proposals;
   for (std::optional<calibration::Proposal>& outcome : outcomes) {
@@ -68,7 +69,7 @@ std::string run_calibrate(const CalibrateOptions& options) {
         fmt::format("{}: scenario {}", options.updates_path.string(), scenario_index),
         [&] { return grid::compute_snapshot_readings(catalog, scenario.sensors, grid::UnlistedValues::kDrop); }));
     file.tolerances = *estimate.tolerances;
-    const auto proposals = sample_feeders(estimate, scenario_index++, thread_count, calibrators);
+    const auto proposals = sample_feeders(estimate, scenario_index++, file.calibration, thread_count, calibrators);
     if (proposals.empty()) continue;
     for (const calibration::Proposal& proposal : proposals) calibrated_ids.insert(proposal.feeder_id);
     calibration::merge_proposals(proposals, file.calibration);

@@ -147,6 +147,21 @@ def test_flows_follow_the_calibrated_tap_and_capacitor(case, village):
         assert actual.elements[element_id][attribute] == pytest.approx(expected.elements[element_id][attribute], 5e-3)
 
 
+def test_reported_tap_and_capacitor_lose_their_findings_and_entries(case, village):
+    true_network = village.change_element(village.transformer, tap_pos=-1)
+    find_element(true_network, village.capacitor)["status"] = 1
+    history = village.simulate_history(26, true_network)
+    history[-1] |= {
+        "transformer": [{"id": village.transformer, "tap_pos": -1}],
+        "shunt": [{"id": village.capacitor, "status": 1}],
+    }
+
+    calibration = calibrate_network(case, village, history)
+
+    assert (list_findings(calibration), calibration["shunts"]) == ([], [])
+    assert {entry["tap_offset"] for entry in calibration["branches"]} == {0}
+
+
 def test_wrong_impedance_is_listed_and_exported(case, village):
     true_network = village.change_element(village.cables[3], r1=0.06, x1=0.036)
     village.elements[village.cables[3]].update(r1=0.04, x1=0.024)

@@ -59,6 +59,7 @@ std::optional<CalibrationOutput> CalibrationComputation::run_step() {
 
 void CalibrationComputation::decode_sources() {
   const grid::FeederPlan& plan = sources_.estimator->get_plan();
+  calibration_ = merge_selected_proposals(sources_.proposals);
   readings_.reserve(sources_.shards.size());
   results_.reserve(sources_.shards.size());
   for (const auto& [shard, input_bytes] : std::exchange(sources_.shards, {})) {
@@ -80,6 +81,9 @@ void CalibrationComputation::calibrate_feeder(Id feeder_id, const std::vector<ca
   const auto state = previous_states_.extract(feeder_id);
   calibration::FeederCalibrator calibrator = state ? calibration::FeederCalibrator(state.mapped(), sources_.options)
                                                    : calibration::FeederCalibrator(sources_.options);
+  if (auto proposal = calibration::remove_obsolete_entries(calibration_, samples.back())) {
+    new_proposals_.push_back(std::move(*proposal));
+  }
   for (const calibration::Sample& sample : samples) {
     if (std::optional<calibration::Proposal> proposal = calibrator.add_sample(sample)) {
       new_proposals_.push_back(std::move(*proposal));
@@ -92,7 +96,7 @@ void CalibrationComputation::calibrate_feeder(Id feeder_id, const std::vector<ca
 
 void CalibrationComputation::add_entry(CalibrationOutput& output) {
   const CalibrationJob& job = sources_.job;
-  calibration::Calibration merged = merge_selected_proposals(sources_.proposals);
+  calibration::Calibration merged = std::move(calibration_);
   const auto previous_keys = list_finding_keys(merged);
   calibration::merge_proposals(new_proposals_, merged);
   if (!(list_finding_keys(merged) == previous_keys ? job.allows_improvement() : job.allows_new_findings())) {

@@ -42,6 +42,8 @@ class CalibrationComputation {
   void add_entry(CalibrationOutput& output);
 
   CalibrationSources sources_;
+  // The merged sources_.proposals.
+  calibration::Calibration calibration_;
   // The samples point into these two.
   std::vector<std::vector<grid::Reading>> readings_;
   std::vector<estimation::FeederResult> results_;

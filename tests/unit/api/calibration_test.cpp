@@ -192,6 +192,27 @@ TEST_P(CalibrationTest, CorrectedNetworkIncludesTheResistanceTolerance) {
   EXPECT_DOUBLE_EQ(corrected.lines.at(0).r1, generator.get_network().lines.at(0).r1 * (1 + resistance));
 }
 
+TEST_P(CalibrationTest, NextRoundRemovesTheFindingOfACorrectedTap) {
+  const grid::Transformer& transformer =
+      *std::ranges::min_element(generator.get_network().transformers, {}, &grid::Transformer::u2);
+  const auto report_tap = [&](int position) {
+    const Json update{{"transformer", Json::array({{{"id", transformer.id}, {"tap_pos", position}}})}};
+    const Json request{{"request_id", fmt::format("tap{}", position)}, {"update", update}};
+    EXPECT_EQ(post_body("/v1/topology/changes", request.dump()).status, 200);
+  };
+  const auto is_listed = [&](const Json& version) {
+    return get_findings(version).find(fmt::format(R"("id":{},)", transformer.id)) != std::string::npos;
+  };
+  const int position = transformer.tap_pos.value_or(0);
+  report_tap(position > 0 ? position - 1 : position + 1);
+  for (int count = 0; !is_listed(publish_until_update()); ++count) {
+    ASSERT_LT(count, kRoundLimit);
+  }
+  report_tap(position);
+  publish_snapshots(kSnapshotsPerRound + 2);
+  EXPECT_FALSE(is_listed(get_calibration_version()));
+}
+
 TEST_F(ServiceTest, InvalidCalibrationRequestAddsNoVersion) {
   EXPECT_EQ(post_body("/v1/calibration/freeze?request_id=a", "").status, 200);
   EXPECT_EQ(post_body("/v1/calibration/resume?request_id=a", "").status, 409);
