@@ -72,7 +72,7 @@ Seeds 2,000,000 to 2,099,999 have the same three violations at both commits, non
 | Seed | Violation | Trace |
 |---|---|---|
 | 2009385 | recovery: topology change "activation-0" is not acknowledged | The activation is logged. The gateway then cannot read a blob that only the stopped store has, apparently for the reply's model comparison, and answers 503 |
-| 2067117, 2084752 | availability: a snapshot has 1 stale zone | The period is 200 ms, and the snapshot waits for a missing frame. A correction goes to a faulty worker, and the coordinator drops the feeder within 6 ms of asking its twin |
+| 2067117, 2084752 | availability: a snapshot has 1 stale zone | The period is 200 ms, and the snapshot waits for a missing frame. A correction goes to a faulty worker, and the coordinator drops the feeder within 6 ms of asking its twin. [Fixed since](cutoffs.md#an-election-after-the-input-cutoff) |
 
 ## Not checked
 

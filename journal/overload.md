@@ -236,3 +236,34 @@ from the second after the overload were hits.
 | A minimum increase of 0.01 | At a fraction of 0.25 it caused a skip every five to seven snapshots. It is now 2% |
 
 Coordinators at a duty cycle of 0.01 published nothing with either release, so the effect of cancelling solves was not measured.
+
+## Asymmetric steps
+
+**Problem.** The goal is that 10% of the bus values arrive on time at five times any role's capacity. The benchmark had counted late values too, and now does not.
+The rule above also needed 141 snapshots to end if the work time stayed long, and its test of convergence had been deleted. A log of each snapshot's load showed two defects.
+
+- **It oscillated.** A full step toward the target took workers from a fraction of 0.22 and 409 ms to 0.60 and a skip, again and again. Half of all snapshots were skipped.
+- **Shed streams became silent.** Backpressure keeps their frames out, so they counted as absent, and admitted feeders then ran without them.
+
+**Design** (`02b29aa`). The fraction grows by the square root of the headroom and falls by its square. The forced growth of 2% is replaced by an end after
+30 snapshots without a sign of overload. Absences of shed streams are not counted. Seed 2786478 then showed that this delayed a dead stream's silence, so
+streams that have never delivered still count. Since `8740664` a coordinator's late timers count as work: with its own backlog, it had measured 124 ms of a
+snapshot that it could not finish. That last change was not measured by itself.
+
+Bus values on time, in runs of 30 snapshots. The first two rows share their VMs. The others had their own, and their own measured capacity, which varies by up to 1.6 times for gateways, so only large
+differences mean anything. 0.1.0 ran at the same scale as the row below it, with a cheaper estimator. The last row also has smaller blobs.
+
+| Code | Workers | Stores | Gateways |
+|---|---|---|---|
+| 0.1.0 | 24%, 11 skipped | 17% (duty cycle 0.03) | 3% |
+| Before (`19266b1`) | 12%, 16 skipped | 11% (0.03) | 2% |
+| `1c805d3` | 18% and 15%, 5 and 6 skipped | 8% and 7% (0.05) | 1% twice |
+| `c2f9cc8` | 11% to 13%, 6 to 7 skipped | 31% and 33% (0.04) | 1% |
+
+**Gateways miss the goal, under any rule.** At 156,000 buses and a fraction of 0.08, receiving the frames took 700 ms and encoding the response 460 ms. The profile is flat,
+and a third of it is the benchmark's own signals. Meeting the goal needs sources that omit shed streams, and a response without stale rows. Both change the API.
+
+**Wrong guess.** Batches of 32 frames per request should have removed most of the fixed cost. At a duty cycle of 0.07 it was worse: nothing was on time, and the shedding
+never started. Frames arrived in few bursts, which count as little work, and most rounds had no delivery time. That is not fixed.
+
+**Coordinators** have no clean measurement. Five times their capacity is a network with groups, which costs them about as much as the small one.
