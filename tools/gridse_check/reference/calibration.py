@@ -42,6 +42,9 @@ def _correct_sensor(sensor: Element, entry: Element) -> Element:
     values = {name: np.array(value) if isinstance(value, list) else value for name, value in sensor.items()}
     gain, sigma_factor = 1 + entry["gain_error"], math.sqrt(entry["variance_factor"])
     bias = complex(gain, entry["phase_error"])
+    if "i_angle_measured" in values:
+        # The variances of the rectangular parts are those of the delivered angle.
+        return sensor | {"bias": bias, "variance_factor": entry["variance_factor"]}
     changes = {name: value * sigma_factor for name, value in values.items() if name.endswith("_sigma")}
     changes |= {name: values[name] / gain for name in values.keys() & {f"{prefix}_measured" for prefix in "uipq"}}
     if "u_angle_measured" in values:
@@ -49,9 +52,6 @@ def _correct_sensor(sensor: Element, entry: Element) -> Element:
     elif values.keys() >= {"p_measured", "q_measured"}:
         power = (values["p_measured"] + 1j * values["q_measured"]) / bias
         changes.update(p_measured=power.real, q_measured=power.imag)
-    elif values.keys() >= {"i_measured", "i_angle_measured"}:
-        changes["i_measured"] = values["i_measured"] / abs(bias)
-        changes["i_angle_measured"] = values["i_angle_measured"] - cmath.phase(bias)
     changes = {name: value.tolist() if isinstance(value, np.ndarray) else value for name, value in changes.items()}
     return sensor | changes
 

@@ -57,7 +57,7 @@ class Problem:
     """
 
     def __init__(self, dataset: Dataset, network: Network, model: ErrorModel = PLAIN_WLS) -> None:
-        self.network = network
+        self.network, self.has_listed_weights = network, model.weights is not None
         builder = RowBuilder(dataset, network, model)
         self.is_live, rows = builder.is_live, builder.build_rows()
         self._subnetworks = _label_subnetworks(rows, network)

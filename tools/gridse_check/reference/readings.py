@@ -104,7 +104,13 @@ def convert_current_sensor(sensor: Element, rated_voltage: float) -> ComplexRead
         real = Scalar(magnitude * cosine, radial * cosine**2 + tangential * sine**2)
         imaginary = Scalar(magnitude * sine, radial * sine**2 + tangential * cosine**2)
         phases.append(ComplexReading(real, imaginary))
-    return _discard_unusable(sum_readings([(1, reading) for reading in phases]))
+    total = sum_readings([(1, reading) for reading in phases])
+    corrected, factor = total.value / sensor.get("bias", 1), sensor.get("variance_factor", 1)
+    real, imaginary = (
+        Scalar(corrected.real, factor * total.real.variance),
+        Scalar(corrected.imag, factor * total.imaginary.variance),
+    )
+    return _discard_unusable(ComplexReading(real, imaginary))
 
 
 def sum_readings(signed_readings: list[tuple[int, ComplexReading]]) -> ComplexReading:

@@ -21,6 +21,10 @@ STEP_DAMPING = 1.0
 COVARIANCE_DAMPING = 1e-6
 MAX_ITERATIONS = 50
 MAX_DEVIATION_PU = 0.7
+# A withheld voltage with a sigma of several pu may have no optimum. So with listed weights, from this iteration on, a
+# step is also negligible below this fraction of its bus's sigma.
+RELATIVE_TOLERANCE_ITERATION = 10
+STEP_TOLERANCE_SIGMAS = 1e-3
 FAULT_SWEEP_COUNT = 3
 CHECKED_TAP_SIGMAS = 4
 IGNORED_PROBABILITY = 0.05
@@ -114,14 +118,18 @@ def solve_problem(problem: Problem, step_tolerance_pu: float) -> Solution:
     point, buses = Solution(problem.flat_start, problem.equipment_errors.fault_odds), slice(problem.network.bus_count)
     # Residuals show faults only after two steps have removed the error of the flat start.
     fault_sweeps = range(2, 2 + FAULT_SWEEP_COUNT) if len(point.fault_variances) else range(0)
+    tolerances = np.full(problem.network.bus_count, step_tolerance_pu)
     for iteration in range(MAX_ITERATIONS):
+        if iteration == RELATIVE_TOLERANCE_ITERATION and problem.has_listed_weights:
+            sigmas = AugmentedSystem(problem, point).compute_sigmas(np.arange(len(tolerances)))
+            tolerances += STEP_TOLERANCE_SIGMAS * sigmas
         system = AugmentedSystem(problem, point, STEP_DAMPING)
         state = system.compute_next_state()
-        step = abs(state - point.state)[buses].max()
+        steps = abs(state - point.state)[buses]
         if abs(state - problem.flat_start)[buses].max() > MAX_DEVIATION_PU:
             raise ConvergenceError(f"a voltage is more than {MAX_DEVIATION_PU} pu from the flat start")
         variances = system.compute_fault_variances() if iteration in fault_sweeps else point.fault_variances
         point = Solution(state, variances)
-        if step < step_tolerance_pu and iteration >= fault_sweeps.stop:
+        if (steps < tolerances).all() and iteration >= fault_sweeps.stop:
             return point
-    raise ConvergenceError(f"the step is {step:.1e} pu after {MAX_ITERATIONS} iterations")
+    raise ConvergenceError(f"the step is {steps.max():.1e} pu after {MAX_ITERATIONS} iterations")
