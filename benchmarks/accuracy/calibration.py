@@ -108,16 +108,9 @@ def find_errors(conditions: str, options: Options, seed: int) -> Counter[str]:
 
 def measure_findings(options: Options) -> Iterator[Metric]:
     counts = sum_counters(map_seeds(partial(find_errors, options.findings_conditions), options))
-    for name in (
-        "entries",
-        "wrong states",
-        "influential faults",
-        "detectable faults",
-        "identifiable faults",
-        "all faults",
-    ):
+    for name in ("entries", "wrong states", "influential faults", "detectable faults", "all faults"):
         label = "real" if name == "entries" else "listed"
-        minimum = 0.95 if name in ("entries", "wrong states", "identifiable faults") else -math.inf
+        minimum = 0.95 if name in ("entries", "wrong states", "detectable faults") else -math.inf
         yield Metric(f"findings: {label} of {counts[name]} {name}", counts[f"{label} {name}"] / counts[name], minimum)
 
 

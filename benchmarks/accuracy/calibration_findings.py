@@ -10,7 +10,6 @@ import numpy as np
 
 from gridse_check.case import Case
 from gridse_check.estimate import Estimate, get_node_column
-from gridse_check.network_builder import APPLIANCE_TERMINAL_TYPES
 from gridse_check.reference.dataset import (
     SENSORS,
     Dataset,
@@ -21,7 +20,6 @@ from gridse_check.reference.dataset import (
 )
 
 # A fault is influential if it moves some voltage by this much, and detectable if it also raises the cost by that much.
-# It is identifiable if that increase remains without the power sensor that is most easily mistaken for it.
 INFLUENCE_PU = 0.002
 DETECTABLE_COST = 16
 BATCH_SIZE = 8
@@ -35,21 +33,6 @@ def iterate_estimates(case: Case, network: Dataset, update: Dataset, removals: l
     for start in range(0, len(removals), BATCH_SIZE):
         case.write_files(network, [remove_elements(update, ids) for ids in removals[start : start + BATCH_SIZE]])
         yield from case.estimate_files("--keep-bad-data")
-
-
-def find_most_affected_sensor(network: Dataset, baseline: Estimate, estimate: Estimate, excluded_ids: set[int]) -> int:
-    """Returns the appliance's power sensor whose weighted residual has changed most."""
-
-    def compute_change(sensor: Element) -> float:
-        before, after = (result.elements[sensor["id"]].get("p_residual", 0) for result in (baseline, estimate))
-        return float(abs(after - before) / (sensor.get("p_sigma") or sensor["power_sigma"] / 2**0.5) ** 2)
-
-    sensors = [
-        sensor
-        for sensor in network["sym_power_sensor"]
-        if sensor["id"] not in excluded_ids and sensor["measured_terminal_type"] in APPLIANCE_TERMINAL_TYPES.values()
-    ]
-    return int(max(sensors, key=compute_change)["id"])
 
 
 def classify_errors(case: Case, errors: Element) -> dict[str, set[int]]:
@@ -66,26 +49,18 @@ def classify_errors(case: Case, errors: Element) -> dict[str, set[int]]:
         "wrong states": set(errors["wrong_element_ids"]) - idle_ids,
         "influential faults": set(),
         "detectable faults": set(),
-        "identifiable faults": set(),
         "all faults": faulty_ids,
     }
     tested_ids = sorted(faulty_ids & snapshot.bad_sensor_ids)
     removals = [snapshot.bad_sensor_ids - {sensor_id} for sensor_id in (None, *tested_ids)]
     estimates = iterate_estimates(case, network, update, removals)
     baseline = next(estimates)
-    alternatives: dict[int, set[int]] = {}
     for sensor_id, estimate in zip(tested_ids, estimates, strict=True):
         shifts = abs(get_node_column(estimate.output, "u_pu") - get_node_column(baseline.output, "u_pu"))
         if not np.all(shifts[baseline.has_magnitude] <= INFLUENCE_PU):
             expected["influential faults"].add(sensor_id)
             if compute_cost(estimate) - compute_cost(baseline) > DETECTABLE_COST:
                 expected["detectable faults"].add(sensor_id)
-                other_id = find_most_affected_sensor(network, baseline, estimate, snapshot.bad_sensor_ids)
-                alternatives[sensor_id] = snapshot.bad_sensor_ids ^ {sensor_id, other_id}
-    estimates = iterate_estimates(case, network, update, list(alternatives.values()))
-    for sensor_id, estimate in zip(alternatives, estimates, strict=True):
-        if compute_cost(estimate) - compute_cost(baseline) > DETECTABLE_COST:
-            expected["identifiable faults"].add(sensor_id)
     return expected
 
 

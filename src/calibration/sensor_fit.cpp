@@ -16,7 +16,7 @@ using grid::SensorKind;
 using grid::Tolerance;
 
 // A sensor is marked as faulty above this probability.
-constexpr double kCertainFault = 0.9;
+constexpr double kListedFaultProbability = 0.6;
 // No sensor is taken to be more than four times as precise as it states.
 constexpr double kSmallestVarianceFactor = 1.0 / 16;
 // A frozen value may be right, as within a deadband. So unless other readings contradict it, it only loses weight.
@@ -198,7 +198,7 @@ class SensorFitter {
     };
     const Complex value = select_delivered({reading.value[0], reading.value[1]});
     const double bias_variance = get_bias_variance(index, value);
-    const bool is_rejected = weight->fault_probability > kCertainFault;
+    const bool is_rejected = weight->fault_probability > kListedFaultProbability;
     sensor.correction.is_faulty = is_rejected && report_fault(index, bias_variance);
     if (sensor.correction.is_faulty || is_injection(sensor)) return;
 
