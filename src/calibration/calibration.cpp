@@ -134,10 +134,10 @@ std::optional<grid::BranchCorrection> adapt_correction(const BranchEntry& entry,
   };
   const bool is_tap_change =
       is_multiple((1 / ratio_factor) - 1, tap_step) || is_multiple(ratio_factor - 1, tap_step / (1 + tap_step));
-  const Complex corrected = Complex(entry.model_impedance) * (1.0 + Complex(entry.correction.impedance_error));
-  const bool is_exported =
-      impedance_change >= kModelResolution && compute_magnitude(impedance / corrected - 1.0) < kModelResolution;
-  if (!is_tap_change || is_exported) return std::nullopt;
+  // A tap changer on the to side also scales the impedance.
+  const double scaled_change =
+      compute_magnitude(impedance * (ratio_factor * ratio_factor) / Complex(entry.model_impedance) - 1.0);
+  if (!is_tap_change || std::min(impedance_change, scaled_change) >= kModelResolution) return std::nullopt;
   return grid::BranchCorrection{entry.correction.impedance_error, entry.correction.ratio_error};
 }
 

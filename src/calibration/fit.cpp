@@ -38,6 +38,7 @@ class Fitter {
   Proposal build_proposal() {
     add_meter_variances(fit_);
     fit_.estimate = estimate_mean(fit_.layout, fit_.plan, fit_.snapshot, fit_.tolerances);
+    trust_agreeing_voltages(fit_);
     for (Index zone = 0; zone < fit_.plan.zones.size(); ++zone) {
       for (const estimation::RejectedState& state : fit_.estimate.zones[zone].rejected_states)
         correct_state(zone, state);

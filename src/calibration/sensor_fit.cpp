@@ -52,6 +52,30 @@ double estimate_meter_variance(const Layout& layout, const History& history, con
   return variance > margin * noise_variance ? variance - noise_variance : 0;
 }
 
+struct RejectedVoltage {
+  std::size_t index = 0;  // into Layout::sensors
+  Index section = 0;
+  double error = 0;
+  double variance = 0;  // of one reading
+};
+
+// Omits the errors that one reading would not show, and those of a dead or miswired sensor, which do repeat.
+std::vector<RejectedVoltage> list_rejected_voltages(const FitState& fit, const MeanEstimate& estimate) {
+  std::vector<RejectedVoltage> voltages;
+  for (std::size_t index = 0; index < fit.layout.sensors.size(); ++index) {
+    const LayoutSensor& entry = fit.layout.sensors[index];
+    if (fit.layout.get_sensor(entry).kind != SensorKind::kVoltage || fit.snapshot.is_frozen[index]) continue;
+    for (const estimation::RejectedValue& value : estimate.zones[entry.zone].rejected_values) {
+      if (value.sensor != entry.sensor || value.component != 0 || !value.expected) continue;
+      const double error = value.measured - *value.expected;
+      const double variance = fit.history.past.sensors[index][0].stated_variance;
+      if (square(error) > square(kVisibleSigmaCount) * variance && std::abs(error) < estimation::kNonlinearStep)
+        voltages.push_back({index, fit.layout.tree.vertices[entry.vertex].section, error, variance});
+    }
+  }
+  return voltages;
+}
+
 class SensorFitter {
  public:
   explicit SensorFitter(FitState& fit) : fit_(fit) {}
@@ -228,6 +252,26 @@ void add_meter_variances(FitState& fit) {
     for (double& variance : fit.snapshot.readings[index].variance)
       variance += SensorFitter(fit).get_bias_variance(index, 1);
   }
+}
+
+void trust_agreeing_voltages(FitState& fit) {
+  const std::vector<RejectedVoltage> voltages = list_rejected_voltages(fit, fit.estimate);
+  std::size_t remaining_count = voltages.size();
+  for (const RejectedVoltage& voltage : voltages) {
+    const auto agreeing_count = std::ranges::count_if(voltages, [&](const RejectedVoltage& other) {
+      return other.section == voltage.section &&
+             square(other.error - voltage.error) < other.variance + voltage.variance;
+    });
+    if (agreeing_count < 2) continue;
+    fit.snapshot.readings[voltage.index].origin = grid::Origin::kPseudo;
+    --remaining_count;
+  }
+  if (remaining_count == voltages.size()) return;
+  MeanEstimate estimate = estimate_mean(fit.layout, fit.plan, fit.snapshot, fit.tolerances);
+  const bool is_explained = std::ranges::none_of(
+      estimate.zones, [](const estimation::ZoneResult& zone) { return zone.suspicion.has_value(); });
+  if (is_explained && list_rejected_voltages(fit, estimate).size() <= remaining_count)
+    fit.estimate = std::move(estimate);
 }
 
 void fit_sensors(FitState& fit) {

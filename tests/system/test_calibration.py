@@ -9,7 +9,7 @@ import pytest
 
 from gridse_check.case import CommandError
 from gridse_check.estimate import get_node_column
-from gridse_check.reference.dataset import read_dataset, read_scenarios
+from gridse_check.reference.dataset import read_dataset, read_scenarios, remove_elements
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, find_element
 
@@ -286,6 +286,26 @@ def test_slow_drift_of_the_voltage_is_not_learned_away(case, village, element, a
 
     assert abs(get_node_column(estimate.output, "u_pu") - abs(PowerFlow(networks[-1]).node_voltages)).max() < 2e-3
     assert estimate.rejected_sensor_ids == set()
+
+
+def test_two_meters_that_agree_outvote_the_model(case, village):
+    unused_ids = set(village.meters) - {village.meters[2], village.meters[9]}
+    village.dataset = remove_elements(village.dataset, unused_ids)
+    true_network = village.change_element(village.transformer, tap_pos=2)
+
+    calibration = calibrate_network(case, village, village.simulate_history(24, true_network))
+
+    assert list_findings(calibration) == [(village.transformer, "wrong_tap")]
+    assert compute_largest_error(case, village.dataset, true_network) < 2e-3
+
+
+def test_meters_behind_a_bad_joint_are_not_listed(case, village):
+    true_network = village.change_element(village.cables[4], r1=0.08)
+    case.tolerances = {"impedance": 0.12}
+
+    calibration = calibrate_network(case, village, village.simulate_history(24, true_network))
+
+    assert {finding["id"] for finding in calibration["findings"]}.isdisjoint(village.meters)
 
 
 def test_short_history_and_overwritten_input_are_refused(case, village):
