@@ -36,19 +36,32 @@ Future<Json> load_difference(Services& services, const net::SharedBytes& model_j
       });
 }
 
+// Compiles with the zone and area sizes of the model of `base`.
+Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, const net::SharedBytes& model_json,
+                                                        const TopologyRecord& base) {
+  return services.reader.networks.load_model_record(base).then(
+      [&services, model_json](const std::shared_ptr<const protocol::Model>& active_model) {
+        const grid::PlannerOptions options{active_model->target_zone_size(), active_model->target_area_size()};
+        return services.reader.bulk_tasks.run_task(
+            [=, stores = services.cluster.get_nodes(protocol::NodeRole::kStore)] {
+              return protocol::make_model_blobs(protocol::compile_model(*model_json, options), stores);
+            });
+      });
+}
+
+// Only the compilation finds some errors, such as a network that is too densely meshed.
+Future<Json> validate_and_compare(Services& services, const net::SharedBytes& model_json, const TopologyRecord& base) {
+  return compile_model_blobs(services, model_json, base)
+      .then([&services, model_json, base](const std::vector<protocol::Blob>& /*blobs*/) {
+        return load_difference(services, model_json, base);
+      });
+}
+
 // Returns `change` with the model set.
 Future<protocol::TopologyChangeRequest> store_valid_model(Services& services, protocol::TopologyChangeRequest change,
                                                           const net::SharedBytes& model_json) {
-  const auto compile_model = [&services, model_json](const std::shared_ptr<const protocol::Model>& active_model) {
-    const grid::PlannerOptions options{active_model->target_zone_size(), active_model->target_area_size()};
-    return services.reader.bulk_tasks.run_task([=, stores = services.cluster.get_nodes(protocol::NodeRole::kStore)] {
-      return protocol::make_model_blobs(protocol::compile_model(*model_json, options), stores);
-    });
-  };
-  const auto active_model =
-      services.reader.log.read_topology(std::nullopt)
-          .then(std::bind_front(&protocol::NetworkLoader::load_model_record, &services.reader.networks));
-  return active_model.then(compile_model)
+  return services.reader.log.read_topology(std::nullopt)
+      .then(std::bind_front(compile_model_blobs, std::ref(services), model_json))
       .then([&services, change = std::move(change)](const std::vector<protocol::Blob>& blobs) mutable {
         change.model = blobs.back().reference();
         change.network_digest = protocol::decode_record<protocol::Model>(blobs.back().content()).network_digest();
@@ -86,7 +99,7 @@ Future<net::HttpResponse> handle_activation(Services& services,
                                             const net::SharedBytes& model_json) {
   const Future<Json> result = change ? activate_model(services, *change, model_json)
                                      : services.reader.log.read_topology(std::nullopt)
-                                           .then(std::bind_front(load_difference, std::ref(services), model_json));
+                                           .then(std::bind_front(validate_and_compare, std::ref(services), model_json));
   return result.then([](const Json& json) { return make_json_response(json); });
 }
 

@@ -111,6 +111,25 @@ TEST_F(ModelsTest, RefusesInvalidRequestsAndRepeatsTheResponseOfARecordedOne) {
   EXPECT_EQ(get_json("/v1/topology/latest").at("topology_version"), 3);
 }
 
+TEST_F(ModelsTest, DryRunAndActivationRefuseADenselyMeshedNetwork) {
+  constexpr Id kFirstBusId = 1'000'000;
+  constexpr Id kEndBusId = kFirstBusId + 400;
+  Id line_id = kEndBusId;
+  revision.lines.push_back({.id = line_id++, .from_node = kAddedBusId, .to_node = kFirstBusId, .r1 = 0.1});
+  for (Id bus_id = kFirstBusId; bus_id < kEndBusId; ++bus_id) {
+    revision.nodes.push_back({bus_id, 10e3});
+    for (Id other_id = kFirstBusId; other_id < bus_id; ++other_id) {
+      revision.lines.push_back({.id = line_id++, .from_node = other_id, .to_node = bus_id, .r1 = 0.1});
+    }
+  }
+  for (const char* query : {"dry_run=true", "request_id=a"}) {
+    const Exchange& exchange = post_revision(query);
+    ASSERT_EQ(exchange.status, 400) << query;
+    EXPECT_THAT(exchange.body, HasSubstr("too densely meshed"));
+  }
+  EXPECT_EQ(get_json("/v1/topology/latest").at("topology_version"), 1);
+}
+
 TEST_F(ModelsTest, FramesThatArrivedBeforeTheActivationAreDecodedAgain) {
   const SnapshotId early_id = get_next_snapshot_id() + (2 * cluster.period.count());
   simulation.run_for(Duration(early_id - 4900 - simulation.get_time_ms()));
