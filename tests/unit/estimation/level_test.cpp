@@ -111,6 +111,39 @@ TEST(LinearSystem, MatchesDenseLeastSquaresAndCovariances) {
   }
 }
 
+TEST(DeferRows, FlowLimitKeepsTheFlowsWithTheLargestExpectedErrorAndAllVoltages) {
+  Problem problem = create_random_problem(1);
+  problem.rows.back().kind = RowKind::kBoundary;
+  const Index boundary_current = problem.get_terms(problem.rows.back()).back().variable;
+  std::vector<Index> flows;
+  for (Index index = 0; index < problem.rows.size(); ++index) {
+    Row& row = problem.rows[index];
+    if (!row.is_observation() || problem.get_terms(row).back().variable == boundary_current) continue;
+    row.prior_odds = 0.01;
+    row.is_checked = false;
+    row.predicted_variance = 1;
+    if (row.is_flow()) flows.push_back(index);
+  }
+  std::ranges::shuffle(flows, std::mt19937(flows.size()));
+  // The product descends along `flows`, but neither of its factors does.
+  for (std::size_t rank = 0; rank < flows.size(); ++rank) {
+    Row& row = problem.rows[flows[rank]];
+    row.fault_probability = rank % 2 == 0 ? 0.001 : 0.1;
+    row.fault_variance = Vector2{1, 1} * (static_cast<double>(flows.size() - rank) / row.fault_probability);
+  }
+  ASSERT_GT(flows.size(), 4);
+
+  for (const std::size_t flow_limit : {std::size_t{0}, std::size_t{3}, flows.size()}) {
+    PartitionCache cache;
+    defer_rows(problem, cache, flow_limit);
+    for (std::size_t rank = 0; rank < flows.size(); ++rank)
+      EXPECT_EQ(problem.rows[flows[rank]].is_deferred, rank < flow_limit) << "rank " << rank << " of " << flow_limit;
+    EXPECT_TRUE(std::ranges::all_of(problem.rows, [](const Row& row) {
+      return row.is_deferred || (row.kind != RowKind::kVoltage && row.kind != RowKind::kBoundary);
+    }));
+  }
+}
+
 TEST(FactorCodec, RefusesSizesAndIndicesThatDoNotMatchTheVariables) {
   const BorderFactor valid{.variables = {{-7}},
                            .values = {{1, 0.5}},
