@@ -75,24 +75,33 @@ double compute_linearization_distance(const BorderFactor& factor, const LinearSo
   return std::sqrt(square_sum / std::max(voltage_count, 1.0));
 }
 
+// Returns the disagreement and the linearization distance of `factor`.
+std::pair<double, double> compute_deviation(const BorderFactor& factor, const LinearSolution& columns) {
+  return {compute_disagreement(factor.get_matrix(), columns), compute_linearization_distance(factor, columns)};
+}
+
 std::vector<ZoneSolution> solve_zones(const FeederModel& model, const FeederPass& pass, const Correction& correction) {
   if (!correction.matches_factor(get_border_factor(pass))) {
     throw InputError("the correction for feeder {} does not match its factor", model.plan->id);
   }
   LevelSolution feeder = pass.level->solve(correction);
+  // Zones whose rows are stacked have no factor of their own, so all get the values of the feeder's.
+  const auto feeder_deviation = has_stacked_rows(pass)
+                                    ? std::optional(compute_deviation(get_border_factor(pass), correction.columns))
+                                    : std::nullopt;
   std::vector<ZoneSolution> solutions;
   solutions.reserve(pass.zones.size());
   for (std::size_t child = 0; child < pass.zones.size(); ++child) {
     const Index zone = pass.zone_indices[child];
     Correction own = feeder.take_correction(pass.level->get_problem(), child);
-    const BorderFactor& factor = has_stacked_rows(pass) ? get_border_factor(pass) : pass.zones[child].get_factor();
-    const LinearSolution& columns = has_stacked_rows(pass) ? correction.columns : own.columns;
+    const auto [disagreement, linearization_distance] =
+        feeder_deviation ? *feeder_deviation : compute_deviation(pass.zones[child].get_factor(), own.columns);
     LevelSolution solution =
         has_stacked_rows(pass) ? LevelSolution{own.variables, own.verdicts} : pass.zones[child].solve(own);
     solutions.push_back({zone, &model.plan->zones[zone], &model.circuits[zone],
                          model.select_readings(pass.readings, zone), std::move(solution.variables),
-                         std::move(solution.verdicts), compute_disagreement(factor.get_matrix(), columns),
-                         compute_linearization_distance(factor, columns), pass.zones[child].get_problem().rows});
+                         std::move(solution.verdicts), disagreement, linearization_distance,
+                         pass.zones[child].get_problem().rows});
   }
   return solutions;
 }
