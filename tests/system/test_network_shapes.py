@@ -28,12 +28,17 @@ def list_star_edges(hub, leaf_count):
     return [(hub, hub + 1 + leaf) for leaf in range(leaf_count)]
 
 
+def list_lattice_edges(side):
+    horizontal_edges = [(node - 1, node) for node in range(side**2) if node % side]
+    return horizontal_edges + [(node, node + side) for node in range(side**2 - side)]
+
+
 SHAPES = {
     "star": list_star_edges(0, 300),
     # The hub has a metered load, so its balance counts.
     "wheel": [(0, 1), *list_star_edges(1, 400), *itertools.pairwise(range(2, 402))],
     "parallel_lines": [(0, 1), *[(1, 2)] * 60],
-    "lattice": [(node - 1, node) for node in range(400) if node % 20] + [(node, node + 20) for node in range(380)],
+    "lattice": list_lattice_edges(20),
 }
 
 
@@ -46,6 +51,14 @@ def test_shape_matches_the_reference(case, shape, zone_size):
     estimate = case.estimate_network(network, "--weights", f"--zone-size={zone_size}")
 
     assert estimate.find_disagreements(network) == {}
+
+
+def test_line_in_parallel_with_a_link_matches_the_reference(case):
+    builder = build_network(list_lattice_edges(5))
+    builder.add_branch("link", *(node["id"] for node in builder.dataset["node"][1:3]))
+    network = apply_update(builder.dataset, PowerFlow(builder.dataset).simulate_readings(np.random.default_rng(1)))
+
+    assert case.estimate_network(network, "--weights").find_disagreements(network) == {}
 
 
 @pytest.mark.parametrize("command", ["validate", "init"])

@@ -199,7 +199,9 @@ class WeightComparison:
         variances = (root @ root.T).diagonal()
         for index, row in enumerate(problem.rows):
             if row.origin == Origin.BRANCH and row.is_imaginary and self._is_checked[row.bus]:
-                branch = self._network.closed_branches[row.terms[0][0] - self._network.bus_count].branch
+                branch, buses, *_ = self._network.closed_branches[row.terms[0][0] - self._network.bus_count]
+                if buses[0] == buses[1]:  # Closed links join its ends, so the estimator has no row for it.
+                    continue
                 listed = self._weights.get((branch.id, branch.leg), NO_WEIGHT).total_variance
                 ratios[branch.id] = math.sqrt(listed / (variances[index - 1] + variances[index])) / abs(
                     self._state[row.bus]
