@@ -1,5 +1,6 @@
 """Networks whose shape makes the elimination dense."""
 
+import copy
 import itertools
 
 import numpy as np
@@ -59,6 +60,23 @@ def test_line_in_parallel_with_a_link_matches_the_reference(case):
     network = apply_update(builder.dataset, PowerFlow(builder.dataset).simulate_readings(np.random.default_rng(1)))
 
     assert case.estimate_network(network, "--weights").find_disagreements(network) == {}
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_heavily_loaded_mesh_within_its_tolerance_is_not_suspect(case, seed):
+    """The last sweep of the feeder still changes the currents, and with them the weights of the branches."""
+    random, builder = np.random.default_rng(seed), build_network(list_lattice_edges(16))
+    for line in builder.dataset["line"]:
+        line["c1"] = 2e-6
+    for line in builder.dataset["line"][::25]:
+        builder.add_power_sensor(line["id"], 2e3)
+    truth = copy.deepcopy(builder.dataset)
+    for line, attribute in itertools.product(truth["line"], ["r1", "x1"]):
+        line[attribute] *= 1 + 0.1 * random.normal()
+    network = apply_update(builder.dataset, PowerFlow(truth).simulate_readings(random))
+    case.tolerances = {"impedance": 0.1}
+
+    assert not case.estimate_network(network, "--zone-size=10").suspect_zones
 
 
 @pytest.mark.parametrize("command", ["validate", "init"])

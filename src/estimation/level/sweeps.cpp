@@ -135,11 +135,14 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
   thread_local LinearSystem system;
   thread_local Posterior posterior;
   const std::vector<Complex> start_values = problem.settings.is_repetition ? problem.values : std::vector<Complex>();
+  const bool counts_drops = !problem.is_root && !problem.children.empty();
+  std::vector<Complex> linearization_point;
   prepare_sweeps(problem);
   for (int sweep = 0; sweep < kSweepLimit && !stop.stop_requested(); ++sweep) {
     system.eliminate(problem, partition);
     system.solve(problem, {}, Detail::kFaultTests, posterior);
     const bool has_changed = reweight_rows(problem, posterior);
+    if (counts_drops) linearization_point = problem.values;
     const bool is_linear = apply_step(problem, partition->roots, posterior) < kLinearStep;
     if (is_linear && !has_changed) break;
     // The children's frames did not fit together yet, so what seemed a contradiction may be a linearization error.
@@ -148,9 +151,12 @@ void run_sweeps(Problem& problem, const std::shared_ptr<const Partition>& partit
     }
   }
   if (problem.is_root || stop.stop_requested()) return;
-  if (!problem.children.empty()) {
+  if (counts_drops) {
     system.complete_row_covariances(posterior);
+    // A drop's weight depends on its current, and must be the one that `posterior` was computed with.
+    problem.values.swap(linearization_point);
     problem.contradicted_drop_count = count_contradicted_drops(problem, *partition, posterior);
+    problem.values.swap(linearization_point);
   }
   if (problem.settings.is_repetition) problem.values = start_values;
 }
