@@ -20,7 +20,7 @@ once on an otherwise idle machine of 32 cores; three runs of ten snapshots. Memo
 
 With a load average of 45 to 70 on 32 cores, the large lattice hit 1 of 8 snapshots and the small one 7 of 8.
 
-The small lattice was suspect before these changes too. Its learned `impedance` tolerance is 0.004, against 0.03 in the large one, and its intervals cover 73 to 79%. The cause was not examined.
+The small lattice was suspect before these changes too. Its learned `impedance` tolerance is 0.004, against 0.03 in the large one, and its intervals cover 73 to 79%. [Two causes](#suspect-meshes) were found later on similar lattices.
 
 ## Changes
 
@@ -46,6 +46,28 @@ two variables. So a factor grew with its feeder's area: 620 variables for 100 ti
 | Partial sums as variables of the circuit | They need keys across zones, and hide the laterals from the smoother. In the elimination tree no other code sees them |
 | METIS for the cuts | Feeder IDs would depend on its version |
 | Not splitting a mesh | One sweep of 4,900 buses took 3.5e9 operations on one worker, against 0.5e9 on each of two |
+
+## Suspect meshes
+
+The lattices have errors of 10% in each `r1` and `x1`, no faulty sensor, and a flow sensor on every 25th line.
+
+**A weight from the wrong point.** A feeder counted its contradicted drops with the last sweep's posterior, but with the weights after that sweep's step. A drop's
+variance follows its current, so the leverage was wrong. With heavy charging currents and `impedance` fixed at 0.1, 16 of 24 lattices of 256 to 900 buses were suspect.
+With the weights of the linearization point, 3 are; those were not examined.
+
+**The learner overshoots. This is not fixed.** A drop's further variance `(impedance · |Z|)² v` grows with the tolerance, but the score's shape omits it. In a mesh it
+is probably most of the variance, which would explain these steps of a lattice of 324 buses without charging:
+
+| `impedance` | Observed over expected | Newton's optimum of its square | Suspect buses |
+|---|---|---|---|
+| 0.079 | 0.46 | −0.028 | 0 |
+| 0.020 | 3.7 | 0.0063 | 306 |
+
+It alternated between these for all 20 repetitions of one snapshot. Of ten such lattices of 144 to 4,900 buses, three ended their first snapshot suspect, with tolerances of 0, 0.005 and 0.02,
+and two of them rejected 6 and 7 good sensors. The intervals still covered 99%. With `impedance` fixed at 0.1, none of the three is suspect or rejects a sensor.
+The first guess, that a suspect feeder's evidence is ignored, was wrong: it counts below the starting value. Adding the term to the shape would change every learned tolerance, and was not tried.
+
+**Time.** If a feeder stacks its zones' rows, each zone reports the feeder's disagreement. It was computed once per zone, which took 51% of the CPU time of `validate` on a lattice of 40,000 buses.
 
 ## The limit
 
