@@ -86,6 +86,18 @@ bool widen_prior(Row& row, const Prediction& prediction) {
   return true;
 }
 
+// A wrong tap also changes the current at the from end, which the rows take as exact. A flow that is measured there would
+// contradict the meters beyond the transformer, and so confirm the reported tap. It therefore shares the tap's doubt.
+void share_tap_doubt(Problem& problem, const Row& tap, std::span<const Index> flows) {
+  const auto drop = problem.get_terms(tap);
+  for (const Index index : flows) {
+    Row& flow = problem.rows[index];
+    const auto terms = problem.get_terms(flow);
+    if (terms[0].variable != drop[1].variable || terms.back().variable != drop[2].variable) continue;
+    flow.total_variance += (tap.total_variance[0] - tap.variance[0]) * sum_entries(flow.value * flow.value);
+  }
+}
+
 }  // namespace
 
 Prediction add_row_error(const Problem& problem, const Row& row, const Prediction& prediction) {
@@ -126,6 +138,7 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
   thread_local std::array<std::vector<Index>, kKinds.size()> storage;
   auto& readings = storage;
   for (std::vector<Index>& indices : readings) indices.clear();
+  std::vector<const Row*> doubted_taps;
   bool has_changed = false;
   run_vectorized<4>([&]<std::size_t>() {
     for (Index index = 0; index < problem.rows.size(); ++index) {
@@ -134,6 +147,7 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
       if (row.has_soft_prior || row.kind == RowKind::kDrop) {
         const Prediction prediction = predict_row(posterior.rows[index], problem.compute_weight(row));
         has_changed |= row.has_soft_prior ? widen_prior(row, prediction) : test_tap(problem, row, prediction);
+        if (row.kind == RowKind::kDrop && row.suspected_error_squares[0] > 0) doubted_taps.push_back(&row);
       } else {
         readings[static_cast<int>(row.kind >= kKinds[1]) + static_cast<int>(row.kind >= kKinds[2])].push_back(index);
       }
@@ -143,6 +157,7 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
     for (std::size_t kind = 0; kind < kKinds.size(); ++kind)
       has_changed |= test_readings<kLaneCount>(problem, kKinds[kind], readings[kind], posterior);
   });
+  for (const Row* const tap : doubted_taps) share_tap_doubt(problem, *tap, readings[1]);
   return has_changed;
 }
 
