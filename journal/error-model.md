@@ -62,6 +62,9 @@ would be exact, but couples all rows of a section and so ends the tree structure
   On two networks of 4,000 buses, the largest distance from the reference fell from 3.1e-4 to 3.5e-5 pu, and that of a sigma from 5% to 0.6%.
 - **A coordinator remembered the contradictions of its first sweep.** Beside a silent, meshed feeder, the frames were 0.08 rad apart there, and nine good readings seemed faulty.
   A lone voltage then stayed in doubt, and 17 buses were withheld. Such a sweep now leaves no doubt behind. Coverage under `harsh` rose from 0.854 to 0.864 on four networks.
+- **A wrong tap changes only the voltage in the rows, and not the current.** So a precise flow at the from end, with the load meters, confirmed the reported tap. Two steps with two agreeing
+  voltage meters then gave an error of 0.049 pu at a σ of 0.005. Keeping the tap's doubt until the others refute it changed nothing, because they did. The flow now shares the tap's doubt, and
+  the error is at most 0.02 pu at 1.6 σ. With a single meter it is 0.023 pu at 3.8 σ. An exact model would need the ratio as an unknown of the from bus's balance.
 - **The feeder's tree counted a branch between two zones twice**, and so as a loop. No accuracy figure showed it. The independent reference did.
 
 ## Feeders without a voltage reading

@@ -55,7 +55,7 @@ The lattices have errors of 10% in each `r1` and `x1`, no faulty sensor, and a f
 variance follows its current, so the leverage was wrong. With heavy charging currents and `impedance` fixed at 0.1, 16 of 24 lattices of 256 to 900 buses were suspect.
 With the weights of the linearization point, 3 are; those were not examined.
 
-**The learner overshoots. This is not fixed.** A drop's further variance `(impedance · |Z|)² v` grows with the tolerance, but the score's shape omits it. In a mesh it
+**The learner overshot.** A drop's further variance `(impedance · |Z|)² v` grows with the tolerance, but the score's shape omits it. In a mesh it
 is probably most of the variance, which would explain these steps of a lattice of 324 buses without charging:
 
 | `impedance` | Observed over expected | Newton's optimum of its square | Suspect buses |
@@ -66,6 +66,14 @@ is probably most of the variance, which would explain these steps of a lattice o
 It alternated between these for all 20 repetitions of one snapshot. Of ten such lattices of 144 to 4,900 buses, three ended their first snapshot suspect, with tolerances of 0, 0.005 and 0.02,
 and two of them rejected 6 and 7 good sensors. The intervals still covered 99%. With `impedance` fixed at 0.1, none of the three is suspect or rejects a sensor.
 The first guess, that a suspect feeder's evidence is ignored, was wrong: it counts below the starting value. Adding the term to the shape would change every learned tolerance, and was not tried.
+
+| Attempt, on lattices of 144 to 900 buses | Result |
+|---|---|
+| Add the term to the information only | Still alternates, and reaches 0 |
+| Bisect after each change of sign | Stable, but exact models keep a tolerance: 1.09 times WLS instead of 1.00 |
+| After two opposite steps, multiply the variance by observed over expected, and no longer try 0 (chosen) | No alternation, and the preset's figures stay the same |
+
+The learned value stays below the true 0.1, since `v` overstates a mesh's flows.
 
 **Time.** If a feeder stacks its zones' rows, each zone reports the feeder's disagreement. It was computed once per zone, which took 51% of the CPU time of `validate` on a lattice of 40,000 buses.
 

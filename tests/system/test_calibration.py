@@ -105,6 +105,20 @@ def test_calibration_lowers_the_error_under_field_conditions(case, later_options
     assert 0.9 < coverage < 0.999
 
 
+@pytest.mark.parametrize("meter_indices", [(2, 9), (2, 5, 9)])
+def test_flow_into_a_transformer_does_not_confirm_its_wrong_tap(case, meter_indices):
+    village = Village()
+    absent_ids = set(village.meters) - {village.meters[index] for index in meter_indices}
+    sensors = village.dataset["sym_voltage_sensor"]
+    sensors[:] = [sensor for sensor in sensors if sensor["id"] not in absent_ids]
+    truth = village.change_element(village.transformer, tap_pos=2)
+    case.write_files(village.dataset, village.simulate_history(3, truth))
+
+    for estimate in case.estimate_files():
+        assert estimate.rejected_sensor_ids == set()
+        assert estimate.compute_normalized_errors(abs(PowerFlow(truth).node_voltages)).max() < 4
+
+
 def test_exact_model_gets_no_entries(case):
     generate_minutes(case, 0, 24)
 

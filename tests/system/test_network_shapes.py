@@ -79,6 +79,24 @@ def test_heavily_loaded_mesh_within_its_tolerance_is_not_suspect(case, seed):
     assert not case.estimate_network(network, "--zone-size=10").suspect_zones
 
 
+@pytest.mark.parametrize("seed", [1, 5])
+def test_impedance_tolerance_of_a_mesh_settles(case, seed):
+    random, builder = np.random.default_rng(seed), build_network(list_lattice_edges(12))
+    for line in builder.dataset["line"]:
+        line["c1"] = 0
+    for line in builder.dataset["line"][::3]:
+        builder.add_power_sensor(line["id"], 500)
+    truth = copy.deepcopy(builder.dataset)
+    for line, attribute in itertools.product(truth["line"], ["r1", "x1"]):
+        line[attribute] *= 1 + 0.1 * random.normal()
+    power_flow = PowerFlow(truth)
+    case.write_files(builder.dataset, [power_flow.simulate_readings(random) for _ in range(7)])
+
+    tolerances = [estimate.report["tolerances"]["impedance"] for estimate in case.estimate_files()]
+
+    assert max(tolerances) < 2 * min(tolerances)
+
+
 @pytest.mark.parametrize("command", ["validate", "init"])
 def test_dense_network_is_refused(run_gridse, tmp_path, command):
     path = tmp_path / "input.json"

@@ -86,8 +86,9 @@ bool widen_prior(Row& row, const Prediction& prediction) {
   return true;
 }
 
-// A wrong tap also changes the current at the from end, which the rows take as exact. A flow that is measured there would
-// contradict the meters beyond the transformer, and so confirm the reported tap. It therefore shares the tap's doubt.
+// A wrong tap also changes the current at the from end, which the rows take as exact. A flow that is measured there
+// would contradict the meters beyond the transformer, and so confirm the reported tap. It therefore shares the tap's
+// doubt.
 void share_tap_doubt(Problem& problem, const Row& tap, std::span<const Index> flows) {
   const auto drop = problem.get_terms(tap);
   for (const Index index : flows) {

@@ -48,6 +48,9 @@ class ToleranceLearner {
   // Of the resistance, before its last change.
   double previous_mean_ = 0;
   double previous_derivative_ = 0;
+  std::array<double, grid::kToleranceCount> last_steps_{};
+  // Two consecutive steps have had opposite signs.
+  std::array<bool, grid::kToleranceCount> has_overshot_{};
   // By tolerance: whether zero has been tried and found wrong.
   std::array<bool, grid::kToleranceCount> is_zero_refuted_{};
 };
