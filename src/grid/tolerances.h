@@ -56,9 +56,9 @@ inline constexpr auto kToleranceDefinitions = std::to_array<ToleranceDefinition>
     // Above 1 / 36, a wrong step that no reading shows is within 6 standard deviations.
     {"tap_fault", 0.03, 0.25},
     {"shunt_fault", 0.01, 0.25},
-    {"calibrated_impedance", 0.04, 1},
-    {"calibrated_ratio", 0.001, 0.05},
-    {"calibrated_instrument", 0.001, 0.05},
+    {"calibrated_impedance", 0.12, 1},
+    {"calibrated_ratio", 0.003, 0.05},
+    {"calibrated_instrument", 0.003, 0.05},
 });
 inline constexpr std::size_t kToleranceCount = kToleranceDefinitions.size();
 

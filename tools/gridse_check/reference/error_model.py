@@ -28,7 +28,7 @@ class Tolerances(NamedTuple):
 
 
 NO_FAULTS = Tolerances(sensor_fault=NEGLIGIBLE_PROBABILITY)
-STARTING_TOLERANCES = Tolerances(0, 0.12, 0.003, 0.003, 0.01, 0.2, 0.25, 0.25, 0.01, 0.03, 0.01, 0.04, 0.001, 0.001)
+STARTING_TOLERANCES = Tolerances(0, 0.12, 0.003, 0.003, 0.01, 0.2, 0.25, 0.25, 0.01, 0.03, 0.01, 0.12, 0.003, 0.003)
 
 
 @dataclass(frozen=True)
