@@ -73,6 +73,7 @@ The first guess, that a suspect feeder's evidence is ignored, was wrong: it coun
 | Bisect after each change of sign | Stable, but exact models keep a tolerance: 1.09 times WLS instead of 1.00 |
 | After two opposite steps, multiply the variance by observed over expected, and no longer try 0 (chosen) | No alternation, and the preset's figures stay the same |
 
+Review showed that this froze a tolerance far below the noise, where that factor is near 1. Pooled evidence now takes the smallest step there.
 The learned value stays below the true 0.1, since `v` overstates a mesh's flows.
 
 **Time.** If a feeder stacks its zones' rows, each zone reports the feeder's disagreement. It was computed once per zone, which took 51% of the CPU time of `validate` on a lattice of 40,000 buses.

@@ -179,12 +179,17 @@ class FaultTest {
     return get_minimum(margins.first, margins.second);
   }
 
+  // The share of the row's error that a fault would account for.
+  [[nodiscard]] Real compute_gain(int part) const {
+    return row_.fault_variance[part] / (row_.fault_variance[part] + covariance_(part, part));
+  }
+
   // Of an observation or a tap.
   [[nodiscard]] Real compute_inflated_variance(const Real& odds, const Real& probability, const Real& check_margin,
                                                int part) const {
     const Real& fault_variance = row_.fault_variance[part];
     const Real& variance = covariance_(part, part);
-    const Real gain = fault_variance / (fault_variance + variance);
+    const Real gain = compute_gain(part);
     // A tap that nothing measures keeps the whole variance of its fault.
     const Real remainder = kind_ == RowKind::kDrop ? variance : get_minimum(fault_variance, variance);
     const Real share = kind_ == RowKind::kDrop ? (check_margin > 0 ? probability - kNegligibleFaultOdds : probability)
@@ -199,7 +204,9 @@ class FaultTest {
   [[nodiscard]] Real compute_fault_square(int part) const {
     if (kind_ == RowKind::kInjection) return (get_distance()[part] * get_distance()[part]) + row_.fault_variance[part];
     const Real limit = row_.fault_variance[part] > 0 ? covariance_(part, part) : Real{} + kInfinity;
-    return error_[part] * error_[part] > limit ? error_[part] * error_[part] : Real{};
+    // The error of an uncertain prediction can exceed any tap range.
+    const Real error = kind_ == RowKind::kDrop ? compute_gain(part) * error_[part] : error_[part];
+    return error_[part] * error_[part] > limit ? error * error : Real{};
   }
 
   TestedRow<Real> row_;

@@ -62,20 +62,35 @@ bool refutes_exact_model(const Evidence& evidence, const grid::Tolerances& used)
   });
 }
 
-double learn_variance(Sums sums, double variance, bool has_overshot, double starting_variance, bool is_zero_refuted,
-                      bool may_explore) {
+// The rows of a mesh have more information than their own traces show. With its upper bound, no step overshoots. Where
+// that gives less than the smallest change, pooled evidence still takes that one.
+double compute_safe_factor(Sums sums, bool may_explore) {
+  const double factor = sums[kObserved] / sums[kExpected];
+  if (factor > kSmallestChange || factor * kSmallestChange < 1) return factor;
+  if (!may_explore) return 1;
+  return factor > 1 ? kSmallestChange : 1 / kSmallestChange;
+}
+
+struct VarianceHistory {
+  bool has_overshot = false;
+  bool is_zero_refuted = false;
+  // Another tolerance shows that this one is not 0.
+  bool is_present = false;
+};
+
+double learn_variance(Sums sums, double variance, double starting_variance, VarianceHistory history, bool may_explore) {
+  const auto [has_overshot, is_zero_refuted, is_present] = history;
   const auto [optimum, margin] = compute_newton_step(sums, variance);
   // The readings exclude the starting value and cannot tell the present one from zero, so the model may be exact.
-  const bool may_be_exact =
-      may_explore && !has_overshot && variance > 0 && variance < margin && variance + margin < starting_variance;
+  const bool may_be_exact = may_explore && !is_present && !has_overshot && variance > 0 && variance < margin &&
+                            variance + margin < starting_variance;
   if (may_be_exact && optimum < (is_zero_refuted ? -variance : margin / 2)) return 0;
   // A tolerance that absorbs less than one degree of freedom gains nothing by shrinking.
   if (optimum < variance && variance * sums[kExpected] < 1) return variance;
   if (may_be_exact && optimum < variance / 2) return std::max(optimum, variance / 4);
   if (std::abs(optimum - variance) < (variance > 0 ? margin / 2 : margin)) return variance;
-  // The rows of a mesh have more information than their own traces show. With its upper bound, no step overshoots.
-  const double target = has_overshot && variance > 0 ? variance * sums[kObserved] / sums[kExpected] : optimum;
-  if (target * kSmallestChange > variance && target < variance * kSmallestChange) return variance;
+  if (optimum * kSmallestChange > variance && optimum < variance * kSmallestChange) return variance;
+  const double target = has_overshot && variance > 0 ? variance * compute_safe_factor(sums, may_explore) : optimum;
   // One wrong switch state must not pass for a tolerance. So beyond the starting value, it takes many measurable
   // errors.
   const bool may_exceed_start =
@@ -161,8 +176,8 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
       const double starting_variance = square(definition.starting_value);
       value = std::sqrt(is_present && value == 0
                             ? std::clamp(compute_newton_step(sums, 0).optimum, 0.0, starting_variance)
-                            : learn_variance(sums, square(value), has_overshot_[index], starting_variance,
-                                             is_zero_refuted_[index], may_explore && !is_present));
+                            : learn_variance(sums, square(value), starting_variance,
+                                             {has_overshot_[index], is_zero_refuted_[index], is_present}, may_explore));
       const double step = used[tolerance] > 0 ? value - used[tolerance] : 0;
       has_overshot_[index] |= step * std::exchange(last_steps_[index], step) < 0;
       is_zero_refuted_[index] |= used[tolerance] == 0 && value > 0;

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "common/input_error.h"
+#include "estimation/error_model/fault_test.h"
 #include "estimation/error_model/learning.h"
 #include "estimation/factor_codec.h"
 #include "estimation/median.h"
@@ -144,6 +145,15 @@ TEST(DeferRows, FlowLimitKeepsTheFlowsWithTheLargestExpectedErrorAndAllVoltages)
   }
 }
 
+TEST(FaultTest, UncertainPredictionLeavesATapWithinItsRange) {
+  const TestedRow<double> tap{.variance = {1e-8, 1e-8}, .fault_variance = {4e-4, 0}, .prior_odds = 0.1};
+  const FaultTest<double> test(RowKind::kDrop, tap, {{20, 0}, LaneMatrix<double>::create_symmetric(100, 0, 1)},
+                               LaneMatrix<double>::create_symmetric(1e-5, 0, 1e-5));
+  const TestOutcome<double> outcome = test.compute_outcome(0.01);
+  ASSERT_GT(outcome.fault_probability, kNegligibleFaultOdds);
+  EXPECT_LT(outcome.suspected_error_squares.first, tap.fault_variance.first);
+}
+
 TEST(FactorCodec, RefusesSizesAndIndicesThatDoNotMatchTheVariables) {
   const BorderFactor valid{.variables = {{-7}},
                            .values = {{1, 0.5}},
@@ -189,6 +199,23 @@ TEST(ToleranceLearner, FindsTheTrueValueAndThenProposesNothing) {
   EXPECT_EQ(learn_ratio(0, 700), 0);
   EXPECT_NEAR(learn_ratio(0.001, 700), 0.001, 1e-4);
   EXPECT_NEAR(learn_ratio(0.02, 700), 0.02, 2e-3);
+}
+
+TEST(ToleranceLearner, FollowsAChangeBelowTheNoiseAfterAnOvershoot) {
+  ToleranceLearner learner({});
+  grid::Tolerances tolerances;
+  for (const auto& [error, snapshot_count] : {std::pair{0.005, 1}, {0.004, 20}, {0.012, 100}}) {
+    for (int snapshot = 0; snapshot < snapshot_count; ++snapshot) {
+      const double precision = 1 / (1e-3 + square(tolerances[grid::Tolerance::kRatio]));
+      Evidence evidence;
+      for (int zone = 0; zone < 700; ++zone) {
+        evidence.add_zone(grid::Tolerance::kRatio, 1e4 * (1e-3 + square(error)) * square(precision), 1e4 * precision,
+                          1e4 * square(precision));
+      }
+      tolerances = learner.add_snapshot(tolerances, evidence).value_or(tolerances);
+    }
+  }
+  EXPECT_NEAR(tolerances[grid::Tolerance::kRatio], 0.012, 0.0015);
 }
 
 TEST(ToleranceLearner, SettlesOnReadingsWithoutNoise) {
