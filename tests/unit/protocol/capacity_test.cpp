@@ -30,10 +30,12 @@ class CapacityTest : public ClusterTest {
     };
     simulation.get_fault_model().get_message_delays = [this](const auto&, const auto& receiver,
                                                              const Envelope& message) {
-      const auto byte_count = static_cast<double>(message.store().put_request().ByteSizeLong());
-      return std::vector{message.store().has_put_request()
-                             ? reserve_node(receiver, store_ms_per_megabyte * byte_count / 1e6)
-                             : Duration(1)};
+      if (!message.store().has_put_request()) {
+        return std::vector{Duration(1)};
+      }
+      const double megabytes = static_cast<double>(message.store().put_request().ByteSizeLong()) / 1e6;
+      written_megabytes[receiver] += megabytes;
+      return std::vector{reserve_node(receiver, store_ms_per_megabyte * megabytes)};
     };
   }
 
@@ -51,7 +53,6 @@ class CapacityTest : public ClusterTest {
 
   // Sets `cost` to `overloaded_cost` for 40 snapshots, and then restores it.
   void expect_partial_estimates_and_recovery(double& cost, double overloaded_cost) {
-    start_cluster();
     ASSERT_TRUE(is_complete(run_generated_snapshot()));
     const double normal_cost = std::exchange(cost, overloaded_cost);
     int published_count = 0;
@@ -70,6 +71,8 @@ class CapacityTest : public ClusterTest {
   double worker_task_ms = 2.8;
   double gateway_task_ms = 0.1;
   double store_ms_per_megabyte = 1;
+  // By store.
+  std::map<std::string, double> written_megabytes;
 
  private:
   static constexpr int kWorkerCount = 5;
@@ -121,10 +124,17 @@ TEST_F(CapacityTest, BackupsOmitTheirPassesUntilThePrimaryFailsAfterItsFactors) 
 
 // In both tests a complete snapshot would take about 7 s, which is five times the commit cutoff.
 TEST_F(CapacityTest, OverloadedStoresShedFeeders) {
-  expect_partial_estimates_and_recovery(store_ms_per_megabyte, 13200);
+  start_cluster();
+  run_generated_snapshot();
+  written_megabytes.clear();
+  ASSERT_TRUE(is_complete(run_generated_snapshot()));
+  expect_partial_estimates_and_recovery(store_ms_per_megabyte, 7000 / written_megabytes.at("store-0"));
 }
 
-TEST_F(CapacityTest, OverloadedGatewaysShedFeeders) { expect_partial_estimates_and_recovery(gateway_task_ms, 64); }
+TEST_F(CapacityTest, OverloadedGatewaysShedFeeders) {
+  start_cluster();
+  expect_partial_estimates_and_recovery(gateway_task_ms, 64);
+}
 
 }  // namespace
 }  // namespace gridse::protocol
