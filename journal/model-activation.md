@@ -79,6 +79,23 @@ in it says which model it is for. Such frames are refused for a changed stream.
 Gateways do not reload the point map on an activation. Rebuilding the receiver drops its connections and held values, on
 both gateways at the same moment. Its frames stay valid by the rule above, and a rolling restart picks up new points.
 
+## Waiting after a refused frame
+
+Simulator seed 3022024 had a wait of 1,013 ms after its faults had ended. Both gateways had refused a frame for an unknown sensor, and the
+snapshot waited for the input cutoff. The first guess was that every activation does this. It does not: by the rule above, a source that lags is accepted.
+
+The seed activates model 2 directly after model 0. The simulated source still had model 0, which lacks the added stream, so it took the first model
+that has the stream: model 1, which was never active. Model 2 lacks one of its sensors. To the cluster that is a misspelled ID.
+
+| Option | Verdict |
+|---|---|
+| Keep the frame's known sensors | Not built. A point map for another model may also use known IDs for other sensors, and a frame is documented as refused whole |
+| A refusal ends the wait | Not built. A refusal is not final: the source may correct the frame, and the other gateway may already know of an activation. It would gain three estimates that are within the deadline anyway, since the stream is then silent |
+| Allow the longer wait in the check | Not built: it weakens the check |
+| Once the faults have ended, the source takes an added stream from the active model | Chosen. Its other anomalies end then too. The same snapshot now waits 84 ms |
+
+`StreamTimingTest.AwaitsTheCorrectionOfARefusedFrameUntilItsStreamIsSilent` covers what the seed had exercised.
+
 ## A wrong guess
 
 An activation first had no `update` in the change list. The replayer, which follows that list, exited on the missing key,

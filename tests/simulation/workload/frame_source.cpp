@@ -115,7 +115,14 @@ const Model& FrameSource::draw_model(SnapshotId snapshot_id, const std::string& 
   const auto has_stream = [&stream](const Model& candidate) {
     return candidate.catalog.find_stream(stream).has_value();
   };
-  return has_stream(model) ? model : *std::ranges::find_if(context_.models, has_stream);
+  if (has_stream(model)) {
+    return model;
+  }
+  // A model that was never active may have sensors that the cluster refuses, which is a fault of the source.
+  const Model& active_model = context_.models[history_.get_model_index(snapshot_id)];
+  return snapshot_id >= context_.scenario.fault_end_ms && has_stream(active_model)
+             ? active_model
+             : *std::ranges::find_if(context_.models, has_stream);
 }
 
 std::string FrameSource::draw_body(SnapshotId snapshot_id, const std::string& stream) {

@@ -134,6 +134,29 @@ TEST_F(StreamTimingTest, StreamThatAlwaysMissesTheInputCutoffStaysSilent) {
   }
 }
 
+TEST_F(StreamTimingTest, AwaitsTheCorrectionOfARefusedFrameUntilItsStreamIsSilent) {
+  start_cluster();
+  const auto send_refused_frame = [this] {
+    const SnapshotId snapshot_id = begin_snapshot();
+    send_frames(snapshot_id, 2);
+    std::vector<grid::SensorUpdate> updates = network.make_frame("stream-2", snapshot_id);
+    updates.back().id = 999'999;
+    for (const auto& [name, gateway] : gateways) {
+      EXPECT_EQ(send_frame(name, snapshot_id, "stream-2", grid::encode_binary_frame(updates)).status,
+                IngestStatus::kInvalid);
+    }
+    return snapshot_id;
+  };
+  const SnapshotId snapshot_id = send_refused_frame();
+  simulation.run_for(800ms);
+  send_frames(snapshot_id);
+  expect_complete_estimate(wait_for_outcome(snapshot_id), 800ms + kPromptWait);
+  for (int count = 0; count < 3; ++count) {
+    expect_estimate_without_last_stream(wait_for_outcome(send_refused_frame()), cluster.cutoffs.inputs);
+  }
+  expect_estimate_without_last_stream(wait_for_outcome(send_refused_frame()), 0ms);
+}
+
 TEST_F(StreamTimingTest, OutageOfAllSourcesMakesNoStreamSilent) {
   start_cluster();
   run_snapshot();
