@@ -264,6 +264,42 @@ differences mean anything. 0.1.0 ran at the same scale as the row below it, with
 and a third of it is the benchmark's own signals. Meeting the goal needs sources that omit shed streams, and a response without stale rows. Both change the API.
 
 **Wrong guess.** Batches of 32 frames per request should have removed most of the fixed cost. At a duty cycle of 0.07 it was worse: nothing was on time, and the shedding
-never started. Frames arrived in few bursts, which count as little work, and most rounds had no delivery time. That is not fixed.
+never started. Frames arrived in few bursts, which count as little work, and most rounds had no delivery time. That is [not fixed](#batches-hide-a-gateways-saturation).
 
 **Coordinators** have no clean measurement. Five times their capacity is a network with groups, which costs them about as much as the small one.
+
+## Batches hide a gateway's saturation
+
+`benchmarks/overload.py --roles gateway --duty-cycle 0.07 --frames-per-request 32 --capacity 0.78 --snapshots 20` at `c3e147b`, with a temporary log of each
+snapshot's load. Estimates took up to 9.4 s to reach the reader, and only one snapshot counted as saturated. That needs a work time above 700 ms.
+
+| Cause | Snapshots of 20 |
+|---|---|
+| An interval of more than 150 ms between frame notices counts as waiting for a source. Work times without the delivery were 155 to 515 ms, with last frames as late as 1,224 ms | All 16 with a round |
+| **A round knows only the heartbeats that arrive while it exists**, and needs one from each of two gateways. It had one (10) or none (4), so the delivery wait was taken as 0 | 14 |
+| No frame arrived before the cutoff, so there was no round | 4 |
+| Both gateways reported, but the previous snapshot was skipped, and the work time was below the 300 ms from which a report counts | 1 |
+
+The remaining snapshot had a delivery wait of 2,609 ms and was saturated, but shedding needs two in a row. So the overload suppresses its own signal:
+heartbeats come from a timer on the saturated main thread. Presumably batches lengthen each iteration of its event loop; that was not profiled.
+
+**Experiment.** Coordinators kept each gateway's last report across rounds, and used it at any work time. One run each, at a load average of 44 to 55, so only the
+start of the shedding is a firm result. The two changes were not measured separately.
+
+| Code | Shedding starts | Received; of those, late | Bus values on time | Hits from the second snapshot after the overload |
+|---|---|---|---|---|
+| Unchanged | Never | 9; 9 | 0% | 4 of 4 |
+| Experiment | With the third outcome | 19; 10 | 7.7%, and 14.5% in the second half | 3 of 4 |
+
+It was not kept, for three reasons. Only the first was observed.
+
+- Recovery takes a snapshot longer. The first fast snapshot still sees the late delivery of its predecessor, which the 300 ms condition exists to ignore.
+- A report does not name its snapshot. An old wait minus a newer manifest time looks like slow encoding, which also moves the cutoffs earlier and would lose late meters.
+- The shortest wait counts, so the last report of a dead gateway would prevent shedding indefinitely.
+
+A fix needs reports that name their snapshot and expire, and another sign that the overload has ended, such as the lateness of the gateway's own timers.
+
+## The stores' capacity test had become lighter
+
+The test is meant to need 7 s for a complete snapshot, but had a fixed cost per megabyte. When the blobs shrank, `dda7979` tripled that to 13,200 ms. At `c3e147b` each store
+receives 0.24 MB per snapshot, which made 3.2 s. The test now derives the cost from the measured bytes. It passed at all nine costs tried from 4,400 to 29,000 ms, with 9 or 10 of 10 published.
