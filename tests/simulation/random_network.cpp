@@ -40,6 +40,12 @@ RandomNetwork::RandomNetwork(Random random) : random_(random) {
     add_line(from_node, to_node, random_.draw_bernoulli(0.2));
     ties_.push_back(network_.lines.back());
   }
+  const double fault_probability = random_.draw_choice({0.0, 0.15});
+  for (const grid::Sensor& sensor : network_.sensors) {
+    if (random_.draw_bernoulli(fault_probability)) {
+      faulty_sensor_ids_.insert(sensor.id);
+    }
+  }
 }
 
 RandomNetwork RandomNetwork::draw_revision(Random random) const {
@@ -121,14 +127,15 @@ std::vector<grid::SensorUpdate> RandomNetwork::draw_frame(const std::string& str
     }
     const grid::Component component = std::ranges::find(network_.sensors, id, &grid::Sensor::id)->component;
     auto& measured = updates.emplace_back(grid::SensorUpdate{id, component}).phases.front().measured;
+    const bool is_faulty = faulty_sensor_ids_.contains(id);
     const Complex noise = random.draw_normal_pair();
     if (component == grid::Component::kSymPowerSensor) {
       const double load_count = load_counts_.contains(id) ? load_counts_.at(id) : 1;
       const double sign = random.draw_bernoulli(kGrossErrorProbability) ? -1 : 1;
-      const Complex power = (sign * load_count * kLoadPower) + (kPowerSigma * noise);
+      const Complex power = (sign * (is_faulty ? 50 : 1) * load_count * kLoadPower) + (kPowerSigma * noise);
       measured = {power.real(), power.imag()};
     } else {
-      measured = {kRatedVoltage + (kVoltageSigma * noise.real()),
+      measured = {((is_faulty ? 1.1 : 1) * kRatedVoltage) + (kVoltageSigma * noise.real()),
                   has_phasors_ ? std::optional(kVoltageSigma / kRatedVoltage * noise.imag()) : std::nullopt};
     }
   }

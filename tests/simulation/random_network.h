@@ -3,6 +3,7 @@
 // A distribution network of 5 to 34 buses: one or two substations, radial feeders, ties between them, and streams that
 // either follow the feeders or cut across them.
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,8 @@ class RandomNetwork {
   int stream_count_ = random_.draw_integer(1, 4);
   bool has_stream_per_feeder_ = random_.draw_bernoulli(0.5);
   bool has_phasors_ = random_.draw_bernoulli(0.5);
+  // They always read too high, which gives the calibration something to find.
+  std::set<Id> faulty_sensor_ids_;
   grid::Network network_;
   std::vector<grid::Line> ties_;
   // By the ID of a feeder head's sensor. Its reading ignores switching, which gives the estimator bad data to reject.

@@ -31,7 +31,7 @@ EstimatorCache::EstimatorCache(Environment& environment, BlobClient& blobs, cons
       proposals_(environment, blobs, decode_shared_proposals, on_load) {}
 
 EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, const BlobReference& calibration) {
-  const Pointer uncalibrated = plans_.find_or_load(plan);
+  Pointer uncalibrated = plans_.find_or_load(plan);
   const bool is_calibrated = !calibration.digest().empty();
   const std::shared_ptr<const CalibrationIndex> index = is_calibrated ? indices_.find_or_load(calibration) : nullptr;
   if (!uncalibrated || (is_calibrated && !index)) {
