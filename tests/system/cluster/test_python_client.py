@@ -84,7 +84,8 @@ def test_results_equal_the_json_responses(cluster, client):
     branches = client.get_latest_estimate("flows").tables["branches"]
     expected_branches = cluster.send_request("GET", "/v1/estimates/latest/flows").json()["branches"]
     assert list(branches.loading) == expected_branches["loading"]
-    assert branches.loading[3] == pytest.approx(0.5)
+    # A flow is rounded to 1/256 of its standard deviation, which is 0.008 here.
+    assert branches.loading[3] == pytest.approx(0.5, abs=0.008 / 512)
     assert list(client.get_latest_estimate("inputs").tables["readings"].index) == [6, 7, 7, 8, 8, 10, 10]
     assert client.get_latest_estimate("sensors").tables["rejected"].empty
     assert client.get_latest_estimate("states").tables["rejected_states"].empty

@@ -46,6 +46,7 @@ def test_every_mqtt_report_is_logged_once_with_its_own_time(start_cluster, feede
     rows = "".join(f"scada/{line}#closed,{line},from_status\n" for line in feeder.lines)
     (tmp_path / "points.csv").write_text(f"address,sensor,unit\n{rows}")
     source = f'[sources.scada]\nprotocol = "mqtt"\naddress = "127.0.0.1:{broker.port}"\n'
+    source += 'status_encoding = "single_point"\n'
     (tmp_path / "site.toml").write_text(f'format_version = 1\npoints = "points.csv"\n{source}')
     cluster = start_cluster("--telemetry", tmp_path / "site.toml", network=tmp_path / "network.json")
 

@@ -181,7 +181,7 @@ def test_broker_connection_uses_mutual_tls_and_copied_files(start_cluster, run_g
         ('"mqtt"', '"mqtt"\nstatus_encoding = "dpi"', 'status_encoding is "dpi", expected single_point'),
         ('"mqtt"', '"dnp3"', 'protocol is "dnp3"'),
         ("sources.pmu", "sources.pdc", 'row 2: address: the configuration has no source "pmu"'),
-        ("points =", "wait_ms = 940\npoints =", "inputs cutoff is 950 ms"),
+        ("points =", "wait_ms = 948\npoints =", "inputs cutoff is 950 ms"),
         ("points =", 'gateways = ["worker-0"]\npoints =', 'no gateway "worker-0"'),
     ],
 )
