@@ -77,7 +77,9 @@ def correct_branch(branch: Branch, calibration: Calibration) -> Branch:
     if not (entry := calibration.branches.get((branch.id, branch.leg))):
         return branch
     (series, _, ratio), tap_offset = branch.model, entry["tap_offset"]
-    if not cmath.isclose(1 / series, complex(entry["model_r_pu"], entry["model_x_pu"]), rel_tol=MODEL_TOLERANCE):
+    impedance_ratio = series * complex(entry["model_r_pu"], entry["model_x_pu"])
+    allowed_ratios = 1, (abs(ratio) / entry["model_ratio"]) ** 2
+    if not any(cmath.isclose(impedance_ratio, allowed, rel_tol=MODEL_TOLERANCE) for allowed in allowed_ratios):
         return branch
     if not math.isclose(abs(ratio), entry["model_ratio"], rel_tol=MODEL_TOLERANCE):
         step_count = branch.ratio_step and (entry["model_ratio"] / abs(ratio) - 1) / branch.ratio_step
