@@ -9,7 +9,7 @@ import pytest
 
 from gridse_check.case import CommandError
 from gridse_check.estimate import get_node_column
-from gridse_check.reference.dataset import read_dataset, read_scenarios, remove_elements
+from gridse_check.reference.dataset import apply_snapshot, read_dataset, read_scenarios, remove_elements
 from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, find_element
 
@@ -174,6 +174,23 @@ def test_reported_tap_and_capacitor_lose_their_findings_and_entries(case, villag
 
     assert (list_findings(calibration), calibration["shunts"]) == ([], [])
     assert {entry["tap_offset"] for entry in calibration["branches"]} == {0}
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize(("tap_side", "tap_size"), [(0, 500), (1, 10)])
+def test_entry_outlasts_a_tap_step_only_of_the_same_transformer(case, village, tap_side, tap_size, is_replaced):
+    village.elements[village.transformer].update(tap_side=tap_side, tap_size=tap_size)
+    case.tolerances = {"ratio": 0.003, "calibrated_ratio": 1e-4, "tap_fault": 0}
+    true_network = village.change_element(village.transformer, u1=20100)
+    calibrate_network(case, village, village.simulate_history(24, true_network))
+    model = village.change_element(village.transformer, tap_pos=2, uk=0.04 if is_replaced else 0.06)
+    network = apply_snapshot(model, PowerFlow(model).simulate_readings())
+
+    estimate = case.estimate_network(network, "--weights", CALIBRATED)
+
+    assert estimate.find_disagreements(network) == {}
+    del estimate.calibration.branches[village.transformer, 0]
+    assert (estimate.find_disagreements(network) == {}) == is_replaced
 
 
 def test_wrong_impedance_is_listed_and_exported(case, village):
