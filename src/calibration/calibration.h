@@ -65,9 +65,6 @@ struct Proposal {
   // Ascending. `calibration` replaces all entries and findings with these IDs.
   std::vector<Id> element_ids;
   Calibration calibration;
-  std::uint32_t fitted_snapshot_count = 0;
-  // The chi-square of the previous calibration minus that of this one, on snapshots that neither was fitted to.
-  double improvement = 0;
 
   bool operator==(const Proposal&) const = default;
 };

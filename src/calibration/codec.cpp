@@ -113,18 +113,12 @@ std::string encode_proposal(const Proposal& proposal) {
   message.set_feeder_id(proposal.feeder_id);
   message.mutable_element_ids()->Assign(proposal.element_ids.begin(), proposal.element_ids.end());
   map_calibration(proposal.calibration, *message.mutable_calibration());
-  message.set_fitted_snapshot_count(proposal.fitted_snapshot_count);
-  message.set_improvement(proposal.improvement);
   return message.SerializeAsString();
 }
 
 Proposal decode_proposal(std::string_view bytes) {
   auto message = parse_versioned_message<stored::Proposal>(bytes, kFormatVersion);
-  Proposal proposal{message.feeder_id(),
-                    {message.element_ids().begin(), message.element_ids().end()},
-                    {},
-                    message.fitted_snapshot_count(),
-                    message.improvement()};
+  Proposal proposal{message.feeder_id(), {message.element_ids().begin(), message.element_ids().end()}};
   map_calibration(proposal.calibration, *message.mutable_calibration());
   return proposal;
 }

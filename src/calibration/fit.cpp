@@ -55,7 +55,6 @@ class Fitter {
     Proposal proposal = extract_calibration(fit_.plan);
     std::ranges::stable_sort(fit_.findings, {}, &Finding::id);
     std::ranges::unique_copy(fit_.findings, std::back_inserter(proposal.calibration.findings), {}, &Finding::id);
-    proposal.fitted_snapshot_count = std::lround(fit_.history.past.sample_count);
     return proposal;
   }
 

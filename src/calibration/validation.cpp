@@ -88,8 +88,6 @@ Validation validate_candidate(const Layout& layout, const History& history, cons
   Proposal proposal = extract_calibration(result);
   std::ranges::copy_if(candidate->calibration.findings, std::back_inserter(proposal.calibration.findings),
                        [&](const Finding& finding) { return is_corrected(finding, proposal.calibration); });
-  proposal.fitted_snapshot_count = candidate->fitted_snapshot_count;
-  proposal.improvement = has_better_model ? improvement : 0;
   return {winner.misfit, std::move(proposal)};
 }
 
