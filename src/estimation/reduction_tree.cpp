@@ -60,7 +60,7 @@ class SubtreePass {
   SubtreePass(std::span<const BorderFactor* const> factors, const TreeShape& shape) : shape_(&shape) {
     for (const std::size_t index : shape.factor_indices) child_factors_.push_back(factors[index]);
     for (const TreeShape& child : shape.children) {
-      children_.push_back(SubtreePass(factors, child));
+      children_.emplace_back(factors, child);
       child_factors_.push_back(
           &reductions_.emplace_back(children_.back().get_child_factors(), child.stale_bus_ids).get_factor());
     }

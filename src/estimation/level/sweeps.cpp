@@ -77,8 +77,9 @@ bool is_contradicted_injection(const Row& row) {
 bool is_checkable_above(const Problem& problem, const Row& row, const Partition& partition,
                         const Boundaries& boundaries) {
   if (boundaries.count == 0) return false;
+  if (problem.is_tree_node)
+    return row.kind == RowKind::kVoltage && !problem.fragments[problem.get_fragment(row)].has_level;
   if (row.kind == RowKind::kVoltage) return true;
-  if (problem.is_tree_node) return false;
   if (row.is_checked) return partition.is_in_trunk(problem.get_terms(row)[0]);
   // A smaller error disappears in the flows of the next level.
   const double visible_square = square(kVisibleFlow * boundaries.smallest_capacity);

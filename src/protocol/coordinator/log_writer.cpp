@@ -34,6 +34,16 @@ void announce_head(CoordinatorContext& context, const Log<Record>& log, const Lo
   context.view.apply_notice(message);
 }
 
+// `transaction` must compare the commit head of the view.
+void add_freshness_writes(const CoordinatorContext& context, const CommitRecord& record, Transaction& transaction) {
+  if (is_published(record)) {
+    const std::optional<CommitEntry>& head = context.view.get_heads().commit;
+    const Publication& previous = head ? head->record.last_publication() : Publication::default_instance();
+    std::ranges::move(context.freshness.make_freshness_writes(previous, record.last_publication()),
+                      std::back_inserter(transaction.on_success));
+  }
+}
+
 template <typename Record>
 void append_records(CoordinatorContext& context, const Log<Record>& log, std::vector<Record> records,
                     bool compares_topology, Callback callback) {
@@ -54,12 +64,7 @@ void append_records(CoordinatorContext& context, const Log<Record>& log, std::ve
   }
   transaction.on_success.emplace_back(PutOperation{log.keys.get_head_key(), notice.record()});
   if constexpr (std::is_same_v<Record, CommitRecord>) {
-    if (is_published(records.back())) {
-      const CommitRecord& head = known_heads.commit ? known_heads.commit->record : CommitRecord::default_instance();
-      std::ranges::move(
-          context.freshness.make_freshness_writes(head.last_publication(), records.back().last_publication()),
-          std::back_inserter(transaction.on_success));
-    }
+    add_freshness_writes(context, records.back(), transaction);
   }
   auto apply_result = [&context, log, known_heads, notice = std::move(notice),
                        callback = std::move(callback)](const std::optional<TransactionResult>& result) {

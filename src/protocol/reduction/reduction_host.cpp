@@ -84,7 +84,7 @@ void ReductionHost::add_factor(SnapshotId snapshot_id, SubtreeFactor factor) {
       environment_.send_message(requester, reply);
     }
   }
-  snapshot->factors.try_emplace(digest, std::move(factor));
+  snapshot->factors[digest] = std::move(factor);
 }
 
 void ReductionHost::visit_nodes(SnapshotId snapshot_id,
