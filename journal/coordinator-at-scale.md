@@ -4,6 +4,8 @@
 0.2 s. **That is missed.** A one-core coordinator of 902 nodes used 0.5 to 0.6 s, still with two eliminations and
 both twins' factors. The border solve is the largest part, and it is much slower on degraded input.
 
+[The reduction tree](reduction-tree.md) has since replaced the serial solve and the factors on request.
+
 Local times are from a shared machine, where one binary's time varies by up to a factor of two. Only the rows of one table
 are comparable.
 

@@ -2,7 +2,7 @@
 
 The target was 100 times the preset at a period of 2 s, on 1,000 one-core machines and on 64 cores in all. The first is met
 on 899 machines, with the coordinators on the fastest two. **The second is missed:** 64 cores hold 2.8 million buses.
-[Sizing](../docs/sizing.md) has the results. This page has the bottleneck of each step.
+These results are of release 0.1.0 on clean input, and `docs/sizing.md` at 86ca8bd has their tables. This page has the bottleneck of each step.
 
 ## 1. The border solve
 
