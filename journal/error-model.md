@@ -65,6 +65,8 @@ would be exact, but couples all rows of a section and so ends the tree structure
 - **A wrong tap changes only the voltage in the rows, and not the current.** So a precise flow at the from end, with the load meters, confirmed the reported tap. Two steps with two agreeing
   voltage meters then gave an error of 0.049 pu at a σ of 0.005. Keeping the tap's doubt until the others refute it changed nothing, because they did. The flow now shares the tap's doubt, and
   the error is at most 0.02 pu at 1.6 σ. With a single meter it is 0.023 pu at 3.8 σ. An exact model would need the ratio as an unknown of the from bus's balance.
+- **Rejected voltages counted as a cluster only per zone.** Five agreeing meters behind a bad joint were rejected, with an error of 0.024 pu at a σ of 0.0013. They now count per subtree too,
+  which makes the feeder suspect. The suspect shares under `field`, `harsh` and severity 3 did not change.
 - **The feeder's tree counted a branch between two zones twice**, and so as a loop. No accuracy figure showed it. The independent reference did.
 
 ## Feeders without a voltage reading
@@ -82,6 +84,14 @@ each step, so feeders drifted to 0.82 pu.
 The preset then still failed `test_error_bars_hold_with_voltage_sensors_only_at_sources`. That was a bug of the test, which required `0 < 7 · 0` of the
 101 de-energized buses. The largest error of the others is 3.2 σ. Their RMS error of 1.35e-3 pu is the noise of the two voltage sensors: converged WLS has 1.42e-3.
 [voltage-level.md](voltage-level.md) describes what replaced these priors.
+
+## Error bars beside stale feeders
+
+Every σ should be within 10% of the reference's, for every subset of stale feeders. **That is missed** in 20 of 5,100 subsets of ten unused networks, by up to 14%. All are dense meshes;
+at normal meshing the largest difference is 0.6%.
+
+In the case examined, the flow into a stale neighbor left the angles within one zone uncertain by 0.015 rad, and the correction turned them by 0.02 rad. A magnitude's variance then depends
+on the direction that it is taken along. Taking it along the corrected value instead of the linearization point brought that case from 17% to 11%. `--converge` removes the rest, so that needs a second pass.
 
 ## Left
 

@@ -330,6 +330,14 @@ def test_two_meters_that_agree_outvote_the_model(case, village):
     assert compute_largest_error(case, village.dataset, true_network) < 2e-3
 
 
+def test_agreeing_meters_behind_a_bad_joint_make_their_zone_suspect(case, village):
+    case.write_files(village.dataset, village.simulate_history(3, village.change_element(village.cables[4], r1=0.08)))
+    case.tolerances = {"impedance": 0.12}
+
+    for estimate in case.estimate_files():
+        assert estimate.suspect_node_ids >= set(village.houses[5:])
+
+
 def test_meters_behind_a_bad_joint_are_not_listed(case, village):
     true_network = village.change_element(village.cables[4], r1=0.08)
     case.tolerances = {"impedance": 0.12}

@@ -39,9 +39,29 @@ bool has_rejection_cluster(std::span<const ZoneSolution> zones, double fault_pro
   return is_cluster(rejected_flow_count, flow_count) || is_cluster(static_cast<int>(border_count), kReadingsPerBorder);
 }
 
-std::optional<Suspicion> find_contradiction(std::span<const ZoneSolution> zones, double fault_probability) {
+// The same for the voltages beyond one branch, such as a bad joint.
+bool has_rejected_subtree(const FeederTree& tree, std::span<const ZoneSolution> zones, double fault_probability) {
+  std::vector<int> majorities(tree.vertices.size());
+  for (const ZoneSolution& zone : zones) {
+    for (std::size_t index = 0; const RowSource& source : zone.circuit->rows) {
+      if (source.kind != RowKind::kVoltage) break;
+      const Verdict& verdict = zone.verdicts[index++];
+      majorities[tree.bus_vertices[zone.zone][source.bus]] +=
+          static_cast<int>(verdict.is_rejected && !source.is_faulty) - static_cast<int>(verdict.is_used);
+    }
+  }
+  for (std::size_t index = majorities.size(); index-- > 0;) {
+    if (exceeds_chance(majorities[index] - 1, fault_probability)) return true;
+    if (const Index parent = tree.vertices[index].parent; parent != kNoIndex) majorities[parent] += majorities[index];
+  }
+  return false;
+}
+
+std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<const ZoneSolution> zones,
+                                            double fault_probability) {
   std::optional<Suspicion> suspicion;
-  if (has_rejection_cluster(zones, fault_probability)) suspicion = {SuspectReason::kResiduals};
+  if (has_rejection_cluster(zones, fault_probability) || has_rejected_subtree(tree, zones, fault_probability))
+    suspicion = {SuspectReason::kResiduals};
   for (const ZoneSolution& zone : zones) {
     if (!(zone.linearization_distance < kNonlinearStep)) return Suspicion{SuspectReason::kLinearization};
     for (const Verdict& verdict : zone.verdicts) {
@@ -62,7 +82,7 @@ std::vector<std::optional<Suspicion>> diagnose_feeder(const std::shared_ptr<cons
   const double fault_probability = settings.tolerances[grid::Tolerance::kSensorFault];
   const EnergizationCheck energization = check_energization(tree, zones, fault_probability);
   std::optional<Suspicion> suspicion = energization.suspicion;
-  if (!suspicion) suspicion = find_contradiction(zones, fault_probability);
+  if (!suspicion) suspicion = find_contradiction(tree, zones, fault_probability);
   if (suspicion && suspicion->reason != SuspectReason::kSwitchState) {
     if (const auto id = find_wrong_switch(model, zones, readings, settings))
       suspicion = {SuspectReason::kSwitchState, id};
