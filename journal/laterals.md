@@ -61,7 +61,7 @@ Five alternating runs on an otherwise idle VM with AVX2, whose host was not idle
 | Preset from file to file, one thread, s | 0.54, 0.77, 0.54, 0.54, 0.57 | 0.39, 0.44, 0.36, 0.36, 0.43 |
 | Ratio to power-grid-model, preset | | 8.4, 9.2, 10.5, 10.0, 10.3 |
 
-So ten times the peer holds in the median, without a margin. An earlier session at 3c75add was noisier still: the preset took 83, 62 and 119 ms
+So ten times the peer holds in the median, without a margin. An earlier series of runs at 3c75add was noisier still: the preset took 83, 62 and 119 ms
 before, and 92, 49 and 73 ms after.
 
 ## What failed

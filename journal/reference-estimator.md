@@ -146,7 +146,7 @@ differences were not classified one by one.
 ## Replacing a tolerance that one linearization cannot meet
 
 After commit ace500d, the estimator's author claimed that no difference remains on networks whose sigmas at the truth are at
-most 0.01, and that no single linearization can match the optimum on the others. A reviewer who did not write the estimator
+most 0.01, and that no single linearization can match the optimum on the others. A model that did not write the estimator
 tested both claims.
 
 ### Was the test wrong?

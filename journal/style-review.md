@@ -41,7 +41,7 @@ hosts file with only carriage returns as line ends counts as one host.
 | `2a65cec`: an absent bus is a miss even with `allow_unobservable` | The rule is stricter, but **two assertions were lost; restored**: the miss under the default criteria, and the sum of absent and withheld buses |
 | `524353e`: the placement test's limits were raised to 14% moved and 20% imbalance after a further failure | The raised limits belong to a new, harder test of 20 consecutive failures, and were never committed at their first values. They are regression limits fitted to the result, not requirements. But that commit also **dropped older, stricter assertions; restored**: 2% initial imbalance, backups spread within 30% over all pairs, and 11% moved when a worker is first lost or added. The new balancer passes all three |
 
-The reviewer's own test changes, in the third and fourth rows of the first table, had a second review. The stream test now checks the
+That model's own test changes, in the third and fourth rows of the first table, had a second review. The stream test now checks the
 exact chunk bytes, which is stricter, and the other test covered only the removed function.
 
 ## Left
