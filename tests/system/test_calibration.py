@@ -339,8 +339,9 @@ def test_agreeing_meters_behind_a_bad_joint_make_their_zone_suspect(case, villag
 
 
 def test_meters_behind_a_bad_joint_are_not_listed(case, village):
-    true_network = village.change_element(village.cables[4], r1=0.08)
-    case.tolerances = {"impedance": 0.12}
+    """Two meters are too few to make the feeder suspect, so the calibration samples it."""
+    true_network = village.change_element(village.cables[7], r1=0.2)
+    case.tolerances = {"impedance": 0.12, "sensor_fault": 0.01}
 
     calibration = calibrate_network(case, village, village.simulate_history(24, true_network))
 

@@ -21,7 +21,8 @@ bool has_rejection_cluster(std::span<const ZoneSolution> zones, double fault_pro
     int voltage_majority = 0;
     for (const Verdict* verdict = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
       if (source.kind == RowKind::kVoltage) {
-        voltage_majority += static_cast<int>(verdict->is_rejected) - static_cast<int>(verdict->is_used);
+        voltage_majority +=
+            static_cast<int>(verdict->is_rejected && !source.is_faulty) - static_cast<int>(verdict->is_used);
       } else if (source.kind < RowKind::kInjection && !source.is_faulty) {
         ++flow_count;
         rejected_flow_count += static_cast<int>(verdict->is_rejected);
