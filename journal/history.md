@@ -1,7 +1,7 @@
 # The history of a bus
 
 The goal is one hour, 1,800 snapshots, in 200 ms on a gateway that has just started. It is met, with little margin on a busy machine
-([docs/performance.md](../docs/performance.md#reads)). The first version loaded each row as a filtered estimate:
+([final-figures.md](final-figures.md#history)). The first version loaded each row as a filtered estimate:
 57 ms for 124 snapshots with few switches, before compression. It was never timed on the data below.
 
 ## Roofline
