@@ -5,7 +5,7 @@ worse runs and the missed goals. The code is `2ce6024`, measured once on one idl
 Later fixes of the estimator, among them `81ff698`, `d4ec38a` and `b82b504`, are not in these figures.
 
 Three sections of that page are older. Overload, storms and the first two rows of late streams are of `c2f9cc8`. The rows with faults, and the
-overloaded coordinators without groups, are of `1c805d3`. The replayer's 5.7 MB are from [compression.md](compression.md).
+overloaded coordinators without groups, are of `1c805d3`. The replayer's 5.4 MB are from [compression.md](compression.md).
 
 ## One thread
 
