@@ -99,6 +99,10 @@ void share_tap_doubt(Problem& problem, const Row& tap, std::span<const Index> fl
   }
 }
 
+bool has_fixed_weight(const Row& row) {
+  return row.prior_odds == 0 ? !row.has_soft_prior : row.prior_odds == kInfinity || row.is_weightless();
+}
+
 }  // namespace
 
 Prediction add_row_error(const Problem& problem, const Row& row, const Prediction& prediction) {
@@ -144,7 +148,7 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
   run_vectorized<4>([&]<std::size_t>() {
     for (Index index = 0; index < problem.rows.size(); ++index) {
       Row& row = problem.rows[index];
-      if (row.prior_odds == 0 ? !row.has_soft_prior : row.prior_odds == kInfinity || row.is_weightless()) continue;
+      if (has_fixed_weight(row)) continue;
       if (row.has_soft_prior || row.kind == RowKind::kDrop) {
         const Prediction prediction = predict_row(posterior.rows[index], problem.compute_weight(row));
         has_changed |= row.has_soft_prior ? widen_prior(row, prediction) : test_tap(problem, row, prediction);

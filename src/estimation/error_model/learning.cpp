@@ -125,6 +125,15 @@ double learn_probability(Sums sums, double probability, double starting_probabil
   return optimum < probability / 2 ? optimum : probability;
 }
 
+void pool_evidence(const Evidence& evidence, double snapshot_count, Evidence& mean) {
+  // Tolerances that are far too small make every feeder suspect, and then only suspect feeders can show it.
+  const bool uses_suspect_set = evidence.sums.back() >= kSuspectMajority;
+  for (std::size_t index = 0; index < Evidence::kSumsPerSet; ++index) {
+    const double sum = evidence.sums[index] + (uses_suspect_set ? evidence.sums[Evidence::kSumsPerSet + index] : 0);
+    mean.sums[index] = std::lerp(mean.sums[index], sum, 1 / snapshot_count);
+  }
+}
+
 }  // namespace
 
 void Evidence::add_zone(grid::Tolerance tolerance, double observed, double expected, double information,
@@ -149,12 +158,7 @@ double ToleranceLearner::learn_resistance(bool seems_exact, double smallest_sigm
 std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Tolerances& used, const Evidence& evidence) {
   snapshot_count_ = used == used_ ? std::min(snapshot_count_ + 1, kPooledSnapshotCount) : 1;
   used_ = used;
-  // Tolerances that are far too small make every feeder suspect, and then only suspect feeders can show it.
-  const bool uses_suspect_set = evidence.sums.back() >= kSuspectMajority;
-  for (std::size_t index = 0; index < Evidence::kSumsPerSet; ++index) {
-    const double sum = evidence.sums[index] + (uses_suspect_set ? evidence.sums[Evidence::kSumsPerSet + index] : 0);
-    mean_evidence_.sums[index] = std::lerp(mean_evidence_.sums[index], sum, 1 / snapshot_count_);
-  }
+  pool_evidence(evidence, snapshot_count_, mean_evidence_);
   // Later, a step that is not significant needs pooled evidence, so that noise causes no stream of changes.
   const bool may_explore = round_count_ < kRoundLimit || snapshot_count_ == kPooledSnapshotCount;
   const double smallest_sigma_count =

@@ -54,13 +54,16 @@ void Observability::number_variables(const Problem& problem, const Partition& pa
   }
 }
 
+bool Observability::adds_information(const Row& row, Index voltage, int component) const {
+  return is_measured(row, component) &&
+         (row.kind != RowKind::kVoltage ||
+          !analysis_.is_determined((kUnknownsPerVariable * positions_[voltage]) + component));
+}
+
 void Observability::add_row(const Problem& problem, const Row& row) {
   const auto terms = problem.get_terms(row);
   for (int component = 0; component < 2; ++component) {
-    if (!is_measured(row, component)) continue;
-    if (row.kind == RowKind::kVoltage &&
-        analysis_.is_determined((kUnknownsPerVariable * positions_[terms[0].variable]) + component))
-      continue;
+    if (!adds_information(row, terms[0].variable, component)) continue;
     std::vector<RankAnalysis::Entry>& entries = get_empty_row();
     const auto add_entry = [&](const Term& term, int part, Residue value) {
       const Index position = positions_[term.variable];

@@ -3,10 +3,9 @@
 import io
 import json
 
+import gridse
 import pandas as pd
 import pytest
-
-import gridse
 
 from .harness import SMALL_PRESET, wait_until
 
