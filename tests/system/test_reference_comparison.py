@@ -125,6 +125,18 @@ def test_mean_of_a_branch_inside_a_feeder_is_reported(case):
     assert "disputed branch" in estimate.find_disagreements(network)
 
 
+@pytest.mark.parametrize(("offset", "is_reported"), [(2 * np.pi, False), (1e-3, True)])
+def test_listed_angle_is_compared_modulo_a_full_turn(case, offset, is_reported):
+    feeder = MeteredFeeder()
+    network = feeder.simulate_network()
+    estimate = case.estimate_network(network, "--weights")
+    weights = estimate.report["weights"]
+
+    weights["mean_1"][weights["id"].index(feeder.voltage_sensors[0])] += offset
+
+    assert ("listed mean" in estimate.find_disagreements(network)) == is_reported
+
+
 def test_deenergized_bus_of_a_stale_zone_is_stale(case):
     network = MeteredFeeder().simulate_network()
     network["line"][-1]["to_status"] = 0

@@ -125,7 +125,11 @@ class WeightComparison:
         for sensor_id, rows in rows_by_sensor.items():
             parts = [ABSENT, ABSENT]
             for row in rows:
-                parts[row.is_imaginary or row.quantity == Quantity.ANGLE] = Scalar(row.value, row.variance)
+                value = row.value
+                if row.quantity == Quantity.ANGLE:
+                    listed_angle = self._weights.get((sensor_id, 0), NO_WEIGHT).reading.imaginary.value
+                    value = listed_angle + math.remainder(value - listed_angle, math.tau)
+                parts[row.is_imaginary or row.quantity == Quantity.ANGLE] = Scalar(value, row.variance)
             reading = ComplexReading(*parts)
             yield _Expectation(sensor_id, rows[0].bus, reading, reading, chi_squares[sensor_id])
 
