@@ -74,6 +74,12 @@ Seven were applied to two calibrated estimates that pass unedited: an offset of 
 
 Another 253 estimates at 40,000 buses were suspect and had a late change, which the checker exempts. Solved anyway, 16 miss the voltage limit by up to 3.7 times, and 8 more lack calibration entries.
 
+## Lost entries
+
+The index now lists closed ties too. For each pair of the 11 topologies of seed 101, an index was built from one and applied to the other. Before the change, 10 of the 121 pairs lost
+the entries of 70 nodes in all, which matches the 7 buses above. After it, none does. A local run of 800 buses without faults passes the checker both before and after, so it shows only that nothing broke.
+The run on separate machines was not repeated.
+
 ## Beside the run
 
 | Run | Result |

@@ -24,8 +24,8 @@ In each table only the last option was built. The others were rejected by reason
 | One blob for the network | Every worker would load all of it, and one winning feeder would store all of it again |
 | **An index of blobs by feeder or group, named in the tolerance record** | That record is already in every slice batch, factor request and stored input, so digests, audits and backups cover it |
 
-The index names no plan. An entry lists its feeders and their open ties, and a plan selects the entries of its feeders and of the ties that
-are closed in it. So a load transfer keeps the moved elements' entries without any write.
+The index names no plan. An entry lists its feeders and their ties, and a plan selects the entries of its feeders and of the ties of which
+it owns both ends. At first only open ties were listed, which [lost entries](calibrated-fault-runs.md#lost-entries). So a load transfer keeps the moved elements' entries without any write.
 
 The method first required neighbors to hold equal entries for a border bus. Switching makes any bus a border, and one mismatch would
 have skipped every snapshot until a rollback. Now only the owner's entry counts.

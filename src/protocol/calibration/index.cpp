@@ -16,22 +16,31 @@ bool contains_any(const auto& set, const auto& ids) {
   return std::ranges::any_of(ids, [&set](Id id) { return set.contains(id); });
 }
 
-}  // namespace
+// Open or closed branches, by whether a plan owns both of their ends.
+struct BranchIds {
+  std::set<Id> inner_ids;
+  std::set<Id> tie_ids;
+};
 
-CalibrationIndex::Entry make_entry(const grid::FeederPlan& plan) {
+BranchIds classify_branches(const grid::FeederPlan& plan) {
   std::unordered_set<Id> node_ids;
   for (const grid::ZonePlan& zone : plan.zones) {
     std::ranges::transform(zone.get_owned_nodes(), std::inserter(node_ids, node_ids.end()), &grid::PlanNode::id);
   }
   const auto is_owned = [&node_ids](const grid::BranchEnd& end) { return node_ids.contains(end.node_id); };
-  std::set<Id> tie_ids;
+  BranchIds ids;
   for (const grid::ZonePlan& zone : plan.zones) {
     for (const grid::PlanBranch& branch : zone.branches) {
-      if (!branch.is_closed() && !std::ranges::all_of(branch.ends, is_owned)) {
-        tie_ids.insert(branch.id);
-      }
+      (std::ranges::all_of(branch.ends, is_owned) ? ids.inner_ids : ids.tie_ids).insert(branch.id);
     }
   }
+  return ids;
+}
+
+}  // namespace
+
+CalibrationIndex::Entry make_entry(const grid::FeederPlan& plan) {
+  const std::set<Id> tie_ids = classify_branches(plan).tie_ids;
   const std::set<Id> feeder_ids = list_feeder_ids(plan);
   CalibrationIndex::Entry entry;
   entry.mutable_feeder_ids()->Add(feeder_ids.begin(), feeder_ids.end());
@@ -62,17 +71,10 @@ std::uint64_t count_findings(const CalibrationIndex& index) {
 
 std::vector<BlobReference> select_proposals(const CalibrationIndex& index, const grid::FeederPlan& plan) {
   const std::set<Id> feeder_ids = list_feeder_ids(plan);
-  std::unordered_set<Id> closed_ids;
-  for (const grid::ZonePlan& zone : plan.zones) {
-    for (const grid::PlanBranch& branch : zone.branches) {
-      if (branch.is_closed()) {
-        closed_ids.insert(branch.id);
-      }
-    }
-  }
+  const std::set<Id> inner_ids = classify_branches(plan).inner_ids;
   std::vector<BlobReference> references;
   for (const CalibrationIndex::Entry& entry : index.entries()) {
-    if (contains_any(feeder_ids, entry.feeder_ids()) || contains_any(closed_ids, entry.tie_ids())) {
+    if (contains_any(feeder_ids, entry.feeder_ids()) || contains_any(inner_ids, entry.tie_ids())) {
       references.push_back(entry.proposals());
     }
   }

@@ -52,5 +52,24 @@ TEST(CalibrationIndexTest, LoadTransferSelectsTheProposalsOfThePreviousFeeder) {
   EXPECT_THAT(select_digests(2), testing::IsEmpty());
 }
 
+// Returns a feeder that owns `node_ids`, and holds branch 9 between the nodes 1 and 2.
+grid::FeederPlan create_feeder(Id id, const std::vector<Id>& node_ids, bool is_closed) {
+  grid::ZonePlan zone{.owned_bus_count = static_cast<Index>(node_ids.size()), .feeder_id = id};
+  for (Index bus = 0; const Id node_id : node_ids) {
+    zone.nodes.push_back({node_id, bus++});
+  }
+  zone.branches.push_back({.id = 9, .ends = {grid::BranchEnd{{}, 1, is_closed}, grid::BranchEnd{{}, 2, is_closed}}});
+  return {id, {zone}};
+}
+
+TEST(CalibrationIndexTest, FollowsNodesAcrossATieThatWasOpenOrClosed) {
+  for (const bool was_closed : {false, true}) {
+    CalibrationIndex index;
+    insert_entry(make_entry(create_feeder(10, {1}, was_closed)), index);
+    EXPECT_EQ(select_proposals(index, create_feeder(20, {2}, was_closed)).size(), 0) << was_closed;
+    EXPECT_EQ(select_proposals(index, create_feeder(20, {1, 2}, true)).size(), 1) << was_closed;
+  }
+}
+
 }  // namespace
 }  // namespace gridse::protocol
