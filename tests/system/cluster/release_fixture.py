@@ -1,4 +1,4 @@
-"""Creates and opens a release's fixture: a data directory, its backup, and the digests of its responses."""
+"""Creates and opens a release's fixture: a data directory, its backup, its alarms, and the digests of its responses."""
 
 import contextlib
 import hashlib
@@ -12,14 +12,17 @@ import tempfile
 import time
 from pathlib import Path
 
-from .harness import Supervisor, reserve_ports
+from .harness import Supervisor, reserve_ports, wait_until
+from .model_revision import write_revision
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 PRESET = ("--preset", "cuvara", "--scale", "0.01")
+FIELD_PRESET = (*PRESET, "--conditions", "field")
 MEDIA_TYPES = ("application/json", "text/csv", "application/vnd.gridse.columns")
 # etcd holds at most 512 records of a log, so the oldest move into an archive.
 CHANGE_COUNT = 512
 ARCHIVE_INTERVAL_S = 7
+ARCHIVED_PATHS = ("input.json", "responses.json", "alarms.json", "backup", "data/store-0", "data/consensus-0/etcd-v2")
 
 # A single etcd member can move to other ports; the members of a larger cluster cannot.
 CONFIG = """\
@@ -65,43 +68,67 @@ def list_requests(cluster, snapshot_ids):
     yield "application/json", "/v1/topology/latest/network"
     for snapshot_id in snapshot_ids:
         estimate = cluster.read_estimate(snapshot_id).json()
-        suffixes = ("", "/flows", "/sensors", "/inputs", f"/zones/{estimate['zones'][0]['id']}")
+        suffixes = ("", "/flows", "/sensors", "/states", "/inputs", f"/zones/{estimate['zones'][0]['id']}")
         paths = [f"/v1/estimates/{snapshot_id}{suffix}" for suffix in suffixes]
         paths.append(f"/v1/buses/{estimate['buses']['id'][0]}/history?from={snapshot_ids[0]}&to={snapshot_id}")
         yield from itertools.product(MEDIA_TYPES, paths)
-        for suffix in ("", "/network"):
+        for suffix in ("", "/network", "/calibration", "/findings", "/corrected-network"):
             yield "application/json", f"/v1/topology/{estimate['topology_version']}{suffix}"
 
 
 def fill_topology_log(cluster):
-    update = cluster.send_request("GET", "/v1/topology/latest").json()["update"]
+    changes = cluster.send_request("GET", "/v1/topology/changes").json()["changes"]
+    update = [change["update"] for change in changes if change["update"]][-1]
     for index in range(CHANGE_COUNT):
         change = {"request_id": f"fixture-{index}", "update": update}
         cluster.send_request("POST", "/v1/topology/changes", json=change).raise_for_status()
     time.sleep(ARCHIVE_INTERVAL_S)
 
 
+def calibrate_until_finding(cluster):
+    """Replay until the calibration has a finding."""
+    command = [cluster.binary, "replay", "--cluster", cluster.cluster_file, *FIELD_PRESET, "--deadline-ms=7000"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as replay:
+        try:
+            wait_until(
+                lambda: cluster.send_request("GET", "/v1/calibration").json()["finding_count"], "a finding exists"
+            )
+        finally:
+            replay.terminate()
+
+
+def acknowledge_alarm(cluster):
+    """Acknowledge one active alarm, and return all alarms."""
+
+    def list_alarms():
+        return cluster.send_request("GET", "/v1/alarms").json()["alarms"]
+
+    alarm = wait_until(lambda: next((a for a in list_alarms() if a["state"] == "active"), None), "an alarm is active")
+    cluster.send_request("POST", f"/v1/alarms/{alarm['id']}/acknowledgement").raise_for_status()
+    return list_alarms()
+
+
 def create_fixture(binary, directory):
     def run_gridse(*arguments):
         return subprocess.check_output([binary, *map(str, arguments)], text=True)
 
-    run_gridse("generate", *PRESET, "--snapshots", 0, "--output", directory)
+    run_gridse("generate", *FIELD_PRESET, "--snapshots", 0, "--output", directory)
+    write_revision(directory / "input.json", directory / "revision.json")
     with run_cluster(binary, directory) as cluster:
         access = ("--cluster", cluster.cluster_file)
-        output = run_gridse(
-            "replay",
-            *access,
-            *PRESET,
-            "--snapshots",
-            3,
-            "--switch-every",
-            1,
-            "--deadline-ms",
-            7000,
-            "--gross-errors",
-            0.005,
-        )
+
+        def replay_snapshots(*arguments):
+            return run_gridse("replay", *access, *FIELD_PRESET, "--deadline-ms=7000", *arguments)
+
+        calibrate_until_finding(cluster)
+        settings = {"loading_limit": 0.3, "delay_ms": 0}
+        cluster.send_request("PUT", "/v1/alarms/settings", json=settings).raise_for_status()
+        run_gridse("model", "activate", *access, directory / "revision.json")
+        output = replay_snapshots("--snapshots=1")
+        run_gridse("model", "rollback", *access)
+        output += replay_snapshots("--snapshots=3", "--switch-every=1", "--gross-errors=0.005")
         fill_topology_log(cluster)
+        (directory / "alarms.json").write_text(json.dumps(acknowledge_alarm(cluster)))
         responses = [
             [*request, compute_response_digest(cluster, *request)]
             for request in list_requests(cluster, re.findall(r"snapshot (\d+) +hit", output))
@@ -114,7 +141,7 @@ def create_fixture(binary, directory):
         FIXTURE_DIRECTORY.mkdir(exist_ok=True)
         path = FIXTURE_DIRECTORY / f"{re.search(r'[0-9.]+', run_gridse('--version'))[0]}.tar.xz"
         with tarfile.open(path, "w:xz") as archive:
-            for name in ("input.json", "responses.json", "backup", "data/store-0", "data/consensus-0/etcd-v2"):
+            for name in ARCHIVED_PATHS:
                 archive.add(directory / name, name)
     print(f"Wrote {path}: {path.stat().st_size} bytes, {len(responses)} responses")
 
