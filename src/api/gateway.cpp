@@ -4,6 +4,8 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "protocol/node_report.pb.h"
+
 namespace gridse::api {
 namespace {
 
@@ -32,7 +34,10 @@ class Gateway final : public protocol::Role {
   void handle_message(const std::string& sender, const protocol::Envelope& message) override {
     service_->handle_message(sender, message);
   }
-  void fill_report(protocol::NodeReport& report) const override { service_->fill_report(report); }
+  void fill_report(protocol::NodeReport& report) const override {
+    service_->fill_report(report);
+    report.mutable_tokens()->set_has_reload_failed(has_reload_failed_);
+  }
 
  private:
   [[nodiscard]] net::HttpServerOptions complete_options(net::HttpServerOptions options) const {
@@ -43,20 +48,22 @@ class Gateway final : public protocol::Role {
 
   void schedule_token_reload() {
     environment_.set_timer(kTokenReloadInterval, [this] {
-      const auto tokens = std::make_shared<TokenReloader::result_type>();
-      const auto apply_tokens = [this, tokens] {
-        if (*tokens) {
-          service_->set_tokens(**tokens);
-          spdlog::info("loaded {} access tokens", (*tokens)->size());
+      const auto reload = std::make_shared<TokenReload>();
+      const auto apply_tokens = [this, reload] {
+        has_reload_failed_ = reload->has_failed;
+        if (reload->new_tokens) {
+          service_->set_tokens(*reload->new_tokens);
+          spdlog::info("loaded {} access tokens", reload->new_tokens->size());
         }
         schedule_token_reload();
       };
-      environment_.run_disk_task([this, tokens] { *tokens = reload_tokens_(); }, apply_tokens);
+      environment_.run_disk_task([this, reload] { *reload = reload_tokens_(); }, apply_tokens);
     });
   }
 
   protocol::Environment& environment_;
   TokenReloader reload_tokens_;
+  bool has_reload_failed_ = false;
   std::unique_ptr<Service> service_;
   net::HttpServer server_;
 };

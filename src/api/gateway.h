@@ -4,8 +4,13 @@
 
 namespace gridse::api {
 
-// Returns the tokens that replace the current ones, if any. Must not throw.
-using TokenReloader = std::function<std::optional<std::vector<AccessToken>>()>;
+struct TokenReload {
+  std::optional<std::vector<AccessToken>> new_tokens;
+  bool has_failed = false;
+};
+
+// Must not throw.
+using TokenReloader = std::function<TokenReload()>;
 
 struct GatewayOptions {
   std::string cluster_id;

@@ -6,6 +6,7 @@
 
 #include <random>
 #include <system_error>
+#include <tuple>
 
 #include "common/input_error.h"
 
@@ -57,6 +58,16 @@ class OpenFile {
     source([this](std::string_view chunk) { write_all(chunk); });
   }
 
+  // Without it, a private file that root replaces would be unreadable for the service that owns the directory.
+  void copy_owner(const std::filesystem::path& path) const {
+    struct stat file{};
+    struct stat directory{};
+    if (::stat(path.c_str(), &file) == 0 && ::stat(path.parent_path().c_str(), &directory) == 0 &&
+        file.st_uid == directory.st_uid && file.st_uid != ::geteuid()) {
+      std::ignore = ::fchown(descriptor_, file.st_uid, file.st_gid);  // Only root may.
+    }
+  }
+
   void sync() const { check_system_call(::fsync(descriptor_)); }
 
  private:
@@ -67,6 +78,9 @@ void replace_file(const std::filesystem::path& path, const ByteSource& source, W
   const std::string temporary_path = fmt::format("{}.{:08x}.tmp", path.string(), std::random_device()());
   const OpenFile file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, options.is_private ? 0600 : 0666);
   try {
+    if (options.is_private) {
+      file.copy_owner(path);
+    }
     file.write_chunks(source);
     if (options.is_durable) {
       file.sync();

@@ -13,20 +13,41 @@
 
 namespace gridse {
 
-inline toml::table load_toml_file(const std::filesystem::path& path) {
+inline toml::table parse_toml_text(const std::filesystem::path& path, std::string_view text) {
   try {
-    return toml::parse(read_file(path));
+    return toml::parse(text);
   } catch (const toml::parse_error& error) {
-    throw InputError("{}: line {}: {}", path.string(), error.source().begin.line, error.description());
+    // The parser quotes a number that is out of range, which may be a secret without its quotation marks.
+    const std::string_view description = error.description();
+    const bool has_value = description.find("is not representable") != std::string_view::npos ||
+                           description.find("could not be interpreted") != std::string_view::npos;
+    throw InputError("{}: line {}: {}", path.string(), error.source().begin.line,
+                     has_value ? "the number is out of range" : description);
   }
+}
+
+inline toml::table load_toml_file(const std::filesystem::path& path) { return parse_toml_text(path, read_file(path)); }
+
+// A secret belongs in a string, so only a scalar in the place of a number or a Boolean is printed.
+template <typename Expected>
+std::string describe_mistyped_value(toml::node_view<toml::node> value) {
+  if (!value) {
+    return "missing";
+  }
+  std::ostringstream text;
+  if (std::is_arithmetic_v<Expected> && value.is_value()) {
+    text << value;
+  } else {
+    text << "of type " << value.type();
+  }
+  return text.str();
 }
 
 template <typename Value>
 auto take_value(toml::table& table, std::string_view key, std::string_view type_name) {
   auto* value = table.get_as<Value>(key);
   if (value == nullptr) {
-    throw InputError("{} is {}, expected {}", key,
-                     table.contains(key) ? (std::ostringstream() << table[key]).str() : "missing", type_name);
+    throw InputError("{} is {}, expected {}", key, describe_mistyped_value<Value>(table[key]), type_name);
   }
   auto result = std::move(*value);
   table.erase(key);

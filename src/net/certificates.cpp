@@ -6,10 +6,12 @@
 #include <openssl/x509v3.h>
 
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <utility>
 #include <vector>
 
+#include "common/digest.h"
 #include "net/address.h"
 
 namespace gridse::net {
@@ -54,10 +56,21 @@ std::string write_pem(auto write_object, auto... arguments) {
   return {data, size};
 }
 
-// The certificate is self-signed if `issuer` and `issuer_key` are null.
-Credentials create_credentials(const std::string& name, const Extensions& extensions, int validity_days, X509* issuer,
-                               EVP_PKEY* issuer_key) {
-  const auto key = take_ownership(EVP_EC_gen("P-256"), EVP_PKEY_free);
+Owner<EVP_PKEY> generate_key() { return take_ownership(EVP_EC_gen("P-256"), EVP_PKEY_free); }
+
+void set_validity(X509* certificate, std::optional<int> validity_days) {
+  if (validity_days) {
+    check_success(X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatingDays, 0, nullptr));
+    check_success(X509_time_adj_ex(X509_getm_notAfter(certificate), *validity_days, 0, nullptr));
+  } else {
+    check_success(ASN1_TIME_set(X509_getm_notBefore(certificate), 0));
+    check_success(ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z"));  // RFC 5280
+  }
+}
+
+// The certificate is self-signed if `issuer` and `issuer_key` are null, and never expires without `validity_days`.
+Credentials create_credentials(const std::string& name, const Owner<EVP_PKEY>& key, const Extensions& extensions,
+                               std::optional<int> validity_days, X509* issuer, EVP_PKEY* issuer_key) {
   const auto owner = take_ownership(X509_new(), X509_free);
   const auto serial_number = take_ownership(BN_new(), BN_free);
   X509* certificate = owner.get();
@@ -69,8 +82,7 @@ Credentials create_credentials(const std::string& name, const Extensions& extens
   check_success(X509_set_version(certificate, X509_VERSION_3));
   check_success(BN_rand(serial_number.get(), kSerialNumberBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY));
   check_success(BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)));
-  check_success(X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatingDays, 0, nullptr));
-  check_success(X509_time_adj_ex(X509_getm_notAfter(certificate), validity_days, 0, nullptr));
+  set_validity(certificate, validity_days);
   check_success(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
                                            reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0));
   check_success(X509_set_issuer_name(certificate, X509_get_subject_name(issuer)));
@@ -83,30 +95,53 @@ Credentials create_credentials(const std::string& name, const Extensions& extens
         take_ownership(X509V3_EXT_conf_nid(nullptr, &context, nid, value.c_str()), X509_EXTENSION_free);
     check_success(X509_add_ext(certificate, extension.get(), -1));
   }
-  check_success(X509_sign(certificate, issuer_key, EVP_sha256()) > 0);
+  // The default digest of a P-256 key is SHA-256, and Ed25519 takes none.
+  check_success(X509_sign(certificate, issuer_key, /*md=*/nullptr) > 0);
   return {.certificate_pem = write_pem(PEM_write_bio_X509, certificate),
           .private_key_pem = write_pem(PEM_write_bio_PrivateKey, key.get(), nullptr, nullptr, 0, nullptr, nullptr)};
 }
 
-}  // namespace
-
-Credentials create_certificate_authority(const std::string& common_name) {
+Credentials create_authority(const std::string& common_name, const Owner<EVP_PKEY>& key,
+                             std::optional<int> validity_days) {
   const Extensions extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                  {NID_key_usage, "critical,keyCertSign,cRLSign"},
                                  {NID_subject_key_identifier, "hash"}};
-  return create_credentials(common_name, extensions, kAuthorityValidityDays, nullptr, nullptr);
+  return create_credentials(common_name, key, extensions, validity_days, nullptr, nullptr);
 }
 
-Credentials issue_certificate(const Credentials& authority, const std::string& host, int validity_days) {
+Credentials create_host_credentials(const Credentials& authority, const std::string& host,
+                                    std::optional<int> validity_days) {
   check_host(host);  // A comma would add a second name to the certificate.
   const Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                  {NID_key_usage, "critical,digitalSignature"},
                                  {NID_ext_key_usage, "serverAuth,clientAuth"},
                                  {NID_authority_key_identifier, "keyid"},
                                  {NID_subject_alt_name, (is_ip_address(host) ? "IP:" : "DNS:") + host}};
-  return create_credentials(host, extensions, validity_days,
+  return create_credentials(host, generate_key(), extensions, validity_days,
                             read_pem(authority.certificate_pem, PEM_read_bio_X509, X509_free).get(),
                             read_pem(authority.private_key_pem, PEM_read_bio_PrivateKey, EVP_PKEY_free).get());
+}
+
+}  // namespace
+
+Credentials create_certificate_authority(const std::string& common_name) {
+  return create_authority(common_name, generate_key(), kAuthorityValidityDays);
+}
+
+Credentials issue_certificate(const Credentials& authority, const std::string& host, int validity_days) {
+  return create_host_credentials(authority, host, validity_days);
+}
+
+// Any 32 bytes are an Ed25519 key.
+DerivedCredentials derive_credentials(const std::string& secret, const std::string& host) {
+  const std::string name = "gridse derived authority";
+  const Digest seed = compute_digest(name + '\0' + secret);
+  const auto key =
+      take_ownership(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr,
+                                                  reinterpret_cast<const unsigned char*>(seed.data()), seed.size()),
+                     EVP_PKEY_free);
+  const Credentials authority = create_authority(name, key, std::nullopt);
+  return {authority.certificate_pem, create_host_credentials(authority, host, std::nullopt)};
 }
 
 std::chrono::sys_seconds find_earliest_expiry(const std::string& pem) {

@@ -21,6 +21,14 @@ Credentials create_certificate_authority(const std::string& common_name);
 Credentials issue_certificate(const Credentials& authority, const std::string& host,
                               int validity_days = kDefaultValidityDays);
 
+// Returns credentials for `host` from an authority whose key is a function of `secret`, and that authority's
+// certificate. So whoever knows `secret` trusts them. Neither certificate depends on a clock or expires.
+struct DerivedCredentials {
+  std::string authority_pem;
+  Credentials credentials;
+};
+DerivedCredentials derive_credentials(const std::string& secret, const std::string& host);
+
 // Returns the earliest end of validity among the certificates in `pem`.
 std::chrono::sys_seconds find_earliest_expiry(const std::string& pem);
 

@@ -46,7 +46,7 @@ std::vector<std::string> ClusterConfig::get_urls(NodeRole role, std::uint16_t No
   std::vector<std::string> urls;
   for (const NodeConfig& node : nodes) {
     if (node.role == role) {
-      urls.push_back(format_url(tls.has_value(), {node.host, node.*port}));
+      urls.push_back(format_url(tls.has_value() || role == NodeRole::kConsensus, {node.host, node.*port}));
     }
   }
   return urls;

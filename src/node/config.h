@@ -94,7 +94,7 @@ struct ClusterConfig {
 
   // Throws InputError if no node has that name.
   [[nodiscard]] const NodeConfig& get_node(const std::string& name) const;
-  // Returns the HTTP or HTTPS URL of `port` on every node with `role`.
+  // Returns the HTTP or HTTPS URL of `port` on every node with `role`. etcd always uses HTTPS.
   [[nodiscard]] std::vector<std::string> get_urls(NodeRole role, std::uint16_t NodeConfig::* port) const;
   // Returns `access_tokens` and `token`, which has the name kAdminTokenName.
   [[nodiscard]] std::vector<api::AccessToken> list_tokens() const;

@@ -158,8 +158,10 @@ toml::table format_node(const NodeConfig& node) {
 
 }  // namespace
 
-ClusterConfig load_config(const fs::path& path) {
-  return parse_table(path.string(), load_toml_file(path),
+ClusterConfig load_config(const fs::path& path) { return parse_config(path, read_file(path)); }
+
+ClusterConfig parse_config(const fs::path& path, std::string_view text) {
+  return parse_table(path.string(), parse_toml_text(path, text),
                      [&](toml::table& root) { return parse_cluster(root, fs::absolute(path)); });
 }
 

@@ -12,6 +12,8 @@ namespace gridse::node {
 
 // Resolves relative paths against the file's directory. Throws InputError for an unknown key or an invalid value.
 ClusterConfig load_config(const std::filesystem::path& path);
+// The same for `text`, which has been read from `path`.
+ClusterConfig parse_config(const std::filesystem::path& path, std::string_view text);
 // Loads the cluster.toml in `directory` and keeps its paths relative, so that it can be saved for other machines.
 ClusterConfig load_site_config(const std::filesystem::path& directory);
 void save_config(const std::filesystem::path& path, const ClusterConfig& config);

@@ -4,17 +4,25 @@
 
 #include <utility>
 
+#include "common/file_io.h"
+
 namespace gridse::node {
 
+// Compares contents, because a copy may preserve the modification time, and a change of the owner does not affect it.
 std::optional<ClusterConfig> ConfigWatcher::reload_config() try {
-  std::error_code ignored;  // load_config reports an unreadable file.
-  const auto modification_time = std::filesystem::last_write_time(path_, ignored);
-  if (std::exchange(modification_time_, modification_time) == modification_time) {
+  std::string text = read_file(path_);
+  if (text == loaded_text_) {
     return std::nullopt;
   }
-  return load_config(path_);
+  ClusterConfig config = parse_config(path_, text);
+  loaded_text_ = std::move(text);
+  last_error_.clear();
+  return config;
 } catch (const std::exception& error) {
-  spdlog::error("keeping the current access tokens: {}", error.what());
+  loaded_text_.reset();
+  if (std::exchange(last_error_, error.what()) != error.what()) {
+    spdlog::error("keeping the current access tokens: {}", error.what());
+  }
   return std::nullopt;
 }
 
@@ -27,7 +35,11 @@ void ClientFileWriter::poll_token() try {
   timer_.start(std::chrono::seconds(1), [this] { poll_token(); });
   if (const auto config = watcher_.reload_config(); config && config->token != config_.token) {
     config_.token = config->token;
+    is_token_saved_ = false;
+  }
+  if (!is_token_saved_) {
     save_client_file(path_, config_, process_ids_);
+    is_token_saved_ = true;
   }
 } catch (const std::system_error& error) {
   spdlog::error("cannot write the new token: {}", error.what());

@@ -11,12 +11,15 @@ class ConfigWatcher {
  public:
   explicit ConfigWatcher(std::filesystem::path path) : path_(std::move(path)) {}
 
-  // Returns the configuration on the first call, and then if the file was modified. Logs and ignores an invalid file.
+  // Returns the configuration on the first call, and then if the file's contents have changed. An unreadable or
+  // invalid file is logged once, and read again by each call.
   std::optional<ClusterConfig> reload_config();
+  [[nodiscard]] bool has_error() const { return !last_error_.empty(); }
 
  private:
   std::filesystem::path path_;
-  std::optional<std::filesystem::file_time_type> modification_time_;
+  std::optional<std::string> loaded_text_;
+  std::string last_error_;
 };
 
 // Keeps a supervisor's cluster.json up to date with the process IDs and the configured token.
@@ -35,6 +38,7 @@ class ClientFileWriter {
   std::filesystem::path path_;
   ClusterConfig config_;
   ProcessIds process_ids_;
+  bool is_token_saved_ = true;
   ConfigWatcher watcher_;
   net::Timer timer_;
 };

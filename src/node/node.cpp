@@ -30,7 +30,7 @@ namespace {
 api::TokenReloader make_token_reloader(const std::filesystem::path& config_path) {
   return [watcher = ConfigWatcher(config_path)]() mutable {
     const std::optional<ClusterConfig> config = watcher.reload_config();
-    return config ? std::optional(config->list_tokens()) : std::nullopt;
+    return api::TokenReload{config ? std::optional(config->list_tokens()) : std::nullopt, watcher.has_error()};
   };
 }
 
@@ -100,14 +100,15 @@ std::shared_ptr<protocol::BlobDisk> open_store_disk(const ClusterConfig& config,
   return disk;
 }
 
-storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, const std::string& name) {
+storage::ConsensusOptions make_consensus_options(const ClusterConfig& config, const std::string& name,
+                                                 const net::TlsFiles& tls) {
   storage::ConsensusOptions options{.name = name,
                                     .cluster_id = config.cluster_id,
                                     .data_directory = config.data_directory / name,
                                     .boot_record_path = fmt::format("/dev/shm/gridse-{}-{}", config.cluster_id, name),
                                     .are_disks_never_restored = config.are_disks_never_restored,
                                     .etcd_path = config.etcd_path,
-                                    .tls = config.tls,
+                                    .tls = tls,
                                     .period = config.period};
   for (const NodeConfig& node : config.nodes) {
     if (node.role == NodeRole::kConsensus) {
@@ -178,7 +179,8 @@ class Node {
         return protocol::make_store_role(environment_, node.name, cluster_.get_node_names(NodeRole::kStore),
                                          open_store_disk(config, node.name), config.period);
       case NodeRole::kConsensus:
-        return storage::make_consensus_role(loop, environment_, make_consensus_options(config, node.name));
+        return storage::make_consensus_role(
+            loop, environment_, make_consensus_options(config, node.name, environment_.get_etcd_tls_files()));
     }
     throw std::logic_error("invalid NodeRole");
   }

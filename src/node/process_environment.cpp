@@ -44,9 +44,10 @@ net::TransportOptions make_transport_options(const ClusterConfig& config, const 
 
 // Each hedge or timeout costs etcd a TLS handshake. If hundreds of gateways caused them as readily as two, one burst of
 // requests would keep etcd overloaded (journal/scaling.md).
-storage::EtcdClientOptions make_etcd_options(const ClusterConfig& config, const NodeConfig& node) {
+storage::EtcdClientOptions make_etcd_options(const ClusterConfig& config, const NodeConfig& node,
+                                             const net::TlsFiles& tls) {
   storage::EtcdClientOptions options{.urls = config.get_urls(NodeRole::kConsensus, &NodeConfig::etcd_client_port),
-                                     .tls = config.tls.value_or(net::TlsFiles{})};
+                                     .tls = tls};
   if (node.role == NodeRole::kGateway) {
     const auto gateway_count = std::ranges::count(config.nodes, NodeRole::kGateway, &NodeConfig::role);
     options.hedge_delay = std::max<net::Duration>(options.hedge_delay, kEtcdHedgeDelayPerGateway * gateway_count);
@@ -108,7 +109,8 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
     : loop_(loop),
       core_count_(static_cast<int>(count_available_cores(config, node))),
       transport_(loop, make_transport_options(config, node), make_message_decoder(std::move(on_message))),
-      etcd_client_(loop, make_etcd_options(config, node)),
+      etcd_credentials_(config, node),
+      etcd_client_(loop, make_etcd_options(config, node, get_etcd_tls_files())),
       random_engine_(generate_seed()),
       compute_pool_(make_compute_pool(config, node)),
       disk_pool_(std::make_unique<ThreadPool>(kDiskThreadCount)) {

@@ -9,6 +9,7 @@
 
 #include "net/transport.h"
 #include "node/config.h"
+#include "node/etcd_credentials.h"
 #include "node/thread_pool.h"
 #include "protocol/environment.h"
 #include "protocol/membership/membership.h"
@@ -27,6 +28,7 @@ class ProcessEnvironment : public protocol::Environment {
 
   // Discards the tasks that have not started and waits for the running ones.
   void stop_tasks();
+  [[nodiscard]] const net::TlsFiles& get_etcd_tls_files() const { return etcd_credentials_.get_files(); }
 
   [[nodiscard]] const std::string& get_node_name() const override { return transport_.get_node_name(); }
   [[nodiscard]] std::int64_t get_wall_time_ms() const override;
@@ -48,6 +50,7 @@ class ProcessEnvironment : public protocol::Environment {
   int core_count_;
   protocol::Membership membership_;
   net::Transport transport_;
+  EtcdCredentials etcd_credentials_;
   storage::EtcdClient etcd_client_;
   std::mt19937_64 random_engine_;
   std::unique_ptr<ThreadPool> compute_pool_;

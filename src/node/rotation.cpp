@@ -1,5 +1,7 @@
 #include "node/rotation.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -20,8 +22,23 @@ constexpr std::string_view kTrustedFileName = "rotation-trusted.crt";
 constexpr std::string_view kIssuedFileName = "rotation-issued.crt";
 constexpr std::string_view kNextAuthorityFileName = "rotation.key";
 
+// The secrets of one name replace each other, which those of different roles cannot.
+void check_single_role(const ClusterConfig& config, const std::string& name) {
+  std::set<std::string_view> role_names;
+  for (const api::AccessToken& token : config.list_tokens()) {
+    if (token.name == name) {
+      role_names.insert(api::get_role_name(token.role));
+    }
+  }
+  if (role_names.size() > 1) {
+    throw InputError("the tokens with name {:?} have the roles {}; give each role its own name in {} first", name,
+                     fmt::join(role_names, " and "), kConfigFileName);
+  }
+}
+
 // The newest secret of a name is the first in the file.
 std::string& get_newest_secret(ClusterConfig& config, const std::string& name) {
+  check_single_role(config, name);
   if (name == kAdminTokenName) {
     return config.token;
   }

@@ -13,6 +13,8 @@
 #include "protocol/idle_phase.h"
 #include "protocol/messages.pb.h"
 #include "storage/consensus/member_run.h"
+#include "storage/etcd/peer_urls.h"
+#include "storage/etcd/wal_writer.h"
 
 namespace gridse::storage {
 namespace {
@@ -56,6 +58,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     create_durable_directory(options_.data_directory);
     disk_.check_member_count(options_.members.size());
     disk_.remove_exclusion_request();  // It was meant for an earlier outage.
+    upgrade_log();
     std::vector<std::string> member_names;
     std::ranges::transform(options_.members, std::back_inserter(member_names), &ConsensusMember::name);
     supervisor_.emplace(static_cast<MemberHost&>(*this), options_.name, std::move(member_names));
@@ -104,6 +107,20 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
           quote_shell_word(std::filesystem::absolute(options_.data_directory)));
     }
     return description;
+  }
+
+  void upgrade_log() {
+    undo_interrupted_history_change(disk_.get_etcd_directory());
+    if (!options_.tls || !has_http_peer_urls(disk_.get_etcd_directory())) {
+      return;
+    }
+    if (const protocol::LogSummary log = read_log(); log.condition() == protocol::LogSummary::READABLE) {
+      upgrade_peer_urls(disk_.get_etcd_directory());
+      if (log.is_current()) {  // The record of that identifies the replaced files.
+        continuity_.invalidate_log();
+        continuity_.record_progress(log.term(), log.last_index());
+      }
+    }
   }
 
   void handle_tick() {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/beast/core/string.hpp>
+#include <set>
 
 #include "api/http/response.h"
 
@@ -40,12 +41,15 @@ AccessRole parse_role_name(std::string_view name) {
 
 void AccessControl::set_tokens(const std::vector<AccessToken>& tokens) {
   std::vector<std::pair<Digest, AccessToken>> tokens_by_digest;
+  std::set<std::string> descriptions;
   for (const AccessToken& token : tokens) {
     if (token.secret.empty()) {
       throw InputError("the token of the role {} is empty", get_role_name(token.role));
     }
     tokens_by_digest.emplace_back(compute_digest(token.secret), token);
+    descriptions.insert(fmt::format("{:?} {:?} {}", token.secret, token.name, get_role_name(token.role)));
   }
+  token_set_digest_ = compute_digest(fmt::to_string(fmt::join(descriptions, "\n")));
   tokens_by_digest_ = std::move(tokens_by_digest);
 }
 

@@ -31,8 +31,11 @@ class AccessControl {
   // Returns the bearer token. Throws HttpError 401 if it is not valid, and 403 if its role does not include
   // `required`. The duration does not depend on the secrets.
   [[nodiscard]] const AccessToken& authorize_client(const net::HttpHeaders& headers, AccessRole required) const;
+  // Equal for equal tokens, in any order.
+  [[nodiscard]] const Digest& get_token_set_digest() const { return token_set_digest_; }
 
  private:
+  Digest token_set_digest_;
   std::vector<std::pair<Digest, AccessToken>> tokens_by_digest_;
 };
 

@@ -3,6 +3,7 @@
 #include "api/routes/routes.h"
 #include "api/stream_status.h"
 #include "api/telemetry_health.h"
+#include "api/token_status.h"
 #include "protocol/placement.h"
 #include "protocol/role_names.h"
 
@@ -104,7 +105,7 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
 }
 
 std::vector<std::string> list_warnings(const Services& services, const ClusterStatus& status) {
-  std::vector<std::string> warnings;
+  std::vector<std::string> warnings = list_token_warnings(status);
   for (const auto& [name, store] : status.stores) {
     if (!store.space_warning().empty()) {
       warnings.push_back(fmt::format("{}: {}", name, store.space_warning()));

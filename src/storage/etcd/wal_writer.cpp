@@ -85,14 +85,18 @@ void create_empty_log(const fs::path& etcd_directory, const protocol::LogHistory
 }
 
 void change_log_history(const fs::path& etcd_directory, const protocol::LogHistory& history, std::uint64_t member_id) {
-  const std::string metadata = encode_metadata(history, member_id);
+  rewrite_log(etcd_directory, [metadata = encode_metadata(history, member_id)](const wal::Record& record) {
+    return record.type() == wal::Record::METADATA ? metadata : record.data();
+  });
+}
+
+void rewrite_log(const fs::path& etcd_directory, const std::function<std::string(const wal::Record&)>& get_new_data) {
   std::uint32_t checksum = 0;
   replace_log(etcd_directory, [&](const fs::path& directory) {
     for (const fs::path& path : list_files(get_wal_directory(etcd_directory), ".wal")) {
       const auto copy_records = [&](const ByteSink& sink) {
         read_wal_file(path, [&](const wal::Record& record) {
-          sink(encode_wal_record(record.type(), record.type() == wal::Record::METADATA ? metadata : record.data(),
-                                 checksum));
+          sink(encode_wal_record(record.type(), get_new_data(record), checksum));
         });
       };
       write_file_atomically(directory / path.filename(), copy_records, {.is_private = true, .is_durable = true});

@@ -5,8 +5,10 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 
 #include "protocol/store/consensus.pb.h"
+#include "storage/etcd/wal.pb.h"
 
 namespace gridse::storage {
 
@@ -21,6 +23,8 @@ void create_empty_log(const std::filesystem::path& etcd_directory, const protoco
 // Rewrites every file with the cluster ID of `history`.
 void change_log_history(const std::filesystem::path& etcd_directory, const protocol::LogHistory& history,
                         std::uint64_t member_id);
+void rewrite_log(const std::filesystem::path& etcd_directory,
+                 const std::function<std::string(const wal::Record&)>& get_new_data);
 // Call before reading a log that a crash may have left.
 void undo_interrupted_history_change(const std::filesystem::path& etcd_directory);
 

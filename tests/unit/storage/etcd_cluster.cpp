@@ -110,7 +110,7 @@ std::filesystem::path EtcdCluster::get_data_directory(int index) const {
 bool EtcdCluster::is_voting(int index) const { return nodes_[index] && nodes_[index]->is_voting(); }
 
 EtcdClientOptions EtcdCluster::get_client_options() const {
-  EtcdClientOptions client_options;
+  EtcdClientOptions client_options{.tls = options_.tls.value_or(net::TlsFiles())};
   for (const ConsensusMember& member : options_.members) {
     client_options.urls.push_back(options_.format_url(member.client_address));
   }

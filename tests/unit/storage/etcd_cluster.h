@@ -21,6 +21,7 @@ class EtcdCluster {
   // For the members that start from now on.
   void set_etcd_path(const std::filesystem::path& path) { options_.etcd_path = path; }
   void set_disks_never_restored() { options_.are_disks_never_restored = true; }
+  void set_tls(const net::TlsFiles& tls) { options_.tls = tls; }
   void start_member(int index);
   // Ends the supervisor and its etcd, as a reboot of their machine does.
   void kill_member(int index);
