@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "common/input_error.h"
+#include "grid/json/document.h"
 
 namespace gridse::alarms {
 namespace {
@@ -21,6 +22,19 @@ Settings decode_json(std::string_view json) {
     throw InputError("invalid alarm settings: {}", std::string(status.message()));
   }
   return settings;
+}
+
+// Protobuf's parser accepts text that is not JSON, and drops an element of a list that is null or a list.
+void check_syntax(std::string_view json) {
+  const grid::JsonDocument document(json);
+  grid::require_type<grid::JsonObject>(document.get_root(), "the settings", "an object");
+  for (const std::string_view key : {"voltage_levels", "voltageLevels"}) {
+    if (const auto levels = grid::find_member(document.get_root(), key)) {
+      for (int index = 0; const grid::JsonValue level : grid::require_type<grid::JsonArray>(*levels, key, "an array")) {
+        grid::require_type<grid::JsonObject>(level, fmt::format("{}[{}]", key, index++), "an object");
+      }
+    }
+  }
 }
 
 void check_range(std::string_view field, double value, double minimum, double maximum) {
@@ -62,6 +76,7 @@ Settings complete_settings(const Settings& settings) {
 }
 
 Settings parse_settings(std::string_view json) {
+  check_syntax(json);
   Settings settings = complete_settings(decode_json(json));
   check_settings(settings);
   return settings;

@@ -15,6 +15,19 @@ namespace {
 
 constexpr std::string_view kUnknownSensorMessage = "unknown; the network has no sensor with this ID";
 
+// Beyond this many readings more than the stream has sensors, the rest of a frame is not read.
+constexpr std::size_t kReportedRepetitionLimit = 1000;
+// Parsing JSON or MessagePack takes up to 30 times its size. An indented three-phase reading has about 1,300 bytes.
+constexpr std::size_t kDocumentBaseBytes = std::size_t{1} << 20;
+constexpr std::size_t kDocumentBytesPerSensor = 4096;
+
+void check_document_size(std::size_t byte_count, std::size_t sensor_count) {
+  if (const std::size_t limit = kDocumentBaseBytes + (kDocumentBytesPerSensor * sensor_count); byte_count > limit) {
+    throw InputError("the frame has {} bytes; the limit for JSON or MessagePack is {} for a stream of {} sensors",
+                     byte_count, limit, sensor_count);
+  }
+}
+
 // Validates and converts the updates of one stream's frame.
 class ReadingCollector {
  public:
@@ -46,6 +59,9 @@ class ReadingCollector {
       return;
     }
     readings_.push_back({*index, convert_update(entry, update, UnlistedValues::kDrop, violations_)});
+    if (readings_.size() > catalog_->get_stream_sensors(stream_).size() + kReportedRepetitionLimit) {
+      take_readings();  // Throws, because a sensor is repeated.
+    }
   }
 
   // Returns the readings in ascending sensor index, or throws the violations.
@@ -161,6 +177,8 @@ std::vector<SensorReading> decode_frame(const SensorCatalog& catalog, std::strin
     read_binary_frame(body, collector.get_violations(),
                       [&](const SensorUpdate& update) { collector.add_update(update); });
   } else {
+    check_document_size(body.size(), catalog.get_stream_sensors(*stream_index).size() +
+                                         (removed_sensor_ids ? removed_sensor_ids->size() : 0));
     read_json_frame(body, catalog, *stream_index, removed_sensor_ids.has_value(), collector);
   }
   return collector.take_readings();

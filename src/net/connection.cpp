@@ -1,6 +1,8 @@
 #include "net/connection.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -25,6 +27,7 @@ using ReadBuffer = std::array<char, std::size_t{64} << 10>;
 constexpr std::size_t kMaxBuffersPerWrite = 64;
 // The granularity of write progress, and of the turns that the connections of one thread take.
 constexpr std::size_t kMaxBytesPerWrite = std::size_t{256} << 10;
+constexpr int kPollsPerSendTimeout = 30;
 constexpr int kIdleSecondsBeforeProbe = 10;
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kAuthorityPollInterval = std::chrono::seconds(1);
@@ -284,6 +287,28 @@ std::size_t Connection::get_queued_bytes() const { return socket_->queued_bytes;
 
 void Connection::set_timeout(Duration timeout, std::string reason) {
   timeout_timer_.start(timeout, [this, reason = std::move(reason)] { abort(reason); });
+}
+
+void Connection::set_send_timeout(Duration timeout, std::string reason) {
+  poll_send_buffer(timeout, std::move(reason), 0, -1);
+}
+
+// A full socket becomes writable only after a third of its buffer has drained, so writes do not show slow progress.
+void Connection::poll_send_buffer(Duration timeout, std::string reason, int idle_poll_count, int previous_byte_count) {
+  timeout_timer_.start(timeout / kPollsPerSendTimeout, [=, this, reason = std::move(reason)] {
+    if (is_closed()) {
+      return;
+    }
+    int byte_count = 0;
+    ioctl(socket_->tcp_socket.native_handle(), SIOCOUTQ, &byte_count);
+    if (byte_count != previous_byte_count) {
+      poll_send_buffer(timeout, reason, 0, byte_count);
+    } else if (idle_poll_count + 1 < kPollsPerSendTimeout) {
+      poll_send_buffer(timeout, reason, idle_poll_count + 1, byte_count);
+    } else {
+      abort(reason);
+    }
+  });
 }
 
 void Connection::cancel_timeout() { timeout_timer_.cancel(); }

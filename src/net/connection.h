@@ -45,6 +45,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
  protected:
   // Calls abort(reason) after `timeout`. Replaces the previous timeout.
   void set_timeout(Duration timeout, std::string reason);
+  // The same, but the time restarts whenever the peer has accepted some of the data in the socket's buffer.
+  void set_send_timeout(Duration timeout, std::string reason);
   void cancel_timeout();
   // Call it before the connection opens. Aborts it if the peer's kernel does not acknowledge data, or a keep-alive
   // probe, within `timeout`.
@@ -67,6 +69,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Called before handle_close if the peer ended the stream in an orderly way.
   virtual void handle_end_of_stream() {}
   virtual void handle_close(const std::string& reason) = 0;
+
+  void poll_send_buffer(Duration timeout, std::string reason, int idle_poll_count, int previous_byte_count);
 
   std::unique_ptr<Socket> socket_;
   Timer timeout_timer_;

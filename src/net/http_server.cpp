@@ -6,6 +6,7 @@
 #include <boost/beast/core/string.hpp>
 #include <limits>
 #include <list>
+#include <map>
 #include <unordered_map>
 
 #include "net/connection.h"
@@ -18,7 +19,8 @@ namespace {
 using boost::beast::iequals;
 using Clock = std::chrono::steady_clock;
 
-// The Retry-After of a 429. Its connection is not read for that long, which bounds the cost of immediate retries.
+// The Retry-After of a 429. The connection's next request under the same quota waits that long, which bounds the cost
+// of immediate retries.
 constexpr std::chrono::seconds kRetryDelay{1};
 
 // Other values are ignored, because some clients put a character set into Content-Encoding.
@@ -63,7 +65,8 @@ class Session : public Connection {
         request_timer_(server->loop) {}
 
   [[nodiscard]] bool is_evictable() const {
-    return phase_ == Phase::kIdle || phase_ == Phase::kReadingHeaders || phase_ == Phase::kClosing;
+    return phase_ == Phase::kIdle || phase_ == Phase::kReadingHeaders || phase_ == Phase::kThrottled ||
+           phase_ == Phase::kClosing;
   }
 
   // A response that an I/O thread has already sent can still count as flushing.
@@ -120,7 +123,16 @@ class Session : public Connection {
   }
 
  private:
-  enum class Phase : std::uint8_t { kIdle, kReadingHeaders, kReadingBody, kHandling, kStreaming, kFlushing, kClosing };
+  enum class Phase : std::uint8_t {
+    kIdle,
+    kReadingHeaders,
+    kThrottled,
+    kReadingBody,
+    kHandling,
+    kStreaming,
+    kFlushing,
+    kClosing
+  };
 
   void wait_for_request() {
     phase_ = Phase::kIdle;
@@ -130,12 +142,7 @@ class Session : public Connection {
     parser_.start_message(std::numeric_limits<std::size_t>::max());  // admit_request sets the limit.
     set_timeout(options_.idle_timeout, "idle_timeout exceeded");
     set_reading_paused(false);
-    if (is_throttled_) {
-      request_timer_.start(kRetryDelay, [this] {
-        is_throttled_ = false;
-        defer([](Session& session) { session.handle_data({}); });
-      });
-    } else if (parser_.get_unparsed_bytes() > 0) {
+    if (parser_.get_unparsed_bytes() > 0) {
       defer([](Session& session) { session.handle_data({}); });
     }
   }
@@ -159,7 +166,7 @@ class Session : public Connection {
       move_to_loop_thread();
     }
     parser_.append_input(data);
-    if (phase_ == Phase::kIdle && !is_throttled_ && parser_.get_unparsed_bytes() > 0) {
+    if (phase_ == Phase::kIdle && parser_.get_unparsed_bytes() > 0) {
       phase_ = Phase::kReadingHeaders;
       cancel_timeout();
       request_timer_.start(options_.request_timeout, [this] { reject_slow_request(); });
@@ -169,6 +176,7 @@ class Session : public Connection {
     while (!is_closed() && (phase_ == Phase::kReadingHeaders || phase_ == Phase::kReadingBody)) {
       switch (parser_.parse_input()) {
         case ParseStatus::kIncomplete:
+          set_reading_paused(false);
           limit_request_buffers();
           return;
         case ParseStatus::kHeadersComplete:
@@ -233,9 +241,24 @@ class Session : public Connection {
     HttpAdmissionOrRefusal result = options_.check_headers(request_);
     if (auto* refusal = std::get_if<HttpResponse>(&result)) {
       reject_request(std::move(*refusal));
+    } else if (const auto& admission = std::get<HttpAdmission>(result);
+               const auto retry_time = retry_times_.extract(admission.quota)) {
+      delay_admission(retry_time.mapped());
     } else {
-      admit_request(std::get<HttpAdmission>(result));
+      admit_request(admission);
     }
+  }
+
+  void delay_admission(Clock::time_point time) {
+    phase_ = Phase::kThrottled;
+    request_timer_.start(std::chrono::ceil<Duration>(time - Clock::now()), [this] {
+      defer([](Session& session) {
+        if (!session.is_closed()) {
+          session.handle_headers();
+          session.handle_data({});
+        }
+      });
+    });
   }
 
   void admit_request(const HttpAdmission& admission) {
@@ -243,7 +266,7 @@ class Session : public Connection {
     has_priority_ |= admission.has_priority;
     auto lease = admission.quota != nullptr ? admission.quota->acquire_lease(Clock::now()) : RequestQuota::Lease();
     if (const auto* reached_limit = std::get_if<std::string>(&lease)) {
-      is_throttled_ = true;
+      retry_times_[admission.quota] = Clock::now() + kRetryDelay;
       is_keep_alive_ &= parser_.is_message_complete();
       finish_request();
       send_response(make_overload_response(*reached_limit));
@@ -356,7 +379,7 @@ class Session : public Connection {
     }
   }
 
-  void restart_write_timeout() { set_timeout(options_.write_timeout, "write_timeout exceeded"); }
+  void restart_write_timeout() { set_send_timeout(options_.write_timeout, "write_timeout exceeded"); }
 
   void finish_response() {
     phase_ = Phase::kFlushing;
@@ -425,12 +448,13 @@ class Session : public Connection {
   std::string allowed_origin_;  // Empty unless the request has one of `allowed_origins`.
   // It outlives a disconnection for as long as the handler keeps its responder.
   RequestQuota::Lease quota_lease_;
+  // Of the quotas that have refused this connection's last request to them.
+  std::map<const RequestQuota*, Clock::time_point> retry_times_;
   std::size_t max_body_bytes_ = 0;
   std::size_t request_buffer_bytes_ = 0;
   std::vector<SharedBytes> unsent_bodies_;
   Phase phase_ = Phase::kIdle;
   bool has_priority_ = false;
-  bool is_throttled_ = false;
   bool is_head_ = false;
   bool is_keep_alive_ = false;
   bool is_detached_ = false;

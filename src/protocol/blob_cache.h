@@ -66,21 +66,13 @@ class BlobCache {
     }
     for (const auto& [purpose, batch] : batches) {
       blobs_.get_blobs(batch, kModelTransferTimeout,
-                       scope_.guard_callback(std::bind_front(&BlobCache::decode_batch, this, batch, purpose)), purpose);
+                       scope_.guard_callback(std::bind_front(&BlobCache::decode_batch, this, batch)), purpose);
     }
   }
 
-  void decode_batch(const std::vector<BlobReference>& references, ReadPurpose purpose,
-                    std::vector<std::optional<std::string>> contents) {
-    std::vector<BlobReference> unavailable;
+  void decode_batch(const std::vector<BlobReference>& references, std::vector<std::optional<std::string>> contents) {
     for (std::size_t index = 0; index < references.size(); ++index) {
-      if (!contents[index] && purpose == ReadPurpose::kRecomputable) {
-        unavailable.push_back(references[index]);
-      }
       decode_blob(references[index], std::move(contents[index]));
-    }
-    if (!unavailable.empty()) {
-      blobs_.report_unavailable_blobs(unavailable);
     }
   }
 

@@ -54,8 +54,9 @@ class Attempt {
   [[nodiscard]] bool is_overdue(Id feeder_id) const;
   [[nodiscard]] const std::vector<PartialFeeder>& get_partial_feeders() const { return partial_feeders_; }
   [[nodiscard]] bool has_all_shards() const { return shards_.size() == factors_.size(); }
-  // Whether each missing shard has a worker that holds its pass and has sent a message within the resend interval.
-  [[nodiscard]] bool is_in_progress() const;
+  // Keepalives reach the coordinator only after the solve, and not through inner nodes. Otherwise silence means
+  // nothing.
+  [[nodiscard]] bool may_finish() const { return !is_solved() || has_inner_nodes() || is_in_progress(); }
   [[nodiscard]] estimation::Evidence sum_evidence() const;
   [[nodiscard]] bool is_solved() const { return corrections_ != nullptr; }
   // Whether the root's compute task is running.
@@ -72,6 +73,8 @@ class Attempt {
   [[nodiscard]] std::vector<std::string> list_workers(Id feeder_id) const;
   [[nodiscard]] std::vector<std::string> list_child_workers(std::size_t child) const;
   void start_solve();
+  // Whether each missing shard has a worker that holds its pass and has sent a message within the resend interval.
+  [[nodiscard]] bool is_in_progress() const;
   // Like is_overdue(), but also before a hedge.
   [[nodiscard]] bool is_awaiting(Id feeder_id) const;
   [[nodiscard]] bool has_inner_nodes() const { return !is_leaf(root_.get_node().children(0)); }

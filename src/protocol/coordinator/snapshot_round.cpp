@@ -352,7 +352,7 @@ Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
   const bool is_better_known =
       std::ranges::any_of(attempts_,
                           [this, gaps](const Attempt& other) {
-                            return (&other == &attempts_.back() || other.is_in_progress()) && count_gaps(other) < gaps;
+                            return (&other == &attempts_.back() || other.may_finish()) && count_gaps(other) < gaps;
                           }) ||
       std::ranges::any_of(twin_gaps, [gaps](const auto& twin) { return twin.second < gaps; }) ||
       lacks_known_frame(attempt);

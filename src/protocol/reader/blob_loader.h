@@ -124,9 +124,6 @@ class BlobLoader {
     std::ranges::transform(misses, references.begin(), &Miss::reference);
     const Future<Batch> batch = read_and_decode_blobs(blobs_, tasks_, std::move(references),
                                                       std::bind_front(decode_blobs, decoder_), std::nullopt, purpose_);
-    if (purpose_ == ReadPurpose::kRecomputable) {
-      batch.on_ready(std::bind_front(&BlobLoader::report_missing_blobs, this, misses));
-    }
     for (std::size_t index = 0; index < misses.size(); ++index) {
       misses[index].future.set_result(batch.then([index, reference = misses[index].reference](const Batch& values) {
         if (!values[index].value) {
@@ -134,18 +131,6 @@ class BlobLoader {
         }
         return values[index];
       }));
-    }
-  }
-
-  void report_missing_blobs(const std::vector<Miss>& misses, const Future<Batch>& batch) {
-    std::vector<BlobReference> references;
-    for (std::size_t index = 0; !batch.get_error() && index < misses.size(); ++index) {
-      if (!batch.get_value()[index].value) {
-        references.push_back(misses[index].reference);
-      }
-    }
-    if (!references.empty()) {
-      blobs_.report_unavailable_blobs(references);
     }
   }
 

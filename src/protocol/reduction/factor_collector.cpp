@@ -4,6 +4,7 @@
 
 #include "common/input_error.h"
 #include "estimation/factor_codec.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 
@@ -28,9 +29,20 @@ FactorCollector::FactorCollector(Environment& environment, const ClusterDescript
       senders_(factors_.size()) {}
 
 void FactorCollector::request_factors() {
+  send_requests(/*is_hedge=*/false);
+  scope_.set_timer(kHedgeDelay, [this] { send_requests(/*is_hedge=*/true); });
+  scope_.set_timer(cluster_.cutoffs.get_resend_interval(), [this] {
+    if (!is_complete()) {
+      report_missing_leaves();
+      request_factors();
+    }
+  });
+}
+
+void FactorCollector::send_requests(bool is_hedge) const {
   std::map<std::string, Envelope> messages;
   for (std::size_t index = 0; const ReductionNode& child : node_.children()) {
-    if (factors_[index++]) {
+    if (factors_[index++] || (is_hedge && !is_leaf(child))) {
       continue;
     }
     for (const std::string& worker : child.workers()) {
@@ -39,14 +51,9 @@ void FactorCollector::request_factors() {
   }
   for (auto& [worker, message] : messages) {
     message.mutable_subtree_request()->set_snapshot_id(snapshot_id_);
+    message.mutable_subtree_request()->set_is_hedge(is_hedge);
     environment_.send_message(worker, message);
   }
-  scope_.set_timer(cluster_.cutoffs.get_resend_interval(), [this] {
-    if (!is_complete()) {
-      report_missing_leaves();
-      request_factors();
-    }
-  });
 }
 
 void FactorCollector::report_missing_leaves() const {

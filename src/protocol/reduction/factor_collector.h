@@ -29,7 +29,7 @@ class FactorCollector {
     factors_.at(child) = std::move(factor);
   }
   // Requests the missing factors now and after every resend interval. Each repetition reports the missing leaves to the
-  // coordinators.
+  // coordinators. Only its primary may have a group's factor, so the request for a missing leaf is hedged earlier.
   void request_factors();
   // Returns whether `batch` had the last missing factor.
   bool add_factors(const std::string& worker, const SubtreeFactorBatch& batch);
@@ -43,6 +43,7 @@ class FactorCollector {
   [[nodiscard]] CorrectionBatch address_corrections(std::vector<std::string> corrections) const;
 
  private:
+  void send_requests(bool is_hedge) const;
   void report_missing_leaves() const;
 
   Environment& environment_;

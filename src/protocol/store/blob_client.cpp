@@ -232,7 +232,27 @@ class GetBlobsOperation final : public StoreOperation {
 
   [[nodiscard]] bool is_complete() const override { return std::ranges::all_of(reads_, &Read::is_finished); }
 
-  void deliver_result() override { callback_(std::move(contents_)); }
+  void deliver_result() override {
+    if (purpose_ == ReadPurpose::kRecomputable) {
+      report_unavailable_blobs();
+    }
+    callback_(std::move(contents_));
+  }
+
+  // A timeout is no evidence, because it also happens to a node that is slow or cut off.
+  void report_unavailable_blobs() {
+    Envelope message;
+    for (std::size_t index = 0; index < reads_.size(); ++index) {
+      if (reads_[index].is_finished && !contents_[index]) {
+        *message.mutable_store()->mutable_unavailable_blobs()->add_references() = reads_[index].reference;
+      }
+    }
+    for (const NodeDescription& node : channel_.get_environment().get_membership().get_nodes()) {
+      if (message.has_store() && node.role == NodeRole::kCoordinator) {
+        channel_.get_environment().send_message(node.name, message);
+      }
+    }
+  }
 
   std::vector<Read> reads_;
   std::vector<std::optional<std::string>> contents_;
@@ -320,17 +340,6 @@ void BlobClient::get_filtered_blobs(std::vector<BlobReference> references, Eleme
   std::make_shared<GetBlobsOperation>(channel_, std::move(references), timeout, ReadPurpose::kDefault,
                                       std::move(callback), std::move(filter))
       ->start(timeout);
-}
-
-void BlobClient::report_unavailable_blobs(const std::vector<BlobReference>& references) {
-  Envelope message;
-  message.mutable_store()->mutable_unavailable_blobs()->mutable_references()->Assign(references.begin(),
-                                                                                     references.end());
-  for (const NodeDescription& node : channel_.get_environment().get_membership().get_nodes()) {
-    if (node.role == NodeRole::kCoordinator) {
-      channel_.get_environment().send_message(node.name, message);
-    }
-  }
 }
 
 void BlobClient::cache_blob(std::string content) {

@@ -28,7 +28,8 @@ enum class ReadPurpose : std::uint8_t {
   // For a repair or a backup. Runs in the background, and skips a blob that all of its stores report as absent.
   kCopy,
   // Skips a blob that a majority of its stores report as absent, once the others have had about 400 ms to return it.
-  // For an acknowledged blob that takes a lost disk, a missed write and a failed store together.
+  // For an acknowledged blob that takes a lost disk, a missed write and a failed store together. The coordinators are
+  // asked to replace it.
   kRecomputable,
 };
 
@@ -58,9 +59,6 @@ class BlobClient {
   // The same for the parts of the blobs that pass `filter`. Only the stores check the digests.
   void get_filtered_blobs(std::vector<BlobReference> references, ElementFilter filter, Duration timeout,
                           GetCallback callback);
-
-  // Asks the coordinators to replace blobs that a kRecomputable read has skipped.
-  void report_unavailable_blobs(const std::vector<BlobReference>& references);
 
   // Receives the status of each of `stores` that answered within `timeout`, by name.
   void get_store_statuses(const std::vector<std::string>& stores, Duration timeout, StatusCallback callback);

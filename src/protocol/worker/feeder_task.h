@@ -60,6 +60,10 @@ class FeederTask {
   [[nodiscard]] std::int64_t get_cost() const { return static_cast<std::int64_t>(feeder_.cost()); }
   // Repeats the newest factor, if there is one.
   void request_factor(const google::protobuf::RepeatedField<Index>& optional_streams);
+  void end_standby() {
+    is_pass_requested_ = true;
+    advance_task();
+  }
   void add_correction(const std::string& parent, const Digest& solve_digest, const CorrectionBatch::Entry& correction);
   // Idempotent. The worker calls it after adding a slice or loading a plan.
   void advance_task();

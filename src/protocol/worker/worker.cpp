@@ -36,6 +36,9 @@ class Worker final : public Role {
       case Envelope::kFactorRequest:
         handle_factor_request(message.factor_request());
         break;
+      case Envelope::kSubtreeRequest:
+        handle_subtree_request(message.subtree_request());
+        break;
       case Envelope::kCorrectionBatch:
         handle_corrections(sender, message.correction_batch());
         break;
@@ -147,6 +150,18 @@ class Worker final : public Role {
       message.mutable_slice_request()->set_snapshot_id(request.snapshot_id());
       message.mutable_slice_request()->set_stream(stream);
       context_.environment.send_message(gateway, message);
+    }
+  }
+
+  void handle_subtree_request(const SubtreeRequest& request) {
+    const auto snapshot = snapshots_.find(request.snapshot_id());
+    if (!request.is_hedge() || snapshot == snapshots_.end()) {
+      return;
+    }
+    for (const ReductionNode& leaf : request.nodes()) {
+      if (const auto task = snapshot->second.tasks.find(leaf.plan_digest()); task != snapshot->second.tasks.end()) {
+        task->second.end_standby();
+      }
     }
   }
 

@@ -78,7 +78,9 @@ TEST_F(AlarmsTest, RefuseInvalidRequests) {
   const Json defaults = get_json("/v1/alarms/settings");
   EXPECT_EQ(defaults.at("delay_ms"), 10'000);
   EXPECT_EQ(post_body("/v1/alarms/0/acknowledgement", "").status, 404);
-  EXPECT_EQ(send_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes("{")}).status, 400);
+  for (const char* body : {"{", "{delay_ms:7,}", R"({"voltage_levels": [null]})", R"({"voltage_levels": [[]]})"}) {
+    EXPECT_EQ(send_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes(body)}).status, 400) << body;
+  }
   EXPECT_EQ(send_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes(std::string(20'000, ' '))}).status, 413);
   EXPECT_EQ(get_json("/v1/alarms/settings"), defaults);
   disconnect_etcd("gateway-0");

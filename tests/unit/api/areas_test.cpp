@@ -24,10 +24,10 @@ struct Traffic {
 class GeneratedCluster : public ServiceCluster {
  public:
   // Has two gateways, two stores and six workers for each `area_size` buses.
-  GeneratedCluster(int area_count, int area_size)
+  GeneratedCluster(int area_count, int area_size, std::optional<int> worker_count = std::nullopt)
       : generator_({.scale = static_cast<double>(area_count) * area_size / kPresetBusCount}) {
-    cluster = protocol::describe_test_cluster(protocol::kDefaultPeriod, 6 * area_count, 2 * area_count,
-                                              std::max(3, 2 * area_count));
+    cluster = protocol::describe_test_cluster(protocol::kDefaultPeriod, worker_count.value_or(6 * area_count),
+                                              2 * area_count, std::max(3, 2 * area_count));
     grid::Network network = generator_.get_network();
     network.tolerances.fill(0);
     start_services(network, {.target_area_size = static_cast<Index>(area_size)});
@@ -44,6 +44,7 @@ class GeneratedCluster : public ServiceCluster {
   // Sends each frame to the gateways of its area, or else to `only_gateway`.
   SnapshotId send_generated_snapshot(std::optional<int> only_gateway = std::nullopt) {
     const SnapshotId snapshot_id = begin_snapshot();
+    simulation.run_for(frame_delay);
     for (const Json& area : areas) {
       for (const std::string stream : area.at("streams")) {
         for (const Json& url : area.at("gateways")) {
@@ -99,7 +100,13 @@ class GeneratedCluster : public ServiceCluster {
     publish_generated_snapshot();
   }
 
+  std::ptrdiff_t count_stale_zones(SnapshotId snapshot_id) {
+    const Json zones = read_estimate(snapshot_id, "table=zones").at("zones");
+    return std::count_if(zones.begin(), zones.end(), [](const Json& zone) { return zone.at("status") == "stale"; });
+  }
+
   Json areas;
+  Duration frame_delay{0};
 
  private:
   synthetic::SnapshotGenerator generator_;
@@ -245,6 +252,42 @@ TEST(AreasTest, GroupWhoseFactorNeverReachesTheTreeIsStale) {
   EXPECT_GT(stale_count, 0);
   EXPECT_LT(stale_count, zones.size() / 2);
   EXPECT_EQ(cluster.get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
+}
+
+TEST(AreasTest, BackupRunsThePassesOfAPrimaryThatFailsAfterItsReports) {
+  GeneratedCluster cluster(4, 10'000, /*worker_count=*/3);
+  cluster.publish_generated_snapshot();
+  const auto has_failed = std::make_shared<bool>();
+  cluster.simulation.get_fault_model().get_message_delays = [=](const auto& sender, const auto& receiver,
+                                                                const protocol::Envelope& message) {
+    *has_failed |= message.has_subtree_request();
+    EXPECT_FALSE(message.has_missing_passes());
+    return std::vector(*has_failed && (sender == "worker-0" || receiver == "worker-0") ? 0 : 1, Duration(1));
+  };
+  // The attempt waits for a missing frame until the input cutoff, long after the backups have omitted their passes.
+  cluster.areas.back().at("streams").erase(0);
+  EXPECT_EQ(cluster.count_stale_zones(cluster.send_generated_snapshot()), 0);
+  EXPECT_TRUE(*has_failed);
+}
+
+TEST(AreasTest, SecondAttemptDoesNotBeatAFirstOneWhoseShardIsSlow) {
+  GeneratedCluster cluster(4, 4000);
+  cluster.publish_generated_snapshot();
+  const auto first_report = std::make_shared<protocol::ShardReport>();
+  // The report of one group's shard of the first solve takes until 1,200 ms.
+  cluster.simulation.get_fault_model().get_message_delays = [=, &cluster](const auto&, const auto& receiver,
+                                                                          const protocol::Envelope& message) {
+    const auto& reports = message.shard_batch().reports();
+    if (first_report->snapshot_id() == 0 && !reports.empty()) {
+      *first_report = reports[0];
+    }
+    const bool is_slow = receiver.starts_with("worker") && std::ranges::any_of(reports, [&](const auto& report) {
+                           return report.feeder_id() == first_report->feeder_id();
+                         });
+    const std::int64_t delay_ms = first_report->snapshot_id() + 1200 - cluster.simulation.get_time_ms();
+    return std::vector{Duration(is_slow ? std::max<std::int64_t>(delay_ms, 1) : 1)};
+  };
+  EXPECT_EQ(cluster.count_stale_zones(cluster.send_generated_snapshot()), 0);
 }
 
 TEST(AreasTest, AnyGatewayServesEveryArea) {

@@ -54,6 +54,21 @@ TEST_F(FrameTest, BothFormsDecodeToTheSameBits) {
   EXPECT_TRUE(decode_body(encode_binary_frame({})).empty());
 }
 
+TEST_F(FrameTest, StopsReadingAFrameThatRepeatsASensor) {
+  std::vector<SensorUpdate> updates(2000, updates_[1]);
+  updates.push_back({999, kSymVoltageSensor, {{{1, 0}}}});
+  EXPECT_THAT([&] { decode_body(encode_json_frame(updates)); },
+              testing::ThrowsMessage<InputError>(
+                  testing::AllOf(testing::HasSubstr("31"), testing::Not(testing::HasSubstr("999")))));
+}
+
+TEST_F(FrameTest, RefusesADocumentThatIsFarLargerThanItsStream) {
+  const std::string frame = encode_json_frame(updates_);
+  EXPECT_EQ(decode_body(frame + std::string(1'000'000, ' ')).size(), updates_.size());
+  EXPECT_THAT([&] { decode_body(frame + std::string(2'000'000, ' ')); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("the limit for JSON or MessagePack")));
+}
+
 TEST_F(FrameTest, BinaryLayoutIsAsDocumented) {
   const std::vector<SensorUpdate> updates = {{33, kSymPowerSensor, {{{1, -2}}}}};
   EXPECT_EQ(encode_hex(encode_binary_frame(updates)),

@@ -188,11 +188,56 @@ TEST_P(HttpTest, DelaysNextRequestOfConnectionOverRateLimit) {
               ContainsRegex("^HTTP/1.1 200.*HTTP/1.1 429.*Retry-After: 1.*HTTP/1.1 200"));
 }
 
+TEST_P(HttpTest, ReadsLargeBodyAfterThrottle) {
+  RequestQuota quota(1000, 1);
+  admission_ = HttpAdmission{.max_body_bytes = 1'000'000, .quota = &quota};
+  start_server();
+  auto lease = std::optional(quota.acquire_lease(std::chrono::steady_clock::now()));
+  const auto client = open_idle_connection();
+  ASSERT_THAT(client->received, StartsWith("HTTP/1.1 429"));
+  lease.reset();
+  client->write({share_bytes("POST / HTTP/1.0\r\nContent-Length: 1000000\r\n\r\n" + std::string(1'000'000, 'x'))});
+  run_until([&] { return client->is_closed(); });
+  EXPECT_THAT(client->received.substr(0, 1000), HasSubstr("HTTP/1.1 200"));
+}
+
+TEST_P(HttpTest, ThrottleDoesNotDelayRequestOfAnotherQuota) {
+  RequestQuota exhausted_quota(1000, 0);
+  RequestQuota other_quota(1000, 10);
+  admission_ = HttpAdmission{.quota = &exhausted_quota};
+  start_server();
+  const auto client = open_idle_connection();
+  admission_ = HttpAdmission{.quota = &other_quota};
+  client->write({share_bytes("GET /hold HTTP/1.1\r\n\r\n")});
+  // Requests on another connection serve as the clock, so that a busy machine cannot fail the test.
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_TRUE(post_body("").response);
+  }
+  EXPECT_NE(std::exchange(held_responder_, nullptr), nullptr);
+}
+
 TEST_P(HttpTest, AnswersPipelinedRequestsInOrder) {
   start_server();
   EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nfirst"
                                 "POST / HTTP/1.1\r\nContent-Length: 6\r\nConnection: close\r\n\r\nsecond"),
               ContainsRegex("firstHTTP/1.1 200.*second$"));
+}
+
+TEST_P(HttpTest, KeepsConnectionOfSteadySlowReader) {
+  constexpr std::size_t kBodyBytes = 20'000'000;
+  start_server({.write_timeout = std::chrono::seconds(3)});
+  const auto client = send_raw_bytes(port_, "GET /hold HTTP/1.1\r\n\r\n");
+  client->set_reading_paused(true);
+  wait_for_responder()->send_response({.body = share_bytes(std::string(kBodyBytes, 'x'))});
+  // Each step reads 64 KiB, so that a third of a 4 MiB send buffer takes longer than write_timeout.
+  for (int step = 0; step < 25; ++step) {
+    client->set_reading_paused(false);
+    client->set_reading_paused(true);
+    run_for(milliseconds(200));
+  }
+  client->set_reading_paused(false);
+  run_until([&] { return client->is_closed() || client->received.size() > kBodyBytes; });
+  EXPECT_GT(client->received.size(), kBodyBytes);
 }
 
 TEST_P(HttpTest, EvictsIdleConnectionWithoutPriorityAtLimit) {

@@ -1,8 +1,10 @@
 // One store is wiped and one has missed the last switches, while the only store with their plans is down.
 
 #include "grid/network_json.h"
+#include "protocol/log_keys.h"
 #include "protocol/placement.h"
 #include "protocol/store/handoff.h"
+#include "protocol/timeouts.h"
 #include "unit/protocol/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -80,6 +82,25 @@ TEST_F(StoreOutageTest, PublishesIfOnlyTheWorkersLackThePlans) {
   const SnapshotOutcome earlier = start_outage(2);
   restart_nodes("worker");
   expect_recovery(earlier);
+}
+
+TEST_F(StoreOutageTest, ReadThatTimesOutWithdrawsNoLayout) {
+  start_cluster();
+  change_topology({.request_id = "open",
+                   .update_json = fmt::format(R"({{"line": [{{"id": {}, "from_status": 0}}]}})",
+                                              ThreeFeederNetwork::get_line_id(0, 120))});
+  run_snapshot();
+  run_snapshot();
+  const auto get_revision = [this] {
+    return simulation.get_key_value_store().get_entries().at(kLayoutsKey).mod_revision;
+  };
+  const std::int64_t expected_revision = get_revision();
+  drop_messages([](const std::string& sender, auto&&, const Envelope& message) {
+    return sender == "worker-0" && message.store().has_get_request();
+  });
+  restart_nodes("worker-0");
+  simulation.run_for(3 * kModelTransferTimeout);
+  EXPECT_EQ(get_revision(), expected_revision);
 }
 
 TEST_F(StoreOutageTest, ReplaysTheLogInsteadOfAnUnavailableCheckpoint) {
