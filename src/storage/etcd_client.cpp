@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
 #include <deque>
 #include <map>
 #include <set>
@@ -15,6 +17,13 @@ namespace {
 
 // Per call and Raft term. One of two members is healthy, and each further attempt would cost etcd a TLS handshake.
 constexpr std::size_t kPendingAttemptLimit = 2;
+
+// Every member refuses such a transaction, whatever its state.
+bool is_permanent_error(std::string_view error) {
+  constexpr std::array kMessages = {"duplicate key given in txn request", "too many operations in txn request",
+                                    "request is too large", "received message larger than max"};
+  return std::ranges::any_of(kMessages, [error](const char* text) { return error.find(text) != std::string::npos; });
+}
 
 }  // namespace
 
@@ -52,6 +61,7 @@ class EtcdClient::Implementation {
     // The indices of the members with an unanswered attempt that was sent in `term_`.
     std::set<std::size_t> pending_members;
     std::size_t error_count = 0;
+    bool is_refused = false;
     std::string last_error = "no member with a leader answered";
     net::Timer hedge_timer;
     net::Timer timeout_timer;
@@ -126,6 +136,10 @@ class EtcdClient::Implementation {
       finish_call(id, std::move(decoded->result));
       return;
     }
+    if (is_permanent_error(response.error)) {
+      abandon_call(id, response.error);
+      return;
+    }
     if (leader_index_ == member_index) {
       leader_index_.reset();
     }
@@ -138,10 +152,19 @@ class EtcdClient::Implementation {
     }
   }
 
+  // The callback waits for the timeout, because its caller may repeat the transaction at once.
+  void abandon_call(CallId id, const std::string& error) {
+    spdlog::error("etcd refuses a transaction as invalid: {}", error);
+    hedged_calls_.erase(id);
+    Call& call = calls_.at(id);
+    call.hedge_timer.cancel();
+    call.is_refused = true;
+  }
+
   void finish_call(CallId id, std::optional<protocol::TransactionResult> result) {
     hedged_calls_.erase(id);
     const auto entry = calls_.extract(id);
-    if (std::exchange(is_available_, result.has_value()) && !result) {
+    if (!entry.mapped().is_refused && std::exchange(is_available_, result.has_value()) && !result) {
       spdlog::warn("etcd is unavailable: {}", entry.mapped().last_error);
     }
     entry.mapped().callback(std::move(result));

@@ -5,7 +5,8 @@
 // A transaction goes to the leader, or else to the member that answered last. If it is unanswered after `hedge_delay`,
 // the client polls the status of all members at that interval, and repeats the transaction on those that have a leader:
 // on two per Raft term. So it may be evaluated more than once. Values are stored with a checksum; a member that returns
-// a corrupt value counts as not having answered.
+// a corrupt value counts as not having answered. A transaction that etcd refuses as invalid is logged, and not
+// repeated.
 
 #include <chrono>
 #include <memory>

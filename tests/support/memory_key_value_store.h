@@ -1,10 +1,12 @@
 #pragma once
 
-// A linearizable in-memory substitute for etcd.
+// A linearizable in-memory substitute for etcd. It throws for a transaction that etcd always refuses.
 
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
+#include <stdexcept>
 #include <string>
 
 #include "protocol/key_value.h"
@@ -14,6 +16,7 @@ namespace gridse::protocol {
 class MemoryKeyValueStore {
  public:
   TransactionResult apply_transaction(const Transaction& transaction) {
+    check_limits(transaction);
     TransactionResult result{.revision = revision_};
     result.succeeded = std::ranges::all_of(transaction.comparisons, [this](const Comparison& comparison) {
       const auto entry = entries_.find(comparison.key);
@@ -30,6 +33,39 @@ class MemoryKeyValueStore {
   [[nodiscard]] std::int64_t get_revision() const { return revision_; }
 
  private:
+  // The defaults of etcd's --max-txn-ops and --max-request-bytes.
+  static constexpr std::size_t kOperationLimit = 128;
+  static constexpr std::size_t kRequestByteLimit = std::size_t{3} << 19;
+
+  static void check_limits(const Transaction& transaction) {
+    if (std::max({transaction.comparisons.size(), transaction.on_success.size(), transaction.on_failure.size()}) >
+        kOperationLimit) {
+      throw std::logic_error("etcd refuses a transaction with more than 128 operations");
+    }
+    if (check_puts(transaction.on_success) + check_puts(transaction.on_failure) > kRequestByteLimit) {
+      throw std::logic_error("etcd refuses a transaction above 1.5 MiB");
+    }
+  }
+
+  // Returns the size of the keys and values.
+  static std::size_t check_puts(const std::vector<Operation>& operations) {
+    std::set<std::string_view> keys;
+    std::size_t byte_count = 0;
+    for (const Operation& operation : operations) {
+      if (const auto* put = std::get_if<PutOperation>(&operation)) {
+        const auto deletes_key = [put](const Operation& other) {
+          const auto* range = std::get_if<DeleteOperation>(&other);
+          return range != nullptr && (put->key == range->key || (put->key > range->key && put->key < range->range_end));
+        };
+        if (!keys.insert(put->key).second || std::ranges::any_of(operations, deletes_key)) {
+          throw std::logic_error("etcd refuses a transaction that writes this key twice: " + put->key);
+        }
+        byte_count += put->key.size() + put->value.size();
+      }
+    }
+    return byte_count;
+  }
+
   auto find_range(const std::string& key, const std::string& range_end) {
     return std::pair(entries_.lower_bound(key),
                      range_end.empty() ? entries_.upper_bound(key) : entries_.lower_bound(std::max(key, range_end)));

@@ -46,6 +46,8 @@ class PutBlobsOperation final : public StoreOperation {
     store_version_ = membership.get_store_version();
     missing_copy_counts_.clear();
     unacknowledged_.clear();
+    // The store and the digest are the key of a hint, and etcd refuses a transaction that puts one key twice.
+    std::set<std::pair<std::string, std::string>> hint_keys;
     for (std::size_t index = 0; index < blobs_.size(); ++index) {
       const BlobReference& reference = blobs_[index].reference();
       const std::vector<std::string> stores = recipient_ && membership.is_active_store(*recipient_)
@@ -58,6 +60,9 @@ class PutBlobsOperation final : public StoreOperation {
         Batch& batch = unacknowledged_[store];
         if (batch.blob_indices.empty() || batch.blob_indices.back() != index) {
           batch.blob_indices.push_back(index);
+        }
+        if (part_count == 0 || !hint_keys.emplace(store, reference.digest()).second) {
+          continue;
         }
         for (std::size_t part_index = 0; part_index < part_count; ++part_index) {
           batch.missing_hint_parts.emplace(index, part_index);

@@ -34,6 +34,16 @@ TEST_F(HandoffTest, OnlyAMissingCopyOfAPermanentBlobHasAHint) {
   EXPECT_EQ(count_keys(get_hint_prefix("store-2")), 1);
 }
 
+TEST_F(HandoffTest, EqualBlobsInOneWriteShareTheirHint) {
+  simulation.get_node("store-2").kill();
+  const Blob blob = make_test_blob(20'000);
+  ASSERT_TRUE(write_blobs({blob, make_test_blob(10), blob}));
+  EXPECT_EQ(count_keys(get_hint_prefix("store-2")), count_hint_parts(blob) + 1);
+  restart_store("store-2");
+  simulation.run_for(2s);
+  EXPECT_TRUE(disks.at("store-2")->read_blob(blob.reference()) == blob.content());
+}
+
 TEST_F(HandoffTest, WriteFailsWithoutTheThirdStoreAndEtcd) {
   simulation.get_node("store-2").kill();
   simulation.get_fault_model().get_transaction_delays = [](auto&&...) {

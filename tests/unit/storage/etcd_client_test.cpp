@@ -18,6 +18,10 @@ class EtcdClientTest : public testing::Test {
       return;
     }
     put_count_ += request.body->find("request_put") == std::string::npos ? 0 : 1;
+    if (refusal_) {
+      responder->send_response(*refusal_);
+      return;
+    }
     unanswered_requests_.push_back(std::move(responder));
   }
 
@@ -41,6 +45,7 @@ class EtcdClientTest : public testing::Test {
   net::EventLoop loop_;
   std::function<std::string()> get_status_;  // Empty while the member is unresponsive.
   std::vector<std::shared_ptr<net::HttpResponder>> unanswered_requests_;
+  std::optional<net::HttpResponse> refusal_;
   int put_count_ = 0;
   net::HttpServer server_{loop_,
                           {.address = {"127.0.0.1", 0},
@@ -60,6 +65,13 @@ TEST_F(EtcdClientTest, SendsNoTransactionToAMemberWithoutALeader) {
   get_status_ = [] { return R"({"header": {"member_id": "1"}, "raftTerm": "2"})"; };
   run_puts_until_timeout(5);
   EXPECT_EQ(put_count_, 0);
+}
+
+TEST_F(EtcdClientTest, DoesNotRepeatATransactionThatIsRefusedAsInvalid) {
+  get_status_ = [] { return format_follower_status(2); };
+  refusal_ = {400, {}, net::share_bytes(R"({"error": "etcdserver: duplicate key given in txn request", "code": 3})")};
+  run_puts_until_timeout(1);
+  EXPECT_EQ(put_count_, 1);
 }
 
 TEST_F(EtcdClientTest, RepeatsATransactionOncePerTerm) {
