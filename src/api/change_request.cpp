@@ -1,10 +1,12 @@
 #include "api/change_request.h"
 
 #include <map>
+#include <utility>
 
 #include "common/input_error.h"
 #include "common/json_writer.h"
 #include "grid/json/document.h"
+#include "grid/topology_change.h"
 
 namespace gridse::api {
 namespace {
@@ -41,6 +43,23 @@ void write_canonical_json(grid::JsonValue value, JsonWriter& writer) {
   }
 }
 
+std::string format_canonical_json(grid::JsonValue value) {
+  JsonWriter writer;
+  write_canonical_json(value, writer);
+  return writer.take_text();
+}
+
+// An invalid update stays as it is, so that the coordinators name all of its violations.
+void set_update(grid::JsonValue update, protocol::TopologyChangeRequest& request) {
+  request.update_json = format_canonical_json(update);
+  if (const std::optional<std::string> normalized = grid::normalize_topology_change(request.update_json)) {
+    if (std::string json = format_canonical_json(grid::JsonDocument(*normalized).get_root());
+        json != request.update_json) {
+      request.original_update_json = std::exchange(request.update_json, std::move(json));
+    }
+  }
+}
+
 }  // namespace
 
 protocol::TopologyChangeRequest parse_change_request(std::string_view body) {
@@ -52,9 +71,7 @@ protocol::TopologyChangeRequest parse_change_request(std::string_view body) {
     if (key == "request_id") {
       request.request_id = grid::require_type<std::string_view>(value, key, "a string");
     } else if (key == "update") {
-      JsonWriter writer;
-      write_canonical_json(value, writer);
-      request.update_json = writer.take_text();
+      set_update(value, request);
     } else if (key != "effective_time_ms") {
       throw InputError("unknown field \"{}\"; expected request_id, effective_time_ms or update", key);
     } else if (!value.is_null()) {

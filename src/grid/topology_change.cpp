@@ -118,6 +118,19 @@ std::string format_topology_change(const TopologyChange& change) {
   return format_components([&](const ElementSink& sink) { emit_elements(sorted_change, sink); });
 }
 
+std::optional<std::string> normalize_topology_change(std::string_view json) {
+  const JsonDocument document(json);
+  ViolationList violations;
+  TopologyChange change;
+  read_components(document.get_root(), {}, UnknownKeys::kReject, violations, [&change](ElementReader& reader) {
+    reader.read_elements<ElementChange>([&change](const ElementChange& element) { change.push_back(element); });
+  });
+  if (!violations.get_violations().empty()) {
+    return std::nullopt;
+  }
+  return format_components([&change](const ElementSink& sink) { emit_elements(change, sink); });
+}
+
 TopologyChange apply_topology_change(const TopologyChange& change, const ElementIndex& index, Network& network) {
   ViolationList violations;
   UpdateTargetValidator targets(violations);

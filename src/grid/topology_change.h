@@ -46,6 +46,10 @@ TopologyChange parse_topology_change(std::string_view json, const Network& netwo
 // Returns canonical JSON: changes that set the same attributes to the same values have the same bytes.
 std::string format_topology_change(const TopologyChange& change);
 
+// Returns `json` without nulls, absent values and empty lists, and with integers for all statuses and positions. The
+// elements of a component keep their order. Returns std::nullopt if `json` is invalid for every network.
+std::optional<std::string> normalize_topology_change(std::string_view json);
+
 // Applies all of `change`, or throws InputError and leaves `network` unchanged. Returns the change that undoes it.
 TopologyChange apply_topology_change(const TopologyChange& change, const ElementIndex& index, Network& network);
 

@@ -91,13 +91,38 @@ void extend_range(SnapshotRange& range, const SnapshotRange& addition) {
   range.set_last_snapshot_id(std::max(range.last_snapshot_id(), addition.last_snapshot_id()));
 }
 
-bool is_record_of_request(const TopologyRecord& record, const TopologyRequest& request) {
-  const bool has_same_update = record.has_update_blob()
-                                   ? record.update_blob().digest() == compute_digest(request.update_json())
-                                   : record.update_json() == request.update_json();
-  return record.request_id() == request.request_id() && has_same_update &&
-         record.calibration_change().SerializeAsString() == request.calibration_change().SerializeAsString() &&
-         (is_activation(record) ? record.network_digest() : "") == request.network_digest();
+ArrivalPosition make_arrival_position(const TopologyRecord& head) {
+  ArrivalPosition arrival;
+  arrival.set_version(head.version());
+  arrival.set_first_recognized_version(get_first_recognized_version(head));
+  return arrival;
+}
+
+bool is_outdated(const ArrivalPosition& arrival, const TopologyRecord& head) {
+  return arrival.version() + 1 < get_first_recognized_version(head);
+}
+
+bool has_update(const TopologyRecord& record, std::string_view update_json) {
+  return record.has_update_blob() ? record.update_blob().digest() == compute_digest(update_json)
+                                  : record.update_json() == update_json;
+}
+
+std::optional<std::string_view> find_request_difference(const TopologyRecord& record, const TopologyRequest& request) {
+  if ((is_activation(record) ? record.network_digest() : "") != request.network_digest()) {
+    return "model";
+  }
+  if (record.calibration_change().SerializeAsString() != request.calibration_change().SerializeAsString()) {
+    return "calibration action";
+  }
+  if (!has_update(record, request.update_json()) &&
+      (request.original_update_json().empty() || !has_update(record, request.original_update_json()))) {
+    return "update";
+  }
+  if (record.has_effective_time_ms() != request.has_effective_time_ms() ||
+      record.effective_time_ms() != request.effective_time_ms()) {
+    return "effective_time_ms";
+  }
+  return std::nullopt;
 }
 
 TopologyRecord make_next_record(const TopologyRecord& previous, const TopologyRequest& request,

@@ -9,6 +9,7 @@
 
 namespace gridse::protocol {
 
+class ArrivalPosition;
 class TopologyRequest;
 
 // A request_id is recognized until it is both this old and this many versions back.
@@ -32,7 +33,14 @@ PlannedLayout select_layout(const PlannedLayouts& layouts, const TopologyRecord&
 // Extends `range` to cover `addition`. A default range is empty.
 void extend_range(SnapshotRange& range, const SnapshotRange& addition);
 
-bool is_record_of_request(const TopologyRecord& record, const TopologyRequest& request);
+ArrivalPosition make_arrival_position(const TopologyRecord& head);
+// Whether a version that was appended after `arrival` has left the idempotency window of `head`.
+bool is_outdated(const ArrivalPosition& arrival, const TopologyRecord& head);
+
+// Whether `update_json` is the inline update of `record`, or the content of its update_blob.
+bool has_update(const TopologyRecord& record, std::string_view update_json);
+// Returns the name of a member in which `request` differs from the request that created `record`, or std::nullopt.
+std::optional<std::string_view> find_request_difference(const TopologyRecord& record, const TopologyRequest& request);
 
 // Returns the version that `request` creates after `previous`, if it is appended at `time_ms` while `commit_head` is
 // the newest outcome. It inherits the model, the tolerances, the calibration, the checkpoint, the base layout and

@@ -71,7 +71,8 @@ Future<net::HttpResponse> post_change(Services& services, CalibrationChange::Act
   if (!request_id) {
     throw InputError("request_id: the parameter is required");
   }
-  protocol::TopologyChangeRequest change{.request_id = *request_id, .author = request.client_name};
+  protocol::TopologyChangeRequest change{
+      .request_id = *request_id, .author = request.client_name, .arrival = services.ingest->get_arrival_position()};
   change.calibration_change.emplace().set_action(action);
   if (action != CalibrationChange::ROLLBACK) {
     return submit_change(services, change);

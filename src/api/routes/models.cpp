@@ -1,4 +1,5 @@
 #include "api/model_difference.h"
+#include "api/restored_states.h"
 #include "api/routes/routes.h"
 #include "grid/network_json.h"
 #include "protocol/compiled_model.h"
@@ -13,8 +14,15 @@ constexpr std::size_t kListedModelLimit = 100;
 constexpr int kConcurrentActivationLimit = 2;
 constexpr protocol::Duration kStoreTimeout{30'000};
 
+struct ModelFile {
+  net::SharedBytes json;
+  // It is that of an earlier version, so its elements return with their last states.
+  bool is_rollback = false;
+};
+
 // Returns std::nullopt for a dry run.
-std::optional<protocol::TopologyChangeRequest> parse_activation_request(const Request& request) {
+std::optional<protocol::TopologyChangeRequest> parse_activation_request(const Services& services,
+                                                                        const Request& request) {
   if (request.get_flag("dry_run")) {
     return std::nullopt;
   }
@@ -22,18 +30,27 @@ std::optional<protocol::TopologyChangeRequest> parse_activation_request(const Re
   if (!request_id) {
     throw InputError("request_id: the parameter is required unless dry_run is true");
   }
-  return protocol::TopologyChangeRequest{.request_id = *request_id, .author = request.client_name};
+  return protocol::TopologyChangeRequest{
+      .request_id = *request_id, .author = request.client_name, .arrival = services.ingest->get_arrival_position()};
 }
 
-Future<Json> load_difference(Services& services, const net::SharedBytes& model_json, const TopologyRecord& base) {
-  return services.reader.networks.load_sources(base).then(
-      [&services, model_json, version = base.version()](const protocol::NetworkSources& sources) {
-        return services.reader.bulk_tasks.run_task([=] {
-          grid::Network next = grid::parse_network(*model_json);
-          return Json{{"compared_topology_version", version},
-                      {"difference", compare_models(sources.build_network(), std::move(next))}};
-        });
-      });
+Future<grid::TopologyChange> load_returning_states(Services& services, const ModelFile& file,
+                                                   const TopologyRecord& base) {
+  return file.is_rollback ? load_restored_states(services.reader, file.json, base) : Future(grid::TopologyChange());
+}
+
+Future<Json> load_difference(Services& services, const ModelFile& file, const TopologyRecord& base) {
+  const auto compare_networks = [file, version = base.version()](const protocol::NetworkSources& sources,
+                                                                 const grid::TopologyChange& restored) {
+    grid::Network next = grid::parse_network(*file.json);
+    return Json{{"compared_topology_version", version},
+                {"difference", compare_models(sources.build_network(), std::move(next), restored)}};
+  };
+  return load_returning_states(services, file, base).then([=, &reader = services.reader](const auto& restored) {
+    return reader.networks.load_sources(base).then([=, &reader](const protocol::NetworkSources& sources) {
+      return reader.bulk_tasks.run_task([=] { return compare_networks(sources, restored); });
+    });
+  });
 }
 
 // Compiles with the zone and area sizes of the model of `base`.
@@ -50,18 +67,18 @@ Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, cons
 }
 
 // Only the compilation finds some errors, such as a network that is too densely meshed.
-Future<Json> validate_and_compare(Services& services, const net::SharedBytes& model_json, const TopologyRecord& base) {
-  return compile_model_blobs(services, model_json, base)
-      .then([&services, model_json, base](const std::vector<protocol::Blob>& /*blobs*/) {
-        return load_difference(services, model_json, base);
+Future<Json> validate_and_compare(Services& services, const ModelFile& file, const TopologyRecord& base) {
+  return compile_model_blobs(services, file.json, base)
+      .then([&services, file, base](const std::vector<protocol::Blob>& /*blobs*/) {
+        return load_difference(services, file, base);
       });
 }
 
 // Returns `change` with the model set.
 Future<protocol::TopologyChangeRequest> store_valid_model(Services& services, protocol::TopologyChangeRequest change,
-                                                          const net::SharedBytes& model_json) {
-  return services.reader.log.read_topology(std::nullopt)
-      .then(std::bind_front(compile_model_blobs, std::ref(services), model_json))
+                                                          const net::SharedBytes& model_json,
+                                                          const TopologyRecord& base) {
+  return compile_model_blobs(services, model_json, base)
       .then([&services, change = std::move(change)](const std::vector<protocol::Blob>& blobs) mutable {
         change.model = blobs.back().reference();
         change.network_digest = protocol::decode_record<protocol::Model>(blobs.back().content()).network_digest();
@@ -78,14 +95,25 @@ Future<protocol::TopologyChangeRequest> store_valid_model(Services& services, pr
       });
 }
 
+Future<protocol::TopologyChangeRequest> prepare_activation(Services& services, protocol::TopologyChangeRequest change,
+                                                           const ModelFile& file, const TopologyRecord& base) {
+  return load_returning_states(services, file, base)
+      .then([&services, change = std::move(change), file, base](const grid::TopologyChange& restored) mutable {
+        if (!restored.empty()) {
+          change.restored_update_json = grid::format_topology_change(restored);
+        }
+        return store_valid_model(services, std::move(change), file.json, base);
+      });
+}
+
 // The comparison follows the activation, so that it is exact, and equal for a repeated request.
-Future<Json> activate_model(Services& services, protocol::TopologyChangeRequest change,
-                            const net::SharedBytes& model_json) {
-  return store_valid_model(services, std::move(change), model_json)
+Future<Json> activate_model(Services& services, protocol::TopologyChangeRequest change, const ModelFile& file) {
+  return services.reader.log.read_topology(std::nullopt)
+      .then(std::bind_front(prepare_activation, std::ref(services), std::move(change), file))
       .then(bind_services(submit_topology_change, services))
-      .then([&services, model_json](const TopologyRecord& record) {
+      .then([&services, file](const TopologyRecord& record) {
         return services.reader.log.read_topology(record.version() - 1)
-            .then(std::bind_front(load_difference, std::ref(services), model_json))
+            .then(std::bind_front(load_difference, std::ref(services), file))
             .then([record](const Json& comparison) {
               Json json = describe_topology_record(record);
               json.update(comparison);
@@ -96,21 +124,23 @@ Future<Json> activate_model(Services& services, protocol::TopologyChangeRequest 
 
 Future<net::HttpResponse> handle_activation(Services& services,
                                             const std::optional<protocol::TopologyChangeRequest>& change,
-                                            const net::SharedBytes& model_json) {
-  const Future<Json> result = change ? activate_model(services, *change, model_json)
+                                            const ModelFile& file) {
+  const Future<Json> result = change ? activate_model(services, *change, file)
                                      : services.reader.log.read_topology(std::nullopt)
-                                           .then(std::bind_front(validate_and_compare, std::ref(services), model_json));
+                                           .then(std::bind_front(validate_and_compare, std::ref(services), file));
   return result.then([](const Json& json) { return make_json_response(json); });
 }
 
 Future<net::HttpResponse> post_model(Services& services, const Request& request) {
-  return handle_activation(services, parse_activation_request(request), request.message.body);
+  return handle_activation(services, parse_activation_request(services, request), {request.message.body});
 }
 
 Future<net::HttpResponse> post_reactivation(Services& services, const Request& request) {
   return services.reader.log.read_topology(request.find_integer("version"))
       .then([&services](const TopologyRecord& record) { return services.reader.networks.load_model(record); })
-      .then(std::bind_front(handle_activation, std::ref(services), parse_activation_request(request)));
+      .then([&services, change = parse_activation_request(services, request)](const net::SharedBytes& json) {
+        return handle_activation(services, change, {.json = json, .is_rollback = true});
+      });
 }
 
 Future<net::HttpResponse> get_models(Services& services, const Request& /*request*/) {

@@ -33,6 +33,15 @@ std::shared_ptr<TopologyPlanner> ModelLoader::find_planner(const BlobReference& 
   return std::get<std::shared_ptr<TopologyPlanner>>(*result_);
 }
 
+bool ModelLoader::is_ready_for_activation(const BlobReference& model) const {
+  if (!has_model(model) || !result_) {
+    return false;
+  }
+  const std::int64_t time_ms = context_.get_time_ms();
+  return context_.view.get_decided_snapshot_id() > decided_id_at_load_ ||
+         context_.cluster.round_up_to_snapshot(time_ms) - time_ms >= kModelTransferTimeout.count();
+}
+
 void ModelLoader::read_blobs(std::vector<BlobReference> references,
                              std::function<void(std::vector<std::string>)> callback,
                              std::vector<std::string> contents) {

@@ -23,10 +23,9 @@ class ModelLoader {
   // Returns a planner with the states of the model's file, or nullptr unless `model` is loaded. Throws InputError if
   // the model is invalid.
   [[nodiscard]] std::shared_ptr<TopologyPlanner> find_planner(const BlobReference& model) const;
-  // Whether `model` is loaded, and a snapshot has been decided since.
-  [[nodiscard]] bool has_commit_since_load(const BlobReference& model) const {
-    return has_model(model) && result_ && context_.view.get_decided_snapshot_id() > decided_id_at_load_;
-  }
+  // Whether `model` is loaded, and the other nodes have the time to load it and its plans before the next snapshot.
+  // That is so directly after a commit, and during most of a long period.
+  [[nodiscard]] bool is_ready_for_activation(const BlobReference& model) const;
 
  private:
   using PlannerOrError = std::variant<std::shared_ptr<TopologyPlanner>, std::string>;

@@ -1,31 +1,52 @@
 #include "protocol/coordinator/request_index.h"
 
-#include <algorithm>
+#include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
 
-void RequestIndex::add_record(const TopologyRecord& record) {
-  entries_.push_back({record.version(), record.recorded_time_ms(), record.request_id()});
-  versions_[record.request_id()] = record.version();
-  for (; entries_.front().version < get_first_recognized_version(record); entries_.pop_front()) {
-    // A later version may have used the expired request_id again.
-    if (find_version(entries_.front().request_id) == entries_.front().version) {
-      versions_.erase(entries_.front().request_id);
-    }
+void RequestIndex::require_version(TopologyVersion first_version) {
+  if (first_version < first_version_ || first_version > get_next_version()) {
+    *this = {};
+    first_version_ = first_version;
   }
 }
 
-std::optional<TopologyVersion> RequestIndex::find_version(const std::string& request_id) const {
-  const auto entry = versions_.find(request_id);
-  return entry == versions_.end() ? std::nullopt : std::optional(entry->second);
+void RequestIndex::add_record(const TopologyRecord& record) {
+  if (record.version() == get_next_version()) {
+    entries_.push_back({record.recorded_time_ms(), get_first_recognized_version(record), record.request_id()});
+    versions_[record.request_id()] = record.version();
+  }
+}
+
+void RequestIndex::discard_old_versions(const TopologyRecord& head) {
+  const TopologyVersion oldest_arrival = get_first_recognized_version(head) - 1;
+  if (oldest_arrival < first_version_ || oldest_arrival >= get_next_version()) {
+    return;
+  }
+  for (const TopologyVersion end_version = entries_[oldest_arrival - first_version_].first_recognized_version;
+       first_version_ < end_version; ++first_version_) {
+    // A later version may have used the expired request_id again.
+    if (const auto entry = versions_.find(entries_.front().request_id); entry->second == first_version_) {
+      versions_.erase(entry);
+    }
+    entries_.pop_front();
+  }
+}
+
+std::optional<TopologyVersion> RequestIndex::find_version(const TopologyRequest& request) const {
+  const auto entry = versions_.find(request.request_id());
+  return entry == versions_.end() || entry->second < request.arrival().first_recognized_version()
+             ? std::nullopt
+             : std::optional(entry->second);
 }
 
 TopologyVersion RequestIndex::compute_window_start(std::int64_t time_ms) const {
-  const auto is_recognized = [&](const Entry& entry) {
-    return entry.version > entries_.back().version - kIdempotencyVersionCount ||
-           entry.recorded_time_ms >= time_ms - kIdempotencyWindow.count();
-  };
-  return std::ranges::find_if(entries_, is_recognized)->version;
+  TopologyVersion version = entries_.back().first_recognized_version;
+  while (version < get_next_version() - kIdempotencyVersionCount &&
+         entries_.at(version - first_version_).recorded_time_ms < time_ms - kIdempotencyWindow.count()) {
+    ++version;
+  }
+  return version;
 }
 
 }  // namespace gridse::protocol

@@ -2,6 +2,9 @@
 
 // The version of each request_id in the idempotency window. It is derived from the topology log alone, so it is exact
 // for an append that compares the head that it has reached.
+//
+// A request is compared with the window that applied at its arrival, which starts earlier than that of the head. So the
+// index keeps the previous window too.
 
 #include <deque>
 #include <unordered_map>
@@ -12,25 +15,30 @@ namespace gridse::protocol {
 
 class RequestIndex {
  public:
-  // Returns the version that add_record needs next in order to reach `head`. It exceeds the head's once it has.
-  [[nodiscard]] TopologyVersion get_next_version(const TopologyRecord& head) const {
-    return std::max(entries_.empty() ? 0 : entries_.back().version + 1, get_first_recognized_version(head));
-  }
+  // Restarts the index at `first_version`, unless it has that version or needs it next.
+  void require_version(TopologyVersion first_version);
+  // Returns the version that add_record needs next.
+  [[nodiscard]] TopologyVersion get_next_version() const { return first_version_ + std::ssize(entries_); }
+  // Ignores any version but the next.
   void add_record(const TopologyRecord& record);
+  // Keeps the window of every arrival that is not outdated at `head`.
+  void discard_old_versions(const TopologyRecord& head);
 
-  [[nodiscard]] std::optional<TopologyVersion> find_version(const std::string& request_id) const;
-  // Returns TopologyRecord.first_recognized_version for an append at `time_ms`. The index must not be empty.
+  // Returns the newest version with the request's ID in the window of its arrival.
+  [[nodiscard]] std::optional<TopologyVersion> find_version(const TopologyRequest& request) const;
+  // Returns TopologyRecord.first_recognized_version for an append at `time_ms`. The index must have reached the head.
   [[nodiscard]] TopologyVersion compute_window_start(std::int64_t time_ms) const;
 
  private:
   struct Entry {
-    TopologyVersion version = 0;
     std::int64_t recorded_time_ms = 0;
+    TopologyVersion first_recognized_version = 0;
     std::string request_id;
   };
 
-  // Consecutive versions.
+  // Consecutive versions from `first_version_` on.
   std::deque<Entry> entries_;
+  TopologyVersion first_version_ = 0;
   std::unordered_map<std::string, TopologyVersion> versions_;
 };
 

@@ -10,15 +10,19 @@ namespace {
 
 constexpr Duration kRequestTimeout{10'000};
 
+std::size_t count_update_bytes(const TopologyRequest& request) {
+  return request.update_json().size() + request.original_update_json().size() + request.restored_update_json().size();
+}
+
 TopologyReply make_reply(const TopologyRecord& record, const TopologyRequest& request) {
   TopologyReply reply;
-  if (is_record_of_request(record, request)) {
-    *reply.mutable_record() = record;
-    reply.mutable_record()->set_update_json(request.update_json());
-  } else {
+  if (const std::optional<std::string_view> member = find_request_difference(record, request)) {
     reply.set_conflict_reason(fmt::format("request_id \"{}\" already created topology version {} with a different {}",
-                                          record.request_id(), record.version(),
-                                          is_activation(record) ? "model" : "update"));
+                                          record.request_id(), record.version(), *member));
+  } else {
+    *reply.mutable_record() = record;
+    reply.mutable_record()->set_update_json(has_update(record, request.update_json()) ? request.update_json()
+                                                                                      : request.original_update_json());
   }
   return reply;
 }
@@ -31,8 +35,8 @@ void RequestQueue::add_request(const std::string& gateway, const TopologyRequest
     Entry& entry = *existing->second;
     entry.request.set_model_version(std::max(entry.request.model_version(), request.model_version()));
     entry.expiry_time = expiry_time;
-  } else if (entries_.size() < kRequestCountLimit && byte_count_ + request.update_json().size() <= kUpdateByteLimit) {
-    byte_count_ += request.update_json().size();
+  } else if (entries_.size() < kRequestCountLimit && byte_count_ + count_update_bytes(request) <= kUpdateByteLimit) {
+    byte_count_ += count_update_bytes(request);
     entries_by_call_[request.call_id()] = entries_.insert(entries_.end(), {gateway, request, expiry_time});
   } else {
     TopologyReply reply;
@@ -41,11 +45,16 @@ void RequestQueue::add_request(const std::string& gateway, const TopologyRequest
   }
 }
 
-void RequestQueue::remove_expired_requests(TopologyVersion model_version) {
+void RequestQueue::remove_expired_requests(const TopologyRecord& head) {
   const Duration time = environment_.get_monotonic_time();
   for (auto next = entries_.begin(); next != entries_.end();) {
-    if (const Entry& entry = *next++; entry.expiry_time < time || entry.request.model_version() < model_version) {
+    if (const Entry& entry = *next++;
+        entry.expiry_time < time || entry.request.model_version() < head.model_version()) {
       take_request(entry.request.call_id());
+    } else if (is_outdated(entry.request.arrival(), head)) {
+      TopologyReply reply;
+      reply.set_is_outdated(true);
+      send_reply(take_request(entry.request.call_id()), std::move(reply));
     }
   }
 }
@@ -62,7 +71,9 @@ void RequestQueue::answer_requests(const std::vector<TopologyRecord>& records) {
   }
   for (auto next = entries_.begin(); next != entries_.end();) {
     const Entry& entry = *next++;
-    if (const auto record = records_by_request.find(entry.request.request_id()); record != records_by_request.end()) {
+    if (const auto record = records_by_request.find(entry.request.request_id());
+        record != records_by_request.end() &&
+        record->second->version() >= entry.request.arrival().first_recognized_version()) {
       send_reply(entry, make_reply(*record->second, entry.request));
       take_request(entry.request.call_id());
     }
@@ -73,7 +84,7 @@ RequestQueue::Entry RequestQueue::take_request(std::uint64_t call_id) {
   const auto position = entries_by_call_.extract(call_id).mapped();
   Entry entry = std::move(*position);
   entries_.erase(position);
-  byte_count_ -= entry.request.update_json().size();
+  byte_count_ -= count_update_bytes(entry.request);
   return entry;
 }
 

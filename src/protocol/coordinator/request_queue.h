@@ -1,7 +1,7 @@
 #pragma once
 
 // The topology requests that a coordinator has not answered, in order of arrival. A request expires unless its gateway
-// repeats it.
+// repeats it. Its ArrivalPosition bounds its age, because the expiry starts only when the request is read.
 
 #include <list>
 #include <unordered_map>
@@ -27,12 +27,13 @@ class RequestQueue {
 
   // Replies at once if the queue is full.
   void add_request(const std::string& gateway, const TopologyRequest& request);
-  // Also removes those for a model before `model_version`, which their gateways repeat if they are still pending.
-  void remove_expired_requests(TopologyVersion model_version);
+  // Also refuses the outdated requests, and removes those for a model before that of `head`, which their gateways
+  // repeat if they are still pending.
+  void remove_expired_requests(const TopologyRecord& head);
   [[nodiscard]] const std::list<Entry>& get_entries() const { return entries_; }
   // Returns the oldest request that satisfies `predicate`, or nullptr.
   [[nodiscard]] const TopologyRequest* find_request(const std::function<bool(const TopologyRequest&)>& predicate) const;
-  // Answers the requests that have the request_id of one of `records`.
+  // Answers the requests that have the request_id of one of `records` in the window of their arrival.
   void answer_requests(const std::vector<TopologyRecord>& records);
   // Removes a queued request without a reply.
   Entry take_request(std::uint64_t call_id);

@@ -135,11 +135,18 @@ std::vector<Blob> TopologyPlanner::plan_version(TopologyVersion version, Topolog
 
 std::vector<Blob> TopologyPlanner::plan_activation(TopologyPlanner& previous,
                                                    const ModelActivation& previous_activation,
+                                                   std::string_view restored_update_json,
                                                    const NetworkLayout& stored_layout, const Stores& stores) {
   previous.seek_version(previous.get_last_version());
   ModelActivation activation = merge_changed_streams(
       previous_activation, grid::find_changed_streams(previous.list_stream_sensors(), list_stream_sensors()));
-  const grid::TopologyChange retained = planner_.compute_retained_states(previous.planner_);
+  grid::TopologyChange retained = planner_.compute_retained_states(previous.planner_);
+  for (const grid::ElementChange& restored : parse_update(planner_, restored_update_json)) {
+    if (const auto location = previous.planner_.find_element(restored.id);
+        !location || location->component != restored.component) {
+      retained.push_back(restored);
+    }
+  }
   activation.set_update_json(format_update(retained));
   std::vector blobs{make_permanent_blob(encode_record(std::move(activation)), stores)};
   const grid::TopologyChange inverse = planner_.apply_change(retained).inverse;

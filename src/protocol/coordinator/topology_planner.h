@@ -40,9 +40,10 @@ class TopologyPlanner {
   std::vector<Blob> plan_version(TopologyVersion version, TopologyVersion stored_version,
                                  const NetworkLayout& stored_layout, const LayoutOptions& options);
   // The same for this model with the states that it retains from the last version of `previous`, preceded by the
-  // ModelActivation.
+  // ModelActivation. `restored_update_json` applies to the elements that `previous` lacks.
   std::vector<Blob> plan_activation(TopologyPlanner& previous, const ModelActivation& previous_activation,
-                                    const NetworkLayout& stored_layout, const Stores& stores);
+                                    std::string_view restored_update_json, const NetworkLayout& stored_layout,
+                                    const Stores& stores);
   // Returns the blob for TopologyRecord.checkpoint of the last version.
   Blob make_checkpoint(const Stores& stores);
 

@@ -37,6 +37,9 @@ void TopologyWriter::add_own_request(TopologyRequest request) {
   request.set_request_id(make_reserved_request_id(request.request_id()));
   request.set_call_id(std::hash<std::string>()(request.request_id()));
   request.set_author("gridse");
+  if (const std::optional<TopologyEntry>& head = context_.view.get_heads().topology) {
+    *request.mutable_arrival() = make_arrival_position(head->record);
+  }
   requests_.add_request("", request);
 }
 
@@ -60,13 +63,12 @@ void TopologyWriter::advance_writer() {
     return;
   }
   const TopologyRecord& head = heads.topology->record;
-  requests_.remove_expired_requests(head.model_version());
+  requests_.remove_expired_requests(head);
   index_new_versions(head);
   answer_repeated_requests();
   adopt_model(head);
   layouts_.advance_publisher(head, heads.commit->record);
-  if (!is_step_in_flight_ && planners_.contains(head.model_version()) &&
-      index_.get_next_version(head) > head.version()) {
+  if (!is_step_in_flight_ && planners_.contains(head.model_version()) && index_.get_next_version() > head.version()) {
     serve_requests(head, heads.commit->record);
   }
   for (auto& [model_version, driver] : planners_) {
@@ -137,7 +139,13 @@ void TopologyWriter::replace_blobs(const UnavailableBlobs& unavailable) {
 }
 
 void TopologyWriter::index_new_versions(const TopologyRecord& head) {
-  const TopologyVersion next_version = index_.get_next_version(head);
+  TopologyVersion first_version = get_first_recognized_version(head);
+  for (const RequestQueue::Entry& entry : requests_.get_entries()) {
+    first_version = std::min(first_version, entry.request.arrival().first_recognized_version());
+  }
+  index_.discard_old_versions(head);
+  index_.require_version(std::max(first_version, kInitialTopologyVersion));
+  const TopologyVersion next_version = index_.get_next_version();
   if (next_version > head.version() || std::exchange(is_indexing_, true)) {
     return;
   }
@@ -162,7 +170,7 @@ void TopologyWriter::answer_repeated_requests() {
   }
   std::set<TopologyVersion> versions;
   for (const RequestQueue::Entry& entry : requests_.get_entries()) {
-    if (const std::optional<TopologyVersion> version = index_.find_version(entry.request.request_id())) {
+    if (const std::optional<TopologyVersion> version = index_.find_version(entry.request)) {
       versions.insert(*version);
     }
   }
@@ -179,9 +187,8 @@ void TopologyWriter::answer_repeated_requests() {
 }
 
 void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitRecord& commit_head) {
-  const TopologyRequest* activation = requests_.find_request([this](const TopologyRequest& request) {
-    return request.has_model() && !index_.find_version(request.request_id());
-  });
+  const TopologyRequest* activation = requests_.find_request(
+      [this](const TopologyRequest& request) { return request.has_model() && !index_.find_version(request); });
   if (activation == nullptr) {
     loader_.discard_model();
   } else if (!loader_.has_model(activation->model())) {
@@ -201,7 +208,7 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
     planners_.at(head.model_version()).attach_checkpoint(record);
   }
   if (const TopologyRequest& first = *requests.front(); first.has_model()) {
-    if (!proposal_ || proposal_->version() != head.version() + 1 ||
+    if (!proposal_ || proposal_->version() != head.version() + 1 || proposal_->request_id() != first.request_id() ||
         proposal_->model().digest() != first.model().digest()) {
       plan_activation(first, head);
       return;
@@ -248,10 +255,9 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
   const std::list<RequestQueue::Entry>& entries = requests_.get_entries();
   for (auto next = entries.begin(); next != entries.end() && selected.size() < kAppendRecordLimit;) {
     const auto& [gateway, request, expiry_time] = *next++;
-    // An activation follows a commit, which gives the other nodes most of a period to load the model and its plans.
-    if (request.model_version() != head.model_version() || index_.find_version(request.request_id()) ||
+    if (request.model_version() != head.model_version() || index_.find_version(request) ||
         request_ids.contains(request.request_id()) ||
-        (request.has_model() && !loader_.has_commit_since_load(request.model()))) {
+        (request.has_model() && !loader_.is_ready_for_activation(request.model()))) {
       continue;
     }
     if (request.has_calibration_change()) {
@@ -293,19 +299,24 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   std::shared_ptr<TopologyPlanner> planner;
   try {
     planner = loader_.find_planner(request.model());
+    if (!request.restored_update_json().empty()) {
+      planner->validate_update(request.restored_update_json());
+    }
   } catch (const InputError& error) {
     refuse_request(request.call_id(), error.what());
     return;
   }
   TopologyRecord proposal;
   proposal.set_version(head.version() + 1);
+  proposal.set_request_id(request.request_id());
   *proposal.mutable_model() = request.model();
   proposal.set_network_digest(planner->get_model().network_digest());
   *proposal.mutable_tolerances() = planner->get_model().tolerances();
   is_step_in_flight_ = true;
   driver.run_planner_task(
-      [planner, previous_activation, layout = topology->network, stores = context_.stores](TopologyPlanner& previous) {
-        return planner->plan_activation(previous, *previous_activation, *layout, stores);
+      [planner, previous_activation, restored_json = request.restored_update_json(), layout = topology->network,
+       stores = context_.stores](TopologyPlanner& previous) {
+        return planner->plan_activation(previous, *previous_activation, restored_json, *layout, stores);
       },
       [this, proposal](std::vector<Blob> blobs) {
         TopologyRecord record = proposal;

@@ -132,6 +132,10 @@ class GatewayIngest final : public Ingest {
     }
   }
 
+  [[nodiscard]] std::optional<ArrivalPosition> get_arrival_position() const override {
+    return topology_client_.get_arrival_position();
+  }
+
   void record_delivery(SnapshotId snapshot_id) override {
     if (snapshot_id > delivered_snapshot_id_) {
       delivered_snapshot_id_ = snapshot_id;
@@ -193,7 +197,7 @@ class GatewayIngest final : public Ingest {
       start_submission({frame.snapshot_id, stream, frame.body, [](const FrameResult&) {}});
     });
     if (const std::optional<TopologyEntry>& head = view_.get_heads().topology) {
-      topology_client_.set_model_version(head->record.model_version());
+      topology_client_.observe_head(head->record);
     }
   }
 

@@ -10,7 +10,7 @@
 #include <string>
 
 #include "protocol/cluster.h"
-#include "protocol/records.pb.h"
+#include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
 
@@ -39,6 +39,11 @@ struct TopologyChangeRequest {
   std::string network_digest;
   // Also replaces the update.
   std::optional<CalibrationChange> calibration_change;
+  // As in TopologyRequest.
+  std::string original_update_json;
+  std::string restored_update_json;
+  // A caller that works on a request before submitting it sets this first, from Ingest::get_arrival_position.
+  std::optional<ArrivalPosition> arrival;
 };
 
 struct TopologyChangeResult {
@@ -56,6 +61,8 @@ class Ingest : public Role {
   virtual void submit_frame(SnapshotId snapshot_id, const std::string& stream, std::string body,
                             FrameCallback callback) = 0;
   virtual void submit_topology_change(const TopologyChangeRequest& request, TopologyChangeCallback callback) = 0;
+  // For a request that is read now. Empty until the gateway has read the topology log.
+  [[nodiscard]] virtual std::optional<ArrivalPosition> get_arrival_position() const = 0;
   // Called when the responses that readers will request of a proposed estimate are encoded.
   virtual void record_delivery(SnapshotId snapshot_id) = 0;
   // Returns why a snapshot sent to this gateway now would not be published, or std::nullopt if it would.

@@ -1,10 +1,12 @@
 #include "protocol/gateway/topology_client.h"
 
 #include <fmt/format.h>
+#include <simdjson.h>
 
 #include "protocol/cluster_clock.h"
 #include "protocol/request_id.h"
 #include "protocol/scheduling.h"
+#include "protocol/topology_record.h"
 
 namespace gridse::protocol {
 namespace {
@@ -15,8 +17,24 @@ constexpr std::size_t kCallByteLimit = 64'000'000;
 constexpr std::size_t kUpdateSizeLimit = 500'000;
 constexpr Duration kCallTimeout{5000};
 constexpr Duration kActivationTimeout{120'000};
+// A running gateway reads a request from its socket within this many poll intervals.
+constexpr std::size_t kArrivalPollCount = 10;
 
 }  // namespace
+
+TopologyClient::TopologyClient(Environment& environment, const ClusterDescription& cluster)
+    : environment_(environment),
+      period_(cluster.period),
+      coordinators_(cluster.get_node_names(NodeRole::kCoordinator)) {
+  run_periodically(environment, kPollInterval, [this] {
+    if (!positions_.empty()) {
+      positions_.push_back(positions_.back());
+    }
+    if (positions_.size() > kArrivalPollCount + 1) {
+      positions_.pop_front();
+    }
+  });
+}
 
 void TopologyClient::submit_change(const TopologyChangeRequest& request, std::int64_t cluster_time_ms,
                                    Ingest::TopologyChangeCallback callback) {
@@ -24,21 +42,27 @@ void TopologyClient::submit_change(const TopologyChangeRequest& request, std::in
     callback({IngestStatus::kInvalid, *violation});
     return;
   }
-  if (calls_.size() >= kCallCountLimit || byte_count_ + request.update_json.size() > kCallByteLimit) {
+  const std::size_t byte_count = request.update_json.size() + request.original_update_json.size();
+  if (calls_.size() >= kCallCountLimit || byte_count_ + byte_count > kCallByteLimit) {
     callback({IngestStatus::kOverloaded,
               fmt::format("{} topology changes with {} bytes are already pending; the limits are {} and {}",
                           calls_.size(), byte_count_, kCallCountLimit, kCallByteLimit)});
     return;
   }
-  byte_count_ += request.update_json.size();
+  byte_count_ += byte_count;
   const std::uint64_t call_id = environment_.generate_random_number();
-  Call& call = calls_[call_id] = {.start_time = environment_.get_monotonic_time(), .callback = std::move(callback)};
+  Call& call = calls_[call_id] = {
+      .byte_count = byte_count, .start_time = environment_.get_monotonic_time(), .callback = std::move(callback)};
   TopologyRequest& message = *call.message.mutable_topology_request();
   message.set_call_id(call_id);
   message.set_request_id(request.request_id);
   message.set_author(request.author);
   message.set_update_json(request.update_json);
-  message.set_model_version(model_version_);
+  message.set_original_update_json(request.original_update_json);
+  message.set_restored_update_json(request.restored_update_json);
+  if (request.arrival) {
+    *message.mutable_arrival() = *request.arrival;
+  }
   if (request.model) {
     *message.mutable_model() = *request.model;
     message.set_network_digest(request.network_digest);
@@ -56,6 +80,9 @@ std::optional<std::string> TopologyClient::find_violation(const TopologyChangeRe
                                                           std::int64_t cluster_time_ms) const {
   if (request.request_id.empty() || request.request_id.size() > kRequestIdSizeLimit) {
     return fmt::format("request_id has {} bytes; expected 1 to {}", request.request_id.size(), kRequestIdSizeLimit);
+  }
+  if (!simdjson::validate_utf8(request.request_id)) {
+    return fmt::format("request_id {:?} is not valid UTF-8", request.request_id);
   }
   if (request.update_json.size() > kUpdateSizeLimit) {
     return fmt::format("update has {} bytes; the limit is {}", request.update_json.size(), kUpdateSizeLimit);
@@ -76,6 +103,11 @@ void TopologyClient::handle_reply(const std::string& coordinator, const Topology
     finish_call(reply.call_id(), {.record = reply.record()});
   } else if (reply.has_conflict_reason()) {
     finish_call(reply.call_id(), {IngestStatus::kConflict, reply.conflict_reason()});
+  } else if (reply.is_outdated()) {
+    finish_call(reply.call_id(),
+                {IngestStatus::kUnavailable,
+                 "the gateway was paused or disconnected for longer than request IDs are remembered, so the request "
+                 "may be outdated; if it is new, repeat it with the same request_id"});
   } else if (reply.is_queue_full()) {
     const auto call = calls_.find(reply.call_id());
     // Not kOverloaded, which promises that nothing changes: an earlier copy of the request may be recorded.
@@ -90,13 +122,15 @@ void TopologyClient::handle_reply(const std::string& coordinator, const Topology
   }
 }
 
-void TopologyClient::set_model_version(TopologyVersion model_version) {
-  if (std::exchange(model_version_, model_version) == model_version) {
-    return;
+void TopologyClient::observe_head(const TopologyRecord& head) {
+  if (positions_.empty()) {
+    positions_.resize(2, make_arrival_position(head));
   }
-  for (auto& [call_id, call] : calls_) {
-    call.message.mutable_topology_request()->set_model_version(model_version);
-    broadcast_message(environment_, coordinators_, call.message);
+  positions_.back() = make_arrival_position(head);
+  if (std::exchange(model_version_, head.model_version()) != head.model_version()) {
+    for (auto& [call_id, call] : calls_) {
+      broadcast_call(call);
+    }
   }
 }
 
@@ -113,13 +147,25 @@ void TopologyClient::send_call(std::uint64_t call_id) {
                              timeout.count())});
     return;
   }
-  broadcast_message(environment_, coordinators_, call->second.message);
+  broadcast_call(call->second);
   environment_.set_timer(kRetryDelayLimit, [this, call_id] { send_call(call_id); });
+}
+
+void TopologyClient::broadcast_call(Call& call) {
+  if (positions_.empty()) {
+    return;
+  }
+  TopologyRequest& request = *call.message.mutable_topology_request();
+  if (!request.has_arrival()) {
+    *request.mutable_arrival() = positions_.front();
+  }
+  request.set_model_version(model_version_);
+  broadcast_message(environment_, coordinators_, call.message);
 }
 
 void TopologyClient::finish_call(std::uint64_t call_id, const TopologyChangeResult& result) {
   if (const auto call = calls_.extract(call_id)) {
-    byte_count_ -= call.mapped().message.topology_request().update_json().size();
+    byte_count_ -= call.mapped().byte_count;
     call.mapped().callback(result);
   }
 }

@@ -181,6 +181,31 @@ TEST_F(ModelsTest, RollbackKeepsLaterSwitchingAndEveryEstimate) {
   EXPECT_EQ(models.front().at("model_sha256"), models.back().at("model_sha256"));
 }
 
+TEST_F(ModelsTest, RollbackRestoresTheLastStateOfAnElementThatReturns) {
+  const auto roll_back = [this](const Json& version) {
+    const std::string target = fmt::format("/v1/models/{}/activation?", version.dump());
+    const Json difference = post_body(target + "dry_run=true", "").parse_body().at("difference");
+    const std::string request = fmt::format("{}request_id={}", target, simulation.get_time_ms());
+    const Json response = post_body(request, "").parse_body();
+    EXPECT_EQ(response.at("difference"), difference);
+    EXPECT_EQ(post_body(request, "").parse_body(), response);
+    return difference.at("retained_states");
+  };
+  const auto count_deenergized = [this] {
+    return std::ranges::count(read_estimate(publish_snapshot()).at("buses").at("status"), Json("deenergized"));
+  };
+  const Json first_version = activate_revision("first").at("topology_version");
+  // The line is opened under a later model, whose file has it open too.
+  revision.lines.back().from_status = false;
+  activate_revision("second");
+  open_line(kAddedLineId);
+  EXPECT_EQ(count_deenergized(), 1);
+  EXPECT_EQ(roll_back(1), Json::object());
+  EXPECT_EQ(count_deenergized(), 0);
+  EXPECT_EQ(roll_back(first_version).dump(), R"({"line":[{"id":501,"from_status":0}]})");
+  EXPECT_EQ(count_deenergized(), 1);
+}
+
 TEST_F(ModelsTest, HistoryMarksTheSnapshotsWhoseModelLacksTheBus) {
   publish_snapshot();
   activate_revision();
@@ -232,6 +257,14 @@ TEST_F(ModelsTest, AlarmOfARemovedBusClears) {
   EXPECT_THAT(list_states(0.99), testing::ElementsAre("active"));
   activate_revision();
   EXPECT_THAT(list_states(1.1), testing::ElementsAre("cleared"));
+}
+
+TEST(LongPeriodTest, ActivationDoesNotWaitForTheNextSnapshot) {
+  ServiceCluster service;
+  service.cluster = protocol::describe_test_cluster(std::chrono::minutes(15));
+  service.start_services(service.network.get_network());
+  service.simulation.run_for(std::chrono::minutes(1));
+  EXPECT_EQ(service.post_body("/v1/models/1/activation?request_id=a", "").status, 200);
 }
 
 }  // namespace

@@ -1,0 +1,15 @@
+#pragma once
+
+// The states of the elements that a rollback brings back. They follow from the topology log alone.
+
+#include "protocol/reader/reader.h"
+
+namespace gridse::api {
+
+// `model_json` is the file of a model up to that of `base`. Returns the change that gives each of its elements that
+// `base` lacks the state of the last version that had the element.
+protocol::Future<grid::TopologyChange> load_restored_states(protocol::Reader& reader,
+                                                            const std::shared_ptr<const std::string>& model_json,
+                                                            const protocol::TopologyRecord& base);
+
+}  // namespace gridse::api
