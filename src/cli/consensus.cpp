@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "cli/subcommand.h"
@@ -22,14 +23,27 @@ constexpr auto kAcceptanceTimeout = 3s;
 struct Arguments {
   std::vector<std::string> member_names;
   std::filesystem::path data_directory;
+  bool accepts_loss = false;
 };
 
 void continue_without_member(const Arguments& arguments) {
   storage::MemberDisk disk(arguments.data_directory);
   disk.remove_exclusion_acceptance();
+  bool has_printed_effect = false;
   // The request is repeated, because a starting node discards it.
   for (auto elapsed = 0ms; elapsed < kAcceptanceTimeout && !disk.has_exclusion_acceptance(); elapsed += kPollInterval) {
-    disk.write_exclusion_request(arguments.member_names);
+    if (const std::optional<storage::ExclusionEffect> effect = disk.read_exclusion_effect()) {
+      if (effect->has_lost_log && !arguments.accepts_loss) {
+        disk.remove_exclusion_request();
+        throw InputError("{}. Restore {}, or add --accept-loss", effect->description,
+                         fmt::join(arguments.member_names, " or "));
+      }
+      if (!std::exchange(has_printed_effect, true)) {
+        fmt::print("{}.\n", effect->description);
+        std::ignore = std::fflush(stdout);
+      }
+      disk.write_exclusion_request(arguments.member_names);
+    }
     std::this_thread::sleep_for(kPollInterval);
   }
   disk.remove_exclusion_request();
@@ -55,6 +69,7 @@ void configure_consensus(CLI::App& app) {
   command.add_option("--data-dir", arguments->data_directory, "The data directory of a running consensus node")
       ->required()
       ->check(CLI::ExistingDirectory);
+  command.add_flag("--accept-loss", arguments->accepts_loss, "Continue although a remaining log is empty or corrupt");
   command.callback([arguments] { continue_without_member(*arguments); });
 }
 

@@ -83,6 +83,8 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
           "continue-without dropped acknowledged records, which only {} on {} still has. Move it out of that directory "
           "to acknowledge the loss",
           path->string(), get_host()));
+    } else if (run_) {
+      report.set_unready_reason(run_->describe_database_problem());
     }
     if (report.has_tls()) {
       report.mutable_tls()->set_authority_digest(is_voting() ? run_authority_digest_ : Digest());
@@ -100,10 +102,12 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
       description += fmt::format(" ({})", view.describe_members());
     }
     if (const std::vector<std::string> names = view.list_blocking_members(); !names.empty()) {
+      const ExclusionEffect effect = describe_exclusion_effect(view.get_reports());
       description += fmt::format(
-          ". Restore {}. If you cannot, and accept the loss of any record that the other disks lack, run on {}: "
-          "gridse consensus continue-without {} --data-dir {}",
-          fmt::join(names, " or "), get_host(), fmt::join(names, " "),
+          ". Restore {}. {}. If you cannot restore, and accept that, run on {}: gridse consensus continue-without {}{} "
+          "--data-dir {}",
+          fmt::join(names, " or "), effect.description, get_host(), fmt::join(names, " "),
+          effect.has_lost_log ? " --accept-loss" : "",
           quote_shell_word(std::filesystem::absolute(options_.data_directory)));
     }
     return description;
@@ -127,6 +131,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     tick_timer_.start(protocol::Duration(MemberSupervisor::kTickIntervalMs), [this] { handle_tick(); });
     // etcd reads its certificate for each connection, but its authorities only when it starts.
     supervisor_->handle_tick(/*needs_restart=*/load_authority_digest() != run_authority_digest_);
+    publish_exclusion_effect();
     if (is_voting()) {
       wait_tick_count_ = 0;
       return;
@@ -138,6 +143,15 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
     if (supervisor_->can_exclude_members(names) && disk_.accept_exclusion_request()) {
       spdlog::warn("continuing without {} at the operator's request", fmt::join(names, " and "));
       supervisor_->exclude_members(names);
+    }
+  }
+
+  void publish_exclusion_effect() {
+    const MemberView& view = supervisor_->get_view();
+    const bool is_blocked = !view.list_blocking_members().empty();
+    if (std::exchange(has_exclusion_effect_, is_blocked) || is_blocked) {
+      disk_.write_exclusion_effect(is_blocked ? std::optional(describe_exclusion_effect(view.get_reports()))
+                                              : std::nullopt);
     }
   }
 
@@ -220,6 +234,7 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   std::optional<ValueScrub> admission_scrub_;
   std::optional<net::TlsLoader> tls_;
   Digest run_authority_digest_;
+  bool has_exclusion_effect_ = true;  // An earlier process may have left the file.
   std::int64_t wait_tick_count_ = 0;  // Since the member last voted.
 };
 

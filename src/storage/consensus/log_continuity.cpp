@@ -69,7 +69,7 @@ LogContinuity::LogContinuity(const ConsensusOptions& options)
 bool LogContinuity::verify_log(const protocol::LogSummary& log) {
   identity_.clear();
   written_record_.clear();
-  if (log.condition() != protocol::LogSummary::READABLE || !fs::exists(marker_path_)) {
+  if (log.condition() != protocol::LogSummary::READABLE || log.has_doubtful_end() || !fs::exists(marker_path_)) {
     return false;
   }
   std::istringstream record(BootRecordFile(options_.boot_record_path, O_RDONLY).read_record());

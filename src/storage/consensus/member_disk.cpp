@@ -5,9 +5,12 @@
 
 #include <fstream>
 #include <iterator>
+#include <sstream>
 
 #include "common/file_io.h"
 #include "common/input_error.h"
+#include "storage/etcd/checksum.h"
+#include "storage/etcd/database_file.h"
 #include "storage/etcd/wal_reader.h"
 #include "storage/etcd/wal_writer.h"
 
@@ -23,6 +26,27 @@ constexpr const char* kLostDirectoryPrefix = "etcd.lost-";
 constexpr std::string_view kMemberCountPrefix = "member-count-";
 constexpr const char* kExclusionRequestName = "continue-without";
 constexpr const char* kExclusionAcceptanceName = "continue-without.accepted";
+constexpr const char* kExclusionEffectName = "continue-without.effect";
+constexpr const char* kProgressName = "etcd.progress";
+
+struct Progress {
+  std::uint64_t applied_index = 0;
+  std::int64_t wall_time_ms = 0;
+};
+
+// The length is constant, so that one write within a sector replaces the previous record.
+std::string format_progress(const Progress& progress) {
+  const std::string text = fmt::format("{:20} {:20}", progress.applied_index, progress.wall_time_ms);
+  return fmt::format("{} {:08x}", text, extend_checksum(0, text));
+}
+
+Progress read_progress(const fs::path& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  Progress progress;
+  std::istringstream(line) >> progress.applied_index >> progress.wall_time_ms;
+  return line == format_progress(progress) ? progress : Progress();
+}
 
 void set_marker(const fs::path& path, bool is_present) {
   if (is_present) {
@@ -46,6 +70,17 @@ LogSummary MemberDisk::summarize_log() const {
   if (summary.condition() == LogSummary::EMPTY && fs::exists(directory_ / kUnusedMarkerName)) {
     summary.set_condition(LogSummary::UNUSED);
   }
+  // etcd syncs an entry before it applies it. It would skip the new entries that replace the missing ones.
+  const Progress progress = read_progress(directory_ / kProgressName);
+  if (const std::uint64_t applied_index =
+          std::max(progress.applied_index, read_applied_index(get_etcd_directory()).value_or(0));
+      summary.condition() == LogSummary::READABLE && applied_index > summary.last_index()) {
+    spdlog::error("the etcd log in {} is corrupt: it ends at index {}, but the member has applied index {}",
+                  get_etcd_directory().string(), summary.last_index(), applied_index);
+    summary.Clear();
+    summary.set_condition(LogSummary::CORRUPT);
+  }
+  summary.set_last_vote_time_ms(progress.wall_time_ms);
   return summary;
 }
 
@@ -91,7 +126,17 @@ fs::path MemberDisk::move_log(const std::string& name) {
     fs::remove_all(directory_ / name);
     fs::rename(get_etcd_directory(), directory_ / name);
   }
+  set_marker(directory_ / kProgressName, false);
   return directory_ / name;
+}
+
+void MemberDisk::record_progress(std::uint64_t applied_index, std::int64_t wall_time_ms) {
+  const fs::path path = directory_ / kProgressName;
+  std::fstream file(path, std::ios::in | std::ios::out);
+  if (!file) {
+    file.open(path, std::ios::out);
+  }
+  file << format_progress({applied_index, wall_time_ms}) << '\n';
 }
 
 void MemberDisk::mark_redundant() { set_marker(directory_ / kRedundantMarkerName, true); }
@@ -125,6 +170,24 @@ void MemberDisk::check_member_count(std::size_t member_count) const {
           member_count, directory_.string(), name.substr(kMemberCountPrefix.size()));
     }
   }
+}
+
+void MemberDisk::write_exclusion_effect(const std::optional<ExclusionEffect>& effect) try {
+  const fs::path path = directory_ / kExclusionEffectName;
+  if (!effect) {
+    fs::remove(path);
+  } else if (effect != read_exclusion_effect()) {
+    write_file_atomically(path, fmt::format("{:d} {}\n", effect->has_lost_log, effect->description));
+  }
+} catch (const std::system_error& error) {
+  spdlog::debug("cannot write {}: {}", kExclusionEffectName, error.what());
+}
+
+std::optional<ExclusionEffect> MemberDisk::read_exclusion_effect() const {
+  std::ifstream file(directory_ / kExclusionEffectName);
+  ExclusionEffect effect;
+  return std::getline(file >> effect.has_lost_log >> std::ws, effect.description) ? std::optional(effect)
+                                                                                  : std::nullopt;
 }
 
 void MemberDisk::write_exclusion_request(const std::vector<std::string>& member_names) {

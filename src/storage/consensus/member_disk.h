@@ -4,6 +4,7 @@
 //
 //   etcd-v2/           etcd's data directory
 //   etcd.current       see log_continuity.h
+//   etcd.progress      the last applied index and time that the node saw, as a check on etcd-v2/
 //   etcd.unused        present from the agreement to create the cluster until the member first votes
 //   etcd.redundant     present while etcd-v2/ belongs to a member ID that release 0.1.0 removed or had not promoted
 //   etcd.corrupt/      the last etcd-v2/ that was replaced as corrupt
@@ -12,6 +13,7 @@
 //   etcd.log           etcd's output; etcd.log.1 is that of the previous run
 //   member-count-N     empty; N is the number of consensus nodes with which the member has voted
 //   continue-without   an operator's request, which the node accepts by adding the suffix .accepted
+//   continue-without.effect   what that request would drop, while the node waits for one
 
 #include <filesystem>
 #include <optional>
@@ -31,11 +33,15 @@ class MemberDisk {
   [[nodiscard]] std::filesystem::path get_etcd_directory() const { return directory_ / kEtcdDirectoryName; }
   [[nodiscard]] std::filesystem::path get_output_path() const { return directory_ / "etcd.log"; }
 
-  // Call these three only while etcd is stopped. The summary's `is_current` is false.
+  // Call these three only while etcd is stopped. The summary's `is_current` is false. A log that ends before an
+  // entry that the member has applied is CORRUPT.
   [[nodiscard]] protocol::LogSummary summarize_log() const;
   // Applies choose_log_action.
   void prepare_log(const protocol::LogSummary& log, const LogTarget& target);
   void delete_log();
+
+  // Not durable, and ignores failures: an older record is still true.
+  void record_progress(std::uint64_t applied_index, std::int64_t wall_time_ms);
 
   void mark_redundant();
   void set_unused(bool is_unused);
@@ -45,6 +51,9 @@ class MemberDisk {
   // Throws InputError if a count other than `member_count` is recorded.
   void check_member_count(std::size_t member_count) const;
 
+  // Ignores failures. Deletes the file if `effect` is empty.
+  void write_exclusion_effect(const std::optional<ExclusionEffect>& effect);
+  [[nodiscard]] std::optional<ExclusionEffect> read_exclusion_effect() const;
   void write_exclusion_request(const std::vector<std::string>& member_names);
   // Returns no names if there is no request.
   [[nodiscard]] std::vector<std::string> read_exclusion_request() const;

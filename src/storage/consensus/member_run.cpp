@@ -1,8 +1,11 @@
 #include "storage/consensus/member_run.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
+
+#include "protocol/idle_phase.h"
 
 namespace gridse::storage {
 namespace {
@@ -14,7 +17,13 @@ constexpr std::chrono::milliseconds kPollInterval{200};
 constexpr std::chrono::seconds kCallTimeout{1};
 constexpr std::chrono::minutes kScrubInterval{10};
 constexpr std::chrono::seconds kScrubRetryDelay{5};
+// After a comparison that failed or found a difference, this multiple of its duration passes before the next.
+constexpr int kComparisonRetryFactor = 10;
 constexpr const char* kAlarmPath = "/v3/maintenance/alarm";
+
+std::int64_t get_wall_time_ms() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
 
 }  // namespace
 
@@ -89,10 +98,12 @@ void MemberRun::handle_status(const MemberStatus& status) {
   const bool has_leader = status.has_leader && !status.is_learner;
   if (has_leader) {
     continuity_.record_progress(status.term, status.committed_index);
+    disk_.record_progress(status.applied_index, get_wall_time_ms());
   }
   if (has_leader && !scrub_) {
     scrub_values();
   }
+  start_due_comparison();
   if (status.is_leader && status.has_space_alarm) {
     clear_space_alarms();
   }
@@ -124,6 +135,46 @@ void MemberRun::scrub_values() {
     scrub_timer_.start(scrub_ && scrub_->is_conclusive() ? kScrubInterval : kScrubRetryDelay,
                        [this] { scrub_values(); });
   });
+}
+
+std::string MemberRun::describe_database_problem() const {
+  if (!differing_members_) {
+    return are_all_members_serving() ? "it has yet to compare etcd's database with the other members'" : "";
+  }
+  return differing_members_->empty()
+             ? ""
+             : fmt::format("its etcd database differs from that of {}", fmt::join(*differing_members_, ", "));
+}
+
+bool MemberRun::are_all_members_serving() const {
+  return supervisor_.get_view().list_serving_members().size() == options_.members.size();
+}
+
+void MemberRun::start_due_comparison() {
+  const auto start_time = std::chrono::steady_clock::now();
+  if (start_time < next_comparison_time_ || !are_all_members_serving() ||
+      (options_.period && compute_idle_phase_delay(get_wall_time_ms(), *options_.period, protocol::WorkLength::kShort) >
+                              protocol::Duration(0))) {
+    return;
+  }
+  next_comparison_time_ = std::chrono::steady_clock::time_point::max();
+  comparison_.emplace(loop_, options_, [this, start_time](const ComparisonResult& result) {
+    handle_comparison(result, std::chrono::steady_clock::now() - start_time);
+  });
+}
+
+void MemberRun::handle_comparison(const ComparisonResult& result, std::chrono::steady_clock::duration duration) {
+  if (result.is_outvoted) {
+    spdlog::error("etcd's database differs from that of all other members");
+    supervisor_.handle_corrupt_values();
+    return;
+  }
+  if (result.is_complete || !result.differing_members.empty()) {
+    differing_members_ = result.differing_members;
+  }
+  const bool is_equal = result.is_complete && result.differing_members.empty();
+  next_comparison_time_ =
+      std::chrono::steady_clock::now() + (is_equal ? kScrubInterval : kComparisonRetryFactor * duration);
 }
 
 }  // namespace gridse::storage

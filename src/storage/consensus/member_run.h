@@ -5,6 +5,7 @@
 #include <functional>
 #include <optional>
 
+#include "storage/consensus/database_comparison.h"
 #include "storage/consensus/etcd_process.h"
 #include "storage/consensus/log_continuity.h"
 #include "storage/consensus/member_disk.h"
@@ -19,6 +20,9 @@ class MemberRun {
   MemberRun(net::EventLoop& loop, const ConsensusOptions& options, LogContinuity& continuity,
             MemberSupervisor& supervisor, StartOrder order);
 
+  // Returns why this member's database is not known to equal the others', or an empty string.
+  [[nodiscard]] std::string describe_database_problem() const;
+
  private:
   void start_etcd();
   void report_start_failure(const char* reason);
@@ -27,6 +31,9 @@ class MemberRun {
   void handle_status(const MemberStatus& status);
   void clear_space_alarms();
   void scrub_values();
+  [[nodiscard]] bool are_all_members_serving() const;
+  void start_due_comparison();
+  void handle_comparison(const ComparisonResult& result, std::chrono::steady_clock::duration duration);
 
   net::EventLoop& loop_;
   const ConsensusOptions& options_;
@@ -41,6 +48,10 @@ class MemberRun {
   net::Timer failure_timer_;
   std::optional<MemberIdQuery> member_id_query_;
   std::optional<ValueScrub> scrub_;
+  std::optional<DatabaseComparison> comparison_;
+  std::chrono::steady_clock::time_point next_comparison_time_;
+  // Empty until a comparison of this run is complete or finds a difference.
+  std::optional<std::vector<std::string>> differing_members_;
   std::optional<EtcdProcess> process_;
 };
 

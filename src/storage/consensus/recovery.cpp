@@ -1,5 +1,7 @@
 #include "storage/consensus/recovery.h"
 
+#include <fmt/chrono.h>
+
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -110,6 +112,30 @@ RecoveryPlan plan_recovery(const MemberReports& reports, std::size_t member_coun
     plan.set_term(std::max<std::uint64_t>(plan.term(), wall_time_ms));
   }
   return plan;
+}
+
+ExclusionEffect describe_exclusion_effect(const MemberReports& reports) {
+  const auto format_time = [](const LogSummary& log) {
+    return log.last_vote_time_ms() == 0
+               ? "an unknown time"
+               : fmt::format("{:%F %T} UTC", fmt::gmtime(std::time_t{log.last_vote_time_ms() / 1000}));
+  };
+  const auto& [newest_name, newest_message] =
+      *std::ranges::max_element(reports, {}, [](const auto& report) { return get_last_position(report.second.log()); });
+  ExclusionEffect effect{
+      .description =
+          fmt::format("Continuing drops every estimate and topology change that the log of {} lacks. That member "
+                      "is known to have voted until {}",
+                      newest_name, format_time(newest_message.log()))};
+  for (const auto& [name, message] : reports) {
+    if (is_log_lost(message.log())) {
+      effect.has_lost_log = true;
+      effect.description +=
+          fmt::format(". The log of {} is {}, and may have had later ones, until {}", name,
+                      LogSummary::Condition_Name(message.log().condition()), format_time(message.log()));
+    }
+  }
+  return effect;
 }
 
 bool have_same_forks(const LogHistory& first, const LogHistory& second) {

@@ -39,6 +39,18 @@ protocol::RecoveryPlan plan_recovery(const MemberReports& reports, std::size_t m
                                      std::int64_t wall_time_ms,
                                      const std::function<std::uint64_t()>& generate_random_number);
 
+// What an operator is told before a forced recovery.
+struct ExclusionEffect {
+  // A remaining log is empty or corrupt, so a loss is likely.
+  bool has_lost_log = false;
+  std::string description;
+
+  bool operator==(const ExclusionEffect&) const = default;
+};
+
+// `reports` satisfy can_force_recovery.
+ExclusionEffect describe_exclusion_effect(const MemberReports& reports);
+
 bool have_same_forks(const protocol::LogHistory& first, const protocol::LogHistory& second);
 
 // What a member's log must have before its etcd starts.

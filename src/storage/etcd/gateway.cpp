@@ -45,7 +45,8 @@ MemberStatus decode_member_status(const GatewayResult& response) {
           .has_space_alarm = get_array(status, "errors").dump().find("NOSPACE") != std::string::npos,
           .term = get_integer(status, "raftTerm"),
           .committed_index = get_integer(status, "raftIndex"),
-          .cluster_id = get_integer(status.at("header"), "cluster_id")};
+          .cluster_id = get_integer(status.at("header"), "cluster_id"),
+          .applied_index = get_integer(status, "raftAppliedIndex")};
 }
 
 std::uint64_t get_integer(const Json& object, const char* key) { return std::stoull(object.value(key, "0")); }

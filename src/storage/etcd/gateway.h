@@ -46,6 +46,7 @@ struct MemberStatus {
   std::uint64_t term = 0;
   std::uint64_t committed_index = 0;
   std::uint64_t cluster_id = 0;
+  std::uint64_t applied_index = 0;
 };
 
 MemberStatus decode_member_status(const GatewayResult& response);

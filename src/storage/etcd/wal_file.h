@@ -26,8 +26,11 @@ struct WalEnd {
   std::uint32_t checksum = 0;
 };
 
-// As in etcd, a torn final record is not corruption, and is omitted.
+// As in etcd, the file ends at the first record that has a sector of zeros.
 WalEnd read_wal_file(const std::filesystem::path& path, const std::function<void(const wal::Record&)>& visit_record);
+
+// Returns the types of the records after `file_offset` whose checksum extends that of the record before them.
+std::vector<wal::Record::Type> list_later_records(const std::filesystem::path& path, std::size_t file_offset);
 
 // Returns the bytes of a record, and extends `checksum` by it.
 std::string encode_wal_record(wal::Record::Type type, const std::string& data, std::uint32_t& checksum);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 
 #include "storage/etcd/wal_file.h"
 
@@ -53,13 +54,33 @@ void apply_record(const wal::Record& record, LogState& state) {
   }
 }
 
+// A power loss may keep any sectors of the last unsynced write, so records after the end prove no corruption by
+// themselves. But etcd syncs after it has appended entries and the state that follows them, and before it appends more.
+// Returns whether there are any records; throws if they show that the missing one was synced.
+bool check_later_records(const fs::path& path, const WalEnd& end) {
+  const std::vector<wal::Record::Type> types = list_later_records(path, end.file_offset);
+  const auto state = std::find(std::ranges::find(types, wal::Record::ENTRY), types.end(), wal::Record::STATE);
+  if (types.end() - state > 1) {
+    throw std::runtime_error(fmt::format("the record at offset {} of {} is incomplete, but later ones were synced",
+                                         end.file_offset, path.filename().string()));
+  }
+  return !types.empty();
+}
+
 LogSummary summarize_files(const fs::path& etcd_directory) {
   const std::vector<fs::path> paths = list_files(get_wal_directory(etcd_directory), ".wal");
   // The newest file may have no entry yet, so the one before it is read too.
   LogState state;
+  std::optional<WalEnd> end;
   for (std::size_t index = std::max<std::size_t>(paths.size(), 2) - 2; index < paths.size(); ++index) {
-    read_wal_file(paths[index], [&state](const wal::Record& record) { apply_record(record, state); });
+    end = read_wal_file(paths[index], [&, previous_end = end](const wal::Record& record) {
+      if (previous_end && record.type() == wal::Record::CHECKSUM && record.checksum() != previous_end->checksum) {
+        throw std::runtime_error(paths[index].filename().string() + " does not continue the file before it");
+      }
+      apply_record(record, state);
+    });
   }
+  const bool has_doubtful_end = end && check_later_records(paths.back(), *end);
   const LogPosition position = std::max(state.last_entry, state.last_committed_snapshot);
   if (position.index == 0 && state.raft_state.term() == 0) {
     if (!list_files(etcd_directory / "member" / "snap", ".snap").empty()) {
@@ -69,6 +90,7 @@ LogSummary summarize_files(const fs::path& etcd_directory) {
   }
   LogSummary summary;
   summary.set_condition(LogSummary::READABLE);
+  summary.set_has_doubtful_end(has_doubtful_end);
   summary.set_last_term(position.term);
   summary.set_last_index(position.index);
   summary.set_committed_index(state.raft_state.commit_index());

@@ -11,8 +11,11 @@
 
 #include "common/file_io.h"
 #include "storage/consensus/member_disk.h"
+#include "storage/etcd/checksum.h"
+#include "storage/etcd/database_file.h"
 #include "storage/etcd/gateway.h"
 #include "storage/etcd/wal_file.h"
+#include "storage/etcd/wal_reader.h"
 #include "unit/storage/etcd_cluster.h"
 
 namespace gridse::storage {
@@ -206,10 +209,59 @@ TEST_F(SingleMemberTest, LogSummaryDistinguishesTornFromCorruptRecords) {
   const fs::path path = disk.get_etcd_directory() / "member/wal/0000000000000000-0000000000000000.wal";
   std::string bytes = read_file(path);
   write_file_atomically(path, bytes.replace(bytes.rfind(std::string(2000, 'L')), 2000, 2000, '\0'));
-  EXPECT_EQ(disk.summarize_log().last_index(), intact.last_index() - 1);
+  EXPECT_EQ(read_log_summary(disk.get_etcd_directory()).last_index(), intact.last_index() - 1);
 
   inject_fault(0, DiskFault::kCorruptLog);
   EXPECT_EQ(disk.summarize_log().condition(), LogSummary::CORRUPT);
+}
+
+class LostEntriesTest : public SingleMemberTest {
+ protected:
+  // Leaves a stopped member that has applied `marked_value_` and then `later_key_count` other writes.
+  void write_history(int later_key_count) {
+    write_keys(5);
+    run_transaction({.on_success = {PutOperation{"large", marked_value_}}});
+    write_keys(later_key_count);
+    const std::uint64_t last_index = decode_member_status({call_etcd(0, kStatusPath)}).applied_index;
+    ASSERT_TRUE(cluster_.run_until([&] {
+      std::uint64_t recorded_index = 0;
+      std::ifstream(progress_path_) >> recorded_index;
+      return read_applied_index(disk_.get_etcd_directory()) >= last_index && recorded_index >= last_index;
+    }));
+    kill_members({0});
+    ASSERT_EQ(disk_.summarize_log().condition(), LogSummary::READABLE);
+  }
+
+  void zero_log_from_marked_value(std::size_t byte_count) const {
+    std::string bytes = read_file(log_path_);
+    write_file_atomically(log_path_, bytes.replace(bytes.rfind(marked_value_), byte_count, byte_count, '\0'));
+  }
+
+  std::string marked_value_ = std::string(2000, 'L');
+  MemberDisk disk_{cluster_.get_data_directory(0)};
+  fs::path log_path_ = disk_.get_etcd_directory() / "member/wal/0000000000000000-0000000000000000.wal";
+  fs::path progress_path_ = cluster_.get_data_directory(0) / "etcd.progress";
+};
+
+TEST_F(LostEntriesTest, ZeroedBlockBeforeSyncedRecordsIsCorruption) {
+  write_history(10);
+  zero_log_from_marked_value(marked_value_.size());
+  EXPECT_EQ(read_log_summary(disk_.get_etcd_directory()).condition(), LogSummary::CORRUPT);
+}
+
+TEST_F(LostEntriesTest, LogThatEndsBeforeTheDatabaseIsCorrupt) {
+  write_history(3);
+  zero_log_from_marked_value(1 << 20);
+  fs::remove(progress_path_);
+  EXPECT_EQ(read_log_summary(disk_.get_etcd_directory()).condition(), LogSummary::READABLE);
+  EXPECT_EQ(disk_.summarize_log().condition(), LogSummary::CORRUPT);
+}
+
+TEST_F(LostEntriesTest, LogThatEndsBeforeTheRecordedProgressIsCorrupt) {
+  write_history(3);
+  zero_log_from_marked_value(1 << 20);
+  fs::remove(disk_.get_etcd_directory() / "member/snap/db");
+  EXPECT_EQ(disk_.summarize_log().condition(), LogSummary::CORRUPT);
 }
 
 TEST_F(SingleMemberTest, ClearsASpaceAlarm) {
@@ -277,6 +329,43 @@ TEST_F(ConsensusTest, CorruptValuesOfARunningMemberDoNotSpreadToARejoiningOne) {
     EXPECT_FALSE(fs::exists(cluster_.get_data_directory(restarted_index) / "etcd.corrupt"));
     expect_acknowledged_values();
   }
+}
+
+// Each value keeps a valid checksum, as in a database that has applied other entries.
+TEST_F(ConsensusTest, MemberWhoseDatabaseDiffersIsReplaced) {
+  start_and_wait({0, 1, 2});
+  write_keys(10);
+  const std::uint64_t last_index = decode_member_status({call_etcd(1, kStatusPath)}).committed_index;
+  const MemberDisk disk(cluster_.get_data_directory(1));
+  ASSERT_TRUE(cluster_.run_until([&] { return read_applied_index(disk.get_etcd_directory()) >= last_index; }));
+  kill_members({1});
+  const auto add_checksum = [](const std::string& value) {
+    return fmt::format("{}{:08x}", value, extend_checksum(extend_checksum(0, "key/0"), value));
+  };
+  const fs::path path = disk.get_etcd_directory() / "member/snap/db";
+  write_file_atomically(path, boost::replace_all_copy(read_file(path), add_checksum("original value of key/0"),
+                                                      add_checksum("modified value of key/0")));
+  start_members({1});
+  ASSERT_TRUE(cluster_.run_until([&] { return fs::exists(cluster_.get_data_directory(1) / "etcd.corrupt"); }));
+  wait_until_voting({0, 1, 2});
+  EXPECT_FALSE(fs::exists(cluster_.get_data_directory(0) / "etcd.corrupt"));
+  expect_acknowledged_values();
+}
+
+TEST_F(ConsensusTest, OperatorIsToldWhatContinuingDrops) {
+  start_and_wait({0, 1, 2});
+  write_keys(1);
+  const std::int64_t write_time_s = std::time(nullptr);
+  kill_members({0, 1, 2});
+  inject_fault(1, DiskFault::kEmpty);
+  start_members({1, 2});
+  const MemberDisk disk(cluster_.get_data_directory(2));
+  ASSERT_TRUE(cluster_.run_until([&] { return disk.read_exclusion_effect().has_value(); }));
+  const ExclusionEffect effect = disk.read_exclusion_effect().value();
+  EXPECT_TRUE(effect.has_lost_log);
+  EXPECT_THAT(effect.description,
+              testing::ContainsRegex("the log of 2 lacks.* until [0-9: -]+ UTC.*log of 1 is EMPTY"));
+  EXPECT_NEAR(static_cast<double>(disk.summarize_log().last_vote_time_ms()) / 1000, write_time_s, 100);
 }
 
 TEST_F(ConsensusTest, SurvivorTakesPartInRecoveryWhenTwoMembersRestart) {
