@@ -14,6 +14,7 @@
 #include "net/http_client.h"
 #include "node/config_watcher.h"
 #include "node/layout.h"
+#include "node/local_paths.h"
 #include "node/logging.h"
 #include "node/network_file.h"
 #include "node/resources.h"
@@ -174,13 +175,15 @@ void keep_etcd_peer_ports(const ClusterConfig& stored, std::vector<NodeConfig>& 
 
 void resume_cluster(const LocalClusterOptions& options, const std::optional<std::string>& network_json) {
   const std::string directory = options.directory;
-  ClusterConfig config = load_config(options.directory / kConfigFileName);
-  check_data_formats(config.data_directory, config.nodes);
-  if (network_json && !is_same_network(*network_json, read_file(config.network_path))) {
+  ClusterConfig config = load_site_config(options.directory);
+  const bool have_paths_changed = restore_relative_paths(options.directory, config);
+  const fs::path network_path = options.directory / config.network_path;
+  check_data_formats(options.directory / config.data_directory, config.nodes);
+  if (network_json && !is_same_network(*network_json, read_file(network_path))) {
     throw InputError(
         "the cluster in {} was created with a different network ({}); pass that network or another --data-dir, or omit "
         "--network and use `gridse model activate`",
-        directory, config.network_path.string());
+        directory, network_path.string());
   }
   if (options.period_ms && *options.period_ms != config.period.count()) {
     throw InputError("--period-ms is {}, but the cluster in {} was created with {}", *options.period_ms, directory,
@@ -199,10 +202,11 @@ void resume_cluster(const LocalClusterOptions& options, const std::optional<std:
   }
   check_local_ports(nodes);
   if (options.telemetry_path) {
-    install_telemetry(options, read_file(config.network_path), config);
+    install_telemetry(options, read_file(network_path), config);
   }
   config.retention = options.retention.value_or(config.retention);
-  if (std::exchange(config.nodes, nodes) != nodes || options.retention || options.telemetry_path) {
+  if (std::exchange(config.nodes, nodes) != nodes || options.retention || options.telemetry_path ||
+      have_paths_changed) {
     save_config(options.directory / kConfigFileName, config);
   }
 }

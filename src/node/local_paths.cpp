@@ -1,0 +1,64 @@
+#include "node/local_paths.h"
+
+#include <algorithm>
+
+#include "common/file_io.h"
+#include "common/input_error.h"
+
+namespace gridse::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The nodes append to the logs of the directory that `gridse up` was given, wherever their data is.
+bool has_run_since_copy(const fs::path& copy, const fs::path& original, const ClusterConfig& config) {
+  return std::ranges::any_of(config.nodes, [&](const NodeConfig& node) {
+    const fs::path log_path = fs::path("logs") / (node.name + ".log");
+    return fs::exists(copy / log_path) &&
+           !(fs::exists(original / log_path) && read_file(original / log_path).starts_with(read_file(copy / log_path)));
+  });
+}
+
+}  // namespace
+
+bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
+  const fs::path own_data_directory = ClusterConfig().data_directory;
+  const fs::path original = config.data_directory.parent_path();
+  // Any other absolute paths are the operator's own.
+  if (config.data_directory.is_relative() || config.data_directory.filename() != own_data_directory ||
+      config.network_path != config.data_directory / kNetworkFileName || !fs::exists(directory / own_data_directory)) {
+    return false;
+  }
+  if (fs::exists(config.data_directory) && !fs::equivalent(config.data_directory, directory / own_data_directory)) {
+    if (!fs::exists(original / kConfigFileName)) {
+      return false;
+    }
+    if (has_run_since_copy(directory, original, config)) {
+      throw InputError(
+          "{0} is a copy of {1} and has run on the data in {2}, so its own {3} is outdated. Replace {3} with a copy of "
+          "{2}, or keep it to continue from the time of the copy; then delete the prefix {1}/ from the paths in {4}",
+          directory.string(), original.string(), config.data_directory.string(),
+          (directory / own_data_directory).string(), (directory / kConfigFileName).string());
+    }
+  }
+  const auto make_relative = [&original](fs::path& path) {
+    if (const fs::path relative = path.lexically_relative(original); !relative.empty() && *relative.begin() != "..") {
+      path = relative;
+    }
+  };
+  make_relative(config.data_directory);
+  make_relative(config.network_path);
+  for (std::optional<fs::path>* path : {&config.telemetry_path, &config.etcd_path}) {
+    if (*path) {
+      make_relative(**path);
+    }
+  }
+  if (config.tls) {
+    make_relative(config.tls->authority);
+    make_relative(config.tls->certificate);
+    make_relative(config.tls->private_key);
+  }
+  return true;
+}
+
+}  // namespace gridse::node

@@ -1,0 +1,16 @@
+#pragma once
+
+// Releases up to 0.2.0 could write the absolute paths of a directory of `gridse up` into its cluster.toml. A copy of
+// that directory then used the original's data.
+
+#include <filesystem>
+
+#include "node/config.h"
+
+namespace gridse::node {
+
+// Makes such paths relative, and returns whether it did. `config` is the result of load_site_config(directory). Throws
+// InputError if `directory` is a copy that has already run on the original's data, which is then newer than its own.
+bool restore_relative_paths(const std::filesystem::path& directory, ClusterConfig& config);
+
+}  // namespace gridse::node

@@ -1,0 +1,46 @@
+"""A copy of a directory of `gridse up` uses its own data."""
+
+import re
+import shutil
+
+import pytest
+
+
+def write_absolute_paths(directory):
+    """Do what resuming with an option did up to release 0.2.0."""
+    path = directory / "cluster.toml"
+    path.write_text(re.sub(r"(?m)^(data_directory|network) = '", rf"\g<0>{directory}/", path.read_text()))
+
+
+@pytest.mark.parametrize("has_absolute_paths", [False, True])
+def test_copy_does_not_expire_the_original(start_cluster, tmp_path, has_absolute_paths):
+    start_cluster("--workers", 2, "--period-ms", 1000).stop_process()
+    original = start_cluster("--retention", "90d")
+    with original.start_replay():
+        original.wait_for_first_estimate()
+    expected = original.read_estimate("latest")
+    original.stop_process()
+    if has_absolute_paths:
+        write_absolute_paths(original.directory)
+    shutil.copytree(original.directory, tmp_path / "copy")
+
+    path = f"/v1/estimates/{expected.json()['snapshot_id']}"
+    copy = start_cluster("--retention", "1s", name="copy")
+    with copy.start_replay():
+        while copy.send_request("GET", path).status_code == 200:
+            copy.wait_for_next_estimate()
+    assert copy.send_request("GET", path).status_code == 410
+    copy.stop_process()
+    assert start_cluster().send_request("GET", path).content == expected.content
+
+
+def test_copy_that_has_run_on_the_original_data_is_refused(start_cluster, run_gridse, tmp_path):
+    original = start_cluster("--workers", 2)
+    original.stop_process()
+    write_absolute_paths(original.directory)
+    copy = shutil.copytree(original.directory, tmp_path / "copy")
+    with (copy / "logs/store-0.log").open("a") as log:
+        log.write("{}\n")
+    process = run_gridse("up", "--data-dir", copy, "--period-ms", 123, check=False)
+    shutil.rmtree(copy)
+    assert f"has run on the data in {original.directory}/data" in process.stderr
