@@ -1020,6 +1020,12 @@ components:
       properties:
         healthy: {type: boolean}
         nodes_healthy: {type: boolean}
+        retention:
+          type: object
+          required: [effective, coordinators]
+          properties:
+            effective: {type: string, description: As in cluster.toml}
+            coordinators: {type: object, additionalProperties: {type: string}}
         streams:
           type: object
           required: [count, input_cutoff_ms, missing_count, missing, late_count, late]

@@ -69,6 +69,7 @@ std::string format_status_text(const Json& status) {
   add_line("Last published", format_snapshot_id(status, "published_snapshot_id"));
   add_line("Last decided", format_snapshot_id(status, "decided_snapshot_id"));
   add_line("Topology version", format_member(status, "topology_version"));
+  add_line("Retention", status.contains("retention") ? status["retention"].at("effective") : Json("unknown"));
   add_line("Workers per feeder", format_member(redundancy, "workers_per_feeder"));
   add_line("Synchronized stores", format_member(redundancy, "synchronized_store_count"));
   for (const Json& source : status.value("telemetry", Json::array())) {

@@ -75,7 +75,8 @@ std::optional<protocol::Duration> parse_retention(const std::string& text) {
 protocol::ClusterDescription ClusterConfig::describe_cluster() const {
   protocol::ClusterDescription cluster{.period = period,
                                        .cutoffs = cutoffs.value_or(protocol::scale_cutoffs(period)),
-                                       .retention = parse_retention(retention)};
+                                       .retention = parse_retention(retention),
+                                       .is_site_retention = retention == site_retention};
   for (const NodeConfig& node : nodes) {
     cluster.nodes.push_back({.name = node.name, .role = node.role, .machine = node.machine});
     if (node.role == NodeRole::kGateway) {

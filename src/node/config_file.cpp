@@ -120,6 +120,9 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
     config.retention = take_string(root, "retention");
     parse_retention(config.retention);
   }
+  if (root.contains("site_retention")) {
+    config.site_retention = take_string(root, "site_retention");
+  }
   config.are_disks_never_restored =
       root.contains("disks_never_restored") && take_value<bool>(root, "disks_never_restored", "true or false").get();
   config.should_await_restore =
@@ -191,6 +194,9 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
         .first->second.as_array()
         ->push_back(
             toml::table{{"name", token.name}, {"role", api::get_role_name(token.role)}, {"secret", token.secret}});
+  }
+  if (!config.site_retention.empty()) {
+    root.insert("site_retention", config.site_retention);
   }
   if (config.should_pin_threads) {
     root.insert("pin_threads", true);

@@ -17,6 +17,7 @@
 #include "node/site.h"
 #include "node/supervisor.h"
 #include "protocol/compiled_model.h"
+#include "protocol/failure_domains.h"
 
 namespace gridse::node {
 
@@ -40,6 +41,7 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
     return protocol::compile_model(network_json, {.target_area_size = config.area_size}, thread_count);
   });
   config.nodes = lay_out_nodes(options.layout, model.directory.areas_size());
+  protocol::check_failure_domains(config.describe_cluster().nodes);
   config.network_path = kModelDirectoryName;
   if (options.telemetry_path) {
     ingest::check_telemetry(*options.telemetry_path, network_json, config.describe_cluster());

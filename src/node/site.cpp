@@ -24,7 +24,8 @@ std::set<std::string> list_hosts(const ClusterConfig& config) {
   return hosts;
 }
 
-void save_site_config(const fs::path& site, const ClusterConfig& config) {
+void save_site_config(const fs::path& site, ClusterConfig config) {
+  config.site_retention = config.retention;
   save_config(site / kConfigFileName, config);
   save_client_file(site / kClientFileName, config, {});
   for (const std::string& host : list_hosts(config)) {

@@ -23,7 +23,7 @@ std::filesystem::path get_machine_directory(const std::filesystem::path& site, c
 std::set<std::string> list_hosts(const ClusterConfig& config);
 
 // Writes cluster.json, and cluster.toml for the site and every machine. The paths in `config` must be relative.
-void save_site_config(const std::filesystem::path& site, const ClusterConfig& config);
+void save_site_config(const std::filesystem::path& site, ClusterConfig config);
 
 // Creates a certificate authority, writes its certificate and key to `path`, and returns the certificate.
 std::string create_authority_file(const std::filesystem::path& path);

@@ -4,22 +4,30 @@
 
 namespace gridse::protocol {
 
-std::vector<std::size_t> select_area_gateways(std::size_t gateway_count, Index area) {
-  const std::size_t first = 2 * std::size_t{area};
+std::vector<std::size_t> select_area_gateways(std::span<const NodeDescription> gateways, Index area) {
+  const std::size_t count = gateways.size();
+  const std::size_t first = 2 * std::size_t{area} % count;
+  if (count == 1) {
+    return {first};
+  }
+  std::size_t second = (first + 1) % count;
+  for (std::size_t step = 1; step < count; ++step) {
+    if (gateways[(first + step) % count].machine != gateways[first].machine) {
+      second = (first + step) % count;
+      break;
+    }
+  }
   // The order alternates with each cycle through the gateways, since clients try the first one first.
-  const std::size_t offset = first / gateway_count % 2;
-  std::vector selected{(first + offset) % gateway_count, (first + 1 - offset) % gateway_count};
-  selected.resize(std::min(selected.size(), gateway_count));
-  return selected;
+  return 2 * std::size_t{area} / count % 2 == 0 ? std::vector{first, second} : std::vector{second, first};
 }
 
 std::vector<Index> list_gateway_areas(const ClusterDescription& cluster, const std::string& gateway_name,
                                       std::size_t area_count) {
-  const std::vector<std::string> gateways = cluster.get_node_names(NodeRole::kGateway);
-  const std::size_t gateway = std::ranges::find(gateways, gateway_name) - gateways.begin();
+  const std::vector<NodeDescription> gateways = cluster.get_nodes(NodeRole::kGateway);
+  const std::size_t gateway = std::ranges::find(gateways, gateway_name, &NodeDescription::name) - gateways.begin();
   std::vector<Index> areas;
   for (Index area = 0; area < area_count; ++area) {
-    if (std::ranges::count(select_area_gateways(gateways.size(), area), gateway) > 0) {
+    if (std::ranges::count(select_area_gateways(gateways, area), gateway) > 0) {
       areas.push_back(area);
     }
   }

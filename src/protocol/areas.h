@@ -3,6 +3,8 @@
 // An area is a group of neighboring substations with its own sensor catalog, layout, manifest and alarms, and two
 // gateways that keep them loaded (docs/architecture.md). Areas are numbered from 0.
 
+#include <span>
+
 #include "grid/types.h"
 #include "protocol/cluster.h"
 #include "protocol/records.pb.h"
@@ -14,8 +16,8 @@ inline constexpr std::int64_t kLayoutIndexKey = -1;
 inline constexpr std::int64_t kManifestKey = -2;
 constexpr std::int64_t get_area_key(Index area) { return kManifestKey - 1 - area; }
 
-// Returns the indices of two of the gateways, or of the only one.
-std::vector<std::size_t> select_area_gateways(std::size_t gateway_count, Index area);
+// Returns the indices of two of the gateways, or of the only one. They share a machine only if all do.
+std::vector<std::size_t> select_area_gateways(std::span<const NodeDescription> gateways, Index area);
 
 // Returns the areas for which select_area_gateways includes `gateway_name`.
 std::vector<Index> list_gateway_areas(const ClusterDescription& cluster, const std::string& gateway_name,

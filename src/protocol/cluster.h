@@ -69,8 +69,10 @@ struct ClusterDescription {
   std::vector<NodeDescription> nodes;
   Duration period = kDefaultPeriod;
   Cutoffs cutoffs;  // set to scale_cutoffs(period) unless configured
-  // How far before the newest published snapshot estimates are kept. Empty: for ever.
+  // This node's setting of how long estimates are kept (retention.h). Empty: for ever.
   std::optional<Duration> retention;
+  // `retention` is the value of the site's files, so it may be older than the one that a coordinator has recorded.
+  bool is_site_retention = false;
   // Calibration samples one snapshot in this many, and runs a round whenever it has this many samples.
   int periods_per_calibration_sample = 10;
   int samples_per_calibration_round = 6;

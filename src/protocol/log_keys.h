@@ -19,6 +19,7 @@ inline constexpr const char* kFreshnessKey = "gridse/freshness";
 inline constexpr const char* kLayoutsKey = "gridse/layouts";
 inline constexpr const char* kPlacementKey = "gridse/placement";
 inline constexpr const char* kRestoreKey = "gridse/restore";
+inline constexpr const char* kRetentionKey = "gridse/retention";
 
 inline std::string get_freshness_part_key(std::size_t index) { return fmt::format("{}/{:019}", kFreshnessKey, index); }
 

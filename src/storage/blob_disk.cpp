@@ -9,6 +9,8 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "protocol/store/blob_client.h"
+#include "storage/blob/integrity_ledger.h"
 #include "storage/blob/segment_pool.h"
 #include "storage/blob/summary_cache.h"
 #include "storage/directory.h"
@@ -31,7 +33,8 @@ constexpr std::uintmax_t kMaxReservedPercent = 10;
 class SegmentedBlobDisk final : public protocol::BlobDisk {
  public:
   explicit SegmentedBlobDisk(const std::filesystem::path& directory)
-      : directory_(directory), pool_(directory), summaries_(directory) {
+      : directory_(directory), ledger_(directory), pool_(directory), summaries_(directory) {
+    ledger_.load_file(pool_.list_segments());
     for (const SegmentId id : pool_.list_segments()) {
       idle_run_counts_[id] = 0;
     }
@@ -51,7 +54,9 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     const std::scoped_lock lock(write_mutex_);
     for (const auto& batch : batches) {
       idle_run_counts_[batch.first] = 0;
-      pool_.create_and_use_segment(batch.first, [&](Segment& segment) { segment.write_blobs(batch.second); });
+      ledger_.track_change(batch.first, [&] {
+        pool_.create_and_use_segment(batch.first, [&](Segment& segment) { segment.write_blobs(batch.second); });
+      });
     }
   }
 
@@ -63,8 +68,16 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
 
   void delete_blob_if_corrupt(const BlobReference& reference) override {
     const std::scoped_lock lock(write_mutex_);
-    idle_run_counts_[get_segment_id(reference.snapshot_id())] = 0;
-    use_segment_of(reference, [&](Segment& segment) { segment.delete_blob_if_corrupt(reference); });
+    const SegmentId id = get_segment_id(reference.snapshot_id());
+    idle_run_counts_[id] = 0;
+    bool is_deleted = false;
+    ledger_.track_change(id, [&] {
+      pool_.use_segment(id, [&](Segment& segment) { is_deleted = segment.delete_blob_if_corrupt(reference); });
+    });
+    if (is_deleted) {
+      ledger_.add_missing_blob(reference);
+      ledger_.record_corruption();
+    }
   }
 
   bool contains_blob(const BlobReference& reference) override {
@@ -121,7 +134,11 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     while (const auto id = find_older_segment(get_segment_id(snapshot_id))) {
       pool_.delete_segment(*id);
       summaries_.erase_summary(*id);
+      ledger_.erase_segment(*id);
     }
+    ledger_.erase_missing_blobs([snapshot_id](const BlobReference& reference) {
+      return reference.snapshot_id() != protocol::kPermanentSnapshotId && reference.snapshot_id() < snapshot_id;
+    });
   }
 
   protocol::DiskHealth run_maintenance() override {
@@ -130,9 +147,33 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     }
     summarize_idle_segment();
     summaries_.save_changes();
+    if (const std::uint64_t count = pool_.get_lost_segment_count(); recorded_loss_count_.exchange(count) != count) {
+      ledger_.record_corruption();
+    }
+    ledger_.erase_missing_blobs([this](const BlobReference& reference) { return read_blob(reference).has_value(); });
+    ledger_.run_maintenance();
     return {.available_bytes = get_available_bytes(),
             .lost_file_count = pool_.get_lost_segment_count() + damaged_index_count_,
             .capacity_bytes = std::filesystem::space(directory_).capacity};
+  }
+
+  [[nodiscard]] protocol::IntegrityStatus get_integrity_status() const override { return ledger_.get_status(); }
+
+  [[nodiscard]] std::optional<SegmentId> find_unchecked_segment() const override {
+    return ledger_.find_unchecked_segment();
+  }
+
+  void mark_segment_checked(SegmentId id) override {
+    const std::scoped_lock lock(write_mutex_);
+    ledger_.mark_segment_checked(id);
+  }
+
+  [[nodiscard]] std::optional<BlobReference> get_scrub_position() const override {
+    return ledger_.get_scrub_position();
+  }
+
+  void set_scrub_position(const std::optional<BlobReference>& position) override {
+    ledger_.set_scrub_position(position);
   }
 
  private:
@@ -147,6 +188,7 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
       }
       summaries_.set_summary(summary, file_version);
       ++damaged_index_count_;  // The references have changed without a write.
+      ledger_.record_corruption();
     } else if (!summary.replica_sets().empty()) {
       summaries_.set_summary(summary, file_version);
     }
@@ -184,9 +226,11 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
   }
 
   std::filesystem::path directory_;
+  IntegrityLedger ledger_;  // Outlives `pool_`, whose destruction changes the indexes.
   SegmentPool pool_;
   SummaryCache summaries_;
   std::atomic<std::uint64_t> damaged_index_count_ = 0;
+  std::atomic<std::uint64_t> recorded_loss_count_ = 0;  // The lost segments that `ledger_` knows of.
   std::mutex write_mutex_;  // SQLite would serialize writers by polling. Also guards the next member.
   // For each segment that may lack a cached summary: the maintenance runs since its last change.
   std::map<SegmentId, int> idle_run_counts_;

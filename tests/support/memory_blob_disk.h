@@ -99,6 +99,13 @@ class MemoryBlobDisk final : public BlobDisk {
 
   DiskHealth run_maintenance() override { return {is_full_ ? 0 : std::uint64_t{1} << 40, lost_file_count_}; }
 
+  // corrupt_all_blobs is corruption beneath the file system, which only a read finds.
+  [[nodiscard]] IntegrityStatus get_integrity_status() const override { return {}; }
+  [[nodiscard]] std::optional<SegmentId> find_unchecked_segment() const override { return std::nullopt; }
+  void mark_segment_checked(SegmentId /*id*/) override {}
+  [[nodiscard]] std::optional<BlobReference> get_scrub_position() const override { return scrub_position_; }
+  void set_scrub_position(const std::optional<BlobReference>& position) override { scrub_position_ = position; }
+
   [[nodiscard]] std::size_t get_blob_count() const { return references_.size(); }
   [[nodiscard]] int get_write_count() const { return write_count_; }
   void set_full(bool is_full) { is_full_ = is_full; }
@@ -135,6 +142,7 @@ class MemoryBlobDisk final : public BlobDisk {
   std::map<Address, std::string> contents_;
   // Those written since their last summary, for which the cache misses.
   std::set<SegmentId> changed_segment_ids_;
+  std::optional<BlobReference> scrub_position_;
   bool is_full_ = false;
   int write_count_ = 0;
   std::uint64_t lost_file_count_ = 0;

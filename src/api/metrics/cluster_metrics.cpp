@@ -5,6 +5,7 @@
 #include <prometheus/registry.h>
 
 #include "api/telemetry_health.h"
+#include "protocol/store/store_health.h"
 
 namespace gridse::api {
 namespace {
@@ -33,7 +34,7 @@ void add_store_series(const SeriesWriter& writer, const protocol::StoreStatus& s
                    !store.space_warning().empty());
   writer.add_gauge("gridse_store_writable", "Whether the store's last write succeeded.", store.write_error().empty());
   writer.add_gauge("gridse_store_synchronized", "Whether the store has its copy of every other store's blobs.",
-                   store.unsynchronized_stores().empty());
+                   has_all_copies(store));
   writer.add_counter("gridse_store_corruptions_total", "Corrupt blobs and lost files that the store has found.",
                      store.corrupt_blob_count() + store.lost_file_count());
 }
@@ -83,7 +84,7 @@ std::vector<prometheus::MetricFamily> make_cluster_metrics(const protocol::Clust
   writer.add_gauge("gridse_period_seconds", "The time between snapshots.",
                    std::chrono::duration<double>(cluster.period).count());
   writer.add_gauge("gridse_etcd_quorum", "Whether this gateway reaches a quorum of etcd.", status.heads.has_value());
-  if (const std::optional<std::size_t> worker_count = status.count_workers_per_feeder()) {
+  if (const std::optional<std::size_t> worker_count = status.count_workers_per_feeder(cluster)) {
     writer.add_gauge("gridse_workers_per_feeder", "The smallest number of live workers that any feeder has.",
                      *worker_count);
   }

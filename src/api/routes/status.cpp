@@ -1,11 +1,14 @@
 #include <fmt/chrono.h>
 
 #include "api/routes/routes.h"
+#include "api/settings_status.h"
 #include "api/stream_status.h"
 #include "api/telemetry_health.h"
 #include "api/token_status.h"
+#include "protocol/failure_domains.h"
 #include "protocol/placement.h"
 #include "protocol/role_names.h"
+#include "protocol/store/store_health.h"
 
 namespace gridse::api {
 namespace {
@@ -28,6 +31,8 @@ Json describe_store(const protocol::StoreStatus& store) {
   Json json = {{"available_bytes", store.available_bytes()},
                {"capacity_bytes", store.capacity_bytes()},
                {"unsynchronized_stores", store.unsynchronized_stores()},
+               {"unchecked_segment_count", store.unchecked_segment_count()},
+               {"missing_blob_count", store.missing_blob_count()},
                {"repaired_blob_count", store.repaired_blob_count()},
                {"corrupt_blob_count", store.corrupt_blob_count()},
                {"lost_file_count", store.lost_file_count()},
@@ -90,11 +95,20 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
     if (!store.unsynchronized_stores().empty()) {
       problems.push_back(fmt::format("{} may lack blobs of {}", name, fmt::join(store.unsynchronized_stores(), ", ")));
     }
+    if (store.unchecked_segment_count() > 0) {
+      problems.push_back(fmt::format("{} has yet to check {} segments", name, store.unchecked_segment_count()));
+    }
+    if (store.missing_blob_count() > 0) {
+      problems.push_back(fmt::format("{} has deleted at least {} corrupt blobs of which it has found no intact copy",
+                                     name, store.missing_blob_count()));
+    }
   }
+  std::ranges::move(protocol::list_shared_machines(services.cluster.nodes), std::back_inserter(problems));
   const std::size_t expected_count =
       std::min(protocol::kTwinCount, services.cluster.get_nodes(protocol::NodeRole::kWorker).size());
-  if (status.count_workers_per_feeder().value_or(expected_count) < expected_count) {
-    problems.push_back(fmt::format("a feeder has fewer than {} reachable workers", expected_count));
+  if (status.count_workers_per_feeder(services.cluster).value_or(expected_count) < expected_count) {
+    problems.push_back(
+        fmt::format("a feeder has fewer than {} reachable workers on different machines", expected_count));
   }
   if (status.heads && status.heads->commit) {
     if (const double fraction = status.heads->commit->record.load_shedding().shed_fraction(); fraction > 0) {
@@ -106,6 +120,7 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
 
 std::vector<std::string> list_warnings(const Services& services, const ClusterStatus& status) {
   std::vector<std::string> warnings = list_token_warnings(status);
+  std::ranges::move(list_setting_warnings(services.cluster, status), std::back_inserter(warnings));
   for (const auto& [name, store] : status.stores) {
     if (!store.space_warning().empty()) {
       warnings.push_back(fmt::format("{}: {}", name, store.space_warning()));
@@ -126,11 +141,11 @@ std::vector<std::string> list_warnings(const Services& services, const ClusterSt
   return warnings;
 }
 
-Json describe_redundancy(const ClusterStatus& status) {
-  const auto is_synchronized = [](const auto& store) { return store.second.unsynchronized_stores().empty(); };
+Json describe_redundancy(const protocol::ClusterDescription& cluster, const ClusterStatus& status) {
+  const auto is_synchronized = [](const auto& store) { return has_all_copies(store.second); };
   Json redundancy = {{"etcd_quorum", status.heads.has_value()},
                      {"synchronized_store_count", std::ranges::count_if(status.stores, is_synchronized)}};
-  if (const std::optional<std::size_t> worker_count = status.count_workers_per_feeder()) {
+  if (const std::optional<std::size_t> worker_count = status.count_workers_per_feeder(cluster)) {
     redundancy["workers_per_feeder"] = *worker_count;
   }
   return redundancy;
@@ -177,7 +192,10 @@ net::HttpResponse make_status_response(Services& services, const ClusterStatus& 
     std::ranges::move(list_stream_warnings(*streams), std::back_inserter(json["warnings"]));
     json["streams"] = std::move(*streams);
   }
-  json["redundancy"] = describe_redundancy(status);
+  if (status.retention) {
+    json["retention"] = describe_retention(services.cluster, *status.retention);
+  }
+  json["redundancy"] = describe_redundancy(services.cluster, status);
   json["nodes"] = describe_nodes(services.cluster, status);
   for (const auto& [name, health] : combine_telemetry_reports(status)) {
     json["telemetry"].push_back(describe_source(name, health));

@@ -124,7 +124,7 @@ net::HttpResponse make_area_response(const protocol::Directory& directory,
   Json::array_t areas;
   for (const protocol::Area& area : directory.areas()) {
     Json::array_t urls;
-    for (const std::size_t gateway : protocol::select_area_gateways(gateways.size(), areas.size())) {
+    for (const std::size_t gateway : protocol::select_area_gateways(gateways, areas.size())) {
       urls.emplace_back(gateways[gateway].url);
     }
     areas.push_back({{"id", areas.size()},

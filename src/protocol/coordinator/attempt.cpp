@@ -284,9 +284,10 @@ void Attempt::send_proposals(const Publication& publication, std::span<const Blo
   Envelope proposal;
   *proposal.mutable_proposed_publication()->mutable_publication() = publication;
   proposal.mutable_proposed_publication()->add_manifests(manifests.back().content());
-  std::vector<Envelope> additions(context_.cluster.get_nodes(NodeRole::kGateway).size());
+  const std::vector<NodeDescription> gateways = context_.cluster.get_nodes(NodeRole::kGateway);
+  std::vector<Envelope> additions(gateways.size());
   for (Index area = 0; area + 1 < manifests.size(); ++area) {
-    for (const std::size_t gateway : select_area_gateways(additions.size(), area)) {
+    for (const std::size_t gateway : select_area_gateways(gateways, area)) {
       additions[gateway].mutable_proposed_publication()->add_manifests(manifests[area].content());
     }
   }

@@ -29,6 +29,7 @@ class Coordinator final : public Role {
         worker_pool_(context_) {}
 
   void start() override {
+    context_.retention.record_setting();
     run_periodically(context_.environment, kPollInterval, [this] { context_.view.refresh_view(); });
     run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { start_interval(); });
     run_periodically(context_.environment, kProbeTimeout, [this] { complete_membership_changes(context_); });
@@ -73,6 +74,7 @@ class Coordinator final : public Role {
 
   void fill_report(NodeReport& report) const override {
     report.set_unready_reason(describe_unreadiness());
+    context_.retention.fill_report(report);
     if (newest_topology_) {
       *report.mutable_streams() = context_.streams.make_report(
           *newest_topology_, context_.view.get_decided_snapshot_id(), context_.get_cutoffs().inputs);

@@ -1,7 +1,9 @@
 #include "protocol/coordinator/coordinator_context.h"
 
 #include "protocol/coordinator/cutoff_adjustment.h"
+#include "protocol/failure_domains.h"
 #include "protocol/membership/membership.h"
+#include "protocol/placement.h"
 
 namespace gridse::protocol {
 namespace {
@@ -22,7 +24,9 @@ CoordinatorContext::CoordinatorContext(Environment& environment, ClusterDescript
       freshness(environment, blobs, view.get_layouts(), [this] { trigger.schedule_run(); }) {
   const auto update_stores = [this] {
     stores = cluster.get_nodes(NodeRole::kStore);
-    clock_stores = select_nodes(stores, 0, kClockStoreCount);
+    // One per machine, so that no machine holds half of them.
+    clock_stores =
+        select_nodes(stores, 0, std::clamp(count_machines(stores, NodeRole::kStore), kCopyCount, kClockStoreCount));
     clock.set_quorum_size((clock_stores.size() / 2) + 1);
   };
   update_stores();

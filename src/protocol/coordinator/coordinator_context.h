@@ -11,6 +11,7 @@
 #include "protocol/cluster_clock.h"
 #include "protocol/cluster_view.h"
 #include "protocol/coordinator/freshness_tracker.h"
+#include "protocol/coordinator/retention_tracker.h"
 #include "protocol/coordinator/stream_monitor.h"
 #include "protocol/messages.pb.h"
 
@@ -45,6 +46,7 @@ struct CoordinatorContext {
   ClusterView view;
   FreshnessTracker freshness;
   StreamMonitor streams{cluster};
+  RetentionTracker retention{environment, cluster};
 };
 
 }  // namespace gridse::protocol

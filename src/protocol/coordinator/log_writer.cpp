@@ -50,6 +50,7 @@ void append_records(CoordinatorContext& context, const Log<Record>& log, std::ve
   const LogHeads known_heads = context.view.get_heads();
   Transaction transaction{.comparisons = {compare_head(kCommitLog, known_heads.commit)},
                           .on_failure = make_head_reads()};
+  transaction.on_failure.emplace_back(RangeOperation{kRetentionKey});
   if (compares_topology) {
     transaction.comparisons.push_back(compare_head(kTopologyLog, known_heads.topology));
   }
@@ -65,6 +66,9 @@ void append_records(CoordinatorContext& context, const Log<Record>& log, std::ve
   transaction.on_success.emplace_back(PutOperation{log.keys.get_head_key(), notice.record()});
   if constexpr (std::is_same_v<Record, CommitRecord>) {
     add_freshness_writes(context, records.back(), transaction);
+    if (context.cluster.retention) {
+      transaction.comparisons.push_back(context.retention.get_comparison());
+    }
   }
   auto apply_result = [&context, log, known_heads, notice = std::move(notice),
                        callback = std::move(callback)](const std::optional<TransactionResult>& result) {
@@ -73,6 +77,8 @@ void append_records(CoordinatorContext& context, const Log<Record>& log, std::ve
       std::optional<LogEntry<Record>>& head = heads.*log.head;
       if (result->succeeded) {
         head = decode_entry<Record>(notice.record(), result->revision);
+      } else {
+        context.retention.apply_read(result->ranges.back());
       }
       check_no_record_lost(known_heads, heads);
       // The loser of a race notifies too, because the winner may have failed before it could.
@@ -84,17 +90,6 @@ void append_records(CoordinatorContext& context, const Log<Record>& log, std::ve
     callback();
   };
   context.environment.run_transaction(std::move(transaction), std::move(apply_result));
-}
-
-// No clock is involved, so the newest estimate never expires.
-SnapshotId compute_first_retained_id(const CoordinatorContext& context, const CommitRecord& record) {
-  const std::optional<CommitEntry>& head = context.view.get_heads().commit;
-  const SnapshotId previous_id = head ? head->record.first_retained_snapshot_id() : 0;
-  if (!context.cluster.retention) {
-    return previous_id;
-  }
-  const std::int64_t oldest_time_ms = record.last_publication().snapshot_id() - context.cluster.retention->count();
-  return context.cluster.round_up_to_snapshot(std::max(previous_id, oldest_time_ms));
 }
 
 // Returns false while a topology record is loading.
@@ -116,7 +111,9 @@ void append_commit(CoordinatorContext& context, CommitRecord record, Callback ca
     callback();
     return;
   }
-  record.set_first_retained_snapshot_id(compute_first_retained_id(context, record));
+  const std::optional<CommitEntry>& head = context.view.get_heads().commit;
+  advance_expiry(context.cluster, context.retention.get_retention(),
+                 head ? head->record : CommitRecord::default_instance(), record);
   const std::optional<TopologyEntry>& topology = context.view.get_heads().topology;
   const bool compares_topology = !topology || topology->record.effective_snapshot_id() <= record.snapshot_id();
   append_records<CommitRecord>(context, {kCommitLog, &LogHeads::commit, &Envelope::mutable_commit_notice},

@@ -23,6 +23,8 @@ std::vector<NodeDescription> apply_membership(std::vector<NodeDescription> nodes
 
 class Membership {
  public:
+  using StoreNames = google::protobuf::RepeatedPtrField<std::string>;
+
   // Returns false, and changes nothing, unless `record` is the first or a newer one.
   bool update_record(const std::vector<NodeDescription>& configured_nodes, const MembershipRecord& record);
   // `observer` runs after every update until the node stops.
@@ -40,9 +42,12 @@ class Membership {
   // True for every name before the first update.
   [[nodiscard]] bool is_active_store(const std::string& name) const;
 
-  // Returns the stores that must hold the blob: the active ones that it names, and a substitute for each other one.
+  // Whether the stores that a reference names are all active, and on different machines.
+  [[nodiscard]] bool has_named_copies(const StoreNames& names) const;
+  // Returns the stores that must hold the blob. A named one is replaced if it is not active, or if it shares its
+  // machine with another copy while a machine has none.
   [[nodiscard]] std::vector<std::string> locate_copies(const BlobReference& reference) const;
-  // Returns the other stores that may hold the blob while its copies move; none if all named stores are active,
+  // Returns the other stores that may hold the blob while its copies move; none if has_named_copies holds,
   // unless `is_exhaustive`. That covers a store that is added under a name from a restored backup.
   [[nodiscard]] std::vector<std::string> list_fallback_stores(const BlobReference& reference,
                                                               bool is_exhaustive = false) const;

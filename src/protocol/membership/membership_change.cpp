@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/placement.h"
+#include "protocol/failure_domains.h"
 #include "protocol/reader/transaction.h"
 #include "protocol/record_codec.h"
 
@@ -27,12 +27,21 @@ void check_removable(const std::vector<NodeDescription>& nodes, const NodeDescri
   if (node.role != NodeRole::kWorker && node.role != NodeRole::kStore) {
     throw InputError("{} is neither a worker nor a store", node.name);
   }
-  const std::size_t minimum_count = node.role == NodeRole::kStore ? kCopyCount : kTwinCount;
+  const std::size_t minimum_count = get_required_machine_count(nodes, node.role);
   const std::size_t active_count = std::ranges::count_if(
       nodes, [&](const NodeDescription& other) { return other.role == node.role && other.is_active(); });
   if (active_count <= minimum_count) {
     throw InputError("without {}, its role would have {} active nodes, but needs at least {}; add a node first",
                      node.name, active_count - 1, minimum_count);
+  }
+  std::vector<NodeDescription> other_nodes = nodes;
+  std::erase_if(other_nodes, [&](const NodeDescription& other) { return other.name == node.name; });
+  if (const std::size_t machine_count = count_machines(other_nodes, node.role);
+      machine_count < std::min(minimum_count, count_machines(nodes, node.role))) {
+    throw InputError(
+        "without {}, the active nodes of its role would be on {} machines, but need at least {}; add a node on "
+        "another machine first",
+        node.name, machine_count, minimum_count);
   }
 }
 

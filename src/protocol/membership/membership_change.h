@@ -18,7 +18,8 @@ Future<MembershipRecord> change_membership(Environment& environment,
 // Throws InputError if another node has or had the name.
 void add_member(const std::vector<NodeDescription>& nodes, MembershipRecord::Member member, MembershipRecord& record);
 // Does nothing if the node has reached `state`. Throws NotFoundError for an unknown name, and InputError for another
-// role than worker and store, or if fewer active nodes would remain than a feeder or a blob has replicas.
+// role than worker and store, or if the active nodes that remain would have fewer machines than a feeder or a blob has
+// replicas.
 void advance_member(const std::vector<NodeDescription>& nodes, const std::string& name, NodeState state,
                     MembershipRecord& record);
 

@@ -3,19 +3,30 @@
 #include "protocol/log_keys.h"
 #include "protocol/messages.pb.h"
 #include "protocol/placement.h"
+#include "protocol/retention.h"
 
 namespace gridse::protocol {
 
-std::optional<std::size_t> ClusterStatus::count_workers_per_feeder() const {
+std::optional<std::size_t> ClusterStatus::count_workers_per_feeder(const ClusterDescription& cluster) const {
   if (!placement) {
     return std::nullopt;
   }
+  std::map<std::string_view, std::string_view> reachable_machines;
+  for (const NodeDescription& node : cluster.nodes) {
+    if (reachable_nodes.contains(node.name)) {
+      reachable_machines[node.name] = node.machine;
+    }
+  }
   std::size_t minimum = kTwinCount;
-  const auto is_reachable = [this, &workers = placement->workers()](std::uint32_t worker) {
-    return reachable_nodes.contains(workers.at(worker));
-  };
   for (const FeederPlacement& feeder : placement->feeders()) {
-    minimum = std::min<std::size_t>(minimum, std::ranges::count_if(feeder.workers(), is_reachable));
+    std::set<std::string_view> machines;
+    for (const std::uint32_t worker : feeder.workers()) {
+      if (const auto entry = reachable_machines.find(placement->workers().at(static_cast<int>(worker)));
+          entry != reachable_machines.end()) {
+        machines.insert(entry->second);
+      }
+    }
+    minimum = std::min(minimum, machines.size());
   }
   return minimum;
 }
@@ -23,7 +34,7 @@ std::optional<std::size_t> ClusterStatus::count_workers_per_feeder() const {
 Future<ClusterStatus> StatusProbe::probe_cluster(const ClusterDescription& cluster, ProbeScope scope) {
   if (!probes_.contains(scope)) {
     Probe& probe = probes_[scope] = {environment_.generate_random_number(), cluster.nodes.size()};
-    std::vector parts = {request_reports(probe, cluster), read_heads(probe), read_placement(probe)};
+    std::vector parts = {request_reports(probe, cluster), read_heads(probe), read_placement_and_retention(probe)};
     if (scope == ProbeScope::kAllNodes) {
       parts.insert(parts.end(), {ping_nodes(probe, cluster), query_stores(probe, cluster)});
     }
@@ -107,9 +118,13 @@ Future<std::monostate> StatusProbe::read_heads(Probe& probe) {
   return done;
 }
 
-Future<std::monostate> StatusProbe::read_placement(Probe& probe) {
+Future<std::monostate> StatusProbe::read_placement_and_retention(Probe& probe) {
   Future<std::monostate> done;
-  environment_.run_transaction({.on_success = {RangeOperation{kPlacementKey}}}, [&probe, done](const auto& result) {
+  Transaction transaction{.on_success = {RangeOperation{kPlacementKey}, RangeOperation{kRetentionKey}}};
+  environment_.run_transaction(std::move(transaction), [&probe, done](const auto& result) {
+    if (result) {
+      probe.status.retention = decode_retention_settings(result->ranges.at(1));
+    }
     if (result && !result->ranges.at(0).empty()) {
       probe.status.placement = decode_record<Placement>(result->ranges.at(0).front().value);
     }

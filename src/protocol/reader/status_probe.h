@@ -18,8 +18,9 @@ enum class ProbeScope : std::uint8_t {
 };
 
 struct ClusterStatus {
-  // Returns the smallest number of reachable workers that any feeder has, if the placement is known.
-  [[nodiscard]] std::optional<std::size_t> count_workers_per_feeder() const;
+  // Returns the smallest number of reachable workers on different machines that any feeder has, if the placement is
+  // known.
+  [[nodiscard]] std::optional<std::size_t> count_workers_per_feeder(const ClusterDescription& cluster) const;
 
   // By node name.
   std::map<std::string, NodeReport> reports;
@@ -30,6 +31,8 @@ struct ClusterStatus {
   std::optional<LogHeads> heads;
   // Empty if etcd did not answer, or holds none yet.
   std::optional<Placement> placement;
+  // Empty if etcd did not answer.
+  std::optional<RetentionSettings> retention;
 };
 
 class StatusProbe {
@@ -57,7 +60,7 @@ class StatusProbe {
   Future<std::monostate> query_stores(Probe& probe, const ClusterDescription& cluster);
   Future<std::monostate> request_reports(Probe& probe, const ClusterDescription& cluster);
   Future<std::monostate> read_heads(Probe& probe);
-  Future<std::monostate> read_placement(Probe& probe);
+  Future<std::monostate> read_placement_and_retention(Probe& probe);
   void finish_probe(ProbeScope scope);
 
   Environment& environment_;

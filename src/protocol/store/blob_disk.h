@@ -23,6 +23,14 @@ struct DiskHealth {
   std::uint64_t capacity_bytes = 0;
 };
 
+// While either count is above 0, a blob may have fewer intact copies than the stores' inventories list.
+struct IntegrityStatus {
+  // The segments that may have changed without a write of this store, and have not been read since.
+  std::uint64_t unchecked_segment_count = 0;
+  // The blobs that were deleted as corrupt, and have neither been written again nor expired. The count is capped.
+  std::uint64_t missing_blob_count = 0;
+};
+
 class BlobDisk {
  public:
   // Returns whether to continue.
@@ -52,6 +60,15 @@ class BlobDisk {
   virtual void delete_snapshots_before(std::int64_t snapshot_id) = 0;
   // Does work that write_blobs has deferred. Called between bursts of writes, and at least every few seconds.
   virtual DiskHealth run_maintenance() = 0;
+
+  // Does not block.
+  [[nodiscard]] virtual IntegrityStatus get_integrity_status() const = 0;
+  [[nodiscard]] virtual std::optional<SegmentId> find_unchecked_segment() const = 0;
+  // Call after reading every blob of the segment.
+  virtual void mark_segment_checked(SegmentId id) = 0;
+  // The last blob that the periodic scrub has read, for list_blobs. A crash may restore an earlier one.
+  [[nodiscard]] virtual std::optional<BlobReference> get_scrub_position() const = 0;
+  virtual void set_scrub_position(const std::optional<BlobReference>& position) = 0;
 };
 
 }  // namespace gridse::protocol

@@ -10,6 +10,7 @@
 #include "protocol/store/blob_client.h"
 #include "protocol/store/disk_access.h"
 #include "protocol/store/element_filter.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
@@ -28,6 +29,8 @@ constexpr Duration kScrubInterval = std::chrono::minutes(10);
 constexpr Duration kMinScrubBatchDelay{10};
 constexpr std::size_t kScrubBatchSize = 32;
 constexpr std::size_t kScrubBytesPerMs = 20'000;
+constexpr std::size_t kCheckBatchSize = 512;
+constexpr std::size_t kCheckBatchBytes = std::size_t{4} << 20;
 
 // A request for a history spans snapshots, and takes far longer than one for a live estimate.
 bool is_scan(const GetRequest& request) {
@@ -106,7 +109,8 @@ GetReply BlobReader::build_reply(const GetRequest& request, ReadSummary& summary
 }
 
 void BlobReader::start_scrubbing() {
-  environment_.set_timer(kFirstScrubDelay, [this] { scrub_batch(std::nullopt); });
+  environment_.set_timer(kFirstScrubDelay, [this] { scrub_batch(); });
+  set_idle_phase_timer(environment_, period_, Duration(0), [this] { check_batch(std::nullopt); });
 }
 
 std::optional<std::string> BlobReader::read_intact_blob(const BlobReference& reference, ReadSummary& summary) {
@@ -122,6 +126,7 @@ std::optional<std::string> BlobReader::read_intact_blob(const BlobReference& ref
     }
   } catch (const std::exception& error) {
     spdlog::warn("cannot read blob {}: {}", encode_hex(reference.digest()), error.what());
+    summary.has_failed_read = true;
   }
   return std::nullopt;
 }
@@ -134,9 +139,10 @@ void BlobReader::report_corruption(std::vector<BlobReference> corrupt_blobs) {
   }
 }
 
-void BlobReader::scrub_batch(const std::optional<BlobReference>& position) {
+void BlobReader::scrub_batch() {
   const auto summary = std::make_shared<ReadSummary>();
-  const auto check_blobs = [this, position, summary] {
+  const auto check_blobs = [this, summary] {
+    const std::optional<BlobReference> position = disk_.get_scrub_position();
     const std::vector<BlobReference> references = disk_.list_blobs(position, kScrubBatchSize);
     auto segment_id = position ? std::optional(get_segment_id(position->snapshot_id())) : std::nullopt;
     for (const BlobReference& reference : references) {
@@ -146,21 +152,62 @@ void BlobReader::scrub_batch(const std::optional<BlobReference>& position) {
       }
       read_intact_blob(reference, *summary);
     }
-    return references.empty() ? std::nullopt : std::optional(references.back());
+    disk_.set_scrub_position(references.empty() ? std::nullopt : std::optional(references.back()));
+    return references.empty();
   };
-  access_disk(environment_, check_blobs, [this, position, summary](DiskResult<std::optional<BlobReference>> next) {
+  access_disk(environment_, check_blobs, [this, summary](const DiskResult<bool>& is_complete) {
     report_corruption(std::move(summary->corrupt_blobs));
     Duration delay = kMinScrubBatchDelay + Duration(summary->byte_count / kScrubBytesPerMs);
-    if (next.error) {
-      next.value = position;
+    if (is_complete.error) {
       delay = kFirstScrubDelay;
-    } else if (!next.value) {
+    } else if (is_complete.value) {
       ++completed_scrub_count_;
       delay = kScrubInterval;
     }
-    set_idle_phase_timer(environment_, period_, delay,
-                         [this, next_position = next.value] { scrub_batch(next_position); });
+    set_idle_phase_timer(environment_, period_, delay, [this] { scrub_batch(); });
   });
+}
+
+// The status waits for this check, so it takes half of one disk thread's time in the idle phase.
+void BlobReader::check_batch(const std::optional<CheckPosition>& position) {
+  if (disk_.get_integrity_status().unchecked_segment_count == 0) {
+    set_idle_phase_timer(environment_, period_, kPollInterval, [this] { check_batch(std::nullopt); });
+    return;
+  }
+  const auto summary = std::make_shared<ReadSummary>();
+  const auto check_blobs = [this, position, summary]() -> std::optional<CheckPosition> {
+    const std::optional<SegmentId> id = position ? position->segment_id : disk_.find_unchecked_segment();
+    return id ? check_next_blobs(position.value_or(CheckPosition{*id}), *summary) : std::nullopt;
+  };
+  access_disk(environment_, check_blobs,
+              [this, position, summary,
+               start_time = environment_.get_monotonic_time()](const DiskResult<std::optional<CheckPosition>>& next) {
+                report_corruption(std::move(summary->corrupt_blobs));
+                const Duration busy_time = std::min(environment_.get_monotonic_time() - start_time, kPollInterval);
+                set_idle_phase_timer(environment_, period_, next.error ? kFirstScrubDelay : busy_time,
+                                     [this, start = next.error ? position : next.value] { check_batch(start); });
+              });
+}
+
+std::optional<BlobReader::CheckPosition> BlobReader::check_next_blobs(const CheckPosition& position,
+                                                                      ReadSummary& summary) {
+  std::vector<BlobReference> references;
+  disk_.visit_blobs(position.segment_id, position.last_blob, [&references](const BlobReference& reference) {
+    references.push_back(reference);
+    return references.size() < kCheckBatchSize;
+  });
+  for (const BlobReference& reference : references) {
+    read_intact_blob(reference, summary);
+    if (summary.has_failed_read) {
+      throw std::runtime_error("cannot read blob " + encode_hex(reference.digest()));
+    }
+    if (summary.byte_count >= kCheckBatchBytes || &reference == &references.back()) {
+      return CheckPosition{position.segment_id, reference};
+    }
+  }
+  disk_.summarize_segment(position.segment_id);
+  disk_.mark_segment_checked(position.segment_id);
+  return std::nullopt;
 }
 
 }  // namespace gridse::protocol

@@ -1,7 +1,8 @@
 #pragma once
 
-// Reads a store's blobs and checks their digests: on request, and in a slow periodic scrub of the whole disk.
-// A corrupt copy is deleted and reported, so that repair replaces it.
+// Reads a store's blobs and checks their digests: on request, in a slow periodic scrub of the whole disk, and in a fast
+// check of the segments that the disk does not vouch for. A corrupt copy is deleted and reported, so that repair
+// replaces it.
 
 #include <cstddef>
 #include <cstdint>
@@ -39,6 +40,12 @@ class BlobReader {
   struct ReadSummary {
     std::size_t byte_count = 0;
     std::vector<BlobReference> corrupt_blobs;
+    bool has_failed_read = false;
+  };
+
+  struct CheckPosition {
+    SegmentId segment_id = 0;
+    std::optional<BlobReference> last_blob;
   };
 
   struct Read {
@@ -54,7 +61,10 @@ class BlobReader {
   // Runs on a disk thread. Returns std::nullopt if the copy is absent, unreadable or corrupt.
   std::optional<std::string> read_intact_blob(const BlobReference& reference, ReadSummary& summary);
   void report_corruption(std::vector<BlobReference> corrupt_blobs);
-  void scrub_batch(const std::optional<BlobReference>& position);
+  void scrub_batch();
+  void check_batch(const std::optional<CheckPosition>& position);
+  // Runs on a disk thread. Returns where the segment continues, or std::nullopt at its end.
+  std::optional<CheckPosition> check_next_blobs(const CheckPosition& position, ReadSummary& summary);
 
   Environment& environment_;
   Duration period_;

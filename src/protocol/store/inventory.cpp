@@ -27,19 +27,18 @@ void Inventory::add_if_replica(const std::string& requester, const BlobReference
 
 SegmentSummary Inventory::select_shared_sets(const std::string& requester, SegmentSummary summary) const {
   const Membership& membership = environment_.get_membership();
-  const auto is_active = std::bind_front(&Membership::is_active_store, &membership);
   const auto excludes_requester = [&](const SegmentSummary::ReplicaSet& set) {
-    if (std::ranges::all_of(set.stores(), is_active)) {
+    if (membership.has_named_copies(set.stores())) {
       std::ranges::for_each(set.stores(), std::cref(on_replica_));
       return std::ranges::count(set.stores(), requester) == 0;
     }
-    // The substitute for a drained store depends on each blob's digest.
+    // The substitute for a named store depends on each blob's digest.
     for (const NodeDescription& store : membership.get_stores()) {
       if (store.is_active()) {
         on_replica_(store.name);
       }
     }
-    return !is_active(requester);
+    return !membership.is_active_store(requester);
   };
   auto& sets = *summary.mutable_replica_sets();
   sets.erase(std::remove_if(sets.begin(), sets.end(), excludes_requester), sets.end());

@@ -55,7 +55,9 @@ void Repairer::add_peer(const std::string& name) {
 }
 
 void Repairer::restore_blobs(const std::vector<BlobReference>& references) {
+  ++restore_job_count_;
   Job job{.on_finished = [this](const Job& finished) {
+    --restore_job_count_;
     if (finished.has_failed) {
       rescan_peers();
     }
@@ -75,7 +77,8 @@ std::vector<std::string> Repairer::get_unsynchronized_peers() const {
   const Duration oldest_valid_time = environment_.get_monotonic_time() - kMaxMissedPolls * get_poll_interval();
   std::vector<std::string> names;
   for (const auto& [name, peer] : peers_) {
-    if (!peer.is_removed && (!peer.synchronized_time || *peer.synchronized_time < oldest_valid_time)) {
+    if (!peer.is_removed &&
+        (restore_job_count_ > 0 || !peer.synchronized_time || *peer.synchronized_time < oldest_valid_time)) {
       names.push_back(name);
     }
   }

@@ -85,6 +85,8 @@ class Repairer {
 
   std::map<std::string, Peer> peers_;
   std::deque<Job> jobs_;
+  // The jobs of restore_blobs.
+  std::size_t restore_job_count_ = 0;
   std::int64_t first_retained_id_ = 0;
   std::uint64_t repaired_blob_count_ = 0;
 };

@@ -184,6 +184,9 @@ class StoreRole final : public Role {
     status.set_corrupt_blob_count(reader_.get_corrupt_blob_count());
     status.set_lost_file_count(lost_file_count_);
     status.set_completed_scrub_count(reader_.get_completed_scrub_count());
+    const IntegrityStatus integrity = disk_->get_integrity_status();
+    status.set_unchecked_segment_count(integrity.unchecked_segment_count);
+    status.set_missing_blob_count(integrity.missing_blob_count);
     space_monitor_.fill_status(status);
     status.set_write_error(writer_.get_last_disk_error());
   }

@@ -153,9 +153,9 @@ std::optional<std::string> Segment::read_blob(const BlobReference& reference) {
   return content;
 }
 
-void Segment::delete_blob_if_corrupt(const BlobReference& reference) {
+bool Segment::delete_blob_if_corrupt(const BlobReference& reference) {
   if (const auto content = read_blob(reference); !content || compute_digest(*content) == reference.digest()) {
-    return;
+    return false;
   }
   SQLite::Transaction transaction(database_, SQLite::TransactionBehavior::IMMEDIATE);
   index_log_tail();
@@ -165,6 +165,7 @@ void Segment::delete_blob_if_corrupt(const BlobReference& reference) {
   bind_address(statement, reference);
   statement.exec();
   transaction.commit();
+  return true;
 }
 
 bool Segment::contains_blob(const BlobReference& reference) { return find_entry(reference).has_value(); }

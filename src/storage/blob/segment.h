@@ -35,7 +35,8 @@ class Segment {
   void write_blobs(const std::vector<const protocol::Blob*>& blobs);
   // A digest has one row per replica set. Returns the content of an intact one, if there is any.
   std::optional<std::string> read_blob(const protocol::BlobReference& reference);
-  void delete_blob_if_corrupt(const protocol::BlobReference& reference);
+  // Returns whether it deleted the blob.
+  bool delete_blob_if_corrupt(const protocol::BlobReference& reference);
   bool contains_blob(const protocol::BlobReference& reference);
   // Visits the blobs before `position` in descending order.
   void visit_blobs(const std::optional<protocol::BlobReference>& position,

@@ -33,6 +33,10 @@ void remove_segment_files(const std::string& path) {
 
 }  // namespace
 
+std::filesystem::path get_segment_path(const std::filesystem::path& directory, SegmentId id) {
+  return directory / fmt::format("{}.blobs", id);
+}
+
 SegmentPool::SegmentPool(std::filesystem::path directory) : directory_(std::move(directory)) {
   create_durable_directory(directory_);
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
@@ -110,7 +114,7 @@ std::set<SegmentId> SegmentPool::get_open_segments() const {
   return ids;
 }
 
-std::filesystem::path SegmentPool::get_path(SegmentId id) const { return directory_ / fmt::format("{}.blobs", id); }
+std::filesystem::path SegmentPool::get_path(SegmentId id) const { return get_segment_path(directory_, id); }
 
 SegmentPool::Connections SegmentPool::acquire_connection(SegmentId id) {
   Connections connection;

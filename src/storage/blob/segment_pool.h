@@ -22,6 +22,9 @@ namespace gridse::storage {
 
 using protocol::SegmentId;
 
+// Of the segment's log.
+std::filesystem::path get_segment_path(const std::filesystem::path& directory, protocol::SegmentId id);
+
 class SegmentPool {
  public:
   using Action = std::function<void(Segment&)>;

@@ -1,37 +1,14 @@
 #include "storage/blob/summary_cache.h"
 
-#include <spdlog/spdlog.h>
-
 #include <utility>
 
-#include "common/digest.h"
-#include "common/file_io.h"
-#include "common/input_error.h"
+#include "storage/blob/message_file.h"
 
 namespace gridse::storage {
-namespace {
 
-constexpr std::size_t kDigestBytes = 32;
-
-SummaryFile load_summaries(const std::filesystem::path& path) try {
-  SummaryFile contents;
-  if (std::filesystem::exists(path)) {
-    const std::string bytes = read_file(path);
-    const std::string message = bytes.substr(std::min(kDigestBytes, bytes.size()));
-    if (!bytes.starts_with(compute_digest(message)) || !contents.ParseFromString(message)) {
-      throw InputError("{} does not match its digest", path.string());
-    }
-  }
-  return contents;
-} catch (const InputError& error) {
-  spdlog::warn("summarizing all segments again: {}", error.what());
-  return {};
+SummaryCache::SummaryCache(const std::filesystem::path& directory) : path_(directory / "summaries") {
+  load_message_file(path_, contents_);
 }
-
-}  // namespace
-
-SummaryCache::SummaryCache(const std::filesystem::path& directory)
-    : path_(directory / "summaries"), contents_(load_summaries(path_)) {}
 
 std::optional<protocol::SegmentSummary> SummaryCache::find_summary(protocol::SegmentId id,
                                                                    const std::string& file_version) const {
@@ -55,15 +32,13 @@ void SummaryCache::erase_summary(protocol::SegmentId id) {
   contents_.mutable_entries()->erase(id);
 }
 
-void SummaryCache::save_changes() try {
+void SummaryCache::save_changes() {
   std::unique_lock lock(mutex_);
   if (std::exchange(has_changes_, false)) {
     const std::string message = contents_.SerializeAsString();
     lock.unlock();
-    write_file_atomically(path_, compute_digest(message) + message, {.is_private = true, .is_durable = true});
+    save_message_file(path_, message);
   }
-} catch (const std::system_error& error) {
-  spdlog::warn("the next start will summarize the newest segments again: {}", error.what());
 }
 
 }  // namespace gridse::storage

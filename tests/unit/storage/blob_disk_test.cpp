@@ -1,6 +1,7 @@
 #include "storage/blob_disk.h"
 
 #include <SQLiteCpp/SQLiteCpp.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
@@ -11,6 +12,7 @@
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "protocol/store/blob_client.h"
+#include "protocol/store/blob_reader.h"
 #include "protocol/store/store_role.h"
 #include "support/memory_blob_disk.h"
 #include "support/simulation.h"
@@ -261,6 +263,80 @@ TEST_F(BlobDiskTest, ScrubFindsAnIndexEntryThatDisappearedWithoutAChangeOfFileVe
   ASSERT_FALSE(has_blobs(blobs));
   run_repair(blobs);
   EXPECT_TRUE(has_blobs(blobs));
+}
+
+class IntegrityTest : public BlobDiskTest {
+ protected:
+  IntegrityTest() {
+    write_blobs(*disk_, blobs_);
+    write_blobs(*disk_, make_blobs(kSnapshotId + kHourMs, 10));
+    disk_->run_maintenance();
+  }
+
+  // Keeps the size and the modification time, as a restore of a file does.
+  void corrupt_first_blob() const {
+    const fs::file_time_type modification_time = fs::last_write_time(segment_path_);
+    std::string bytes = read_file(segment_path_);
+    bytes[bytes.find(blobs_[0].content()) + 10] = '!';
+    write_file_atomically(segment_path_, bytes);
+    fs::last_write_time(segment_path_, modification_time);
+  }
+
+  std::vector<Blob> blobs_ = make_blobs(kSnapshotId, 10);
+};
+
+TEST_F(IntegrityTest, RestartNeedsNoCheckOfTheStoresOwnWrites) {
+  for (int index = 0; index < 3; ++index) {
+    write_blobs(*disk_, make_blobs(kSnapshotId + index, 20));
+    reopen_disk();
+    EXPECT_EQ(disk_->get_integrity_status().unchecked_segment_count, 0);
+    EXPECT_TRUE(has_blobs(blobs_));
+    disk_->run_maintenance();
+  }
+}
+
+TEST_F(IntegrityTest, SegmentThatChangedWhileTheStoreWasStoppedIsCheckedAndRepaired) {
+  disk_.reset();
+  corrupt_first_blob();
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    reopen_disk();
+    EXPECT_EQ(disk_->get_integrity_status().unchecked_segment_count, 1);
+    disk_->run_maintenance();
+  }
+  run_repair(blobs_);
+  EXPECT_TRUE(has_blobs(blobs_));
+  reopen_disk();
+  EXPECT_THAT(disk_->get_integrity_status(), testing::FieldsAre(0, 0));
+}
+
+TEST_F(IntegrityTest, BlobWithoutAnIntactCopyStaysMissingUntilItIsWrittenOrExpires) {
+  disk_.reset();
+  corrupt_first_blob();
+  reopen_disk();
+  disk_->delete_blob_if_corrupt(blobs_[0].reference());
+  disk_->run_maintenance();
+  reopen_disk();
+  EXPECT_THAT(disk_->get_integrity_status(), testing::FieldsAre(2, 1));
+  disk_->delete_snapshots_before(kSnapshotId + 1);
+  EXPECT_EQ(disk_->get_integrity_status().missing_blob_count, 0);
+}
+
+TEST_F(IntegrityTest, ScrubResumesAfterARestart) {
+  const std::vector<BlobReference> references = disk_->list_blobs(std::nullopt, 20);
+  disk_->set_scrub_position(references.back());
+  reopen_disk();
+  ASSERT_TRUE(disk_->get_scrub_position());
+  protocol::Simulation simulation;
+  protocol::BlobReader reader(simulation.start_node("a"), protocol::kDefaultPeriod, *disk_, [](const auto&) {});
+  // A pass that started anew would find this copy.
+  Blob corrupt_blob = blobs_[0];
+  corrupt_blob.mutable_reference()->set_snapshot_id(kSnapshotId + (2 * kHourMs));
+  corrupt_blob.set_content("corrupt");
+  write_blobs(*disk_, {corrupt_blob});
+  reader.start_scrubbing();
+  ASSERT_TRUE(simulation.run_until([&] { return reader.get_completed_scrub_count() == 1; }, std::chrono::minutes(1)));
+  EXPECT_EQ(reader.get_corrupt_blob_count(), 0);
+  ASSERT_TRUE(simulation.run_until([&] { return reader.get_corrupt_blob_count() == 1; }, std::chrono::minutes(11)));
 }
 
 TEST_F(BlobDiskTest, RefusesANewerFormat) {

@@ -1,0 +1,20 @@
+#pragma once
+
+// The settings that each machine reads from its own files, and that should agree.
+
+#include <string>
+#include <vector>
+
+#include "api/status_text.h"
+#include "protocol/reader/status_probe.h"
+
+namespace gridse::api {
+
+// Returns the `retention` object of the status.
+Json describe_retention(const protocol::ClusterDescription& cluster, const protocol::RetentionSettings& settings);
+
+// They are no problems, because a rolling change of a setting passes through them.
+std::vector<std::string> list_setting_warnings(const protocol::ClusterDescription& cluster,
+                                               const protocol::ClusterStatus& status);
+
+}  // namespace gridse::api

@@ -1,0 +1,47 @@
+"""A copy of the site's files does not silently undo a setting that was changed on the machines."""
+
+import re
+import shutil
+
+from .conftest import HOSTS
+from .harness import ClusterClient, wait_until
+
+
+def set_retention(path, retention):
+    path.write_text(re.sub(r"(?m)^retention = .*$", f'retention = "{retention}"', path.read_text()))
+
+
+def test_site_files_do_not_shorten_the_retention(run_gridse, network_file, base_port, start_supervisor, tmp_path):
+    site = tmp_path / "site"
+    arguments = ("--hosts", ",".join(HOSTS), "--network", network_file, "--base-port", base_port, "--period-ms", 1000)
+    run_gridse("init", "--retention=1s", *arguments, "--output", site)
+    directories = [shutil.copytree(site / "machines" / host, tmp_path / host) for host in HOSTS]
+    for directory in directories:
+        set_retention(directory / "cluster.toml", "forever")
+    machines = [start_supervisor(directory, "start", directory) for directory in directories]
+    client = ClusterClient(machines[0].binary, site)
+
+    def restart_machines(change_files):
+        for machine in machines:
+            machine.stop_process()
+        for machine in machines:
+            change_files(machine.directory)
+            machine.start_process()
+        client.wait_until_ready()
+
+    client.wait_until_ready()
+    with client.start_replay():
+        client.wait_for_first_estimate()
+        path = f"/v1/estimates/{client.read_estimate('latest').json()['snapshot_id']}"
+        run_gridse("rotate", "token", site)
+    restart_machines(lambda directory: shutil.copy(site / "machines" / directory.name / "cluster.toml", directory))
+    with client.start_replay():
+        for _ in range(3):
+            client.wait_for_next_estimate()
+        assert client.send_request("GET", path).status_code == 200
+        status = client.send_request("GET", "/v1/status").json()
+        assert status["retention"]["effective"] == "forever"
+        assert "coordinator-0 keeps the retention forever, because the 1s" in str(status["warnings"])
+
+        restart_machines(lambda directory: set_retention(directory / "cluster.toml", "2s"))
+        wait_until(lambda: client.send_request("GET", path).status_code == 410, "an edit shortens the retention")

@@ -1,0 +1,100 @@
+#include "protocol/retention.h"
+
+#include <random>
+
+#include "unit/protocol/cluster_fixture.h"
+
+namespace gridse::protocol {
+namespace {
+
+class ExpiryTest : public testing::Test {
+ protected:
+  static constexpr int kRetainedCount = 200;
+
+  // Skips `skipped_count` snapshots, publishes one, and returns the number of retained estimates.
+  std::ptrdiff_t publish_after(std::int64_t skipped_count) {
+    CommitRecord record;
+    record.set_snapshot_id(head_.snapshot_id() + ((skipped_count + 1) * kDefaultPeriod.count()));
+    record.mutable_last_publication()->set_snapshot_id(record.snapshot_id());
+    advance_expiry({}, (kRetainedCount - 1) * kDefaultPeriod, head_, record);
+    head_ = record;
+    published_ids_.push_back(record.snapshot_id());
+    return published_ids_.end() - std::ranges::lower_bound(published_ids_, record.first_retained_snapshot_id());
+  }
+
+  void fill_retention() {
+    publish_after(900'000'000);
+    for (int index = 0; index < kRetainedCount; ++index) {
+      publish_after(0);
+    }
+  }
+
+  CommitRecord head_;
+  std::vector<SnapshotId> published_ids_;
+};
+
+// A forward step of the clocks by a year looks the same.
+TEST_F(ExpiryTest, OutageDoesNotCountTowardTheRetention) {
+  fill_retention();
+  EXPECT_EQ(publish_after(16'000'000), kRetainedCount);
+  for (int index = 0; index < 2 * kRetainedCount; ++index) {
+    ASSERT_EQ(publish_after(0), kRetainedCount);
+  }
+  EXPECT_THAT(head_.publication_gaps(), testing::IsEmpty());
+}
+
+TEST_F(ExpiryTest, ManyGapsNeverShortenTheHistoryAndLengthenItLittle) {
+  fill_retention();
+  std::minstd_rand engine(kRetainedCount);
+  for (int index = 0; index < 50 * kRetainedCount; ++index) {
+    const std::ptrdiff_t retained_count = publish_after(static_cast<std::int64_t>(engine() % 8));
+    ASSERT_GE(retained_count, kRetainedCount);
+    ASSERT_LE(retained_count, 2 * kRetainedCount);
+    ASSERT_LE(head_.publication_gaps_size(), 8);
+  }
+}
+
+class RetentionTest : public ClusterTest {
+ protected:
+  void restart_coordinator(int index, Retention retention, bool is_site_retention = false) {
+    cluster.retention = retention;
+    cluster.is_site_retention = is_site_retention;
+    start_node(cluster.get_nodes(NodeRole::kCoordinator).at(index));
+    simulation.run_for(Duration(1000));
+  }
+
+  // Returns whether they expired anything.
+  bool run_snapshots() {
+    const SnapshotId previous_id = run_snapshot().record.first_retained_snapshot_id();
+    for (int index = 0; index < 4; ++index) {
+      run_snapshot();
+    }
+    return run_snapshot().record.first_retained_snapshot_id() > previous_id;
+  }
+
+  static constexpr Duration kShortRetention = 2 * kDefaultPeriod;
+};
+
+TEST_F(RetentionTest, NothingExpiresThatACoordinatorKeepsEvenWhileItIsDown) {
+  cluster.retention = kShortRetention;
+  start_cluster();
+  EXPECT_TRUE(run_snapshots());
+  restart_coordinator(1, std::nullopt);
+  simulation.get_node("coordinator-1").kill();
+  EXPECT_FALSE(run_snapshots());
+  restart_coordinator(0, kShortRetention);
+  EXPECT_FALSE(run_snapshots());
+  restart_coordinator(1, kShortRetention);
+  EXPECT_TRUE(run_snapshots());
+}
+
+TEST_F(RetentionTest, SiteValueNeverShortensARecordedOne) {
+  start_cluster();
+  for (const int index : {0, 1}) {
+    restart_coordinator(index, kShortRetention, /*is_site_retention=*/true);
+  }
+  EXPECT_FALSE(run_snapshots());
+}
+
+}  // namespace
+}  // namespace gridse::protocol
