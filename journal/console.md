@@ -21,8 +21,8 @@ costs: the image is blurred or cropped until the gesture pauses, and each new sn
 main thread, which is the probable cause of the maxima. A worker with an `OffscreenCanvas` was not tried.
 
 Without coordinates, the map is D3's tidy tree of the breadth-first supply forest. It is deterministic, so every operator
-sees the same picture. A force layout was not tried. One defect remains: a closed tie is a shortcut in that forest, so
-part of a feeder can be drawn under its neighbor.
+sees the same picture. A force layout was not tried. A closed tie was a shortcut in that forest
+([bug-console-tree-with-closed-tie.md](bug-console-tree-with-closed-tie.md)).
 
 ## What the screenshots showed
 

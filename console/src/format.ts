@@ -43,6 +43,10 @@ export function formatTimeNear(timeMs: number, referenceMs: number): string {
   return formatTime(timeMs) + (formatDay(timeMs) === formatDay(referenceMs) ? "" : `\n${formatDay(timeMs)}`);
 }
 
+export function formatTapOffset(stepCount: number): string {
+  return `${formatFixed(Math.abs(stepCount), 1)} steps ${stepCount > 0 ? "above" : "below"} the reported tap`;
+}
+
 /** Converts an enumerator of the API to capitalized words. */
 export function formatLabel(label: string): string {
   const words = label.replace("deenergized", "de-energized").replaceAll("_", " ");

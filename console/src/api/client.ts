@@ -13,7 +13,9 @@ const PAGE_GATEWAY_URL = new URL(".", location.href).href;
 export const gatewayUrls = signal([PAGE_GATEWAY_URL]);
 
 /** The cluster ID of the gateway that served the page. Set by enableFailover. */
-let expectedClusterId = "";
+let expectedClusterId: string | undefined;
+/** False from a request to the page's gateway that got no reply, until its address has the expected cluster ID again. */
+let isPageGatewayVerified = true;
 
 interface RequestOptions extends Pick<RequestInit, "method" | "body"> {
   headers?: Record<string, string>;
@@ -46,9 +48,8 @@ export function isRefusal(error: unknown): boolean {
 /** Ignores `urls` if the page's address is not among them: behind a proxy or tunnel, they may name unrelated hosts. */
 export async function enableFailover(urls: string[]): Promise<void> {
   const normalizedUrls = urls.map((url) => new URL(url).href);
-  if (!normalizedUrls.includes(PAGE_GATEWAY_URL)) return;
-  expectedClusterId = await new Attempt(PAGE_GATEWAY_URL).fetchClusterId();
-  gatewayUrls.value = normalizedUrls;
+  expectedClusterId ??= await new Attempt(PAGE_GATEWAY_URL).fetchClusterId();
+  if (normalizedUrls.includes(PAGE_GATEWAY_URL)) gatewayUrls.value = normalizedUrls;
 }
 
 /** One request to one gateway. It fails on a lack of progress, however long it takes in total. */
@@ -56,6 +57,10 @@ class Attempt {
   readonly controller = new AbortController();
 
   constructor(readonly gatewayUrl: string) {}
+
+  get isAtPageGateway(): boolean {
+    return this.gatewayUrl === PAGE_GATEWAY_URL;
+  }
 
   /** Sends no token. Never throws ApiError, because the status of an unverified server is not a refusal. */
   async fetchClusterId(): Promise<string> {
@@ -66,11 +71,16 @@ class Attempt {
     return (await this.applyTimeout(response.json(), IDLE_TIMEOUT_MS)).cluster_id;
   }
 
-  /** Through a tunnel, a gateway's loopback address is a port of the browser's host, where any server may listen. */
+  /**
+   * Through a tunnel, a gateway's loopback address is a port of the browser's host, where any server may listen. One may
+   * also take over the port of a gateway that has stopped.
+   */
   async verifyClusterId(): Promise<void> {
+    if (expectedClusterId === undefined || (this.isAtPageGateway && isPageGatewayVerified)) return;
     if ((await this.fetchClusterId()) !== expectedClusterId) {
       throw new Error(`${this.gatewayUrl} is not a gateway of cluster ${expectedClusterId}`);
     }
+    isPageGatewayVerified ||= this.isAtPageGateway;
   }
 
   /** Resolves when the headers have arrived. Throws ApiError unless the status is 2xx. */
@@ -103,6 +113,9 @@ class Attempt {
   private applyTimeout<Result>(operation: Promise<Result>, timeoutMs: number): Promise<Result> {
     const abortAttempt = () => this.controller.abort(new Error(`the gateway sent nothing for ${timeoutMs / 1000} s`));
     const timer = setTimeout(abortAttempt, timeoutMs);
+    operation.catch(() => {
+      if (this.isAtPageGateway) isPageGatewayVerified = false;
+    });
     return operation.finally(() => clearTimeout(timer));
   }
 }
@@ -112,6 +125,7 @@ class Attempt {
  * hedge delay. `path` is relative to /v1/.
  */
 export function fetchBody(path: string, options: RequestOptions = {}): Promise<Uint8Array<ArrayBuffer>> {
+  if (getToken() === null) return Promise.reject(new Error("the console is signed out"));
   const attempts = gatewayUrls.peek().map((url) => new Attempt(url));
   const unstartedAttempts = [...attempts];
   const errors: unknown[] = [];
@@ -133,7 +147,7 @@ export function fetchBody(path: string, options: RequestOptions = {}): Promise<U
       if (!attempt) return;
       hedgeTimer = setTimeout(startNextAttempt, (options.waitMs ?? 0) + HEDGE_DELAY_MS);
       try {
-        if (attempt !== attempts[0]) await attempt.verifyClusterId();
+        await attempt.verifyClusterId();
         const response = await attempt.fetchResponse(path, options);
         selectAttempt(attempt);
         resolve(attempt.readBody(response));

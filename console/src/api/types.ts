@@ -61,7 +61,13 @@ export interface RejectedState {
 }
 
 export interface BusHistory {
-  history: { snapshot_id: Float64Array; status: string[]; u_pu: Float64Array; u_sigma_pu: Float64Array };
+  history: {
+    snapshot_id: Float64Array;
+    topology_version: Float64Array;
+    status: string[];
+    u_pu: Float64Array;
+    u_sigma_pu: Float64Array;
+  };
 }
 
 /** A power-grid-model element in object form, or an update of one. */
@@ -77,6 +83,11 @@ export interface TopologyChange {
   update: Update;
   author?: string;
   calibration_version?: number;
+}
+
+/** A change as the log has it. Release 0.2.0 logged each update as it was sent. */
+export interface LoggedChange extends Omit<TopologyChange, "update"> {
+  update: Record<string, Record<string, number | boolean | null>[] | null>;
 }
 
 export interface Finding {

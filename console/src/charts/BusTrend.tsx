@@ -5,8 +5,8 @@ import { getBusName } from "../grid/network";
 import { isVoltageStatus } from "../grid/snapshot";
 import { type BusProps, ConditionSymbol, Placeholder, Section } from "../shell/widgets";
 import { newestOutcome, periodMs } from "../state/live";
-import { useResource } from "../state/resource";
 import { pausedId } from "../state/selection";
+import { useSnapshotResource } from "../state/snapshotResource";
 import { BandChart } from "./BandChart";
 
 const SNAPSHOT_COUNTS = [150, 450, 1800];
@@ -26,7 +26,13 @@ interface Trend {
 }
 
 /** Requests only the snapshots after those that `previous` has of the range. */
-async function loadTrend(busId: number, fromId: number, toId: number, previous?: Trend): Promise<Trend> {
+async function loadTrend(
+  modelVersion: number,
+  busId: number,
+  fromId: number,
+  toId: number,
+  previous?: Trend,
+): Promise<Trend> {
   const isReusable = previous?.busId === busId && previous.fromId <= fromId;
   const samples = isReusable
     ? previous.samples.filter(({ snapshotId }) => snapshotId >= fromId && snapshotId <= toId)
@@ -37,7 +43,8 @@ async function loadTrend(busId: number, fromId: number, toId: number, previous?:
     for (const [row, snapshotId] of history.snapshot_id.entries()) {
       samples.push({
         snapshotId,
-        status: history.status[row],
+        // An earlier model may have given the ID to another bus.
+        status: history.topology_version[row] < modelVersion ? "absent" : history.status[row],
         voltage: history.u_pu[row],
         sigma: history.u_sigma_pu[row],
       });
@@ -50,15 +57,20 @@ export function BusTrend({ model, snapshot, bus }: BusProps) {
   const [snapshotCount, setSnapshotCount] = useState(SNAPSHOT_COUNTS[0]);
   const previous = useRef<Trend>();
   const busId = model.buses[bus].id;
-  const toId = pausedId.value ?? (newestOutcome.value ?? snapshot).snapshot_id;
+  const toId = ((pausedId.value === undefined && newestOutcome.value) || snapshot).snapshot_id;
   const fromId = toId - snapshotCount * periodMs.value;
-  const trend = useResource(() => loadTrend(busId, fromId, toId, previous.current), `${busId}/${snapshotCount}`, toId);
-  previous.current = trend.value;
+  const trend = useSnapshotResource(
+    () => loadTrend(model.version, busId, fromId, toId, previous.current),
+    `${busId}/${snapshotCount}`,
+    toId,
+  );
+  previous.current = trend.value ?? previous.current;
   const samples = trend.value?.samples;
   const markedStatuses = MARKED_STATUSES.filter((status) => samples?.some((sample) => sample.status === status));
 
   const note = (
     <>
+      {trend.ageNote && <span>{trend.ageNote}</span>}
       {markedStatuses.length > 0 ? "At times" : getBusName(model, bus)}
       {markedStatuses.map((status) => (
         <ConditionSymbol key={status} condition={status} />

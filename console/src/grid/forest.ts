@@ -29,13 +29,27 @@ export function extendForest(forest: Forest, roots: number[], getNeighbors: (bus
   return forest;
 }
 
-/** Spans all buses along closed branches: first from the sources, then each island without a source. */
-export function buildSupplyForest(network: Network, topology: Topology): Forest {
+/**
+ * Spans all buses along closed branches: first from the sources, then each island without a source. The connected buses
+ * with one of the `feederIds` form one subtree, so that a closed tie does not attach a part of a feeder to its neighbor.
+ */
+export function buildSupplyForest(network: Network, topology: Topology, feederIds: (number | undefined)[]): Forest {
   const buses = range(network.buses.length);
-  const getNeighbors = (bus: number) => listNeighbors(network, bus, (branch) => topology.isInService(branch));
+  const getNeighbors = (bus: number) => listNeighbors(network, bus, (branch) => topology.listConnectedBuses(branch));
   const sources = buses.filter((bus) => network.elementsByBus[bus].some(({ component }) => component === "source"));
-  const forest = extendForest(new Map(), sources, getNeighbors);
-  for (const bus of buses) extendForest(forest, [bus], getNeighbors);
+  const enteredBuses: Forest = new Map();
+  const enterFeeder = (bus: number) => {
+    if (enteredBuses.has(bus)) return false;
+    extendForest(enteredBuses, [bus], (from) => getNeighbors(from).filter((to) => feederIds[to] === feederIds[from]));
+    return true;
+  };
+  const getChildren = (bus: number) => {
+    enterFeeder(bus);
+    return getNeighbors(bus).filter((neighbor) => feederIds[neighbor] === feederIds[bus] || enterFeeder(neighbor));
+  };
+  sources.forEach(enterFeeder);
+  const forest = extendForest(new Map(), sources, getChildren);
+  for (const bus of buses) extendForest(forest, [bus], getChildren);
   return forest;
 }
 
@@ -48,7 +62,7 @@ export function buildFeederForest(
 ): Forest {
   const isMember = (bus: number) => members.has(bus);
   const getNeighbors = (bus: number) =>
-    listNeighbors(network, bus, (branch) => topology.isInService(branch)).filter(isMember);
+    listNeighbors(network, bus, (branch) => topology.listConnectedBuses(branch)).filter(isMember);
   const head = network.hasFixedFeeders ? undefined : network.elements.get(feederId);
   const forest: Forest = new Map();
   for (const root of [...(head?.buses.filter(isMember) ?? []), ...members]) extendForest(forest, [root], getNeighbors);

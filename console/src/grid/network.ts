@@ -83,11 +83,12 @@ export function buildNetwork(dataset: NetworkDataset): Network {
   };
 }
 
-/** Returns the buses that share a branch with `bus`, for the branches that pass `isTraversable`. */
-export function listNeighbors(network: Network, bus: number, isTraversable: (branch: Element) => boolean): number[] {
+/** Returns the buses that share a branch with `bus`, among the ends that `listEnds` gives for each branch. */
+export function listNeighbors(network: Network, bus: number, listEnds: (branch: Element) => number[]): number[] {
   return network.elementsByBus[bus]
-    .filter((element) => isBranch(element) && isTraversable(element))
-    .flatMap((branch) => branch.buses.filter((end) => end !== bus));
+    .filter(isBranch)
+    .map(listEnds)
+    .flatMap((ends) => (ends.includes(bus) ? ends.filter((end) => end !== bus) : []));
 }
 
 export function describeComponent({ component }: Element): string {

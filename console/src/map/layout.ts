@@ -32,7 +32,7 @@ function completeCoordinates(network: Network, locatedBuses: number[]): Point[] 
     Math.hypot(positions[from][0] - positions[to][0], positions[from][1] - positions[to][1]),
   );
   const spacing = median(lengths) || 1;
-  const getNeighbors = (bus: number) => listNeighbors(network, bus, () => true);
+  const getNeighbors = (bus: number) => listNeighbors(network, bus, (branch) => branch.buses);
   const forest = extendForest(new Map(), locatedBuses, getNeighbors);
   for (const bus of positions.keys()) extendForest(forest, [bus], getNeighbors);
 
@@ -48,10 +48,11 @@ function completeCoordinates(network: Network, locatedBuses: number[]): Point[] 
   return positions;
 }
 
-/** Uses the model's coordinates if at least half of the buses have them. */
+const listLocatedBuses = (network: Network) => range(network.buses.length).filter((bus) => network.coordinates[bus]);
+
+/** Whether at least half of the buses have coordinates. Otherwise the map is a drawing of the supply forest. */
+export const usesCoordinates = (network: Network) => 2 * listLocatedBuses(network).length >= network.buses.length;
+
 export function computePositions(network: Network, supplyForest: Forest): Point[] {
-  const locatedBuses = range(network.buses.length).filter((bus) => network.coordinates[bus]);
-  return 2 * locatedBuses.length >= network.buses.length
-    ? completeCoordinates(network, locatedBuses)
-    : layOutTree(supplyForest);
+  return usesCoordinates(network) ? completeCoordinates(network, listLocatedBuses(network)) : layOutTree(supplyForest);
 }

@@ -1,7 +1,7 @@
 // Draws the network on a 2D canvas, which needs no GPU.
 
 import { group, range } from "d3-array";
-import { type Element, getBusName, type Point } from "../grid/network";
+import { getBusName, type Point } from "../grid/network";
 import { getFeederId, hasVoltage, isInferred, type Snapshot } from "../grid/snapshot";
 import type { Topology } from "../grid/topology";
 import type { Model } from "../state/session";
@@ -39,8 +39,8 @@ class ScenePainter {
   }
 
   drawLayers(): void {
-    const { topology, snapshot } = this.scene;
-    const closedSegments = this.listSegments((branch) => topology.isInService(branch));
+    const { snapshot } = this.scene;
+    const closedSegments = this.listSegments("closed");
     this.drawFeederHighlight(closedSegments);
     this.drawClosedBranches(closedSegments);
     if (this.isDetailed) {
@@ -57,13 +57,15 @@ class ScenePainter {
     this.drawSelection();
   }
 
-  private listSegments(isIncluded: (branch: Element) => boolean): Segment[] {
+  /** A branch has one segment from its first closed end, or else its first, to each other end. */
+  private listSegments(state: "closed" | "open"): Segment[] {
     const segments: Segment[] = [];
     for (const branch of this.scene.model.branches) {
-      const { buses } = branch;
-      for (let end = 1; end < buses.length; end++) {
-        if (this.projection.isVisible(buses[0], buses[end]) && isIncluded(branch))
-          segments.push([buses[0], buses[end]]);
+      const connectedBuses = this.scene.topology.listConnectedBuses(branch);
+      const from = connectedBuses[0] ?? branch.buses[0];
+      for (const to of branch.buses) {
+        if (to !== from && connectedBuses.includes(to) === (state === "closed") && this.projection.isVisible(from, to))
+          segments.push([from, to]);
       }
     }
     return segments;
@@ -117,7 +119,7 @@ class ScenePainter {
 
   private drawOpenBranches(): void {
     const { context, projection } = this;
-    const segments = this.listSegments((branch) => !this.scene.topology.isInService(branch));
+    const segments = this.listSegments("open");
     context.setLineDash([3, 4]);
     this.strokeSegments(segments, getColor("muted"), 1);
     context.setLineDash([]);

@@ -1,4 +1,4 @@
-import { useRef, useState } from "preact/hooks";
+import { useRef } from "preact/hooks";
 import type { Alarm } from "../api/types";
 import { formatCount, formatDay, formatFixed, formatLabel, formatTime, formatTimeNear } from "../format";
 import { getFeederName } from "../grid/network";
@@ -6,6 +6,7 @@ import { type Column, ConditionLabel, ElementLink, Placeholder, Section, Table }
 import { acknowledgeAlarm, acknowledgements, alarmList, alarms } from "../state/alarms";
 import { newestSnapshot, periodMs } from "../state/live";
 import { type Model, readOnlyReason } from "../state/session";
+import { useFrozenRows } from "./frozenRows";
 
 // More than a takeover by another gateway takes in the largest network that the console loads (docs/alarms.md).
 const MAX_EVALUATION_LAG_PERIODS = 10;
@@ -53,7 +54,7 @@ function AcknowledgementCell({ alarm }: { alarm: Alarm }) {
   );
 }
 
-function AlarmTable({ model, rows }: { model: Model; rows: Alarm[] }) {
+function AlarmTable({ model, rows, emptyText }: { model: Model; rows: Alarm[]; emptyText: string }) {
   const renderSubject = (alarm: Alarm) => (
     <div title={describeAlarm(model, alarm)}>
       <div>{formatLabel(alarm.kind)}</div>
@@ -70,7 +71,7 @@ function AlarmTable({ model, rows }: { model: Model; rows: Alarm[] }) {
     { title: "Raised", isRightAligned: true, renderCell: renderTimes },
     { title: "", isRightAligned: true, renderCell: (alarm) => <AcknowledgementCell alarm={alarm} /> },
   ];
-  return <Table rows={rows} columns={columns} getKey={({ id }) => id} initialRowCount={100} />;
+  return <Table rows={rows} columns={columns} getKey={({ id }) => id} emptyText={emptyText} initialRowCount={100} />;
 }
 
 function listProblems(model: Model): string[] {
@@ -79,6 +80,8 @@ function listProblems(model: Model): string[] {
     const error = acknowledgements.value.get(alarm.id)?.error;
     return error && !alarm.acknowledged ? `${describeAlarm(model, alarm)}. ${error}` : [];
   });
+  const { value, error } = alarmList.value;
+  if (value && error) problems.unshift(`This list is outdated: ${error}`);
   if (untracked_element_count)
     problems.push(`Beyond the tracking limit: ${formatCount(untracked_element_count, "element")}`);
   const lagMs = complete_snapshot_id ? (newestSnapshot.value?.snapshot_id ?? 0) - complete_snapshot_id : 0;
@@ -90,29 +93,28 @@ function listProblems(model: Model): string[] {
 
 /** No row moves while the pointer is in the panel, so that a click cannot reach an alarm that was not read. */
 export function AlarmsPanel({ model }: { model: Model }) {
-  const [frozenLayout, setFrozenLayout] = useState<Alarm[]>();
   const lastSeenAlarms = useRef(new Map<number, Alarm>()).current;
   const { value: list, error } = alarmList.value;
   const listedAlarms = alarms.value ?? [];
-  if (!frozenLayout) lastSeenAlarms.clear();
+  const { layout, pointerHandlers, refreshLayout } = useFrozenRows(listedAlarms);
+  if (layout === listedAlarms) lastSeenAlarms.clear();
   for (const alarm of listedAlarms) lastSeenAlarms.set(alarm.id, alarm);
 
-  const layout = frozenLayout ?? listedAlarms;
-  const selectRows = (state: Alarm["state"]) =>
-    layout.filter((alarm) => alarm.state === state).map((alarm) => lastSeenAlarms.get(alarm.id) ?? alarm);
+  const renderTable = (state: Alarm["state"]) => {
+    const rows = layout.filter((alarm) => alarm.state === state).map((alarm) => lastSeenAlarms.get(alarm.id) ?? alarm);
+    const count = listedAlarms.filter((alarm) => alarm.state === state).length;
+    const emptyText = count > 0 ? `${formatCount(count, "alarm")} not shown yet` : error ? "Unknown" : "None";
+    return <AlarmTable model={model} rows={rows} emptyText={emptyText} />;
+  };
   const displayedStates = new Map(layout.map(({ id, state }) => [id, state]));
   const newCount = listedAlarms.filter(({ id }) => !displayedStates.has(id)).length;
   const clearedCount = listedAlarms.filter(({ id, state }) => displayedStates.get(id) !== state).length - newCount;
   const evaluatedId = list?.complete_snapshot_id;
   return (
-    <div
-      class="alarms"
-      onPointerEnter={() => setFrozenLayout(listedAlarms)}
-      onPointerLeave={() => setFrozenLayout(undefined)}
-    >
+    <div class="alarms" {...pointerHandlers}>
       <div class="alarm-status" role="status">
         {newCount + clearedCount > 0 ? (
-          <button type="button" class="badge" onClick={() => setFrozenLayout(listedAlarms)}>
+          <button type="button" class="badge" onClick={refreshLayout}>
             Show {newCount > 0 ? formatCount(newCount, "new alarm") : formatCount(clearedCount, "cleared alarm")}
           </button>
         ) : (
@@ -122,12 +124,8 @@ export function AlarmsPanel({ model }: { model: Model }) {
       </div>
       {list ? (
         <>
-          <Section title="Active alarms">
-            <AlarmTable model={model} rows={selectRows("active")} />
-          </Section>
-          <Section title="Cleared alarms">
-            <AlarmTable model={model} rows={selectRows("cleared")} />
-          </Section>
+          <Section title="Active alarms">{renderTable("active")}</Section>
+          <Section title="Cleared alarms">{renderTable("cleared")}</Section>
         </>
       ) : (
         <Placeholder error={error} />

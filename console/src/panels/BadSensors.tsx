@@ -1,18 +1,19 @@
 import { groups, max, sort } from "d3-array";
 import { useState } from "preact/hooks";
 import type { RejectedReading } from "../api/types";
-import { formatFixed, formatQuantity, formatTime } from "../format";
+import { formatFixed, formatQuantity } from "../format";
 import { describeComponent, type Element, getBusName, getElementName, getFeederName } from "../grid/network";
 import { makeMatcher } from "../grid/search";
 import { getFeederId, type Snapshot } from "../grid/snapshot";
 import { type Column, ConditionSymbol, Section, type SnapshotProps, Table } from "../shell/widgets";
-import { periodMs } from "../state/live";
-import { timelineEntries } from "../state/timeline";
+import { useFrozenRows } from "./frozenRows";
+import { RejectionStart } from "./RejectionStart";
 import { addSensorColumns } from "./sensorColumns";
 
 interface BadSensor {
   id: number;
-  readings: RejectedReading[];
+  /** An element is undefined if a row keeps its height for a reading that is not rejected in this snapshot. */
+  readings: (RejectedReading | undefined)[];
   /** In a suspect zone, a wrong switch state may explain the residuals better than bad sensors do. */
   isInSuspectZone: boolean;
 }
@@ -21,15 +22,6 @@ const UNITS: Record<string, string> = { u: "V", p: "W", q: "var", i: "A" };
 
 function formatReading({ quantity }: RejectedReading, value: number | null): string {
   return formatQuantity(value, quantity.includes("angle") ? "rad" : UNITS[quantity[0]]);
-}
-
-/** Returns the start of the sensor's consecutive rejections up to `snapshotId`, as far as the timeline has them. */
-function describeRejectionStart(sensorId: number, snapshotId: number): string {
-  const getPreviousEntry = (id: number) => timelineEntries.value.get(id - periodMs.value);
-  let firstId = snapshotId;
-  while (getPreviousEntry(firstId)?.rejectedSensorIds.has(sensorId)) firstId -= periodMs.value;
-  const isExact = (getPreviousEntry(firstId)?.quality ?? "skipped") !== "skipped";
-  return `${isExact ? "" : "≤ "}${formatTime(firstId)}`;
 }
 
 /** Returns the sensors with a rejected reading, worst first. */
@@ -43,40 +35,73 @@ function rankBadSensors({ zones, rejected }: Snapshot): BadSensor[] {
     })),
     ({ isInSuspectZone }) => isInSuspectZone,
     ({ readings }) =>
-      -(max(readings, (reading) => Math.abs(reading.normalized_residual ?? Number.POSITIVE_INFINITY)) ?? 0),
+      -(max(readings, (reading) => Math.abs(reading?.normalized_residual ?? Number.POSITIVE_INFINITY)) ?? 0),
   );
 }
 
-/** Returns `sensors` in the order of `listedIds`, from which it removes the others and to which it appends new ones. */
+/** Returns `sensors` in the order of `listedIds`, to which it appends new ones. */
 function keepOrder(sensors: BadSensor[], listedIds: Set<number>): BadSensor[] {
   const sensorsById = new Map(sensors.map((sensor) => [sensor.id, sensor]));
-  for (const id of listedIds) if (!sensorsById.has(id)) listedIds.delete(id);
   for (const { id } of sensors) listedIds.add(id);
   return [...listedIds].flatMap((id) => sensorsById.get(id) ?? []);
 }
 
-function makeReadingColumns(snapshotId: number): Column<BadSensor>[] {
+/** Returns the rows of `layout`, each with as many readings as it has there, followed by the other `sensors`. */
+function fillLayout(layout: BadSensor[], sensors: BadSensor[]): BadSensor[] {
+  const unlistedSensors = new Map(sensors.map((sensor) => [sensor.id, sensor]));
+  const rows = layout.map(({ id, readings }) => {
+    const sensor = unlistedSensors.get(id);
+    unlistedSensors.delete(id);
+    return {
+      id,
+      isInSuspectZone: sensor?.isInSuspectZone ?? false,
+      readings: readings.map((_, index) => sensor?.readings[index]),
+    };
+  });
+  return [...rows, ...unlistedSensors.values()];
+}
+
+function makeReadingColumns({ model, snapshot }: SnapshotProps): Column<BadSensor>[] {
   const renderValues = ({ readings }: BadSensor) =>
-    readings.map((reading) => (
-      <div key={reading.quantity}>
-        {formatReading(reading, reading.measured)}
-        <div class="detail">{formatReading(reading, reading.expected)}</div>
+    readings.map((reading, index) => (
+      <div key={reading?.quantity ?? index}>
+        {reading ? formatReading(reading, reading.measured) : "–"}
+        <div class="detail">{reading ? formatReading(reading, reading.expected) : "–"}</div>
       </div>
     ));
   const renderResiduals = ({ id, readings, isInSuspectZone }: BadSensor) => (
     <>
-      {readings.map((reading) => (
-        <div key={reading.quantity}>
-          {isInSuspectZone && <ConditionSymbol condition="suspect" />} {formatFixed(reading.normalized_residual, 1)} σ
+      {readings.map((reading, index) => (
+        <div key={reading?.quantity ?? index}>
+          {isInSuspectZone && <ConditionSymbol condition="suspect" />} {formatFixed(reading?.normalized_residual, 1)} σ
         </div>
       ))}
-      <div class="detail">{describeRejectionStart(id, snapshotId)}</div>
+      {readings[0] ? (
+        <RejectionStart model={model} snapshot={snapshot} sensorId={id} />
+      ) : (
+        <div class="detail">Not now</div>
+      )}
     </>
   );
   return [
     { title: "Measured\nExpected", isRightAligned: true, renderCell: renderValues },
     { title: "Residual\nSince", isRightAligned: true, renderCell: renderResiduals },
   ];
+}
+
+/** No row moves while the pointer is in the table. */
+function BadSensorTable({ sensors, emptyText, ...props }: SnapshotProps & { sensors: BadSensor[]; emptyText: string }) {
+  const { layout, pointerHandlers } = useFrozenRows(sensors);
+  return (
+    <div {...pointerHandlers}>
+      <Table
+        rows={fillLayout(layout, sensors)}
+        columns={addSensorColumns(props.model, makeReadingColumns(props))}
+        getKey={({ id }) => id}
+        emptyText={emptyText}
+      />
+    </div>
+  );
 }
 
 export function BadSensors({ model, snapshot }: SnapshotProps) {
@@ -96,6 +121,7 @@ export function BadSensors({ model, snapshot }: SnapshotProps) {
     ].join(" ");
   };
   const sensors = keepOrder(rankBadSensors(snapshot), listedIds);
+  const matches = filter ? sensors.filter((sensor) => matchesFilter(describeSensor(sensor).toLowerCase())) : sensors;
   const controls = (
     <>
       <input
@@ -112,10 +138,11 @@ export function BadSensors({ model, snapshot }: SnapshotProps) {
   );
   return (
     <Section title="Bad sensors" note={controls}>
-      <Table
-        rows={filter ? sensors.filter((sensor) => matchesFilter(describeSensor(sensor).toLowerCase())) : sensors}
-        columns={addSensorColumns(model, makeReadingColumns(snapshot.snapshot_id))}
-        getKey={({ id }) => id}
+      <BadSensorTable
+        key={filter}
+        model={model}
+        snapshot={snapshot}
+        sensors={matches}
         emptyText={sensors.length > 0 ? "No bad sensor matches the filter." : "No reading was rejected."}
       />
     </Section>

@@ -14,8 +14,8 @@ import {
   type SnapshotProps,
   Table,
 } from "../shell/widgets";
-import { useResource } from "../state/resource";
 import { focusBuses, selectedBus } from "../state/selection";
+import { useSnapshotResource } from "../state/snapshotResource";
 
 const METER_RANGE_SIGMA = 8;
 
@@ -40,13 +40,20 @@ async function compareBorderBuses(snapshot: Snapshot, zoneId: number) {
 
 function BorderBuses({ model, snapshot, bus }: BusProps) {
   const zoneId = snapshot.buses.zone_id[bus];
-  const { value, error } = useResource(
+  const { value, error, ageNote } = useSnapshotResource(
     () => compareBorderBuses(snapshot, zoneId),
     String(zoneId),
     snapshot.snapshot_id,
   );
   return (
-    <Section title="Border buses" note={`Zone ${zoneId}, after reconciliation`}>
+    <Section
+      title="Border buses"
+      note={
+        <>
+          {ageNote && <span>{ageNote}</span>}Zone {zoneId}, after reconciliation
+        </>
+      }
+    >
       {value ? (
         <Table
           rows={value}

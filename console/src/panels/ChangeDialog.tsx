@@ -6,15 +6,17 @@ import { describeError, isRefusal, postJson } from "../api/client";
 import type { Attributes, TopologyChange, Update } from "../api/types";
 import { formatTime } from "../format";
 import { type Element, getBusName, getElementName } from "../grid/network";
-import { loadChangesUpTo } from "../state/outcomes";
 import { type Resource, settleResource } from "../state/resource";
 import { pausedId } from "../state/selection";
 import { type Model, readOnlyReason } from "../state/session";
+import { isModelOutdated, loadChangesUpTo, modelVersion } from "../state/topologyLog";
 
 interface Proposal {
   title: string;
   location: string;
   effect: string;
+  /** Another model may give the element's ID to another element. */
+  proposedModelVersion: number;
   /** A retry repeats the request_id, so the change is applied once. */
   request: { request_id: string; update: Update };
 }
@@ -36,6 +38,7 @@ export function ChangeButton({ model, element, action, attributes, effect }: Cha
       title: `${action}: ${getElementName(model, element.id)}`,
       location: element.buses.map((bus) => getBusName(model, bus)).join(" – "),
       effect,
+      proposedModelVersion: model.version,
       request: {
         request_id: `console-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`,
         update: { [element.component]: [{ id: element.id, ...attributes }] },
@@ -54,7 +57,7 @@ export function ChangeButton({ model, element, action, attributes, effect }: Cha
 async function submitChange(request: Proposal["request"]): Promise<Resource<TopologyChange>> {
   try {
     const change = await postJson<TopologyChange>("topology/changes", request);
-    // The change is durable even if this read fails; the next snapshot repeats the read.
+    // The change is durable even if this read fails; the next poll repeats the read.
     await settleResource(loadChangesUpTo(change.topology_version));
     return { value: change };
   } catch (error) {
@@ -63,7 +66,7 @@ async function submitChange(request: Proposal["request"]): Promise<Resource<Topo
   }
 }
 
-function ProposalDialog({ title, location, effect, request }: Proposal) {
+function ProposalDialog({ title, location, effect, proposedModelVersion, request }: Proposal) {
   const dialog = useRef<HTMLDialogElement>(null);
   const [isPending, setPending] = useState(false);
   const [{ value: change, error }, setResult] = useState<Resource<TopologyChange>>({});
@@ -74,9 +77,12 @@ function ProposalDialog({ title, location, effect, request }: Proposal) {
     setResult(await submitChange(request));
     setPending(false);
   };
+  // A browser closes a dialog on Escape, and does not always let the page prevent that.
   const closeDialog = () => {
-    proposal.value = undefined;
+    if (isPending) dialog.current?.showModal();
+    else proposal.value = undefined;
   };
+  const isOutdated = !change && (isModelOutdated.value || modelVersion.value !== proposedModelVersion);
   return (
     <dialog ref={dialog} aria-label={title} onClose={closeDialog}>
       <h2>{title}</h2>
@@ -87,12 +93,13 @@ function ProposalDialog({ title, location, effect, request }: Proposal) {
           : effect}
       </p>
       {error && <p class="error">{error}</p>}
+      {isOutdated && <p class="error">Another network model was activated. Select the element again.</p>}
       <footer>
         <button type="button" disabled={isPending} onClick={closeDialog}>
           {change || error ? "Done" : "Cancel"}
         </button>
         {!change && (
-          <button type="button" class="primary" disabled={isPending} onClick={confirmChange}>
+          <button type="button" class="primary" disabled={isPending || isOutdated} onClick={confirmChange}>
             Confirm
           </button>
         )}

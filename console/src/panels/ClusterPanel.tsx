@@ -50,12 +50,11 @@ export function ClusterPanel() {
   const { redundancy } = status;
   const [gatewayHost, ...failoverHosts] = gatewayUrls.value.map((url) => new URL(url).host);
   const nodes = status.nodes.toSorted((a, b) => Number(a.reachable) - Number(b.reachable));
+  const health = status.healthy ? "Healthy" : formatCount(status.problems.length, "problem");
   return (
     <>
-      <Section
-        title="Cluster health"
-        note={status.healthy ? "Healthy" : formatCount(status.problems.length, "problem")}
-      >
+      <Section title="Cluster health" note={error ? "Unknown" : health}>
+        {error && <p class="message error">This status is outdated: {error}</p>}
         {[...status.problems, ...status.warnings].map((problem) => (
           <p key={problem} class="message error">
             {problem}

@@ -1,26 +1,34 @@
 import { getJson } from "../api/client";
 import type { Finding } from "../api/types";
-import { formatCount, formatDay, formatFixed, formatLabel, formatTime } from "../format";
+import { formatCount, formatDay, formatFixed, formatLabel, formatTapOffset, formatTime } from "../format";
 import { type Column, ElementLink, Placeholder, Section, Table } from "../shell/widgets";
-import { topologyChanges } from "../state/outcomes";
 import { useResource } from "../state/resource";
+import { listedTopology, pausedId } from "../state/selection";
 import type { Model } from "../state/session";
 
 const FINDING_LIMIT = 500;
 
-async function loadFindings() {
-  const status = await getJson<{ topology_version: number; frozen: boolean }>("calibration");
-  const path = `topology/${status.topology_version}/findings?limit=${FINDING_LIMIT}`;
-  return { ...status, ...(await getJson<{ finding_count: number; findings: Finding[] }>(path)) };
+async function loadFindings(version: number, isLive: boolean) {
+  const [list, status] = await Promise.all([
+    getJson<{ finding_count: number; findings: Finding[] }>(`topology/${version}/findings?limit=${FINDING_LIMIT}`),
+    isLive ? getJson<{ frozen: boolean }>("calibration") : undefined,
+  ]);
+  return { ...list, frozen: status?.frozen };
 }
 
-function describeEvidence({ reported, estimated, normalized_residual }: Finding): string {
+function describeEvidence({ kind, reported, estimated, normalized_residual }: Finding): string {
   const formatValue = (value: number | null) => value?.toLocaleString("en-US", { maximumSignificantDigits: 4 }) ?? "–";
-  return `${formatValue(reported)} reported, ${formatValue(estimated)} estimated, ${formatFixed(normalized_residual, 0)} σ`;
+  const error =
+    kind === "wrong_tap" && estimated !== null
+      ? formatTapOffset(estimated)
+      : `${formatValue(reported)} reported, ${formatValue(estimated)} estimated`;
+  return `${error}, ${formatFixed(normalized_residual, 0)} σ`;
 }
 
 export function FindingsPanel({ model }: { model: Model }) {
-  const { value, error } = useResource(loadFindings, "", topologyChanges.value.at(-1)?.calibration_version);
+  const isLive = pausedId.value === undefined;
+  const version = Math.max(listedTopology.value.changes.at(-1)?.calibration_version ?? 0, model.version);
+  const { value, error } = useResource(() => loadFindings(version, isLive), isLive ? "live" : String(version), version);
   if (!value) return <Placeholder error={error} />;
   const columns: Column<Finding>[] = [
     {

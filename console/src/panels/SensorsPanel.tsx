@@ -2,8 +2,8 @@ import { useMemo } from "preact/hooks";
 import { getJson } from "../api/client";
 import { type Element, getBusName, isSensor } from "../grid/network";
 import { type BusProps, Section, type SnapshotProps, Table } from "../shell/widgets";
-import { useResource } from "../state/resource";
 import { listedTopology, selectedBus } from "../state/selection";
+import { useSnapshotResource } from "../state/snapshotResource";
 import { BadSensors } from "./BadSensors";
 import { RejectedStates } from "./RejectedStates";
 import { addSensorColumns } from "./sensorColumns";
@@ -12,12 +12,24 @@ function BusSensors({ model, snapshot, bus }: BusProps) {
   const busId = model.buses[bus].id;
   const loadUnchecked = () =>
     getJson<{ unchecked: { id: number[] } }>(`estimates/${snapshot.snapshot_id}/sensors?table=unchecked&bus=${busId}`);
-  const uncheckedIds = useResource(loadUnchecked, String(busId), snapshot.snapshot_id).value?.unchecked.id;
+  const { value, error, ageNote } = useSnapshotResource(loadUnchecked, String(busId), snapshot.snapshot_id);
   const columns = addSensorColumns<Element>(model, [
-    { title: "Note", renderCell: ({ id }) => uncheckedIds?.includes(id) && "No other reading checks it" },
+    {
+      title: "Note",
+      renderCell: ({ id }) =>
+        value ? value.unchecked.id.includes(id) && "No other reading checks it" : error ? "Not available" : "Loading…",
+    },
   ]);
   return (
-    <Section title="Sensors at the selected bus" note={getBusName(model, bus)}>
+    <Section
+      title="Sensors at the selected bus"
+      note={
+        <>
+          {ageNote && <span>{ageNote}</span>}
+          {getBusName(model, bus)}
+        </>
+      }
+    >
       <Table rows={model.elementsByBus[bus].filter(isSensor)} columns={columns} getKey={({ id }) => id} />
     </Section>
   );

@@ -11,7 +11,7 @@ import { SwitchingPanel } from "./SwitchingPanel";
 
 const SNAPSHOT_PANELS = { Buses: BusesPanel, Borders: BordersPanel, Sensors: SensorsPanel };
 // A pause must not hide a new alarm or failure.
-const PRESENT_PANELS: PanelName[] = ["Alarms", "Findings", "Cluster"];
+const PRESENT_PANELS: PanelName[] = ["Alarms", "Cluster"];
 
 /** Returns the number of problems in each panel, in tab order, or "?" if it is unknown. */
 function countProblems(): [PanelName, number | "?" | undefined][] {
@@ -31,14 +31,16 @@ function countProblems(): [PanelName, number | "?" | undefined][] {
 function PanelContent({ model }: { model: Model }) {
   const name = selectedPanel.value;
   if (name === "Alarms") return <AlarmsPanel model={model} />;
-  if (name === "Findings") return <FindingsPanel model={model} />;
   if (name === "Cluster") return <ClusterPanel />;
   const snapshot = displayedSnapshot.value;
-  // Switching is possible before the first estimate.
-  if (name === "Switching" && (snapshot || pausedId.value === undefined)) return <SwitchingPanel model={model} />;
-  if (name === "Switching" || !snapshot) return <p class="message">No estimate is displayed.</p>;
+  const emptyMessage = <p class="message">No estimate is displayed.</p>;
+  // These need only a topology version, so they work before the first estimate.
+  if (name === "Switching" || name === "Findings") {
+    const Panel = name === "Switching" ? SwitchingPanel : FindingsPanel;
+    return snapshot || pausedId.value === undefined ? <Panel model={model} /> : emptyMessage;
+  }
   const Panel = SNAPSHOT_PANELS[name];
-  return <Panel model={model} snapshot={snapshot} />;
+  return snapshot ? <Panel model={model} snapshot={snapshot} /> : emptyMessage;
 }
 
 export function SidePanel({ model }: { model: Model }) {

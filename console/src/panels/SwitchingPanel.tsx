@@ -3,10 +3,11 @@ import { useMemo } from "preact/hooks";
 import type { Attributes } from "../api/types";
 import { formatDay, formatInteger, formatTime } from "../format";
 import { type Element, getBusName, getElementName, getStatusKeys, isSensor } from "../grid/network";
-import { type Column, ElementLink, Section, Table } from "../shell/widgets";
-import { modelVersion } from "../state/outcomes";
+import { getTapRange } from "../grid/topology";
+import { type Column, ElementLink, Placeholder, Section, Table } from "../shell/widgets";
 import { listedTopology, pausedId, selectedBus } from "../state/selection";
 import type { Model } from "../state/session";
+import { modelVersion, polledVersion } from "../state/topologyLog";
 import { ChangeButton } from "./ChangeDialog";
 
 const EFFECT = "This records the state in the estimator's model. It does not operate field equipment.";
@@ -28,12 +29,11 @@ function describeUpdate(element: Element, update: Attributes): string {
 }
 
 function TapControl({ model, element }: { model: Model; element: Element }) {
-  const { tap_min, tap_max, tap_nom } = element.attributes;
-  if (tap_min === tap_max) return null;
-  const position = listedTopology.value.getAttribute(element, "tap_pos") ?? tap_nom ?? 0;
-  const targets = [position - 1, position + 1].filter(
-    (target) => target >= Math.min(tap_min, tap_max) && target <= Math.max(tap_min, tap_max),
-  );
+  const [lowest, highest] = getTapRange(element);
+  // An element without a tap changer has a range of NaN.
+  if (!(lowest < highest)) return null;
+  const position = listedTopology.value.getTapPosition(element);
+  const targets = [position - 1, position + 1].filter((target) => target >= lowest && target <= highest);
   return (
     <div class="detail tap">
       Tap {position}
@@ -135,11 +135,14 @@ export function SwitchingPanel({ model }: { model: Model }) {
       ),
     [model, topology],
   );
+  const { value: newestVersion, error } = polledVersion.value;
+  const isLive = pausedId.value === undefined;
+  if (isLive && newestVersion === undefined) return <Placeholder error={error} />;
   return (
     <>
-      <p class="message">
-        {pausedId.value === undefined
-          ? `States under the newest topology, version ${version}`
+      <p class={isLive && error ? "message error" : "message"} title={error}>
+        {isLive
+          ? `States under the ${error ? "last known" : "newest"} topology, version ${version}`
           : `States in the paused snapshot, topology version ${version}. Go live to make a change.`}
       </p>
       {bus !== undefined && (

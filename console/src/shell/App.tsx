@@ -44,7 +44,6 @@ function Console({ model }: { model: Model }) {
         <SidePanel model={model} />
       </main>
       <Timeline />
-      <ChangeDialog />
     </div>
   );
 }
@@ -52,7 +51,10 @@ function Console({ model }: { model: Model }) {
 export function App() {
   const state = session.value;
   return state.phase === "ready" ? (
-    <Console model={state.model} />
+    <>
+      <Console key={state.model.version} model={state.model} />
+      <ChangeDialog />
+    </>
   ) : (
     <SignIn isLoading={state.phase === "loading"} error={state.error} />
   );

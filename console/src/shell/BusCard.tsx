@@ -1,6 +1,6 @@
 import { formatFixed, formatLabel, formatQuantity, formatTimeNear } from "../format";
 import { getBusName, getFeederName } from "../grid/network";
-import { getCondition, getFeederId, isInferred } from "../grid/snapshot";
+import { getCondition, getFeederId, hasVoltage, isInferred } from "../grid/snapshot";
 import { type BusProps, BusVoltage, Properties } from "./widgets";
 
 const formatShare = (share: number) => (share > 0 ? `${Math.ceil(100 * share)}% of the zone` : "");
@@ -10,6 +10,9 @@ export function BusCard({ model, snapshot, bus }: BusProps) {
   const zone = snapshot.zoneByBus[bus];
   const ratedVoltage = model.buses[bus].attributes.u_rated;
   const lastFreshId = zones.last_fresh_snapshot_id[zone];
+  const [voltage, sigma, angle] = [buses.u_pu, buses.u_sigma_pu, buses.u_angle].map((column) =>
+    hasVoltage(snapshot, bus) ? column[bus] : Number.NaN,
+  );
   return (
     <section class="bus-card" aria-label="Selected bus">
       <h2>{getBusName(model, bus)}</h2>
@@ -24,10 +27,10 @@ export function BusCard({ model, snapshot, bus }: BusProps) {
           "Last fresh": lastFreshId ? formatTimeNear(lastFreshId, snapshot.snapshot_id) : "",
           "Held readings": formatShare(zones.held_share[zone]),
           "Load profiles": formatShare(zones.pseudo_share[zone]),
-          Voltage: `${formatQuantity(buses.u_pu[bus] * ratedVoltage, "V")} of ${formatQuantity(ratedVoltage, "V")}`,
-          "120 V base": formatQuantity(buses.u_pu[bus] * 120, "V"),
-          "Sigma, pu": formatFixed(buses.u_sigma_pu[bus], 5),
-          "Angle, °": formatFixed((buses.u_angle[bus] * 180) / Math.PI, 2),
+          Voltage: `${formatQuantity(voltage * ratedVoltage, "V")} of ${formatQuantity(ratedVoltage, "V")}`,
+          "120 V base": formatQuantity(voltage * 120, "V"),
+          "Sigma, pu": formatFixed(sigma, 5),
+          "Angle, °": formatFixed((angle * 180) / Math.PI, 2),
           Feeder: getFeederName(model, getFeederId(snapshot, bus)),
           "Bus ID": String(buses.id[bus]),
         }}

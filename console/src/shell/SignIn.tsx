@@ -1,20 +1,25 @@
 import { useRef } from "preact/hooks";
-import { storeToken } from "../api/token";
-import { startSession } from "../state/session";
+import { endSession, signIn } from "../state/session";
 import { Brand } from "./Header";
 
 export function SignIn({ isLoading, error }: { isLoading: boolean; error?: string }) {
   const input = useRef<HTMLInputElement>(null);
   const submitToken = (event: Event) => {
     event.preventDefault();
-    storeToken(input.current?.value.trim() ?? "");
-    void startSession();
+    signIn(input.current?.value.trim() ?? "");
   };
   return (
     <form class="sign-in" onSubmit={submitToken}>
       <Brand />
       {isLoading ? (
-        <p>Loading the network…</p>
+        <>
+          <p>Loading the network…</p>
+          {error && (
+            <button type="button" onClick={endSession}>
+              Sign out
+            </button>
+          )}
+        </>
       ) : (
         <>
           <label for="token">Access token</label>

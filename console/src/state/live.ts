@@ -48,6 +48,15 @@ function recordOutcome(outcome: Outcome): void {
   });
 }
 
+/** Forgets the estimates of the previous model, and loads the newest one of the current model. */
+export function resetOutcomes(): void {
+  newestOutcome.value = undefined;
+  newestSnapshot.value = undefined;
+  timelineEntries.value = new Map();
+  // The newest estimate can be older than the timeline. Without it, the console waits for the next one.
+  loadOutcome("latest").then(recordOutcome, () => {});
+}
+
 /** Returns the newest decided snapshot that the timeline lacks. */
 function findMissingId(): number | undefined {
   for (let age = 0; newestDecidedId.value && age < TIMELINE_LENGTH; age++) {
@@ -86,8 +95,6 @@ async function waitForDecision(): Promise<void> {
 }
 
 export async function followOutcomes(): Promise<never> {
-  // The newest estimate can be older than the timeline. Without it, the console waits for the next one.
-  loadOutcome("latest").then(recordOutcome, () => {});
   while (true) {
     connectionError.value = (await settleResource(waitForDecision())).error;
     if (connectionError.value === undefined) void loadMissingOutcomes();

@@ -4,8 +4,9 @@ import { computed, signal } from "@preact/signals";
 import { type Outcome, sortBusesByVoltage } from "../grid/snapshot";
 import { Topology } from "../grid/topology";
 import { isOutcomeOutdated, newestOutcome, newestSnapshot, serviceLossReason } from "./live";
-import { loadOutcome, modelVersion, topologyChanges } from "./outcomes";
-import { type Resource, settleResource } from "./resource";
+import { loadOutcome } from "./outcomes";
+import { loadWithRetries, type Resource } from "./resource";
+import { modelVersion, topologyChanges } from "./topologyLog";
 
 export type PanelName = "Buses" | "Alarms" | "Borders" | "Sensors" | "Findings" | "Switching" | "Cluster";
 
@@ -49,12 +50,22 @@ export const listedTopology = computed(() => (pausedId.value === undefined ? new
 export async function pauseOnSnapshot(snapshotId: number): Promise<void> {
   if (pausedId.value === undefined) pausedOutcome.value = { value: newestSnapshot.value };
   pausedId.value = snapshotId;
-  const outcome = await settleResource(loadOutcome(snapshotId));
-  if (pausedId.value === snapshotId) pausedOutcome.value = outcome;
+  const isSelected = () => pausedId.value === snapshotId;
+  const setOutcome = (outcome: Resource<Outcome>) => {
+    if (isSelected()) pausedOutcome.value = outcome;
+  };
+  await loadWithRetries(() => loadOutcome(snapshotId), setOutcome, isSelected);
 }
 
 export function resumeLiveView(): void {
   pausedId.value = undefined;
+}
+
+/** Forgets what refers to the loaded model's buses. */
+export function clearSelection(): void {
+  resumeLiveView();
+  selectedBus.value = undefined;
+  focusedBuses.value = [];
 }
 
 export function selectPanel(name: PanelName): void {

@@ -1,25 +1,27 @@
 // Signs in, loads the network and starts the background requests.
 
-import { computed, signal } from "@preact/signals";
-import { describeError, enableFailover, getJson, hasStatus } from "../api/client";
-import { removeToken } from "../api/token";
+import { batch, computed, effect, signal } from "@preact/signals";
+import { describeError, enableFailover, getJson, hasStatus, isRefusal } from "../api/client";
+import { removeToken, storeToken } from "../api/token";
 import type { ClusterStatus, NetworkDataset, SessionDescription, TopologyChange } from "../api/types";
 import { buildSupplyForest } from "../grid/forest";
 import { buildNetwork, type Network, type Point } from "../grid/network";
 import { Topology } from "../grid/topology";
-import { computePositions } from "../map/layout";
+import { computePositions, usesCoordinates } from "../map/layout";
 import { alarmList, loadAlarms } from "./alarms";
-import { recordClusterTime, startClock } from "./clock";
-import { followOutcomes, maxAgeMs, periodMs } from "./live";
-import { modelVersion } from "./outcomes";
+import { readLocalTime, recordClusterTime, startClock } from "./clock";
+import { followOutcomes, maxAgeMs, periodMs, resetOutcomes } from "./live";
 import { pollResource, type Resource, waitForDuration } from "./resource";
+import { clearSelection } from "./selection";
+import { isModelOutdated, loadAllChanges, modelVersion, polledVersion, topologyChanges } from "./topologyLog";
 
 const NETWORK_WAIT_MS = 60_000;
 const STATUS_WAIT_MS = 1_000;
 const RETRY_DELAY_MS = 1_000;
-const POLL_INTERVAL_MS = 2_000;
 
 export interface Model extends Network {
+  /** The topology version that activated it. */
+  version: number;
   /** The position of each bus on the map. */
   positions: Point[];
   /** All buses, nearest to a source first. */
@@ -40,9 +42,19 @@ export const readOnlyReason = computed(() =>
 
 const loadStatus = () => getJson<ClusterStatus>("status", { waitMs: STATUS_WAIT_MS });
 
+let hasBackgroundRequests = false;
+
+/** Signs out if the gateway refuses the token. */
 async function refreshSession(): Promise<SessionDescription> {
-  const requestTimeMs = Date.now();
-  const description = await getJson<SessionDescription>("session");
+  const requestTimeMs = readLocalTime();
+  const description = await getJson<SessionDescription>("session").catch((error) => {
+    // Later, another refusal is more likely a proxy's than caused by the token.
+    if (hasBackgroundRequests ? hasStatus(error, 401) || hasStatus(error, 403) : isRefusal(error)) {
+      removeToken();
+      session.value = { phase: "signed-out", error: `The gateway refused the token: ${describeError(error)}` };
+    }
+    throw error;
+  });
   recordClusterTime(description.time_ms, requestTimeMs);
   periodMs.value = description.period_ms;
   maxAgeMs.value = description.max_age_ms;
@@ -50,38 +62,80 @@ async function refreshSession(): Promise<SessionDescription> {
   return description;
 }
 
+/** Returns the feeder ID of each bus at the model's activation. */
+async function loadFeederIds(network: Network, version: number): Promise<(number | undefined)[]> {
+  const { zones } = await getJson<{ zones: { feeder_id: number; bus_ids: number[] }[] }>(`topology/${version}`, {
+    waitMs: NETWORK_WAIT_MS,
+  });
+  const feederIds = new Map(zones.flatMap((zone) => zone.bus_ids.map((id) => [id, zone.feeder_id])));
+  return network.buses.map(({ id }) => feederIds.get(id));
+}
+
 async function loadModel(): Promise<Model> {
-  modelVersion.value = (await getJson<{ models: TopologyChange[] }>("models")).models[0].model_version;
+  const version = (await getJson<{ models: TopologyChange[] }>("models")).models[0].model_version;
   const network = buildNetwork(
-    await getJson<NetworkDataset>(`topology/${modelVersion.value}/network`, { waitMs: NETWORK_WAIT_MS }),
+    await getJson<NetworkDataset>(`topology/${version}/network`, { waitMs: NETWORK_WAIT_MS }),
   );
-  const forest = buildSupplyForest(network, new Topology([]));
-  return { ...network, positions: computePositions(network, forest), supplyOrder: [...forest.keys()] };
+  const feederIds = usesCoordinates(network) ? [] : await loadFeederIds(network, version);
+  const forest = buildSupplyForest(network, new Topology([]), feederIds);
+  return { ...network, version, positions: computePositions(network, forest), supplyOrder: [...forest.keys()] };
+}
+
+/** Replaces the model and everything that refers to its buses, in one step. */
+function showModel(model: Model): void {
+  if (session.value.phase === "signed-out") return;
+  batch(() => {
+    modelVersion.value = model.version;
+    isModelOutdated.value = false;
+    topologyChanges.value = [];
+    polledVersion.value = {};
+    clearSelection();
+    resetOutcomes();
+    session.value = { phase: "ready", model };
+  });
+}
+
+/** The page is not reloaded, because the gateway that served it may be down. */
+async function replaceModel(): Promise<void> {
+  while (isModelOutdated.peek() && session.peek().phase === "ready") {
+    await loadModel().then(showModel, () => waitForDuration(RETRY_DELAY_MS));
+  }
+}
+
+function startBackgroundRequests(): void {
+  hasBackgroundRequests = true;
+  startClock();
+  void pollResource(signal({}), refreshSession);
+  void followOutcomes();
+  void pollResource(polledVersion, loadAllChanges);
+  void pollResource(alarmList, loadAlarms);
+  void pollResource(clusterStatus, loadStatus, STATUS_WAIT_MS);
+  effect(() => {
+    if (isModelOutdated.value) void replaceModel();
+  });
 }
 
 /** Uses the stored token. Retries until the gateway either serves the network or refuses the token. */
 export async function startSession(): Promise<void> {
-  if (session.value.phase !== "signed-out") return;
+  if (session.peek().phase !== "signed-out") return;
   session.value = { phase: "loading" };
   while (session.value.phase === "loading") {
     try {
       await enableFailover((await refreshSession()).gateways);
-      session.value = { phase: "ready", model: await loadModel() };
+      showModel(await loadModel());
+      startBackgroundRequests();
     } catch (error) {
-      if (hasStatus(error, 401) || hasStatus(error, 403)) {
-        removeToken();
-        session.value = { phase: "signed-out", error: `The gateway refused the token: ${describeError(error)}` };
-        return;
-      }
+      if (session.value.phase !== "loading") return;
       session.value = { phase: "loading", error: `Retrying after an error: ${describeError(error)}` };
       await waitForDuration(RETRY_DELAY_MS);
     }
   }
-  startClock();
-  void pollResource(signal({}), refreshSession, POLL_INTERVAL_MS);
-  void followOutcomes();
-  void pollResource(alarmList, loadAlarms, POLL_INTERVAL_MS);
-  void pollResource(clusterStatus, loadStatus, POLL_INTERVAL_MS);
+}
+
+export function signIn(token: string): void {
+  storeToken(token);
+  if (hasBackgroundRequests) location.reload();
+  else void startSession();
 }
 
 export function endSession(): void {

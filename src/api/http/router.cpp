@@ -95,7 +95,9 @@ const Route& Router::resolve_route(Request& request) const {
   if (route.role) {
     request.client_name = access_.authorize_client(request.message.headers, *route.role).name;
   }
-  check_query_parameters(route, request);
+  if (!route.ignores_query) {
+    check_query_parameters(route, request);
+  }
   for (std::size_t index = 0; index < entry.path_segments.size(); ++index) {
     if (const std::string& segment = entry.path_segments[index]; is_parameter(segment)) {
       request.parameters.emplace(segment.substr(1, segment.size() - 2), request.path_segments[index]);

@@ -28,6 +28,8 @@ struct Route {
   std::variant<Handler, StreamHandler> handler;
   // The default allows for clients that send an empty object to a route that takes no body.
   std::size_t max_body_bytes = 1024;
+  // For a page, to whose address a browser or a link may add any query.
+  bool ignores_query = false;
 };
 
 // Returns a handler that answers 429 while `limit` of its requests are in progress.

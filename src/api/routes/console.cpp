@@ -60,7 +60,7 @@ void add_console_routes(Router& router, Services& services) {
     const std::string path = asset.file_name == "index.html" ? "/" : fmt::format("/console/{}", asset.file_name);
     const Route::Handler get_asset = [response = make_asset_response(asset, list_failover_urls(services))](
                                          const Request&) { return Future(response); };
-    router.add_route({"GET", path, std::nullopt, {}, get_asset});
+    router.add_route({.method = "GET", .path = path, .handler = get_asset, .ignores_query = true});
   }
 }
 

@@ -109,6 +109,17 @@ class ClusterClient:
             url = cluster["gateways"][gateway_index] + path
             return session.request(method, url, headers=headers, timeout=TIMEOUT_S, **options)
 
+    def exchange_json(self, method, path, **options):
+        """Return the body of a successful response. Repeats the request after 503, which an etcd election can cause."""
+
+        def send_once():
+            response = self.send_request(method, path, **options)
+            return [response] * (response.status_code != 503)
+
+        (response,) = wait_until(send_once, f"{method} {path} is available")
+        assert response.ok, response.text
+        return response.json()
+
     def is_ready(self):
         with contextlib.suppress(FileNotFoundError, requests.ConnectionError):
             gateway_count = len(self.read_cluster_file()["gateways"])

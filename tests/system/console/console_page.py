@@ -52,7 +52,8 @@ class ConsolePage:
 
     def wait_for_version(self, version):
         """The cluster adds topology versions of its own, so a later one may be displayed."""
-        wait_until(lambda: read_version(self.page.get_by_role("banner")) >= version, f"version {version} is displayed")
+        label = self.page.get_by_role("banner").get_by_text("Topology version")
+        wait_until(lambda: read_version(label) >= version, f"version {version} is displayed")
 
     def confirm_change(self):
         """Return once the displayed estimate reflects the change."""

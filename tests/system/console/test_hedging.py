@@ -1,9 +1,6 @@
 """The console's request hedging, with a mock of fetch."""
 
-import subprocess
-from pathlib import Path
-
-CONSOLE_DIRECTORY = Path(__file__).parents[3] / "console"
+from .script_runner import run_script
 
 # The first gateway sends the headers of a 404 and no body. The second sends a 200, and its body after that abort.
 LATE_REFUSAL_SCRIPT = """
@@ -29,7 +26,4 @@ console.log(await client.getJson("status"), client.gatewayUrls.value[0]);
 
 
 def test_late_refusal_of_an_aborted_attempt_does_not_cancel_the_selected_response(tmp_path):
-    bundle_command = ["node_modules/.bin/esbuild", "src/api/client.ts", "--bundle", "--format=esm"]
-    subprocess.run([*bundle_command, f"--outfile={tmp_path / 'client.mjs'}"], cwd=CONSOLE_DIRECTORY, check=True)
-    command = ["node", "--input-type=module", "--eval", LATE_REFUSAL_SCRIPT]
-    assert subprocess.check_output(command, cwd=tmp_path, text=True) == "complete http://second.invalid/\n"
+    assert run_script(LATE_REFUSAL_SCRIPT, tmp_path, "src/api/client.ts") == "complete http://second.invalid/\n"

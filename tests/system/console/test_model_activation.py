@@ -15,8 +15,8 @@ def cluster(start_cluster):
 def test_console_reloads_with_the_new_model(console, cluster, run_gridse, tmp_path):
     (tmp_path / "network.json").write_bytes(cluster.send_request("GET", "/v1/topology/1/network").content)
     write_revision(tmp_path / "network.json", tmp_path / "revision.json")
-    with console.page.expect_event("load"):
-        run_gridse("model", "activate", tmp_path / "revision.json", "--cluster", cluster.cluster_file)
+    run_gridse("model", "activate", tmp_path / "revision.json", "--cluster", cluster.cluster_file)
+    console.wait_for_version(cluster.exchange_json("GET", "/v1/topology/latest")["model_version"])
     expect(console.get_region("Selected bus")).to_be_visible()
     console.search_element(ADDED_BUS_NAME)
     expect(console.get_region("Selected bus")).to_contain_text(str(ADDED_BUS_ID))
