@@ -1,17 +1,48 @@
 """Runs the Python blocks of docs/tutorial.md, whose assertions compare the estimates with pandapower's power flow."""
 
 import contextlib
+import json
 import os
 import re
 import signal
 import subprocess
 import sys
+import tempfile
+
+import pytest
 
 
-def test_tutorial_runs(gridse_binary, base_port, tmp_path, pytestconfig):
-    tutorial = (pytestconfig.rootpath / "docs/tutorial.md").read_text()
+@pytest.fixture
+def code_blocks(pytestconfig):
+    return re.findall(r"```python\n(.*?)```", (pytestconfig.rootpath / "docs/tutorial.md").read_text(), re.DOTALL)
+
+
+def test_network_file_keeps_the_frequency_and_the_ids_of_a_revised_network(
+    code_blocks, gridse_binary, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("PATH", f"{gridse_binary.parent}:{os.environ['PATH']}")
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+
+    def convert_network(revision):
+        loading = "net = pandapower.networks.mv_oberrhein()\n"
+        variables = {}
+        exec("".join(code_blocks[:2]).replace(loading, loading + revision), variables)
+        return json.loads((variables["directory"] / "network.json").read_text())
+
+    original = convert_network("")
+    revised = convert_network("net.f_hz = 60\npandapower.toolbox.drop_buses(net, [net.bus.index[0]])\n")
+    assert revised["gridse"]["frequency_hz"] == 60
+    for component, keys in {"line": ("from_node", "to_node"), "sym_power_sensor": ("measured_object",)}.items():
+        before, after = (
+            {(row["id"], *map(row.get, keys)) for row in dataset["data"][component]} for dataset in (original, revised)
+        )
+        assert after <= before
+        assert len(before - after) <= 2
+
+
+def test_tutorial_runs(code_blocks, gridse_binary, base_port, tmp_path):
     script = tmp_path / "tutorial.py"
-    script.write_text("".join(re.findall(r"```python\n(.*?)```", tutorial, re.DOTALL)))
+    script.write_text("".join(code_blocks))
     environment = os.environ | {
         "PATH": f"{gridse_binary.parent}:{os.environ['PATH']}",
         "BASE_PORT": str(base_port),
