@@ -236,6 +236,12 @@ Attributes bind_attributes(SensorUpdate& update) {
   return attributes;
 }
 
+Attributes bind_attributes(SensorUpdateWithStatus& update) {
+  Attributes attributes = bind_attributes(static_cast<SensorUpdate&>(update));
+  attributes.push_back({"status", &update.status, &kZeroOrOne, kOptional});
+  return attributes;
+}
+
 Attributes bind_attributes(ElementChange& change) {
   Attributes attributes{{"id", &change.id, &kId}};
   const SideNames status_names = get_status_names(change.component);

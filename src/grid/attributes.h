@@ -57,9 +57,16 @@ Attributes bind_attributes(Shunt& shunt);
 Attributes bind_attributes(Source& source);
 Attributes bind_attributes(SymLoadOrGenerator& appliance);
 Attributes bind_attributes(AsymLoadOrGenerator& appliance);
-// These three depend on the element's `component`. The first two resize its `phases` to match.
+
+// A sensor's element in a scenario.
+struct SensorUpdateWithStatus : SensorUpdate {
+  std::optional<bool> status;
+};
+
+// These four depend on the element's `component`. The first three resize its `phases` to match.
 Attributes bind_attributes(Sensor& sensor);
 Attributes bind_attributes(SensorUpdate& update);
+Attributes bind_attributes(SensorUpdateWithStatus& update);
 Attributes bind_attributes(ElementChange& change);
 
 // An element with its attributes. Assigning it each element of a list in turn is much faster than binding each.

@@ -28,10 +28,9 @@ std::vector<Id> list_element_ids(const Network& network, Component component) {
   return ids;
 }
 
-// Appends the component's updates, those of sensors in ascending sensor index.
-template <typename Update>
-void append_updates(ElementReader& reader, const ElementIndex& index, UpdateTargetValidator& targets,
-                    std::vector<Update>& updates) {
+// Passes each of the component's updates to `consume`, those of sensors in ascending sensor index.
+template <typename Update, typename Consumer>
+void read_updates(ElementReader& reader, const ElementIndex& index, UpdateTargetValidator& targets, Consumer consume) {
   std::vector<Update> rows;
   rows.reserve(reader.count_elements());
   reader.read_elements<Update>([&](const Update& update) { rows.push_back(update); });
@@ -48,9 +47,18 @@ void append_updates(ElementReader& reader, const ElementIndex& index, UpdateTarg
     boost::sort::pdqsort_branchless(targets_and_rows.begin(), targets_and_rows.end(),
                                     [](auto left, auto right) { return left.first < right.first; });
   }
-  updates.reserve(updates.size() + rows.size());
   for (const Index row : std::views::values(targets_and_rows)) {
-    updates.push_back(std::move(rows[row]));
+    consume(std::move(rows[row]));
+  }
+}
+
+// A sensor with the status 0 delivers no reading, also to a cluster, whose exclusions a replay does not change.
+void add_sensor_update(SensorUpdateWithStatus update, const Network& network, Scenario& scenario) {
+  if (update.status && *update.status == network.excluded_sensors.contains(update.id)) {
+    scenario.topology_change.push_back({update.id, update.component, {update.status}});
+  }
+  if (update.status.value_or(true)) {
+    scenario.sensors.push_back(std::move(static_cast<SensorUpdate&>(update)));
   }
 }
 
@@ -64,9 +72,13 @@ Scenario read_scenario(JsonValue json, const CompactColumns& columns, const Netw
       reader.set_implicit_ids(list_element_ids(network, reader.get_component()));
     }
     if (is_sensor(reader.get_component())) {
-      append_updates(reader, index, targets, scenario.sensors);
+      scenario.sensors.reserve(scenario.sensors.size() + reader.count_elements());
+      read_updates<SensorUpdateWithStatus>(reader, index, targets, [&](SensorUpdateWithStatus update) {
+        add_sensor_update(std::move(update), network, scenario);
+      });
     } else {
-      append_updates(reader, index, targets, scenario.topology_change);
+      read_updates<ElementChange>(reader, index, targets,
+                                  [&](const ElementChange& change) { scenario.topology_change.push_back(change); });
     }
   });
   violations.throw_if_any();

@@ -47,11 +47,27 @@ boost::unordered_flat_map<Id, Complex> compute_no_load_voltages(const grid::Netw
   return voltages;
 }
 
+// Returns whether the sensor delivers each of its two measured attributes.
+std::array<bool, 2> get_delivered_parts(const grid::Sensor& sensor) {
+  const grid::SensorValues& values = sensor.phases.front();
+  if (grid::get_quantity(sensor.component) == grid::Quantity::kVoltage) {
+    return {true, values.measured[1].has_value()};
+  }
+  if (has_measured_value(sensor)) {
+    return {values.measured[0].has_value(), values.measured[1].has_value()};
+  }
+  // A part without a sigma of its own is invalid beside one that has it.
+  const auto& [first_sigma, second_sigma] = values.component_sigma;
+  return {first_sigma || !second_sigma, second_sigma || !first_sigma};
+}
+
 grid::Reading compute_zero_reading(const grid::SensorCatalog::Entry& entry) {
   grid::Sensor sensor = entry.sensor;
-  const bool is_voltage = grid::get_quantity(sensor.component) == grid::Quantity::kVoltage;
+  const std::array<bool, 2> is_delivered = get_delivered_parts(sensor);
   for (grid::SensorValues& phase : sensor.phases) {
-    phase.measured = {0.0, is_voltage ? phase.measured[1] : 0.0};
+    for (std::size_t part = 0; part < is_delivered.size(); ++part) {
+      phase.measured[part] = is_delivered[part] ? std::optional(0.0) : std::nullopt;
+    }
   }
   grid::Reading reading = grid::compute_reading(sensor, entry.u_rated);
   for (std::size_t part = 0; part < reading.value.size(); ++part) {
@@ -71,7 +87,7 @@ bool has_measured_value(const grid::Sensor& sensor) {
 
 bool has_sigma(const grid::Sensor& sensor) {
   const grid::SensorValues& values = sensor.phases.front();
-  return values.sigma || (values.component_sigma[0] && values.component_sigma[1]);
+  return values.sigma || values.component_sigma[0] || values.component_sigma[1];
 }
 
 std::vector<grid::Reading> compute_no_load_readings(const grid::SensorCatalog& catalog, const grid::NetworkPlan& plan) {

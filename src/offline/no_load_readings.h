@@ -12,7 +12,8 @@ bool has_measured_value(const grid::Sensor& sensor);
 bool has_sigma(const grid::Sensor& sensor);
 
 // Returns one reading per sensor index: no power or current, and the voltages that the transformer ratios give. A
-// voltage sensor has an angle only if the network gives it one. A sensor without any sigma gets a typical one.
+// voltage sensor has an angle only if the network gives it one. Any other has the parts for which the network gives a
+// value, else a sigma. A sensor without any sigma gets a typical one.
 std::vector<grid::Reading> compute_no_load_readings(const grid::SensorCatalog& catalog, const grid::NetworkPlan& plan);
 
 }  // namespace gridse::offline

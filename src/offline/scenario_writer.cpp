@@ -21,16 +21,13 @@ std::span<const std::byte> get_bytes(ElementOutput output) {
 }  // namespace
 
 ScenarioWriter::ScenarioWriter(const grid::Network& network, const grid::ElementIndex& index, unsigned thread_count)
-    : index_(&index), thread_count_(thread_count), first_rows_(grid::kComponentCount) {
+    : index_(&index), thread_count_(thread_count), first_rows_(grid::kComponentCount), sensors_(network.sensors) {
   grid::visit_equipment(network, [&](grid::Component component, const auto& elements) {
     first_rows_[static_cast<std::size_t>(component)] = row_components_.size();
     row_components_.insert(row_components_.end(), elements.size(), component);
   });
   first_rows_.push_back(row_components_.size());
   std::ranges::transform(network.sensors, std::back_inserter(row_components_), &grid::Sensor::component);
-  for (const Id id : network.excluded_sensors) {
-    excluded_sensors_.push_back(make_excluded_sensor_output(id, index.get_element(id).component));
-  }
 }
 
 void ScenarioWriter::write_scenario(std::span<const ZoneEstimate> zones, const ByteSink& sink) const {
@@ -41,7 +38,6 @@ void ScenarioWriter::write_scenario(std::span<const ZoneEstimate> zones, const B
       rows[get_row(output.id)] = &output;
     }
   };
-  assign_rows(excluded_sensors_);
   visit_in_parallel(zones.size(), thread_count_, [&](std::size_t zone) {
     const ZoneOutputs& outputs = zone_outputs[zone] = compute_zone_outputs(zones[zone]);
     assign_rows(outputs.nodes);
@@ -50,6 +46,14 @@ void ScenarioWriter::write_scenario(std::span<const ZoneEstimate> zones, const B
     assign_rows(outputs.flows.appliances);
     assign_rows(outputs.sensors);
   });
+  // No zone has a sensor that the network file or the scenario excludes.
+  std::vector<results::SensorResidual> excluded_sensors;
+  for (std::size_t row = first_rows_.back(); const grid::Sensor& sensor : sensors_) {
+    if (rows[row++] == ElementOutput()) {
+      excluded_sensors.push_back(make_excluded_sensor_output(sensor.id, sensor.component));
+    }
+  }
+  assign_rows(excluded_sensors);
 
   const std::launch policy = get_launch_policy(thread_count_);
   std::queue<std::future<std::string>> chunks;

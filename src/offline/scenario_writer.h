@@ -8,7 +8,7 @@ namespace gridse::offline {
 // Writes the scenarios of a PGM sym_output dataset: every element, in the order of the network file.
 class ScenarioWriter {
  public:
-  // `network` has its sensors ordered by component. `index` must outlive the writer.
+  // `network` has its sensors ordered by component. It and `index` must outlive the writer.
   ScenarioWriter(const grid::Network& network, const grid::ElementIndex& index, unsigned thread_count);
 
   // Passes one JSON object to `sink` in chunks, on the calling thread.
@@ -24,7 +24,7 @@ class ScenarioWriter {
   std::vector<grid::Component> row_components_;
   // By component, the row of its first element. The last entry is that of all sensors.
   std::vector<std::size_t> first_rows_;
-  std::vector<results::SensorResidual> excluded_sensors_;
+  std::span<const grid::Sensor> sensors_;
 };
 
 }  // namespace gridse::offline
