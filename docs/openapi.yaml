@@ -99,8 +99,8 @@ paths:
         - &bus {$ref: "#/components/parameters/Bus"}
         - name: allow_absent
           in: query
-          description: A feeder or zone that the topology version lacks selects nothing
-          schema: {type: boolean, default: false}
+          description: A feeder or zone that the topology version lacks selects nothing; with `all`, a bus too
+          schema: {type: string, enum: ["false", "true", all], default: "false"}
         - &table {$ref: "#/components/parameters/Table"}
         - &wait {$ref: "#/components/parameters/Wait"}
       responses: &estimate_responses

@@ -42,13 +42,19 @@ auto load_body(protocol::EstimateLoader& loader, protocol::TaskQueue& tasks, con
 }  // namespace
 
 protocol::EstimateFilter parse_filter(const Request& request) {
-  return {request.get_ids("feeder"), request.get_ids("zone"), request.get_ids("bus"), request.get_flag("allow_absent"),
-          request.get_ids("area")};
+  const bool allows_absent_buses = request.find_text("allow_absent") == "all";
+  return {.feeder_ids = request.get_ids("feeder"),
+          .zone_ids = request.get_ids("zone"),
+          .bus_ids = request.get_ids("bus"),
+          .allows_absent_ids = allows_absent_buses || request.get_flag("allow_absent"),
+          .area_ids = request.get_ids("area"),
+          .allows_absent_buses = allows_absent_buses};
 }
 
 std::string format_filter(const protocol::EstimateFilter& filter) {
-  return fmt::format("{};{};{};{};{}", fmt::join(filter.area_ids, ","), fmt::join(filter.feeder_ids, ","),
-                     fmt::join(filter.zone_ids, ","), fmt::join(filter.bus_ids, ","), filter.allows_absent_ids);
+  return fmt::format("{};{};{};{};{};{}", fmt::join(filter.area_ids, ","), fmt::join(filter.feeder_ids, ","),
+                     fmt::join(filter.zone_ids, ","), fmt::join(filter.bus_ids, ","), filter.allows_absent_ids,
+                     filter.allows_absent_buses);
 }
 
 Json describe_snapshot_range(const protocol::SnapshotRange& range) {

@@ -4,6 +4,7 @@
 
 #include "cli/subcommand.h"
 #include "common/input_error.h"
+#include "common/standard_output.h"
 
 // jemalloc reads its options from this variable at the first allocation.
 const char* malloc_conf =
@@ -42,6 +43,7 @@ int main(int argc, char** argv) {
     application.set_version_flag("--version", GRIDSE_VERSION);
     application.require_subcommand(1);
     application.parse(argc, argv);
+    gridse::flush_standard_output();
     return 0;
   } catch (const CLI::ParseError& error) {
     return application.exit(error);

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "client/rollback.h"
 #include "common/file_io.h"
 #include "net/random_bytes.h"
 
@@ -99,8 +100,10 @@ void resume_calibration(const CalibrationOptions& options) { post_change(options
 
 void roll_back_calibration(const CalibrationOptions& options) {
   const std::int64_t version = options.topology_version ? *options.topology_version : fetch_previous_version(options);
-  post_change(options, "rollback", fmt::format("&to={}", version),
-              fmt::format("Restored and froze the calibration of version {}", version));
+  run_rollback(version, [&] {
+    post_change(options, "rollback", fmt::format("&to={}", version),
+                fmt::format("Restored and froze the calibration of version {}", version));
+  });
 }
 
 }  // namespace gridse::client

@@ -14,16 +14,43 @@ struct SnapshotCsv {
   std::string text;  // with a header; empty unless the snapshot is published
 };
 
-SnapshotCsv fetch_csv(ClusterClient& client, std::int64_t snapshot_id, const CsvExportOptions& options) try {
+SnapshotCsv fetch_csv(ClusterClient& client, std::int64_t snapshot_id, const CsvExportOptions& options,
+                      bool allows_absent_buses) try {
   const std::string target =
       fmt::format("/v1/estimates/{}{}?table={}&{}", snapshot_id, get_table_paths().at(options.table), options.table,
-                  options.selection.format_parameters());
+                  options.selection.format_parameters(allows_absent_buses));
   std::string text = client.fetch_body(target, "text/csv");
   return text.starts_with(kSkipHeader) ? SnapshotCsv{snapshot_id, "skipped"}
                                        : SnapshotCsv{snapshot_id, "published", std::move(text)};
 } catch (const ExpiredError&) {
   return {snapshot_id, "expired"};
 }
+
+// Exports the rows that exist if a snapshot's model lacks a selected bus, unless no model has ever had that bus.
+class CsvLoader {
+ public:
+  CsvLoader(ClusterClient& client, const CsvExportOptions& options) : client_(client), options_(options) {}
+
+  SnapshotCsv load_snapshot(std::int64_t snapshot_id) {
+    try {
+      return fetch_csv(client_, snapshot_id, options_, are_buses_checked_);
+    } catch (const api::HttpError& error) {
+      if (error.status != 404 || are_buses_checked_) {
+        throw;
+      }
+    }
+    for (const Id bus_id : options_.selection.bus_ids) {
+      client_.fetch_body(fmt::format("/v1/buses/{0}/history?from={1}&to={1}", bus_id, snapshot_id));
+    }
+    are_buses_checked_ = true;
+    return load_snapshot(snapshot_id);
+  }
+
+ private:
+  ClusterClient& client_;
+  const CsvExportOptions& options_;
+  bool are_buses_checked_ = false;
+};
 
 void write_rows(const SnapshotCsv& csv, std::string_view header, const ByteSink& sink) {
   if (!csv.text.empty()) {
@@ -68,8 +95,9 @@ void export_csv(ClusterClient& client, const CsvExportOptions& options, const By
   std::string header;
   std::vector<SnapshotCsv> unwritten;
   bool has_rows = false;
+  CsvLoader loader(client, options);
   for (std::int64_t snapshot_id = first_id; snapshot_id <= last_id; snapshot_id += period_ms) {
-    const std::string& text = unwritten.emplace_back(fetch_csv(client, snapshot_id, options)).text;
+    const std::string& text = unwritten.emplace_back(loader.load_snapshot(snapshot_id)).text;
     if (header.empty() && !text.empty()) {
       header = text.substr(0, text.find('\n') + 1);
       sink(header);

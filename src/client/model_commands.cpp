@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "client/rollback.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "net/random_bytes.h"
@@ -91,7 +92,8 @@ void roll_back_model(const ModelOptions& options, std::optional<std::int64_t> to
     }
     topology_version = models.at(1).at("topology_version").get<std::int64_t>();
   }
-  post_activation(client, options, fmt::format("/v1/models/{}/activation", *topology_version), "");
+  const std::string path = fmt::format("/v1/models/{}/activation", *topology_version);
+  run_rollback(*topology_version, [&] { post_activation(client, options, path, ""); });
 }
 
 void list_models(const ModelOptions& options) {

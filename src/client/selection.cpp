@@ -9,12 +9,12 @@
 
 namespace gridse::client {
 
-std::string Selection::format_parameters() const {
+std::string Selection::format_parameters(bool allows_absent_buses) const {
   const auto format_ids = [](std::string_view name, const std::vector<Id>& ids) {
     return ids.empty() ? "" : fmt::format("&{}={}", name, fmt::join(ids, ","));
   };
-  return "allow_absent=true" + format_ids("feeder", feeder_ids) + format_ids("zone", zone_ids) +
-         format_ids("bus", bus_ids) + format_ids("area", area_ids);
+  return (allows_absent_buses ? "allow_absent=all" : "allow_absent=true") + format_ids("feeder", feeder_ids) +
+         format_ids("zone", zone_ids) + format_ids("bus", bus_ids) + format_ids("area", area_ids);
 }
 
 std::int64_t parse_time_ms(const std::string& text) {

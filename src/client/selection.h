@@ -16,7 +16,7 @@ struct Selection {
   std::vector<Id> area_ids;
 
   // Returns query parameters. Switching may remove a feeder or zone for some snapshots; it then selects nothing.
-  [[nodiscard]] std::string format_parameters() const;
+  [[nodiscard]] std::string format_parameters(bool allows_absent_buses = false) const;
 };
 
 // Accepts Unix milliseconds, or an ISO 8601 time with seconds and a UTC offset. Throws InputError.

@@ -4,6 +4,7 @@
 #include <map>
 #include <thread>
 
+#include "common/standard_output.h"
 #include "protocol/reader/read_error.h"
 
 namespace gridse::client {
@@ -118,7 +119,7 @@ void watch_cluster(ClusterClient& client, const WatchOptions& options) {
       alarm_states =
           print_alarm_changes(fetch_json("/v1/alarms").at("alarms"), alarm_states, options.selection.feeder_ids);
     }
-    std::fflush(stdout);
+    flush_standard_output();
   }
 }
 

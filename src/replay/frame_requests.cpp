@@ -1,5 +1,8 @@
 #include "replay/frame_requests.h"
 
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
+
 #include "api/frame_batch.h"
 
 namespace gridse::replay {
@@ -12,7 +15,8 @@ std::vector<FrameRequest> make_frame_requests(std::vector<synthetic::EncodedFram
     HedgedClient* client = &routed_client.get_frame_client(frame->stream);
     const std::chrono::milliseconds delay = delays.at(frame->stream);
     if (frames_per_request == 1) {
-      requests.push_back({client, delay, "streams/" + frame->stream, frame->body});
+      requests.push_back(
+          {client, delay, "streams/" + boost::urls::encode(frame->stream, boost::urls::unreserved_chars), frame->body});
       ++frame;
       continue;
     }

@@ -6,6 +6,7 @@
 
 #include "common/file_io.h"
 #include "common/json_writer.h"
+#include "common/standard_output.h"
 
 namespace gridse::replay {
 namespace {
@@ -14,7 +15,7 @@ constexpr std::array kOutcomeNames{"published", "skipped", "not received", "inco
 
 void print_line(const std::string& line) {
   fmt::print("{}\n", line);
-  std::fflush(stdout);
+  flush_standard_output();
 }
 
 std::string format_nonzero_count(std::uint64_t count, std::string_view label) {

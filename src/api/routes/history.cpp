@@ -144,21 +144,32 @@ Future<bool> check_bus_exists(Services& services, Id bus_id, const protocol::Top
   });
 }
 
-// Fails with NotFoundError if none of the models has the bus.
-Future<BusPresence> load_presence(Services& services, Id bus_id,
-                                  const std::vector<protocol::TopologyRecord>& activations) {
+Future<BusPresence> check_models(Services& services, Id bus_id,
+                                 const std::vector<protocol::TopologyRecord>& activations) {
   std::vector<Future<bool>> results(activations.size());
   std::ranges::transform(activations, results.begin(), std::bind_front(check_bus_exists, std::ref(services), bus_id));
-  return join_futures(results).then([activations, bus_id](const std::vector<bool>& has_bus) {
-    if (std::ranges::count(has_bus, true) == 0) {
-      throw protocol::NotFoundError(fmt::format("bus {} does not exist", bus_id));
-    }
+  return join_futures(results).then([activations](const std::vector<bool>& has_bus) {
     BusPresence presence;
     for (std::size_t index = 0; index < activations.size(); ++index) {
       presence[activations[index].version()] = has_bus[index];
     }
     return presence;
   });
+}
+
+// Covers at least the models from `first_id` on. Fails with NotFoundError if no model has ever had the bus.
+Future<BusPresence> load_presence(Services& services, Id bus_id, SnapshotId first_id) {
+  return services.reader.networks.read_activations(std::numeric_limits<std::size_t>::max(), first_id)
+      .then(std::bind_front(check_models, std::ref(services), bus_id))
+      .then([&services, bus_id, first_id](const BusPresence& presence) {
+        if (std::ranges::count(std::views::values(presence), true) > 0) {
+          return Future(presence);
+        }
+        if (first_id <= 0) {
+          throw protocol::NotFoundError(fmt::format("bus {} does not exist", bus_id));
+        }
+        return load_presence(services, bus_id, 0);
+      });
 }
 
 Future<HistoryRows> read_history(Services& services, Id bus_id, std::optional<std::int64_t> from_ms,
@@ -180,12 +191,10 @@ Future<HistoryRows> read_history(Services& services, Id bus_id, std::optional<st
       throw InputError("from: the range from {} to {} has {} snapshots; the limit is {}", first_id, last_id, count,
                        kSnapshotLimit);
     }
-    return services.reader.networks.read_activations(std::numeric_limits<std::size_t>::max(), first_id)
-        .then(std::bind_front(load_presence, std::ref(services), bus_id))
-        .then([=, &services](const BusPresence& presence) {
-          const SnapshotId retained_id = std::max(first_id, services.reader.log.get_first_retained_id());
-          return std::make_shared<HistoryScan>(services, bus_id, presence, retained_id, last_id)->start_scan();
-        });
+    return load_presence(services, bus_id, first_id).then([=, &services](const BusPresence& presence) {
+      const SnapshotId retained_id = std::max(first_id, services.reader.log.get_first_retained_id());
+      return std::make_shared<HistoryScan>(services, bus_id, presence, retained_id, last_id)->start_scan();
+    });
   });
 }
 

@@ -7,6 +7,7 @@
 
 #include "common/input_error.h"
 #include "common/json_writer.h"
+#include "common/standard_output.h"
 #include "ingest/c37118/data.h"
 
 namespace gridse::ingest::c37118 {
@@ -73,7 +74,7 @@ class FramePrinter {
         if (error_count_++ == 0) first_error_ = fmt::format("frame {}: {}", frame_count_, error.what());
       }
     }
-    std::fflush(stdout);
+    flush_standard_output();
   }
 
   void report_errors(const std::string& path) {

@@ -17,9 +17,11 @@ struct EstimateFilter {
   std::set<Id> feeder_ids;
   std::set<Id> zone_ids;
   std::set<Id> bus_ids;
-  // Whether an area, feeder or zone that the topology version lacks selects nothing. An absent bus is always an error.
+  // Whether an area, feeder or zone that the topology version lacks selects nothing.
   bool allows_absent_ids = false;
   std::set<Id> area_ids;
+  // The same for a bus. Requires `allows_absent_ids`.
+  bool allows_absent_buses = false;
 
   // Ignores `area_ids`, which select whole plans.
   [[nodiscard]] bool matches_zone(const grid::ZonePlan& zone) const {

@@ -93,7 +93,7 @@ Future<PlanList> PlanLoader::select_plans(const BlobReference& layout, const Est
   const auto search_all_areas = [this, filter](const Areas& areas) {
     std::optional<std::string> absence = update_hints(areas, filter);
     if (filter.allows_absent_ids) {
-      absence = update_hints(areas, {.bus_ids = filter.bus_ids});
+      absence = filter.allows_absent_buses ? std::nullopt : update_hints(areas, {.bus_ids = filter.bus_ids});
     }
     if (absence) {
       throw NotFoundError(*absence);

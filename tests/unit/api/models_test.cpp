@@ -220,7 +220,10 @@ TEST_F(ModelsTest, HistoryMarksTheSnapshotsWhoseModelLacksTheBus) {
   };
   EXPECT_THAT(read_statuses(kAddedBusId), testing::ElementsAre("absent", "estimated"));
   EXPECT_THAT(read_statuses(removed_bus_id), testing::ElementsAre("estimated", "absent"));
-  EXPECT_EQ(send_request({.target = fmt::format("/v1/buses/{}/history?from={}", removed_bus_id, last_id)}).status, 404);
+  EXPECT_EQ(get_json(fmt::format("/v1/buses/{}/history?from={}", removed_bus_id, last_id)).at("history").at("status"),
+            Json::array({"absent"}));
+  EXPECT_EQ(send_request({.target = fmt::format("/v1/buses/{}/history?from={}", kAddedBusId + 1, last_id)}).status,
+            404);
 }
 
 TEST_F(ModelsTest, ChangeOfARemovedLineIsRefusedUnlessItWasRecorded) {

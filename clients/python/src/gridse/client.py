@@ -74,6 +74,7 @@ class Client:
         self._transport = Transport(gateways, token, certificate_authority, timeout_s)
         # Two gateways both serve every area.
         self._areas = AreaDirectory(self.get_areas if len(gateways) > GATEWAYS_PER_AREA else list)
+        self._unconfirmed_rollback_id: str | None = None
 
     @classmethod
     def from_cluster_file(
@@ -208,12 +209,26 @@ class Client:
         request_id = str(uuid.uuid4()) if request_id is None else request_id
         return ModelActivation.from_json(self._post_model(model, {"request_id": request_id}))
 
-    def roll_back_model(self) -> ModelActivation:
-        """Activate the model that the active one replaced."""
+    def roll_back_model(self, *, request_id: str | None = None) -> ModelActivation:
+        """Activate the model that the active one replaced.
+
+        After an UnavailableError, the next call repeats that rollback, and so does not undo it. Another Client does so
+        if both calls have the same `request_id`.
+        """
         models = self.list_models()
+        repeated_id = self._unconfirmed_rollback_id if request_id is None else request_id
+        applied_model = next((model for model in models if repeated_id and model.request_id == repeated_id), None)
+        if applied_model and (request_id is not None or applied_model is models[0]):
+            self._unconfirmed_rollback_id = None
+            return applied_model
         if len(models) == 1:
             raise GridseError("the active model is the initial one, so there is no earlier model")
-        return self.activate_model(models[1].topology_version)
+        if applied_model or repeated_id is None:
+            repeated_id = str(uuid.uuid4())
+        self._unconfirmed_rollback_id = repeated_id
+        activation = self.activate_model(models[1].topology_version, request_id=repeated_id)
+        self._unconfirmed_rollback_id = None
+        return activation
 
     def get_calibration_status(self) -> dict[str, Any]:
         """Return whether the calibration is frozen, its last round and its parts."""

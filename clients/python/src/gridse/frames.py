@@ -29,9 +29,10 @@ SCALAR_ATTRIBUTES = {"u_sigma", "power_sigma", "i_sigma", "i_angle_sigma"}
 
 
 def encode_frame(frame: Frame, held: Iterable[int] = (), pseudo: Iterable[int] = ()) -> bytes:
-    """Return the binary form of `frame`, in which NaN means not delivered. `held` and `pseudo` are sensor IDs.
+    """Return the binary form of `frame`, in which NaN and masked values are not delivered.
 
-    Raise ValueError for a malformed table, and for an ID that is in both of them or not in `frame`.
+    `held` and `pseudo` are sensor IDs. Raise ValueError for a malformed table, and for an ID that is in both of them or
+    not in `frame`.
     """
     held_ids, pseudo_ids = np.array(list(held)), np.array(list(pseudo))
     if ambiguous_ids := np.intersect1d(held_ids, pseudo_ids).tolist():
@@ -57,7 +58,11 @@ def encode_frame(frame: Frame, held: Iterable[int] = (), pseudo: Iterable[int] =
 
 def _extract_columns(table: SensorTable) -> dict[str, npt.NDArray[Any]]:
     names = table.dtype.names or () if isinstance(table, np.ndarray) else table.keys()
-    return {name: np.asarray(table[name]) for name in names}
+    return {name: _replace_masked_values(np.ma.asarray(table[name])) for name in names}
+
+
+def _replace_masked_values(column: np.ma.MaskedArray[Any, Any]) -> npt.NDArray[Any]:
+    return np.ma.filled(column.astype("<f8"), np.nan) if np.ma.is_masked(column) else np.asarray(column)
 
 
 def _validate_columns(
@@ -70,7 +75,8 @@ def _validate_columns(
     bits = {name: bit for bit, name in enumerate(ATTRIBUTES_BY_QUANTITY[quantity]) if name}
     if columns.keys() - bits.keys() != {"id"}:
         raise ValueError(f"{component}: expected the column 'id' and any of {list(bits)}, got {list(columns)}")
-    ids = columns["id"].astype("<i4")
+    with np.errstate(invalid="ignore"):
+        ids = columns["id"].astype("<i4")
     if ids.ndim != 1 or not np.array_equal(ids, columns["id"]):
         raise ValueError(f"{component}.id: expected a sequence of 32-bit integers, got {columns['id']}")
     names = [name for name in bits if name in columns]

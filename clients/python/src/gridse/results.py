@@ -86,6 +86,7 @@ class ModelActivation(_Record):
     model_sha256: str
     author: str | None = None
     difference: dict[str, Any] | None = None
+    request_id: str | None = None
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,164 @@
+"""The Python client and the commands under errors, activations and unusual input."""
+
+import io
+import json
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import gridse
+import numpy as np
+import pandas as pd
+import pytest
+from gridse.areas import AreaDirectory
+from gridse.frames import encode_frame
+from gridse.transport import Transport
+
+from gridse_check.reference.dataset import write_dataset
+from small_networks import MeteredFeeder
+
+from .harness import TIMEOUT_S, wait_until
+from .model_revision import ADDED_BUS_ID, write_revision
+
+INGEST_TOKEN = "secret-of-the-ingest-token"
+SHORT_PERIOD = ("--period-ms", 1000, "--workers", 2)
+
+
+def test_masked_values_are_not_delivered():
+    table = np.genfromtxt(io.StringIO("id,p_measured\n1,5\n2,\n"), delimiter=",", names=True, dtype=int, usemask=True)
+    expected = encode_frame({"sym_power_sensor": {"id": [1, 2], "p_measured": [5, np.nan]}})
+    nullable_table = pd.DataFrame({"id": [1, 2], "p_measured": pd.array([5, None], "Int64")})
+    for form in (table, {"id": [1, 2], "p_measured": table["p_measured"]}, nullable_table):
+        assert encode_frame({"sym_power_sensor": form}) == expected
+    with pytest.raises(ValueError, match=r"sym_power_sensor\.id"):
+        encode_frame({"sym_power_sensor": {"id": table["p_measured"], "p_measured": [1, 2]}})
+
+
+def test_no_request_waits_for_a_read_of_the_areas_that_hangs():
+    is_released = threading.Event()
+
+    def fetch_areas():
+        is_released.wait()
+        return [{"id": 0, "streams": ["scada"], "gateways": ["http://gateway.invalid"]}]
+
+    directory = AreaDirectory(fetch_areas)
+    with ThreadPoolExecutor(8) as pool:
+        try:
+            assert list(pool.map(directory.find_gateways, ["scada"] * 8, timeout=TIMEOUT_S)) == [[]] * 8
+        finally:
+            is_released.set()
+    assert wait_until(lambda: directory.find_gateways("scada"), "the areas are read") == ["http://gateway.invalid"]
+
+
+def test_ingest_token_sends_to_three_gateways(start_cluster):
+    cluster = start_cluster(*SHORT_PERIOD)
+    with (cluster.directory / "cluster.toml").open("a") as config:
+        config.write(f"\n[[access_token]]\nname = 'scada'\nrole = 'ingest'\nsecret = '{INGEST_TOKEN}'\n")
+    headers = {"Authorization": f"Bearer {INGEST_TOKEN}"}
+    wait_until(
+        lambda: {cluster.send_request("GET", "/v1/areas", index, headers).status_code for index in (0, 1)} == {403},
+        "the token is loaded",
+    )
+    stream = cluster.exchange_json("GET", "/v1/topology/latest")["streams"][0]
+    urls = cluster.read_cluster_file()["gateways"]
+    with gridse.Client([*urls, urls[0]], INGEST_TOKEN, period_ms=1000, timeout_s=TIMEOUT_S) as client:
+        assert client.send_frame(client.wait_for_next_snapshot(), {}, stream) in ("received", "late")
+
+
+@pytest.fixture
+def revised_cluster(start_cluster, network_file, run_gridse, tmp_path):
+    """A cluster with an estimate of each of two models, and the ID of the bus that the second one lacks."""
+    cluster = start_cluster(*SHORT_PERIOD)
+    removed_id = write_revision(network_file, tmp_path / "revision.json")
+    with cluster.start_replay():
+        cluster.wait_for_first_estimate()
+        run_gridse("model", "activate", "--cluster", cluster.cluster_file, tmp_path / "revision.json")
+        path = f"/v1/estimates/latest?bus={ADDED_BUS_ID}"
+        wait_until(lambda: cluster.send_request("GET", path).ok, "an estimate has the new model")
+    return cluster, removed_id
+
+
+def test_history_of_a_removed_bus_is_absent(revised_cluster):
+    cluster, removed_id = revised_cluster
+    snapshot_id = cluster.exchange_json("GET", "/v1/estimates/latest")["snapshot_id"]
+    query = f"history?from={snapshot_id}&to={snapshot_id}"
+    assert cluster.exchange_json("GET", f"/v1/buses/{removed_id}/{query}")["history"]["status"] == ["absent"]
+    assert cluster.send_request("GET", f"/v1/buses/{ADDED_BUS_ID + 1}/{query}").status_code == 404
+
+
+def test_export_has_each_bus_in_the_snapshots_whose_model_has_it(revised_cluster, run_gridse):
+    cluster, removed_id = revised_cluster
+    command = ("export", "--cluster", cluster.cluster_file, "--from=0", "--output=-", "--bus")
+    rows = pd.read_csv(io.StringIO(run_gridse(*command, f"{removed_id},{ADDED_BUS_ID}").stdout)).dropna(subset="id")
+    model_version = cluster.exchange_json("GET", "/v1/topology/latest")["model_version"]
+    assert set(zip(rows.id, rows.topology_version >= model_version, strict=True)) == {
+        (removed_id, False),
+        (ADDED_BUS_ID, True),
+    }
+    assert rows.snapshot_id.is_unique
+    result = run_gridse(*command, f"{removed_id},{ADDED_BUS_ID + 1}", check=False)
+    assert (result.returncode, f"bus {ADDED_BUS_ID + 1} does not exist" in result.stderr) == (1, True)
+
+
+def test_repeated_rollback_after_a_lost_reply_does_not_undo_it(revised_cluster, monkeypatch):
+    cluster, _ = revised_cluster
+    send_request = Transport.send_request
+
+    def lose_reply(transport, method, *arguments, **options):
+        body = send_request(transport, method, *arguments, **options)
+        if method == "POST":
+            raise gridse.UnavailableError("the reply was lost")
+        return body
+
+    with gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=TIMEOUT_S) as client:
+        revised, original = (model.model_sha256 for model in client.list_models())
+        with monkeypatch.context() as patch:
+            patch.setattr(Transport, "send_request", lose_reply)
+            with pytest.raises(gridse.UnavailableError):
+                client.roll_back_model()
+        assert client.roll_back_model().model_sha256 == original
+        assert [client.roll_back_model(request_id="undo").model_sha256 for _ in range(2)] == [revised] * 2
+        assert [model.model_sha256 for model in client.list_models()] == [revised, original] * 2
+
+
+@pytest.mark.parametrize("command", ["model", "calibration"])
+def test_rollback_command_with_an_unknown_result_says_how_to_repeat_it(run_gridse, base_port, tmp_path, command):
+    cluster_file = tmp_path / "cluster.json"
+    cluster_file.write_text(json.dumps({"gateways": [f"http://127.0.0.1:{base_port}"], "token": "token"}))
+    result = run_gridse(command, "rollback", "--cluster", cluster_file, "--to=7", check=False)
+    assert (result.returncode, "Repeat it with --to 7" in result.stderr) == (1, True)
+
+
+def test_commands_fail_if_standard_output_is_full(start_cluster, gridse_binary, network_file):
+    cluster = start_cluster(*SHORT_PERIOD)
+    with cluster.start_replay():
+        cluster.wait_for_first_estimate()
+    estimate = cluster.exchange_json("GET", "/v1/estimates/latest")
+    access = ("--cluster", cluster.cluster_file)
+    selection = (f"--from={estimate['snapshot_id']}", f"--bus={estimate['buses']['id'][0]}", "--output=-")
+    for arguments in [("export", *access, *selection), ("watch", *access, "--snapshots=1"), ("validate", network_file)]:
+        with Path("/dev/full").open("w") as output:
+            result = subprocess.run([gridse_binary, *arguments], stdout=output, stderr=subprocess.PIPE, text=True)
+        assert (result.returncode, "No space left on device" in result.stderr) == (1, True), arguments
+
+
+def test_replay_encodes_stream_names(start_cluster, gridse_binary, tmp_path):
+    feeder = MeteredFeeder()
+    network_path, updates_path = tmp_path / "input.json", tmp_path / "updates.json"
+    write_dataset(network_path, feeder.dataset)
+    write_dataset(updates_path, [feeder.simulate_snapshot()], "update")
+    names = ["North substation", "a#b", "c?d", "50%", "Søndre", "a+b"]
+    streams = {name: [sensor] for name, sensor in zip(names, feeder.line_sensors, strict=False)}
+    network_path.write_text(json.dumps(json.loads(network_path.read_text()) | {"gridse": {"streams": streams}}))
+    cluster = start_cluster(*SHORT_PERIOD, network=network_path)
+    command = [gridse_binary, "replay", network_path, "--updates", updates_path, "--cluster", cluster.cluster_file]
+    with subprocess.Popen([*command, "--snapshots=1000"]) as replay:
+        try:
+            cluster.wait_for_first_estimate()
+            wait_until(
+                lambda: not cluster.exchange_json("GET", "/v1/estimates/latest")["missing_streams"],
+                "every stream delivers",
+            )
+        finally:
+            replay.kill()
