@@ -585,6 +585,11 @@ paths:
                   evaluated_snapshot_id: {type: [integer, "null"]}
                   complete_snapshot_id: {type: [integer, "null"]}
                   untracked_element_count: {type: integer}
+                  dropped_alarm_count: {type: integer, description: Cleared alarms that were evicted without an acknowledgement}
+                  unevaluated_snapshots:
+                    type: [object, "null"]
+                    description: The newest range of snapshots that the evaluation omitted
+                    properties: {first_snapshot_id: {type: integer}, last_snapshot_id: {type: integer}}
                   alarms: {type: array, items: &alarm {$ref: "#/components/schemas/Alarm"}}
         default: *problem
 

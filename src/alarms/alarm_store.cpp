@@ -10,12 +10,21 @@ namespace {
 using protocol::TransactionResult;
 
 constexpr int kUpdateAttemptLimit = 16;
+constexpr std::string_view kAreaKeyPrefix = "gridse/alarms/area/";
 
 AlarmState decode_value(const protocol::KeyValue& entry) try {
   return protocol::decode_record<AlarmState>(entry.value);
 } catch (const InputError& error) {
   // Not the client's input, so not an InputError.
   throw std::runtime_error(error.what());
+}
+
+Future<TransactionResult> read_ranges(protocol::Environment& environment, std::vector<protocol::Operation> ranges,
+                                      Consistency consistency) {
+  if (consistency == Consistency::kLinearizable) {
+    ranges.emplace_back(protocol::PutOperation{protocol::kBarrierKey});
+  }
+  return run_transaction(environment, {.on_success = std::move(ranges)});
 }
 
 StoredState decode_state(const TransactionResult& result) {
@@ -35,27 +44,25 @@ StoredState decode_state(const TransactionResult& result) {
 
 }  // namespace
 
-std::string get_area_key(std::int64_t area) { return fmt::format("gridse/alarms/area/{:010}", area); }
+std::string get_area_key(std::int64_t area) { return fmt::format("{}{:010}", kAreaKeyPrefix, area); }
 
 Future<StoredState> AlarmStore::read_state(const std::string& key, Consistency consistency) {
-  protocol::Transaction transaction{.on_success = {protocol::RangeOperation{key},
-                                                   protocol::RangeOperation{kSettingsKey},
-                                                   protocol::RangeOperation{protocol::kCommitLog.get_head_key()}}};
-  if (consistency == Consistency::kLinearizable) {
-    transaction.on_success.emplace_back(protocol::PutOperation{protocol::kBarrierKey});
-  }
-  return run_transaction(environment_, std::move(transaction)).then(decode_state);
+  return read_ranges(environment_,
+                     {protocol::RangeOperation{key}, protocol::RangeOperation{kSettingsKey},
+                      protocol::RangeOperation{protocol::kCommitLog.get_head_key()}},
+                     consistency)
+      .then(decode_state);
 }
 
-Future<std::vector<AlarmState>> AlarmStore::read_areas(std::int64_t area_count) {
-  return run_transaction(environment_,
-                         {.on_success = {protocol::RangeOperation{get_area_key(0), get_area_key(area_count)},
-                                         protocol::PutOperation{protocol::kBarrierKey}}})
-      .then([](const TransactionResult& result) {
-        std::vector<AlarmState> states;
-        std::ranges::transform(result.ranges.at(0), std::back_inserter(states), decode_value);
-        return states;
-      });
+Future<AreaStates> AlarmStore::read_areas(std::int64_t first_area, Consistency consistency) {
+  const protocol::RangeOperation range{get_area_key(first_area), std::string(kAreaKeyPrefix) + '\xff'};
+  return read_ranges(environment_, {range}, consistency).then([](const TransactionResult& result) {
+    AreaStates states;
+    for (const protocol::KeyValue& entry : result.ranges.at(0)) {
+      states[std::stoll(entry.key.substr(kAreaKeyPrefix.size()))] = decode_value(entry);
+    }
+    return states;
+  });
 }
 
 Future<bool> AlarmStore::replace_state(const std::string& key, std::int64_t revision, AlarmState state) {

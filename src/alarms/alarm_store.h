@@ -3,6 +3,8 @@
 // The AlarmStates in etcd. Every write is a compare-and-swap, so an evaluation cannot overwrite an acknowledgement or a
 // newer evaluation. Each operation fails with UnavailableError if etcd does not answer.
 
+#include <map>
+
 #include "alarms/alarms.pb.h"
 #include "protocol/environment.h"
 #include "protocol/reader/future.h"
@@ -16,6 +18,9 @@ inline constexpr const char* kSettingsKey = "gridse/alarms/settings";
 inline constexpr std::int64_t kAlarmIdsPerArea = 10'000'000'000;
 
 std::string get_area_key(std::int64_t area);
+
+// By area.
+using AreaStates = std::map<std::int64_t, AlarmState>;
 
 struct StoredState {
   // Has the current settings.
@@ -37,8 +42,8 @@ class AlarmStore {
   explicit AlarmStore(protocol::Environment& environment) : environment_(environment) {}
 
   Future<StoredState> read_state(const std::string& key, Consistency consistency);
-  // A linearizable read of the states of the first `area_count` areas. It omits those that were never evaluated.
-  Future<std::vector<AlarmState>> read_areas(std::int64_t area_count);
+  // Reads the areas of all models so far, from `first_area` on. It omits those that were never evaluated.
+  Future<AreaStates> read_areas(std::int64_t first_area, Consistency consistency);
   // Returns false if the stored state's revision is not `revision`.
   Future<bool> replace_state(const std::string& key, std::int64_t revision, AlarmState state);
   // Returns the updated state once it is durable. `update` runs again after a conflict, so it must be idempotent. If it

@@ -5,12 +5,17 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "alarms/element_search.h"
 #include "alarms/settings.h"
 #include "results/bus_values.h"
 #include "results/flows.h"
 
 namespace gridse::alarms {
 namespace {
+
+// An inferred value whose standard deviation has grown by more than this factor since its violation has lost the
+// readings that showed the violation.
+constexpr double kLostReadingSigmaFactor = 2;
 
 // One known value of a bus or branch, and the limit of one kind of alarm.
 struct Observation {
@@ -21,6 +26,7 @@ struct Observation {
   double limit = 0;
   bool is_energized = true;
   bool is_suspect = false;
+  bool is_inferred = false;
 
   // Positive beyond the limit.
   [[nodiscard]] double get_excess() const { return kind == UNDERVOLTAGE ? limit - value : value - limit; }
@@ -29,7 +35,8 @@ struct Observation {
 // An open alarm, and what the current estimate says about its elements.
 struct Tracker {
   Alarm alarm;
-  std::set<Id> element_ids;
+  // As Alarm.element_sigmas, by element ID.
+  std::map<Id, float> elements;
   std::size_t observed_count = 0;
   std::optional<Observation> worst;
 };
@@ -57,62 +64,61 @@ void append_cleared_alarm(Alarm alarm, AlarmState& state) {
   auto& cleared = *state.mutable_cleared_alarms();
   if (cleared.size() >= kClearedAlarmLimit) {
     const auto acknowledged = std::find_if(cleared.begin(), cleared.end(), std::mem_fn(&Alarm::has_acknowledged_by));
+    if (acknowledged == cleared.end()) {
+      state.set_dropped_alarm_count(state.dropped_alarm_count() + 1);
+    }
     cleared.erase(acknowledged == cleared.end() ? cleared.begin() : acknowledged);
   }
   cleared.Add(std::move(alarm));
 }
 
-// Removes the branches and get_nodes(zone) of every zone from `ids`. Few elements leave the feeder of their alarm, so
-// the search usually ends after `alarm_feeder_ids`.
-void erase_present_ids(const protocol::Estimate& estimate, const std::set<Id>& alarm_feeder_ids, const auto& get_nodes,
-                       std::unordered_set<Id>& ids) {
-  const auto erase_id = [&ids](const auto& element) { ids.erase(element.id); };
-  for (const bool has_alarm : {true, false}) {
-    for (const protocol::FeederEstimate& feeder : estimate.feeders) {
-      for (const grid::ZonePlan& zone : feeder.plan->zones) {
-        if (!ids.empty() && alarm_feeder_ids.contains(zone.feeder_id) == has_alarm) {
-          std::ranges::for_each(std::invoke(get_nodes, zone), erase_id);
-          std::ranges::for_each(zone.branches, erase_id);
-        }
-      }
+std::unordered_set<Id> list_inferred_branches(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+  const auto is_inferred = [&result](const grid::BranchEnd& end) {
+    return end.bus && result.buses.at(*end.bus).status == estimation::BusStatus::kInferred;
+  };
+  std::unordered_set<Id> ids;
+  for (const grid::PlanBranch& branch : plan.branches) {
+    if (std::ranges::any_of(branch.ends, is_inferred)) {
+      ids.insert(branch.id);
     }
   }
+  return ids;
 }
 
 class Evaluation {
  public:
-  Evaluation(std::int64_t snapshot_id, AlarmState& state)
-      : snapshot_id_(snapshot_id), settings_(complete_settings(state.settings())), state_(state) {
-    for (const Alarm& alarm : state.open_alarms()) {
-      Tracker& tracker = trackers_[{alarm.feeder_id(), alarm.kind()}] = {alarm};
-      for (const Id element_id : alarm.element_ids()) {
-        tracker.element_ids.insert(element_id);
-        trackers_by_element_.at(alarm.kind())[element_id] = &tracker;
-      }
-      element_count_ += tracker.element_ids.size();
-    }
+  Evaluation(std::int64_t snapshot_id, Index area, AlarmState& state, const ForeignAlarms& foreign)
+      : snapshot_id_(snapshot_id),
+        area_(area),
+        settings_(complete_settings(state.settings())),
+        state_(state),
+        foreign_(foreign) {
+    std::ranges::for_each(state.open_alarms(), std::bind_front(&Evaluation::add_tracker, this));
     state.clear_open_alarms();
     state.clear_untracked_element_count();
+    state.clear_foreign_element_count();
   }
 
-  // Without a `feeder_id`, no further element is tracked.
-  void observe_zone(std::optional<Id> feeder_id, const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
+  void observe_zone(const grid::ZonePlan& plan, const estimation::ZoneResult& result, Index area) {
     const bool is_suspect = result.suspicion.has_value();
+    const auto observe_value = std::bind_front(&Evaluation::observe_element, this, plan.feeder_id, area);
     for (const grid::PlanNode& node : plan.nodes) {
       const estimation::BusEstimate& bus = result.buses.at(node.bus);
       if (node.bus < plan.owned_bus_count && results::has_magnitude(bus)) {
         const bool is_energized = bus.status != estimation::BusStatus::kDeenergized;
+        const bool is_inferred = bus.status == estimation::BusStatus::kInferred;
         const VoltageLevel& level = get_voltage_level(settings_, node.u_rated);
-        observe_element(feeder_id,
-                        {UNDERVOLTAGE, node.id, bus.u_pu, bus.u_sigma_pu, level.low_pu(), is_energized, is_suspect});
-        observe_element(feeder_id,
-                        {OVERVOLTAGE, node.id, bus.u_pu, bus.u_sigma_pu, level.high_pu(), is_energized, is_suspect});
+        for (const auto& [kind, limit] : {std::pair(UNDERVOLTAGE, level.low_pu()), {OVERVOLTAGE, level.high_pu()}}) {
+          observe_value(
+              Observation{kind, node.id, bus.u_pu, bus.u_sigma_pu, limit, is_energized, is_suspect, is_inferred});
+        }
       }
     }
-    const auto observe_flow = [&](const auto& flow) {
+    const auto observe_flow = [&, inferred_ids = list_inferred_branches(plan, result)](const auto& flow) {
       if (flow.loading) {
-        observe_element(feeder_id, {OVERLOAD, flow.id, *flow.loading, flow.loading_sigma.value_or(0),
-                                    settings_.loading_limit(), flow.is_energized, is_suspect});
+        observe_value(Observation{OVERLOAD, flow.id, *flow.loading, flow.loading_sigma.value_or(0),
+                                  settings_.loading_limit(), flow.is_energized, is_suspect,
+                                  inferred_ids.contains(flow.id)});
       }
     };
     const results::ZoneFlows flows = results::compute_branch_flows(plan, result);
@@ -122,17 +128,20 @@ class Evaluation {
 
   // An element that a model activation has removed would otherwise keep its alarm open for ever.
   void remove_absent_elements(const protocol::Estimate& estimate) {
-    std::unordered_set<Id> absent_ids;
-    std::set<Id> feeder_ids;
+    AbsentElements absent;
     for (const auto& [key, tracker] : trackers_) {
-      if (tracker.observed_count < tracker.element_ids.size()) {
-        absent_ids.insert(tracker.element_ids.begin(), tracker.element_ids.end());
-        feeder_ids.insert(tracker.alarm.feeder_id());
+      if (tracker.observed_count < tracker.elements.size()) {
+        for (const auto& [element_id, sigma] : tracker.elements) {
+          absent.add_element(tracker.alarm.kind(), element_id);
+        }
       }
     }
-    erase_present_ids(estimate, feeder_ids, &grid::ZonePlan::nodes, absent_ids);
+    for (const protocol::FeederEstimate& feeder : estimate.feeders) {
+      absent.remove_elements_of(*feeder.plan);
+    }
     for (auto& [key, tracker] : trackers_) {
-      std::erase_if(tracker.element_ids, [&absent_ids](Id id) { return absent_ids.contains(id); });
+      const Kind kind = tracker.alarm.kind();
+      std::erase_if(tracker.elements, [&](const auto& element) { return absent.contains(kind, element.first); });
     }
   }
 
@@ -143,24 +152,63 @@ class Evaluation {
   }
 
  private:
-  void observe_element(std::optional<Id> feeder_id, const Observation& observation) {
+  [[nodiscard]] ForeignAlarms::Rank get_rank(const Alarm& alarm) const {
+    return {!alarm.has_id(), alarm.first_snapshot_id(), area_};
+  }
+
+  // A pending alarm gives up what another area tracks too.
+  void add_tracker(const Alarm& alarm) {
+    if (!alarm.has_id() && foreign_.has_feeder(alarm.kind(), alarm.feeder_id(), get_rank(alarm))) {
+      return;
+    }
+    Tracker tracker{alarm};
+    for (int index = 0; index < alarm.element_ids_size(); ++index) {
+      const Id element_id = alarm.element_ids(index);
+      if (alarm.has_id() || !foreign_.has_element(alarm.kind(), element_id, get_rank(alarm))) {
+        tracker.elements[element_id] =
+            index < alarm.element_sigmas_size() ? alarm.element_sigmas(index) : static_cast<float>(alarm.sigma());
+      }
+    }
+    if (tracker.elements.empty()) {
+      return;
+    }
+    Tracker& stored = trackers_[{alarm.feeder_id(), alarm.kind()}] = std::move(tracker);
+    for (const auto& [element_id, sigma] : stored.elements) {
+      trackers_by_element_.at(alarm.kind())[element_id] = &stored;
+    }
+    element_count_ += stored.elements.size();
+  }
+
+  void observe_element(Id feeder_id, Index area, const Observation& observation) {
+    const bool is_violation = observation.is_energized && compute_significant_excess(observation) > 0;
     const auto& tracked = trackers_by_element_[observation.kind];
     Tracker* tracker = nullptr;
     if (const auto entry = tracked.find(observation.element_id); entry == tracked.end()) {
-      if (feeder_id && observation.is_energized && compute_significant_excess(observation) > 0) {
-        tracker = track_element(*feeder_id, observation);
-      }
+      tracker = is_violation ? select_tracker(feeder_id, area, observation) : nullptr;
+    } else if (!is_violation && has_lost_readings(*entry->second, observation)) {
+      return;
     } else if (has_recovered(entry->second->alarm, observation)) {
-      entry->second->element_ids.erase(observation.element_id);
+      entry->second->elements.erase(observation.element_id);
     } else {
       tracker = entry->second;
     }
-    if (tracker != nullptr && observation.is_energized) {
-      ++tracker->observed_count;
-      if (!tracker->worst || compute_significant_excess(observation) > compute_significant_excess(*tracker->worst)) {
-        tracker->worst = observation;
-      }
+    if (tracker == nullptr || !observation.is_energized) {
+      return;
     }
+    if (is_violation) {
+      tracker->elements[observation.element_id] = static_cast<float>(observation.sigma);
+    }
+    ++tracker->observed_count;
+    if (!tracker->worst || compute_significant_excess(observation) > compute_significant_excess(*tracker->worst)) {
+      tracker->worst = observation;
+    }
+  }
+
+  // Such a value has fallen back to its priors, which say nothing about the violation. It counts as missing.
+  static bool has_lost_readings(const Tracker& tracker, const Observation& observation) {
+    const auto element = tracker.elements.find(observation.element_id);
+    return observation.is_inferred && observation.is_energized && element != tracker.elements.end() &&
+           observation.sigma > kLostReadingSigmaFactor * element->second;
   }
 
   [[nodiscard]] double compute_significant_excess(const Observation& observation) const {
@@ -168,38 +216,51 @@ class Evaluation {
   }
 
   // The violation of a pending alarm must stay significant for the whole delay. An active alarm needs evidence of the
-  // recovery, so that a value which falls back to its prior when its readings are lost does not clear it.
+  // recovery, which a suspect zone cannot give.
   [[nodiscard]] bool has_recovered(const Alarm& alarm, const Observation& observation) const {
+    if (!alarm.has_id()) {
+      return !observation.is_energized || compute_significant_excess(observation) <= 0;
+    }
     const double deadband = alarm.kind() == OVERLOAD ? settings_.loading_deadband() : settings_.voltage_deadband_pu();
     const double margin = std::max(deadband, settings_.significance_sigmas() / 2 * observation.sigma);
-    const bool is_within_limit =
-        alarm.has_id() ? observation.get_excess() <= -margin : compute_significant_excess(observation) <= 0;
-    return !observation.is_suspect && (!observation.is_energized || is_within_limit);
+    return !observation.is_suspect && (!observation.is_energized || observation.get_excess() <= -margin);
   }
 
-  // Returns null at a size limit.
-  Tracker* track_element(Id feeder_id, const Observation& observation) {
+  // Returns the tracker that takes a new violation in a feeder of `area`. Returns null if another area is responsible
+  // for it, and at a size limit.
+  Tracker* select_tracker(Id feeder_id, Index area, const Observation& observation) {
     const std::pair key(feeder_id, observation.kind);
     const bool is_new = !trackers_.contains(key);
+    if (is_new && area != area_) {
+      return nullptr;
+    }
+    Tracker created;
+    created.alarm.set_kind(observation.kind);
+    created.alarm.set_feeder_id(feeder_id);
+    created.alarm.set_first_snapshot_id(snapshot_id_);
+    if (const ForeignAlarms::Rank rank = get_rank(is_new ? created.alarm : trackers_.at(key).alarm);
+        foreign_.has_element(observation.kind, observation.element_id, rank) ||
+        (is_new && foreign_.has_feeder(observation.kind, feeder_id, rank))) {
+      state_.set_foreign_element_count(state_.foreign_element_count() + 1);
+      return nullptr;
+    }
     if (element_count_ >= kTrackedElementLimit || (is_new && trackers_.size() >= kOpenAlarmLimit)) {
       state_.set_untracked_element_count(state_.untracked_element_count() + 1);
       return nullptr;
     }
-    Tracker& tracker = trackers_[key];
-    if (is_new) {
-      tracker.alarm.set_kind(observation.kind);
-      tracker.alarm.set_feeder_id(feeder_id);
-      tracker.alarm.set_first_snapshot_id(snapshot_id_);
-    }
-    tracker.element_ids.insert(observation.element_id);
     ++element_count_;
-    return &tracker;
+    return &trackers_.try_emplace(key, std::move(created)).first->second;
   }
 
   void store_alarm(Tracker& tracker) {
     Alarm& alarm = tracker.alarm;
-    alarm.mutable_element_ids()->Assign(tracker.element_ids.begin(), tracker.element_ids.end());
-    alarm.set_data_missing(tracker.observed_count < tracker.element_ids.size());
+    alarm.clear_element_ids();
+    alarm.clear_element_sigmas();
+    for (const auto& [element_id, sigma] : tracker.elements) {
+      alarm.add_element_ids(element_id);
+      alarm.add_element_sigmas(sigma);
+    }
+    alarm.set_data_missing(tracker.observed_count < tracker.elements.size());
     if (tracker.worst) {
       record_worst(*tracker.worst, snapshot_id_, alarm);
       if (!alarm.has_id() && compute_significant_excess(*tracker.worst) > 0 &&
@@ -209,7 +270,7 @@ class Evaluation {
         alarm.set_raised_snapshot_id(snapshot_id_);
       }
     }
-    if (!tracker.element_ids.empty()) {
+    if (!tracker.elements.empty()) {
       *state_.add_open_alarms() = std::move(alarm);
     } else if (alarm.has_id()) {
       alarm.set_cleared_snapshot_id(snapshot_id_);
@@ -218,8 +279,10 @@ class Evaluation {
   }
 
   std::int64_t snapshot_id_;
+  Index area_;
   Settings settings_;
   AlarmState& state_;
+  const ForeignAlarms& foreign_;
   std::map<std::pair<Id, Kind>, Tracker> trackers_;  // by feeder ID and kind
   // By kind and element ID: the alarm that held the element before this estimate.
   std::array<std::unordered_map<Id, Tracker*>, Kind_ARRAYSIZE> trackers_by_element_;
@@ -228,30 +291,19 @@ class Evaluation {
 
 }  // namespace
 
-void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state) {
-  Evaluation evaluation(estimate.manifest->snapshot_id(), state);
+void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
+                       const ForeignAlarms& foreign) {
+  Evaluation evaluation(estimate.manifest->snapshot_id(), area, state, foreign);
   for (const protocol::FeederEstimate& feeder : estimate.feeders) {
     for (std::size_t index = 0; index < feeder.plan->zones.size(); ++index) {
       const estimation::ZoneResult& result = feeder.shard->result.zones.at(index);
       if (result.status != estimation::ZoneStatus::kStale) {
-        const grid::ZonePlan& zone = feeder.plan->zones[index];
-        evaluation.observe_zone(feeder.area == area ? std::optional(zone.feeder_id) : std::nullopt, zone, result);
+        evaluation.observe_zone(feeder.plan->zones[index], result, feeder.area);
       }
     }
   }
   evaluation.remove_absent_elements(estimate);
   evaluation.store_alarms();
-}
-
-bool has_all_elements(const protocol::Estimate& estimate, const AlarmState& state) {
-  std::unordered_set<Id> absent_ids;
-  std::set<Id> feeder_ids;
-  for (const Alarm& alarm : state.open_alarms()) {
-    absent_ids.insert(alarm.element_ids().begin(), alarm.element_ids().end());
-    feeder_ids.insert(alarm.feeder_id());
-  }
-  erase_present_ids(estimate, feeder_ids, &grid::ZonePlan::get_owned_nodes, absent_ids);
-  return absent_ids.empty();
 }
 
 }  // namespace gridse::alarms

@@ -6,21 +6,19 @@
 // suspect reports it recovered or de-energized, and the alarm clears when none is left. So missing data cannot clear an
 // alarm, even if switching has moved its elements to another feeder.
 
-#include "alarms/alarms.pb.h"
+#include "alarms/foreign_alarms.h"
 #include "protocol/reader/estimate.h"
 
 namespace gridse::alarms {
 
-// These keep an AlarmState below 1 MB; etcd's default request limit is 1.5 MiB.
+// These keep an AlarmState below 1.4 MB; etcd's default request limit is 1.5 MiB.
 inline constexpr std::size_t kOpenAlarmLimit = 2500;
 inline constexpr std::size_t kTrackedElementLimit = 120'000;
 inline constexpr int kClearedAlarmLimit = 200;
 
-// `estimate` must have all feeders of `area`, and be newer than every estimate that `state` reflects. The feeders of
-// other areas raise no alarm; they only update the elements that switching has moved there.
-void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state);
-
-// Whether the plans of `estimate` have every element of the open alarms.
-bool has_all_elements(const protocol::Estimate& estimate, const AlarmState& state);
+// `estimate` must be a result of load_alarm_estimate, and be newer than every estimate that `state` reflects. The
+// feeders of other areas raise no alarm; they only update the open ones.
+void evaluate_estimate(const protocol::Estimate& estimate, Index area, AlarmState& state,
+                       const ForeignAlarms& foreign = {});
 
 }  // namespace gridse::alarms

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "alarms/element_search.h"
 #include "alarms/evaluation.h"
-#include "protocol/areas.h"
 #include "protocol/record_codec.h"
 
 namespace gridse::alarms {
@@ -29,14 +29,36 @@ void log_failure(const Future<bool>& poll) {
   }
 }
 
-std::set<std::int64_t> list_active_ids(const AlarmState& state) {
-  std::set<std::int64_t> ids;
-  for (const Alarm& alarm : state.open_alarms()) {
-    if (alarm.has_id()) {
-      ids.insert(alarm.id());
+std::ptrdiff_t count_active_alarms(const AlarmState& state) {
+  return std::ranges::count_if(state.open_alarms(), &Alarm::has_id);
+}
+
+// Whether an alarm was raised, or an active one has gained an element.
+bool has_grown(const AlarmState& earlier, const AlarmState& later) {
+  if (earlier.last_alarm_id() % kAlarmIdsPerArea != later.last_alarm_id() % kAlarmIdsPerArea) {
+    return true;
+  }
+  std::map<std::int64_t, const Alarm*> earlier_alarms;
+  for (const Alarm& alarm : earlier.open_alarms()) {
+    earlier_alarms[alarm.id()] = &alarm;
+  }
+  return std::ranges::any_of(later.open_alarms(), [&earlier_alarms](const Alarm& alarm) {
+    return alarm.has_id() && !std::ranges::includes(earlier_alarms.at(alarm.id())->element_ids(), alarm.element_ids());
+  });
+}
+
+// An area that is not evaluated beyond `stalled_id` would never raise its pending alarms, so those are omitted.
+std::shared_ptr<const ForeignAlarms> index_foreign_alarms(const AreaStates& states, Id own_area,
+                                                          protocol::SnapshotId stalled_id) {
+  const auto foreign = std::make_shared<ForeignAlarms>();
+  for (const auto& [area, state] : states) {
+    for (const Alarm& alarm : state.open_alarms()) {
+      if (area != own_area && (alarm.has_id() || state.evaluated_snapshot_id() > stalled_id)) {
+        foreign->add_alarm(alarm, area);
+      }
     }
   }
-  return ids;
+  return foreign;
 }
 
 }  // namespace
@@ -52,9 +74,25 @@ void Monitor::schedule_poll() {
     for (const Id area : reader_.plans.get_own_areas()) {
       poll_area(area);
     }
+    if (reader_.plans.get_own_areas().contains(0)) {
+      poll_removed_areas();
+    }
     ++poll_count_;
     schedule_poll();
   });
+}
+
+void Monitor::poll_removed_areas() {
+  store_.read_areas(reader_.plans.get_area_count(), Consistency::kSerializable)
+      .then([this](const AreaStates& states) {
+        for (const auto& [area, state] : states) {
+          if (!state.is_retired()) {
+            poll_area(static_cast<Id>(area));
+          }
+        }
+        return false;
+      })
+      .on_ready(log_failure);
 }
 
 void Monitor::poll_area(Id area) {
@@ -77,9 +115,12 @@ Future<bool> Monitor::evaluate_without_etcd(Id area) {
   }
   return evaluate_backlog(area, progress.current_state, reader_.log.get_followed_id())
       .then([this, area, &progress](const AlarmState& state) {
-        const bool has_changed =
-            list_active_ids(std::exchange(progress.current_state, state)) != list_active_ids(state);
-        return has_changed ? synchronize_area(area) : Future(false);
+        if (has_grown(progress.current_state, state) ||
+            count_active_alarms(state) != count_active_alarms(progress.current_state)) {
+          return synchronize_area(area);
+        }
+        progress.current_state = state;
+        return Future(false);
       });
 }
 
@@ -99,7 +140,8 @@ Future<bool> Monitor::synchronize_area(Id area) {
         if (!should_evaluate(stored, progress)) {
           return Future(false);
         }
-        return evaluate_backlog(area, is_unchanged ? progress.current_state : stored.state, stored.decided_snapshot_id)
+        return evaluate_with_other_areas(area, is_unchanged ? progress.current_state : stored.state,
+                                         stored.decided_snapshot_id)
             .then(store_state);
       });
 }
@@ -111,6 +153,28 @@ bool Monitor::should_evaluate(const StoredState& stored, AreaProgress& progress)
   progress.stalled_poll_count = is_behind && !has_advanced ? progress.stalled_poll_count + 1 : 0;
   return is_behind && (evaluated_id == 0 || stored.state.evaluator_id() == evaluator_id_ ||
                        progress.stalled_poll_count >= kTakeoverPollCount);
+}
+
+Future<AlarmState> Monitor::evaluate_with_other_areas(Id area, const AlarmState& initial,
+                                                      protocol::SnapshotId decided_id) {
+  AreaProgress& progress = areas_[area];
+  const auto evaluate_again = [=, this, &progress](const AlarmState& state, const AreaStates& states) {
+    const bool was_empty = progress.foreign->is_empty();
+    progress.foreign = index_foreign_alarms(states, area, decided_id - (kBacklogSnapshotLimit * period_.count()));
+    return was_empty && progress.foreign->is_empty() ? Future(state) : evaluate_backlog(area, initial, decided_id);
+  };
+  return evaluate_backlog(area, initial, decided_id)
+      .then([=, this, &progress](const AlarmState& state) {
+        return has_grown(initial, state) || !progress.foreign->is_empty()
+                   ? store_.read_areas(0, Consistency::kLinearizable).then(std::bind_front(evaluate_again, state))
+                   : Future(state);
+      })
+      .then([&progress](const AlarmState& state) {
+        if (state.foreign_element_count() == 0) {
+          progress.foreign = std::make_shared<const ForeignAlarms>();
+        }
+        return state;
+      });
 }
 
 Future<AlarmState> Monitor::evaluate_backlog(Id area, const AlarmState& initial, protocol::SnapshotId decided_id) {
@@ -130,43 +194,40 @@ Future<AlarmState> Monitor::evaluate_backlog(Id area, const AlarmState& initial,
 }
 
 Future<AlarmState> Monitor::apply_record(Id area, const protocol::CommitRecord& record, AlarmState state) {
+  const bool is_published = protocol::is_published(record);
+  const bool is_expired = record.snapshot_id() < reader_.log.get_first_retained_id();
+  const protocol::SnapshotId last_omitted_id =
+      is_published && !is_expired ? record.snapshot_id() - period_.count() : record.last_publication().snapshot_id();
+  record_unevaluated_range(last_omitted_id, state);
   state.set_evaluated_snapshot_id(record.snapshot_id());
   state.set_last_alarm_id(std::max(state.last_alarm_id(), area * kAlarmIdsPerArea));
-  if (!protocol::is_published(record) || record.snapshot_id() < reader_.log.get_first_retained_id()) {
+  if (!is_published || is_expired) {
     for (Alarm& alarm : *state.mutable_open_alarms()) {
       alarm.set_data_missing(true);
     }
     return Future(std::move(state));
   }
-  return load_estimate(area, record.last_publication(), state)
-      .then([this, area, state](const protocol::Estimate& estimate) {
-        return reader_.bulk_tasks.run_task([estimate, area, next_state = state]() mutable {
-          evaluate_estimate(estimate, area, next_state);
+  AreaProgress& progress = areas_[area];
+  return load_alarm_estimate(reader_, record.last_publication(), area, state, progress.host_feeder_ids)
+      .then([this, area, state, foreign = progress.foreign](const protocol::Estimate& estimate) {
+        return reader_.tasks.run_task([estimate, area, next_state = state, foreign]() mutable {
+          evaluate_estimate(estimate, area, next_state, *foreign);
+          next_state.set_is_retired(area >= estimate.manifest->areas_size() && next_state.open_alarms().empty());
           return next_state;
         });
       });
 }
 
-Future<protocol::Estimate> Monitor::load_estimate(Id area, const protocol::Publication& publication,
-                                                  const AlarmState& state) {
-  // A sensor keeps its stream when it moves, so the areas that share a stream's area are the candidates.
-  const auto load_related_areas = [this, area, publication](const std::shared_ptr<const protocol::LayoutIndex>& index) {
-    std::vector<Index> sources(index->areas(area).source_areas().begin(), index->areas(area).source_areas().end());
-    sources.push_back(area);
-    protocol::EstimateFilter filter;
-    for (const Index source : sources) {
-      std::ranges::copy(protocol::list_receiving_areas(*index, source),
-                        std::inserter(filter.area_ids, filter.area_ids.end()));
-    }
-    return reader_.estimates.load_estimate(publication, filter);
-  };
-  return reader_.estimates.load_estimate(publication, {.allows_absent_ids = true, .area_ids = {area}})
-      .then([=, this](const protocol::Estimate& estimate) {
-        const bool may_have_moved =
-            !state.open_alarms().empty() && !estimate.feeders.empty() && !has_all_elements(estimate, state);
-        return may_have_moved ? reader_.plans.load_index(publication.layout()).then(load_related_areas)
-                              : Future(estimate);
-      });
+// The range starts after the last evaluated snapshot. It is empty for an area that did not exist then.
+void Monitor::record_unevaluated_range(protocol::SnapshotId last_id, AlarmState& state) const {
+  const protocol::SnapshotId evaluated_id = state.evaluated_snapshot_id();
+  if (evaluated_id == 0 || state.is_retired() || last_id <= evaluated_id) {
+    return;
+  }
+  if (state.last_unevaluated_snapshot_id() != evaluated_id) {
+    state.set_first_unevaluated_snapshot_id(evaluated_id + period_.count());
+  }
+  state.set_last_unevaluated_snapshot_id(last_id);
 }
 
 }  // namespace gridse::alarms

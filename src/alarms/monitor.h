@@ -2,8 +2,10 @@
 
 // Applies each published estimate to the stored alarms of this gateway's areas, in order. Of an area's gateways, the
 // one that evaluated last continues, and the other takes over when the stored state stops following the commit log.
+// The gateways of area 0 also evaluate the areas of earlier models, until their alarms have cleared.
 
 #include "alarms/alarm_store.h"
+#include "alarms/foreign_alarms.h"
 #include "protocol/reader/reader.h"
 
 namespace gridse::alarms {
@@ -24,17 +26,24 @@ class Monitor {
     // The state that this gateway stored last, and the result of the evaluations since then.
     std::optional<AlarmState> stored_state;
     AlarmState current_state;
+    // As last read, and empty while they cover no violation of this area.
+    std::shared_ptr<const ForeignAlarms> foreign = std::make_shared<const ForeignAlarms>();
+    // For load_alarm_estimate.
+    std::set<Id> host_feeder_ids;
   };
 
+  void poll_removed_areas();
   void poll_area(Id area);
   bool should_evaluate(const StoredState& stored, AreaProgress& progress) const;
-  // Both return whether a state was stored. The first stores it only if an alarm was raised or cleared.
+  // Both return whether a state was stored. The first stores it only if an alarm was raised or cleared,
+  // or has gained an element.
   Future<bool> evaluate_without_etcd(Id area);
   Future<bool> synchronize_area(Id area);
+  // Like evaluate_backlog, but with the current alarms of the other areas if the result may depend on them.
+  Future<AlarmState> evaluate_with_other_areas(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
   Future<AlarmState> evaluate_backlog(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
   Future<AlarmState> apply_record(Id area, const protocol::CommitRecord& record, AlarmState state);
-  // Includes the areas to which switching may have moved an element of an open alarm.
-  Future<protocol::Estimate> load_estimate(Id area, const protocol::Publication& publication, const AlarmState& state);
+  void record_unevaluated_range(protocol::SnapshotId last_id, AlarmState& state) const;
 
   protocol::Reader& reader_;
   AlarmStore& store_;

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "common/error_context.h"
 #include "common/input_error.h"
 #include "grid/json/document.h"
 
@@ -76,7 +77,7 @@ Settings complete_settings(const Settings& settings) {
 }
 
 Settings parse_settings(std::string_view json) {
-  check_syntax(json);
+  call_with_error_context("invalid alarm settings", [json] { check_syntax(json); });
   Settings settings = complete_settings(decode_json(json));
   check_settings(settings);
   return settings;

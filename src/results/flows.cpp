@@ -132,6 +132,10 @@ ZoneFlows convert_branches(const grid::ZonePlan& plan, const ZoneState& state) {
 
 }  // namespace
 
+bool reports_loading(const grid::ZonePlan& plan, const grid::PlanBranch& branch) {
+  return is_owned(plan, get_reporting_end(branch)) && (branch.rating || branch.kind != BranchKind::kLine);
+}
+
 ZoneFlows compute_branch_flows(const grid::ZonePlan& plan, const estimation::ZoneResult& result) {
   return convert_branches(plan, compute_branch_state(plan, result));
 }

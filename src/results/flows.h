@@ -71,6 +71,9 @@ struct ZoneFlows {
   std::vector<AppliancePower> appliances;  // one per ZonePlan::appliances
 };
 
+// Whether the flows of `plan` include `branch`, with a loading whenever its flow is known.
+bool reports_loading(const grid::ZonePlan& plan, const grid::PlanBranch& branch);
+
 // Returns only the branches other than merged links, and the three-winding transformers.
 ZoneFlows compute_branch_flows(const grid::ZonePlan& plan, const estimation::ZoneResult& result);
 

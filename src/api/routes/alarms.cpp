@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "alarms/settings.h"
+#include "api/pause_detector.h"
 #include "api/routes/routes.h"
 
 namespace gridse::api {
@@ -61,12 +62,26 @@ Alarm& get_alarm(AlarmState& state, std::int64_t alarm_id) {
   return *index.at(alarm_id);
 }
 
-net::HttpResponse make_list_response(std::vector<AlarmState> states, int area_count) {
-  states.resize(area_count);
+Json describe_unevaluated_range(const AlarmState& state) {
+  return make_nullable(state.last_unevaluated_snapshot_id() != 0,
+                       {{"first_snapshot_id", state.first_unevaluated_snapshot_id()},
+                        {"last_snapshot_id", state.last_unevaluated_snapshot_id()}});
+}
+
+net::HttpResponse make_list_response(alarms::AreaStates states, int area_count) {
+  for (int area = 0; area < area_count; ++area) {
+    states.try_emplace(area);
+  }
   std::map<std::pair<protocol::SnapshotId, std::int64_t>, const Alarm*, std::greater<>> newest_first;
   std::uint64_t untracked_count = 0;
-  for (AlarmState& state : states) {
+  std::uint64_t dropped_count = 0;
+  std::vector<protocol::SnapshotId> evaluated_ids;
+  for (auto& [area, state] : states) {
     untracked_count += state.untracked_element_count();
+    dropped_count += state.dropped_alarm_count();
+    if (area < area_count || !state.open_alarms().empty()) {
+      evaluated_ids.push_back(state.evaluated_snapshot_id());
+    }
     for (const auto& [id, alarm] : index_alarms(state)) {
       newest_first[{alarm->raised_snapshot_id(), id}] = alarm;
     }
@@ -75,11 +90,14 @@ net::HttpResponse make_list_response(std::vector<AlarmState> states, int area_co
   for (const auto& [key, alarm] : newest_first) {
     list.push_back(describe_alarm(*alarm));
   }
-  const auto [complete_id, evaluated_id] =
-      std::ranges::minmax(std::views::transform(states, &AlarmState::evaluated_snapshot_id));
+  const auto [complete_id, evaluated_id] = std::ranges::minmax(evaluated_ids);
+  const auto all_states = std::views::values(states);
+  const auto newest_gap = std::ranges::max_element(all_states, {}, &AlarmState::last_unevaluated_snapshot_id);
   return make_json_response({{"evaluated_snapshot_id", make_nullable(evaluated_id != 0, evaluated_id)},
                              {"complete_snapshot_id", make_nullable(complete_id != 0, complete_id)},
                              {"untracked_element_count", untracked_count},
+                             {"unevaluated_snapshots", describe_unevaluated_range(*newest_gap)},
+                             {"dropped_alarm_count", dropped_count},
                              {"alarms", std::move(list)}});
 }
 
@@ -88,9 +106,10 @@ Future<net::HttpResponse> get_alarms(Services& services, const Request& /*reques
   return reader.log.read_topology(std::nullopt)
       .then([&reader](const protocol::TopologyRecord& record) { return reader.plans.load_index(record.base_layout()); })
       .then([&services, &reader](const std::shared_ptr<const protocol::LayoutIndex>& index) {
-        return services.alarm_store.read_areas(index->areas_size()).then([&reader, index](const auto& states) {
-          return reader.bulk_tasks.run_task([=] { return make_list_response(states, index->areas_size()); });
-        });
+        return services.alarm_store.read_areas(0, alarms::Consistency::kLinearizable)
+            .then([&reader, index](const auto& states) {
+              return reader.bulk_tasks.run_task([=] { return make_list_response(states, index->areas_size()); });
+            });
       });
 }
 
@@ -118,13 +137,24 @@ Future<net::HttpResponse> get_settings(Services& services, const Request& /*requ
       .then([](const StoredState& stored) { return make_settings_response(stored.state); });
 }
 
-Future<net::HttpResponse> put_settings(Services& services, const Request& request) {
+Future<net::HttpResponse> put_settings(Services& services, const std::shared_ptr<PauseDetector>& pauses,
+                                       const Request& request) {
   const alarms::Settings settings = alarms::parse_settings(*request.message.body);
-  const auto apply_settings = [settings](AlarmState& state) {
+  const auto apply_settings = [settings, pauses](AlarmState& state) {
+    const std::uint32_t version = state.settings().version();
     if (!alarms::replace_settings(settings, *state.mutable_settings())) {
       throw HttpError(409, fmt::format("version: expected the current version, {}, got {}", state.settings().version(),
                                        settings.version()));
     }
+    if (state.settings().version() == version) {
+      return;
+    }
+    if (!settings.has_version() && pauses->is_in_last_pause(state.settings_time_ms())) {
+      throw HttpError(503,
+                      "the settings were changed while this gateway was paused, so the request may be outdated; "
+                      "repeat it, or send the current version");
+    }
+    state.set_settings_time_ms(pauses->read_time_ms());
   };
   return services.alarm_store.update_state(alarms::kSettingsKey, apply_settings)
       .then([author = request.client_name](const AlarmState& state) {
@@ -136,18 +166,22 @@ Future<net::HttpResponse> put_settings(Services& services, const Request& reques
 }  // namespace
 
 void add_alarm_routes(Router& router, Services& services) {
-  const auto add_update_route = [&](const char* method, const char* path, auto handler) {
+  const auto add_update_route = [&](const char* method, const char* path, Route::Handler handler) {
     router.add_route({method,
                       path,
                       AccessRole::kOperator,
                       {},
-                      limit_concurrency(kConcurrentUpdateLimit, bind_services(handler, services)),
+                      limit_concurrency(kConcurrentUpdateLimit, std::move(handler)),
                       kUpdateSizeLimit});
   };
   router.add_route({"GET", "/v1/alarms", AccessRole::kViewer, {}, bind_services(get_alarms, services)});
   router.add_route({"GET", "/v1/alarms/settings", AccessRole::kViewer, {}, bind_services(get_settings, services)});
-  add_update_route("PUT", "/v1/alarms/settings", put_settings);
-  add_update_route("POST", "/v1/alarms/{alarm_id}/acknowledgement", post_acknowledgement);
+  protocol::Environment& environment = services.reader.environment;
+  const auto pauses = std::make_shared<PauseDetector>(environment, [&services, &environment] {
+    return services.ingest->get_cluster_time_ms().value_or(environment.get_wall_time_ms());
+  });
+  add_update_route("PUT", "/v1/alarms/settings", std::bind_front(put_settings, std::ref(services), pauses));
+  add_update_route("POST", "/v1/alarms/{alarm_id}/acknowledgement", bind_services(post_acknowledgement, services));
 }
 
 }  // namespace gridse::api

@@ -142,9 +142,30 @@ TEST_F(EvaluationTest, InsignificantViolationRestartsTheDelay) {
 }
 
 TEST_F(EvaluationTest, UncertainValueDoesNotClear) {
-  evaluate_buses({{.u_pu = 0.9}});
+  evaluate_buses({{.u_pu = 0.88, .status = BusStatus::kInferred, .u_sigma_pu = 0.015}});
   EXPECT_EQ(evaluate_buses({{.u_pu = 0.97, .status = BusStatus::kInferred, .u_sigma_pu = 0.015}}), 1);
   EXPECT_EQ(evaluate_buses({{.u_pu = 1, .status = BusStatus::kInferred, .u_sigma_pu = 0.015}}), 0);
+}
+
+TEST_F(EvaluationTest, ValueThatFallsBackToItsPriorsCountsAsMissing) {
+  const Bus always_inferred{.id = 2, .u_pu = 0.92, .status = BusStatus::kInferred, .u_sigma_pu = 0.003};
+  evaluate_buses({{.u_pu = 0.9, .u_sigma_pu = 0.001}, always_inferred});
+  for (const double u_pu : {0.93, 0.97, 1.0}) {
+    ASSERT_EQ(evaluate_buses({{.u_pu = u_pu, .status = BusStatus::kInferred, .u_sigma_pu = 0.01},
+                              {.id = 2, .u_pu = u_pu, .status = BusStatus::kInferred, .u_sigma_pu = 0.01}}),
+              1);
+    EXPECT_THAT(state.open_alarms(0).element_ids(), testing::ElementsAre(1, 2));
+    EXPECT_TRUE(state.open_alarms(0).data_missing());
+  }
+  EXPECT_EQ(evaluate_buses({{.u_sigma_pu = 0.01}, {.id = 2, .status = BusStatus::kInferred, .u_sigma_pu = 0.003}}), 0);
+}
+
+TEST_F(EvaluationTest, NormalValueInASuspectZoneRestartsTheDelay) {
+  state.mutable_settings()->set_delay_ms(2 * kPeriodMs);
+  for (const double u_pu : {0.9, 1.0, 1.0, 0.9, 0.9}) {
+    EXPECT_EQ(evaluate_buses({{.u_pu = u_pu, .is_suspect = true}}), 0);
+  }
+  EXPECT_EQ(evaluate_buses({{.u_pu = 0.9, .is_suspect = true}}), 1);
 }
 
 TEST_F(EvaluationTest, DeenergizedBusHasNoUndervoltage) {
@@ -189,7 +210,13 @@ TEST_F(EvaluationTest, BoundsTheStateAndCountsTheExcess) {
   std::ranges::for_each(buses, [](Bus& bus) { bus.u_pu = 1; });
   EXPECT_EQ(evaluate_buses(buses), 0);
   EXPECT_EQ(state.cleared_alarms_size(), kClearedAlarmLimit);
+  EXPECT_EQ(state.dropped_alarm_count(), 0);
   EXPECT_EQ(state.cleared_alarms(0).id(), 1) << "the unacknowledged alarm must be evicted last";
+  std::ranges::for_each(buses, [](Bus& bus) { bus.u_pu = 0.9; });
+  evaluate_buses(buses);
+  std::ranges::for_each(buses, [](Bus& bus) { bus.u_pu = 1; });
+  evaluate_buses(buses);
+  EXPECT_EQ(state.dropped_alarm_count(), kOpenAlarmLimit + 1 - kClearedAlarmLimit);
 }
 
 TEST(SettingsTest, NamesTheInvalidField) {

@@ -74,6 +74,41 @@ TEST_F(AlarmsTest, DelayedDuplicateDoesNotRestoreOlderSettings) {
   EXPECT_EQ(get_json("/v1/alarms/settings").at("delay_ms"), 2);
 }
 
+TEST_F(AlarmsTest, RequestThatWaitedInAPausedGatewayDoesNotRestoreOlderSettings) {
+  const net::HttpRequest request{"PUT", "/v1/alarms/settings", {}, net::share_bytes(R"({"delay_ms": 1})")};
+  simulation.get_node("gateway-1").pause();
+  simulation.run_for(Duration(1000));
+  EXPECT_EQ(send_request(request).status, 200);
+  set_high_limit(1.1, 2);
+  simulation.get_node("gateway-1").resume();
+  EXPECT_EQ(send_request(request, 1).status, 503);
+  EXPECT_EQ(get_json("/v1/alarms/settings").at("delay_ms"), 2);
+  simulation.run_for(2 * cluster.period);
+  EXPECT_EQ(send_request(request, 1).parse_body().at("delay_ms"), 1);
+}
+
+TEST_F(AlarmsTest, ListNamesTheSnapshotsThatALongBacklogOmitted) {
+  wait_for_alarms(publish_snapshot());
+  EXPECT_EQ(get_json("/v1/alarms").value("unevaluated_snapshots", Json(0)), Json());
+  simulation.get_node("gateway-0").pause();
+  simulation.get_node("gateway-1").pause();
+  simulation.run_for(70 * cluster.period);
+  start_gateway(0);
+  start_gateway(1);
+  wait_for_alarms(simulation.get_time_ms() - (64 * cluster.period.count()));
+  EXPECT_EQ(get_json("/v1/alarms").value("unevaluated_snapshots", Json(0)), Json()) << "all were skipped";
+
+  const SnapshotId omitted_id = publish_snapshot();
+  simulation.get_node("gateway-0").kill();
+  simulation.get_node("gateway-1").kill();
+  simulation.run_for(70 * cluster.period);
+  start_gateway(0);
+  start_gateway(1);
+  wait_for_alarms(omitted_id + 1);
+  EXPECT_EQ(get_json("/v1/alarms").value("unevaluated_snapshots", Json(0)),
+            Json({{"first_snapshot_id", omitted_id}, {"last_snapshot_id", omitted_id}}));
+}
+
 TEST_F(AlarmsTest, RefuseInvalidRequests) {
   const Json defaults = get_json("/v1/alarms/settings");
   EXPECT_EQ(defaults.at("delay_ms"), 10'000);

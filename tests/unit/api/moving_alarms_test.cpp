@@ -1,0 +1,107 @@
+// Alarms whose feeders and elements move between areas.
+
+#include "unit/api/substation_cluster.h"
+
+namespace gridse::api {
+namespace {
+
+using AlarmStates = std::map<std::int64_t, std::string>;
+
+// The parameter is the delay in periods.
+class MovingAlarmsTest : public testing::TestWithParam<int>, public SubstationCluster {
+ public:
+  void start_with_acknowledged_alarms(const std::set<int>& substations) {
+    start_substations(make_network(substations));
+    ASSERT_EQ(get_json("/v1/areas").at("areas").size(), substations.size());
+    set_high_limit(1.5);
+    for (const auto& [id, alarm] : settle_alarms()) {
+      ASSERT_EQ(post_body(fmt::format("/v1/alarms/{}/acknowledgement", id), "").status, 200);
+    }
+  }
+
+  void set_high_limit(double high_pu, double loading_limit = 1) {
+    put_settings({{"voltage_levels", {{{"low_pu", 0.5}, {"high_pu", high_pu}}}},
+                  {"loading_limit", loading_limit},
+                  {"delay_ms", GetParam() * cluster.period.count()}});
+  }
+
+  // Omits the alarms of substation 0, which some models lack.
+  AlarmStates read_states() {
+    AlarmStates states;
+    for (const auto& [id, alarm] : settle_alarms()) {
+      if (alarm.at("element_id") >= get_node_id(1, -1, 0)) {
+        states[id] =
+            Json{alarm.at("state"), alarm.at("acknowledged"), alarm.at("data_missing"), alarm.at("element_count")}
+                .dump();
+      }
+    }
+    return states;
+  }
+
+  void expect_recovery() {
+    set_high_limit(1.5, 100);
+    for (const auto& [id, alarm] : settle_alarms()) {
+      EXPECT_EQ(alarm.at("state"), "cleared") << alarm;
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Delay, MovingAlarmsTest, testing::Values(0, 2), testing::PrintToStringParamName());
+
+TEST_P(MovingAlarmsTest, ContinueWhenAnActivationRenumbersAddsOrRemovesAreas) {
+  start_with_acknowledged_alarms({2, 3});
+  const AlarmStates expected = read_states();
+  ASSERT_EQ(expected.size(), 4);
+  const Json first_area = get_json("/v1/areas").at("areas").at(0).at("substation_ids");
+  activate_model(make_network({0, 2, 3}));
+  ASSERT_NE(get_json("/v1/areas").at("areas").at(0).at("substation_ids"), first_area);
+  EXPECT_EQ(read_states(), expected);
+  roll_back_model(1);
+  EXPECT_EQ(read_states(), expected);
+  expect_recovery();
+}
+
+TEST_P(MovingAlarmsTest, OfARemovedAreaStayListedAndCanBeAcknowledgedAndCleared) {
+  start_substations(make_network({0, 2, 3}));
+  set_high_limit(1.5);
+  AlarmStates expected = read_states();
+  activate_model(make_network({2, 3}));
+  start_gateway(0);
+  start_gateway(1);
+  simulation.run_for(cluster.period);
+  ASSERT_EQ(read_states(), expected);
+  ASSERT_GT(expected.rbegin()->first, 20'000'000'000);
+  EXPECT_EQ(post_body(fmt::format("/v1/alarms/{}/acknowledgement", expected.rbegin()->first), "").status, 200);
+  expect_recovery();
+}
+
+TEST_P(MovingAlarmsTest, ContinueWhenALineOrALinkTransfersTheirElementsToAnotherArea) {
+  start_with_acknowledged_alarms({2, 3});
+  const AlarmStates expected = read_states();
+  for (const int position : {kSectionPosition, 0}) {
+    for (const bool is_transferred : {true, false}) {
+      transfer_section(2, 0, is_transferred, position);
+      transfer_section(2, 1, is_transferred, position);
+      EXPECT_EQ(read_states(), expected) << position << is_transferred;
+    }
+  }
+  transfer_section(2, 0, true);
+  expect_recovery();
+}
+
+TEST_P(MovingAlarmsTest, NewViolationJoinsTheAlarmOfItsFeederInAnotherArea) {
+  start_with_acknowledged_alarms({2, 3});
+  AlarmStates expected = read_states();
+  grid::Network model = make_network({0, 2, 3});
+  for (grid::Line& line : model.lines) {
+    line.i_n = line.id % 1000 == 11 ? 0.1 : line.i_n;
+  }
+  activate_model(model);
+  for (auto& [id, state] : expected) {
+    state = R"(["active",true,false,2])";
+  }
+  EXPECT_EQ(read_states(), expected);
+}
+
+}  // namespace
+}  // namespace gridse::api
