@@ -53,7 +53,8 @@ void extract_zone(const grid::ZonePlan& zone, std::vector<Id>& ids, Calibration&
 std::optional<Index> find_sensor_bus(const grid::ZonePlan& zone, const grid::PlanSensor& sensor) {
   std::optional<Index> bus;
   if (is_flow(sensor)) {
-    if (zone.branches[sensor.object].is_closed()) bus = zone.branches[sensor.object].ends[sensor.end].bus;
+    const grid::PlanBranch& branch = zone.branches[sensor.object];
+    if (branch.is_closed() && branch.ends[0].bus != branch.ends[1].bus) bus = branch.ends[sensor.end].bus;
   } else if (sensor.kind != grid::SensorKind::kAppliancePower) {
     bus = zone.nodes[sensor.object].bus;
   } else if (zone.appliances[sensor.object].is_connected) {

@@ -1,5 +1,7 @@
 #include "estimation/feeder_estimator.h"
 
+#include <utility>
+
 #include "common/input_error.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/level/frame_alignment.h"
@@ -17,6 +19,8 @@ struct FeederPass {
   std::vector<grid::Reading> readings;
   // Of the zones that are not stale.
   std::vector<Index> zone_indices;
+  // The zones that are left out like stale ones, because their rows have no finite solution.
+  std::vector<Index> diverged_zone_indices;
   std::vector<Level> zones;
   // Empty, or for each zone a factor that defers all its rows.
   std::vector<BorderFactor> stacked_zones;
@@ -53,6 +57,18 @@ Problem solve_borders(const FeederPass& pass, PartitionCache& cache) {
   return problem;
 }
 
+// Any other factor would overflow the arithmetic of the level above, and so reach the whole network.
+bool is_representable(const BorderFactor& factor) {
+  constexpr double kLimit = 1e30;
+  const auto is_bounded = [](double value) { return std::abs(value) < kLimit; };
+  const auto is_bounded_pair = [&](Complex value) { return is_bounded(compute_squared_magnitude(value)); };
+  return std::ranges::all_of(factor.matrix, is_bounded) && std::ranges::all_of(factor.values, is_bounded_pair) &&
+         std::ranges::all_of(factor.terms, is_bounded_pair, &Term::coefficient) &&
+         std::ranges::all_of(factor.rows, [&](const Row& row) {
+           return is_bounded_pair(to_complex(row.value)) && row.variance[0] > 0 && row.variance[1] > 0;
+         });
+}
+
 // A factor holds only near its linearization point. A zone in a heavily loaded mesh may not have found that by itself.
 void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_rows) {
   Problem problem = solve_borders(pass, model.feeder_partitions);
@@ -62,6 +78,11 @@ void combine_zones(const FeederModel& model, FeederPass& pass, bool must_stack_r
     problem = solve_borders(pass, model.feeder_partitions);
   }
   pass.level = reduce_problem(std::move(problem), model.feeder_partitions, kDeferredFlowLimit);
+  if (is_representable(pass.level->get_factor())) return;
+  std::ranges::copy(std::exchange(pass.zone_indices, {}), std::back_inserter(pass.diverged_zone_indices));
+  pass.zones.clear();
+  pass.stacked_zones.clear();
+  pass.level = reduce_problem(solve_borders(pass, model.feeder_partitions), model.feeder_partitions);
 }
 
 double compute_linearization_distance(const BorderFactor& factor, const LinearSolution& columns) {
@@ -149,7 +170,8 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
 
 std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass& pass,
                                                                const Correction& correction) const {
-  const auto next = std::make_shared<FeederPass>(FeederPass{pass.readings, pass.zone_indices});
+  const auto next =
+      std::make_shared<FeederPass>(FeederPass{pass.readings, pass.zone_indices, pass.diverged_zone_indices});
   for (const ZoneSolution& solution : solve_zones(*model_, pass, correction)) {
     Problem problem = pass.zones[next->zones.size()].get_problem();
     problem.settings.is_repetition = true;
@@ -171,6 +193,8 @@ FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Cor
   FeederResult result{.id = get_plan().id};
   result.zones.reserve(get_plan().zones.size());
   for (const grid::ZonePlan& zone : get_plan().zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
+  for (const Index zone : pass.diverged_zone_indices)
+    result.zones[zone] = build_diverged_result(get_plan().zones[zone]);
   for (std::size_t child = 0; const ZoneSolution& solution : solutions) {
     const Problem& problem = pass.zones[child].get_problem();
     ZoneResult& zone = result.zones[solution.zone] = build_zone_result(solution, problem.settings);

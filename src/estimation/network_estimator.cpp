@@ -82,7 +82,17 @@ std::vector<FeederResult> NetworkEstimator::estimate_until_converged(
     pass.solve_borders();
     if (std::ranges::all_of(pass.feeders, has_converged)) break;
   }
-  return apply_corrections(std::move(pass));
+  std::vector<bool> is_converged;
+  std::ranges::transform(pass.feeders, std::back_inserter(is_converged), has_converged);
+  std::vector<FeederResult> results = apply_corrections(std::move(pass));
+  for (std::size_t feeder = 0; feeder < results.size(); ++feeder) {
+    results[feeder].has_converged = is_converged[feeder];
+    for (ZoneResult& zone : results[feeder].zones) {
+      if (!is_converged[feeder] && zone.status == ZoneStatus::kFresh && !zone.suspicion)
+        zone.suspicion = {SuspectReason::kLinearization};
+    }
+  }
+  return results;
 }
 
 }  // namespace gridse::estimation

@@ -21,6 +21,7 @@ class NetworkEstimator {
                                                    const grid::Tolerances& tolerances = {}) const;
 
   // Repeats the pass, with the weights that the first one gave its zones, until it reaches the centralized optimum.
+  // The zones of a feeder that has not reached it after the last pass are suspect.
   [[nodiscard]] std::vector<FeederResult> estimate_until_converged(std::span<const std::vector<grid::Reading>> readings,
                                                                    const grid::Tolerances& tolerances = {}) const;
 

@@ -92,6 +92,14 @@ struct RatioError {
   bool operator==(const RatioError&) const = default;
 };
 
+// The power, per unit, that a shunt consumes beyond that of its admittance. It is large while its status is in doubt.
+struct ShuntError {
+  Index appliance = 0;  // index into ZonePlan::appliances
+  std::complex<float> power;
+
+  bool operator==(const ShuntError&) const = default;
+};
+
 // A stale zone has only `id` and `status`; its vectors are empty. A bus is published from the zone that owns it.
 struct ZoneResult {
   Id id = 0;
@@ -115,9 +123,11 @@ struct ZoneResult {
   // One per ZonePlan::branches, or none if the model was taken as exact.
   std::vector<BranchError> branch_errors;
   std::vector<RejectedState> rejected_states;
-  // What the flows need of the calibration, so that they follow from the uncalibrated plan. Both are ascending.
+  // What the flows need in order to follow from the uncalibrated plan. All three are ascending.
   std::vector<RatioError> ratio_errors;
-  std::vector<Index> wrong_status_shunts;  // indices into ZonePlan::appliances
+  // Indices into ZonePlan::appliances of the shunts whose reported status the calibration or the readings reverse.
+  std::vector<Index> wrong_status_shunts;
+  std::vector<ShuntError> shunt_errors;
 
   bool operator==(const ZoneResult&) const = default;
 };
@@ -137,6 +147,7 @@ struct FeederResult {
   // These are not part of the stored estimate.
   Evidence evidence;
   std::vector<RowWeight> row_weights;
+  bool has_converged = true;  // only NetworkEstimator::estimate_until_converged clears it
 
   bool operator==(const FeederResult& other) const { return id == other.id && zones == other.zones; }
 };

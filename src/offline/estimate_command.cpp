@@ -40,6 +40,19 @@ std::vector<grid::Reading> compute_readings(const grid::SensorCatalog& catalog, 
   });
 }
 
+void report_divergence(const SnapshotEstimate& estimate, std::size_t scenario_index) {
+  std::vector<Id> feeder_ids;
+  for (const estimation::FeederResult& result : estimate.results) {
+    if (!result.has_converged) {
+      feeder_ids.push_back(result.id);
+    }
+  }
+  if (!feeder_ids.empty()) {
+    fmt::print(stderr, "warning: scenario {}: --converge reached its pass limit; the zones of feeders {} are suspect\n",
+               scenario_index, fmt::join(feeder_ids, ", "));
+  }
+}
+
 std::string format_header(bool is_batch) {
   JsonWriter writer;
   writer.begin_object();
@@ -77,6 +90,7 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
     const SnapshotEstimate estimate =
         estimator.estimate_snapshot(compute_readings(catalog, scenario, scenario_index, options));
     solve_ms.push_back(compute_elapsed_ms(solve_start));
+    report_divergence(estimate, scenario_index);
 
     const std::vector<ZoneEstimate> zones = estimate.list_zones();
     sink(scenario_index == 0 ? "\n" : ",\n");

@@ -58,9 +58,9 @@ std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::Group
   return estimator.estimate_zones(readings, decode_tolerances(inputs.tolerances()), stale_zone_ids);
 }
 
-// Returns the results of the reported feeders, or std::nullopt for an estimate of release 0.1.0.
-std::optional<std::vector<estimation::FeederResult>> recompute_results(const StoredEstimate& stored,
-                                                                       const estimation::EstimatorOptions& options) {
+// Returns the results of the reported feeders.
+std::vector<estimation::FeederResult> recompute_results(const StoredEstimate& stored,
+                                                        const estimation::EstimatorOptions& options) {
   std::deque<estimation::GroupEstimator> estimators;
   std::vector<std::shared_ptr<const estimation::GroupPass>> passes;
   std::vector<const estimation::BorderFactor*> factors;
@@ -71,9 +71,6 @@ std::optional<std::vector<estimation::FeederResult>> recompute_results(const Sto
     estimators.push_back(*compile_calibrated_plan(
         plan, decode_selected_proposals(select_proposals(stored.calibration, plan), get_content), options));
     const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
-    if (!inputs.has_tolerances()) {
-      return std::nullopt;
-    }
     passes.push_back(repeat_pass(estimators.back(), stored.feeders[index], inputs));
     factors.push_back(&estimation::get_border_factor(*passes.back()));
     leaves.push_back(estimation::describe_leaf(*factors.back(), stored.areas[index]));
@@ -90,32 +87,32 @@ std::optional<std::vector<estimation::FeederResult>> recompute_results(const Sto
 }
 
 AuditReport list_weights(const StoredEstimate& stored) {
-  const auto feeder_results = recompute_results(stored, {.report_weights = true});
-  if (!feeder_results) {
-    return {.is_reproducible = false};
-  }
   JsonWriter writer;
-  results::write_weight_table(*feeder_results, writer);
+  results::write_weight_table(recompute_results(stored, {.report_weights = true}), writer);
   return {.weight_table = std::make_shared<const std::string>(writer.take_text())};
 }
 
 AuditReport compare_results(const StoredEstimate& stored) {
   const auto feeder_results = recompute_results(stored, {});
-  if (!feeder_results) {
-    return {.is_reproducible = false};
-  }
   AuditReport report{.feeder_count = stored.feeders.size()};
   for (std::size_t index = 0; index < report.feeder_count; ++index) {
     const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
     for (const Slice& slice : inputs.slices()) {
       report.reading_count += slice.reading_count();
     }
-    const estimation::FeederResult& result = (*feeder_results)[index];
+    const estimation::FeederResult& result = feeder_results[index];
     if (results::encode_feeder_result(result) != stored.shards[index].result()) {
       report.mismatched_feeder_ids.push_back(result.id);
     }
   }
   return report;
+}
+
+std::string describe_release(const FeederInputs& inputs) {
+  if (inputs.estimator_version() != 0) {
+    return fmt::format("another release (estimator version {})", inputs.estimator_version());
+  }
+  return inputs.has_tolerances() ? "release 0.2.0" : "release 0.1.0";
 }
 
 bool is_selected(const std::set<Id>& selected_ids, Id id) { return selected_ids.empty() || selected_ids.contains(id); }
@@ -192,11 +189,13 @@ class Audit : public std::enable_shared_from_this<Audit> {
     read_blobs(std::move(references), &Audit::read_calibration);
   }
 
-  // All inputs of an estimate have the same tolerances.
+  // All inputs of an estimate have the same tolerances and estimator version.
   void read_calibration(std::vector<std::string> inputs) {
     stored_.inputs = std::move(inputs);
     const auto first = stored_.inputs.empty() ? FeederInputs() : decode_record<FeederInputs>(stored_.inputs.front());
-    if (first.tolerances().has_calibration()) {
+    if (!stored_.inputs.empty() && first.estimator_version() != estimation::kEstimatorVersion) {
+      callback_(AuditReport{.other_release = describe_release(first)});
+    } else if (first.tolerances().has_calibration()) {
       read_blobs({first.tolerances().calibration()}, &Audit::read_proposals);
     } else {
       start_computation({});

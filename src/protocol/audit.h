@@ -14,8 +14,8 @@
 namespace gridse::protocol {
 
 struct AuditReport {
-  // False for an estimate of release 0.1.0, which had another estimator. The other members are then unset.
-  bool is_reproducible = true;
+  // Names the release of an estimate that another estimator computed. The other members are then unset.
+  std::optional<std::string> other_release;
   // Of the feeders that have a shard.
   std::size_t feeder_count = 0;
   std::size_t reading_count = 0;
@@ -39,7 +39,7 @@ struct RecomputationScope {
   std::set<Id> feeder_ids;
 };
 
-// Recomputes the estimate likewise. The report has only `is_reproducible` and `weight_table`.
+// Recomputes the estimate likewise. The report has only `other_release` and `weight_table`.
 void recompute_weights(Environment& environment, BlobClient& blobs, const Publication& publication,
                        RecomputationScope scope, AuditCallback callback);
 

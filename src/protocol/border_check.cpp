@@ -20,6 +20,10 @@ BorderReport make_border_report(const grid::FeederPlan& plan, const std::unorder
     const std::vector<estimation::BusEstimate>& estimates = result.zones[zone].buses;
     for (std::size_t index = 0; index < estimates.size(); ++index) {
       const grid::PlanBus& bus = plan.zones[zone].buses[index];
+      // A feeder without a finite solution is left out of the border solve, so it has no value to compare.
+      if (estimates[index].reason == estimation::StatusReason::kDiverged) {
+        continue;
+      }
       const BorderCheck::Words words = encode_words(estimates[index]);
       if (bus.scope != grid::BusScope::kZone && check.add_value(bus.id, words) && shared_bus_ids.contains(bus.id)) {
         report.add_bus_ids(bus.id);

@@ -55,6 +55,8 @@ class BusAllocation {
     return unmeasured_count_ > 0 && means_[appliance].is_measured();
   }
 
+  [[nodiscard]] bool is_unmeasured(Index appliance) const { return !means_[appliance].is_measured(); }
+
   [[nodiscard]] double compute_share(Index appliance, double bus_injection) const {
     const WeightedMean& mean = means_[appliance];
     if (keeps_reading(appliance)) {
@@ -113,6 +115,18 @@ void allocate_injections(const grid::ZonePlan& plan, const estimation::ZoneResul
             sign * Complex(p.compute_share(appliance, injection.real()), q.compute_share(appliance, injection.imag()));
       }
       add_term(state.node_injections.at(get_node(appliance)), power, sign);
+    }
+    // Equal shares are a convention, which does not determine the injections of different nodes.
+    std::vector<Index> unmeasured_nodes;
+    for (const Index appliance : appliances) {
+      if (appliances.size() > 1 && (p.is_unmeasured(appliance) || q.is_unmeasured(appliance))) {
+        unmeasured_nodes.push_back(get_node(appliance));
+      }
+    }
+    if (std::ranges::adjacent_find(unmeasured_nodes, std::not_equal_to()) != unmeasured_nodes.end()) {
+      for (const Index node : unmeasured_nodes) {
+        state.node_injections[node].reset();
+      }
     }
     // If one node holds all the appliances, its injection does not depend on their shares.
     if (!appliances.empty() &&

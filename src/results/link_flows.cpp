@@ -28,24 +28,39 @@ std::vector<OptionalComplex> compute_link_powers(const grid::ZonePlan& plan, con
   Eigen::SparseMatrix<double> laplacian(node_count, node_count);
   laplacian.setFromTriplets(entries.begin(), entries.end());
 
-  Eigen::MatrixX2d surpluses = Eigen::MatrixX2d::Zero(node_count, 2);
+  // The third column has an arbitrary surplus at each node whose injection is unknown. A link whose flow depends on it
+  // is undetermined. The last such node of a bus takes the remainder of each column.
+  Eigen::MatrixX3d surpluses = Eigen::MatrixX3d::Zero(node_count, 3);
+  Eigen::MatrixX3d bus_surpluses = Eigen::MatrixX3d::Zero(std::ssize(plan.buses), 3);
+  std::vector<std::optional<Index>> slack_nodes(plan.buses.size());
   std::vector<bool> is_bus_determined(plan.buses.size(), true);
   for (Index node = 0; node < node_count; ++node) {
-    OptionalComplex surplus = state.node_injections[node];
-    add_term(surplus, state.node_outflows[node], -1);
-    if (surplus) {
-      surpluses.row(node) << surplus->real(), surplus->imag();
+    const Index bus = plan.nodes[node].bus;
+    if (!state.node_outflows[node]) {
+      is_bus_determined[bus] = false;
+    } else if (state.node_injections[node]) {
+      const Complex surplus = *state.node_injections[node] - *state.node_outflows[node];
+      surpluses.row(node) << surplus.real(), surplus.imag(), 0;
     } else {
-      is_bus_determined[plan.nodes[node].bus] = false;
+      surpluses(node, 2) = 2 + std::sin(node);
+      slack_nodes[bus] = node;
+    }
+    bus_surpluses.row(bus) += surpluses.row(node);
+  }
+  for (Index bus = 0; bus < slack_nodes.size(); ++bus) {
+    if (slack_nodes[bus]) {
+      surpluses.row(*slack_nodes[bus]) -= bus_surpluses.row(bus);
     }
   }
-  const Eigen::MatrixX2d potentials = Eigen::SimplicialLDLT<Eigen::SparseMatrix<double>>(laplacian).solve(surpluses);
+  const Eigen::MatrixX3d potentials = Eigen::SimplicialLDLT<Eigen::SparseMatrix<double>>(laplacian).solve(surpluses);
 
+  constexpr double kRoundingError = 1e-9;
   std::vector<OptionalComplex> powers(plan.merged_links.size());
   for (Index link = 0; link < powers.size(); ++link) {
     const auto [from, to] = plan.merged_links[link].nodes;
-    if (is_bus_determined[plan.nodes[from].bus]) {
-      powers[link] = Complex(potentials(from, 0) - potentials(to, 0), potentials(from, 1) - potentials(to, 1));
+    const Eigen::RowVector3d flow = potentials.row(from) - potentials.row(to);
+    if (is_bus_determined[plan.nodes[from].bus] && std::abs(flow[2]) < kRoundingError) {
+      powers[link] = Complex(flow[0], flow[1]);
     }
   }
   return powers;

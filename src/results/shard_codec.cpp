@@ -55,6 +55,9 @@ void map_other_tables(MaybeConstZone& zone, stored::ZoneResult& message) {
       .map_column(message.mutable_ratio_error(), &estimation::RatioError::error);
   ColumnTable("wrong_status_shunts", zone.wrong_status_shunts, message.wrong_status_shunts_size())
       .map_column(message.mutable_wrong_status_shunts(), std::identity());
+  ColumnTable("shunt_errors", zone.shunt_errors, message.shunt_appliance_size())
+      .map_column(message.mutable_shunt_appliance(), &estimation::ShuntError::appliance)
+      .map_column(message.mutable_shunt_power(), &estimation::ShuntError::power);
 }
 
 void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message) {

@@ -94,11 +94,20 @@ void compute_node_outflows(const grid::ZonePlan& plan, const estimation::ZoneRes
   }
   for (Index index = 0; index < plan.appliances.size(); ++index) {
     const grid::PlanAppliance& appliance = plan.appliances[index];
-    if (appliance.kind == grid::ApplianceKind::kShunt && is_appliance_energized(plan, result, index)) {
+    if (appliance.kind != grid::ApplianceKind::kShunt) {
+      continue;
+    }
+    OptionalComplex& power = state.appliance_powers[index];
+    if (is_appliance_energized(plan, result, index)) {
       const OptionalComplex& voltage = state.voltages[plan.nodes[appliance.node].bus];
-      state.appliance_powers[index] =
-          voltage ? OptionalComplex(std::norm(*voltage) * std::conj(appliance.admittance)) : std::nullopt;
-      add_term(state.node_outflows.at(appliance.node), state.appliance_powers[index]);
+      power = voltage ? OptionalComplex(std::norm(*voltage) * std::conj(appliance.admittance)) : std::nullopt;
+    }
+    for (const auto& error :
+         std::ranges::equal_range(result.shunt_errors, index, {}, &estimation::ShuntError::appliance)) {
+      add_term(power, Complex(error.power));
+    }
+    if (power != Complex{}) {
+      add_term(state.node_outflows.at(appliance.node), power);
     }
   }
 }

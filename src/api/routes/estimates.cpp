@@ -105,11 +105,10 @@ Future<net::HttpResponse> respond_with_recomputation(Services& services, const R
             throw protocol::UnavailableError(
                 fmt::format("the stores did not return every blob of snapshot {}", snapshot_id));
           }
-          if (!report->is_reproducible) {
+          if (report->other_release) {
             throw HttpError(
-                409,
-                fmt::format("snapshot {} was estimated by release 0.1.0, whose estimator this release does not include",
-                            snapshot_id));
+                409, fmt::format("snapshot {} was estimated by {}, whose estimator this release does not include",
+                                 snapshot_id, *report->other_release));
           }
           return make_response(snapshot_id, *report);
         });

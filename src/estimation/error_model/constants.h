@@ -23,6 +23,8 @@ inline constexpr double kTypicalTieVoltage = 0.02;
 inline constexpr double kDefaultLoadLevel = 0.7;
 inline constexpr double kDefaultLoadSpread = 1;
 inline constexpr double kSmallestLoadSpread = 0.25;
+// The largest standard deviation of an injection reading, in those of its prior. A forecast's is about 1.
+inline constexpr double kWidestReadingSpread = 2;
 // The probability that an energized load takes no power at all.
 inline constexpr double kIdleLoadProbability = 0.15;
 // Readings that deviate by this multiple of their specified powers show that those are arbitrary.

@@ -51,6 +51,31 @@ bool test_tap(const Problem& problem, Row& row, const Prediction& prediction) {
   return apply_outcome(test.compute_outcome(problem.settings.tolerances[grid::Tolerance::kSensorFault]), row);
 }
 
+// The row of a current's magnitude is linear along one direction. Its error grows with the uncertainty of the current
+// across that direction, and with the probability of the opposite one. That error is no fault of the sensor.
+bool test_ammeter(const Problem& problem, Row& row, const RowStatistics& statistics) {
+  if (row.prior_odds == 0) return std::exchange(row.total_variance, row.variance)[0] > row.variance[0];
+  const auto [error, covariance] = predict_row(statistics, problem.compute_weight(row));
+  const Complex current = to_complex(row.get_target() - error);
+  const Vector2 along = to_vector(normalize(current));
+  const double variance_along = covariance.compute_quadratic_form(along);
+  const double variance_across = std::abs(sum_entries(covariance.get_diagonal()) - variance_along);
+  const double reading = row.value[0];
+  const double magnitude = compute_magnitude(current);
+  const double reversal_odds = approximate_exponential(-2 * reading * magnitude / (variance_along + variance_across));
+  const double linearization_variance =
+      std::fmin(square(variance_across / magnitude), square(reading)) + (square(reading) * reversal_odds);
+
+  Row widened = row;
+  widened.variance[0] += linearization_variance;
+  const Prediction prediction{Vector2{row.get_target()[0] - magnitude, 0},
+                              Matrix2::create_symmetric(variance_along, 0, variance_across)};
+  TestOutcome<double> outcome = create_test(widened, prediction, compute_good_covariance(problem, widened))
+                                    .compute_outcome(problem.settings.tolerances[grid::Tolerance::kSensorFault]);
+  if (linearization_variance > square(kVisibleSigmaCount) * row.variance[0]) outcome.check_margin = 0;
+  return apply_outcome(outcome, row);
+}
+
 template <std::size_t kLaneCount>
 bool test_readings(Problem& problem, RowKind kind, std::span<const Index> indices, const Posterior& posterior) {
   using Real = Lanes<kLaneCount>;
@@ -148,6 +173,10 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
   run_vectorized<4>([&]<std::size_t>() {
     for (Index index = 0; index < problem.rows.size(); ++index) {
       Row& row = problem.rows[index];
+      if (row.kind == RowKind::kCurrentMagnitude && !row.is_weightless()) {
+        has_changed |= test_ammeter(problem, row, posterior.rows[index]);
+        continue;
+      }
       if (has_fixed_weight(row)) continue;
       if (row.has_soft_prior || row.kind == RowKind::kDrop) {
         const Prediction prediction = predict_row(posterior.rows[index], problem.compute_weight(row));

@@ -49,6 +49,9 @@ struct Problem {
       result.extra_resistance = get_extra_resistance(row);
       result.residual -= result.by_sum * to_vector(values[get_terms(row)[2].variable] * result.extra_resistance);
     }
+    // The unweighted second component of a magnitude is the current across its present direction, for its fault test.
+    if (row.kind == RowKind::kCurrentMagnitude)
+      result.by_sum = Matrix2::create_product(to_vector(std::conj(normalize(sum_terms(get_terms(row), values)))));
     // In plain least squares a prior only damps the step.
     if (settings.is_plain && row.kind == RowKind::kInjection)
       result.residual = row.variance < kInfinity ? result.residual : Vector2{};

@@ -123,6 +123,9 @@ void prepare_sweeps(Problem& problem) {
       const Vector2 suspected_variance = row.is_rejected() ? row.fault_variance / 9 : Vector2{};
       reset_row(row, problem.linearize(row).residual);
       row.total_variance += suspected_variance;
+      // A magnitude is linearized along its current, so the other rows must find the direction of that first.
+      if (row.kind == RowKind::kCurrentMagnitude && !problem.settings.is_repetition)
+        row.total_variance += square(row.value[0] / kStartUncertainty);
     } else if (!problem.children.empty()) {
       reset_row(row);
     }

@@ -80,14 +80,30 @@ void report_branches(const ZoneSolution& solution, bool rounds_values, ZoneResul
   }
 }
 
-void report_calibration(const grid::ZonePlan& plan, ZoneResult& result) {
+void report_ratio_errors(const grid::ZonePlan& plan, ZoneResult& result) {
   for (Index index = 0; index < plan.branches.size(); ++index) {
     if (const grid::PlanBranch& branch = plan.branches[index]; branch.get_actual_ratio() != branch.ratio)
       result.ratio_errors.push_back({index, static_cast<float>((branch.get_actual_ratio() / branch.ratio).real() - 1)});
   }
-  for (Index index = 0; index < plan.appliances.size(); ++index) {
-    if (plan.appliances[index].has_wrong_status) result.wrong_status_shunts.push_back(index);
+}
+
+// The other appliances of a shunt's bus share what it leaves of the injection, so its power must be the estimated one.
+void report_shunts(const ZoneSolution& solution, ZoneResult& result) {
+  const std::vector<grid::PlanAppliance>& appliances = solution.plan->appliances;
+  for (std::size_t row = 0; row < solution.verdicts.size(); ++row) {
+    const RowSource& source = solution.circuit->rows[row];
+    if (source.appliance_kind != grid::ApplianceKind::kShunt) continue;
+    const Verdict& verdict = solution.verdicts[row];
+    const Index index =
+        std::ranges::find(appliances, source.appliance_id, &grid::PlanAppliance::id) - appliances.begin();
+    if (appliances[index].has_wrong_status != verdict.is_rejected) result.wrong_status_shunts.push_back(index);
+    Complex power = -Complex(verdict.estimate[0], verdict.estimate[1]);
+    if (verdict.is_rejected) power += source.specified_power * square(result.buses[source.bus].u_pu);
+    if (compute_magnitude(power) > kBalanceFloor * source.capacity && result.buses[source.bus].u_pu > 0)
+      result.shunt_errors.push_back({index, std::complex<float>(power)});
   }
+  std::ranges::sort(result.wrong_status_shunts);
+  std::ranges::sort(result.shunt_errors, {}, &ShuntError::appliance);
 }
 
 void report_rejection(const RowSource& source, const grid::Reading& reading, const Verdict& verdict,
@@ -165,8 +181,20 @@ ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& s
   }
   // Plain and converged estimates are references for other solvers, and no cluster stores them.
   report_branches(solution, /*rounds_values=*/!settings.is_plain && !settings.is_repetition, result);
-  report_calibration(plan, result);
+  report_ratio_errors(plan, result);
+  report_shunts(solution, result);
   report_readings(solution, result);
+  return result;
+}
+
+ZoneResult build_diverged_result(const grid::ZonePlan& plan) {
+  ZoneResult result{.id = plan.id, .status = ZoneStatus::kDeenergized};
+  for (const grid::PlanBus& bus : plan.buses) {
+    if (bus.is_energized) result.status = ZoneStatus::kUnobservable;
+    result.buses.push_back(bus.is_energized ? BusEstimate{BusStatus::kUnobservable, StatusReason::kDiverged}
+                                            : BusEstimate{BusStatus::kDeenergized});
+  }
+  result.branch_errors.resize(plan.branches.size());
   return result;
 }
 

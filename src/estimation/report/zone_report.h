@@ -24,6 +24,9 @@ struct ZoneSolution {
 // Everything but the suspicion and the rejected states.
 ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& settings);
 
+// For a zone whose rows have no finite solution.
+ZoneResult build_diverged_result(const grid::ZonePlan& plan);
+
 // The contradictions of a suspect zone raise a tolerance beyond its starting value only if most feeders are suspect.
 void add_evidence(const ZoneSolution& solution, const Problem& problem, bool is_suspect, Evidence& evidence);
 

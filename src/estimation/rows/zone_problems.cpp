@@ -100,6 +100,7 @@ class ProblemBuilder {
         settings_(settings),
         floor_factor_(settings.is_plain ? kPlainFloorFactor : 1),
         section_sizes_(kGroupsPerSection * model.tree.vertices.size()) {
+    remove_uninformative_values();
     if (!settings.is_plain) fit_profiles();
   }
 
@@ -201,6 +202,34 @@ class ProblemBuilder {
     profiles_ = {fit_load_profile(ratios[0]), fit_load_profile(ratios[1])};
   }
 
+  // Returns the variance above which one component of a reading says less than the ratings do.
+  [[nodiscard]] double compute_variance_limit(const RowSource& source, const Reading& reading, int component) const {
+    if (source.kind == RowKind::kVoltage) return square(kHighestVoltage);
+    const double squared_limit = square(kPlainPriorFactor * source.capacity);
+    const bool has_prior = source.kind == RowKind::kInjection && !settings_.is_plain;
+    return (has_prior ? square(source.capacity) : squared_limit) +
+           std::min(square(reading.value[component]), squared_limit);
+  }
+
+  // A reading replaces the prior of its injection, and counts in the rank analysis. Neither is right for such a value.
+  void remove_uninformative_values() {
+    for (std::size_t zone = 0; zone < model_.circuits.size(); ++zone) {
+      for (const RowSource& source : model_.circuits[zone].rows) {
+        if (source.sensor == kNoIndex) continue;
+        const std::size_t index = model_.first_sensors[zone] + source.sensor;
+        const Reading& reading = readings_[index];
+        for (int component = 0; component < 2; ++component) {
+          if (!reading.is_usable(component) ||
+              reading.variance[component] <= compute_variance_limit(source, reading, component))
+            continue;
+          if (informative_readings_.empty()) informative_readings_.assign(readings_.begin(), readings_.end());
+          informative_readings_[index].variance[component] = kInfinity;
+        }
+      }
+    }
+    if (!informative_readings_.empty()) readings_ = informative_readings_;
+  }
+
   [[nodiscard]] std::size_t get_section_index(Index vertex, std::size_t group) const {
     return (kGroupsPerSection * model_.tree.vertices[vertex].section) + group;
   }
@@ -284,6 +313,9 @@ class ProblemBuilder {
     // Good readings far from the prior are rare, but much less so than in a normal distribution.
     const double plausible_variance = has_rating ? prior_variance : squared_capacity / square(kVisibleSigmaCount);
     const Vector2 distance = row.variance < kInfinity ? row.value - row.fallback : Vector2{};
+    // The reading replaces the prior, so it must not leave the injection much less certain than the prior does.
+    const Vector2 variance_limit = (square(kWidestReadingSpread) * prior_variance) + (distance * distance);
+    row.variance = row.variance < kInfinity && row.variance > variance_limit ? variance_limit : row.variance;
     row.prior_odds *= square(1 + (sum_entries(distance * distance / (plausible_variance + row.variance)) / 8));
     // An overload is far from its prior too. So only other readings may reject one that the bus's branches can carry.
     if (sum_entries(row.value * row.value) < squared_capacity && !source.is_faulty)
@@ -326,6 +358,7 @@ class ProblemBuilder {
 
   const FeederModel& model_;
   std::span<const Reading> readings_;
+  std::vector<Reading> informative_readings_;  // a copy, only if a value has been removed
   const PassSettings& settings_;
   double floor_factor_;
   std::array<LoadProfile, 2> profiles_;  // of loads and of generators

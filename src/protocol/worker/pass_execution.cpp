@@ -85,6 +85,7 @@ PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estim
                              FeederInputs inputs, std::vector<Id> stale_zone_ids, Callback on_end)
     : context_(context), estimator_(std::move(estimator)), scope_(context.environment) {
   inputs.set_format_version(kFormatVersionOf<FeederInputs>);
+  inputs.set_estimator_version(estimation::kEstimatorVersion);
   const estimation::ZoneCallback before_zone =
       [current_zone = context.stalls.track_task(), stop_token = scope_.get_stop_token(),
        snapshot_id = inputs.snapshot_id(), &options = context.options](std::optional<Id> zone_id) {

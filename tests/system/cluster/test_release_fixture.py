@@ -19,6 +19,16 @@ def test_stored_responses_are_unchanged(path, gridse_binary, run_gridse, tmp_pat
     run_gridse("backup", "verify", tmp_path / "backup")
 
 
+def test_audit_of_an_estimate_of_the_second_release_names_that_release(gridse_binary, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "0.2.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        stored_id = cluster.read_estimate("latest").json()["snapshot_id"]
+        for view in ("audit", "weights"):
+            response = cluster.send_request("GET", f"/v1/estimates/{stored_id}/{view}")
+            assert (response.status_code, "release 0.2.0" in response.text) == (409, True)
+
+
 def test_model_of_the_first_release_is_compiled_again(gridse_binary, run_gridse, tmp_path):
     """Loads without a reading get their prior from p_specified, which the stored plans lack."""
     with tarfile.open(FIXTURE_DIRECTORY / "0.1.0.tar.xz") as archive:

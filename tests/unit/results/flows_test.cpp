@@ -217,20 +217,21 @@ estimation::ZoneResult make_result(const grid::ZonePlan& zone) {
   return result;
 }
 
-// Returns the active power of every reported element, at its last terminal.
+// Returns the active power of every reported element, at its last terminal. That of a link or a node is NaN if unknown.
 std::multimap<Id, double> collect_powers(const grid::Network& network, Index zone_size) {
   std::multimap<Id, double> powers;
   for (const auto& feeder : plan_network(network, {zone_size}).get_feeder_plans()) {
     for (const grid::ZonePlan& zone : feeder->zones) {
       const ZoneFlows flows = compute_flows(zone, make_result(zone), std::vector<grid::Reading>(zone.sensors.size()));
       for (const BranchFlow& branch : flows.branches) {
-        powers.emplace(branch.id, branch.ends[1].value().p);
+        const bool is_unknown = branch.kind == grid::BranchKind::kLink && !branch.ends[1];
+        powers.emplace(branch.id, is_unknown ? NAN : branch.ends[1].value().p);
       }
       for (const ThreeWindingFlow& transformer : flows.three_winding_transformers) {
         powers.emplace(transformer.id, transformer.sides[2].value().p);
       }
       for (const NodeInjection& node : flows.nodes) {
-        powers.emplace(node.id, node.power.value().real());
+        powers.emplace(node.id, node.power.value_or(NAN).real());
       }
       for (const AppliancePower& appliance : flows.appliances) {
         powers.emplace(appliance.id, appliance.flow.value().p);
@@ -253,7 +254,7 @@ TEST(FlowPropertiesTest, EveryElementIsReportedOnceWhateverTheZoneSize) {
     });
     ASSERT_EQ(actual.size(), expected.size());
     for (const auto& [id, power] : expected) {
-      ASSERT_NEAR(actual.find(id)->second, power, kTolerance) << "element " << id;
+      ASSERT_THAT(actual.find(id)->second, testing::NanSensitiveDoubleNear(power, kTolerance)) << "element " << id;
     }
   }
 }

@@ -16,6 +16,7 @@ MIN_SPREAD, MAX_SPREAD = 0.25, 2
 ARBITRARY_RATIO = 4
 COMMON_ERROR_COUNT = 16
 FAULT_SIGMAS = 50
+MAX_READING_SPREAD = 2
 
 ReadingsBySensor = dict[int, ComplexReading]
 
@@ -74,6 +75,27 @@ def _compute_independent_priors(
         return Prior(0, min(capacity**2, fault_variance), distance_variance=(capacity / 4) ** 2)
 
     return [compute_prior(appliance) for appliance in network.appliances]
+
+
+def limit_variances(network: Network, model: ErrorModel, readings: defaultdict[int, ReadingsBySensor]) -> None:
+    """Limits the variance of each component in `readings` by the prior of its appliance."""
+    for appliance, prior in zip(network.appliances, _compute_independent_priors(network, model, readings), strict=True):
+        if prior.distance_variance is not None:
+            continue
+        for key, reading in readings[appliance.id].items():
+            parts = zip(reading, (prior.mean.real, prior.mean.imag), strict=True)
+            readings[appliance.id][key] = ComplexReading(
+                *(
+                    Scalar(
+                        part.value,
+                        min(part.variance, MAX_READING_SPREAD**2 * prior.variance + (part.value - mean) ** 2),
+                    )
+                    if math.isfinite(part.variance)
+                    else part
+                    for part, mean in parts
+                )
+            )
+            break  # A further sensor of the appliance does not replace its prior.
 
 
 def _compute_fault_probability(reading: ComplexReading, prior: Prior, model: ErrorModel) -> float:

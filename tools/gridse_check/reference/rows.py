@@ -21,7 +21,7 @@ from gridse_check.reference.dataset import (
 from gridse_check.reference.drift import InjectionDrift, compute_injection_drifts, compute_voltage_drifts
 from gridse_check.reference.error_model import ErrorModel
 from gridse_check.reference.network import NODE_TERMINAL, SHUNT_TERMINAL, Network, Terms, find_feeder_end
-from gridse_check.reference.priors import ReadingsBySensor, compute_appliance_powers
+from gridse_check.reference.priors import ReadingsBySensor, compute_appliance_powers, limit_variances
 from gridse_check.reference.readings import ComplexReading, Scalar
 from gridse_check.reference.weights import NO_WEIGHT, Weight, Weights
 
@@ -183,9 +183,10 @@ class RowBuilder:
                 yield Row(Origin.SENSOR, Quantity.ANGLE, bus, [], cmath.phase(voltage), FIXED_VOLTAGE_SIGMA_PU**2)
 
     def _iterate_terminal_rows(self) -> Iterator[Row]:
+        bypassed_ids = {item.branch.id for item in self._network.closed_branches if item.buses[0] == item.buses[1]}
         for sensor in iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS):
             terminal = self._network.terminals.get((sensor["measured_object"], sensor["measured_terminal_type"]))
-            if not terminal:
+            if not terminal or sensor["measured_object"] in bypassed_ids:
                 continue
             bus, rated_voltage, current = terminal
             if "angle_measurement_type" not in sensor:
@@ -226,6 +227,8 @@ class RowBuilder:
                 result[element_id][sensor["id"]] = (
                     self._add_instrument_error(sensor, reading) if is_source[element_id] else reading
                 )
+        if self._model.has_priors and self._model.fits_priors:
+            limit_variances(self._network, self._model, result)
         return result
 
     def _iterate_own_powers(self, measured_buses: Container[int]) -> Iterator[_SignedPower]:
