@@ -39,6 +39,13 @@ void check_host(const std::string& host) {
   }
 }
 
+void check_new_host(const std::string& host) {
+  check_host(host);
+  if (host.ends_with('.')) {
+    throw InputError("host {:?} ends with a dot, which TLS does not allow in a server name; omit the dot", host);
+  }
+}
+
 bool is_ip_address(const std::string& host) {
   boost::system::error_code error;
   boost::asio::ip::make_address(host, error);

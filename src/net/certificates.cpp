@@ -111,7 +111,7 @@ Credentials create_authority(const std::string& common_name, const Owner<EVP_PKE
 
 Credentials create_host_credentials(const Credentials& authority, const std::string& host,
                                     std::optional<int> validity_days) {
-  check_host(host);  // A comma would add a second name to the certificate.
+  check_new_host(host);  // A comma would add a second name to the certificate.
   const Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                  {NID_key_usage, "critical,digitalSignature"},
                                  {NID_ext_key_usage, "serverAuth,clientAuth"},

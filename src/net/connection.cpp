@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "common/input_error.h"
+#include "net/name_lookup.h"
 #include "net/tls_stream.h"
 
 namespace gridse::net {
@@ -47,7 +48,8 @@ struct Connection::Socket {
   asio::io_context& loop_context;
   asio::io_context* io_context = &loop_context;
   tcp::socket tcp_socket;
-  tcp::resolver resolver;
+  EventLoop& event_loop;
+  std::optional<NameLookup> name_lookup;
   Timer attempt_timer;
   std::optional<Duration> acknowledgement_timeout;
   std::optional<TlsStream> tls_stream;
@@ -65,7 +67,7 @@ struct Connection::Socket {
       : connection(owner),
         loop_context(loop.get_context()),
         tcp_socket(loop_context),
-        resolver(loop_context),
+        event_loop(loop),
         attempt_timer(loop) {}
 
   // Returns a completion handler that keeps the connection alive, aborts it on an error, and else calls `on_success`.
@@ -240,16 +242,23 @@ void Connection::connect(const Address& address, const TlsContext& tls_context, 
       SSL_set_tlsext_host_name(socket_->tls_stream->get_session(), address.host.c_str());
     }
   }
-  using Endpoints = tcp::resolver::results_type;
-  const auto complete = socket_->make_completion<Endpoints>([this, attempt_timeout](const Endpoints& endpoints) {
-    socket_->connect_next_endpoint({endpoints.begin(), endpoints.end()}, attempt_timeout);
-  });
+  const auto connect_to = [this, attempt_timeout, port = address.port](const NameLookup::Addresses& addresses) {
+    std::deque<tcp::endpoint> endpoints;
+    for (const asio::ip::address& ip_address : addresses) {
+      endpoints.emplace_back(ip_address, port);
+    }
+    socket_->connect_next_endpoint(std::move(endpoints), attempt_timeout);
+  };
   if (is_numeric) {
-    // Asio resolves on a single thread, where an IP address would wait behind any slow DNS query.
-    const auto endpoints = Endpoints::create({asio::ip::make_address(address.host), address.port}, "", "");
-    asio::post(socket_->resolver.get_executor(), [complete, endpoints] { complete({}, endpoints); });
+    asio::post(socket_->loop_context,
+               std::bind_front(socket_->make_completion<NameLookup::Addresses>(connect_to), error_code(),
+                               NameLookup::Addresses{asio::ip::make_address(address.host)}));
   } else {
-    socket_->resolver.async_resolve(address.host, std::to_string(address.port), complete);
+    // The completion is made only for the result, because the socket must not own a reference to its connection.
+    socket_->name_lookup.emplace(socket_->event_loop, address.host,
+                                 [this, connect_to](error_code error, const auto& addresses) {
+                                   socket_->make_completion<NameLookup::Addresses>(connect_to)(error, addresses);
+                                 });
   }
 }
 
@@ -268,6 +277,7 @@ void Connection::close() {
     return;
   }
   socket_->is_open = false;
+  socket_->name_lookup.reset();
   socket_->attempt_timer.cancel();
   socket_->run_synchronous_operation([](tcp::socket& socket) { socket = tcp::socket(socket.get_executor()); });
   cancel_timeout();
