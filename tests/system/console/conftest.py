@@ -36,21 +36,36 @@ def start_cluster(gridse_binary, tmp_path_factory):
 
 
 @pytest.fixture
-def console(browser, cluster, tmp_path):
-    """A signed-in console of the module's `cluster`. Fails on a script error or a possible leak of the token."""
-    with browser.new_context(viewport={"width": 1440, "height": 900}, timezone_id="UTC") as context:
-        page, errors, requests = context.new_page(), [], []
-        page.set_default_timeout(TIMEOUT_S * 1000)
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("console", lambda message: "Content Security Policy" in message.text and errors.append(message.text))
-        page.on("request", lambda request: requests.append((request.url, request.headers.get("referer"))))
-        console = ConsolePage(page, cluster, tmp_path)
-        page.goto(f"{console.url}#token={console.token}")
-        expect(console.get_region("Selected bus")).to_be_visible()
-        yield console
-        page.unroute_all(behavior="ignoreErrors")
-    assert errors == []
-    for url, referrer in requests:
-        assert url.startswith(tuple(f"{gateway}/" for gateway in cluster.read_cluster_file()["gateways"]))
-        assert console.token not in url.partition("#")[0]
-        assert not referrer
+def open_console(browser, tmp_path):
+    """A context manager for a signed-in console. Fails on a script error or a possible leak of the token."""
+
+    @contextlib.contextmanager
+    def open_page(cluster, proxy_url=None):
+        # The browser does not have the cluster's certificate authority.
+        options = {"viewport": {"width": 1440, "height": 900}, "timezone_id": "UTC", "ignore_https_errors": True}
+        allowed_urls = [proxy_url] if proxy_url else cluster.read_cluster_file()["gateways"]
+        with browser.new_context(**options) as context:
+            page, errors, requests = context.new_page(), [], []
+            page.set_default_timeout(TIMEOUT_S * 1000)
+            page.on("pageerror", lambda error: errors.append(error))
+            page.on("console", lambda entry: "Content Security Policy" in entry.text and errors.append(entry.text))
+            page.on("request", lambda request: requests.append((request.url, request.headers.get("referer"))))
+            console = ConsolePage(page, cluster, tmp_path)
+            page.goto(f"{allowed_urls[0]}/#token={console.token}")
+            expect(console.get_region("Selected bus")).to_be_visible()
+            yield console
+            page.unroute_all(behavior="ignoreErrors")
+        assert errors == []
+        for url, referrer in requests:
+            assert url.startswith(tuple(f"{allowed_url}/" for allowed_url in allowed_urls))
+            assert console.token not in url.partition("#")[0]
+            assert not referrer
+
+    return open_page
+
+
+@pytest.fixture
+def console(open_console, cluster):
+    """A console of the module's `cluster`."""
+    with open_console(cluster) as page:
+        yield page

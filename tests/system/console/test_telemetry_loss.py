@@ -26,18 +26,21 @@ def deliver_reading(broker, cluster):
     wait_until(is_received, "a gateway receives a reading")
 
 
-@pytest.fixture(scope="module")
-def cluster(broker, start_cluster, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("network")
+def start_metered_cluster(broker, start_cluster, directory, hold_s):
     feeder = Feeder(node_count=2)
     sensor = feeder.add_voltage_sensor(feeder.nodes[0])
     write_dataset(directory / "network.json", feeder.dataset)
-    rows = ["address,sensor,unit,hold_s", f"meters/a#u,{sensor},kV,600", f"meters/b,{feeder.lines[0]},status"]
+    rows = ["address,sensor,unit,hold_s", f"meters/a#u,{sensor},kV,{hold_s}", f"meters/b,{feeder.lines[0]},status"]
     (directory / "points.csv").write_text("\n".join(rows))
     config_file = write_broker_config(directory, broker.port)
     cluster = start_cluster("--network", directory / "network.json", "--telemetry", config_file, "--workers", 2)
     deliver_reading(broker, cluster)
     return cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(broker, start_cluster, tmp_path_factory):
+    return start_metered_cluster(broker, start_cluster, tmp_path_factory.mktemp("network"), hold_s=600)
 
 
 def test_banner_names_the_source_until_it_returns(console, cluster, broker):
@@ -56,3 +59,17 @@ def test_banner_names_the_source_until_it_returns(console, cluster, broker):
     deliver_reading(broker, cluster)
     expect(row).to_contain_text("Receiving")
     expect(banner).to_be_hidden()
+
+
+def test_banner_names_a_connected_source_that_falls_silent(open_console, broker, start_cluster, tmp_path):
+    cluster = start_metered_cluster(broker, start_cluster, tmp_path, hold_s=4)
+
+    def publish_reading():
+        deliver_reading(broker, cluster)
+        return cluster.send_request("GET", "/v1/estimates/latest").ok
+
+    wait_until(publish_reading, "an estimate is published")
+    with open_console(cluster) as console:
+        console.open_tab("Cluster")
+        expect(console.get_rows("Telemetry sources", "meters")).to_contain_text("Silent")
+        expect(console.page.get_by_text("Telemetry lost: meters")).to_be_visible()
