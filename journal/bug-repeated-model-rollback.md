@@ -1,6 +1,6 @@
 # Repeating a rollback after an error undid it
 
-Found by two testers, as a lead in connectors and inputs.
+Found by two testers, as a lead in connectors and inputs, and shown by a third, connectors2-8.
 
 ## Symptom
 
@@ -14,10 +14,13 @@ Each call chose its target from the current list, and had a new `request_id`.
 ## Fix
 
 A client remembers the ID of a rollback without a reply, and the method takes one. If the list has that ID, the call returns that activation. The
-remembered ID counts only while it is the newest activation, so a later, intended rollback is not swallowed. `gridse model rollback` and `gridse
-calibration rollback` have no memory, so their error gives the `--to` with which to repeat them.
+remembered ID counts only while it is the newest activation, so a later, intended rollback is not swallowed.
+
+The commands first only named, in their error, the `--to` with which to repeat them. That is a warning, and an interrupted command prints
+none. They now write the ID to a file beside the cluster file before the request, and delete it after the reply. If that directory is read-only,
+the error still gives the `--to`. Refusing a second rollback without `--to` was rejected, because the manual says that it undoes the first.
 
 ## Test
 
 `tests/system/cluster/test_client_failures.py`, `test_repeated_rollback_after_a_lost_reply_does_not_undo_it` and
-`test_rollback_command_with_an_unknown_result_says_how_to_repeat_it`.
+`test_repeated_rollback_command_does_not_undo_it`.

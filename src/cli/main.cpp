@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <regex>
 #include <string_view>
 
 #include "cli/subcommand.h"
@@ -23,6 +24,19 @@ void configure_allocator(int argument_count, char** arguments, char** /*environm
 // Runs before the constructors of the shared libraries, which allocate.
 [[gnu::used, gnu::section(".preinit_array")]] constexpr auto kConfigureAllocator = &configure_allocator;
 
+// CLI11 would read an integer with leading zeros as octal.
+void parse_integers_as_decimal(CLI::App& command) {
+  static const std::regex leading_zeros(R"(^([+-]?)0+(?=\d))");
+  for (CLI::Option* option : command.get_options([](CLI::Option*) { return true; })) {
+    if (option->get_type_name().starts_with("INT") || option->get_type_name().starts_with("UINT")) {
+      option->transform([](const std::string& text) { return std::regex_replace(text, leading_zeros, "$1"); });
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands([](CLI::App*) { return true; })) {
+    parse_integers_as_decimal(*subcommand);
+  }
+}
+
 CLI::App& get_application() {
   static CLI::App application("Fault-tolerant state estimator for distribution grids", "gridse");
   return application;
@@ -42,6 +56,7 @@ int main(int argc, char** argv) {
   try {
     application.set_version_flag("--version", GRIDSE_VERSION);
     application.require_subcommand(1);
+    gridse::cli::parse_integers_as_decimal(application);
     application.parse(argc, argv);
     gridse::flush_standard_output();
     return 0;

@@ -4,14 +4,11 @@
 
 #include "client/rollback.h"
 #include "common/file_io.h"
-#include "net/random_bytes.h"
 
 namespace gridse::client {
 namespace {
 
 using api::Json;
-
-constexpr std::size_t kRequestIdBytes = 12;
 
 std::string format_snapshot_time(const Json& snapshot_id) {
   return snapshot_id.is_null() ? "none" : fmt::format("{:%F %T}", fmt::gmtime(snapshot_id.get<std::int64_t>() / 1000));
@@ -26,9 +23,8 @@ std::string fetch_version_target(ClusterClient& client, const CalibrationOptions
 }
 
 void post_change(const CalibrationOptions& options, std::string_view action, std::string_view parameters,
-                 std::string_view description) {
-  const std::string target =
-      fmt::format("/v1/calibration/{}?request_id={}{}", action, net::generate_random_hex(kRequestIdBytes), parameters);
+                 std::string_view description, const std::string& request_id = generate_request_id()) {
+  const std::string target = fmt::format("/v1/calibration/{}?request_id={}{}", action, request_id, parameters);
   const Json result =
       Json::parse(ClusterClient(options.cluster_file).send_request({.method = "POST", .target = target}));
   if (options.prints_json) {
@@ -39,11 +35,11 @@ void post_change(const CalibrationOptions& options, std::string_view action, std
              result.at("effective_snapshot_id").dump());
 }
 
-std::int64_t fetch_previous_version(const CalibrationOptions& options) {
+Json fetch_last_replacement(const CalibrationOptions& options) {
   const Json changes = ClusterClient(options.cluster_file).fetch_json("/v1/calibration/changes").at("changes");
   for (const Json& change : changes) {
     if (const Json& action = change.at("calibration_action"); action == "update" || action == "rollback") {
-      return change.at("topology_version").get<std::int64_t>() - 1;
+      return change;
     }
   }
   throw InputError("there is no recent update or rollback of the calibration to undo; name a version with --to");
@@ -99,10 +95,18 @@ void freeze_calibration(const CalibrationOptions& options) { post_change(options
 void resume_calibration(const CalibrationOptions& options) { post_change(options, "resume", "", "Resumed"); }
 
 void roll_back_calibration(const CalibrationOptions& options) {
-  const std::int64_t version = options.topology_version ? *options.topology_version : fetch_previous_version(options);
-  run_rollback(version, [&] {
+  const Rollback rollback(options.cluster_file, "calibration");
+  std::int64_t version = options.topology_version.value_or(0);
+  if (!options.topology_version) {
+    const Json change = fetch_last_replacement(options);
+    if (rollback.report_if_applied(change, options.prints_json)) {
+      return;
+    }
+    version = change.at("topology_version").get<std::int64_t>() - 1;
+  }
+  rollback.run_request(version, [&](const std::string& request_id) {
     post_change(options, "rollback", fmt::format("&to={}", version),
-                fmt::format("Restored and froze the calibration of version {}", version));
+                fmt::format("Restored and froze the calibration of version {}", version), request_id);
   });
 }
 

@@ -13,7 +13,8 @@ namespace {
 constexpr std::size_t kGatewayLimit = 3;
 
 bool is_final(const net::HttpResult& result) {
-  return result.response && result.response->status < 500 && result.response->status != 429;
+  return result.response && result.response->status < 500 && result.response->status != 408 &&
+         result.response->status != 429;
 }
 
 std::string describe_problem(const net::HttpResponse& response) {

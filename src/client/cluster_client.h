@@ -27,8 +27,8 @@ class ClusterClient {
   void prefer_area_gateways(const std::vector<Id>& area_ids);
 
   // Returns the body of GET `target`. Asks the gateway that answered last, and the next one whenever a request fails
-  // or is slow. Throws ExpiredError, api::HttpError for another 4xx status except 429, or protocol::UnavailableError
-  // when each gateway has failed once.
+  // or is slow. Throws ExpiredError, api::HttpError for another 4xx status except 408 and 429, or
+  // protocol::UnavailableError when each gateway has failed once.
   std::string fetch_body(const std::string& target, std::string_view media_type = api::kJsonMediaType);
   // The same for any idempotent request.
   std::string send_request(net::HttpRequest request, net::Duration hedge_delay = std::chrono::milliseconds(500));

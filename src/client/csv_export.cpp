@@ -14,12 +14,18 @@ struct SnapshotCsv {
   std::string text;  // with a header; empty unless the snapshot is published
 };
 
+std::string fetch_table(ClusterClient& client, std::string_view snapshot, const CsvExportOptions& options,
+                        bool allows_absent_buses) {
+  return client.fetch_body(fmt::format("/v1/estimates/{}{}?table={}&{}", snapshot, get_table_paths().at(options.table),
+                                       options.table, options.selection.format_parameters(allows_absent_buses)),
+                           "text/csv");
+}
+
+std::string get_header(const std::string& text) { return text.substr(0, text.find('\n') + 1); }
+
 SnapshotCsv fetch_csv(ClusterClient& client, std::int64_t snapshot_id, const CsvExportOptions& options,
                       bool allows_absent_buses) try {
-  const std::string target =
-      fmt::format("/v1/estimates/{}{}?table={}&{}", snapshot_id, get_table_paths().at(options.table), options.table,
-                  options.selection.format_parameters(allows_absent_buses));
-  std::string text = client.fetch_body(target, "text/csv");
+  std::string text = fetch_table(client, std::to_string(snapshot_id), options, allows_absent_buses);
   return text.starts_with(kSkipHeader) ? SnapshotCsv{snapshot_id, "skipped"}
                                        : SnapshotCsv{snapshot_id, "published", std::move(text)};
 } catch (const ExpiredError&) {
@@ -99,7 +105,7 @@ void export_csv(ClusterClient& client, const CsvExportOptions& options, const By
   for (std::int64_t snapshot_id = first_id; snapshot_id <= last_id; snapshot_id += period_ms) {
     const std::string& text = unwritten.emplace_back(loader.load_snapshot(snapshot_id)).text;
     if (header.empty() && !text.empty()) {
-      header = text.substr(0, text.find('\n') + 1);
+      header = get_header(text);
       sink(header);
     }
     has_rows |= text.size() > header.size();
@@ -110,9 +116,16 @@ void export_csv(ClusterClient& client, const CsvExportOptions& options, const By
     }
     progress.complete_item();
   }
-  if (header.empty()) {
-    throw InputError("no snapshot between --from and --to was published; the cluster retains outcomes from {} to {}",
+  if (first_id > last_id) {
+    throw InputError("no snapshot between --from and --to is retained; the cluster retains outcomes from {} to {}",
                      format_time(oldest_id), format_time(newest_id));
+  }
+  if (header.empty()) {
+    header = get_header(fetch_table(client, "latest", options, /*allows_absent_buses=*/true));
+    sink(header);
+    for (const SnapshotCsv& csv : unwritten) {
+      write_rows(csv, header, sink);
+    }
   }
   if (!has_rows) {
     fmt::print(stderr, "warning: no row of the table {} matches in this range\n", options.table);

@@ -5,7 +5,6 @@
 #include "client/rollback.h"
 #include "common/file_io.h"
 #include "common/input_error.h"
-#include "net/random_bytes.h"
 
 namespace gridse::client {
 namespace {
@@ -14,7 +13,6 @@ using api::Json;
 
 constexpr std::chrono::seconds kRequestTimeout{180};
 constexpr std::chrono::seconds kHedgeDelay{15};
-constexpr std::size_t kRequestIdBytes = 12;
 
 std::string format_element(const Json& element) {
   const std::string change = element.at("change");
@@ -57,8 +55,8 @@ std::vector<std::string> format_difference(const Json& difference) {
   return lines;
 }
 
-void post_activation(ClusterClient& client, const ModelOptions& options, const std::string& path, std::string body) {
-  const std::string request_id = net::generate_random_hex(kRequestIdBytes);
+void post_activation(ClusterClient& client, const ModelOptions& options, const std::string& path, std::string body,
+                     const std::string& request_id = generate_request_id()) {
   const std::string target = fmt::format("{}?request_id={}&dry_run={}", path, request_id, options.is_dry_run);
   const Json result = Json::parse(client.send_request(
       {.method = "POST", .target = target, .body = net::share_bytes(std::move(body))}, kHedgeDelay));
@@ -85,15 +83,24 @@ void activate_model(const ModelOptions& options, const std::filesystem::path& ne
 
 void roll_back_model(const ModelOptions& options, std::optional<std::int64_t> topology_version) {
   ClusterClient client(options.cluster_file, kRequestTimeout);
+  const Rollback rollback(options.cluster_file, "model");
   if (!topology_version) {
     const Json models = client.fetch_json("/v1/models").at("models");
+    if (!options.is_dry_run && rollback.report_if_applied(models.front(), options.prints_json)) {
+      return;
+    }
     if (models.size() == 1) {
       throw InputError("the active model is the initial one, so there is no earlier model");
     }
     topology_version = models.at(1).at("topology_version").get<std::int64_t>();
   }
   const std::string path = fmt::format("/v1/models/{}/activation", *topology_version);
-  run_rollback(*topology_version, [&] { post_activation(client, options, path, ""); });
+  if (options.is_dry_run) {
+    post_activation(client, options, path, "");
+    return;
+  }
+  rollback.run_request(*topology_version,
+                       [&](const std::string& request_id) { post_activation(client, options, path, "", request_id); });
 }
 
 void list_models(const ModelOptions& options) {

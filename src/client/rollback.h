@@ -1,25 +1,29 @@
 #pragma once
 
-#include <fmt/format.h>
-
-#include <cstdint>
+#include <filesystem>
 #include <functional>
+#include <string>
 
-#include "protocol/reader/read_error.h"
+#include "api/http/response.h"
 
 namespace gridse::client {
 
-// Calls `post_rollback`. If its result is unknown, the error says how to repeat it: the default target of a second
-// rollback is what the first one replaced.
-inline void run_rollback(std::int64_t topology_version, const std::function<void()>& post_rollback) {
-  try {
-    post_rollback();
-  } catch (const protocol::UnavailableError& error) {
-    throw protocol::UnavailableError(
-        fmt::format("{}\nThe rollback may have been applied. Repeat it with --to {}; without that option, a repetition "
-                    "can undo it",
-                    error.what(), topology_version));
-  }
-}
+// The default target of a rollback is what the previous one replaced, so repeating one that was applied would undo it.
+// Until its result is known, a rollback's request_id is therefore kept in a file beside the cluster file.
+class Rollback {
+ public:
+  // `subject` is "model" or "calibration".
+  Rollback(const std::filesystem::path& cluster_file, std::string_view subject);
+
+  // Returns false unless `newest_change` is a rollback whose result an earlier run did not learn. Else prints it.
+  [[nodiscard]] bool report_if_applied(const api::Json& newest_change, bool prints_json) const;
+  // Calls `post_request` with a new request_id.
+  void run_request(std::int64_t topology_version, const std::function<void(const std::string&)>& post_request) const;
+
+ private:
+  std::filesystem::path pending_file_;
+};
+
+std::string generate_request_id();
 
 }  // namespace gridse::client

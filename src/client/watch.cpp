@@ -30,6 +30,18 @@ auto retry_until_available(Fetch fetch) {
   }
 }
 
+// Returns the newest decided snapshot ID after one long poll for `snapshot_id`.
+std::int64_t wait_for_decision(ClusterClient& client, std::int64_t snapshot_id) {
+  const std::int64_t decided_id =
+      client.fetch_json(fmt::format("/v1/snapshots?after={}&wait_ms={}", snapshot_id - 1, kLongPollMs))
+          .at("last_snapshot_id");
+  if (decided_id < snapshot_id) {
+    // A gateway answers the poll as long as it reaches etcd, also while nothing can be decided.
+    client.fetch_body("/readyz");
+  }
+  return decided_id;
+}
+
 std::string describe_voltages(const api::Table& buses) {
   const auto& ids = buses.get_column<api::IdColumn>("id");
   const auto& statuses = buses.get_column<api::LabelColumn>("status");
@@ -110,8 +122,7 @@ void watch_cluster(ClusterClient& client, const WatchOptions& options) {
   std::optional<AlarmStates> alarm_states;
   for (std::int64_t count = 0; count != options.snapshot_count; ++count, next_id += period_ms) {
     while (decided_id < next_id) {
-      decided_id =
-          fetch_json(fmt::format("/v1/snapshots?after={}&wait_ms={}", next_id - 1, kLongPollMs)).at("last_snapshot_id");
+      decided_id = retry_until_available([&] { return wait_for_decision(client, next_id); });
     }
     fmt::print("{}  {}  {}\n", format_time(next_id), next_id,
                retry_until_available([&] { return describe_outcome(client, next_id, options.selection); }));

@@ -2,8 +2,10 @@
 
 import io
 import json
+import signal
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -18,8 +20,9 @@ from gridse.transport import Transport
 from gridse_check.reference.dataset import write_dataset
 from small_networks import MeteredFeeder
 
-from .harness import TIMEOUT_S, wait_until
+from .harness import SMALL_PRESET, TIMEOUT_S, wait_until
 from .model_revision import ADDED_BUS_ID, write_revision
+from .proxy import run_proxy
 
 INGEST_TOKEN = "secret-of-the-ingest-token"
 SHORT_PERIOD = ("--period-ms", 1000, "--workers", 2)
@@ -122,12 +125,66 @@ def test_repeated_rollback_after_a_lost_reply_does_not_undo_it(revised_cluster, 
         assert [model.model_sha256 for model in client.list_models()] == [revised, original] * 2
 
 
-@pytest.mark.parametrize("command", ["model", "calibration"])
-def test_rollback_command_with_an_unknown_result_says_how_to_repeat_it(run_gridse, base_port, tmp_path, command):
+def test_timeout_status_of_one_gateway_is_not_final(start_cluster, run_gridse, tmp_path):
+    cluster = start_cluster(*SHORT_PERIOD)
+    description, cluster_file = cluster.read_cluster_file(), tmp_path / "cluster.json"
+    with run_proxy(cluster, lambda *_: 408) as url:
+        cluster_file.write_text(json.dumps(description | {"gateways": [url, description["gateways"][1]]}))
+        run_gridse("watch", "--cluster", cluster_file, "--snapshots=1")
+        with gridse.Client.from_cluster_file(cluster_file, timeout_s=TIMEOUT_S) as client:
+            assert len(client.list_models()) == 1
+
+
+@pytest.mark.parametrize(
+    ("command", "path", "key"),
+    [("model", "/v1/models", "models"), ("calibration", "/v1/calibration/changes", "changes")],
+)
+def test_repeated_rollback_command_does_not_undo_it(revised_cluster, run_gridse, tmp_path, command, path, key):
+    cluster, _ = revised_cluster
+    cluster.exchange_json("POST", "/v1/calibration/rollback?request_id=first&to=1")
     cluster_file = tmp_path / "cluster.json"
-    cluster_file.write_text(json.dumps({"gateways": [f"http://127.0.0.1:{base_port}"], "token": "token"}))
-    result = run_gridse(command, "rollback", "--cluster", cluster_file, "--to=7", check=False)
-    assert (result.returncode, "Repeat it with --to 7" in result.stderr) == (1, True)
+
+    def roll_back(gateways):
+        cluster_file.write_text(json.dumps(cluster.read_cluster_file() | {"gateways": gateways}))
+        return_code = run_gridse(command, "rollback", "--cluster", cluster_file, check=False).returncode
+        return return_code, len(cluster.exchange_json("GET", path)[key])
+
+    count, gateways = len(cluster.exchange_json("GET", path)[key]), cluster.read_cluster_file()["gateways"]
+    with run_proxy(cluster, lambda method, status: 503 if method == "POST" else status) as url:
+        assert roll_back([url]) == (1, count + 1)
+    assert roll_back(gateways) == (0, count + 1)
+    assert roll_back(gateways) == (0, count + 2)
+
+
+def test_export_lists_a_range_of_only_skipped_snapshots(revised_cluster, run_gridse):
+    cluster, _ = revised_cluster
+    first_id = (int(time.time()) + 7) * 1000  # A frame is accepted up to 5 s early.
+    cluster.exchange_json("GET", f"/v1/estimates/{first_id + 1000}?wait_ms=60000")
+    options = (f"--from={first_id}", f"--to={first_id + 1000}", "--output=-")
+    rows = pd.read_csv(io.StringIO(run_gridse("export", "--cluster", cluster.cluster_file, *options).stdout))
+    assert (list(rows.snapshot_id), list(rows.status)) == ([first_id, first_id + 1000], ["skipped"] * 2)
+    assert "u_pu" in rows
+
+
+def test_integer_with_leading_zeros_is_decimal(run_gridse, tmp_path):
+    def generate_network(seed):
+        run_gridse("generate", *SMALL_PRESET, "--snapshots=0", f"--seed={seed}", "--output", tmp_path / seed)
+        return (tmp_path / seed / "input.json").read_bytes()
+
+    assert generate_network("010") == generate_network("10") != generate_network("8")
+
+
+def test_watch_reports_an_outage_of_the_coordinators(start_cluster, gridse_binary, tmp_path):
+    cluster = start_cluster(*SHORT_PERIOD)
+    command, error_path = [gridse_binary, "watch", "--cluster", cluster.cluster_file], tmp_path / "errors"
+    with error_path.open("w") as errors, subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors) as watch:
+        try:
+            assert watch.stdout.readline()
+            for name in ("coordinator-0", "coordinator-1"):
+                cluster.signal_node(name, signal.SIGSTOP)
+            wait_until(lambda: "no coordinator" in error_path.read_text(), "the outage is reported")
+        finally:
+            watch.kill()
 
 
 def test_commands_fail_if_standard_output_is_full(start_cluster, gridse_binary, network_file):

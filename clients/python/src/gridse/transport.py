@@ -16,6 +16,7 @@ from .errors import NotFoundError, RequestError, UnavailableError
 HEDGE_DELAY_S = 0.2
 RETRY_DELAY_S = 0.2
 IDLE_CONNECTION_LIMIT = 16
+TRANSIENT_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
 
 
 class Transport:
@@ -111,6 +112,6 @@ def _check_status(response: urllib3.BaseHTTPResponse) -> None:
     detail = response.data.decode(errors="replace")
     if response.headers.get("Content-Type") == "application/problem+json":
         detail = json.loads(detail)["detail"]
-    if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR or response.status == HTTPStatus.TOO_MANY_REQUESTS:
+    if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR or response.status in TRANSIENT_STATUSES:
         raise UnavailableError(f"{detail} (status {response.status})")
     raise (NotFoundError if response.status == HTTPStatus.NOT_FOUND else RequestError)(response.status, detail)
