@@ -114,6 +114,15 @@ TEST_F(TopologyLogTest, EffectiveSnapshotsNeverDecrease) {
   EXPECT_EQ(record.too_late_for().first_snapshot_id(), snapshot_id);
 }
 
+TEST_F(TopologyLogTest, ChangeWithoutTimeNamesTheSnapshotThatItsPredecessorMakesItMiss) {
+  start_cluster();
+  const SnapshotId next_id = begin_snapshot() + cluster.period.count();
+  simulation.run_for(cluster.period / 2);
+  ASSERT_GT(change_topology({"a", next_id + 1, make_transfer(true)}).record.effective_snapshot_id(), next_id);
+  const SnapshotRange missed = change_topology({"b", std::nullopt, make_transfer(false)}).record.too_late_for();
+  EXPECT_EQ(std::pair(missed.first_snapshot_id(), missed.last_snapshot_id()), std::pair(next_id, next_id));
+}
+
 TEST_F(TopologyLogTest, InvalidChangesCreateNoVersion) {
   start_cluster();
   const SnapshotId snapshot_id = begin_snapshot();
