@@ -29,7 +29,7 @@ were raised again under new IDs. After a shrink, 30 were not listed at all. A lo
 **Upgrade.** Alarms that 0.2.0 had hidden under a removed area are listed again. They clear once their elements have recovered. Until then the alarm that 0.2.0
 raised in their place is active too: removing either would clear an alarm without evidence.
 
-**Tests.** `MovingAlarmsTest`, all four, with and without a delay.
+**Tests.** `MovingAlarmsTest`, with and without a delay.
 
 **Cost.** After a renumbering, gateways also load the feeders of their old alarms. A removed element of an alarm costs one pass over all plans. An area whose violations belong to another
 area's alarm reads all alarms at each synchronization. None of this is measured.

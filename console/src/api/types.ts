@@ -166,5 +166,7 @@ export interface Alarm {
 export interface AlarmList {
   complete_snapshot_id: number | null;
   untracked_element_count: number;
+  unevaluated_snapshots: { first_snapshot_id: number; last_snapshot_id: number } | null;
+  dropped_alarm_count: number;
   alarms: Alarm[];
 }

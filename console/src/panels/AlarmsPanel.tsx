@@ -1,5 +1,5 @@
 import { useRef } from "preact/hooks";
-import type { Alarm } from "../api/types";
+import type { Alarm, AlarmList } from "../api/types";
 import { formatCount, formatDay, formatFixed, formatLabel, formatTime, formatTimeNear } from "../format";
 import { getFeederName } from "../grid/network";
 import { type Column, ConditionLabel, ElementLink, Placeholder, Section, Table } from "../shell/widgets";
@@ -91,6 +91,19 @@ function listProblems(model: Model): string[] {
   return problems;
 }
 
+/** What the history of the alarms lacks. It stays true, so it is not among the problems. */
+function listOmissions({ unevaluated_snapshots: range, dropped_alarm_count }: AlarmList): string[] {
+  const formatSnapshot = (snapshotId: number) => `${formatTime(snapshotId)}, ${formatDay(snapshotId)}`;
+  const omissions = [];
+  if (range) {
+    const [first, last] = [range.first_snapshot_id, range.last_snapshot_id].map(formatSnapshot);
+    omissions.push(`Not checked for alarms: the estimates from ${first} to ${last}`);
+  }
+  if (dropped_alarm_count)
+    omissions.push(`Unacknowledged and no longer listed: ${formatCount(dropped_alarm_count, "cleared alarm")}`);
+  return omissions;
+}
+
 /** No row moves while the pointer is in the panel, so that a click cannot reach an alarm that was not read. */
 export function AlarmsPanel({ model }: { model: Model }) {
   const lastSeenAlarms = useRef(new Map<number, Alarm>()).current;
@@ -125,7 +138,14 @@ export function AlarmsPanel({ model }: { model: Model }) {
       {list ? (
         <>
           <Section title="Active alarms">{renderTable("active")}</Section>
-          <Section title="Cleared alarms">{renderTable("cleared")}</Section>
+          <Section title="Cleared alarms">
+            {renderTable("cleared")}
+            {listOmissions(list).map((omission) => (
+              <p key={omission} class="message">
+                {omission}
+              </p>
+            ))}
+          </Section>
         </>
       ) : (
         <Placeholder error={error} />

@@ -98,6 +98,15 @@ def test_outdated_alarm_list_is_reported(console, buttons):
     expect(console.page.get_by_role("log")).to_contain_text("older than the newest estimate")
 
 
+def test_omitted_snapshots_and_alarms_are_reported(console, buttons):
+    omitted_range = {"first_snapshot_id": 2000, "last_snapshot_id": 4000}
+    console.edit_responses(
+        "**/v1/alarms", lambda document: document.update(unevaluated_snapshots=omitted_range, dropped_alarm_count=3)
+    )
+    expect(console.page.get_by_role("tabpanel")).to_contain_text("Not checked for alarms")
+    expect(console.page.get_by_role("tabpanel")).to_contain_text("no longer listed: 3 cleared alarms")
+
+
 def test_viewer_has_no_enabled_button_for_a_change(console, buttons):
     with console.page.expect_event("load"):
         console.page.goto(f"{console.url}#token={VIEWER_TOKEN}")

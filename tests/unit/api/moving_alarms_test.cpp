@@ -89,6 +89,26 @@ TEST_P(MovingAlarmsTest, ContinueWhenALineOrALinkTransfersTheirElementsToAnother
   expect_recovery();
 }
 
+TEST_P(MovingAlarmsTest, OfATieBetweenAreasClearsWhenItIsOpened) {
+  grid::Network model = make_network({2, 3});
+  for (grid::Line& line : model.lines) {
+    line.i_n = line.id == get_tie_id(2, 0) ? std::optional(0.1) : std::nullopt;
+  }
+  start_substations(model);
+  set_high_limit(1.5);
+  // With a single source, all load beyond the tie flows through it. Each of its ends stays in its own area.
+  const auto set_tie = [this](int status) {
+    change_topology({{"line", {{{"id", get_tie_id(2, 0)}, {"from_status", status}}}},
+                     {"source", {{{"id", get_node_id(3, -1, 0) + 1}, {"status", 1 - status}}}}});
+  };
+  for (const auto& [status, state] : {std::pair(1, "active"), {0, "cleared"}}) {
+    set_tie(status);
+    const std::map<std::int64_t, Json> alarms = settle_alarms();
+    ASSERT_EQ(alarms.size(), 1);
+    EXPECT_EQ(alarms.begin()->second.at("state"), state);
+  }
+}
+
 TEST_P(MovingAlarmsTest, NewViolationJoinsTheAlarmOfItsFeederInAnotherArea) {
   start_with_acknowledged_alarms({2, 3});
   AlarmStates expected = read_states();

@@ -121,6 +121,8 @@ class AlarmList(_Record):
     untracked_element_count: int
     alarms: list[Alarm]
     complete_snapshot_id: int | None = None
+    unevaluated_snapshots: dict[str, int] | None = None
+    dropped_alarm_count: int = 0
 
 
 def decode_report(body: bytes) -> tuple[dict[str, Any], dict[str, pd.DataFrame]]:
