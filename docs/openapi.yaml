@@ -372,6 +372,19 @@ paths:
               schema: {type: object, properties: {models: {type: array, items: *change}}}
         default: *problem
 
+  /v1/models/{version}/network:
+    get:
+      operationId: getModelNetwork
+      summary: The model of a topology version, with the states of its file
+      parameters: [*version]
+      responses:
+        "200":
+          description: A power-grid-model input dataset
+          content:
+            application/json:
+              schema: {type: object}
+        default: *problem
+
   /v1/models/{version}/activation:
     post:
       operationId: reactivateModel
@@ -1001,7 +1014,7 @@ components:
             required: [component, id, change, old, new]
             properties: {change: {enum: [added, removed, changed]}, old: {type: object}, new: {type: object}}
         streams: {type: object, required: [added, removed, changed]}
-        settings: {type: array, items: {enum: [frequency_hz, coordinates, zones, feeders]}}
+        settings: {type: array, items: {enum: [frequency_hz, coordinates, zones, feeders, normal_states, tolerances]}}
         retained_states: {type: object, description: The current states that override those of the file}
 
     Topology:

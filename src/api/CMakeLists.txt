@@ -6,5 +6,5 @@ gridse_add_module(api gridse_console gridse_alarms gridse_ingest gridse_net grid
                   PkgConfig::prometheus)
 target_link_libraries(gridse_api PRIVATE Boost::url)
 if(BUILD_TESTING)
-  target_link_libraries(api_test PRIVATE gridse_synthetic)
+  target_link_libraries(api_test PRIVATE gridse_client gridse_offline gridse_synthetic)
 endif()

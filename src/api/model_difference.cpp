@@ -115,6 +115,7 @@ Json compare_settings(const grid::Network& current, const grid::Network& next) {
   compare_member("coordinates", &grid::Network::coordinates);
   compare_member("zones", &grid::Network::zones);
   compare_member("feeders", &grid::Network::feeders);
+  compare_member("normal_states", &grid::Network::normal_states_json);
   compare_member("tolerances", &grid::Network::tolerances);
   return names;
 }

@@ -17,8 +17,8 @@ void run_export(const ExportArguments& arguments) {
   const ByteSource write_csv = [&](const ByteSink& sink) { client::export_csv(cluster, arguments.csv, sink); };
   if (const auto& snapshot = arguments.snapshot) {
     const std::int64_t snapshot_id = client::export_case(
-        cluster, snapshot == "latest" ? *snapshot : std::to_string(client::parse_time_ms(*snapshot)),
-        arguments.output_path);
+        std::bind_front(&client::ClusterClient::fetch_body, &cluster),
+        snapshot == "latest" ? *snapshot : std::to_string(client::parse_time_ms(*snapshot)), arguments.output_path);
     fmt::print("Wrote snapshot {} to {}\n", snapshot_id, arguments.output_path.string());
   } else if (arguments.output_path == "-") {
     write_csv([](std::string_view text) { fmt::print("{}", text); });

@@ -2,7 +2,9 @@
 
 #include <unordered_map>
 
+#include "api/report/binary_report.h"
 #include "common/file_io.h"
+#include "grid/model_transition.h"
 #include "grid/network_json.h"
 #include "grid/planning/branch_model.h"
 #include "grid/scenario.h"
@@ -55,17 +57,26 @@ std::unordered_map<Id, grid::Reading> collect_readings(const api::Table& table) 
   return readings;
 }
 
-// Removes each sensor without a reading, for which PGM would use the network file's values.
+bool has_reading(const std::unordered_map<Id, grid::Reading>& readings, Id sensor_id) {
+  const auto reading = readings.find(sensor_id);
+  return reading != readings.end() && (reading->second.is_usable(0) || reading->second.is_usable(1));
+}
+
+// PGM would use the network file's values of a sensor without a reading. A power sensor stays, with an infinite sigma
+// that PGM ignores, because its presence determines the prior of its appliance and whether a link is merged.
 void apply_readings(const std::unordered_map<Id, grid::Reading>& readings, grid::Network& network) {
   const grid::SensorCatalog catalog(network);
   network.sensors.clear();
   network.streams.clear();
-  network.excluded_sensors.clear();
   for (const grid::SensorCatalog::Entry& entry : catalog.get_entries()) {
-    if (const auto reading = readings.find(entry.sensor.id);
-        reading != readings.end() && (reading->second.is_usable(0) || reading->second.is_usable(1))) {
-      network.sensors.push_back(restore_sensor(entry.sensor, reading->second, entry.u_rated));
+    if (has_reading(readings, entry.sensor.id)) {
+      network.sensors.push_back(restore_sensor(entry.sensor, readings.at(entry.sensor.id), entry.u_rated));
+    } else if (grid::get_quantity(entry.sensor.component) == grid::Quantity::kPower) {
+      grid::Sensor& sensor = network.sensors.emplace_back(entry.sensor);
+      sensor.component = Component::kSymPowerSensor;
+      sensor.phases = {{.measured = {0, 0}, .sigma = std::numeric_limits<double>::infinity()}};
     } else {
+      network.excluded_sensors.erase(entry.sensor.id);
       network.names.erase(entry.sensor.id);
     }
   }
@@ -75,9 +86,18 @@ void apply_readings(const std::unordered_map<Id, grid::Reading>& readings, grid:
 std::string format_updates(const std::unordered_map<Id, grid::Reading>& readings, const grid::Network& network) {
   grid::Scenario scenario;
   for (const grid::Sensor& sensor : network.sensors) {
-    scenario.sensors.push_back({sensor.id, sensor.component, sensor.phases, readings.at(sensor.id).origin});
+    if (has_reading(readings, sensor.id)) {
+      scenario.sensors.push_back({sensor.id, sensor.component, sensor.phases, readings.at(sensor.id).origin});
+    }
   }
   return grid::format_scenarios({&scenario, 1});
+}
+
+// The cluster has drawn its feeders and zones from the states of `model`, not from those of `network`.
+void set_normal_states(grid::Network model, grid::Network& network) {
+  grid::TopologyChange change = grid::compute_retained_states(grid::apply_normal_states(std::move(model)), network);
+  std::erase_if(change, [](const grid::ElementChange& element) { return grid::is_sensor(element.component); });
+  network.normal_states_json = change.empty() ? "" : grid::format_topology_change(change);
 }
 
 // A version of release 0.1.0 has none.
@@ -136,26 +156,37 @@ grid::Sensor restore_sensor(grid::Sensor sensor, const grid::Reading& reading, d
   return sensor;
 }
 
-std::int64_t export_case(ClusterClient& client, const std::string& snapshot,
+std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snapshot,
                          const std::filesystem::path& output_directory) {
-  const api::Report estimate = client.fetch_report("/v1/estimates/" + snapshot);
+  const auto fetch_text = [&](const std::string& target) { return fetch_body(target, api::kJsonMediaType); };
+  const auto fetch_report = [&](const std::string& target) {
+    return api::decode_binary_report(fetch_body(target, api::kBinaryMediaType));
+  };
+  const api::Report estimate = fetch_report("/v1/estimates/" + snapshot);
   const std::int64_t snapshot_id = estimate.metadata.at("snapshot_id");
   if (estimate.tables.empty()) {
     throw InputError("snapshot {} was skipped: {}", snapshot_id, estimate.metadata.at("reason").get<std::string>());
   }
-  const std::string topology_target = "/v1/topology/" + estimate.metadata.at("topology_version").dump();
-  grid::Network network = grid::parse_network(client.fetch_body(topology_target + "/network"));
-  const api::Json topology = client.fetch_json(topology_target);
+  const std::string version = estimate.metadata.at("topology_version").dump();
+  const std::string topology_target = "/v1/topology/" + version;
+  grid::Network network = grid::parse_network(fetch_text(topology_target + "/network"));
+  set_normal_states(grid::parse_network(fetch_text(fmt::format("/v1/models/{}/network", version))), network);
+  const api::Json topology = api::Json::parse(fetch_text(topology_target));
   network.tolerances = read_tolerances(topology);
-  const api::Report inputs = client.fetch_report(fmt::format("/v1/estimates/{}/inputs", snapshot_id));
+  const api::Report inputs = fetch_report(fmt::format("/v1/estimates/{}/inputs", snapshot_id));
   const std::unordered_map<Id, grid::Reading> readings = collect_readings(inputs.get_table("readings"));
   apply_readings(readings, network);
+  const std::string calibration =
+      topology.contains("calibration_version") ? fetch_text(topology_target + "/calibration") : "";
+
   std::filesystem::create_directories(output_directory);
+  // It may be that of another snapshot.
+  std::filesystem::remove(output_directory / "calibration.json");
   write_file_atomically(output_directory / "input.json", grid::format_network(network));
   write_file_atomically(output_directory / "updates.json", format_updates(readings, network));
   write_file_atomically(output_directory / "sym_output.json", format_voltages(estimate));
-  if (topology.contains("calibration_version")) {
-    write_file_atomically(output_directory / "calibration.json", client.fetch_body(topology_target + "/calibration"));
+  if (!calibration.empty()) {
+    write_file_atomically(output_directory / "calibration.json", calibration);
   }
   return snapshot_id;
 }

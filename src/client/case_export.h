@@ -12,9 +12,12 @@ namespace gridse::client {
 // `reading`, whose first component must be usable.
 grid::Sensor restore_sensor(grid::Sensor sensor, const grid::Reading& reading, double u_rated);
 
-// Writes input.json, with the snapshot's topology and the sensors that delivered, and sym_output.json, with the
-// published node voltages. `snapshot` is an ID or "latest". Returns the ID. Throws InputError if it was skipped.
-std::int64_t export_case(ClusterClient& client, const std::string& snapshot,
+// Like ClusterClient::fetch_body.
+using BodyFetcher = std::function<std::string(const std::string& target, std::string_view media_type)>;
+
+// Writes the files of a case (docs/clients.md). `snapshot` is an ID or "latest". Returns the ID. Throws InputError if
+// it was skipped.
+std::int64_t export_case(const BodyFetcher& fetch_body, const std::string& snapshot,
                          const std::filesystem::path& output_directory);
 
 }  // namespace gridse::client

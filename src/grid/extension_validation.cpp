@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "common/input_error.h"
+#include "grid/topology_change.h"
+
 namespace gridse::grid {
 namespace {
 
@@ -99,6 +102,13 @@ void validate_extension(const Network& network, const ElementIndex& index, Viola
     if (const auto location = index.find_element(id); !location || !is_sensor(location->component)) {
       violations.add("gridse.excluded_sensors", "", fmt::format("sensor {} does not exist", id));
     }
+  }
+  try {
+    if (!network.normal_states_json.empty()) {
+      parse_topology_change(network.normal_states_json, network, index);
+    }
+  } catch (const InputError& error) {
+    violations.add("gridse.normal_states", "", error.what());
   }
   validate_partitions(network, index, violations);
   validate_streams(network, index, violations);

@@ -46,6 +46,8 @@ struct Network {
   // No estimate uses their readings.
   std::set<Id> excluded_sensors;
   FixedTolerances tolerances;
+  // The topology change to the states from which feeders and zones are drawn; empty if those are the file's.
+  std::string normal_states_json;
 
   bool operator==(const Network&) const = default;
 };

@@ -149,4 +149,12 @@ TopologyChange apply_topology_change(const TopologyChange& change, const Element
   return inverse;
 }
 
+Network apply_normal_states(Network network) {
+  if (const std::string json = std::exchange(network.normal_states_json, {}); !json.empty()) {
+    const ElementIndex index(network);
+    apply_topology_change(parse_topology_change(json, network, index), index, network);
+  }
+  return network;
+}
+
 }  // namespace gridse::grid

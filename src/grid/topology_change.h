@@ -53,4 +53,7 @@ std::optional<std::string> normalize_topology_change(std::string_view json);
 // Applies all of `change`, or throws InputError and leaves `network` unchanged. Returns the change that undoes it.
 TopologyChange apply_topology_change(const TopologyChange& change, const ElementIndex& index, Network& network);
 
+// Returns `network` with its normal states as its states.
+Network apply_normal_states(Network network);
+
 }  // namespace gridse::grid

@@ -100,13 +100,24 @@ Future<net::SharedBytes> load_topology(Services& services, const protocol::Estim
   });
 }
 
-Future<net::SharedBytes> load_network(Services& services, const TopologyRecord& record) {
+Future<net::SharedBytes> load_network(Services& services, std::string_view key_prefix, const TopologyRecord& record) {
   protocol::Reader& reader = services.reader;
   const auto encode_network = [&reader](const protocol::NetworkSources& sources) {
     return reader.bulk_tasks.run_task([=] { return make_cached_body(grid::format_network(sources.build_network())); });
   };
-  return services.bodies.find_or_load(fmt::format("network/{}", record.version()),
+  return services.bodies.find_or_load(fmt::format("{}/{}", key_prefix, record.version()),
                                       [&] { return load_network_sources(services, record).then(encode_network); });
+}
+
+// Without its activation and checkpoint, the first version of a model has the states of the file.
+Future<net::HttpResponse> get_model_network(Services& services, const Request& request) {
+  const auto load_body = [&services](TopologyRecord record) {
+    record.set_version(record.model_version());
+    record.clear_activation();
+    record.clear_checkpoint();
+    return load_network(services, "model", record);
+  };
+  return respond_with_body(services.reader.log.read_topology(request.get_integer_or_latest("version")).then(load_body));
 }
 
 Future<net::HttpResponse> get_topology(Services& services, const Request& request) {
@@ -116,7 +127,7 @@ Future<net::HttpResponse> get_topology(Services& services, const Request& reques
 
 Future<net::HttpResponse> get_network(Services& services, const Request& request) {
   return respond_with_body(services.reader.log.read_topology(request.get_integer_or_latest("version"))
-                               .then(bind_services(load_network, services)));
+                               .then(std::bind_front(load_network, std::ref(services), "network")));
 }
 
 net::HttpResponse make_area_response(const protocol::Directory& directory,
@@ -220,6 +231,7 @@ void add_topology_routes(Router& router, Services& services) {
                     {"area", "feeder", "zone", "bus"},
                     bind_services(get_topology, services)});
   router.add_route({"GET", "/v1/topology/{version}/network", kRole, {}, bind_services(get_network, services)});
+  router.add_route({"GET", "/v1/models/{version}/network", kRole, {}, bind_services(get_model_network, services)});
 }
 
 }  // namespace gridse::api

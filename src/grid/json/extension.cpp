@@ -101,6 +101,10 @@ void read_member(std::string_view key, JsonValue value, Network& network, Violat
     network.tolerances = read_tolerances(value, violations);
     return;
   }
+  if (key == "normal_states") {
+    network.normal_states_json = simdjson::minify(value);
+    return;
+  }
   bool is_known = false;
   visit_maps(network, [&](std::string_view map_key, std::string_view expectation, auto& map) {
     if (key == map_key) {
@@ -110,8 +114,8 @@ void read_member(std::string_view key, JsonValue value, Network& network, Violat
   });
   if (!is_known) {
     violations.add("gridse", quote_text(key),
-                   "unknown key; expected frequency_hz, names, coordinates, zones, feeders, streams, excluded_sensors "
-                   "or tolerances");
+                   "unknown key; expected frequency_hz, names, coordinates, zones, feeders, streams, excluded_sensors, "
+                   "normal_states or tolerances");
   }
 }
 
@@ -135,6 +139,10 @@ void write_extension(const Network& network, JsonWriter& writer) {
   writer.write_member("frequency_hz", network.frequency_hz);
   if (!network.excluded_sensors.empty()) {
     writer.write_member("excluded_sensors", network.excluded_sensors);
+  }
+  if (!network.normal_states_json.empty()) {
+    writer.write_key("normal_states");
+    writer.write_raw(network.normal_states_json);
   }
   if (network.tolerances != FixedTolerances()) {
     writer.write_key("tolerances");

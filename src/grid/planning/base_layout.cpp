@@ -8,6 +8,7 @@
 #include "grid/planning/bisection.h"
 #include "grid/planning/clustering.h"
 #include "grid/planning/feeder_tracing.h"
+#include "grid/topology_change.h"
 
 namespace gridse::grid {
 namespace {
@@ -256,6 +257,10 @@ VertexGroups draw_zones(const NetworkGraph& graph, std::span<const BaseAssignmen
 BaseLayout draw_base_layout(const Network& network, const NetworkGraph& graph, Index target_zone_size) {
   if (target_zone_size == 0) {
     throw InputError("target_zone_size is 0, but must be at least 1");
+  }
+  if (!network.normal_states_json.empty()) {
+    const Network normal = apply_normal_states(network);
+    return draw_base_layout(normal, NetworkGraph(normal), target_zone_size);
   }
   const bool has_fixed_zones = !network.zones.empty();
   const bool is_automatic = !has_fixed_zones && network.feeders.empty();
