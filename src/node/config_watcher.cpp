@@ -28,21 +28,26 @@ std::optional<ClusterConfig> ConfigWatcher::reload_config() try {
 
 void ClientFileWriter::set_process_ids(const ProcessIds& process_ids) {
   process_ids_ = process_ids;
-  save_client_file(path_, config_, process_ids_);
+  save_file();
 }
 
-void ClientFileWriter::poll_token() try {
+void ClientFileWriter::poll_token() {
   timer_.start(std::chrono::seconds(1), [this] { poll_token(); });
   if (const auto config = watcher_.reload_config(); config && config->token != config_.token) {
     config_.token = config->token;
-    is_token_saved_ = false;
+    save_file();
+  } else if (!is_saved_) {
+    save_file();
   }
-  if (!is_token_saved_) {
-    save_client_file(path_, config_, process_ids_);
-    is_token_saved_ = true;
-  }
+}
+
+void ClientFileWriter::save_file() try {
+  save_client_file(path_, config_, process_ids_);
+  is_saved_ = true;
 } catch (const std::system_error& error) {
-  spdlog::error("cannot write the new token: {}", error.what());
+  if (std::exchange(is_saved_, false)) {
+    spdlog::error("{}; trying again every second", error.what());
+  }
 }
 
 }  // namespace gridse::node

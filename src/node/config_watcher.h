@@ -34,11 +34,13 @@ class ClientFileWriter {
 
  private:
   void poll_token();
+  // The nodes do not need the file, so a full disk must not end them.
+  void save_file();
 
   std::filesystem::path path_;
   ClusterConfig config_;
   ProcessIds process_ids_;
-  bool is_token_saved_ = true;
+  bool is_saved_ = true;
   ConfigWatcher watcher_;
   net::Timer timer_;
 };

@@ -109,7 +109,7 @@ ProcessEnvironment::ProcessEnvironment(net::EventLoop& loop, const ClusterConfig
     : loop_(loop),
       core_count_(static_cast<int>(count_available_cores(config, node))),
       transport_(loop, make_transport_options(config, node), make_message_decoder(std::move(on_message))),
-      etcd_credentials_(config, node),
+      etcd_credentials_(loop, config, node),
       etcd_client_(loop, make_etcd_options(config, node, get_etcd_tls_files())),
       random_engine_(generate_seed()),
       compute_pool_(make_compute_pool(config, node)),
