@@ -98,6 +98,9 @@ class ConsensusRole final : public protocol::Role, private MemberHost {
   [[nodiscard]] std::string describe_wait() const {
     const MemberView& view = supervisor_->get_view();
     std::string description = "its etcd member is not voting";
+    if (supervisor_->is_withdrawn()) {
+      description += ", and has withdrawn from the recovery because its disk cannot be written or etcd does not start";
+    }
     if (view.list_serving_members().empty()) {
       description += fmt::format(" ({})", view.describe_members());
     }

@@ -2,15 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "common/digest.h"
 #include "protocol/store/disk_access.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
 
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
+constexpr Duration kWriteDurationLifetime{10'000};
 
 }  // namespace
 
@@ -32,11 +35,20 @@ Duration BlobWriter::get_idle_time() const {
   return is_writing_ ? Duration(0) : environment_.get_monotonic_time() - last_write_time_;
 }
 
+Duration BlobWriter::get_write_duration() const {
+  const Duration time = environment_.get_monotonic_time();
+  if (is_writing_ && time - write_start_time_ > kForegroundTransferTimeout) {
+    return time - write_start_time_;
+  }
+  return time - last_sync_time_ > kWriteDurationLifetime ? Duration(0) : std::ranges::min(write_durations_);
+}
+
 void BlobWriter::commit_queue() {
   if (is_writing_ || queue_.empty()) {
     return;
   }
   is_writing_ = true;
+  write_start_time_ = environment_.get_monotonic_time();
   queued_bytes_ = 0;
   const auto group = std::make_shared<const std::vector<Write>>(std::exchange(queue_, {}));
   access_disk(
@@ -47,6 +59,12 @@ void BlobWriter::commit_queue() {
         }
         last_disk_error_ = result.error.value_or("");
         last_write_time_ = environment_.get_monotonic_time();
+        // An empty write is a probe, which needs no sync.
+        if (std::ranges::any_of(*group, [](const Write& write) { return !write.blobs.empty(); })) {
+          std::shift_left(write_durations_.begin(), write_durations_.end(), 1);
+          write_durations_.back() = last_write_time_ - write_start_time_;
+          last_sync_time_ = last_write_time_;
+        }
         is_writing_ = false;
         commit_queue();
         for (std::size_t index = 0; index < group->size(); ++index) {

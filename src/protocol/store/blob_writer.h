@@ -2,6 +2,7 @@
 
 // Group commit: all blobs that arrive during one disk write share the next write and its fsync.
 
+#include <array>
 #include <cstddef>
 #include <functional>
 #include <memory>
@@ -27,6 +28,9 @@ class BlobWriter {
 
   // The time since the last write ended; zero during a write.
   [[nodiscard]] Duration get_idle_time() const;
+  // The shortest of the last few writes, so that one large or unlucky one does not count, or the time for which a write
+  // has been hanging. Zero if there is no recent write.
+  [[nodiscard]] Duration get_write_duration() const;
   [[nodiscard]] const std::string& get_last_disk_error() const { return last_disk_error_; }
 
  private:
@@ -46,7 +50,11 @@ class BlobWriter {
   std::vector<Write> queue_;
   std::size_t queued_bytes_ = 0;
   bool is_writing_ = false;
+  Duration write_start_time_{0};
   Duration last_write_time_{0};
+  // Of the writes with blobs; the newest last.
+  std::array<Duration, 3> write_durations_{};
+  Duration last_sync_time_{0};
   std::string last_disk_error_;
 };
 

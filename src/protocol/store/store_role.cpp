@@ -73,7 +73,14 @@ class StoreRole final : public Role {
     }
   }
 
-  void fill_report(NodeReport& report) const override { fill_status(*report.mutable_store()); }
+  void fill_report(NodeReport& report) const override {
+    fill_status(*report.mutable_store());
+    // A snapshot's shards and its manifest are written one after the other.
+    if (const Duration duration = writer_.get_write_duration(); 2 * duration > scale_cutoffs(period_).commit) {
+      report.set_unready_reason(
+          fmt::format("its writes take {} ms, which is too slow for a snapshot", duration.count()));
+    }
+  }
 
  private:
   struct Request {

@@ -36,7 +36,7 @@ std::string format_listen_url(const ConsensusOptions& options, net::Address addr
   return options.format_url(address);
 }
 
-std::vector<std::string> make_arguments(const ConsensusOptions& options, bool is_bootstrap) {
+std::vector<std::string> make_arguments(const ConsensusOptions& options, std::optional<std::uint64_t> bootstrap_id) {
   const ConsensusMember& member = options.get_member(options.name);
   std::vector<std::string> arguments = {
       options.etcd_path.value(),
@@ -47,8 +47,8 @@ std::vector<std::string> make_arguments(const ConsensusOptions& options, bool is
       "--listen-peer-urls=" + format_listen_url(options, member.peer_address),
       "--initial-advertise-peer-urls=" + options.format_url(member.peer_address),
       "--initial-cluster=" + format_initial_cluster(options),
-      std::string("--initial-cluster-state=") + (is_bootstrap ? "new" : "existing"),
-      "--initial-cluster-token=" + options.cluster_id,
+      std::string("--initial-cluster-state=") + (bootstrap_id ? "new" : "existing"),
+      fmt::format("--initial-cluster-token={}-{:x}", options.cluster_id, bootstrap_id.value_or(0)),
       "--heartbeat-interval=10",
       // A split vote costs one more timeout. 70 ms causes spurious elections (journal/machine-failure.md).
       "--election-timeout=100",
@@ -104,12 +104,12 @@ ExitCause find_exit_cause(const net::ExitStatus& status, const std::filesystem::
 
 }  // namespace
 
-EtcdProcess::EtcdProcess(net::EventLoop& loop, const ConsensusOptions& options, bool is_bootstrap,
-                         std::function<void(ExitCause)> on_exit)
+EtcdProcess::EtcdProcess(net::EventLoop& loop, const ConsensusOptions& options,
+                         std::optional<std::uint64_t> bootstrap_id, std::function<void(ExitCause)> on_exit)
     : output_path_(prepare_files(MemberDisk(options.data_directory))),
       process_(
           loop,
-          {.arguments = make_arguments(options, is_bootstrap),
+          {.arguments = make_arguments(options, bootstrap_id),
            .log_path = output_path_,
            // ETCD_* variables would conflict with the flags, and proxy variables would divert the peer connections.
            .inherits_environment = false},

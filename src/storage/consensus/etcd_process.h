@@ -13,9 +13,9 @@ namespace gridse::storage {
 
 class EtcdProcess {
  public:
-  // etcd creates a log only if `is_bootstrap`.
+  // etcd creates a log only with a `bootstrap_id`, from which it derives the IDs of the cluster and its members.
   // `options.etcd_path` must be set. `on_exit` may destroy this object. Throws std::system_error.
-  EtcdProcess(net::EventLoop& loop, const ConsensusOptions& options, bool is_bootstrap,
+  EtcdProcess(net::EventLoop& loop, const ConsensusOptions& options, std::optional<std::uint64_t> bootstrap_id,
               std::function<void(ExitCause)> on_exit);
 
   // Empties the output file if it has grown large.

@@ -24,6 +24,8 @@ constexpr const char* kRedundantMarkerName = "etcd.redundant";
 constexpr const char* kUnusedMarkerName = "etcd.unused";
 constexpr const char* kLostDirectoryPrefix = "etcd.lost-";
 constexpr std::string_view kMemberCountPrefix = "member-count-";
+// The most that release 0.1.0 supported. It recorded no count.
+constexpr std::size_t kFirstReleaseMemberCount = 3;
 constexpr const char* kExclusionRequestName = "continue-without";
 constexpr const char* kExclusionAcceptanceName = "continue-without.accepted";
 constexpr const char* kExclusionEffectName = "continue-without.effect";
@@ -67,8 +69,12 @@ LogSummary MemberDisk::summarize_log() const {
   }
   undo_interrupted_history_change(get_etcd_directory());
   summary = read_log_summary(get_etcd_directory());
-  if (summary.condition() == LogSummary::EMPTY && fs::exists(directory_ / kUnusedMarkerName)) {
+  if (summary.condition() != LogSummary::CORRUPT && summary.last_index() == 0 &&
+      fs::exists(directory_ / kUnusedMarkerName)) {
+    const std::uint64_t term = summary.term();
+    summary.Clear();
     summary.set_condition(LogSummary::UNUSED);
+    summary.set_term(term);
   }
   // etcd syncs an entry before it applies it. It would skip the new entries that replace the missing ones.
   const Progress progress = read_progress(directory_ / kProgressName);
@@ -95,10 +101,8 @@ void MemberDisk::prepare_log(const LogSummary& log, const LogTarget& target) {
       change_log_history(get_etcd_directory(), target.history, target.member_id);
       return;
     case LogAction::kDelete:
-      delete_log();
-      break;
     case LogAction::kSaveAsCorrupt:
-      move_log("etcd.corrupt");
+      discard_log(log);
       break;
     case LogAction::kSaveAsSuperseded:
       spdlog::warn(
@@ -118,8 +122,13 @@ void MemberDisk::prepare_log(const LogSummary& log, const LogTarget& target) {
   set_marker(directory_ / kRedundantMarkerName, false);
 }
 
-// Renames first, so that a partly deleted log is never read.
-void MemberDisk::delete_log() { fs::remove_all(move_log("etcd.deleted")); }
+void MemberDisk::discard_log(const LogSummary& log) {
+  if (log.condition() == LogSummary::CORRUPT) {
+    move_log("etcd.corrupt");
+  } else {
+    fs::remove_all(move_log("etcd.deleted"));  // Renames first, so that a partly deleted log is never read.
+  }
+}
 
 fs::path MemberDisk::move_log(const std::string& name) {
   if (fs::exists(get_etcd_directory())) {
@@ -161,14 +170,24 @@ void MemberDisk::record_member_count(std::size_t member_count) {
 }
 
 void MemberDisk::check_member_count(std::size_t member_count) const {
+  std::optional<std::string> recorded_count;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
-    const std::string name = entry.path().filename();
-    if (name.starts_with(kMemberCountPrefix) && name != fmt::format("{}{}", kMemberCountPrefix, member_count)) {
-      throw InputError(
-          "cluster.toml has {} consensus nodes, but {} belongs to a cluster with {}; the number cannot change: revert "
-          "cluster.toml, or restore a backup into a new cluster",
-          member_count, directory_.string(), name.substr(kMemberCountPrefix.size()));
+    if (const std::string name = entry.path().filename(); name.starts_with(kMemberCountPrefix)) {
+      recorded_count = name.substr(kMemberCountPrefix.size());
     }
+  }
+  // A later release leaves one of these signs before it records the count.
+  if (!recorded_count && member_count > kFirstReleaseMemberCount && !fs::exists(directory_ / kUnusedMarkerName)) {
+    if (const LogSummary log = read_log_summary(get_etcd_directory());
+        log.condition() == LogSummary::READABLE && !log.has_stored_history()) {
+      recorded_count = fmt::format("at most {}", kFirstReleaseMemberCount);
+    }
+  }
+  if (recorded_count && recorded_count != std::to_string(member_count)) {
+    throw InputError(
+        "cluster.toml has {} consensus nodes, but {} belongs to a cluster with {}; the number cannot change: revert "
+        "cluster.toml, or restore a backup into a new cluster",
+        member_count, directory_.string(), *recorded_count);
   }
 }
 
@@ -191,7 +210,12 @@ std::optional<ExclusionEffect> MemberDisk::read_exclusion_effect() const {
 }
 
 void MemberDisk::write_exclusion_request(const std::vector<std::string>& member_names) {
-  write_file_atomically(directory_ / kExclusionRequestName, fmt::to_string(fmt::join(member_names, "\n")));
+  const fs::path path = directory_ / kExclusionRequestName;
+  write_file_atomically(path, fmt::to_string(fmt::join(member_names, "\n")));
+  // The node may run as another user, whatever the umask is. It may also have accepted the request already.
+  std::error_code ignored_error;
+  fs::permissions(path, fs::perms::group_read | fs::perms::others_read,
+                  fs::perm_options::add | fs::perm_options::nofollow, ignored_error);
 }
 
 std::vector<std::string> MemberDisk::read_exclusion_request() const {

@@ -38,7 +38,8 @@ class MemberDisk {
   [[nodiscard]] protocol::LogSummary summarize_log() const;
   // Applies choose_log_action.
   void prepare_log(const protocol::LogSummary& log, const LogTarget& target);
-  void delete_log();
+  // Keeps a corrupt log under another name.
+  void discard_log(const protocol::LogSummary& log);
 
   // Not durable, and ignores failures: an older record is still true.
   void record_progress(std::uint64_t applied_index, std::int64_t wall_time_ms);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "protocol/idle_phase.h"
+#include "storage/etcd/transaction_codec.h"
 
 namespace gridse::storage {
 namespace {
@@ -15,6 +16,10 @@ using Kind = StartOrder::Kind;
 constexpr std::chrono::milliseconds kStartupPollInterval{20};
 constexpr std::chrono::milliseconds kPollInterval{200};
 constexpr std::chrono::seconds kCallTimeout{1};
+// Polls are counted instead of timed, so that a pause of the node or of etcd is no evidence.
+constexpr int kPollsPerConfirmation = 5;
+constexpr int kMaxUnconfirmedPolls = 20;
+constexpr std::chrono::seconds kConfirmationTimeout{3};
 constexpr std::chrono::minutes kScrubInterval{10};
 constexpr std::chrono::seconds kScrubRetryDelay{5};
 // After a comparison that failed or found a difference, this multiple of its duration passes before the next.
@@ -60,14 +65,16 @@ void MemberRun::start_etcd() {
     if (order_.kind == Kind::kRejoin || order_.kind == Kind::kRecover) {
       disk_.prepare_log(order_.log, order_.target);
     } else if (order_.kind == Kind::kBootstrap) {
-      disk_.delete_log();  // On a log without entries, etcd would ignore the initial cluster.
+      disk_.discard_log(order_.log);  // On a log without entries, etcd would ignore the initial cluster.
     } else {
       continuity_.check_files();
     }
     if (order_.kind == Kind::kRejoin) {
       continuity_.record_progress(order_.target.minimum_term, 0);
     }
-    process_.emplace(loop_, options_, order_.kind == Kind::kBootstrap, std::bind_front(&MemberRun::handle_exit, this));
+    process_.emplace(loop_, options_,
+                     order_.kind == Kind::kBootstrap ? std::optional(order_.bootstrap_id) : std::nullopt,
+                     std::bind_front(&MemberRun::handle_exit, this));
     poll_status();
   } catch (const std::runtime_error& error) {
     report_start_failure(error.what());
@@ -95,7 +102,7 @@ void MemberRun::poll_status() {
 }
 
 void MemberRun::handle_status(const MemberStatus& status) {
-  const bool has_leader = status.has_leader && !status.is_learner;
+  const bool has_leader = status.has_leader && !status.is_learner && confirm_leader();
   if (has_leader) {
     continuity_.record_progress(status.term, status.committed_index);
     disk_.record_progress(status.applied_index, get_wall_time_ms());
@@ -108,7 +115,21 @@ void MemberRun::handle_status(const MemberStatus& status) {
     clear_space_alarms();
   }
   poll_timer_.start(is_verified_ ? kPollInterval : kStartupPollInterval, [this] { poll_status(); });
-  supervisor_.handle_status({is_verified_, has_leader, status.is_leader, status.cluster_id});
+  supervisor_.handle_status({is_verified_, has_leader, has_leader && status.is_leader, status.cluster_id});
+}
+
+// A member that hangs in a write to its log reports its last leader for ever. A linearizable read needs the same
+// thread.
+bool MemberRun::confirm_leader() {
+  unconfirmed_poll_count_ += is_verified_ ? 1 : 0;
+  if (unconfirmed_poll_count_ >= kPollsPerConfirmation && !std::exchange(is_confirmation_pending_, true)) {
+    gateway_.post_json(kTransactionPath, encode_transaction({.on_success = {protocol::RangeOperation{kUnusedKey}}}),
+                       kConfirmationTimeout, [this](const GatewayResult& result) {
+                         is_confirmation_pending_ = false;
+                         unconfirmed_poll_count_ = result.body ? 0 : unconfirmed_poll_count_;
+                       });
+  }
+  return unconfirmed_poll_count_ <= kMaxUnconfirmedPolls;
 }
 
 // etcd runs without a quota, but an alarm that an earlier release raised is stored in its database.
@@ -130,8 +151,8 @@ void MemberRun::scrub_values() {
       return;
     }
     is_verified_ = true;
-    disk_.set_unused(false);
     disk_.record_member_count(options_.members.size());
+    disk_.set_unused(false);
     scrub_timer_.start(scrub_ && scrub_->is_conclusive() ? kScrubInterval : kScrubRetryDelay,
                        [this] { scrub_values(); });
   });

@@ -29,6 +29,8 @@ class MemberRun {
   void handle_exit(ExitCause cause);
   void poll_status();
   void handle_status(const MemberStatus& status);
+  // Returns whether etcd has recently shown that it still follows a leader.
+  bool confirm_leader();
   void clear_space_alarms();
   void scrub_values();
   [[nodiscard]] bool are_all_members_serving() const;
@@ -42,6 +44,8 @@ class MemberRun {
   StartOrder order_;
   MemberDisk disk_;
   bool is_verified_ = false;
+  int unconfirmed_poll_count_ = 0;
+  bool is_confirmation_pending_ = false;
   EtcdGateway gateway_;
   net::Timer poll_timer_;
   net::Timer scrub_timer_;

@@ -26,6 +26,11 @@ constexpr int kRestartDelayTicks = 12;
 constexpr int kMaxDataFailures = 2;
 // Until such a disk is tried again if no recovery succeeds without it. The failures may have had another cause.
 constexpr int kCorruptRetryTicks = 100;
+// Each further consecutive stall doubles the timeout, up to over an hour, so that even a starved etcd gets to start.
+constexpr int kMaxStallDoublingCount = 9;
+constexpr std::uint32_t kMaxPlanFailures = 3;
+// Long enough for the others to recover, or for an operator to see the command that excludes this member.
+constexpr int kWithdrawalTicks = 100;
 
 }  // namespace
 
@@ -41,7 +46,9 @@ void MemberSupervisor::handle_tick(bool needs_restart) {
   serving_tick_count_ = is_serving(state_) ? serving_tick_count_ + 1 : 0;
   if (serving_tick_count_ == kStableServingTicks) {
     failed_run_count_ = 0;
+    stall_count_ = 0;
   }
+  withdrawal_tick_count_ = std::max(0, withdrawal_tick_count_ - 1);
   if (!is_running() && data_failure_count_ >= kMaxDataFailures && ++corrupt_tick_count_ > kCorruptRetryTicks) {
     data_failure_count_ = 0;
     enter_waiting();
@@ -88,6 +95,10 @@ void MemberSupervisor::handle_status(const RunStatus& status) {
 
 void MemberSupervisor::handle_exit(ExitCause cause) {
   data_failure_count_ += cause == ExitCause::kData ? 1 : 0;
+  // With any other cause, the log soon counts as corrupt or redundant.
+  if (cause == ExitCause::kEnvironment && state_.has_plan()) {
+    count_plan_failure();
+  }
   stop_etcd();
   advance_state();
 }
@@ -127,32 +138,45 @@ bool MemberSupervisor::can_rejoin_or_recover() const {
   return !view_.list_serving_members().empty() || view_.can_recover();
 }
 
+bool MemberSupervisor::is_stalled() const {
+  return stalled_tick_count_ > std::max(kStallTimeoutTicks + (kStallBackoffTicks * failed_run_count_),
+                                        kStallTimeoutTicks << std::clamp(stall_count_ - 1, 0, kMaxStallDoublingCount));
+}
+
 // An etcd that could not start again keeps running, because it can vote when an unreachable member returns.
 bool MemberSupervisor::should_stop_etcd() const {
   if (is_serving(state_)) {
     return false;
   }
   const bool needs_plan = view_.list_serving_members().empty() && !view_.has_active_quorum() && view_.can_recover();
-  return needs_plan || view_.is_superseded() ||
-         stalled_tick_count_ > kStallTimeoutTicks + (kStallBackoffTicks * failed_run_count_);
+  return needs_plan || view_.is_superseded() || is_stalled();
 }
 
 void MemberSupervisor::advance_state() {
   if (is_running() && should_stop_etcd()) {
     spdlog::warn("stopping etcd, which is not serving: {}", view_.describe_members());
+    stall_count_ += is_stalled() ? 1 : 0;
+    // Another voter's timeout may end the run before this member's own.
+    if (is_required_voter_ && stalled_tick_count_ >= kStallTimeoutTicks) {
+      count_plan_failure();
+    }
     stop_etcd();
   }
   if (!view_.list_serving_members().empty()) {
     state_.clear_excluded_members();
     has_adopted_plan_ = false;
+    is_required_voter_ = false;
+    state_.set_plan_failure_count(0);
+    withdrawal_tick_count_ = 0;
   }
-  if (!is_running()) {
+  if (!is_running() && !is_withdrawn()) {
     advance_waiting();
   } else if (is_serving(state_)) {
     admit_waiting_peers();
   }
-  if (const std::string state = state_.SerializeAsString(); std::exchange(sent_state_, state) != state) {
-    host_.broadcast_state(state_);
+  if (const std::string state = state_.SerializeAsString();
+      !is_withdrawn() && std::exchange(sent_state_, state) != state) {
+    host_.broadcast_state(view_.make_message());
   }
 }
 
@@ -233,6 +257,9 @@ void MemberSupervisor::adopt_plan(const RecoveryPlan& plan) {
       state_.mutable_log()->set_condition(LogSummary::UNUSED);
     }
     has_adopted_plan_ = true;
+    is_required_voter_ = is_required_voter(view_.select_waiting_members(), view_.get_member_count(), view_.get_name());
+  } else {
+    withdraw_member();
   }
 }
 
@@ -241,7 +268,8 @@ void MemberSupervisor::start_planned_voter() {
   if (plan.is_bootstrap()) {
     const auto self = std::ranges::find(plan.participants(), view_.get_name(), &RecoveryPlan::Participant::name);
     start_etcd({.kind = StartOrder::Kind::kBootstrap,
-                .contact_name = self == plan.participants().begin() ? "" : std::prev(self)->name()});
+                .contact_name = self == plan.participants().begin() ? "" : std::prev(self)->name(),
+                .bootstrap_id = plan.id()});
   } else {
     start_etcd({.kind = StartOrder::Kind::kRecover,
                 .target = {plan.history(), state_.log().member_id(), plan.term()},
@@ -265,8 +293,22 @@ void MemberSupervisor::stop_etcd() {
   host_.stop_etcd();
   scrubbed_nonces_.clear();
   start_delay_tick_count_ = kStartBackoffTicks * failed_run_count_;
+  is_required_voter_ = false;
   failed_run_count_ = std::min(failed_run_count_ + 1, kMaxBackoffCount);
   enter_waiting();
+}
+
+void MemberSupervisor::count_plan_failure() {
+  state_.set_plan_failure_count(state_.plan_failure_count() + 1);
+  if (is_required_voter_ && state_.plan_failure_count() >= kMaxPlanFailures) {
+    withdraw_member();
+  }
+}
+
+void MemberSupervisor::withdraw_member() {
+  spdlog::warn("withdrawing from the recovery, which this member keeps from succeeding");
+  withdrawal_tick_count_ = kWithdrawalTicks;
+  renew_nonce();
 }
 
 void MemberSupervisor::enter_waiting() {

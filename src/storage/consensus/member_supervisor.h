@@ -13,6 +13,9 @@
 // The first waiting member proposes the plan. A participant that adopts it stops treating its log as current, and a
 // voter starts once all have adopted it. Plans are thus totally ordered, and a member that one leaves out can start
 // only by a barrier or a later plan.
+//
+// A member that makes plans fail withdraws for a while: it sends nothing, so the others treat it as absent. That is as
+// safe as a partition.
 
 #include <cstdint>
 #include <optional>
@@ -38,6 +41,8 @@ struct StartOrder {
   LogTarget target;
   // kRecover: the voter with the newest log. kBootstrap: the member that starts before this one, if any.
   std::string contact_name;
+  // kBootstrap: gives each attempt to create the cluster its own IDs, so that none accepts an earlier one's messages.
+  std::uint64_t bootstrap_id = 0;
 };
 
 // The state of the leader after it has committed a barrier entry.
@@ -101,6 +106,7 @@ class MemberSupervisor {
   // In effect until a member serves.
   void exclude_members(const std::vector<std::string>& names);
 
+  [[nodiscard]] bool is_withdrawn() const { return withdrawal_tick_count_ > 0; }
   [[nodiscard]] const MemberView& get_view() const { return view_; }
 
  private:
@@ -112,6 +118,7 @@ class MemberSupervisor {
   [[nodiscard]] bool is_running() const { return state_.phase() != protocol::ConsensusMessage::WAITING; }
   // Whether this member could start without a current log.
   [[nodiscard]] bool can_rejoin_or_recover() const;
+  [[nodiscard]] bool is_stalled() const;
   [[nodiscard]] bool should_stop_etcd() const;
 
   void advance_state();
@@ -123,6 +130,8 @@ class MemberSupervisor {
   void start_planned_voter();
   void start_etcd(StartOrder order);
   void stop_etcd();
+  void count_plan_failure();
+  void withdraw_member();
   void enter_waiting();
   void renew_nonce();
   void cancel_barrier();
@@ -140,7 +149,11 @@ class MemberSupervisor {
   int restart_tick_count_ = 0;
   std::int64_t serving_tick_count_ = 0;
   int failed_run_count_ = 0;
+  int stall_count_ = 0;  // The failed runs that ended at the stall timeout.
   int data_failure_count_ = 0;
+  int withdrawal_tick_count_ = 0;  // Until the member takes part again.
+  // In the adopted plan. Then no retry can do without this member.
+  bool is_required_voter_ = false;
   bool has_adopted_plan_ = false;  // Since a member last served.
 };
 

@@ -14,6 +14,8 @@ using protocol::LogSummary;
 using protocol::RecoveryPlan;
 
 constexpr int kMaxSilentTicks = 10;
+// After this, relayed messages replace a peer's own, and its own are no longer relayed.
+constexpr int kMaxUnlinkedTicks = 3;
 
 bool is_waiting(const ConsensusMessage& message) { return message.phase() == ConsensusMessage::WAITING; }
 
@@ -33,16 +35,50 @@ MemberView::MemberView(std::string name, std::vector<std::string> member_names)
     : name_(std::move(name)), member_names_(std::move(member_names)), reports_{{name_, {}}} {}
 
 void MemberView::receive_message(const std::string& sender, const ConsensusMessage& message) {
-  if (is_peer(sender)) {
-    reports_[sender] = message;
-    silent_tick_counts_[sender] = 0;
+  if (!is_peer(sender)) {
+    return;
   }
+  (reports_[sender] = message).clear_relayed_messages();
+  silent_tick_counts_[sender] = 0;
+  unlinked_tick_counts_[sender] = 0;
+  for (const auto& [name, relayed_message] : message.relayed_messages()) {
+    if (is_peer(name) && !is_linked(name, kMaxUnlinkedTicks)) {
+      reports_[name] = relayed_message;
+      silent_tick_counts_[name] = kMaxUnlinkedTicks;  // It may be that old.
+    }
+  }
+  update_linked_members();
 }
 
 void MemberView::advance_tick() {
   for (auto& [name, tick_count] : silent_tick_counts_) {
     if (reports_.contains(name) && ++tick_count > kMaxSilentTicks) {
       reports_.erase(name);
+    }
+  }
+  for (auto& [name, tick_count] : unlinked_tick_counts_) {
+    tick_count = std::min(tick_count, kMaxSilentTicks) + 1;
+  }
+  update_linked_members();
+}
+
+ConsensusMessage MemberView::make_message() const {
+  ConsensusMessage message = get_state();
+  for (const std::string& name : get_state().linked_members()) {
+    (*message.mutable_relayed_messages())[name] = reports_.at(name);
+  }
+  return message;
+}
+
+bool MemberView::is_linked(const std::string& name, int max_tick_count) const {
+  return unlinked_tick_counts_.contains(name) && unlinked_tick_counts_.at(name) <= max_tick_count;
+}
+
+void MemberView::update_linked_members() {
+  get_state().clear_linked_members();
+  for (const std::string& name : member_names_) {
+    if (is_linked(name, kMaxUnlinkedTicks)) {
+      get_state().add_linked_members(name);
     }
   }
 }
@@ -82,9 +118,9 @@ bool MemberView::is_superseded() const {
 
 bool MemberView::has_active_quorum() const {
   const auto is_active = [this](const auto& report) {
-    const ConsensusMessage& message = report.second;
+    const auto& [name, message] = report;
     return is_planned_voter(get_state().plan(), message) ||
-           ((!is_waiting(message) || message.can_resume()) &&
+           ((name == name_ || is_linked(name, kMaxSilentTicks)) && (!is_waiting(message) || message.can_resume()) &&
             have_same_forks(message.log().history(), get_state().log().history()));
   };
   return std::cmp_greater_equal(std::ranges::count_if(reports_, is_active), compute_quorum_size(get_member_count()));

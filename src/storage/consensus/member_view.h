@@ -1,6 +1,9 @@
 #pragma once
 
 // One member's own state and the last message of each reachable peer, and what follows from them. No I/O.
+//
+// A peer is also reachable through another one, so that one cut link does not give the members different views. A
+// relayed message is only a delayed duplicate, which the protocol tolerates anyway.
 
 #include <cstddef>
 #include <cstdint>
@@ -25,6 +28,8 @@ class MemberView {
   void receive_message(const std::string& sender, const protocol::ConsensusMessage& message);
   // Forgets the peers that have been silent for several ticks.
   void advance_tick();
+  // Returns this member's state with the messages that it relays.
+  [[nodiscard]] protocol::ConsensusMessage make_message() const;
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] std::size_t get_member_count() const { return member_names_.size(); }
@@ -41,7 +46,7 @@ class MemberView {
   [[nodiscard]] bool is_admitted() const;
   // Whether a member serves another history than this member's.
   [[nodiscard]] bool is_superseded() const;
-  // Whether a quorum with this member's history runs, or is about to start.
+  // Whether a quorum with this member's history, and with links to it, runs or is about to start.
   [[nodiscard]] bool has_active_quorum() const;
   // Whether the reachable members could agree on a plan, once they have stopped.
   [[nodiscard]] bool can_recover() const;
@@ -60,10 +65,16 @@ class MemberView {
   [[nodiscard]] std::string describe_members() const;
 
  private:
+  // Whether a message of the peer has arrived without a relay in the last `max_tick_count` ticks.
+  [[nodiscard]] bool is_linked(const std::string& name, int max_tick_count) const;
+  void update_linked_members();
+
   std::string name_;
   std::vector<std::string> member_names_;
   MemberReports reports_;
+  // Since the last message, and since the last that was not relayed.
   std::map<std::string, int> silent_tick_counts_;
+  std::map<std::string, int> unlinked_tick_counts_;
 };
 
 }  // namespace gridse::storage

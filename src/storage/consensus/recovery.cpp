@@ -25,7 +25,8 @@ struct Candidate {
   std::uint64_t rank = 0;  // Orders the candidates that may be chosen freely.
 
   [[nodiscard]] auto get_log_order() const {
-    return std::tuple(get_last_position(message->log()), message->log().condition() == LogSummary::READABLE, rank);
+    return std::tuple(get_last_position(message->log()), message->log().condition() == LogSummary::READABLE,
+                      -std::int64_t{message->plan_failure_count()}, rank);
   }
 };
 
@@ -33,10 +34,18 @@ std::size_t count_logs(const MemberReports& reports, const std::function<bool(co
   return std::ranges::count_if(reports, [&](const auto& report) { return predicate(report.second.log()); });
 }
 
+std::size_t count_required_voters(const MemberReports& reports, std::size_t member_count) {
+  return 1 + member_count - reports.size();
+}
+
+// A corrupt log is no obstacle if all others are UNUSED: without a second member, it cannot have had a committed entry.
 bool is_new_cluster(const MemberReports& reports, std::size_t member_count) {
-  return member_count == count_logs(reports, [](const LogSummary& log) {
-           return log.condition() == LogSummary::EMPTY || log.condition() == LogSummary::UNUSED;
-         });
+  const auto count_conditions = [&reports](LogSummary::Condition condition) {
+    return count_logs(reports, [condition](const LogSummary& log) { return log.condition() == condition; });
+  };
+  const std::size_t unused_count = count_conditions(LogSummary::UNUSED);
+  return unused_count + count_conditions(LogSummary::EMPTY) == member_count ||
+         (unused_count > 0 && unused_count + 1 == member_count && count_conditions(LogSummary::CORRUPT) == 1);
 }
 
 // Returns the position up to which the two histories agree.
@@ -57,6 +66,12 @@ LogPosition find_fork_position(const LogHistory& first, const LogHistory& second
 
 bool is_log_lost(const LogSummary& log) {
   return log.condition() == LogSummary::EMPTY || log.condition() == LogSummary::CORRUPT;
+}
+
+bool is_required_voter(const MemberReports& reports, std::size_t member_count, const std::string& name) {
+  const LogPosition position = get_last_position(reports.at(name).log());
+  return count_logs(reports, [&](const LogSummary& log) { return get_last_position(log) >= position; }) <=
+         count_required_voters(reports, member_count);
 }
 
 bool can_force_recovery(const MemberReports& reports, std::size_t member_count) {
@@ -82,9 +97,12 @@ RecoveryPlan plan_recovery(const MemberReports& reports, std::size_t member_coun
     plan.set_term(std::max(plan.term(), message.log().term() + 1));
   }
   std::ranges::sort(candidates, std::greater(), &Candidate::get_log_order);
-  const std::size_t required_count = 1 + member_count - reports.size();
+  const std::size_t required_count = count_required_voters(reports, member_count);
+  // The newest log may be the only one that can lead, so the others need a link to it.
+  const auto& linked_names = candidates.front().message->linked_members();
   std::ranges::sort(candidates | std::views::drop(required_count), std::greater(), [&](const Candidate& candidate) {
-    return std::pair(is_retry ? candidate.rank : 0, candidate.get_log_order());
+    return std::tuple(-std::int64_t{candidate.message->plan_failure_count()}, is_retry ? candidate.rank : 0,
+                      std::ranges::count(linked_names, candidate.name), candidate.get_log_order());
   });
   const std::size_t voter_count = plan.is_bootstrap() ? member_count : compute_quorum_size(member_count);
   for (const Candidate& candidate : candidates) {

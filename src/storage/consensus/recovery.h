@@ -31,10 +31,12 @@ bool can_recover_safely(const MemberReports& reports, std::size_t member_count);
 // Whether `reports` are a quorum with a log to continue from.
 bool can_force_recovery(const MemberReports& reports, std::size_t member_count);
 bool is_log_lost(const protocol::LogSummary& log);
+// Whether every plan of `reports` makes the member `name` a voter, on account of its log.
+bool is_required_voter(const MemberReports& reports, std::size_t member_count, const std::string& name);
 
 // `reports` are in phase WAITING, and satisfy one of the two conditions above. If the recovery is not safe, the plan
 // forks the history. The first attempt starts the newest logs. A retry draws the voters that may be chosen freely,
-// because one of them may be unable to start.
+// among those whose etcd has failed least often, because one of them may be unable to start.
 protocol::RecoveryPlan plan_recovery(const MemberReports& reports, std::size_t member_count, bool is_retry,
                                      std::int64_t wall_time_ms,
                                      const std::function<std::uint64_t()>& generate_random_number);

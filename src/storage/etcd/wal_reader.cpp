@@ -99,6 +99,7 @@ LogSummary summarize_files(const fs::path& etcd_directory) {
   // etcd stores entries before the state that has their term.
   summary.set_term(std::max(state.raft_state.term(), position.term));
   summary.set_member_id(state.metadata.member_id());
+  summary.set_has_stored_history(!state.metadata.history().empty());
   summary.mutable_history()->ParseFromString(state.metadata.history());
   summary.mutable_history()->set_cluster_id(state.metadata.cluster_id());
   return summary;

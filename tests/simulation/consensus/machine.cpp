@@ -14,7 +14,6 @@ using storage::LogAction;
 using Kind = storage::StartOrder::Kind;
 
 constexpr Duration kTickInterval{storage::MemberSupervisor::kTickIntervalMs};
-constexpr std::uint64_t kInitialClusterId = 1;
 // By StartOrder::Kind and by LogAction.
 constexpr std::array kStartNames = {"resume", "rejoin", "recover", "bootstrap"};
 constexpr std::array kActionNames = {"keep",        "change history", "delete", "save as corrupt", "save as superseded",
@@ -113,6 +112,9 @@ LogSummary ConsensusMachine::read_log() {
   LogSummary log;
   if (disk_.has_corrupt_log) {
     log.set_condition(LogSummary::CORRUPT);
+  } else if (disk_.has_unused_marker && (!disk_.storage || disk_.storage->log.empty())) {
+    log.set_condition(LogSummary::UNUSED);
+    log.set_term(disk_.storage ? disk_.storage->term : 0);
   } else if (const auto& storage = disk_.storage) {
     log.set_condition(LogSummary::READABLE);
     log.set_last_index(storage->log.size());
@@ -123,13 +125,14 @@ LogSummary ConsensusMachine::read_log() {
     log.set_member_id(get_member_id(index_));
     *log.mutable_history() = disk_.history;
     log.set_is_current(disk_.has_current_marker && (has_boot_record_ || cluster_.are_disks_never_restored));
-  } else if (disk_.has_unused_marker) {
-    log.set_condition(LogSummary::UNUSED);
   }
   return log;
 }
 
 bool ConsensusMachine::record_plan(bool is_bootstrap) {
+  if (is_disk_read_only_) {
+    return false;
+  }
   cluster_.log.add_line("{} adopts a plan: {}", index_, describe_view());
   disk_.has_current_marker = false;
   disk_.has_unused_marker = disk_.has_unused_marker || is_bootstrap;
@@ -237,9 +240,10 @@ void ConsensusMachine::launch_etcd(storage::StartOrder order) {
     return;
   }
   if (order.kind == Kind::kBootstrap) {
-    disk_.storage = {.cluster_id = kInitialClusterId, .term = 1, .commit_index = 1, .log = {{1, 0}}};
+    disk_.storage = {.cluster_id = order.bootstrap_id, .term = 1, .commit_index = 1, .log = {{1, 0}}};
+    disk_.has_corrupt_log = disk_.has_corrupt_database = false;
     disk_.history.Clear();
-    disk_.history.set_cluster_id(kInitialClusterId);
+    disk_.history.set_cluster_id(order.bootstrap_id);
   } else if (order.kind != Kind::kResume) {
     prepare_log(order);
   }

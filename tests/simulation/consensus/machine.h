@@ -33,6 +33,7 @@ class ConsensusMachine final : private storage::MemberHost {
   void kill_etcd();
   void set_paused(bool is_paused);
   void set_disk_full(bool is_full) { is_disk_full_ = is_full; }
+  void set_disk_read_only(bool is_read_only) { is_disk_read_only_ = is_read_only; }
   // Call only while the process is stopped.
   void replace_disk(ConsensusDisk disk);
   // Runs the command that `gridse status` prints. Returns false if there is none.
@@ -72,6 +73,7 @@ class ConsensusMachine final : private storage::MemberHost {
   ConsensusDisk disk_;
   bool has_boot_record_ = false;
   bool is_disk_full_ = false;
+  bool is_disk_read_only_ = false;
   bool is_paused_ = false;
   protocol::SimulatedNode* process_ = nullptr;
   std::optional<storage::MemberSupervisor> supervisor_;

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <array>
 #include <numeric>
 
 #include "simulation/consensus/machine.h"
@@ -55,6 +56,8 @@ class ConsensusRun {
     } else {
       test_process_restart();
     }
+    restore_health();
+    test_lasting_fault();
     restore_health();
     cluster_.checker.check_final_log(machines_[wait_for_commit_by_leader()].get_disk().storage->log);
   }
@@ -140,8 +143,7 @@ class ConsensusRun {
       default:
         cluster_.has_disk_fault = cluster_.has_disk_fault && !is_healthy();
         apply_fault("power loss", &ConsensusMachine::cut_power, &ConsensusMachine::start_process);
-        // Before the first commit, one disk may hold the only log.
-        if (!cluster_.has_disk_fault && cluster_.checker.get_commit_count() > 0 && random_.draw_bernoulli(0.5)) {
+        if (!cluster_.has_disk_fault && random_.draw_bernoulli(0.5)) {
           inject_disk_fault(indices.front());
         }
     }
@@ -221,6 +223,30 @@ class ConsensusRun {
     start_processes(restarted_indices);
     cluster_.log.increment_counter("process restart without a spare member");
     expect_commit(kOutageLimit);
+  }
+
+  // All machines reboot while one link stays cut or, of four or five, one disk stays read-only or full.
+  void test_lasting_fault() {
+    const std::vector<int> indices = draw_members(member_count_);
+    ConsensusMachine& faulty_machine = machines_[indices[0]];
+    const int kind = member_count_ == 3 ? 0 : random_.draw_integer(0, 2);
+    cluster_.log.increment_counter(
+        std::array{"reboot: cut link", "reboot: read-only disk", "reboot: full disk"}.at(kind));
+    if (kind == 0) {
+      cluster_.blocked_links = {{indices[0], indices[1]}, {indices[1], indices[0]}};
+    }
+    cluster_.simulation.run_for(random_.draw_duration(2s));
+    cut_power({indices.begin() + 1, indices.end()});
+    cluster_.simulation.run_for(random_.draw_duration(500ms));  // A leader's log gets entries that no other has.
+    cut_power({indices[0]});
+    faulty_machine.set_disk_full(kind > 0);
+    faulty_machine.set_disk_read_only(kind == 1);
+    cluster_.simulation.run_for(2s);
+    start_processes(indices);
+    expect_commit(kRecoveryLimit);
+    cluster_.blocked_links.clear();
+    faulty_machine.set_disk_full(false);
+    faulty_machine.set_disk_read_only(false);
   }
 
   void restore_health() {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <fstream>
@@ -10,6 +11,7 @@
 #include <numeric>
 
 #include "common/file_io.h"
+#include "common/input_error.h"
 #include "storage/consensus/member_disk.h"
 #include "storage/etcd/checksum.h"
 #include "storage/etcd/database_file.h"
@@ -264,6 +266,16 @@ TEST_F(LostEntriesTest, LogThatEndsBeforeTheRecordedProgressIsCorrupt) {
   EXPECT_EQ(disk_.summarize_log().condition(), LogSummary::CORRUPT);
 }
 
+TEST_F(SingleMemberTest, LogOfTheFirstReleaseIsRefusedWithFourMembers) {
+  write_keys(1);
+  const fs::path directory = cluster_.get_data_directory(0);
+  ASSERT_TRUE(cluster_.run_until([&] { return !fs::exists(directory / "etcd.unused"); }));
+  kill_members({0});
+  ASSERT_TRUE(fs::remove(directory / "member-count-1"));
+  EXPECT_NO_THROW(MemberDisk(directory).check_member_count(3));
+  EXPECT_THROW(MemberDisk(directory).check_member_count(4), InputError);
+}
+
 TEST_F(SingleMemberTest, ClearsASpaceAlarm) {
   write_keys(1);
   const Json response =
@@ -406,6 +418,15 @@ TEST_F(ConsensusTest, OperatorCanContinueWithoutAMemberWhichRejoinsLater) {
   write_keys(10);
   start_and_wait({0});
   expect_acknowledged_values();
+}
+
+TEST(MemberDiskTest, NodeOfAnotherUserCanReadAnExclusionRequest) {
+  const TemporaryDirectory directory;
+  const mode_t previous_mask = ::umask(S_IRWXG | S_IRWXO);
+  MemberDisk(directory.get_path()).write_exclusion_request({"0"});
+  ::umask(previous_mask);
+  EXPECT_NE(fs::status(directory.get_path() / "continue-without").permissions() & fs::perms::others_read,
+            fs::perms::none);
 }
 
 TEST_F(ConsensusTest, TwoLostDisksNeedTheOperator) {

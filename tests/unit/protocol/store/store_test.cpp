@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/blob_cache.h"
+#include "protocol/node_report.pb.h"
 #include "protocol/reader/blob_loader.h"
 #include "protocol/store/blob_client.h"
 #include "protocol/store/store_role.h"
@@ -525,6 +526,29 @@ TEST_F(StoreTest, ScrubReplacesCorruptCopiesThatNobodyReads) {
   EXPECT_TRUE(has_intact_copies("b", blobs));
   EXPECT_EQ(get_status("a").corrupt_blob_count(), 100);
   EXPECT_EQ(get_status("a").completed_scrub_count(), 2);
+}
+
+TEST_F(StoreTest, IsNotReadyWhileItsWritesAreTooSlowForASnapshot) {
+  SimulatedNode& node = simulation_.start_node(stores_.front());
+  std::unique_ptr<Role> role = make_store_role(node, stores_.front(), stores_, disks_[stores_.front()]);
+  const auto get_unready_reason = [store = role.get()] {
+    NodeReport report;
+    store->fill_report(report);
+    return report.unready_reason();
+  };
+  node.add_role(std::move(role));
+  node.get_membership().update_record(describe_stores(), {});
+  simulation_.get_fault_model().get_disk_duration = [this](const std::string& name) {
+    return Duration(name == stores_.front() ? 1500 : 1);
+  };
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(get_unready_reason(), "");
+    ASSERT_TRUE(put_blobs(make_blobs(1)));
+    simulation_.run_for(2s);
+  }
+  EXPECT_THAT(get_unready_reason(), testing::HasSubstr("its writes take 1500 ms"));
+  simulation_.run_for(30s);
+  EXPECT_EQ(get_unready_reason(), "");
 }
 
 }  // namespace
