@@ -9,6 +9,16 @@ auto get_rank(const protocol::TelemetryReport::Source& source) {
   return std::tuple(!source.is_connected(), source.is_silent(), source.missing_point_count());
 }
 
+bool lacks_redundancy(const SourceHealth& health) {
+  return health.connected_gateways.size() == 1 && !health.connection_errors.empty();
+}
+
+std::string describe_missing_redundancy(const std::string& name, const SourceHealth& health) {
+  const auto& [gateway, error] = *health.connection_errors.begin();
+  return fmt::format("only {} is connected to telemetry source {}; {} is not{}{}", health.connected_gateways.front(),
+                     name, gateway, error.empty() ? "" : ": ", error);
+}
+
 }  // namespace
 
 std::string_view SourceHealth::get_state_name() const {
@@ -28,6 +38,8 @@ std::map<std::string, SourceHealth> combine_telemetry_reports(const protocol::Cl
       }
       if (source.is_connected()) {
         health.connected_gateways.push_back(gateway);
+      } else {
+        health.connection_errors[gateway] = source.last_error();
       }
     }
   }
@@ -47,9 +59,21 @@ std::vector<std::string> list_telemetry_problems(const protocol::ClusterStatus& 
           health.best_report.is_connected() ? "no value is current" : health.best_report.last_error();
       problems.push_back(fmt::format("telemetry source {} is {}{}{}", name, health.get_state_name(),
                                      cause.empty() ? "" : ": ", cause));
+    } else if (health.best_report.is_broker() && lacks_redundancy(health)) {
+      problems.push_back(describe_missing_redundancy(name, health));
     }
   }
   return problems;
+}
+
+std::vector<std::string> list_telemetry_warnings(const protocol::ClusterStatus& status) {
+  std::vector<std::string> warnings;
+  for (const auto& [name, health] : combine_telemetry_reports(status)) {
+    if (!health.best_report.is_broker() && lacks_redundancy(health)) {
+      warnings.push_back(describe_missing_redundancy(name, health));
+    }
+  }
+  return warnings;
 }
 
 }  // namespace gridse::api

@@ -9,6 +9,7 @@ namespace gridse::api {
 struct SourceHealth {
   protocol::TelemetryReport::Source best_report;  // of the best informed gateway, whose frames are used
   std::vector<std::string> connected_gateways;
+  std::map<std::string, std::string> connection_errors;  // of the other gateways that are configured for it
 
   [[nodiscard]] bool is_receiving() const { return best_report.is_connected() && !best_report.is_silent(); }
   [[nodiscard]] std::string_view get_state_name() const;
@@ -17,7 +18,10 @@ struct SourceHealth {
 // By source name.
 std::map<std::string, SourceHealth> combine_telemetry_reports(const protocol::ClusterStatus& status);
 
-// Returns one sentence per lost source and per gateway with an invalid configuration.
+// Returns one sentence per lost source, per broker that only one of several gateways reaches, and per gateway with an
+// invalid configuration.
 std::vector<std::string> list_telemetry_problems(const protocol::ClusterStatus& status);
+// Returns one sentence per phasor unit that only one of several gateways reaches. It may accept only one client.
+std::vector<std::string> list_telemetry_warnings(const protocol::ClusterStatus& status);
 
 }  // namespace gridse::api

@@ -1,9 +1,17 @@
 #include "ingest/collector.h"
 
+#include <algorithm>
+
 #include "common/input_error.h"
 
 namespace gridse::ingest {
 namespace {
+
+constexpr std::size_t kRecentReportCount = 32;
+// Two gateways that lose a broker together disagree on that time by less than this.
+constexpr std::int64_t kOutageTimeToleranceMs = 500;
+// After an outage, this is enough for another gateway's report to arrive several times.
+constexpr std::int64_t kPeerQueryDurationMs = 10'000;
 
 std::string format_point_error(const Point& point, std::string_view error) {
   return fmt::format("row {}, {:?}: {}", point.row_number, format_point_address(*point.address), error);
@@ -15,11 +23,15 @@ Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t ti
     : model_(model),
       timing_(timing),
       handlers_(std::move(handlers)),
+      continuities_(model.config.sources.size()),
       point_states_(model.map.points.size()),
       monitor_(model, statuses_, timing.period),
       substitutes_(model, timing.period),
       assembler_(model, substitutes_, statuses_, timing, time_ms, handlers_.on_frame) {
   for (const SourceConfig& source : model.config.sources) statuses_.emplace_back(source.name);
+  for (const Point& point : model.map.points)
+    max_hold_ = std::max(max_hold_, point.hold.value_or(HoldRule()).age_limit);
+  if (max_hold_.count() > 0) graph_.emplace(model.network, model.map);
 }
 
 void Collector::handle_message(Index source, const Message& message, std::int64_t arrival_time_ms) {
@@ -38,16 +50,19 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
   for (const Match& match : match_samples(arrival)) {
     const bool is_measurement = model_.map.points[match.point].is_measurement();
     const std::int64_t time_ms = match.time_ms.value_or(arrival_time_ms);
+    if (!is_measurement) refused_taps_.erase(match.point);
     // A switching operation may be announced as early as the topology log accepts it.
     if (Milliseconds(time_ms - arrival_time_ms) > (is_measurement ? timing_.wait : timing_.period)) {
       status.increment_counter("early_values");
       if (!is_measurement) monitor_.record_invalid_value(match.point);
+      if (model_.map.points[match.point].hold) substitutes_.end_confirmation(match.point);
     } else if (is_measurement && (match.time_ms || !message.is_retained)) {
       add_measurement(arrival, match);
     } else if (is_measurement) {
       status.increment_counter("retained_values_without_time");
+      if (model_.map.points[match.point].hold) substitutes_.record_undated_value(match.point, match.get_number());
     } else if (match.value) {
-      add_switch_report({match.point, static_cast<int>(match.value->value), time_ms}, reports);
+      add_switch_report(arrival, match, reports);
     } else {
       monitor_.record_invalid_value(match.point);
     }
@@ -56,19 +71,112 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
   if (!reports.empty()) handlers_.on_switch_reports(std::move(reports));
 }
 
-void Collector::add_switch_report(const SwitchReport& report, std::vector<SwitchReport>& reports) {
-  SwitchReport& newest = newest_switch_reports_.try_emplace(report.point, report).first->second;
-  // It is either a replay or a change after the device's clock was set back, so neither state is certain.
-  if (report.time_ms < newest.time_ms && report.value != newest.value) {
+void Collector::handle_progress(Index source, std::int64_t time_ms) {
+  const std::uint32_t interruption_count = statuses_[source].get_interruption_count();
+  if (handlers_.on_progress) handlers_.on_progress({source, time_ms, interruption_count});
+  if (!statuses_[source].is_connected()) return;
+  Continuity& continuity = continuities_[source];
+  if (continuity.interruption_count != interruption_count) {
+    continuity = {interruption_count, {time_ms, time_ms}, continuity.range.latest_ms};
+  }
+  continuity.range.latest_ms = time_ms;
+}
+
+bool Collector::needs_peer_ranges(std::int64_t time_ms) const {
+  for (Index source = 0; graph_ && source < continuities_.size(); ++source) {
+    const auto& [interruption_count, range, previous_end_ms] = continuities_[source];
+    if (interruption_count && interruption_count != statuses_[source].get_interruption_count()) return true;
+    if (previous_end_ms > 0 && time_ms - range.earliest_ms < kPeerQueryDurationMs) return true;
+  }
+  return false;
+}
+
+void Collector::handle_peer_range(Index source, TimeRange range) {
+  const std::uint32_t interruption_count = statuses_[source].get_interruption_count();
+  const Continuity& continuity = continuities_[source];
+  const std::int64_t outage_time_ms =
+      continuity.interruption_count == interruption_count ? continuity.previous_end_ms : continuity.range.latest_ms;
+  if (outage_time_ms == 0 || range.earliest_ms > outage_time_ms ||
+      range.latest_ms <= outage_time_ms + kOutageTimeToleranceMs) {
+    return;
+  }
+  for (Index point = 0; point < model_.map.points.size(); ++point) {
+    if (model_.point_sources[point] != source || !model_.map.points[point].hold) continue;
+    substitutes_.discard_interrupted_values(point, range.earliest_ms, interruption_count);
+  }
+}
+
+void Collector::handle_changes(const std::vector<LoggedChange>& changes, std::int64_t time_ms) {
+  if (!graph_) return;
+  const auto get_snapshot_id = [this](const LoggedChange& change) {
+    return timing_.get_next_snapshot_id(change.effective_time_ms - 1);
+  };
+  std::int64_t switching_time_ms = 0;
+  for (auto change = changes.begin(); change != changes.end(); ++change) {
+    graph_->apply_change(change->elements);
+    switching_time_ms = std::max(switching_time_ms, change->effective_time_ms);
+    // The changes for one snapshot are evaluated together.
+    if (change + 1 != changes.end() && get_snapshot_id(change[1]) == get_snapshot_id(*change)) continue;
+    if (Milliseconds(time_ms - switching_time_ms) > max_hold_ + timing_.period) graph_->discard_changes();
+    for (const Index point : graph_->take_affected_points()) substitutes_.record_switching(point, switching_time_ms);
+    switching_time_ms = 0;
+  }
+}
+
+void Collector::handle_network(const IndexedNetwork& network) {
+  if (graph_) graph_.emplace(network, model_.map);
+}
+
+void Collector::report_refused_taps() {
+  std::vector<SwitchReport> reports;
+  for (const auto& [point, report] : refused_taps_) {
+    if (!model_.map.points[point].attributes.front().contains(report.value)) continue;
+    reports.push_back(report);
+    if (report.interruption_count == statuses_[*model_.point_sources[point]].get_interruption_count()) {
+      monitor_.record_switch_state(point, report.arrival.latest_ms);
+    }
+  }
+  for (const SwitchReport& report : reports) refused_taps_.erase(report.point);
+  if (!reports.empty()) handlers_.on_switch_reports(std::move(reports));
+}
+
+void Collector::add_switch_report(const Arrival& arrival, const Match& match, std::vector<SwitchReport>& reports) {
+  const SwitchReport report{match.point,
+                            static_cast<int>(match.value->value),
+                            match.time_ms.value_or(arrival.time_ms),
+                            match.time_ms.has_value(),
+                            arrival.message.is_retained,
+                            arrival.get_time_range(std::nullopt),
+                            statuses_[arrival.source].get_interruption_count()};
+  if (const SwitchAttribute& attribute = model_.map.points[report.point].attributes.front();
+      !attribute.contains(report.value)) {
+    refused_taps_[report.point] = report;
+    monitor_.record_invalid_value(report.point);
+    record_point_error(report.point, fmt::format("expected an integer from {} to {}, got {}", attribute.minimum,
+                                                 attribute.maximum, report.value));
+    return;
+  }
+  monitor_.record_switch_state(report.point, arrival.time_ms);
+  if (!report.has_device_time) {
+    reports.push_back(report);
+    return;
+  }
+  auto& [newest, recent_reports] = switch_histories_[report.point];
+  const bool is_repeated = std::ranges::count(recent_reports, std::pair(report.time_ms, report.value)) > 0;
+  if (!is_repeated && arrival.metadata) {
+    if (recent_reports.size() == kRecentReportCount) recent_reports.pop_front();
+    recent_reports.emplace_back(report.time_ms, report.value);
+  }
+  if (report.time_ms >= newest.time_ms) {
+    newest = report;
+  } else if (report.value != newest.value) {
+    // It is either a replay or a change after the device's clock was set back, so neither state is certain.
     monitor_.record_invalid_value(report.point);
     record_point_error(report.point,
                        fmt::format("the state {} is {} ms older than the previous state {}; check the device's clock",
                                    report.value, newest.time_ms - report.time_ms, newest.value));
-    return;
   }
-  if (report.time_ms >= newest.time_ms) newest = report;
-  monitor_.record_switch_state(report.point);
-  reports.push_back(report);
+  if (report.time_ms == newest.time_ms || !is_repeated) reports.push_back(report);
 }
 
 void Collector::set_unapplied_points(const std::set<Index>& points) {
@@ -83,24 +191,21 @@ void Collector::set_unapplied_points(const std::set<Index>& points) {
 
 void Collector::confirm_unchanged_values(const Arrival& arrival) {
   SourceStatus& status = statuses_[arrival.source];
-  // Plain text, such as "offline" or a corrupted message, is no sign that the values still hold.
-  if (const auto& samples = arrival.message.samples; !arrival.group.on_change_points.empty() && samples.size() == 1 &&
-                                                     samples[0].key.empty() && !samples[0].value &&
-                                                     !samples[0].text.empty()) {
-    status.mark_interrupted();
-  }
   for (const Index point : arrival.group.on_change_points) {
     std::optional<std::int64_t> device_time_ms;
     try {
       device_time_ms = arrival.metadata->find_time_ms(model_.map.points[point], arrival.time_ms);
+      // The value's own time may be that of its last change.
+      if (device_time_ms && model_.map.points[point].get_encoding().time_key.empty())
+        device_time_ms = std::max(device_time_ms, arrival.metadata->find_message_time_ms());
       arrival.metadata->check_quality(model_.map.points[point]);
     } catch (const InputError&) {
       continue;
     }
     if (arrival.message.is_retained && !device_time_ms) continue;
-    const std::int64_t time_ms = device_time_ms.value_or(arrival.time_ms);
+    const std::int64_t time_ms = arrival.get_time_range(device_time_ms).earliest_ms;
     if (Milliseconds(time_ms - arrival.time_ms) > timing_.wait) {
-      if (!arrival.message.is_retained) status.mark_interrupted();
+      if (!arrival.message.is_retained) substitutes_.end_confirmation(point);
     } else if (substitutes_.confirm_value(point, time_ms, status.get_interruption_count())) {
       monitor_.record_measurement(point, time_ms, arrival.time_ms);
     }
@@ -111,8 +216,12 @@ std::vector<Collector::Match> Collector::match_samples(Arrival& arrival) {
   auto& [source, message, group, arrival_time_ms, metadata] = arrival;
   std::vector<Match> matches;
   matches.reserve(message.samples.size());
+  std::vector<const Sample*> odd_samples;
   for (const Sample& sample : message.samples) {
     const auto entry = group.points_by_key.find(sample.key);
+    if (metadata && (entry == group.points_by_key.end() || (!sample.value && sample.text.empty()))) {
+      odd_samples.push_back(&sample);
+    }
     if (entry == group.points_by_key.end()) {
       if (metadata) metadata->add_unmapped_sample(sample);
       if (handlers_.on_unmapped_sample) handlers_.on_unmapped_sample(source, message.group, sample);
@@ -139,8 +248,39 @@ std::vector<Collector::Match> Collector::match_samples(Arrival& arrival) {
     match.value.reset();
     record_point_error(match.point, "the address is ambiguous, because one message has this name twice");
   }
+  for (const Sample* sample : odd_samples) match_displaced_points(arrival, *sample, matches);
   for (const Match& match : matches) point_states_[match.point].match_count = 0;
   return matches;
+}
+
+// A sample displaces the points that it should have contained, and the point whose value it is a part of.
+void Collector::match_displaced_points(const Arrival& arrival, const Sample& sample, std::vector<Match>& matches) {
+  const PointGroup& group = arrival.group;
+  const auto add_match = [&](Index point) {
+    if (point_states_[point].match_count++ > 0) return;
+    Match& match = matches.emplace_back(Match{point});
+    try {
+      match.time_ms = arrival.metadata->find_time_ms(model_.map.points[point], arrival.time_ms);
+      statuses_[arrival.source].increment_counter("invalid_values");
+    } catch (const InputError& error) {
+      record_point_error(point, error.what());
+    }
+  };
+  // A plain number and an empty object are heartbeats.
+  if (const auto entry = group.points_by_container.find(sample.key); entry != group.points_by_container.end() &&
+                                                                     sample.kind != SampleKind::kEmptyContainer &&
+                                                                     !(sample.key.empty() && sample.value)) {
+    std::ranges::for_each(entry->second, add_match);
+  }
+  if (group.points_by_key.contains(sample.key)) return;
+  for (std::string key = sample.key; !key.empty();) {
+    key = get_container_key(key);
+    const auto entry = group.points_by_key.find(key);
+    // So is JSON on the topic of a plain measurement.
+    if (entry != group.points_by_key.end() && !(key.empty() && model_.map.points[entry->second].is_measurement())) {
+      add_match(entry->second);
+    }
+  }
 }
 
 void Collector::convert_match(const Arrival& arrival, Match& match) {
@@ -178,28 +318,31 @@ void Collector::record_point_error(Index point, std::string_view error) {
 
 void Collector::add_measurement(const Arrival& arrival, const Match& match) {
   const Index source = arrival.source;
-  const std::int64_t time_ms = match.time_ms.value_or(arrival.time_ms);
+  const TimeRange time = arrival.get_time_range(match.time_ms);
+  const std::int64_t time_ms = time.latest_ms;
   const Point& point = model_.map.points[match.point];
   SourceStatus& status = statuses_[source];
   if (point.hold) {
-    substitutes_.record_value(match.point, time_ms, match.value ? std::optional(match.value->value) : std::nullopt,
-                              status.get_interruption_count());
+    substitutes_.record_value(match.point, time, match.get_number(), status.get_interruption_count());
   }
   const auto* options = std::get_if<mqtt::ClientOptions>(&model_.config.sources[source].options);
   const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time_ms - timing_.period.count() / 2);
-  const bool is_aligned = point.is_synchronized || options == nullptr
-                              ? match.time_ms == snapshot_id
-                              : std::abs(time_ms - snapshot_id) <= options->tolerance.count();
+  const bool is_aligned =
+      point.is_synchronized || options == nullptr
+          ? match.time_ms == snapshot_id
+          : std::max(time_ms - snapshot_id, snapshot_id - time.earliest_ms) <= options->tolerance.count();
   std::string_view refusal = "unaligned_values";
   if (is_aligned) {
     constexpr std::array<std::string_view, 3> kRefusals = {"", "duplicate_values", "late_values"};
-    refusal = kRefusals.at(static_cast<std::size_t>(assembler_.add_value(match.point, snapshot_id, match.value)));
+    refusal = kRefusals.at(static_cast<std::size_t>(assembler_.add_value(
+        match.point, snapshot_id, match.value, Milliseconds(time_ms - snapshot_id), arrival.time_ms)));
   }
+  if (!is_aligned && time.earliest_ms < time.latest_ms) assembler_.record_arrival(match.point, snapshot_id);
   if (!refusal.empty() && !point.hold) {
     status.increment_counter(refusal);
   } else if (!match.value) {
     monitor_.record_invalid_value(match.point);
-  } else if (!monitor_.record_measurement(match.point, time_ms, arrival.time_ms)) {
+  } else if (!monitor_.record_measurement(match.point, time.earliest_ms, arrival.time_ms)) {
     status.increment_counter("expired_values");
   }
 }

@@ -3,9 +3,12 @@
 // Maps the sources' messages to points, aligns them to snapshots, and passes on frames and switch reports. It has no
 // clock and does no I/O. A device's time never moves the snapshots: a value that is early or late is only counted.
 
+#include <deque>
+
 #include "ingest/delivery_monitor.h"
 #include "ingest/frame_assembler.h"
 #include "ingest/mqtt/metadata.h"
+#include "ingest/switching_graph.h"
 
 namespace gridse::ingest {
 
@@ -13,7 +16,27 @@ namespace gridse::ingest {
 struct SwitchReport {
   Index point = 0;
   int value = 0;
+  std::int64_t time_ms = 0;  // the device's, or else the arrival time
+  bool has_device_time = true;
+  bool is_retained = false;
+  // When it would have arrived at the earliest if it had not waited, and when it did.
+  TimeRange arrival{time_ms, time_ms};
+  std::uint32_t interruption_count = 0;  // of its source
+};
+
+// Each message that a source sent before `time_ms` has been delivered, or counted as an interruption.
+struct SourceProgress {
+  Index source = 0;
   std::int64_t time_ms = 0;
+  std::uint32_t interruption_count = 0;
+};
+
+struct LoggedChange {
+  std::int64_t version = 0;
+  std::int64_t effective_time_ms = 0;
+  grid::TopologyChange elements;
+  std::int64_t recorded_time_ms = effective_time_ms;
+  bool is_reported = false;  // a gateway derived it from a report
 };
 
 class Collector {
@@ -22,6 +45,7 @@ class Collector {
     FrameAssembler::FrameHandler on_frame;
     std::function<void(std::vector<SwitchReport>)> on_switch_reports;
     std::function<void(Index source, const std::string& group, const Sample&)> on_unmapped_sample;  // optional
+    std::function<void(const SourceProgress&)> on_progress;                                         // optional
   };
 
   // `model` must outlive the collector.
@@ -30,12 +54,26 @@ class Collector {
   Collector& operator=(const Collector&) = delete;
 
   void handle_message(Index source, const Message& message, std::int64_t arrival_time_ms);
+  void handle_progress(Index source, std::int64_t time_ms);
+  // Ends the holds that `changes` make obsolete. Call it for all changes of the topology log, in order.
+  void handle_changes(const std::vector<LoggedChange>& changes, std::int64_t time_ms);
+  // Call it after a model activation, with the current states.
+  void handle_network(const IndexedNetwork& network);
+  // Call it after rebind_points. Passes on the newest reports that the previous tap ranges excluded.
+  void report_refused_taps();
+  // Another gateway has received all of the source's messages in `range`. If that covers an outage of this gateway, the
+  // values from before the outage may be obsolete and are not needed, so they are no longer held.
+  void handle_peer_range(Index source, TimeRange range);
   std::int64_t release_due_frames(std::int64_t time_ms) { return assembler_.release_due_frames(time_ms); }
   // Replaces the set of points whose newest report the topology log does not reflect.
   void set_unapplied_points(const std::set<Index>& points);
 
   // By source index.
   [[nodiscard]] std::vector<SourceStatus>& get_statuses() { return statuses_; }
+  // The newest time range in which all of the source's messages were received.
+  [[nodiscard]] TimeRange get_complete_range(Index source) const { return continuities_[source].range; }
+  // Whether handle_peer_range may have an effect that it has not had yet.
+  [[nodiscard]] bool needs_peer_ranges(std::int64_t time_ms) const;
   [[nodiscard]] const DeliveryMonitor& get_monitor() const { return monitor_; }
   // Names the first point whose newest sample is an undeclared status. Empty if there is none.
   [[nodiscard]] std::string describe_configuration_error() const;
@@ -47,9 +85,13 @@ class Collector {
   };
   struct Match {
     Index point = 0;
-    const Sample* sample = nullptr;
+    const Sample* sample = nullptr;  // null if the message has something else in place of its value
     std::optional<PointValue> value;
     std::optional<std::int64_t> time_ms;  // the device's
+
+    [[nodiscard]] std::optional<double> get_number() const {
+      return value ? std::optional(value->value) : std::nullopt;
+    }
   };
   struct Arrival {
     Index source = 0;
@@ -57,25 +99,43 @@ class Collector {
     const PointGroup& group;
     std::int64_t time_ms = 0;
     std::optional<mqtt::MessageMetadata> metadata;
+
+    [[nodiscard]] TimeRange get_time_range(std::optional<std::int64_t> device_time_ms) const {
+      return {device_time_ms.value_or(time_ms - message.max_delay.count()), device_time_ms.value_or(time_ms)};
+    }
+  };
+  struct Continuity {
+    std::optional<std::uint32_t> interruption_count;  // during `range`
+    TimeRange range;
+    std::int64_t previous_end_ms = 0;  // of the range before it
+  };
+  struct SwitchHistory {
+    SwitchReport newest;                                      // by the device's time
+    std::deque<std::pair<std::int64_t, int>> recent_reports;  // their times and values
   };
 
-  // Returns one entry per mapped sample.
+  // Returns one entry per point that the message gives a value or invalidates.
   std::vector<Match> match_samples(Arrival& arrival);
+  void match_displaced_points(const Arrival& arrival, const Sample& sample, std::vector<Match>& matches);
   // Both throw InputError.
   void convert_match(const Arrival& arrival, Match& match);
   void check_status_encoding(Index point_index, const Sample& sample);
   void record_point_error(Index point, std::string_view error);
   void add_measurement(const Arrival& arrival, const Match& match);
-  void add_switch_report(const SwitchReport& report, std::vector<SwitchReport>& reports);
+  void add_switch_report(const Arrival& arrival, const Match& match, std::vector<SwitchReport>& reports);
   void confirm_unchanged_values(const Arrival& arrival);
 
   const TelemetryModel& model_;
   Timing timing_;
   Handlers handlers_;
   std::vector<SourceStatus> statuses_;
+  std::vector<Continuity> continuities_;  // by source index
   std::vector<PointState> point_states_;
-  boost::unordered_flat_map<Index, SwitchReport> newest_switch_reports_;  // by point index
+  boost::unordered_flat_map<Index, SwitchHistory> switch_histories_;  // by point index
+  std::map<Index, SwitchReport> refused_taps_;  // outside the range, which a model activation may extend
   std::set<Index> undeclared_status_points_;
+  Milliseconds max_hold_{};
+  std::optional<SwitchingGraph> graph_;  // if a point has a hold
   DeliveryMonitor monitor_;
   Substitutes substitutes_;
   FrameAssembler assembler_;

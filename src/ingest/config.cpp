@@ -56,6 +56,29 @@ net::Address parse_source_address(std::string_view key, const std::string& text,
   });
 }
 
+// The default is the device's IP address, or else a loopback address on which the gateway itself listens.
+std::vector<std::string> take_senders(toml::table& table, const c37118::ClientOptions& options) {
+  std::vector<std::string> senders = take_list<std::string>(table, "senders", "a string");
+  if (options.listen_addresses.empty()) {
+    if (!senders.empty()) throw InputError("senders is set, but listen is missing");
+    return senders;
+  }
+  if (senders.empty() && options.address && net::is_ip_address(options.address->host)) {
+    senders = {options.address->host};
+  } else if (senders.empty()) {
+    for (const net::Address& address : options.listen_addresses) {
+      if (!net::is_loopback_host(address.host)) {
+        throw InputError("senders is missing; list the IP addresses from which the device sends to listen");
+      }
+      senders.push_back(address.host);
+    }
+  }
+  for (const std::string& sender : senders) {
+    if (!net::is_ip_address(sender)) throw InputError("senders: expected an IP address, got {:?}", sender);
+  }
+  return senders;
+}
+
 c37118::ClientOptions parse_c37118_source(toml::table& table) {
   c37118::ClientOptions options{.stream_id = take_integer<std::uint16_t>(table, "stream_id", 0)};
   const std::string transport = take_optional_string(table, "transport").value_or("tcp");
@@ -67,6 +90,7 @@ c37118::ClientOptions parse_c37118_source(toml::table& table) {
   if (table.contains("address") || options.listen_addresses.empty()) {
     options.address = parse_source_address("address", take_string(table, "address"), options.uses_udp);
   }
+  options.senders = take_senders(table, options);
   options.prefers_configuration_3 = table.contains("configuration") && take_integer(table, "configuration", 2, 3) == 3;
   options.timeout = take_duration(table, "timeout_ms", 1500).value_or(options.timeout);
   options.quality = {take_flag(table, "accept_arrival_time"), take_flag(table, "accept_modified_data"),

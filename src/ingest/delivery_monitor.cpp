@@ -1,6 +1,11 @@
 #include "ingest/delivery_monitor.h"
 
 namespace gridse::ingest {
+namespace {
+
+constexpr int kMissedSnapshotLimit = 3;
+
+}  // namespace
 
 DeliveryMonitor::DeliveryMonitor(const TelemetryModel& model, const std::vector<SourceStatus>& statuses,
                                  Milliseconds period)
@@ -9,7 +14,6 @@ DeliveryMonitor::DeliveryMonitor(const TelemetryModel& model, const std::vector<
 }
 
 bool DeliveryMonitor::record_measurement(Index point, std::int64_t time_ms, std::int64_t arrival_time_ms) {
-  constexpr int kMissedSnapshotLimit = 3;
   const std::optional<HoldRule>& hold = model_.map.points[point].hold;
   const std::int64_t expiry_time_ms =
       time_ms + std::max(kMissedSnapshotLimit * period_, hold ? hold->age_limit : Milliseconds(0)).count();
@@ -19,9 +23,12 @@ bool DeliveryMonitor::record_measurement(Index point, std::int64_t time_ms, std:
   return true;
 }
 
-void DeliveryMonitor::record_switch_state(Index point) {
-  states_[point] = {.expiry_time_ms = std::numeric_limits<std::int64_t>::max(),
-                    .disconnection_count = statuses_[*model_.point_sources[point]].get_disconnection_count(),
+void DeliveryMonitor::record_switch_state(Index point, std::int64_t arrival_time_ms) {
+  const Index source = *model_.point_sources[point];
+  const bool is_repeated = std::holds_alternative<c37118::ClientOptions>(model_.config.sources[source].options);
+  states_[point] = {.expiry_time_ms = is_repeated ? arrival_time_ms + kMissedSnapshotLimit * period_.count()
+                                                  : std::numeric_limits<std::int64_t>::max(),
+                    .interruption_count = statuses_[source].get_interruption_count(),
                     .has_delivered = true};
 }
 
@@ -38,7 +45,8 @@ std::vector<SourceDelivery> DeliveryMonitor::summarize_sources(std::int64_t time
     if (state.is_measurement) ++measurement_counts[*source];
     if (status.is_connected() && time_ms <= state.expiry_time_ms &&
         (state.is_measurement ||
-         (state.disconnection_count == status.get_disconnection_count() && !is_unapplied(point)))) {
+         (status.is_delivering() && state.interruption_count == status.get_interruption_count() &&
+          !is_unapplied(point)))) {
       continue;
     }
     delivery.missing_points.push_back(point);

@@ -3,7 +3,8 @@
 // Tracks which points have a current value. It has no clock and does no I/O.
 //
 // A measurement is current for three periods, or for its hold_s if that is longer. A switch state or a tap is current
-// until its device reports an unknown one or its source disconnects, unless the topology log overrides it.
+// until its device reports an unknown one or its source may have lost a message, unless the topology log overrides
+// it. A phasor unit repeats its states, so they also expire like measurements.
 
 #include "ingest/model.h"
 
@@ -27,7 +28,7 @@ class DeliveryMonitor {
   void record_message(Index source, std::int64_t arrival_time_ms) { message_times_ms_[source] = arrival_time_ms; }
   // Returns false if the measurement had expired when it arrived.
   bool record_measurement(Index point, std::int64_t time_ms, std::int64_t arrival_time_ms);
-  void record_switch_state(Index point);
+  void record_switch_state(Index point, std::int64_t arrival_time_ms);
   void record_invalid_value(Index point) { states_[point].expiry_time_ms = 0; }
   void set_unapplied_points(const std::set<Index>& points) { unapplied_points_ = points; }
 
@@ -40,7 +41,7 @@ class DeliveryMonitor {
  private:
   struct State {
     std::int64_t expiry_time_ms = 0;
-    std::uint32_t disconnection_count = 0;  // of its source, when a switch state arrived
+    std::uint32_t interruption_count = 0;  // of its source, when a switch state arrived
     bool is_measurement = false;
     bool has_delivered = false;
   };

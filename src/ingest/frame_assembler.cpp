@@ -12,8 +12,7 @@ void widen_sigma(std::optional<double>& sigma, double own_part, double clock_par
 }
 
 // A voltage or current sensor has one sigma for all phases, which is the largest of its points'.
-void store_value(const Point& point, const LabelledValue& labelled, const IndexedNetwork& network,
-                 grid::SensorUpdate& update) {
+void store_value(const Point& point, const LabelledValue& labelled, grid::SensorUpdate& update) {
   const auto& [value, angle, angle_sigma] = labelled.value;
   grid::SensorValues& values = update.phases[point.phase];
   grid::SensorValues& first = update.phases.front();
@@ -33,10 +32,7 @@ void store_value(const Point& point, const LabelledValue& labelled, const Indexe
       break;
     case grid::Quantity::kCurrent:
       widen_sigma(first.component_sigma[point.get_part()], labelled.sigma, 0);
-      if (angle) {
-        widen_sigma(first.component_sigma[1],
-                    *network.get_sensor(point.element_id).sensor.phases.front().component_sigma[1], angle_sigma);
-      }
+      if (angle) widen_sigma(first.component_sigma[1], point.angle_sigma, angle_sigma);
   }
 }
 
@@ -94,22 +90,37 @@ FrameAssembler::FrameAssembler(const TelemetryModel& model, const Substitutes& s
 }
 
 FrameAssembler::Outcome FrameAssembler::add_value(Index point, std::int64_t snapshot_id,
-                                                  const std::optional<PointValue>& value) {
-  if (snapshot_id < first_open_snapshot_id_) return Outcome::kLate;
-  auto& [stream, slot, last_snapshot_id, interval_ms] = entries_[point];
-  PendingFrame& frame = get_pending_frame(snapshot_id, stream);
-  if (snapshot_id > last_snapshot_id) {
-    // A slow point with a hold is not worth a wait in every snapshot: the next one uses its value.
-    if (!model_.map.points[point].hold) interval_ms = snapshot_id - last_snapshot_id;
-    last_snapshot_id = snapshot_id;
+                                                  const std::optional<PointValue>& value, Milliseconds offset,
+                                                  std::int64_t arrival_time_ms) {
+  if (snapshot_id < first_open_snapshot_id_) {
+    record_arrival(point, snapshot_id);
+    return Outcome::kLate;
   }
+  const Index stream = entries_[point].stream;
+  const Index slot = entries_[point].slot;
+  PendingFrame& frame = get_pending_frame(snapshot_id, stream);
+  record_arrival(point, snapshot_id);
   const std::size_t awaited_count = streams_[stream].awaited_count;
   if (frame.is_released) return frame.arrived_count == awaited_count ? Outcome::kDuplicate : Outcome::kLate;
-  if (frame.slots[slot].has_arrived) return Outcome::kDuplicate;
-  if (frame.slots[slot].is_expected) --*frame.outstanding_count;
-  frame.slots[slot] = {.has_arrived = true, .value = value};
-  if (++frame.arrived_count == awaited_count) release_frame(snapshot_id, stream, frame);
+  Slot& target = frame.slots[slot];
+  if (target.has_arrived && std::chrono::abs(offset) >= target.distance) return Outcome::kDuplicate;
+  if (!target.has_arrived) ++frame.arrived_count;
+  if (target.is_expected) --*frame.outstanding_count;
+  target = {.has_arrived = true, .distance = std::chrono::abs(offset), .value = value};
+  // A value from before the snapshot's time can be followed by a nearer one until as long after it.
+  if (offset.count() < 0) frame.settled_time_ms = std::max(frame.settled_time_ms, arrival_time_ms - 2 * offset.count());
+  if (frame.arrived_count == awaited_count && arrival_time_ms >= frame.settled_time_ms) {
+    release_frame(snapshot_id, stream, frame);
+  }
   return Outcome::kAccepted;
+}
+
+void FrameAssembler::record_arrival(Index point, std::int64_t snapshot_id) {
+  PointEntry& entry = entries_[point];
+  if (snapshot_id <= entry.last_snapshot_id) return;
+  // A slow point with a hold is not worth a wait in every snapshot: the next one uses its value.
+  if (!model_.map.points[point].hold) entry.interval_ms = snapshot_id - entry.last_snapshot_id;
+  entry.last_snapshot_id = snapshot_id;
 }
 
 std::int64_t FrameAssembler::release_due_frames(std::int64_t time_ms) {
@@ -142,11 +153,12 @@ void FrameAssembler::record_outages(std::int64_t time_ms, bool was_paused) {
   const std::int64_t snapshot_id = timing_.get_next_snapshot_id(time_ms) - timing_.period.count();
   for (Index source = 0; source < source_states_.size(); ++source) {
     const SourceStatus& status = statuses_[source];
-    auto& [disconnection_count, outage_snapshot_id] = source_states_[source];
-    const bool has_outage = was_paused || disconnection_count != status.get_disconnection_count();
+    auto& [interruption_count, outage_snapshot_id] = source_states_[source];
+    const bool has_outage =
+        was_paused || !status.is_delivering() || interruption_count != status.get_interruption_count();
     // The minimum applies after the clock has been set back.
     outage_snapshot_id = has_outage ? snapshot_id : std::min(outage_snapshot_id, snapshot_id);
-    disconnection_count = status.is_connected() ? std::optional(status.get_disconnection_count()) : std::nullopt;
+    interruption_count = status.is_delivering() ? std::optional(status.get_interruption_count()) : std::nullopt;
   }
 }
 
@@ -171,18 +183,26 @@ FrameAssembler::PendingFrame& FrameAssembler::get_pending_frame(std::int64_t sna
 bool FrameAssembler::is_due(std::int64_t snapshot_id, Milliseconds age, const Stream& stream,
                             const PendingFrame& frame) const {
   if (stream.awaited_count == 0) return true;
-  if (std::ranges::any_of(stream.sources,
-                          [&](Index source) { return source_states_[source].outage_snapshot_id >= snapshot_id; })) {
-    return age >= timing_.get_release_delay(FrameRank::kDisconnected);
+  if (snapshot_id + age.count() < frame.settled_time_ms && age < timing_.wait) return false;
+  if (frame.arrived_count == stream.awaited_count || age >= timing_.get_last_release_delay()) return true;
+  if (age + frame.saved_wait < timing_.get_release_delay(FrameRank::kHeld) ||
+      std::ranges::any_of(
+          stream.sources, [&](Index source) { return source_states_[source].outage_snapshot_id >= snapshot_id; })) {
+    return false;
   }
-  if (age + frame.saved_wait < timing_.get_release_delay(FrameRank::kHeld)) return false;
+  FrameRank rank = FrameRank::kHeld;
   for (std::size_t slot = 0; slot < stream.points.size(); ++slot) {
-    if (frame.slots[slot].has_arrived || !model_.point_sources[stream.points[slot]]) continue;
-    const std::optional<LabelledValue> substitute = substitutes_.find_substitute(stream.points[slot], snapshot_id);
-    if (!substitute || substitute->origin != grid::Origin::kHeld)
-      return age + frame.saved_wait >= timing_.get_release_delay(FrameRank::kIncomplete);
+    const Index point = stream.points[slot];
+    const std::optional<Index> source = model_.point_sources[point];
+    if (frame.slots[slot].has_arrived || !source) continue;
+    if (substitutes_.may_lack_value(point, snapshot_id, statuses_[*source].get_interruption_count(),
+                                    source_states_[*source].outage_snapshot_id + timing_.period.count())) {
+      return false;
+    }
+    const std::optional<LabelledValue> substitute = substitutes_.find_substitute(point, snapshot_id);
+    if (!substitute || substitute->origin != grid::Origin::kHeld) rank = FrameRank::kIncomplete;
   }
-  return true;
+  return age + frame.saved_wait >= timing_.get_release_delay(rank);
 }
 
 void FrameAssembler::release_frame(std::int64_t snapshot_id, Index stream, PendingFrame& frame) {
@@ -191,9 +211,10 @@ void FrameAssembler::release_frame(std::int64_t snapshot_id, Index stream, Pendi
   std::vector<grid::SensorUpdate> updates;
   updates.reserve(slots.size());
   const std::vector<Index>& points = streams_[stream].points;
-  const auto find_value = [&](std::size_t slot) {
-    return slots[slot].value ? LabelledValue{*slots[slot].value, model_.map.points[points[slot]].sigma}
-                             : substitutes_.find_substitute(points[slot], snapshot_id);
+  const auto find_value = [&](std::size_t slot) -> std::optional<LabelledValue> {
+    if (slots[slot].value) return LabelledValue{*slots[slot].value, model_.map.points[points[slot]].sigma};
+    return slots[slot].has_arrived ? substitutes_.find_pseudo_value(points[slot], snapshot_id)
+                                   : substitutes_.find_substitute(points[slot], snapshot_id);
   };
   for (std::size_t slot = 0; slot < slots.size(); ++slot) {
     const Point& point = model_.map.points[points[slot]];
@@ -205,7 +226,7 @@ void FrameAssembler::release_frame(std::int64_t snapshot_id, Index stream, Pendi
     while (slot + 1 < slots.size() && has_same_target(point, model_.map.points[points[slot + 1]])) {
       value = add_terms(value, find_value(++slot));
     }
-    if (value) store_value(point, *value, model_.network, updates.back());
+    if (value) store_value(point, *value, updates.back());
   }
   std::erase_if(updates, std::not_fn(is_usable));
   if (!updates.empty()) on_frame_({snapshot_id, model_.network.catalog.get_stream_names()[stream], std::move(updates)});

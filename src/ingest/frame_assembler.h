@@ -8,7 +8,8 @@
 //
 // A point that has missed three of its intervals is not expected, and the wait ends when the expected points have
 // arrived. An outage of this gateway says nothing about a point, since the other gateway may have received it. So the
-// snapshots of an outage have the last rank, and a point's missed intervals count from its end.
+// snapshots of an outage have the last rank, and a point's missed intervals count from its end. So does a frame
+// that lacks a point of which the other gateway may hold a value from the outage.
 
 #include "grid/frame.h"
 #include "ingest/substitutes.h"
@@ -57,8 +58,12 @@ class FrameAssembler {
                  Timing timing, std::int64_t time_ms, FrameHandler on_frame);
 
   void prefetch_point(Index point) const { __builtin_prefetch(&entries_[point]); }
-  // Records that a measurement point has arrived; without `value`, as invalid. The first arrival stands.
-  Outcome add_value(Index point, std::int64_t snapshot_id, const std::optional<PointValue>& value);
+  // Records that a measurement point has arrived; without `value`, as invalid. Its time is `offset` after the
+  // snapshot's. The nearest value stands, and of equally near ones the first.
+  Outcome add_value(Index point, std::int64_t snapshot_id, const std::optional<PointValue>& value, Milliseconds offset,
+                    std::int64_t arrival_time_ms);
+  // Records that a point has not stopped, although its value may have come too late for this gateway.
+  void record_arrival(Index point, std::int64_t snapshot_id);
   // Releases the frames that are due. Returns the time at which to call it again.
   std::int64_t release_due_frames(std::int64_t time_ms);
 
@@ -71,6 +76,7 @@ class FrameAssembler {
   struct Slot {
     bool is_expected = false;
     bool has_arrived = false;
+    Milliseconds distance{};  // from the snapshot's time
     std::optional<PointValue> value;
   };
   struct PendingFrame {
@@ -78,6 +84,7 @@ class FrameAssembler {
     std::size_t arrived_count = 0;
     std::optional<std::size_t> outstanding_count;  // of the expected points; empty if none is expected
     Milliseconds saved_wait{0};
+    std::int64_t settled_time_ms = 0;  // from which no arrived value can be followed by a nearer one
     bool is_released = false;
   };
   struct PointEntry {
@@ -86,10 +93,10 @@ class FrameAssembler {
     std::int64_t last_snapshot_id = 0;  // for which the point arrived
     std::int64_t interval_ms = 0;
   };
-  // In an outage, the source is disconnected or this gateway is paused.
+  // In an outage, the source is disconnected or stalled, or has lost messages, or this gateway is paused.
   struct SourceState {
-    std::optional<std::uint32_t> disconnection_count;  // when it was last seen; empty if it was not connected
-    std::int64_t outage_snapshot_id = 0;               // the newest snapshot whose values may have been lost
+    std::optional<std::uint32_t> interruption_count;  // when it was last seen; empty if it was not delivering
+    std::int64_t outage_snapshot_id = 0;              // the newest snapshot whose values may have been lost
   };
 
   void record_outages(std::int64_t time_ms, bool was_paused);

@@ -53,14 +53,18 @@ void bind_point(Index point_index, const std::map<std::string, Index>& source_in
   if (entry == source_indices.end())
     throw InputError("address: the configuration has no source {:?}", point.address->source);
   const Index source = entry->second;
+  PointGroup& group = model.groups[source][point.address->group];
   if (const auto* options = std::get_if<mqtt::ClientOptions>(&model.config.sources[source].options)) {
     check_mqtt_point(point);
+    for (std::string key = point.address->key; !key.empty();) {
+      key = get_container_key(key);
+      group.points_by_container[key].push_back(point_index);
+    }
     point.status_encoding = options->status_encoding;
   } else {
     check_c37118_point(point, model.network);
   }
   model.point_sources[point_index] = source;
-  PointGroup& group = model.groups[source][point.address->group];
   group.points_by_key.emplace(point.address->key, point_index);
   if (point.hold && point.hold->is_reported_on_change) group.on_change_points.push_back(point_index);
 }

@@ -16,17 +16,27 @@ Receiver::Receiver(net::EventLoop& loop, const TelemetryModel& model, Timing tim
     const auto& options = model.config.sources[source].options;
     SourceStatus& status = collector_.get_statuses()[source];
     const auto on_message = [this, source](const Message& message) {
-      collector_.handle_message(source, message, get_time_ms_());
+      collector_.handle_message(source, message,
+                                message.read_time ? convert_time_ms(*message.read_time) : get_time_ms_());
     };
     if (const auto* phasor_options = std::get_if<c37118::ClientOptions>(&options)) {
       sources_.push_back(c37118::make_source(loop, *phasor_options, gateway_index, timing.period, status, on_message));
     } else {
       mqtt::ClientOptions broker_options = std::get<mqtt::ClientOptions>(options);
       boost::replace_all(broker_options.client_id, mqtt::kGatewayPlaceholder, gateway_name);
-      sources_.push_back(mqtt::make_source(loop, broker_options, status, on_message));
+      const auto on_progress = [this, source](std::chrono::steady_clock::time_point time) {
+        collector_.handle_progress(source, convert_time_ms(time));
+      };
+      sources_.push_back(mqtt::make_source(loop, broker_options, status, on_message, on_progress));
     }
   }
   release_due_frames();
+}
+
+std::int64_t Receiver::convert_time_ms(std::chrono::steady_clock::time_point time) const {
+  // In this order, a pause between the two clock readings cannot make a message seem newer.
+  const std::int64_t time_ms = get_time_ms_();
+  return time_ms - std::chrono::round<Milliseconds>(std::chrono::steady_clock::now() - time).count();
 }
 
 void Receiver::release_due_frames() {

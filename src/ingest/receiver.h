@@ -19,6 +19,7 @@ class Receiver {
   [[nodiscard]] Collector& get_collector() { return collector_; }
 
  private:
+  [[nodiscard]] std::int64_t convert_time_ms(std::chrono::steady_clock::time_point time) const;
   void release_due_frames();
 
   Clock get_time_ms_;

@@ -34,7 +34,7 @@ void SourceStatus::mark_connected() {
 
 void SourceStatus::mark_disconnected(std::string_view reason) {
   is_connected_ = false;
-  ++disconnection_count_;
+  is_stalled_ = false;
   mark_interrupted();
   record_error("connection_failures", reason);
 }

@@ -16,7 +16,7 @@ using Milliseconds = std::chrono::milliseconds;
 
 inline std::int64_t get_wall_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / Milliseconds(1); }
 
-enum class SampleKind : std::uint8_t { kScalar, kVoltagePhasor, kCurrentPhasor, kBoolean };
+enum class SampleKind : std::uint8_t { kScalar, kVoltagePhasor, kCurrentPhasor, kBoolean, kEmptyContainer };
 
 // What the numbers of a status mean. No message shows that, because 1 is closed in one encoding and open in the other.
 enum class StatusEncoding : std::uint8_t {
@@ -43,6 +43,9 @@ struct Message {
   std::optional<std::int64_t> time_ms;  // Unix time of the measurement; not negative
   bool is_retained = false;             // a broker stored it, so its arrival time says nothing about its age
   std::vector<Sample> samples;
+  std::string time_error;                                          // why the payload's time is unusable
+  std::optional<std::chrono::steady_clock::time_point> read_time;  // if another thread read it
+  Milliseconds max_delay{};  // how long it may have waited before it was read, beyond the link's latency
 };
 
 class SourceStatus {
@@ -57,25 +60,29 @@ class SourceStatus {
   void mark_disconnected(std::string_view reason);
   // Records that a message may have been lost, as a disconnection also does.
   void mark_interrupted() { ++interruption_count_; }
+  // A stalled connection is open, but its messages are overdue.
+  void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] bool is_connected() const { return is_connected_; }
+  [[nodiscard]] bool is_delivering() const { return is_connected_ && !is_stalled_; }
   [[nodiscard]] std::uint32_t get_interruption_count() const { return interruption_count_; }
-  [[nodiscard]] std::uint32_t get_disconnection_count() const { return disconnection_count_; }
   [[nodiscard]] const std::string& get_last_error() const { return last_error_; }
   [[nodiscard]] const std::map<std::string_view, std::uint64_t>& get_counters() const { return counters_; }
 
  private:
   std::string name_;
   bool is_connected_ = false;
+  bool is_stalled_ = false;
   std::uint32_t interruption_count_ = 0;
-  std::uint32_t disconnection_count_ = 0;
   std::string last_error_;
   std::chrono::steady_clock::time_point next_log_time_;
   std::map<std::string_view, std::uint64_t> counters_;
 };
 
 using MessageHandler = std::function<void(const Message&)>;
+// States that each message that the peer sent before `time` has been delivered, or counted as an interruption.
+using ProgressHandler = std::function<void(std::chrono::steady_clock::time_point time)>;
 
 // Connects on construction, reconnects after any failure, and calls its MessageHandler on its event loop.
 class Source {

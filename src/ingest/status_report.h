@@ -11,6 +11,8 @@ struct SourceSummary {
   SourceStatus status;
   SourceDelivery delivery;
   std::vector<std::string> missing_addresses;  // of the first 1000 missing points
+  bool is_broker = false;
+  TimeRange complete_range;
 };
 
 std::vector<SourceSummary> make_source_summaries(const TelemetryModel& model, Collector& collector,

@@ -1,37 +1,106 @@
 #include "ingest/substitutes.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace gridse::ingest {
 
-void Substitutes::record_value(Index point, std::int64_t time_ms, std::optional<double> value,
+void Substitutes::record_value(Index point, TimeRange time, std::optional<double> value,
                                std::uint32_t interruption_count) {
-  History& history = histories_[point];
-  if (time_ms < history.newest.time_ms) return;
-  if (time_ms > history.newest.time_ms) history.previous = history.newest;
-  history.newest = {value, time_ms, time_ms, interruption_count};
+  auto& records = histories_[point].records;
+  Record record{value, time.latest_ms, time.earliest_ms, interruption_count};
+  if (!records.empty() && record.time_ms < records.back().time_ms && value != records.back().value) {
+    // Either this value was delayed, or it is the current one and the device's clock was set back.
+    records.back().is_replaced = true;
+    if (!value) record.time_ms = records.back().time_ms;
+  }
+  const auto get_snapshot_index = [this](const Record& entry) {
+    return (entry.time_ms + period_.count() - 1) / period_.count();
+  };
+  const auto entry = std::ranges::lower_bound(records, get_snapshot_index(record), {}, get_snapshot_index);
+  if (entry != records.end() && get_snapshot_index(*entry) == get_snapshot_index(record)) {
+    if (record.time_ms == entry->time_ms && value == entry->value) {
+      record.confirmation_time_ms = std::max(record.confirmation_time_ms, entry->confirmation_time_ms);
+    }
+    if (record.time_ms >= entry->time_ms) *entry = record;
+  } else if (records.size() < kRecordCount) {
+    records.insert(entry, record);
+  } else if (entry != records.begin()) {
+    *std::move(records.begin() + 1, entry, records.begin()) = record;
+  }
 }
 
 bool Substitutes::confirm_value(Index point, std::int64_t time_ms, std::uint32_t interruption_count) {
-  Record& record = histories_[point].newest;
-  if (!record.value || record.interruption_count != interruption_count) return false;
+  History& history = histories_[point];
+  history.heartbeat_time_ms = std::max(history.heartbeat_time_ms, time_ms);
+  if (history.records.empty()) return false;
+  Record& record = history.records.back();
+  if (!record.value || record.is_replaced || record.interruption_count != interruption_count) return false;
   record.confirmation_time_ms = std::max(record.confirmation_time_ms, time_ms);
   return true;
 }
 
+void Substitutes::end_confirmation(Index point) {
+  if (auto& records = histories_[point].records; !records.empty()) records.back().is_replaced = true;
+}
+
+void Substitutes::record_undated_value(Index point, std::optional<double> value) {
+  if (auto& records = histories_[point].records; !records.empty() && records.back().value != value) records.clear();
+}
+
+void Substitutes::discard_interrupted_values(Index point, std::int64_t time_ms, std::uint32_t interruption_count) {
+  auto& records = histories_[point].records;
+  if (!records.empty() && records.back().time_ms >= time_ms &&
+      records.back().interruption_count != interruption_count) {
+    records.clear();
+  }
+}
+
+void Substitutes::record_switching(Index point, std::int64_t time_ms) {
+  auto& times_ms = histories_[point].switching_times_ms;
+  times_ms.front() = std::max(times_ms.front(), time_ms);
+  std::ranges::sort(times_ms);
+}
+
+bool Substitutes::may_lack_value(Index point, std::int64_t snapshot_id, std::uint32_t interruption_count,
+                                 std::int64_t outage_time_ms) const {
+  const std::optional<HoldRule>& hold = model_.map.points[point].hold;
+  if (!hold) return false;
+  std::int64_t missed_time_ms = outage_time_ms;
+  if (const auto entry = histories_.find(point); entry != histories_.end()) {
+    const auto& records = entry->second.records;
+    if (!records.empty() && records.back().interruption_count == interruption_count) return false;
+    missed_time_ms = std::max(missed_time_ms, entry->second.heartbeat_time_ms);
+  }
+  return snapshot_id - missed_time_ms <= hold->age_limit.count();
+}
+
 std::optional<LabelledValue> Substitutes::find_substitute(Index point, std::int64_t snapshot_id) const {
-  if (const std::optional<LabelledValue> held = find_held_value(point, snapshot_id)) return held;
+  const std::optional<LabelledValue> held = find_held_value(point, snapshot_id);
+  return held ? held : find_pseudo_value(point, snapshot_id);
+}
+
+std::optional<LabelledValue> Substitutes::find_pseudo_value(Index point, std::int64_t snapshot_id) const {
   const std::optional<PseudoRule>& pseudo = model_.map.points[point].pseudo;
   if (!pseudo) return std::nullopt;
   const double factor = pseudo->profile.empty() ? 1 : compute_profile_factor(pseudo->profile, snapshot_id);
-  return LabelledValue{{pseudo->value * factor}, pseudo->sigma, grid::Origin::kPseudo};
+  return LabelledValue{
+      {pseudo->value * factor}, std::max(pseudo->sigma, model_.map.points[point].sigma), grid::Origin::kPseudo};
 }
 
 std::optional<LabelledValue> Substitutes::find_held_value(Index point_index, std::int64_t snapshot_id) const {
   const auto entry = histories_.find(point_index);
   if (entry == histories_.end()) return std::nullopt;
-  const Record& record = entry->second.newest.time_ms <= snapshot_id ? entry->second.newest : entry->second.previous;
+  const auto& records = entry->second.records;
+  const auto later_record = std::ranges::upper_bound(records, snapshot_id, {}, &Record::time_ms);
+  if (later_record == records.begin()) return std::nullopt;
+  const Record& record = *std::prev(later_record);
+  for (const std::int64_t time_ms : entry->second.switching_times_ms) {
+    if (record.confirmation_time_ms < time_ms && time_ms <= snapshot_id) return std::nullopt;
+  }
   const Point& point = model_.map.points[point_index];
   const std::int64_t age_ms = snapshot_id - record.confirmation_time_ms;
-  if (!record.value || record.time_ms > snapshot_id || age_ms > point.hold->age_limit.count()) return std::nullopt;
+  if (!record.value || age_ms > point.hold->age_limit.count()) return std::nullopt;
   // Rounded up to whole periods, so that gateways that stamped a message at slightly different times agree.
   const auto period_ms = static_cast<double>(period_.count());
   const double rounded_age_ms = std::max(1.0, std::ceil(age_ms / period_ms)) * period_ms;

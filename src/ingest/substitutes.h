@@ -4,6 +4,8 @@
 //
 // A held value is modelled as a random walk: variance = sigma^2 + drift^2 * age / age_limit.
 
+#include <boost/container/small_vector.hpp>
+
 #include "grid/reading.h"
 #include "ingest/model.h"
 
@@ -15,6 +17,12 @@ struct LabelledValue {
   grid::Origin origin = grid::Origin::kMeasured;
 };
 
+// The times between which something happened. They differ for a message without a time that may have waited.
+struct TimeRange {
+  std::int64_t earliest_ms = 0;
+  std::int64_t latest_ms = 0;
+};
+
 class Substitutes {
  public:
   // `model` must outlive this object.
@@ -22,11 +30,23 @@ class Substitutes {
 
   // Of two values with the same time, the later arrival stands.
   // An empty `value` ends the hold. `interruption_count` is that of the point's source.
-  void record_value(Index point, std::int64_t time_ms, std::optional<double> value, std::uint32_t interruption_count);
+  void record_value(Index point, TimeRange time, std::optional<double> value, std::uint32_t interruption_count);
   // States that the point's value has not changed up to `time_ms`. Has no effect if its source was interrupted since
   // the value arrived, because the message with a change may be lost. Returns whether it had an effect.
   bool confirm_value(Index point, std::int64_t time_ms, std::uint32_t interruption_count);
+  // States that the point's newest value may have been replaced, so that nothing confirms it any more.
+  void end_confirmation(Index point);
+  // The point has this value since an unknown time, so a different one is no longer held.
+  void record_undated_value(Index point, std::optional<double> value);
+  // Discards the point's values if the newest is from `time_ms` or later, and its source was interrupted since.
+  void discard_interrupted_values(Index point, std::int64_t time_ms, std::uint32_t interruption_count);
+  // From `time_ms` on, the point's values from before that time are not held.
+  void record_switching(Index point, std::int64_t time_ms);
 
+  // Whether a gateway without this one's outages, the last of which ended at `outage_time_ms`, may hold a newer value.
+  [[nodiscard]] bool may_lack_value(Index point, std::int64_t snapshot_id, std::uint32_t interruption_count,
+                                    std::int64_t outage_time_ms) const;
+  [[nodiscard]] std::optional<LabelledValue> find_pseudo_value(Index point, std::int64_t snapshot_id) const;
   // Prefers a held value within its age limit to a pseudo-measurement.
   [[nodiscard]] std::optional<LabelledValue> find_substitute(Index point, std::int64_t snapshot_id) const;
 
@@ -36,11 +56,16 @@ class Substitutes {
     std::int64_t time_ms = 0;
     std::int64_t confirmation_time_ms = 0;
     std::uint32_t interruption_count = 0;
+    bool is_replaced = false;
   };
-  // The previous record serves a snapshot that precedes the newest one.
+  // A value may be ahead of the oldest open snapshot by twice the wait, which is less than two periods.
+  static constexpr std::size_t kRecordCount = 3;
   struct History {
-    Record newest;
-    Record previous;
+    // Ascending by time; the newest of each period that ends with a snapshot.
+    boost::container::small_vector<Record, kRecordCount> records;
+    std::int64_t heartbeat_time_ms = 0;  // of the newest message that would have confirmed a value
+    // Ascending. The newest may be announced a period ahead, when the one before it still decides a snapshot.
+    std::array<std::int64_t, 2> switching_times_ms{};
   };
 
   [[nodiscard]] std::optional<LabelledValue> find_held_value(Index point_index, std::int64_t snapshot_id) const;

@@ -8,28 +8,36 @@ namespace {
 
 using protocol::TopologyRecord;
 
-// Polling finds the changes of operators and of other gateways, and repeats a request that failed.
-constexpr Milliseconds kPollInterval{500};
+// Polling finds the changes of operators and of other gateways. A frame that is built before that may have an obsolete
+// held value or sigma.
+constexpr Milliseconds kPollInterval{100};
+constexpr Milliseconds kRetryDelay{500};
 // Leaves most of the gateway's pending changes to operators.
 constexpr std::size_t kConcurrentRequestLimit = 512;
 
 }  // namespace
 
 SwitchPublisher::SwitchPublisher(net::EventLoop& loop, const TelemetryModel& model, protocol::Ingest& ingest,
-                                 protocol::Reader& reader, UnappliedPointsHandler on_unapplied_points)
+                                 protocol::Reader& reader, Handlers handlers)
     : ingest_(ingest),
       reader_(reader),
       reconciler_(model),
-      on_unapplied_points_(std::move(on_unapplied_points)),
+      handlers_(std::move(handlers)),
       timer_(loop),
       recorded_version_(protocol::kInitialTopologyVersion),
       model_version_(protocol::kInitialTopologyVersion) {
-  if (reconciler_.has_points()) schedule_poll();
+  schedule_poll({});
 }
 
 void SwitchPublisher::add_reports(const std::vector<SwitchReport>& reports) {
   for (const SwitchReport& report : reports) reconciler_.add_report(report);
   if (reconciler_.has_differences()) read_log();
+}
+
+void SwitchPublisher::record_progress(const SourceProgress& progress) {
+  const bool had_differences = reconciler_.has_differences();
+  reconciler_.record_progress(progress);
+  if (!had_differences && reconciler_.has_differences()) read_log();
 }
 
 void SwitchPublisher::read_log() {
@@ -38,7 +46,7 @@ void SwitchPublisher::read_log() {
       .then(std::bind_front(&SwitchPublisher::read_page, this))
       .on_ready([this](const protocol::Future<bool>& has_reached_head) {
         is_busy_ = false;
-        schedule_poll();
+        schedule_poll(kRetryDelay);
         try {
           if (has_reached_head.get_value()) {
             report_unapplied_points();
@@ -55,13 +63,21 @@ void SwitchPublisher::read_log() {
 protocol::Future<bool> SwitchPublisher::read_page(const TopologyRecord& head) {
   return reader_.log.read_topologies(recorded_version_ + 1, head.version())
       .then([this, head](const std::vector<TopologyRecord>& records) {
+        std::vector<LoggedChange> changes;
         for (const TopologyRecord& record : records) {
           const std::int64_t time_ms =
               record.has_effective_time_ms() ? record.effective_time_ms() : record.recorded_time_ms();
-          if (!record.update_json().empty())
-            reconciler_.record_version(record.version(), time_ms, record.update_json());
+          if (record.version() == record.model_version()) {
+            activation_time_ms_ = record.recorded_time_ms();
+            activation_snapshot_id_ = record.effective_snapshot_id();
+          }
+          changes.push_back({record.version(), time_ms, parse_logged_update(record.update_json()),
+                             record.recorded_time_ms(),
+                             reconciler_.is_reported_change(record.request_id(), record.author())});
+          reconciler_.record_change(changes.back());
           recorded_version_ = record.version();
         }
+        if (!changes.empty()) handlers_.on_changes(std::move(changes));
         const bool has_reached_head = recorded_version_ >= head.version();
         return has_reached_head && model_version_ < head.model_version() ? read_network(head)
                                                                          : protocol::Future(has_reached_head);
@@ -75,7 +91,8 @@ protocol::Future<bool> SwitchPublisher::read_network(const TopologyRecord& head)
             [sources] { return std::make_shared<const IndexedNetwork>(sources.build_network()); });
       })
       .then([this, model_version = head.model_version()](const std::shared_ptr<const IndexedNetwork>& network) {
-        reconciler_.record_network(*network);
+        reconciler_.record_network(*network, model_version, activation_time_ms_);
+        handlers_.on_network(network, activation_snapshot_id_);
         model_version_ = model_version;
         return true;
       });
@@ -93,13 +110,14 @@ void SwitchPublisher::submit_requests() {
     is_busy_ = false;
     bool has_progress = false;
     for (const protocol::TopologyChangeResult& result : answered.get_value()) {
-      if (result.status == protocol::IngestStatus::kAccepted) {
+      // A conflict is the same change from the other gateway, with another time.
+      if (result.status == protocol::IngestStatus::kAccepted || result.status == protocol::IngestStatus::kConflict) {
         has_progress = true;
       } else {
         status_.record_error("failed_changes", result.message);
       }
     }
-    has_progress ? read_log() : schedule_poll();
+    has_progress ? read_log() : schedule_poll(answered.get_value().empty() ? kPollInterval : kRetryDelay);
   });
 }
 
@@ -107,11 +125,11 @@ void SwitchPublisher::report_unapplied_points() {
   std::set<Index> points = reconciler_.list_unapplied_points();
   if (points == unapplied_points_) return;
   unapplied_points_ = std::move(points);
-  on_unapplied_points_(unapplied_points_);
+  handlers_.on_unapplied_points(unapplied_points_);
 }
 
-void SwitchPublisher::schedule_poll() {
-  timer_.start(kPollInterval, [this] { read_log(); });
+void SwitchPublisher::schedule_poll(Milliseconds delay) {
+  timer_.start(delay, [this] { read_log(); });
 }
 
 }  // namespace gridse::ingest

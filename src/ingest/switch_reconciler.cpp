@@ -16,8 +16,15 @@ namespace {
 // Keeps an update below the topology log's size limit.
 constexpr std::size_t kElementCountLimit = 4000;
 constexpr std::size_t kRequestDigestSize = 12;
+constexpr std::string_view kRequestIdPrefix = "telemetry-";
 
-grid::TopologyChange parse_recorded_change(std::string_view update_json) {
+bool is_older(const SwitchReport& report, const SwitchReport& previous) {
+  return report.has_device_time && report.time_ms < previous.time_ms;
+}
+
+}  // namespace
+
+grid::TopologyChange parse_logged_update(std::string_view update_json) {
   if (update_json.empty()) {
     return {};
   }
@@ -33,66 +40,128 @@ grid::TopologyChange parse_recorded_change(std::string_view update_json) {
   return change;
 }
 
-}  // namespace
-
-SwitchReconciler::SwitchReconciler(const TelemetryModel& model) : model_(model) {
+SwitchReconciler::SwitchReconciler(const TelemetryModel& model)
+    : model_(model), progress_(model.config.sources.size()) {
   for (Index index = 0; index < model.map.points.size(); ++index) {
     const Point& point = model.map.points[index];
     for (const SwitchAttribute& attribute : point.attributes) {
-      states_[{point.element_id, attribute.index}] = {index, attribute, attribute.initial_value};
+      states_[{point.element_id, attribute.index}] = {
+          index, attribute, {.value = attribute.initial_value, .is_reset = true}};
     }
   }
 }
 
+SwitchReconciler::ReportState SwitchReconciler::make_report_state(const SwitchReport& report,
+                                                                  const std::optional<ReportState>& previous) {
+  const bool has_changed = !previous || previous->value != report.value;
+  const bool is_undated = report.is_retained && !report.has_device_time;
+  ReportState state{.value = report.value, .last_time_ms = report.time_ms, .last = report};
+  if (previous && !is_older(report, previous->last)) {
+    // A recloser can open and close within one tick of its clock. Each new value gets a later time than the last.
+    state.last_time_ms = std::max(report.time_ms, previous->last_time_ms + (has_changed ? 1 : 0));
+  }
+  state.first_time_ms = state.last_time_ms;
+  if (report.has_device_time) {
+    // The device's clock may be fast, and a repeated report was made before its first arrival.
+    if (!has_changed && report.time_ms == previous->last.time_ms) state.last.arrival = previous->last.arrival;
+    state.earliest_time_ms = std::min(state.last_time_ms, state.last.arrival.latest_ms);
+  } else if (!is_undated) {
+    state.first_time_ms = state.earliest_time_ms = report.arrival.earliest_ms;
+  } else if (previous) {
+    // With the same value it may be the previous report itself, and so is no answer to an operator's entry.
+    state.earliest_time_ms = previous->earliest_time_ms;
+    if (has_changed) state.earliest_time_ms = previous->gap_time_ms.value_or(state.earliest_time_ms);
+  }
+  if (!has_changed) state.first_time_ms = previous->first_time_ms;
+  return state;
+}
+
 void SwitchReconciler::add_report(const SwitchReport& report) {
+  record_interruption_count(*model_.point_sources[report.point], report.interruption_count);
   const Point& point = model_.map.points[report.point];
   for (const SwitchAttribute& attribute : point.attributes) {
     const Key key(point.element_id, attribute.index);
     State& state = states_.at(key);
-    if (report.time_ms < state.device_time_ms) continue;
-    state.device_time_ms = report.time_ms;
-    // A recloser can open and close within one tick of its clock. Each new value gets a later time than the last.
-    const bool has_changed = std::exchange(state.reported_value, report.value) != report.value;
-    state.last_report_time_ms = std::max(report.time_ms, state.last_report_time_ms + (has_changed ? 1 : 0));
-    if (has_changed) state.first_report_time_ms = state.last_report_time_ms;
+    // An older report is taken for one after the device's clock was set back only if it cannot have been overtaken.
+    if (const std::optional<ReportState>& previous = state.reported;
+        previous && is_older(report, previous->last) &&
+        (report.is_retained || previous->value == report.value || previous->value != state.logged.value ||
+         report.arrival.latest_ms <= state.logged.recorded_time_ms)) {
+      continue;
+    }
+    state.reported = make_report_state(report, state.reported);
     update_difference(key, state);
   }
 }
 
-void SwitchReconciler::record_version(std::int64_t version, std::int64_t time_ms, std::string_view update_json) {
-  for (const grid::ElementChange& change : parse_recorded_change(update_json)) {
+void SwitchReconciler::record_progress(const SourceProgress& progress) {
+  record_interruption_count(progress.source, progress.interruption_count);
+  progress_[progress.source] = progress;
+  for (const Key& key : std::exchange(undecided_keys_, {})) update_difference(key, states_.at(key));
+}
+
+void SwitchReconciler::record_interruption_count(Index source, std::uint32_t interruption_count) {
+  if (interruption_count <= progress_[source].interruption_count) return;
+  progress_[source].interruption_count = interruption_count;
+  for (auto& [key, state] : states_) {
+    if (model_.point_sources[state.point] != source || !state.reported || state.reported->gap_time_ms) continue;
+    state.reported->gap_time_ms = progress_[source].time_ms;
+    update_difference(key, state);
+  }
+}
+
+void SwitchReconciler::record_change(const LoggedChange& change) {
+  for (const grid::ElementChange& element : change.elements) {
     for (std::uint8_t attribute = 0; attribute <= kTapAttribute; ++attribute) {
-      const std::optional<int> value = get_attribute(change, attribute);
-      const auto entry = states_.find({change.id, attribute});
+      const std::optional<int> value = get_attribute(element, attribute);
+      const auto entry = states_.find({element.id, attribute});
       if (!value || entry == states_.end()) continue;
-      entry->second.logged_value = *value;
-      entry->second.logged_version = version;
-      entry->second.logged_time_ms = time_ms;
-      update_difference(entry->first, entry->second);
+      State& state = entry->second;
+      const LogState& previous = state.logged;
+      const bool is_overtaking = change.is_reported && !previous.is_reported && !previous.is_reset &&
+                                 *value != previous.value && change.effective_time_ms <= previous.effective_time_ms;
+      state.overtaken_time_ms = is_overtaking ? std::optional(previous.effective_time_ms) : std::nullopt;
+      state.logged = {*value, change.version, change.effective_time_ms, change.recorded_time_ms, change.is_reported};
+      if (change.is_reported) state.logged_report = state.logged;
+      update_difference(entry->first, state);
     }
   }
 }
 
-void SwitchReconciler::record_network(const IndexedNetwork& network) {
+bool SwitchReconciler::is_reported_change(std::string_view request_id, std::string_view author) const {
+  return request_id.starts_with(kRequestIdPrefix) &&
+         std::ranges::count(model_.config.sources, author, &SourceConfig::name) > 0;
+}
+
+void SwitchReconciler::record_network(const IndexedNetwork& network, std::int64_t version, std::int64_t time_ms) {
   for (auto& [key, state] : states_) {
     const auto [id, index] = key;
     state.attribute.reset();
-    for (const SwitchAttribute& attribute :
-         list_switch_attributes(network, id, model_.network.index.get_element(id).component)) {
+    const grid::Component component = model_.network.index.get_element(id).component;
+    const std::optional<grid::ElementLocation> location = network.index.find_element(id);
+    state.is_replaced = location && location->component != component;
+    for (const SwitchAttribute& attribute : list_switch_attributes(network, id, component)) {
       if (attribute.index != index) continue;
       state.attribute = attribute;
-      state.logged_value = attribute.initial_value;
+      if (state.logged.value == attribute.initial_value) continue;
+      state.logged = {attribute.initial_value, version, time_ms, time_ms, /*is_reported=*/false, /*is_reset=*/true};
     }
     update_difference(key, state);
   }
 }
 
 std::vector<SwitchRequest> SwitchReconciler::list_requests(std::size_t count_limit) const {
-  std::map<std::int64_t, std::vector<Key>> keys_by_time;
-  for (const auto& [key, time_ms] : differences_) keys_by_time[time_ms].push_back(key);
+  // Two gateways read messages at different times, so only the topic groups them alike on both.
+  std::map<std::pair<std::int64_t, std::string_view>, std::vector<Key>> batches;
+  for (const auto& [key, time_ms] : differences_) {
+    const State& state = states_.at(key);
+    const bool has_arrival_time = !state.reported->last.has_device_time && !state.reported->last.is_retained;
+    const std::string_view topic = model_.map.points[state.point].address->group;
+    batches[{time_ms, has_arrival_time ? topic : ""}].push_back(key);
+  }
   std::vector<SwitchRequest> requests;
-  for (const auto& [time_ms, keys] : keys_by_time | std::views::take(count_limit)) {
-    requests.push_back(make_request(time_ms, keys));
+  for (const auto& [batch, keys] : batches | std::views::take(count_limit)) {
+    requests.push_back(make_request(batch.first, keys));
   }
   return requests;
 }
@@ -115,26 +184,64 @@ SwitchRequest SwitchReconciler::make_request(std::int64_t time_ms, const std::ve
     }
     const State& state = states_.at(key);
     if (author.empty()) author = model_.config.sources[*model_.point_sources[state.point]].name;
-    replaced_version = std::max(replaced_version, state.logged_version);
-    set_attribute(change.back(), attribute, *state.reported_value);
+    replaced_version = std::max(replaced_version, state.logged.version);
+    set_attribute(change.back(), attribute, state.reported->value);
   }
   // With replaced_version, a change that has to be made again is not taken for a repetition of the first request.
+  // The time is no part of the ID, because two gateways may disagree on it.
   std::string update_json = grid::format_topology_change(change);
   const std::string digest = encode_hex(compute_digest(update_json).substr(0, kRequestDigestSize));
-  return SwitchRequest{fmt::format("telemetry-{}-{}-{}", time_ms, replaced_version, digest), time_ms,
+  return SwitchRequest{fmt::format("{}{}-{}", kRequestIdPrefix, replaced_version, digest), time_ms,
                        std::move(update_json), std::move(author)};
+}
+
+SwitchReconciler::Order SwitchReconciler::compare_with_log(const State& state) const {
+  const LogState& logged = state.logged;
+  const ReportState& reported = *state.reported;
+  const SwitchReport& report = reported.last;
+  if (logged.is_reset) return Order::kLater;
+  if (!logged.is_reported) {
+    // A report whose change is in the log was made before that change was recorded, whatever its clock says.
+    const LogState& own = state.logged_report;
+    const bool is_logged = own.value == reported.value && own.effective_time_ms == reported.last_time_ms;
+    const std::int64_t time_ms =
+        is_logged ? std::min(reported.earliest_time_ms, own.recorded_time_ms) : reported.earliest_time_ms;
+    return time_ms > logged.effective_time_ms ? Order::kLater : Order::kNotLater;
+  }
+  if (report.has_device_time) {
+    if (reported.last_time_ms > logged.effective_time_ms) return Order::kLater;
+    if (report.is_retained || report.arrival.latest_ms <= logged.recorded_time_ms) return Order::kNotLater;
+  } else if (reported.last_time_ms <= std::min(logged.effective_time_ms, logged.recorded_time_ms)) {
+    return Order::kNotLater;
+  }
+  // The report behind the logged change may still be on its way to this gateway.
+  const Index source = *model_.point_sources[state.point];
+  if (reported.gap_time_ms.value_or(progress_[source].time_ms) > logged.recorded_time_ms) return Order::kLater;
+  const bool reports_progress = std::holds_alternative<mqtt::ClientOptions>(model_.config.sources[source].options);
+  return reports_progress && !reported.gap_time_ms ? Order::kUndecided : Order::kNotLater;
 }
 
 void SwitchReconciler::update_difference(const Key& key, const State& state) {
   differences_.erase(key);
   unapplied_keys_.erase(key);
-  if (!state.attribute || !state.reported_value || state.reported_value == state.logged_value) return;
-  if (state.reported_value < state.attribute->minimum || state.reported_value > state.attribute->maximum ||
-      state.last_report_time_ms <= state.logged_time_ms) {
-    unapplied_keys_.insert(key);
+  undecided_keys_.erase(key);
+  const bool is_contested =
+      state.overtaken_time_ms && (!state.reported || state.reported->earliest_time_ms <= *state.overtaken_time_ms);
+  if (state.is_replaced || is_contested) unapplied_keys_.insert(key);
+  if (!state.attribute || !state.reported || state.reported->value == state.logged.value) return;
+  const ReportState& reported = *state.reported;
+  const bool is_in_range = state.attribute->contains(reported.value);
+  if (const Order order = is_in_range ? compare_with_log(state) : Order::kNotLater; order != Order::kLater) {
+    (order == Order::kUndecided ? undecided_keys_ : unapplied_keys_).insert(key);
+    return;
+  }
+  const std::int64_t logged_time_ms = state.logged.effective_time_ms;
+  if (reported.first_time_ms > logged_time_ms) {
+    differences_[key] = reported.first_time_ms;
+  } else if (reported.last_time_ms > logged_time_ms) {
+    differences_[key] = reported.last_time_ms;
   } else {
-    differences_[key] =
-        state.first_report_time_ms > state.logged_time_ms ? state.first_report_time_ms : state.last_report_time_ms;
+    differences_[key] = std::max(logged_time_ms + 1, state.logged.is_reset ? 0 : reported.last.arrival.latest_ms);
   }
 }
 

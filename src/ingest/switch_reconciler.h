@@ -2,9 +2,12 @@
 
 // Derives topology changes from the difference between the reported switch states and those of the topology log.
 //
-// For each attribute the statement with the later time wins, whether it is a report or a change in the log. The result
-// depends on states and not on events, so two gateways, a restarted gateway and a repeated message all agree, and a
-// change that arrives out of order is corrected by the next one.
+// For each attribute the later statement wins, whether it is a report or a change in the log. The result depends on
+// states and not on events, so two gateways, a restarted gateway and a repeated message all agree, and a change that
+// arrives out of order is corrected by the next one.
+//
+// A report overrides an operator's entry only if it is certainly later. It overrides a change that another report
+// caused if the device's times say so, or if it arrived later and the source has delivered no newer one since.
 
 #include "ingest/collector.h"
 
@@ -17,21 +20,26 @@ struct SwitchRequest {
   std::string author;  // the source of its first element
 };
 
+// The update may belong to any model.
+grid::TopologyChange parse_logged_update(std::string_view update_json);
+
 class SwitchReconciler {
  public:
   // `model` must outlive this object.
   explicit SwitchReconciler(const TelemetryModel& model);
 
-  [[nodiscard]] bool has_points() const { return !states_.empty(); }
   void add_report(const SwitchReport& report);
-  // Call it for each change of the log, in order. The update may belong to any model.
-  void record_version(std::int64_t version, std::int64_t time_ms, std::string_view update_json);
+  void record_progress(const SourceProgress& progress);
+  // Call it for each change of the log, in order. It may belong to any model.
+  void record_change(const LoggedChange& change);
+  [[nodiscard]] bool is_reported_change(std::string_view request_id, std::string_view author) const;
   // Call it after a model activation, with the network of the last recorded version. Reports that this network would
-  // refuse are then not requested.
-  void record_network(const IndexedNetwork& network);
+  // refuse are then not requested, and those whose state the activation has reset are requested again.
+  void record_network(const IndexedNetwork& network, std::int64_t version, std::int64_t time_ms);
 
   [[nodiscard]] bool has_differences() const { return !differences_.empty(); }
-  // Returns one request for the differences of each time, the earliest first. No two of them set the same attribute.
+  // Returns one request for the differences of each time and topic, the earliest first. No two of them set the same
+  // attribute.
   [[nodiscard]] std::vector<SwitchRequest> list_requests(std::size_t count_limit) const;
   // Returns the points whose newest report differs from the log and is not requested.
   [[nodiscard]] std::set<Index> list_unapplied_points() const;
@@ -39,19 +47,38 @@ class SwitchReconciler {
  private:
   using Key = std::pair<Id, std::uint8_t>;  // an element and a SwitchAttribute::index
 
+  struct LogState {
+    int value = 0;
+    std::int64_t version = 0;
+    std::int64_t effective_time_ms = 0;
+    std::int64_t recorded_time_ms = 0;
+    bool is_reported = false;
+    bool is_reset = false;  // by the model file, which any report overrides
+  };
+  // The consecutive reports with one value.
+  struct ReportState {
+    int value = 0;
+    std::int64_t first_time_ms = 0;  // at which a change would be effective
+    std::int64_t last_time_ms = 0;
+    std::int64_t earliest_time_ms = 0;  // at which the last one can have been made
+    SwitchReport last;
+    std::optional<std::int64_t> gap_time_ms;  // from which a newer report may have been lost
+  };
   struct State {
     Index point = 0;
     std::optional<SwitchAttribute> attribute;  // in the active model
-    int logged_value = 0;
-    std::int64_t logged_version = 0;
-    std::int64_t logged_time_ms = 0;
-    std::optional<int> reported_value;
-    // Of the first and the last of the consecutive reports with that value.
-    std::int64_t first_report_time_ms = 0;
-    std::int64_t last_report_time_ms = 0;
-    std::int64_t device_time_ms = 0;  // of the last report, as it was sent
+    LogState logged;
+    LogState logged_report;  // the newest that is_reported
+    std::optional<ReportState> reported;
+    // The time of an operator's entry that an older report has replaced, because both were requested concurrently.
+    std::optional<std::int64_t> overtaken_time_ms;
+    bool is_replaced = false;  // the active model has its ID for another component
   };
+  enum class Order : std::uint8_t { kLater, kUndecided, kNotLater };
 
+  static ReportState make_report_state(const SwitchReport& report, const std::optional<ReportState>& previous);
+  void record_interruption_count(Index source, std::uint32_t interruption_count);
+  [[nodiscard]] Order compare_with_log(const State& state) const;
   // `keys` are ascending.
   [[nodiscard]] SwitchRequest make_request(std::int64_t time_ms, const std::vector<Key>& keys) const;
   void update_difference(const Key& key, const State& state);
@@ -60,6 +87,8 @@ class SwitchReconciler {
   std::map<Key, State> states_;
   std::map<Key, std::int64_t> differences_;  // to their effective times
   std::set<Key> unapplied_keys_;
+  std::set<Key> undecided_keys_;          // until their source has progressed
+  std::vector<SourceProgress> progress_;  // by source index
 };
 
 }  // namespace gridse::ingest

@@ -6,6 +6,7 @@
 
 #include "common/error_context.h"
 #include "grid/network_json.h"
+#include "ingest/points/row_parser.h"
 #include "ingest/receiver.h"
 #include "ingest/status_report.h"
 #include "ingest/switch_publisher.h"
@@ -143,23 +144,59 @@ class Telemetry::Implementation {
 
   void start_receiver(std::string_view network_json) {
     model_ = load_telemetry_model(options_.config_path, grid::parse_network(network_json), UnknownElements::kSkip);
+    timing_ = select_timing(model_->config, cluster_);
     for (const std::string& error : model_->map.skipped_row_errors) status_.record_error("skipped_rows", error);
     main_loop_.post([this] {
       switch_publisher_.emplace(main_loop_, *model_, ingest_, reader_,
-                                std::bind_front(&Implementation::post_unapplied_points, this));
+                                SwitchPublisher::Handlers{std::bind_front(&Implementation::post_unapplied_points, this),
+                                                          std::bind_front(&Implementation::post_changes, this),
+                                                          std::bind_front(&Implementation::post_network, this)});
     });
     const auto post_reports = [this](std::vector<SwitchReport> reports) {
       main_loop_.post([this, reports = std::move(reports)] { switch_publisher_->add_reports(reports); });
     };
-    receiver_.emplace(loop_, *model_, select_timing(model_->config, cluster_), gateway_index_, options_.gateway_name,
-                      std::bind_front(&Implementation::get_time_ms, this),
-                      Collector::Handlers{std::bind_front(&Implementation::post_frame, this), post_reports});
+    const auto post_progress = [this](const SourceProgress& progress) {
+      main_loop_.post([this, progress] { switch_publisher_->record_progress(progress); });
+    };
+    receiver_.emplace(
+        loop_, *model_, timing_, gateway_index_, options_.gateway_name,
+        std::bind_front(&Implementation::get_time_ms, this),
+        Collector::Handlers{std::bind_front(&Implementation::post_frame, this), post_reports, {}, post_progress});
     post_report();
     post_start_completion();
   }
 
   void post_unapplied_points(const std::set<Index>& points) {
-    loop_.post([this, points] { receiver_->get_collector().set_unapplied_points(points); });
+    loop_.post([this, points] {
+      if (receiver_) receiver_->get_collector().set_unapplied_points(points);
+    });
+  }
+
+  void post_changes(std::vector<LoggedChange> changes) {
+    loop_.post([this, changes = std::move(changes)] {
+      if (receiver_) receiver_->get_collector().handle_changes(changes, get_time_ms());
+    });
+  }
+
+  void post_network(std::shared_ptr<const IndexedNetwork> network, std::int64_t snapshot_id) {
+    loop_.post([this, network = std::move(network), snapshot_id] {
+      if (!receiver_) return;
+      receiver_->get_collector().handle_network(*network);
+      // The frames of the previous snapshot belong to the previous model.
+      const Milliseconds delay =
+          Milliseconds(snapshot_id - get_time_ms()) - timing_.period + timing_.get_last_release_delay();
+      loop_.post_after(std::max(delay, Milliseconds(0)), [this, network] { bind_network(*network); });
+    });
+  }
+
+  void bind_network(const IndexedNetwork& network) {
+    rebind_points(network, model_->map);
+    receiver_->get_collector().report_refused_taps();
+    binding_error_.clear();
+    if (const std::optional<std::size_t> row_number = find_unbound_row(network, model_->map)) {
+      binding_error_ = fmt::format(
+          "row {} is not followed, because its element is new in the active model; restart the gateway", *row_number);
+    }
   }
 
   void post_frame(const StreamFrame& frame) {
@@ -190,15 +227,36 @@ class Telemetry::Implementation {
 
   void post_report() {
     protocol::TelemetryReport report = make_telemetry_report(summarize_sources());
-    report.set_configuration_error(receiver_->get_collector().describe_configuration_error());
+    report.set_configuration_error(binding_error_.empty() ? receiver_->get_collector().describe_configuration_error()
+                                                          : binding_error_);
     main_loop_.post([this, report = std::move(report)] { report_ = report; });
+    if (receiver_->get_collector().needs_peer_ranges(get_time_ms())) main_loop_.post([this] { read_peer_reports(); });
     loop_.post_after(kReportInterval, [this] { post_report(); });
+  }
+
+  void read_peer_reports() {
+    reader_.status.probe_cluster(cluster_, protocol::ProbeScope::kCoordinators).on_ready([this](const auto& status) {
+      for (const auto& [name, report] : status.get_value().reports) {
+        if (name == options_.gateway_name || report.telemetry().sources().empty()) continue;
+        loop_.post([this, telemetry = report.telemetry()] { handle_peer_report(telemetry); });
+      }
+    });
+  }
+
+  void handle_peer_report(const protocol::TelemetryReport& report) {
+    for (Index source = 0; source < model_->config.sources.size(); ++source) {
+      const auto entry = report.sources().find(model_->config.sources[source].name);
+      if (entry == report.sources().end()) continue;
+      receiver_->get_collector().handle_peer_range(
+          source, {entry->second.complete_from_ms(), entry->second.complete_until_ms()});
+    }
   }
 
   const TelemetryOptions options_;
   const protocol::ClusterDescription cluster_;
   std::atomic<std::int64_t> clock_offset_ms_ = 0;
-  std::optional<TelemetryModel> model_;  // set once, before any task that reads it is posted
+  // Set once, before any task that reads it is posted. The main thread then reads nothing that rebind_points writes.
+  std::optional<TelemetryModel> model_;
 
   // Used on the main thread.
   net::EventLoop& main_loop_;
@@ -214,6 +272,8 @@ class Telemetry::Implementation {
   net::EventLoop loop_;
   SourceStatus status_{options_.gateway_name};
   std::size_t gateway_index_ = 0;
+  Timing timing_;
+  std::string binding_error_;
   std::optional<Receiver> receiver_;
   std::jthread thread_;  // last, so that it is joined first
 };

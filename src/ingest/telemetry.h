@@ -5,7 +5,7 @@
 // each configured gateway receives everything, so the loss of one needs no failover.
 //
 // The point map is bound to the model that is active when the gateway starts. The write path accepts the resulting
-// frames under every later model too.
+// frames under every later model too, and the points take that model's sigmas and tap ranges.
 
 #include <filesystem>
 #include <memory>

@@ -121,6 +121,7 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
 std::vector<std::string> list_warnings(const Services& services, const ClusterStatus& status) {
   std::vector<std::string> warnings = list_token_warnings(status);
   std::ranges::move(list_setting_warnings(services.cluster, status), std::back_inserter(warnings));
+  std::ranges::move(list_telemetry_warnings(status), std::back_inserter(warnings));
   for (const auto& [name, store] : status.stores) {
     if (!store.space_warning().empty()) {
       warnings.push_back(fmt::format("{}: {}", name, store.space_warning()));

@@ -1,5 +1,8 @@
 #include "ingest/c37118/client.h"
 
+#include <algorithm>
+#include <boost/asio/ip/address.hpp>
+
 #include "common/input_error.h"
 #include "ingest/c37118/session.h"
 #include "net/callback_connection.h"
@@ -11,6 +14,13 @@ namespace {
 constexpr Milliseconds kMinReconnectDelay{100};
 // Bounds the time in which a gateway takes over a device that accepts a single client.
 constexpr Milliseconds kMaxReconnectDelay{1000};
+
+// One form for all notations of an IP address. A socket that listens on IPv6 reports an IPv4 sender as mapped.
+boost::asio::ip::address_v6::bytes_type convert_ip_address(const std::string& host) {
+  namespace ip = boost::asio::ip;
+  const ip::address address = ip::make_address(host);
+  return (address.is_v4() ? ip::make_address_v6(ip::v4_mapped, address.to_v4()) : address.to_v6()).to_bytes();
+}
 
 class Client final : public Source {
  public:
@@ -36,7 +46,9 @@ class Client final : public Source {
       schedule_reconnect(error.what());
       return;
     }
-    session_.emplace(options_, period_, status_, std::bind_front(&Client::send_command, this), on_message_);
+    const bool has_configuration_3 = session_ && session_->has_configuration_3();
+    session_.emplace(options_, period_, status_, std::bind_front(&Client::send_command, this), on_message_,
+                     has_configuration_3);
     schedule_tick();
   }
 
@@ -45,9 +57,17 @@ class Client final : public Source {
       FrameSplitter splitter;
       handle_bytes(splitter, datagram, /*is_end_of_input=*/true);
     };
+    const auto filter_datagram = [this, on_datagram](std::string_view datagram, const net::Address& sender) {
+      if (std::ranges::count(options_.senders, convert_ip_address(sender.host), convert_ip_address) > 0) {
+        on_datagram(datagram, sender);
+      } else {
+        status_.record_error("datagrams_of_other_senders", fmt::format("a datagram came from {}, but senders are {}",
+                                                                       sender.host, fmt::join(options_.senders, ", ")));
+      }
+    };
     if (const auto& addresses = options_.listen_addresses; !addresses.empty()) {
       data_socket_.emplace(loop_, net::UdpSocket::Mode::kListen, addresses[gateway_index_ % addresses.size()],
-                           on_datagram);
+                           filter_datagram);
     }
     if (!options_.address) return;
     if (options_.uses_udp) {
@@ -63,8 +83,8 @@ class Client final : public Source {
   }
 
   void close_sockets() {
-    // Over UDP, a device cannot notice that its client is gone.
-    if (command_socket_) send_command(Command::kStop);
+    // Over UDP, a device cannot notice that its client is gone. A stream to a listen address may have other receivers.
+    if (command_socket_ && !data_socket_) send_command(Command::kStop);
     if (connection_) std::exchange(connection_, nullptr)->close();
     command_socket_.reset();
     data_socket_.reset();
@@ -82,7 +102,7 @@ class Client final : public Source {
     timer_.start(Session::kTickInterval, [this] {
       schedule_tick();
       if (const std::optional<std::string> reason = session_->handle_tick()) {
-        // Reopening an unsolicited stream would only lose its configuration, which cannot be requested.
+        // Reopening an unsolicited stream would change nothing.
         options_.address ? schedule_reconnect(*reason) : status_.mark_disconnected(*reason);
       }
     });

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint8_t kSyncByte = 0xAA;
 constexpr std::size_t kPrefixSize = 4;  // SYNC and FRAMESIZE
+constexpr std::size_t kIdCodeSize = 2;
 constexpr std::size_t kChecksumSize = 2;
 constexpr std::size_t kEnvelopeSize = 16;
 constexpr std::size_t kFrameSizeLimit = 65'535;
@@ -18,6 +19,12 @@ std::uint16_t compute_checksum(std::string_view bytes) {
   boost::crc_ccitt_false_t checksum;
   checksum.process_bytes(bytes.data(), bytes.size());
   return checksum.checksum();
+}
+
+bool has_valid_checksum(std::string_view frame) {
+  const std::size_t checked_size = frame.size() - kChecksumSize;
+  return compute_checksum(frame.substr(0, checked_size)) ==
+         ByteReader(frame.substr(checked_size)).read_number<std::uint16_t>();
 }
 
 struct Prefix {
@@ -85,11 +92,10 @@ std::optional<Frame> FrameSplitter::take_frame(bool is_end_of_input) {
     const std::string_view bytes = std::string_view(buffer_).substr(offset_);
     const std::optional<Prefix> prefix = bytes.size() < kPrefixSize ? std::nullopt : decode_prefix(bytes);
     const bool is_incomplete = bytes.size() < (prefix ? prefix->frame_size : kPrefixSize);
-    if (is_incomplete && !is_end_of_input) break;
+    if (is_incomplete && !is_end_of_input && !contains_data_frame(bytes)) break;
     if (is_incomplete || !prefix) continue;
-    const std::size_t checked_size = prefix->frame_size - kChecksumSize;
-    if (compute_checksum(bytes.substr(0, checked_size)) ==
-        ByteReader(bytes.substr(checked_size)).read_number<std::uint16_t>()) {
+    if (has_valid_checksum(bytes.substr(0, prefix->frame_size))) {
+      if (prefix->type == FrameType::kData) data_header_ = bytes.substr(0, kPrefixSize + kIdCodeSize);
       offset_ += prefix->frame_size;
       checksum_error_count_ = 0;
       return decode_frame(*prefix, bytes);
@@ -99,6 +105,15 @@ std::optional<Frame> FrameSplitter::take_frame(bool is_end_of_input) {
     }
   }
   return std::nullopt;
+}
+
+bool FrameSplitter::contains_data_frame(std::string_view bytes) const {
+  const std::size_t offset = data_header_.empty() ? std::string_view::npos : bytes.find(data_header_, 1);
+  if (offset == std::string_view::npos) return false;
+  // Only the last complete candidate is checked, which bounds the work for each received segment.
+  const std::size_t frame_size = decode_prefix(data_header_)->frame_size;
+  if (offset + frame_size > bytes.size()) return false;
+  return has_valid_checksum(bytes.substr(bytes.rfind(data_header_, bytes.size() - frame_size), frame_size));
 }
 
 std::size_t FrameSplitter::take_skipped_byte_count() { return std::exchange(skipped_byte_count_, 0); }

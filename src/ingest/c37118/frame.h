@@ -34,7 +34,8 @@ struct Frame {
 std::string encode_frame(const Frame& frame);
 std::string encode_command(std::uint16_t stream_id, Command command, std::uint32_t second);
 
-// Finds the frames in a byte stream. After an invalid header or checksum it resumes at the next byte.
+// Finds the frames in a byte stream. After an invalid header or checksum it resumes at the next byte. It awaits the
+// rest of a frame only until a valid data frame follows, because FRAMESIZE may be corrupt.
 class FrameSplitter {
  public:
   void append_bytes(std::string_view bytes);
@@ -45,7 +46,10 @@ class FrameSplitter {
   std::size_t take_skipped_byte_count();
 
  private:
+  [[nodiscard]] bool contains_data_frame(std::string_view bytes) const;
+
   std::string buffer_;
+  std::string data_header_;  // SYNC, FRAMESIZE and IDCODE of the last data frame
   std::size_t offset_ = 0;
   std::size_t skipped_byte_count_ = 0;
   int checksum_error_count_ = 0;

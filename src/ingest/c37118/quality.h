@@ -9,6 +9,7 @@ namespace gridse::ingest::c37118 {
 
 enum StatusMask : std::uint16_t {
   kDataError = 0xC000,
+  kTestMode = 0x8000,  // a value of kDataError
   kSynchronizationLost = 0x2000,
   kSortedByArrival = 0x1000,
   kConfigurationChange = 0x0400,

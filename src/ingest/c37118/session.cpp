@@ -1,5 +1,6 @@
 #include "ingest/c37118/session.h"
 
+#include <algorithm>
 #include <numbers>
 
 #include "common/input_error.h"
@@ -9,8 +10,19 @@ namespace {
 
 constexpr Milliseconds kRequestInterval{500};
 constexpr int kConfiguration3AttemptCount = 2;
+constexpr Milliseconds kFallbackDuration = kConfiguration3AttemptCount * kRequestInterval;
 // Covers the rounding of FRACSEC, and is well below the interval between frames at any rate.
 constexpr std::int64_t kAlignmentToleranceUs = 1000;
+
+std::int64_t get_second_us(const Frame& frame) {
+  return std::chrono::microseconds(std::chrono::seconds(frame.second)).count();
+}
+
+bool has_same_change_counts(const Configuration& first, const Configuration& second) {
+  return std::ranges::equal(first.pmus, second.pmus, [](const PmuConfiguration& left, const PmuConfiguration& right) {
+    return left.id == right.id && left.change_count == right.change_count;
+  });
+}
 
 std::vector<Sample> list_measurements(const PmuConfiguration& pmu, const PmuData& block, const BlockQuality& quality) {
   const double angle_sigma = 2 * std::numbers::pi * pmu.nominal_frequency_hz * quality.time_error_s;
@@ -32,12 +44,13 @@ std::vector<Sample> list_measurements(const PmuConfiguration& pmu, const PmuData
 }  // namespace
 
 Session::Session(const ClientOptions& options, Milliseconds period, SourceStatus& status, CommandSender send_command,
-                 MessageHandler on_message)
+                 MessageHandler on_message, bool has_configuration_3)
     : options_(options),
       period_(period),
       status_(status),
       send_command_(std::move(send_command)),
-      on_message_(std::move(on_message)) {
+      on_message_(std::move(on_message)),
+      has_configuration_3_(has_configuration_3) {
   request_configuration();
 }
 
@@ -51,12 +64,13 @@ void Session::handle_frame(const Frame& frame) {
     if (frame.type == FrameType::kData) {
       handle_data(frame);
     } else if (std::optional<Configuration> configuration = decoder_.add_frame(frame)) {
-      apply_configuration(std::move(*configuration));
+      handle_configuration(frame, std::move(*configuration));
     }
   } catch (const InputError& error) {
     status_.record_error("invalid_frames", error.what());
     // An unsolicited stream's configuration cannot be requested, so it stays in use for the frames that fit it.
     if (!options_.address) return;
+    has_invalid_frame_ = true;
     is_configuration_valid_ = false;
     request_configuration();
   }
@@ -65,16 +79,35 @@ void Session::handle_frame(const Frame& frame) {
 std::optional<std::string> Session::handle_tick() {
   request_delay_ -= kTickInterval;
   silence_ += kTickInterval;
+  status_.set_stalled(silence_ > 2 * kTickInterval + get_frame_interval());
+  if (options_.address && unanswered_request_count_ * kRequestInterval > options_.timeout + kFallbackDuration) {
+    is_configuration_valid_ = false;
+  }
   // Some devices answer only while they are stopped, and some ignore two commands that arrive together. So the stop
   // command is sent between two requests.
   if (!is_configuration_valid_ && request_delay_ > Milliseconds(0)) send_command_(Command::kStop);
-  if (needs_configuration_) request_configuration();
-  const std::chrono::seconds frame_interval(configuration_ ? std::max(0, -configuration_->data_rate) : 0);
-  if (silence_ <= options_.timeout + frame_interval) return std::nullopt;
+  if (needs_configuration_) {
+    request_configuration();
+  } else if (-request_delay_ >= options_.timeout &&
+             std::ranges::any_of(pmu_states_, [](const auto& entry) { return entry.second.change_bit; })) {
+    // A further change has no edge while the bit is set.
+    request_delay_ = kRequestInterval;
+    send_command_(has_configuration_3_ ? Command::kSendConfiguration3 : Command::kSendConfiguration2);
+  }
+  if (silence_ <= options_.timeout + get_frame_interval()) return std::nullopt;
   const auto silence_ms = std::exchange(silence_, {}).count();
   if (is_configuration_valid_) return fmt::format("no data frame for {} ms", silence_ms);
+  if (has_configuration_3_) {
+    return fmt::format("no valid CFG-3 for {} ms; if the device no longer sends one, restart the gateway", silence_ms);
+  }
   return fmt::format("no valid configuration for {} ms; a device ignores commands unless stream_id ({}) is its IDCODE",
                      silence_ms, options_.stream_id);
+}
+
+Milliseconds Session::get_frame_interval() const {
+  if (!configuration_ || configuration_->data_rate == 0) return {};
+  const int rate = configuration_->data_rate;
+  return rate < 0 ? std::chrono::seconds(-rate) : Milliseconds(std::chrono::seconds(1)) / rate;
 }
 
 void Session::request_configuration() {
@@ -82,16 +115,47 @@ void Session::request_configuration() {
   if (request_delay_ > Milliseconds(0)) return;
   request_delay_ = kRequestInterval;
   const bool requests_configuration_3 =
-      options_.prefers_configuration_3 && unanswered_request_count_ < kConfiguration3AttemptCount;
+      options_.prefers_configuration_3 &&
+      (has_configuration_3_ || unanswered_request_count_ < kConfiguration3AttemptCount);
   ++unanswered_request_count_;
+  ++queued_request_count_;
   send_command_(requests_configuration_3 ? Command::kSendConfiguration3 : Command::kSendConfiguration2);
+}
+
+void Session::handle_configuration(const Frame& frame, Configuration configuration) {
+  if (options_.address && queued_request_count_ > 0 &&
+      (frame.type == FrameType::kConfiguration3 || !has_configuration_3_)) {
+    --queued_request_count_;
+    if (!has_invalid_frame_) silence_ = {};
+  }
+  if (frame.type == FrameType::kConfiguration3) {
+    // It answers another client, and the point map's ratios are those for CFG-2.
+    if (options_.address && !options_.prefers_configuration_3) return;
+    has_configuration_3_ = true;
+  } else if (has_configuration_3_) {
+    if (configuration_ && has_same_change_counts(*configuration_, configuration)) return;
+    is_configuration_valid_ = false;
+    request_configuration();
+    return;
+  } else if (options_.address && options_.prefers_configuration_3) {
+    // The requests for CFG-3 may have been lost, so they are repeated now that the device is known to answer.
+    if (!std::exchange(has_answered_, true)) {
+      unanswered_request_count_ = 0;
+      request_delay_ = {};
+      request_configuration();
+    }
+    if (unanswered_request_count_ <= kConfiguration3AttemptCount) return;
+    status_.record_error("configuration_fallbacks", "the device sends no CFG-3, so only the scales of CFG-2 apply");
+  }
+  configuration_time_us_ = get_second_us(frame);
+  apply_configuration(std::move(configuration));
 }
 
 void Session::apply_configuration(Configuration configuration) {
   std::map<std::uint16_t, PmuState> pmu_states;
   for (const PmuConfiguration& pmu : configuration.pmus) {
     const auto previous = pmu_states_.find(pmu.id);
-    const PmuState state{previous == pmu_states_.end() ? std::nullopt : previous->second.change_bit};
+    const PmuState state{previous != pmu_states_.end() && previous->second.change_bit, data_time_us_};
     const auto [entry, is_new] = pmu_states.emplace(pmu.id, state);
     entry->second.is_ambiguous = !is_new;
   }
@@ -106,10 +170,15 @@ void Session::apply_configuration(Configuration configuration) {
 
 void Session::handle_data(const Frame& frame) {
   status_.increment_counter(is_configuration_valid_ ? "data_frames" : "frames_without_configuration");
+  data_time_us_ = get_second_us(frame);
   if (!is_configuration_valid_) return;
   const std::vector<PmuData> blocks = decode_data(*configuration_, frame.body);
   const std::int64_t time_us = decode_time_us(*configuration_, frame);
+  data_time_us_ = time_us;
+  has_invalid_frame_ = false;
+  queued_request_count_ = unanswered_request_count_;
   silence_ = {};
+  status_.set_stalled(false);
   status_.mark_connected();
 
   const std::int64_t period_us = std::chrono::microseconds(period_).count();
@@ -121,7 +190,7 @@ void Session::handle_data(const Frame& frame) {
     const PmuData& block = blocks[index];
     if (pmu_states_.at(pmu.id).is_ambiguous) {
       if (is_aligned) deliver_block(pmu, block, BlockQuality(), time_ms, is_aligned);
-    } else if (!track_change_bit(pmu.id, block.status)) {
+    } else if (!track_change_bit(pmu.id, block.status, time_us)) {
       status_.increment_counter("withheld_blocks");
     } else if (is_aligned || block.digital_words != pmu_states_.at(pmu.id).digital_words) {
       deliver_block(pmu, block, assess_block(block.status, frame.time_quality, options_.quality), time_ms, is_aligned);
@@ -129,13 +198,24 @@ void Session::handle_data(const Frame& frame) {
   }
 }
 
-bool Session::track_change_bit(std::uint16_t pmu_id, std::uint16_t status) {
+bool Session::track_change_bit(std::uint16_t pmu_id, std::uint16_t status, std::int64_t time_us) {
   PmuState& state = pmu_states_.at(pmu_id);
   const bool change_bit = (status & kConfigurationChange) != 0;
-  if ((status & kDataError) == 0 && std::exchange(state.change_bit, change_bit) == !change_bit) {
+  if ((status & kDataError) != 0) {
+    // The other bits of a filler block mean nothing, so this only prepares a request for when good blocks resume.
+    if ((status & kDataError) == kTestMode && change_bit != state.change_bit) state.has_unconfirmed_edge = true;
+    return true;
+  }
+  const auto is_recent = [&](std::int64_t other_time_us) {
+    return std::chrono::microseconds(std::abs(time_us - other_time_us)) <= options_.timeout + get_frame_interval();
+  };
+  if (change_bit != state.change_bit || state.has_unconfirmed_edge ||
+      !(is_recent(state.verified_time_us) || is_recent(configuration_time_us_))) {
     state.is_withheld = true;
     request_configuration();
   }
+  state.change_bit = change_bit;
+  state.verified_time_us = time_us;
   return !state.is_withheld;
 }
 

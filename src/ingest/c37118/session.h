@@ -5,8 +5,9 @@
 // It delivers measurements only from the frames stamped at a snapshot's time: all angles rotate with the frequency
 // deviation, so a frame from another instant is no substitute. It also delivers digital bits whenever one changes.
 //
-// A changed configuration may keep the frame size, so a PMU's blocks are withheld from either edge of its configuration
-// change bit until the next configuration arrives.
+// A changed configuration may keep the frame size, so a PMU's blocks are withheld until the next configuration arrives:
+// from either edge of its configuration change bit, and after that bit was not observable for longer than the timeout.
+// CFG-2 lacks scales that CFG-3 has, so it never replaces one.
 
 #include "ingest/c37118/data.h"
 #include "ingest/c37118/options.h"
@@ -19,27 +20,34 @@ class Session {
 
   static constexpr Milliseconds kTickInterval{250};
 
-  // `options` and `status` must outlive the session. Requests the configuration.
+  // `options` and `status` must outlive the session. Requests the configuration. `has_configuration_3` is that of the
+  // device's previous session.
   Session(const ClientOptions& options, Milliseconds period, SourceStatus& status, CommandSender send_command,
-          MessageHandler on_message);
+          MessageHandler on_message, bool has_configuration_3 = false);
 
   void handle_frame(const Frame& frame);
   // Call it every kTickInterval. Returns the reason to reconnect, if there is one.
   [[nodiscard]] std::optional<std::string> handle_tick();
+  // Whether the device has ever sent a CFG-3.
+  [[nodiscard]] bool has_configuration_3() const { return has_configuration_3_; }
 
  private:
   struct PmuState {
-    std::optional<bool> change_bit;  // of its last block without a data error
+    bool change_bit = false;            // of its last block without a data error
+    std::int64_t verified_time_us = 0;  // of the last frame at which its configuration was known to be current
+    bool has_unconfirmed_edge = false;  // in a block in test mode
     bool is_withheld = false;
     bool is_ambiguous = false;                 // several blocks have its ID
     std::vector<std::uint16_t> digital_words;  // of its last delivered block
   };
 
   void request_configuration();
+  [[nodiscard]] Milliseconds get_frame_interval() const;
+  void handle_configuration(const Frame& frame, Configuration configuration);
   void apply_configuration(Configuration configuration);
   void handle_data(const Frame& frame);
   // Returns false while the PMU's blocks are withheld.
-  bool track_change_bit(std::uint16_t pmu_id, std::uint16_t status);
+  bool track_change_bit(std::uint16_t pmu_id, std::uint16_t status, std::int64_t time_us);
   void deliver_block(const PmuConfiguration& pmu, const PmuData& block, const BlockQuality& quality,
                      std::int64_t time_ms, bool is_aligned);
 
@@ -53,10 +61,17 @@ class Session {
   std::optional<Configuration> configuration_;  // the last one received
   bool is_configuration_valid_ = false;
   bool needs_configuration_ = true;
+  bool has_invalid_frame_ = false;  // since the last valid data frame
+  bool has_configuration_3_;
+  bool has_answered_ = false;  // with a CFG-2, since CFG-3 was requested
+  // Both are the device's times, in whole seconds for a frame that cannot be decoded.
+  std::int64_t configuration_time_us_ = 0;
+  std::int64_t data_time_us_ = 0;
   std::map<std::uint16_t, PmuState> pmu_states_;
-  int unanswered_request_count_ = 0;
-  Milliseconds request_delay_{0};  // until the next request is permitted
-  Milliseconds silence_{0};        // since the last decodable data frame
+  int unanswered_request_count_ = 0;  // since the last configuration
+  int queued_request_count_ = 0;      // which a slow device may still answer before it starts
+  Milliseconds request_delay_{0};     // until the next request is permitted
+  Milliseconds silence_{0};           // since the last decodable data frame
 };
 
 }  // namespace gridse::ingest::c37118

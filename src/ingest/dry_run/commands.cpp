@@ -39,7 +39,7 @@ void print_source(const SourceStatus& status) {
 }
 
 void print_unmapped_sample(const std::string& address, const Sample& sample) {
-  constexpr std::array kDescriptions = {"value", "voltage phasor", "current phasor", "value"};
+  constexpr std::array kDescriptions = {"value", "voltage phasor", "current phasor", "value", "value"};
   fmt::print("unmapped: {:?}: {} {}\n", address, kDescriptions.at(static_cast<std::size_t>(sample.kind)),
              describe_value(sample));
 }

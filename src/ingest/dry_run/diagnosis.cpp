@@ -37,6 +37,8 @@ constexpr auto kHypotheses = std::to_array<Hypothesis>({
     {{sqrt3 / 2, -0.5}, "the angle lags by 30 degrees, as with a line-to-line phasor"},
 });
 constexpr std::string_view kUnknownCause = "it contradicts the other readings";
+constexpr std::string_view kVoltageCause = "it is far from the rated voltage; check the ratio and the unit";
+constexpr double kDeenergizedVoltagePu = 0.05;
 
 std::optional<Hypothesis> find_hypothesis(Complex measured, Complex expected) {
   const auto* match = std::ranges::find_if(kHypotheses, [&](const Hypothesis& hypothesis) {
@@ -45,7 +47,7 @@ std::optional<Hypothesis> find_hypothesis(Complex measured, Complex expected) {
   return match == kHypotheses.end() ? std::nullopt : std::optional(*match);
 }
 
-// Corrects the voltages that it diagnoses, so that they do not distort the estimate.
+// Corrects or removes the voltages that it diagnoses, so that they do not distort the estimate.
 std::map<Id, Diagnosis> diagnose_voltages(const grid::SensorCatalog& catalog, std::vector<grid::Reading>& readings) {
   std::map<Id, Diagnosis> diagnoses;
   for (Index index = 0; index < readings.size(); ++index) {
@@ -55,6 +57,9 @@ std::map<Id, Diagnosis> diagnose_voltages(const grid::SensorCatalog& catalog, st
     if (const std::optional<Hypothesis> hypothesis = find_hypothesis(magnitude, 1)) {
       diagnoses[sensor.id] = {hypothesis->cause, fmt::format("measured {:.4g} pu", magnitude)};
       magnitude /= hypothesis->factor.real();
+    } else if (magnitude > kDeenergizedVoltagePu && std::abs(magnitude - 1) >= Hypothesis().misfit_limit) {
+      diagnoses[sensor.id] = {kVoltageCause, fmt::format("measured {:.4g} pu", magnitude)};
+      readings[index] = {};
     }
   }
   return diagnoses;

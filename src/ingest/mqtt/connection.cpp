@@ -2,6 +2,8 @@
 
 #include <mosquitto.h>
 #include <poll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <mutex>
 
@@ -10,13 +12,17 @@
 namespace gridse::ingest::mqtt {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 constexpr int kKeepAliveSeconds = 5;
-constexpr int kPollTimeoutMs = 100;
+constexpr Milliseconds kPollTimeout{100};
 constexpr Milliseconds kReconnectDelay{250};
 constexpr Milliseconds kMinResendDelay{500};
 constexpr Milliseconds kMaxResendDelay{16'000};
 constexpr int kQualityOfService = 0;
 constexpr int kSubscriptionFailure = 0x80;
+// A broker must acknowledge an UNSUBSCRIBE even if it has no such subscription (MQTT 3.1.1, section 3.10.4).
+constexpr const char* kProbeFilter = "gridse/unused-probe-filter";
 
 mosquitto* create_client(const std::string& id, Connection* connection) {
   static std::once_flag initialization;
@@ -27,11 +33,6 @@ mosquitto* create_client(const std::string& id, Connection* connection) {
 }
 
 const char* get_path_or_null(const std::filesystem::path& path) { return path.empty() ? nullptr : path.c_str(); }
-
-bool has_socket_failed(mosquitto* client) {
-  pollfd descriptor{.fd = mosquitto_socket(client)};
-  return poll(&descriptor, 1, 0) > 0;
-}
 
 bool is_valid_text(const std::string& text) {
   return !text.empty() && mosquitto_validate_utf8(text.data(), static_cast<int>(text.size())) == MOSQ_ERR_SUCCESS;
@@ -53,6 +54,12 @@ bool matches_topic_filter(const std::string& topic, const std::string& filter) {
   return is_match;
 }
 
+Connection::WakeupEvent::WakeupEvent() : descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (descriptor < 0) throw InputError("cannot create the MQTT client's eventfd: {}", std::strerror(errno));
+}
+
+Connection::WakeupEvent::~WakeupEvent() { close(descriptor); }
+
 Connection::Connection(ClientOptions options, Callbacks callbacks)
     : options_(std::move(options)),
       callbacks_(std::move(callbacks)),
@@ -67,6 +74,7 @@ Connection::Connection(ClientOptions options, Callbacks callbacks)
 void Connection::publish_message(const std::string& topic, std::string_view payload, bool is_retained) {
   mosquitto_publish(client_.get(), nullptr, topic.c_str(), static_cast<int>(payload.size()), payload.data(),
                     kQualityOfService, is_retained);
+  eventfd_write(wakeup_.descriptor, 1);
 }
 
 void Connection::set_credentials() {
@@ -93,11 +101,12 @@ void Connection::set_callbacks() {
     std::string& error = static_cast<Connection*>(self)->library_error_;
     if (level == MOSQ_LOG_ERR && error.empty()) error = text;
   });
+  mosquitto_unsubscribe_callback_set(client_.get(), [](mosquitto*, void* self, int id) {
+    static_cast<Connection*>(self)->handle_acknowledgement(id);
+  });
   mosquitto_message_callback_set(client_.get(), [](mosquitto*, void* self, const mosquitto_message* message) {
     const std::string_view payload(static_cast<const char*>(message->payload), message->payloadlen);
-    Connection& connection = *static_cast<Connection*>(self);
-    if (connection.subscriptions_) connection.subscriptions_->record_message(message->topic, message->retain);
-    connection.callbacks_.on_message(message->topic, payload, message->retain);
+    static_cast<Connection*>(self)->handle_message({message->topic, payload, message->retain, Clock::now()});
   });
 }
 
@@ -106,31 +115,109 @@ void Connection::run_network_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     refusal_.reset();
     subscriptions_.reset();
+    monitor_.reset();
     library_error_.clear();
+    is_subscribed_ = false;
+    connect_time_ = Clock::now();
     int result =
         mosquitto_connect_async(client_.get(), options_.address.host.c_str(), options_.address.port, kKeepAliveSeconds);
     while (result == MOSQ_ERR_SUCCESS && !refusal_) {
       if (stop_token.stop_requested()) return;
-      result = mosquitto_loop(client_.get(), kPollTimeoutMs, 1);
+      result = exchange_packets();
+      if (result == MOSQ_ERR_SUCCESS && monitor_ && Clock::now() >= monitor_->get_next_probe_time()) {
+        result = send_probe();
+      }
       // A broker with a full queue drops acknowledgements too.
-      if (subscriptions_ && std::chrono::steady_clock::now() > resend_time_) {
+      if (subscriptions_ && Clock::now() > resend_time_) {
         resend_delay_ = std::min(2 * resend_delay_, kMaxResendDelay);
         send_batch();
       }
-      // If the TCP connection fails during the TLS handshake, mosquitto_loop returns success without waiting.
-      if (result == MOSQ_ERR_SUCCESS && options_.tls && has_socket_failed(client_.get())) result = MOSQ_ERR_CONN_LOST;
     }
     callbacks_.on_failure(refusal_.value_or(library_error_.empty() ? mosquitto_strerror(result) : library_error_));
     std::this_thread::sleep_for(kReconnectDelay);
   }
 }
 
+// mosquitto_loop is not used, because it calls select, which fails for a descriptor of 1024 or more.
+int Connection::exchange_packets() {
+  mosquitto* client = client_.get();
+  if (mosquitto_socket(client) < 0) return MOSQ_ERR_NO_CONN;
+  const auto events = static_cast<std::int16_t>(POLLIN | (mosquitto_want_write(client) ? POLLOUT : 0));
+  std::array<pollfd, 2> descriptors{{{mosquitto_socket(client), events}, {wakeup_.descriptor, POLLIN}}};
+  const Milliseconds timeout =
+      monitor_ ? std::chrono::ceil<Milliseconds>(monitor_->get_next_probe_time() - Clock::now()) : kPollTimeout;
+  poll(descriptors.data(), descriptors.size(), static_cast<int>(std::max(timeout, Milliseconds(0)).count()));
+  if (eventfd_t count = 0; descriptors[1].revents != 0) eventfd_read(wakeup_.descriptor, &count);
+  const int ready_events = descriptors[0].revents;
+  if (monitor_) {
+    const bool was_stalled = monitor_->is_stalled();
+    monitor_->record_poll((ready_events & POLLIN) != 0, Clock::now());
+    if (monitor_->is_stalled() && !was_stalled) callbacks_.on_stall();
+  }
+  // Reading also continues a TLS handshake that has waited to write.
+  int result = ready_events != 0 ? mosquitto_loop_read(client, 1) : MOSQ_ERR_SUCCESS;
+  if (result == MOSQ_ERR_SUCCESS && (ready_events & POLLOUT) != 0) result = mosquitto_loop_write(client, 1);
+  if (result != MOSQ_ERR_SUCCESS) return result;
+  // If the TCP connection fails during the TLS handshake, libmosquitto returns success.
+  if (options_.tls && (ready_events & (POLLERR | POLLHUP)) != 0) return MOSQ_ERR_CONN_LOST;
+  return mosquitto_loop_misc(client);
+}
+
+int Connection::send_probe() {
+  if (monitor_->has_failed()) refusal_ = "the broker's answers have been overdue for 10 s";
+  int request_id = 0;
+  const int result = mosquitto_unsubscribe(client_.get(), &request_id, kProbeFilter);
+  monitor_->record_probe(request_id, Clock::now());
+  return result;
+}
+
+void Connection::handle_message(const Publication& publication) {
+  if (!monitor_) return;
+  monitor_->record_message(publication.topic.size() + publication.payload.size());
+  report_gap();
+  if (subscriptions_) subscriptions_->record_message(publication.topic, publication.is_retained);
+  Publication timed_publication = publication;
+  timed_publication.max_delay = monitor_->get_max_delay(publication.time);
+  if (!callbacks_.on_message(timed_publication)) monitor_->record_gap();
+  report_gap();
+}
+
+void Connection::handle_acknowledgement(int request_id) {
+  if (!monitor_) return;
+  const std::optional<LinkMonitor::Time> probe_time = monitor_->record_acknowledgement(request_id, Clock::now());
+  report_gap();
+  if (!probe_time) return;
+  if (monitor_->has_gap()) {
+    if (subscriptions_) return;
+    // The messages since the gap began may have lost successors too.
+    callbacks_.on_gap();
+    start_subscriptions();
+  }
+  callbacks_.on_progress(*probe_time);
+}
+
+void Connection::report_gap() {
+  if (!monitor_->has_gap() || std::exchange(is_gap_reported_, true)) return;
+  callbacks_.on_gap();
+  callbacks_.on_stall();
+}
+
 void Connection::handle_connect(int return_code) {
   if (return_code != 0) {
     refusal_ = mosquitto_connack_string(return_code);
-    return;
+  } else if (!callbacks_.on_message) {
+    callbacks_.on_connect();
+  } else {
+    monitor_.emplace(connect_time_);
+    send_probe();
+    start_subscriptions();
   }
-  subscriptions_.emplace(options_);
+}
+
+void Connection::start_subscriptions() {
+  monitor_->begin_fetch();
+  is_gap_reported_ = false;
+  subscriptions_.emplace(options_, is_subscribed_);
   resend_delay_ = kMinResendDelay;
   start_next_batch();
 }
@@ -157,6 +244,8 @@ void Connection::start_next_batch() {
   batch_ = subscriptions_->take_batch();
   if (batch_.empty()) {
     subscriptions_.reset();
+    monitor_->end_fetch(Clock::now());
+    is_subscribed_ = true;
     callbacks_.on_connect();
   } else {
     send_batch();
@@ -170,7 +259,7 @@ void Connection::send_batch() {
   const int result = mosquitto_subscribe_multiple(client_.get(), &request_id_, static_cast<int>(filters.size()),
                                                   filters.data(), kQualityOfService, 0, nullptr);
   if (result != MOSQ_ERR_SUCCESS) refusal_ = mosquitto_strerror(result);
-  resend_time_ = std::chrono::steady_clock::now() + resend_delay_;
+  resend_time_ = Clock::now() + resend_delay_;
 }
 
 }  // namespace gridse::ingest::mqtt

@@ -1,12 +1,17 @@
 #include "ingest/mqtt/metadata.h"
 
+#include <algorithm>
+
 #include "common/input_error.h"
+#include "common/parse_number.h"
 #include "ingest/mqtt/payload.h"
 #include "ingest/mqtt/timestamp.h"
 #include "ingest/text.h"
 
 namespace gridse::ingest::mqtt {
 namespace {
+
+const std::initializer_list<std::string_view> kTimeNames = {kTimeKey, "timestamp", "time", "datetime", "ts", "t"};
 
 void require_good_value(const Sample& sample, const ValueSet& good_values) {
   if (good_values.contains(sample)) return;
@@ -30,18 +35,25 @@ std::int64_t require_unix_time_ms(const Sample& sample, const ClientOptions& opt
 }  // namespace
 
 void MessageMetadata::add_unmapped_sample(const Sample& sample) {
-  unmapped_samples_.emplace(normalize_keyword(sample.key), &sample);
+  if (sample.kind == SampleKind::kEmptyContainer) return;
+  const std::string key = normalize_keyword(sample.key);
+  unmapped_samples_[key].push_back(&sample);
+  if (key.find("quality.") != std::string::npos || key.find("validity.") != std::string::npos) {
+    quality_members_.push_back(&sample);
+  }
 }
 
 std::optional<std::int64_t> MessageMetadata::find_time_ms(const Point& point, std::int64_t arrival_time_ms) const {
-  if (unmapped_samples_.empty() && !point.encoding) return message_.time_ms;
-  const std::string& key = point.get_encoding().time_key;
+  if (unmapped_samples_.empty() && !point.encoding && message_.time_error.empty()) return message_.time_ms;
+  const std::string key = normalize_keyword(point.get_encoding().time_key);
+  if (!message_.time_error.empty() && (key.empty() || key == kTimeKey)) throw InputError("{}", message_.time_error);
   if (key == kNoKey) return std::nullopt;
   if (key == kTimeKey && message_.time_ms) return message_.time_ms;
-  if (!key.empty()) return require_unix_time_ms(get_sample(key), options_);
-  for (const Sample* sample : find_enclosing_samples(point, {kTimeKey, "timestamp", "time", "datetime", "ts", "t"})) {
+  if (!key.empty()) return require_unix_time_ms(get_sample(point.get_encoding().time_key), options_);
+  for (const Sample* sample : find_enclosing_samples(point.address->key, kTimeNames)) {
     if (message_.time_ms && sample->key.find('.') == std::string::npos) break;
     const std::optional<Timestamp> timestamp = parse_timestamp(*sample);
+    if (!timestamp && starts_with_date_and_time(sample->text)) return require_unix_time_ms(*sample, options_);
     if (!timestamp) continue;  // It may be an uptime or a temperature.
     if (const std::optional<std::int64_t> time_ms = find_unix_time_ms(*timestamp, options_)) return time_ms;
     if (Milliseconds(std::abs(timestamp->time_ms - arrival_time_ms)) > kMaxUtcOffset) {
@@ -49,6 +61,36 @@ std::optional<std::int64_t> MessageMetadata::find_time_ms(const Point& point, st
     }
   }
   return message_.time_ms;
+}
+
+std::optional<std::int64_t> MessageMetadata::find_message_time_ms() const {
+  if (message_.time_ms) return message_.time_ms;
+  for (const Sample* sample : find_enclosing_samples("", kTimeNames)) {
+    if (const std::optional<Timestamp> timestamp = parse_timestamp(*sample)) {
+      return find_unix_time_ms(*timestamp, options_);
+    }
+  }
+  return std::nullopt;
+}
+
+// A list of flags is good if each is. An object has no conventional meaning without a member `validity`.
+void MessageMetadata::check_quality_members(const Point& point, const ValueSet& good_values) const {
+  const std::string point_key = normalize_keyword(point.address->key);
+  for (const Sample* sample : quality_members_) {
+    const std::string key = normalize_keyword(sample->key);
+    for (std::string container = get_container_key(key); !container.empty(); container = get_container_key(container)) {
+      const std::string parent = get_container_key(container);
+      const std::string name = container.substr(parent.empty() ? 0 : parent.size() + 1);
+      if ((name != "quality" && name != "validity") || (!parent.empty() && !point_key.starts_with(parent + '.')) ||
+          point_key.starts_with(container + '.') || unmapped_samples_.contains(container + ".validity")) {
+        continue;
+      }
+      if (!parse_number<int>(key.substr(container.size() + 1))) {
+        throw InputError("{} is an object; name its member in quality_key, or set that to none", container);
+      }
+      require_good_value(*sample, good_values);
+    }
+  }
 }
 
 void MessageMetadata::check_quality(const Point& point) const {
@@ -59,36 +101,50 @@ void MessageMetadata::check_quality(const Point& point) const {
   const PointEncoding& encoding = point.get_encoding();
   const ValueSet& good_values = encoding.good_values.is_empty() ? good_words : encoding.good_values;
   if (!encoding.quality_key.empty()) {
-    if (encoding.quality_key != kNoKey) require_good_value(get_sample(encoding.quality_key), good_values);
+    if (normalize_keyword(encoding.quality_key) != kNoKey)
+      require_good_value(get_sample(encoding.quality_key), good_values);
     return;
   }
-  for (const Sample* sample :
-       find_enclosing_samples(point, {"quality", "validity", "quality.validity", "q.validity"})) {
-    require_good_value(*sample, good_values);
+  check_quality_members(point, good_values);
+  std::vector<const Sample*> qualities =
+      find_enclosing_samples(point.address->key, {"quality", "validity", "quality.validity", "q.validity"});
+  const std::vector<const Sample*> short_keys = find_enclosing_samples(point.address->key, {"q"});
+  std::ranges::copy_if(short_keys, std::back_inserter(qualities),
+                       [](const Sample* sample) { return !sample->text.empty(); });
+  // A number may be a reactive power, unless the row expects a code and no other key has one.
+  if (qualities.empty() && !encoding.good_values.numbers.empty()) {
+    std::ranges::copy_if(short_keys, std::back_inserter(qualities),
+                         [](const Sample* sample) { return sample->key.ends_with('q'); });
+    if (qualities.empty()) qualities = short_keys;
   }
-  for (const Sample* sample : find_enclosing_samples(point, {"q"})) {
-    if (!sample->text.empty()) require_good_value(*sample, good_values);  // A number may be a reactive power.
-  }
-  for (const Sample* sample : find_enclosing_samples(point, {"valid"})) require_good_value(*sample, true_values);
-  for (const Sample* sample : find_enclosing_samples(point, {"invalid"})) require_good_value(*sample, false_values);
+  for (const Sample* sample : qualities) require_good_value(*sample, good_values);
+  for (const Sample* sample : find_enclosing_samples(point.address->key, {"valid"}))
+    require_good_value(*sample, true_values);
+  for (const Sample* sample : find_enclosing_samples(point.address->key, {"invalid"}))
+    require_good_value(*sample, false_values);
 }
 
 const Sample& MessageMetadata::get_sample(const std::string& key) const {
-  const auto entry = unmapped_samples_.find(key);
+  const auto entry = unmapped_samples_.find(normalize_keyword(key));
   if (entry == unmapped_samples_.end())
     throw InputError("the message lacks the key {:?}, or a row maps it as a value", key);
-  return *entry->second;
+  const auto& samples = entry->second;
+  if (samples.size() == 1) return *samples.front();
+  if (std::ranges::count(samples, key, &Sample::key) != 1) {
+    throw InputError("the message has {} keys like {:?}, and not exactly one with that spelling", samples.size(), key);
+  }
+  return **std::ranges::find(samples, key, &Sample::key);
 }
 
 std::vector<const Sample*> MessageMetadata::find_enclosing_samples(
-    const Point& point, std::initializer_list<std::string_view> names) const {
+    const std::string& key, std::initializer_list<std::string_view> names) const {
   std::vector<const Sample*> samples;
-  for (std::string prefix = normalize_keyword(point.address->key) + '.'; !prefix.empty();) {
+  for (std::string prefix = normalize_keyword(key) + '.'; !prefix.empty();) {
     prefix.pop_back();
     prefix.resize(prefix.rfind('.') + 1);
     for (const std::string_view name : names) {
       const auto entry = unmapped_samples_.find(std::string(prefix).append(name));
-      if (entry != unmapped_samples_.end()) samples.push_back(entry->second);
+      if (entry != unmapped_samples_.end()) std::ranges::copy(entry->second, std::back_inserter(samples));
     }
   }
   return samples;

@@ -17,18 +17,24 @@ class MessageMetadata {
 
   // Returns nothing if the arrival time applies. Throws InputError if the time is invalid, or is required and absent.
   [[nodiscard]] std::optional<std::int64_t> find_time_ms(const Point& point, std::int64_t arrival_time_ms) const;
+  // Returns the valid time at the root of the message, if there is one.
+  [[nodiscard]] std::optional<std::int64_t> find_message_time_ms() const;
   // Throws InputError unless the quality is good, or is neither given nor required.
   void check_quality(const Point& point) const;
 
  private:
+  void check_quality_members(const Point& point, const ValueSet& good_values) const;
+  // Of keys that differ only in case, it returns the one that is spelled like `key`.
   [[nodiscard]] const Sample& get_sample(const std::string& key) const;
-  // Returns the samples with one of `names` in the objects that enclose the point's value, innermost first.
-  [[nodiscard]] std::vector<const Sample*> find_enclosing_samples(const Point& point,
+  // Returns the samples with one of `names` in the objects that enclose the value at `key`, innermost first.
+  [[nodiscard]] std::vector<const Sample*> find_enclosing_samples(const std::string& key,
                                                                   std::initializer_list<std::string_view> names) const;
 
   const Message& message_;
   const ClientOptions& options_;
-  boost::unordered_flat_map<std::string, const Sample*> unmapped_samples_;  // by normalized key
+  boost::unordered_flat_map<std::string, boost::container::small_vector<const Sample*, 1>>
+      unmapped_samples_;                        // by normalized key
+  std::vector<const Sample*> quality_members_;  // those inside an object or array with the name of a quality
 };
 
 }  // namespace gridse::ingest::mqtt

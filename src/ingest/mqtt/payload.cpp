@@ -35,18 +35,24 @@ Sample convert_value(grid::JsonValue value) {
 
 // JsonDocument limits the depth of the recursion.
 void append_samples(std::string key, grid::JsonValue value, std::vector<Sample>& samples) {
+  if (key == kTimeKey) return;
   if (key.size() > kKeySizeLimit) throw InputError("a key has {} bytes; the limit is {}", key.size(), kKeySizeLimit);
   const auto join_key = [&key](std::string_view name) {
     return key.empty() ? std::string(name) : fmt::format("{}.{}", key, name);
   };
+  const std::size_t previous_count = samples.size();
   if (const auto object = grid::get_as<grid::JsonObject>(value)) {
     for (const auto [name, member] : *object) append_samples(join_key(name), member, samples);
   } else if (const auto array = grid::get_as<grid::JsonArray>(value)) {
     for (int index = 0; const grid::JsonValue element : *array) {
       append_samples(join_key(std::to_string(index++)), element, samples);
     }
-  } else if (key != kTimeKey) {
+  } else {
     samples.emplace_back(convert_value(value)).key = std::move(key);
+    return;
+  }
+  if (samples.size() == previous_count && !key.empty()) {
+    samples.push_back({.key = std::move(key), .kind = SampleKind::kEmptyContainer});
   }
 }
 
@@ -58,9 +64,10 @@ Message decode_json(std::string_view payload) {
     const Sample sample = convert_value(*time);
     const std::optional<Timestamp> timestamp = parse_timestamp(sample);
     if (!timestamp || std::abs(timestamp->time_ms - sample.value.value_or(0)) > 1) {
-      throw InputError("{}: {}", kTimeKey, grid::describe_mismatch("Unix time in milliseconds", *time));
+      message.time_error = fmt::format("{}: {}", kTimeKey, grid::describe_mismatch("Unix time in milliseconds", *time));
+    } else {
+      message.time_ms = timestamp->time_ms;
     }
-    message.time_ms = timestamp->time_ms;
   }
   append_samples("", document.get_root(), message.samples);
   return message;

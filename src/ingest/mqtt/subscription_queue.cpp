@@ -4,12 +4,13 @@
 
 namespace gridse::ingest::mqtt {
 
-SubscriptionQueue::SubscriptionQueue(const ClientOptions& options)
+SubscriptionQueue::SubscriptionQueue(const ClientOptions& options, bool is_subscribed)
     : batch_size_(options.topics_per_request),
       filters_(options.topic_filters.begin(), options.topic_filters.end()),
       missing_topics_(options.expected_topics.begin(), options.expected_topics.end()),
-      pending_filters_(options.topic_filters.rbegin(), options.topic_filters.rend()),
-      needs_another_pass_(options.topic_filters != options.expected_topics) {}
+      needs_another_pass_(is_subscribed || options.topic_filters != options.expected_topics) {
+  if (!is_subscribed) pending_filters_.assign(options.topic_filters.rbegin(), options.topic_filters.rend());
+}
 
 void SubscriptionQueue::record_message(std::string_view topic, bool is_retained) {
   if (missing_topics_.erase(topic) > 0 && is_retained) needs_another_pass_ = true;

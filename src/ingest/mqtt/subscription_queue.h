@@ -14,8 +14,8 @@ namespace gridse::ingest::mqtt {
 
 class SubscriptionQueue {
  public:
-  // `options` must outlive the queue.
-  explicit SubscriptionQueue(const ClientOptions& options);
+  // `options` must outlive the queue. If `is_subscribed`, it only requests the expected topics' retained messages.
+  SubscriptionQueue(const ClientOptions& options, bool is_subscribed);
 
   void record_message(std::string_view topic, bool is_retained);
   // Returns no topics at the end.

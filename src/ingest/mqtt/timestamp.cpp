@@ -1,8 +1,10 @@
 #include "ingest/mqtt/timestamp.h"
 
 #include <algorithm>
+#include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <ctime>
+#include <regex>
 
 #include "common/parse_number.h"
 
@@ -22,6 +24,14 @@ std::optional<Timestamp> convert_unix_time(double number) {
 
 std::optional<Timestamp> parse_iso_time(std::string text) {
   constexpr std::size_t kDateSize = 10;
+  if (text.empty() || std::isdigit(static_cast<unsigned char>(text.front())) == 0) return std::nullopt;
+  // RFC 3339 permits lower case, and RFC 9557 a zone's name in brackets after the offset.
+  boost::to_upper(text, std::locale::classic());
+  boost::replace_all(text, "\u2212", "-");
+  if (const std::size_t bracket = text.find('['); bracket != std::string::npos && text.ends_with(']')) {
+    text.resize(bracket);
+  }
+  if (text.ends_with("UTC") || text.ends_with("GMT")) text.replace(text.size() - 3, 3, "Z");
   if (text.size() > kDateSize && text[kDateSize] == ' ') text[kDateSize] = 'T';
   std::ranges::replace(text, ',', '.');
   std::tm fields{};
@@ -47,6 +57,11 @@ std::optional<Timestamp> parse_iso_time(std::string text) {
 
 std::optional<Timestamp> parse_timestamp(const Sample& sample) {
   return sample.value ? convert_unix_time(*sample.value) : parse_iso_time(sample.text);
+}
+
+bool starts_with_date_and_time(const std::string& text) {
+  static const std::regex pattern(R"(^\d{4}[-/.W\d]{3,6}[Tt _]\d)");
+  return std::regex_search(text, pattern);
 }
 
 }  // namespace gridse::ingest::mqtt

@@ -3,6 +3,7 @@
 #include <csv.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "common/input_error.h"
@@ -15,12 +16,15 @@ namespace {
 constexpr std::string_view kByteOrderMark = "\uFEFF";
 constexpr std::string_view kDelimiters = ",;\t|";
 constexpr std::size_t kHeaderSearchSize = 65'536;
+constexpr auto kSpreadsheetErrors =
+    std::to_array<std::string_view>({"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!"});
 
 struct ParsedRows {
   std::vector<CsvRow> rows;  // those with a non-empty cell
   CsvRow current_row{1};
   int previous_terminator = 0;
-  bool has_open_quote = false;
+  bool is_between_rows = true;
+  std::optional<std::size_t> unclosed_row_number;  // of the first row with a quoted cell that is not closed
 };
 
 void handle_cell(void* bytes, std::size_t size, void* context) {
@@ -29,6 +33,7 @@ void handle_cell(void* bytes, std::size_t size, void* context) {
 
 void handle_row_end(int terminator, void* context) {
   ParsedRows& parsed = *static_cast<ParsedRows*>(context);
+  parsed.is_between_rows = true;
   const bool completes_crlf = std::exchange(parsed.previous_terminator, terminator) == '\r' && terminator == '\n';
   if (completes_crlf && parsed.current_row.cells.empty()) return;
   CsvRow row = std::exchange(parsed.current_row, {parsed.current_row.number + 1});
@@ -36,14 +41,41 @@ void handle_row_end(int terminator, void* context) {
   if (!row.cells.empty()) parsed.rows.push_back(std::move(row));
 }
 
+bool is_strictly_quoted(std::string_view text, char delimiter) {
+  csv_parser parser{};
+  csv_init(&parser, CSV_STRICT);
+  csv_set_delim(&parser, delimiter);
+  const bool is_valid = csv_parse(&parser, text.data(), text.size(), nullptr, nullptr, nullptr) == text.size();
+  csv_free(&parser);
+  return is_valid;
+}
+
+// libcsv stays inside a quoted cell if text follows the closing quote, and so would swallow the next lines. Hence a
+// comment's quotes are ordinary characters, and a row of several lines must be quoted correctly.
 ParsedRows parse_rows(std::string_view text, char delimiter) {
   csv_parser parser{};
   csv_init(&parser, CSV_REPALL_NL);
   csv_set_delim(&parser, delimiter);
   ParsedRows parsed;
-  csv_parse(&parser, text.data(), text.size(), handle_cell, handle_row_end, &parsed);
+  for (std::size_t offset = 0, row_offset = 0; offset < text.size();) {
+    const std::size_t end = std::min(text.find_first_of("\r\n", offset), text.size() - 1) + 1;
+    const std::string_view line = text.substr(offset, end - offset);
+    const std::size_t row_number = parsed.current_row.number;
+    if (std::exchange(parsed.is_between_rows, false)) {
+      row_offset = offset;
+      csv_set_quote(&parser, trim_text(line).starts_with('#') ? '\0' : '"');
+    }
+    csv_parse(&parser, line.data(), line.size(), handle_cell, handle_row_end, &parsed);
+    if (row_offset != offset && (parsed.is_between_rows || end == text.size()) && !parsed.unclosed_row_number &&
+        !is_strictly_quoted(text.substr(row_offset, end - row_offset), delimiter)) {
+      parsed.unclosed_row_number = row_number;
+    }
+    offset = end;
+  }
   csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);
-  parsed.has_open_quote = csv_fini(&parser, handle_cell, handle_row_end, &parsed) != 0;
+  if (csv_fini(&parser, handle_cell, handle_row_end, &parsed) != 0 && !parsed.unclosed_row_number) {
+    parsed.unclosed_row_number = parsed.current_row.number;
+  }
   csv_free(&parser);
   return parsed;
 }
@@ -71,7 +103,7 @@ std::pair<char, CsvRow> find_header(std::string_view text, std::span<const CsvCo
 
 }  // namespace
 
-CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns) {
+CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value) {
   if (text.find('\0') != std::string_view::npos)
     throw InputError("the file is not UTF-8 text; save it as \"CSV UTF-8\"");
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
@@ -79,11 +111,19 @@ CsvTable::CsvTable(std::string_view text, std::span<const CsvColumn> columns) {
   std::tie(delimiter_, header) = find_header(text, columns);
   read_header(header, columns);
   ParsedRows parsed = parse_rows(text, delimiter_);
-  if (parsed.has_open_quote) throw InputError("row {}: a quoted cell has no closing quote", parsed.current_row.number);
+  if (parsed.unclosed_row_number) {
+    throw InputError("row {}: a quoted cell has no closing quote at its end", *parsed.unclosed_row_number);
+  }
   rows_ = std::move(parsed.rows);
-  std::erase_if(rows_, [&header](const CsvRow& row) {
-    return row.number <= header.number || row.cells == header.cells || row.cells.front().starts_with('#');
+  const std::string first_column = normalize_keyword(header.cells.front());
+  std::erase_if(rows_, [&](const CsvRow& row) {
+    const std::string& cell = row.cells.front();
+    return row.cells == header.cells || (cell.starts_with('#') && std::ranges::count(kSpreadsheetErrors, cell) == 0 &&
+                                         !is_value(first_column, cell));
   });
+  const auto first_row = std::ranges::upper_bound(rows_, header.number, {}, &CsvRow::number);
+  title_rows_.assign(rows_.begin(), first_row);
+  rows_.erase(rows_.begin(), first_row);
   for (const CsvRow& row : rows_) {
     if (row.cells.size() <= header.cells.size()) continue;
     throw InputError("row {} has {} cells, but the header has {}; quote a cell that contains {:?}", row.number,

@@ -3,6 +3,7 @@
 // A CSV file as a spreadsheet saves it: UTF-8; separated by commas, semicolons, tabs or vertical bars; with any line
 // ending; with title rows above the header; and with numbers in the author's locale.
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -24,11 +25,16 @@ struct CsvRow {
 
 class CsvTable {
  public:
-  // The header is the first row that has every required column. Throws InputError.
-  CsvTable(std::string_view text, std::span<const CsvColumn> columns);
+  // Returns whether the first cell of a row is a value of its column although it starts with '#'.
+  using ValuePredicate = std::function<bool(std::string_view column, std::string_view cell)>;
 
-  // Excludes empty rows, repeated headers and rows that start with '#'.
+  // The header is the first row that has every required column. Throws InputError.
+  CsvTable(std::string_view text, std::span<const CsvColumn> columns, const ValuePredicate& is_value);
+
+  // Excludes empty rows, repeated headers and comments, which start with '#'.
   [[nodiscard]] const std::vector<CsvRow>& get_rows() const { return rows_; }
+  // Those above the header, except comments.
+  [[nodiscard]] const std::vector<CsvRow>& get_title_rows() const { return title_rows_; }
   [[nodiscard]] const std::vector<std::string>& get_unknown_columns() const { return unknown_columns_; }
 
   // Returns the trimmed cell, which is empty if the file lacks the column.
@@ -45,6 +51,7 @@ class CsvTable {
   std::optional<char> decimal_separator_;
   std::map<std::string, std::size_t, std::less<>> column_indices_;
   std::vector<std::string> unknown_columns_;
+  std::vector<CsvRow> title_rows_;
   std::vector<CsvRow> rows_;
 };
 

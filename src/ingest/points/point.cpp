@@ -16,11 +16,10 @@ double get_signed_scale(const Point& point) {
   return point.is_inverted && has_sign ? -point.scale : point.scale;
 }
 
-double convert_tap(const Point& point, double value) {
-  const SwitchAttribute& attribute = point.attributes.front();
+double convert_tap(double value) {
   const double integer = std::round(value);
-  if (std::abs(value - integer) > kIntegerTolerance || integer < attribute.minimum || integer > attribute.maximum) {
-    throw InputError("expected an integer from {} to {}, got {}", attribute.minimum, attribute.maximum, value);
+  if (std::abs(value - integer) > kIntegerTolerance || std::abs(integer) > std::numeric_limits<int>::max()) {
+    throw InputError("expected an integer, got {}", value);
   }
   return integer;
 }
@@ -100,7 +99,7 @@ std::optional<PointValue> convert_sample(const Point& point, const Sample& sampl
   PointValue converted{.value = *sample.value * get_signed_scale(point), .angle_sigma = sample.angle_sigma};
   if (point.kind == PointKind::kAngle) converted.value += point.angle_offset;
   if (!std::isfinite(converted.value)) throw InputError("{} overflows when it is scaled", *sample.value);
-  if (point.kind == PointKind::kTap) converted.value = convert_tap(point, converted.value);
+  if (point.kind == PointKind::kTap) converted.value = convert_tap(converted.value);
   if (sample.angle) converted.angle = *sample.angle + get_rotation(point);
   return converted;
 }

@@ -33,12 +33,15 @@ struct SwitchAttribute {
   int initial_value = 0;  // in the network file
   int minimum = 0;
   int maximum = 1;
+
+  [[nodiscard]] bool contains(int value) const { return value >= minimum && value <= maximum; }
 };
 
 struct HoldRule {
   Milliseconds age_limit{};
   double drift = 0;                    // the sigma of the true value's change within age_limit
   bool is_reported_on_change = false;  // any message of its topic confirms the value
+  bool has_default_drift = false;
 };
 
 struct PseudoRule {
@@ -49,7 +52,7 @@ struct PseudoRule {
 
 inline constexpr std::string_view kNoKey = "none";
 
-// How a device writes a status, a quality and a time. A key is normalized; it is empty for the conventional names, or
+// How a device writes a status, a quality and a time. A key is empty for the conventional names, or
 // kNoKey.
 struct PointEncoding {
   ValueSet open_values, closed_values;  // both empty if Point::status_encoding applies
@@ -73,7 +76,9 @@ struct Point {
   std::shared_ptr<const PointEncoding> encoding;                 // null for the default, which nearly all rows have
   double scale = 1;                                              // positive
   double angle_offset = 0;
-  double sigma = 0;  // 0 for a status, a tap and a voltage angle
+  double sigma = 0;        // 0 for a status, a tap and a voltage angle
+  double angle_sigma = 0;  // the network's, for a current phasor
+  bool has_network_sigma = false;
   std::optional<HoldRule> hold;
   std::optional<PseudoRule> pseudo;
   std::vector<SwitchAttribute> attributes;  // those that a status or a tap sets

@@ -5,6 +5,7 @@
 #include "common/error_context.h"
 #include "common/file_io.h"
 #include "ingest/points/row_parser.h"
+#include "ingest/text.h"
 
 namespace gridse::ingest {
 namespace {
@@ -17,6 +18,15 @@ void check_addresses(const std::vector<Point>& points, grid::ViolationList& viol
     if (is_new) continue;
     add_row_violation(violations, point.row_number,
                       fmt::format("address: {:?} is also in row {}", entry->first, entry->second));
+  }
+}
+
+bool is_valid_row(RowParser& parser, const CsvRow& row) {
+  try {
+    parser.parse_row(row);
+    return true;
+  } catch (const InputError&) {
+    return false;
   }
 }
 
@@ -69,17 +79,28 @@ void check_targets(const std::vector<Point>& points, grid::ViolationList& violat
 }  // namespace
 
 PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, UnknownElements unknown_elements) {
-  const CsvTable table(csv, get_point_columns());
+  std::set<std::string_view> names;
+  for (const auto& [id, name] : network.network.names) {
+    if (name.starts_with('#')) names.insert(name);
+  }
+  const CsvTable table(csv, get_point_columns(), [&names](std::string_view column, std::string_view cell) {
+    return column == "sensor" && names.contains(cell);
+  });
   RowParser parser(table, network);
   PointMap map{.ignored_columns = table.get_unknown_columns()};
   map.points.reserve(table.get_rows().size());
   grid::ViolationList violations;
+  for (const CsvRow& row : table.get_title_rows()) {
+    if (is_valid_row(parser, row)) add_row_violation(violations, row.number, "it is a point, but above the header");
+  }
   for (const CsvRow& row : table.get_rows()) {
     try {
       map.points.push_back(parser.parse_row(row));
     } catch (const InputError& error) {
       if (unknown_elements == UnknownElements::kSkip && parser.has_unknown_element()) {
         map.skipped_row_errors.push_back(fmt::format("row {}: {}", row.number, error.what()));
+        map.skipped_names.emplace(table.get_text(row, "sensor"), row.number);
+        if (const std::optional<Id> id = parser.read_id()) map.skipped_ids.emplace(*id, row.number);
       } else {
         add_row_violation(violations, row.number, error.what());
       }
@@ -99,6 +120,20 @@ PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork&
                         UnknownElements unknown_elements) {
   const std::string csv = read_file(path);
   return call_with_error_context(path.string(), [&] { return parse_point_map(csv, network, unknown_elements); });
+}
+
+std::optional<std::size_t> find_unbound_row(const IndexedNetwork& network, const PointMap& map) {
+  for (const Point& point : map.points) {
+    const std::optional<grid::ElementLocation> location = network.index.find_element(point.element_id);
+    if (location && location->component != point.component) return point.row_number;
+  }
+  for (const auto& [id, row_number] : map.skipped_ids) {
+    if (network.index.find_element(id)) return row_number;
+  }
+  for (const auto& [id, name] : network.network.names) {
+    if (const auto entry = map.skipped_names.find(name); entry != map.skipped_names.end()) return entry->second;
+  }
+  return std::nullopt;
 }
 
 void print_ignored_columns(const PointMap& map) {
@@ -133,7 +168,8 @@ std::string describe_point(const Point& point) {
   if (const auto& encoding = point.encoding) {
     text += fmt::format(" open={:?} closed={:?} quality_key={:?} good={:?} time_key={:?}",
                         format_value_set(encoding->open_values), format_value_set(encoding->closed_values),
-                        encoding->quality_key, format_value_set(encoding->good_values), encoding->time_key);
+                        normalize_keyword(encoding->quality_key), format_value_set(encoding->good_values),
+                        normalize_keyword(encoding->time_key));
   }
   return text;
 }

@@ -28,6 +28,9 @@ struct PointMap {
   std::vector<Point> points;
   std::vector<std::string> ignored_columns;
   std::vector<std::string> skipped_row_errors;
+  // The row numbers of the skipped rows, by the name and by the ID that their sensor cell can be.
+  std::map<std::string, std::size_t> skipped_names;
+  std::map<Id, std::size_t> skipped_ids;
 };
 
 // A gateway skips the rows of elements that the active model lacks, so that a rollback does not invalidate its map.
@@ -38,6 +41,10 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network,
                          UnknownElements unknown_elements = UnknownElements::kRefuse);
 PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network,
                         UnknownElements unknown_elements = UnknownElements::kRefuse);
+
+// Returns the number of a row that `network` needs to have read again: it was skipped and its element exists, or its
+// element has another component.
+std::optional<std::size_t> find_unbound_row(const IndexedNetwork& network, const PointMap& map);
 
 // Warns on standard error, because an ignored column may be a misspelled one.
 void print_ignored_columns(const PointMap& map);

@@ -94,6 +94,24 @@ std::vector<SwitchAttribute> list_switch_attributes(const IndexedNetwork& networ
   return attributes;
 }
 
+void rebind_points(const IndexedNetwork& network, PointMap& map) {
+  for (Point& point : map.points) {
+    if (point.kind == PointKind::kTap) {
+      const auto attributes = list_switch_attributes(network, point.element_id, point.component);
+      if (attributes.empty()) continue;
+      point.attributes.front().minimum = attributes.back().minimum;
+      point.attributes.front().maximum = attributes.back().maximum;
+    }
+    if (!point.is_measurement() || !network.catalog.find_sensor(point.element_id)) continue;
+    const grid::Sensor& sensor = network.get_sensor(point.element_id).sensor;
+    if (sensor.component != point.component) continue;
+    point.angle_sigma = sensor.phases.front().component_sigma[1].value_or(point.angle_sigma);
+    if (!point.has_network_sigma) continue;
+    point.sigma = find_network_sigma(sensor, point).value_or(point.sigma);
+    if (point.hold && point.hold->has_default_drift) point.hold->drift = kDefaultDriftInSigmas * point.sigma;
+  }
+}
+
 RowParser::RowParser(const CsvTable& table, const IndexedNetwork& network) : table_(table), network_(network) {
   for (const auto& [id, name] : network.network.names) ids_by_name_.emplace(name, id);
 }
@@ -156,26 +174,37 @@ void RowParser::require_empty(std::initializer_list<std::string_view> columns, s
   }
 }
 
-std::optional<Id> RowParser::find_element_by_id() const {
-  const std::optional<double> number = table_.convert_number(get_text("sensor"));
-  if (number && *number == std::round(*number) && std::abs(*number) <= std::numeric_limits<Id>::max() &&
-      network_.index.find_element(static_cast<Id>(*number))) {
-    return static_cast<Id>(*number);
+std::optional<Id> RowParser::read_id() const {
+  constexpr std::string_view kIdPrefix = "id:";
+  std::string_view text = get_text("sensor");
+  if (normalize_keyword(text).starts_with(kIdPrefix)) text = trim_text(text.substr(kIdPrefix.size()));
+  const std::optional<double> number = table_.convert_number(text);
+  if (!number || *number != std::round(*number) || std::abs(*number) > std::numeric_limits<Id>::max()) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return static_cast<Id>(*number);
 }
 
-bool RowParser::has_unknown_element() const {
-  return !find_element_by_id() && !ids_by_name_.contains(get_text("sensor"));
+std::set<Id> RowParser::find_elements() const {
+  std::set<Id> ids;
+  for (auto [entry, end] = ids_by_name_.equal_range(get_text("sensor")); entry != end; ++entry) {
+    ids.insert(entry->second);
+  }
+  if (const std::optional<Id> id = read_id(); id && network_.index.find_element(*id)) ids.insert(*id);
+  return ids;
 }
+
+bool RowParser::has_unknown_element() const { return find_elements().empty(); }
 
 Id RowParser::read_element_id() const {
-  if (const std::optional<Id> id = find_element_by_id()) return *id;
   const std::string_view text = get_text("sensor");
-  const std::size_t match_count = ids_by_name_.count(text);
-  if (match_count == 0) throw InputError("the network has no element with the ID or name {:?}", text);
-  if (match_count > 1) throw InputError("{} elements have the name {:?}; use the ID", match_count, text);
-  return ids_by_name_.find(text)->second;
+  const std::set<Id> ids = find_elements();
+  if (ids.empty()) throw InputError("the network has no element with the ID or name {:?}", text);
+  if (ids.size() > 1) {
+    throw InputError("{:?} is the ID or name of the elements {}; write the ID as in id:{}", text, fmt::join(ids, ", "),
+                     *ids.begin());
+  }
+  return *ids.begin();
 }
 
 bool RowParser::read_inversion() const {
@@ -217,8 +246,8 @@ std::shared_ptr<const PointEncoding> RowParser::read_encoding(const Point& point
   if (point.kind != PointKind::kStatus) require_empty({"open_values", "closed_values"}, "unless the unit is a status");
   if (point.is_inverted) require_empty({"open_values", "closed_values"}, "with a sign of -1");
   PointEncoding encoding{read_value_set("open_values"), read_value_set("closed_values"),
-                         normalize_keyword(get_text("quality_key")), read_value_set("good_values"),
-                         normalize_keyword(get_text("time_key"))};
+                         std::string(get_text("quality_key")), read_value_set("good_values"),
+                         std::string(get_text("time_key"))};
   const auto& [open, closed, quality_key, good_values, time_key] = encoding;
   const auto has_overlap = [](const auto& first, const auto& second) {
     return std::ranges::find_first_of(first, second) != first.end();
@@ -267,6 +296,8 @@ void RowParser::read_measurement(const Unit& unit, Point& point) const {
     require_empty({"accuracy"}, "for a voltage angle, whose accuracy follows from that of the magnitude");
   } else {
     point.sigma = read_sigma(point, entry, unit_factor);
+    point.angle_sigma = entry.sensor.phases.front().component_sigma[1].value_or(0);
+    point.has_network_sigma = get_text("accuracy").empty();
   }
   point.hold = read_hold_rule(point, unit_factor);
   point.pseudo = read_pseudo_rule(point, unit_factor);
@@ -294,7 +325,7 @@ std::optional<HoldRule> RowParser::read_hold_rule(const Point& point, double uni
   if (!age_limit_s && (drift || is_reported_on_change)) throw InputError("hold_s: required with drift or on_change");
   if (!age_limit_s) return std::nullopt;
   return HoldRule{Milliseconds(std::llround(std::ceil(*age_limit_s * 1000))),
-                  drift ? *drift * unit_factor : kDefaultDriftInSigmas * point.sigma, is_reported_on_change};
+                  drift ? *drift * unit_factor : kDefaultDriftInSigmas * point.sigma, is_reported_on_change, !drift};
 }
 
 std::optional<PseudoRule> RowParser::read_pseudo_rule(const Point& point, double unit_factor) const {

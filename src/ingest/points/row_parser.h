@@ -13,6 +13,9 @@ std::span<const CsvColumn> get_point_columns();
 // The statuses and the tap of an element. Empty if the network lacks it, or has it as another component.
 std::vector<SwitchAttribute> list_switch_attributes(const IndexedNetwork& network, Id id, grid::Component component);
 
+// Takes the sigmas and the tap ranges that the rows leave to the network from `network`, where it has them.
+void rebind_points(const IndexedNetwork& network, PointMap& map);
+
 class RowParser {
  public:
   // Both arguments must outlive the parser.
@@ -22,6 +25,8 @@ class RowParser {
   Point parse_row(const CsvRow& row);
   // Whether the network lacks the element of the last parsed row.
   [[nodiscard]] bool has_unknown_element() const;
+  // Returns the sensor cell of the last parsed row, if it has the form of an ID.
+  [[nodiscard]] std::optional<Id> read_id() const;
 
  private:
   [[nodiscard]] std::string_view get_text(std::string_view column) const { return table_.get_text(*row_, column); }
@@ -31,7 +36,8 @@ class RowParser {
   // Throws unless the cells of `columns` are empty.
   void require_empty(std::initializer_list<std::string_view> columns, std::string_view reason) const;
 
-  [[nodiscard]] std::optional<Id> find_element_by_id() const;
+  // Returns the elements that the sensor cell can mean.
+  [[nodiscard]] std::set<Id> find_elements() const;
   [[nodiscard]] Id read_element_id() const;
   [[nodiscard]] bool read_inversion() const;
   [[nodiscard]] std::uint8_t read_phase() const;

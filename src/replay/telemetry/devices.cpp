@@ -10,8 +10,7 @@ namespace gridse::replay {
 
 Devices::Publisher::Publisher(ingest::mqtt::ClientOptions options)
     : connection(std::move(options),
-                 {[this] { is_connected = true; }, [this](const std::string&) { is_connected = false; },
-                  [](std::string_view, std::string_view, bool) {}}) {}
+                 {[this] { is_connected = true; }, [this](const std::string&) { is_connected = false; }}) {}
 
 Devices::Devices(net::EventLoop& loop, const std::filesystem::path& config_path, const grid::Network& network,
                  ingest::Milliseconds period)
@@ -22,8 +21,6 @@ Devices::Devices(net::EventLoop& loop, const std::filesystem::path& config_path,
   }
   for (Index source = 0; source < model_.config.sources.size(); ++source) {
     if (auto* options = std::get_if<ingest::mqtt::ClientOptions>(&model_.config.sources[source].options)) {
-      options->topic_filters.clear();
-      options->expected_topics.clear();
       options->client_id.clear();  // The broker would disconnect the gateway that has this ID.
       publishers_.try_emplace(source, *options);
     }

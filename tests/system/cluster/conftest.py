@@ -8,6 +8,7 @@ import pytest
 
 from .broker import BROKER_PORT_OFFSET, Broker
 from .harness import SMALL_PRESET, ClusterClient, Supervisor, reserve_ports, wait_until, write_with_tolerances
+from .telemetry_site import TelemetrySite
 
 HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 
@@ -76,6 +77,13 @@ def broker(gridse_binary, tmp_path, base_port):
     server = Broker(gridse_binary.parent / "libexec/mosquitto", tmp_path, base_port + BROKER_PORT_OFFSET)
     yield server
     server.stop_process()
+
+
+@pytest.fixture
+def telemetry_site(start_cluster, broker, tmp_path):
+    site = TelemetrySite(start_cluster, broker, tmp_path)
+    with site.exit_stack:
+        yield site
 
 
 @pytest.fixture

@@ -14,8 +14,10 @@ from small_networks import Feeder
 DATA_FRAME, CONFIGURATION_FRAME = 0, 3
 
 
-def encode_frame(frame_type, body):
-    frame = struct.pack(">BBHHII", 0xAA, frame_type << 4 | 2, len(body) + 16, 9, int(time.time()), 0) + body
+def encode_frame(frame_type, body, time_ms=None):
+    """The time base is 1000, and the default time is the start of the current second."""
+    second, fraction = divmod(time_ms or int(time.time()) * 1000, 1000)
+    frame = struct.pack(">BBHHII", 0xAA, frame_type << 4 | 2, len(body) + 16, 9, second, fraction) + body
     return frame + struct.pack(">H", binascii.crc_hqx(frame, 0xFFFF))
 
 

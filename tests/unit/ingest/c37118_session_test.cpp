@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "ingest/c37118/session.h"
-#include "unit/ingest/sample_stream.h"
+#include "unit/ingest/session_fixture.h"
 
 namespace gridse::ingest::c37118 {
 namespace {
@@ -11,41 +10,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Optional;
-
-class SessionTest : public testing::Test {
- protected:
-  void start_session() {
-    session_.emplace(
-        options_, Milliseconds(2000), status_, [this](Command command) { commands_.push_back(command); },
-        [this](const Message& message) { messages_.push_back(message); });
-  }
-
-  void send_configuration(const Configuration& configuration = make_configuration()) {
-    if (!session_) start_session();
-    session_->handle_frame(make_frame(FrameType::kConfiguration2, encode_configuration(configuration)));
-  }
-
-  // Returns the IDs of the PMUs that were delivered.
-  std::vector<std::string> send_data(const std::string& body, std::uint32_t fraction = 0) {
-    messages_.clear();
-    session_->handle_frame(make_frame(FrameType::kData, body, fraction));
-    std::vector<std::string> groups;
-    std::ranges::transform(messages_, std::back_inserter(groups), &Message::group);
-    return groups;
-  }
-
-  std::optional<std::string> run_ticks(int tick_count) {
-    std::optional<std::string> reason;
-    while (!reason && tick_count-- > 0) reason = session_->handle_tick();
-    return reason;
-  }
-
-  ClientOptions options_{.stream_id = kStreamId, .address = net::Address()};
-  SourceStatus status_{"test"};
-  std::vector<Command> commands_;
-  std::vector<Message> messages_;
-  std::optional<Session> session_;
-};
 
 TEST_F(SessionTest, StartsAfterTheConfigurationAndDeliversOnlyAlignedFrames) {
   start_session();
@@ -128,6 +92,8 @@ TEST_F(SessionTest, FallsBackToConfiguration2AndNamesTheCauseOfATimeout) {
   EXPECT_FALSE(run_ticks(4));
   EXPECT_THAT(commands_, ElementsAre(kSendConfiguration3, kStop, kSendConfiguration3, kStop, kSendConfiguration2));
   EXPECT_THAT(run_ticks(20), Optional(HasSubstr("stream_id (60)")));
+  send_configuration();
+  EXPECT_FALSE(run_ticks(4));
   send_configuration();
   EXPECT_THAT(run_ticks(21), Optional(HasSubstr("no data frame")));
 }

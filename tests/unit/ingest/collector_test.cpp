@@ -7,7 +7,7 @@
 #include "common/input_error.h"
 #include "ingest/mqtt/payload.h"
 #include "ingest/mqtt/timestamp.h"
-#include "unit/ingest/sample_model.h"
+#include "unit/ingest/collector_fixture.h"
 
 namespace gridse::ingest {
 namespace {
@@ -15,84 +15,11 @@ namespace {
 using enum grid::Origin;
 using testing::ElementsAre;
 
-constexpr std::int64_t kSnapshotId = 1'800'000'000'000;  // 08:00 UTC
-constexpr Index kPhasorSource = 0;
-constexpr Index kBroker = 1;
-
-// Times count from kSnapshotId.
-class CollectorTest : public testing::Test {
- protected:
-  void start_collector(std::string_view columns, std::string_view rows,
-                       StatusEncoding status_encoding = StatusEncoding::kSinglePoint) {
-    model_ = make_sample_model(fmt::format("address,sensor,unit,{}\n{}", columns, rows), status_encoding);
-    const auto on_frame = [this](StreamFrame frame) {
-      EXPECT_NO_THROW(
-          grid::decode_frame(model_->network.catalog, frame.stream, grid::encode_binary_frame(frame.updates)));
-      EXPECT_TRUE(frames_.emplace(frame.snapshot_id - kSnapshotId, std::move(frame.updates)).second);
-      release_times_.push_back(time_ms_);
-    };
-    const auto on_reports = [this](std::vector<SwitchReport> reports) { reports_ = std::move(reports); };
-    collector_.emplace(*model_, timing_, kSnapshotId + time_ms_, Collector::Handlers{on_frame, on_reports});
-    for (SourceStatus& status : collector_->get_statuses()) status.mark_connected();
-  }
-
-  void advance_time(std::int64_t time_ms) {
-    while (time_ms_ <= time_ms) time_ms_ = collector_->release_due_frames(kSnapshotId + time_ms_) - kSnapshotId;
-    time_ms_ = time_ms;
-  }
-
-  void publish_payload(std::int64_t arrival_time_ms, std::string_view payload, std::optional<std::int64_t> time_ms = {},
-                       bool is_retained = false) {
-    advance_time(arrival_time_ms);
-    Message message{"t", std::nullopt, is_retained, mqtt::decode_payload(payload).samples};
-    if (time_ms) message.time_ms = kSnapshotId + *time_ms;
-    collector_->handle_message(kBroker, message, kSnapshotId + time_ms_);
-  }
-
-  void send_phasors(std::int64_t time_ms, std::vector<Sample> samples) {
-    advance_time(time_ms);
-    collector_->handle_message(kPhasorSource, {"1", kSnapshotId + time_ms, false, std::move(samples)},
-                               kSnapshotId + time_ms);
-  }
-
-  std::uint64_t get_counter(std::string_view name, Index source = kBroker) {
-    return collector_->get_statuses()[source].get_counters().at(name);
-  }
-  const grid::SensorValues& get_values(std::int64_t time_ms, std::size_t index = 0) {
-    return frames_.at(time_ms).at(index).phases[0];
-  }
-  grid::Origin get_origin(std::int64_t time_ms) { return frames_.at(time_ms).at(0).origin; }
-
-  SourceDelivery get_delivery() { return collector_->get_monitor().summarize_sources(kSnapshotId + time_ms_)[kBroker]; }
-
-  std::optional<int> publish_status(std::string_view payload) {
-    reports_.clear();
-    publish_payload(time_ms_ + 1, payload);
-    return reports_.empty() ? std::nullopt : std::optional(reports_[0].value);
-  }
-
-  // Returns whether a payload that arrives at the next snapshot's time yields a frame.
-  bool is_payload_used(std::string_view payload) {
-    const std::int64_t time_ms = (time_ms_ + 2000) / 2000 * 2000;
-    publish_payload(time_ms, payload);
-    advance_time(time_ms + 500);
-    return frames_.contains(time_ms);
-  }
-
-  std::int64_t time_ms_ = -1500;
-  std::optional<TelemetryModel> model_;
-  Timing timing_{Milliseconds(2000), Milliseconds(300)};
-  std::optional<Collector> collector_;
-  std::map<std::int64_t, std::vector<grid::SensorUpdate>> frames_;
-  std::vector<std::int64_t> release_times_;
-  std::vector<SwitchReport> reports_;
-};
-
 TEST_F(CollectorTest, ReleasesACompleteFrameAtOnceAndKeepsTheFirstValue) {
   start_collector("ratio,sign", "mq/t#s.p,1022,kW,2,-1\nmq/t#q.0,1022,var");
   publish_payload(10, R"({"s": {"p": 1.5}, "x": 1})", 0);
   publish_payload(20, R"({"s": {"p": 9}})", 0);
-  publish_payload(30, R"({"q": ["7"]})", -100);
+  publish_payload(30, R"({"q": ["7"]})", 100);
   advance_time(5000);
   EXPECT_THAT(release_times_, ElementsAre(30));
   EXPECT_THAT(get_values(0).measured, ElementsAre(-3000, 7));
@@ -199,7 +126,7 @@ TEST_F(CollectorTest, TopicConfirmsAnOnChangeValueUntilAMessageMayBeLost) {
   collector_->get_statuses()[kBroker].mark_interrupted();
   publish_payload(5000, "{}");
   advance_time(7000);
-  EXPECT_THAT(release_times_, ElementsAre(300, 2300, 4300));
+  EXPECT_THAT(release_times_, ElementsAre(300, 2300, 4350));
   EXPECT_EQ(get_origin(4000), kHeld);
 }
 
@@ -281,7 +208,7 @@ TEST_F(CollectorTest, SourcesStatusEncodingAppliesOnlyToNumbersOfRowsWithoutValu
 TEST_F(CollectorTest, AnalogChannelIsNoStatusWithoutValuesButADigitalBitIs) {
   start_collector("", "pdc/1#A,10,status\npdc/1#D,13,status");
   send_phasors(0, {{"A", 1}, {.key = "D", .value = 1, .kind = SampleKind::kBoolean}});
-  EXPECT_THAT(reports_, ElementsAre(testing::FieldsAre(1, 1, kSnapshotId)));
+  EXPECT_THAT(reports_, ElementsAre(testing::FieldsAre(1, 1, kSnapshotId, true, false, testing::_, 0)));
 }
 
 TEST_F(CollectorTest, ConflictingStatusWithAnEarlierTimeMakesTheStateUnknown) {
@@ -289,7 +216,7 @@ TEST_F(CollectorTest, ConflictingStatusWithAnEarlierTimeMakesTheStateUnknown) {
   EXPECT_EQ(publish_status(R"({"s": 1, "timestamp": "2027-01-15T07:59:50Z"})"), 1);
   publish_status(R"({"s": 1, "timestamp": "1970-01-01T00:00:05Z"})");
   EXPECT_EQ(get_delivery().unknown_switch_count, 0);
-  EXPECT_EQ(publish_status(R"({"s": 0, "timestamp": "1970-01-01T00:00:09Z"})"), std::nullopt);
+  EXPECT_EQ(publish_status(R"({"s": 0, "timestamp": "1970-01-01T00:00:09Z"})"), 0);
   EXPECT_EQ(get_delivery().unknown_switch_count, 1);
   EXPECT_THAT(collector_->get_statuses()[kBroker].get_last_error(), testing::HasSubstr("device's clock"));
   EXPECT_EQ(publish_status(R"({"s": 0, "timestamp": "2027-01-15T07:59:50Z"})"), 0);
@@ -388,7 +315,7 @@ TEST_F(CollectorTest, FrameOfAReconnectedSourceHasTheLastRank) {
   collector_->get_statuses()[kBroker].mark_disconnected("test");
   collector_->get_statuses()[kBroker].mark_connected();
   advance_time(5000);
-  EXPECT_THAT(release_times_, ElementsAre(0, 2350, 4300));
+  EXPECT_THAT(release_times_, ElementsAre(0, 2350, 4350));
 }
 
 TEST_F(CollectorTest, AwaitsThePointsOfASourceAgainAfterItsOutage) {
@@ -434,7 +361,10 @@ TEST(TimestampTest, ReadsEveryNotationOfOneInstant) {
 
 TEST(PayloadTest, RejectsATimeThatIsNotInMilliseconds) {
   EXPECT_EQ(mqtt::decode_payload(R"({"time_ms": 1800000000000})").time_ms, kSnapshotId);
-  for (const char* payload : {R"({"time_ms": 1800000000})", R"({"time_ms": "noon"})", R"({"u": 1,5})", R"({"u": 23)"}) {
+  for (const char* payload : {R"({"time_ms": 1800000000})", R"({"time_ms": "noon"})"}) {
+    EXPECT_THAT(mqtt::decode_payload(payload).time_error, testing::HasSubstr("milliseconds")) << payload;
+  }
+  for (const char* payload : {R"({"u": 1,5})", R"({"u": 23)"}) {
     EXPECT_THROW(mqtt::decode_payload(payload), InputError) << payload;
   }
 }

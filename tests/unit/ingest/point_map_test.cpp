@@ -85,6 +85,43 @@ TEST(PointMapTest, RejectsInvalidRows) {
   EXPECT_EQ(describe_csv("address,sensor\nmq/a,20"), "no header row has the columns address, sensor, unit");
 }
 
+TEST(PointMapTest, QuotesInACommentOrANoteRemoveNoRows) {
+  const std::string rows = "mq/a,20,V\nmq/b,10,status,\"x\"\nmq/c,11,tap,5\" pipe";
+  const std::string expected = describe_csv("address,sensor,unit,note\n" + rows);
+  EXPECT_EQ(std::ranges::count(expected, '\n'), 3);
+  EXPECT_EQ(describe_csv("address,sensor,unit,note\n# It has \"in\", \"out\" and q\n" + rows), expected);
+  EXPECT_THAT(describe_csv("address,sensor,unit,note\nmq/d,13,status,\"North\" kiosk\n" + rows),
+              testing::HasSubstr("row 2: a quoted cell has no closing quote"));
+}
+
+TEST(PointMapTest, RefusesAPointAboveTheHeader) {
+  EXPECT_THAT(describe_csv("Points, May\nmq/a,20,V\naddress,sensor,unit\nmq/b,11,tap"),
+              testing::HasSubstr("row 2: it is a point, but above the header"));
+}
+
+IndexedNetwork make_named_network(Id id, const std::string& name) {
+  grid::Network network = make_sample_network().network;
+  network.names[id] = name;
+  return IndexedNetwork(network);
+}
+
+TEST(PointMapTest, RefusesACellThatIsOneElementsIdAndAnothersName) {
+  const IndexedNetwork network = make_named_network(13, "10");
+  EXPECT_THAT([&] { parse_point_map("address,sensor,unit\nmq/a,10,status", network); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("id:10")));
+  EXPECT_EQ(parse_point_map("address,sensor,unit\nmq/a,id:10,status", network).points.at(0).element_id, 10);
+  EXPECT_EQ(parse_point_map("address,sensor,unit\nmq/a,10,status", make_named_network(10, "10")).points.size(), 1);
+}
+
+TEST(PointMapTest, NameOrSpreadsheetErrorThatStartsWithAHashIsNoComment) {
+  const IndexedNetwork network = make_named_network(10, "#3 feeder");
+  for (const std::string cell : {"#3 feeder", "\"#3 feeder\""}) {
+    const std::string csv = "sensor,address,unit\n#13,mq/b,status\n" + cell + ",mq/a,status";
+    EXPECT_EQ(parse_point_map(csv, network).points.size(), 1) << cell;
+  }
+  EXPECT_THROW(parse_point_map("sensor,address,unit\n#N/A,mq/a,status", network), InputError);
+}
+
 TEST(PointMapTest, SkipsOnlyTheRowsOfUnknownElementsOnRequest) {
   const IndexedNetwork network = make_sample_network();
   const PointMap map = parse_point_map("address,sensor,unit\nmq/a,99,V\nmq/b,11,tap", network, UnknownElements::kSkip);

@@ -15,6 +15,10 @@ constexpr std::string_view kCloseLine = R"({"line":[{"id":10,"to_status":1}]})";
 class SwitchReconcilerTest : public testing::Test {
  protected:
   SwitchRequest get_request() { return reconciler_.list_requests(1).at(0); }
+  void record_version(std::int64_t version, std::int64_t time_ms, std::string_view update_json,
+                      bool is_reported = false) {
+    reconciler_.record_change({version, time_ms, parse_logged_update(update_json), time_ms, is_reported});
+  }
 
   const TelemetryModel model_ = make_sample_model("address,sensor,unit\nmq/a,10,to_status\nmq/b,11,tap");
   SwitchReconciler reconciler_{model_};
@@ -31,7 +35,7 @@ TEST_F(SwitchReconcilerTest, RequestsADifferenceFromItsFirstReportUntilItIsLogge
   EXPECT_EQ(request.effective_time_ms, 200);
   EXPECT_EQ(request.update_json, kOpenLine);
   EXPECT_EQ(request.author, "mq");
-  reconciler_.record_version(2, 200, kOpenLine);
+  record_version(2, 200, kOpenLine);
   EXPECT_FALSE(reconciler_.has_differences());
 }
 
@@ -43,21 +47,21 @@ TEST_F(SwitchReconcilerTest, CombinesOnlyReportsOfTheSameTime) {
   EXPECT_EQ(requests[0].update_json, kOpenLine);
   EXPECT_EQ(requests[1].effective_time_ms, 300);
   EXPECT_EQ(reconciler_.list_requests(1).size(), 1);
-  reconciler_.record_version(2, 200, kOpenLine);
+  record_version(2, 200, kOpenLine);
   reconciler_.add_report({kLinePoint, 1, 300});
   EXPECT_EQ(get_request().update_json, R"({"line":[{"id":10,"to_status":1}],"transformer":[{"id":11,"tap_pos":2}]})");
 }
 
 TEST_F(SwitchReconcilerTest, FollowsARecloseWithinOneTickOfTheDevicesClock) {
   reconciler_.add_report({kLinePoint, 0, 1000});
-  reconciler_.record_version(2, 1000, kOpenLine);
+  record_version(2, 1000, kOpenLine, /*is_reported=*/true);
   reconciler_.add_report({kLinePoint, 1, 1000});
   EXPECT_EQ(get_request().update_json, kCloseLine);
   EXPECT_EQ(get_request().effective_time_ms, 1001);
 }
 
 TEST_F(SwitchReconcilerTest, OperatorsChangeStandsUntilALaterReport) {
-  reconciler_.record_version(2, 500, kOpenLine);
+  record_version(2, 500, kOpenLine);
   reconciler_.add_report({kLinePoint, 1, 100});
   EXPECT_FALSE(reconciler_.has_differences());
   reconciler_.add_report({kLinePoint, 1, 600});
@@ -66,9 +70,9 @@ TEST_F(SwitchReconcilerTest, OperatorsChangeStandsUntilALaterReport) {
 
 TEST_F(SwitchReconcilerTest, ListsAnOlderReportWhileItContradictsTheLog) {
   reconciler_.add_report({kLinePoint, 1, 100});
-  reconciler_.record_version(2, 500, kOpenLine);
+  record_version(2, 500, kOpenLine);
   EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
-  reconciler_.record_version(3, 600, kCloseLine);
+  record_version(3, 600, kCloseLine);
   EXPECT_TRUE(reconciler_.list_unapplied_points().empty());
   reconciler_.add_report({kLinePoint, 0, 200});
   EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
@@ -77,13 +81,90 @@ TEST_F(SwitchReconcilerTest, ListsAnOlderReportWhileItContradictsTheLog) {
 }
 
 TEST_F(SwitchReconcilerTest, CorrectsAStaleChangeFromAPausedGatewayWithANewRequestId) {
-  reconciler_.record_version(2, 100, kOpenLine);
+  record_version(2, 100, kOpenLine);
   reconciler_.add_report({kLinePoint, 1, 200});
   const SwitchRequest first_request = get_request();
-  reconciler_.record_version(3, 200, kCloseLine);
-  reconciler_.record_version(4, 100, kOpenLine);
+  record_version(3, 200, kCloseLine);
+  record_version(4, 100, kOpenLine);
   EXPECT_EQ(get_request().update_json, kCloseLine);
   EXPECT_NE(get_request().request_id, first_request.request_id);
+}
+
+SwitchReport make_untimed_report(int value, TimeRange arrival, bool is_retained = false) {
+  return {kLinePoint, value, arrival.latest_ms, /*has_device_time=*/false, is_retained, arrival};
+}
+
+TEST_F(SwitchReconcilerTest, ReportThatMayHaveWaitedDoesNotRevertAnOperatorsEntry) {
+  record_version(2, 500, kOpenLine);
+  reconciler_.add_report(make_untimed_report(1, {100, 900}));
+  reconciler_.add_report(make_untimed_report(1, {950, 950}, /*is_retained=*/true));
+  EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
+  reconciler_.add_report(make_untimed_report(1, {1000, 1000}));
+  EXPECT_EQ(get_request().effective_time_ms, 1000);
+}
+
+TEST_F(SwitchReconcilerTest, ReportThatMayHaveWaitedRevertsAnotherOnlyIfNoNewerOneFollows) {
+  record_version(2, 500, kOpenLine, /*is_reported=*/true);
+  reconciler_.add_report(make_untimed_report(1, {100, 900}));
+  reconciler_.record_progress({1, 400, 0});
+  EXPECT_FALSE(reconciler_.has_differences());
+  SwitchReconciler interrupted = reconciler_;
+  interrupted.record_progress({1, 950, 1});
+  EXPECT_FALSE(interrupted.has_differences());
+  reconciler_.record_progress({1, 950, 0});
+  EXPECT_EQ(get_request().update_json, kCloseLine);
+}
+
+TEST_F(SwitchReconcilerTest, StateIsUnknownIfAnOlderReportIsLoggedAfterAnEntry) {
+  reconciler_.add_report({kLinePoint, 0, 100});
+  record_version(2, 500, kCloseLine);
+  record_version(3, 100, kOpenLine, /*is_reported=*/true);
+  EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
+  reconciler_.add_report({kLinePoint, 0, 600});
+  EXPECT_TRUE(reconciler_.list_unapplied_points().empty());
+}
+
+TEST_F(SwitchReconcilerTest, GatewaysThatDisagreeOnTheTimeMakeOneRequest) {
+  SwitchReconciler other = reconciler_;
+  reconciler_.add_report(make_untimed_report(0, {100, 100}));
+  other.add_report(make_untimed_report(0, {101, 101}));
+  EXPECT_EQ(get_request().request_id, other.list_requests(1).at(0).request_id);
+}
+
+TEST_F(SwitchReconcilerTest, FollowsADeviceWhoseClockIsSetBackButNotAnOlderRetainedState) {
+  reconciler_.add_report({kLinePoint, 0, 90'000});
+  record_version(2, 90'000, kOpenLine, /*is_reported=*/true);
+  reconciler_.record_progress({1, 91'000, 0});
+  reconciler_.add_report({kLinePoint, 1, 31'000, true, /*is_retained=*/true, {91'000, 91'000}});
+  EXPECT_FALSE(reconciler_.has_differences());
+  reconciler_.add_report({kLinePoint, 1, 31'000, true, /*is_retained=*/false, {91'000, 91'000}});
+  EXPECT_EQ(get_request().effective_time_ms, 91'000);
+}
+
+TEST_F(SwitchReconcilerTest, FastClockDoesNotRevertALaterEntry) {
+  reconciler_.add_report({kLinePoint, 0, 2800, true, false, {1000, 1000}});
+  record_version(2, 1500, kCloseLine);
+  record_version(3, 1600, kOpenLine);
+  record_version(4, 1700, kCloseLine);
+  reconciler_.add_report({kLinePoint, 0, 2800, true, /*is_retained=*/true, {5000, 5000}});
+  EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
+}
+
+TEST_F(SwitchReconcilerTest, RequestsAStateAgainAfterAnActivationResetsIt) {
+  reconciler_.add_report({kLinePoint, 0, 100});
+  const SwitchRequest first_request = get_request();
+  record_version(2, 100, kOpenLine, /*is_reported=*/true);
+  reconciler_.record_network(model_.network, 4, 900);
+  EXPECT_EQ(get_request().effective_time_ms, 901);
+  EXPECT_NE(get_request().request_id, first_request.request_id);
+}
+
+TEST_F(SwitchReconcilerTest, StateOfAnElementWithAnotherComponentIsUnknown) {
+  grid::Network revision = model_.network.network;
+  revision.lines.clear();
+  revision.links.push_back({10, 1, 2});
+  reconciler_.record_network(IndexedNetwork(revision), 2, 100);
+  EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
 }
 
 TEST_F(SwitchReconcilerTest, RequestsOnlyWhatTheActiveModelAccepts) {
@@ -93,11 +174,11 @@ TEST_F(SwitchReconcilerTest, RequestsOnlyWhatTheActiveModelAccepts) {
   revision.lines.clear();
   revision.sensors.clear();
   revision.transformers.front().tap_max = 1;
-  reconciler_.record_network(IndexedNetwork(revision));
-  reconciler_.record_version(3, 300, R"({"link":[{"id":99,"to_status":0}]})");
+  reconciler_.record_network(IndexedNetwork(revision), 2, 250);
+  record_version(3, 300, R"({"link":[{"id":99,"to_status":0}]})");
   EXPECT_FALSE(reconciler_.has_differences());
   EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kTapPoint});
-  reconciler_.record_network(model_.network);
+  reconciler_.record_network(model_.network, 4, 400);
   EXPECT_EQ(get_request().update_json, kOpenLine);
 }
 

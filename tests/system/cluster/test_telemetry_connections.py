@@ -1,0 +1,94 @@
+"""The sockets of the connectors, in dry runs."""
+
+import socket
+import subprocess
+import time
+
+import pytest
+
+from gridse_check.reference.dataset import write_dataset
+from small_networks import Feeder
+
+from .broker import write_broker_config
+from .phasor_unit import START_COMMAND, STOP_COMMAND
+from .telemetry_site import get_time_ms
+from .test_unsolicited_stream import DATA_FRAME, encode_configuration, encode_frame
+
+CHECK_ARGUMENTS = ("points", "check", "network.json", "--telemetry", "telemetry.toml", "--period-ms", "500")
+
+
+def write_phasor_files(directory, *settings):
+    feeder = Feeder(node_count=2)
+    write_dataset(directory / "network.json", feeder.dataset)
+    (directory / "points.csv").write_text(f"address,sensor,unit\npdc/1#CB,{feeder.lines[0]},status")
+    lines = ["format_version = 1", 'points = "points.csv"', "[sources.pdc]", 'protocol = "c37.118"', "stream_id = 9"]
+    (directory / "telemetry.toml").write_text("\n".join([*lines, *settings]))
+
+
+def send_stream(gridse_binary, directory, sender, port):
+    """Send to `port` during a dry run, and return its output."""
+    with subprocess.Popen([gridse_binary, *CHECK_ARGUMENTS], cwd=directory, stdout=subprocess.PIPE, text=True) as run:
+        while run.poll() is None:
+            for frame in (encode_configuration([1], 1), encode_frame(DATA_FRAME, bytes(8))):
+                sender.sendto(frame, ("127.0.0.1", port))
+            time.sleep(0.05)
+        return run.stdout.read()
+
+
+@pytest.mark.parametrize(
+    ("setting", "is_accepted"), [("", False), ('address = "127.0.0.1:{}"', False), ('senders = ["127.0.0.2"]', True)]
+)
+def test_listen_address_accepts_only_the_configured_device(gridse_binary, base_port, tmp_path, setting, is_accepted):
+    write_phasor_files(
+        tmp_path, f'listen = ["127.0.0.1:{base_port}"]', 'transport = "udp"', setting.format(base_port + 1)
+    )
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.bind(("127.0.0.2", 0))
+        output = send_stream(gridse_binary, tmp_path, sender, base_port)
+    assert ("1 points, 0 silent" in output) == is_accepted
+    assert ("datagrams_of_other_senders" in output) != is_accepted
+
+
+def test_public_listen_address_requires_senders(run_gridse, base_port, tmp_path):
+    write_phasor_files(tmp_path, f'listen = ["0.0.0.0:{base_port}"]')
+    arguments = (tmp_path / "network.json", "--telemetry", tmp_path / "telemetry.toml", "--snapshots", 0)
+    assert "senders is missing" in run_gridse("points", "check", *arguments, check=False).stderr
+
+
+def test_ending_client_leaves_a_stream_to_listen_addresses_running(gridse_binary, base_port, tmp_path):
+    address = f'address = "127.0.0.1:{base_port + 1}"'
+    write_phasor_files(
+        tmp_path, f'listen = ["127.0.0.1:{base_port}"]', 'transport = "udp"', address, "timeout_ms = 60000"
+    )
+    with socket.socket(type=socket.SOCK_DGRAM) as device:
+        device.bind(("127.0.0.1", base_port + 1))
+        send_stream(gridse_binary, tmp_path, device, base_port)
+        device.sendto(bytes(18), device.getsockname())
+        commands = list(iter(lambda: device.recv(18)[15], 0))
+    assert [command for command in commands if command in (STOP_COMMAND, START_COMMAND)][-1] == START_COMMAND
+
+
+def write_voltage_files(directory, broker, voltage_pu):
+    feeder = Feeder(node_count=2)
+    sensor = feeder.add_voltage_sensor(feeder.nodes[0])
+    write_dataset(directory / "network.json", feeder.dataset)
+    (directory / "points.csv").write_text(f"address,sensor,unit,hold_s\nmeters/a#u,{sensor},kV,900")
+    write_broker_config(directory, broker.port)
+    broker.publish_json("a", {"u": 20 * voltage_pu, "time_ms": get_time_ms()}, retain=True)
+
+
+def test_broker_connection_works_with_a_high_descriptor(gridse_binary, broker, tmp_path):
+    write_voltage_files(tmp_path, broker, 1)
+    script = 'ulimit -n 2048; for ((n = 3; n < 1100; n++)); do eval "exec $n</dev/null"; done; exec "$@"'
+    command = ["bash", "-c", script, "bash", gridse_binary, *CHECK_ARGUMENTS]
+    process = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert "1 points, 0 silent" in process.stdout
+
+
+@pytest.mark.parametrize(("voltage_pu", "suspect_count"), [(0.1, 1), (0.71, 1), (1.41, 1), (0.92, 0), (0, 0)])
+def test_voltage_far_from_its_rated_value_is_suspect(gridse_binary, broker, tmp_path, voltage_pu, suspect_count):
+    write_voltage_files(tmp_path, broker, voltage_pu)
+    command = [gridse_binary, *CHECK_ARGUMENTS, "--snapshots", "6"]
+    output = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False).stdout
+    assert "1 points, 0 silent" in output
+    assert output.count("far from the rated voltage") == suspect_count

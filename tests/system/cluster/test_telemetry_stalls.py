@@ -1,0 +1,80 @@
+"""One gateway is paused, or its link to the broker stalls or fails."""
+
+import signal
+import time
+
+from .harness import wait_until
+from .telemetry_site import PERIOD_MS, get_next_snapshot_id, get_time_ms, sleep_until
+
+
+def test_report_that_waited_does_not_revert_an_operators_entry(telemetry_site, broker):
+    site = telemetry_site
+    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"])
+    link = site.insert_link(1)
+    link.is_passing.clear()
+    broker.publish_json("bay", {"s": "open"}, retain=True)
+    site.wait_for_statuses([0])
+    site.enter_status(1)
+    time.sleep(1)
+    link.is_passing.set()
+    site.restart_gateway(0)
+    site.read_next_readings()
+    site.read_next_readings()
+    assert site.read_logged_statuses() == [0, 1]
+    site.wait_for_state("meters/bay#s", is_known=False)
+
+
+def test_value_that_waited_is_not_measured_for_a_later_snapshot(telemetry_site, broker):
+    site = telemetry_site
+    site.start_gateways([f"meters/a#u,{site.voltage_sensor},V,900"], has_voltage=False)
+    for _ in range(2):
+        site.cluster.signal_node("gateway-1", signal.SIGSTOP)
+        broker.publish_json("a", {"u": 20e3})
+        snapshot_id = get_next_snapshot_id(2 * PERIOD_MS)
+        sleep_until(snapshot_id - 50)
+        site.cluster.signal_node("gateway-1", signal.SIGCONT)
+        assert all(reading["origin"] == "held" for reading in (site.read_readings(snapshot_id) or {}).values())
+    assert site.read_next_readings()[site.voltage_sensor]["origin"] == "held"
+
+
+def test_state_that_the_broker_dropped_is_fetched_again(telemetry_site, broker):
+    site = telemetry_site
+    broker.stop_process()
+    broker.start_process("max_queued_messages 20")
+    broker.publish_json("bay", {"s": "closed", "time_ms": get_time_ms()}, retain=True)
+    site.start_gateways([f"meters/bay#s,{site.breaker},from_status"], 'topics = ["#"]')
+    link = site.insert_link(1)
+    site.wait_for_state("meters/bay#s", is_known=True)
+    link.is_passing.clear()
+    broker.publish_messages([{"topic": "other", "payload": "1".ljust(200_000)}] * 100)
+    broker.publish_json("bay", {"s": "open", "time_ms": get_time_ms()}, retain=True)
+    site.wait_for_statuses([0])
+    time.sleep(0.5)
+    link.is_passing.set()
+    # The previous state contradicts the log, and so is unknown.
+    site.wait_for_state("meters/bay#s", is_known=True)
+
+
+def test_gateway_that_missed_a_withdrawal_stops_holding_the_value(telemetry_site, broker):
+    site = telemetry_site
+    site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])
+    link = site.insert_link(1)
+    broker.publish_json("load", {"p": 100})
+    site.wait_for_state("meters/load#p", is_known=True)
+    link.is_up = False
+    wait_until(lambda: not site.read_source(1)["connected"], "the link is down")
+    broker.publish_json("load", {"p": None})
+    link.is_up = True
+    site.wait_until_connected()
+    site.wait_for_power(site.meters[0], None, count=5)
+
+
+def test_broker_that_only_one_gateway_reaches_is_a_problem(telemetry_site):
+    site = telemetry_site
+    site.start_gateways([])
+    site.insert_link(1).is_up = False
+
+    def read_problems():
+        return " ".join(site.cluster.send_request("GET", "/v1/status").json()["problems"])
+
+    wait_until(lambda: "only gateway-0 is connected to telemetry source meters" in read_problems(), "it is reported")

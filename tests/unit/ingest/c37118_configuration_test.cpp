@@ -1,0 +1,125 @@
+// A configuration that may have changed is read again, and a poorer one is not used.
+
+#include "unit/ingest/session_fixture.h"
+
+namespace gridse::ingest::c37118 {
+namespace {
+
+using enum Command;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Frame make_configuration_3() {
+  return make_frame(FrameType::kConfiguration3, decode_hex("0000") + make_configuration_3_body());
+}
+
+// The same device as make_configuration_3, whose analog has no scale here.
+Configuration make_unscaled_configuration(std::uint16_t change_count = 3) {
+  return {.pmus = {{"S1", 7, 0, {{"IA", true, 0.5}}, {{"P"}}, {}, 60, change_count}}, .data_rate = 30};
+}
+
+std::string make_integer_body() { return decode_hex("0000 0006 0008 0000 0000 0005"); }
+
+TEST_F(SessionTest, LateConfiguration2DoesNotReplaceConfiguration3) {
+  options_.prefers_configuration_3 = true;
+  start_session();
+  run_ticks(6);
+  session_->handle_frame(make_configuration_3());
+  send_configuration(make_unscaled_configuration());
+  ASSERT_THAT(send_data(make_integer_body()), ElementsAre("7"));
+  EXPECT_EQ(messages_[0].samples.at(1).value, 11);
+  send_configuration(make_unscaled_configuration(4));
+  EXPECT_THAT(send_data(make_integer_body()), IsEmpty());
+}
+
+TEST_F(SessionTest, RequestsConfiguration3AgainOnceTheDeviceAnswers) {
+  options_.prefers_configuration_3 = true;
+  start_session();
+  run_ticks(6);
+  send_configuration(make_unscaled_configuration());
+  send_configuration(make_unscaled_configuration());
+  EXPECT_EQ(commands_.back(), kSendConfiguration3);
+  EXPECT_THAT(send_data(make_integer_body()), IsEmpty());
+}
+
+TEST_F(SessionTest, ChangeBitAfterFillerBlocksIsAnEdge) {
+  send_configuration();
+  send_data(make_data_body(0x8000));
+  EXPECT_THAT(send_data(make_data_body(0x0400)), ElementsAre("2"));
+}
+
+TEST_F(SessionTest, ChangeInTestModeIsReadAfterwards) {
+  send_configuration();
+  for (const std::uint16_t status : {0, 0x8400, 0x8000}) send_data(make_data_body(status));
+  EXPECT_THAT(send_data(make_data_body()), ElementsAre("2"));
+  send_configuration();
+  EXPECT_THAT(send_data(make_data_body()), ElementsAre("1", "2"));
+}
+
+TEST_F(SessionTest, ConfigurationIsReadAgainAfterLongDataErrors) {
+  send_configuration();
+  send_data(make_data_body());
+  while (++elapsed_seconds_ < 60) send_data(make_data_body(0x4000));
+  EXPECT_THAT(send_data(make_data_body()), ElementsAre("2"));
+}
+
+TEST_F(SessionTest, UnsolicitedStreamIsWithheldAfterAGapInItsFrames) {
+  options_.address.reset();
+  send_configuration();
+  send_data(make_data_body());
+  elapsed_seconds_ = 4;
+  EXPECT_THAT(send_data(make_data_body()), ElementsAre("1", "2"));
+  elapsed_seconds_ = 64;
+  EXPECT_THAT(send_data(make_data_body()), IsEmpty());
+  send_configuration();
+  EXPECT_THAT(send_data(make_data_body()), ElementsAre("1", "2"));
+}
+
+TEST_F(SessionTest, StopsADeviceThatIgnoresRequestsWhileItStreams) {
+  send_configuration();
+  send_data(make_data_body());
+  for (int tick = 0; tick < 30; ++tick) {
+    send_data(make_data_body(0x0400));
+    run_ticks(1);
+  }
+  EXPECT_THAT(commands_, Contains(kStop));
+}
+
+TEST_F(SessionTest, RepeatsTheRequestWhileTheChangeBitIsSet) {
+  send_configuration();
+  send_data(make_data_body(0x0400));
+  send_configuration();
+  commands_.clear();
+  for (int tick = 0; tick < 24; ++tick) {
+    EXPECT_THAT(send_data(make_data_body(0x0400)), ElementsAre("1", "2"));
+    run_ticks(1);
+  }
+  EXPECT_THAT(commands_, ElementsAre(kSendConfiguration2));
+}
+
+TEST_F(SessionTest, WaitsForASlowDeviceToAnswerEachRequest) {
+  start_session();
+  for (int request = 0; request < 4; ++request) {
+    EXPECT_FALSE(run_ticks(7));
+    send_configuration();
+  }
+  EXPECT_THAT(send_data(make_data_body()), ElementsAre("1", "2"));
+}
+
+TEST(FrameTest, CorruptFrameSizeLosesOnlyItsFrame) {
+  const std::string bytes = encode_frame(make_frame(FrameType::kData, make_data_body()));
+  std::string corrupt_bytes = bytes;
+  corrupt_bytes[2] ^= 0x10;
+  FrameSplitter splitter;
+  std::vector<bool> has_frame;
+  for (const std::string& segment : {bytes, corrupt_bytes, bytes, bytes}) {
+    splitter.append_bytes(segment);
+    has_frame.push_back(splitter.take_frame(/*is_end_of_input=*/false).has_value());
+  }
+  EXPECT_THAT(has_frame, ElementsAre(true, false, true, true));
+  EXPECT_EQ(splitter.take_skipped_byte_count(), bytes.size());
+}
+
+}  // namespace
+}  // namespace gridse::ingest::c37118

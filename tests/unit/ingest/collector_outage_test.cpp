@@ -1,0 +1,65 @@
+// Messages that have waited, and values that an outage or a topology change makes obsolete.
+
+#include "unit/ingest/collector_fixture.h"
+
+namespace gridse::ingest {
+namespace {
+
+using testing::ElementsAre;
+using testing::Key;
+
+TEST_F(CollectorTest, ValueThatMayHaveWaitedIsNotMeasuredAndAgesFromItsEarliestTime) {
+  start_collector("hold_s", "mq/t,20,V,5");
+  Message message = mqtt::decode_payload("1");
+  message.group = "t";
+  message.max_delay = Milliseconds(4000);
+  advance_time(-60);
+  collector_->handle_message(kBroker, message, kSnapshotId + time_ms_);
+  advance_time(3000);
+  ASSERT_THAT(frames_, ElementsAre(Key(0)));
+  EXPECT_EQ(get_origin(0), grid::Origin::kHeld);
+}
+
+TEST_F(CollectorTest, FrameOfAStalledSourceKeepsTheLastRank) {
+  start_collector("", "pdc/1#V,20,V\nmq/t,1022,W");
+  collector_->get_statuses()[kBroker].set_stalled(true);
+  for (std::int64_t time_ms = 0; time_ms <= 8000; time_ms += 2000) send_phasors(time_ms, {{"V", 1}});
+  advance_time(9000);
+  EXPECT_THAT(release_times_, ElementsAre(350, 2350, 4350, 6350, 8350));
+}
+
+TEST_F(CollectorTest, HoldEndsOnlyIfAnotherGatewayWasCompleteThroughTheOutage) {
+  start_collector("hold_s", "mq/t,20,V,60");
+  collector_->handle_progress(kBroker, kSnapshotId - 1100);
+  publish_payload(-1000, "1");
+  collector_->handle_progress(kBroker, kSnapshotId - 900);
+  EXPECT_FALSE(collector_->needs_peer_ranges(kSnapshotId));
+  collector_->get_statuses()[kBroker].mark_disconnected("test");
+  EXPECT_TRUE(collector_->needs_peer_ranges(kSnapshotId));
+  collector_->handle_peer_range(kBroker, {kSnapshotId - 5000, kSnapshotId - 850});
+  collector_->handle_peer_range(kBroker, {kSnapshotId - 500, kSnapshotId});
+  advance_time(1000);
+  collector_->handle_peer_range(kBroker, {kSnapshotId - 5000, kSnapshotId});
+  advance_time(3000);
+  EXPECT_THAT(frames_, ElementsAre(Key(0)));
+}
+
+TEST_F(CollectorTest, SwitchingEndsAHoldFromItsTimeUntilTheNextValue) {
+  start_collector("hold_s", "mq/t,23,A,60");
+  publish_payload(-1000, "1");
+  collector_->handle_changes({{2, kSnapshotId + 500, {{.id = 13, .statuses = {false}}}}}, kSnapshotId - 900);
+  publish_payload(3000, "2");
+  advance_time(5000);
+  EXPECT_THAT(frames_, ElementsAre(Key(0), Key(4000)));
+}
+
+TEST_F(CollectorTest, RepeatedOldReportIsNotPassedOn) {
+  start_collector("", "mq/t#s,10,status");
+  publish_status(R"({"s": 1, "ts": 1799999990})");
+  publish_status(R"({"s": 0, "ts": 1799999991})");
+  EXPECT_EQ(publish_status(R"({"s": 1, "ts": 1799999990})"), std::nullopt);
+  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
+}
+
+}  // namespace
+}  // namespace gridse::ingest

@@ -1,0 +1,80 @@
+// Payloads whose value, quality or time is not where it usually is.
+
+#include "unit/ingest/collector_fixture.h"
+
+namespace gridse::ingest {
+namespace {
+
+TEST_F(CollectorTest, OtherStructureInPlaceOfAValueEndsItsHold) {
+  start_collector("hold_s,on_change", "mq/t#u.v,20,V,60,yes");
+  for (const char* payload : {R"({"u": null})", R"({"u": "error"})", R"({"u": {"v": {"error": 1}}})",
+                              R"({"u": {"v": []}})", "null", "offline", ""}) {
+    ASSERT_TRUE(is_payload_used(R"({"u": {"v": 1}})"));
+    EXPECT_FALSE(is_payload_used(payload)) << payload;
+    EXPECT_EQ(get_delivery().missing_points.size(), 1) << payload;
+  }
+  ASSERT_TRUE(is_payload_used(R"({"u": {"v": 1}})"));
+  for (const char* heartbeat : {R"({"u": {}})", R"({"x": null})", "1"}) EXPECT_TRUE(is_payload_used(heartbeat));
+}
+
+TEST_F(CollectorTest, InvalidTimeMakesOnlyTheRowsThatUseItUnknown) {
+  start_collector("time_key", "mq/t#a,10,status\nmq/t#b,13,status,none");
+  publish_status(R"({"a": 1, "b": 1})");
+  EXPECT_EQ(publish_status(R"({"time_ms": 5000, "a": 0, "b": 0})"), 0);
+  EXPECT_EQ(reports_.size(), 1);
+  EXPECT_THAT(get_delivery().missing_points, testing::ElementsAre(0));
+}
+
+TEST_F(CollectorTest, KeyThatDiffersInCaseHidesNoQualityOrTime) {
+  start_collector("", "mq/t#P,20,V");
+  EXPECT_FALSE(is_payload_used(R"({"P": 1, "Q": 0, "q": "invalid"})"));
+  EXPECT_FALSE(is_payload_used(R"({"P": 1, "T": 21.5, "t": 1799996400})"));
+  EXPECT_TRUE(is_payload_used(R"({"P": 1, "Q": 0, "q": "good"})"));
+}
+
+TEST_F(CollectorTest, NamedKeyIsTheOneWithItsSpelling) {
+  start_collector("quality_key,good_values", "mq/t#P,20,V,q,0");
+  EXPECT_FALSE(is_payload_used(R"({"P": 1, "Q": 0, "q": 7})"));
+  EXPECT_TRUE(is_payload_used(R"({"P": 1, "Q": 7, "q": 0})"));
+}
+
+TEST_F(CollectorTest, NumericShortQualityCountsIfTheRowListsCodes) {
+  start_collector("good_values", "mq/t#P,20,V,192|216");
+  for (const char* payload : {R"({"P": 1, "q": "24"})", R"({"P": 1, "q": 24})"}) {
+    EXPECT_FALSE(is_payload_used(payload)) << payload;
+  }
+  for (const char* payload : {R"({"P": 1, "Q": 5, "q": "192"})", R"({"P": 1, "q": 24, "quality": 216})"}) {
+    EXPECT_TRUE(is_payload_used(payload)) << payload;
+  }
+}
+
+TEST_F(CollectorTest, StructuredQualityIsNotGoodByDefault) {
+  start_collector("", "mq/t#a.u,20,V");
+  for (const auto& [members, is_used] :
+       std::vector<std::pair<std::string, bool>>{{R"("quality": {"invalid": true})", false},
+                                                 {R"("Quality": ["good", "invalid"])", false},
+                                                 {R"("quality": ["good"])", true},
+                                                 {R"("quality": [])", true},
+                                                 {R"("quality": {"validity": "good", "source": "process"})", true},
+                                                 {R"("b": {"quality": ["invalid"]}, "air_quality": [3])", true}}) {
+    EXPECT_EQ(is_payload_used(R"({"a": {"u": 1}, )" + members + "}"), is_used) << members;
+  }
+}
+
+TEST_F(CollectorTest, DateIsReadOrRefusedButNotIgnored) {
+  start_collector("", "mq/t#u,20,V");
+  const auto is_time_used = [this](std::string_view time) {
+    return is_payload_used(fmt::format(R"({{"u": 1, "timestamp": "{}"}})", time));
+  };
+  EXPECT_TRUE(is_time_used("2027-01-15T09:00:00+01:00[Europe/Paris]"));
+  EXPECT_TRUE(is_time_used("2027-01-15 08:00:02 UTC"));
+  EXPECT_TRUE(is_time_used("2027-01-15t08:00:04z"));
+  EXPECT_TRUE(is_time_used("2027-01-15T03:00:06\u221205:00"));
+  for (const char* time : {"2027-01-15T08:00:00+01:00[Europe/Paris]", "2027-01-15 07:00:00 UTC", "2027-01-15t07:00:00z",
+                           "2027-015T07:00:00Z", "2027-01-15 07:00:00 CET"}) {
+    EXPECT_FALSE(is_time_used(time)) << time;
+  }
+}
+
+}  // namespace
+}  // namespace gridse::ingest
