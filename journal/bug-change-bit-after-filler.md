@@ -1,0 +1,10 @@
+# A configuration change was missed after filler blocks
+
+Found by a tester, connectors-20. A PMU that had been offline since the connection began returned with another scale and the
+change bit. Its voltage was 5% off.
+
+The first bit seen was no edge.
+
+The bit now starts as clear.
+
+Test: `SessionTest.ChangeBitAfterFillerBlocksIsAnEdge`. Cost: one more configuration if a connection begins while the bit is set.
