@@ -11,7 +11,15 @@ std::string format_query(const EstimateQuery& query) {
                      query.table_name.has_value(), query.table_name.value_or(""));
 }
 
-bool is_unfiltered(const EstimateQuery& query) { return format_filter(query.filter) == format_filter({}); }
+// `allow_absent` does not cover areas.
+Future<std::monostate> check_areas(protocol::PlanLoader& plans, const protocol::Publication& publication,
+                                   const std::set<Id>& area_ids) {
+  return plans.load_index(publication.layout())
+      .then([area_ids](const std::shared_ptr<const protocol::LayoutIndex>& index) {
+        protocol::check_areas_exist(index->areas_size(), {.area_ids = area_ids});
+        return std::monostate();
+      });
+}
 
 Report make_report(const protocol::Publication& publication, const protocol::Estimate& estimate,
                    const EstimateQuery& query) {
@@ -26,16 +34,15 @@ Report make_report(const protocol::Publication& publication, const protocol::Est
 }
 
 auto load_body(protocol::EstimateLoader& loader, protocol::TaskQueue& tasks, const protocol::Publication& publication,
-               const EstimateQuery& query) {
+               const EstimateQuery& query, protocol::ReadTaskPriority priority) {
   Future<protocol::Estimate> loaded = loader.load_estimate(publication, query.filter);
   if (query.view.extend_estimate != nullptr) {
     loaded = loaded.then(std::bind_front(query.view.extend_estimate, &loader));
   }
-  return loaded.then([&tasks, publication, query](const protocol::Estimate& estimate) {
-    // An unfiltered estimate is loaded last, and its encoding is the longest.
+  return loaded.then([&tasks, publication, query, priority](const protocol::Estimate& estimate) {
     return tasks.run_task(
         [=] { return make_cached_body(query.format.encode_report(make_report(publication, estimate, query))); },
-        is_unfiltered(query) ? protocol::TaskPriority::kHigh : protocol::TaskPriority::kNormal);
+        priority);
   });
 }
 
@@ -93,23 +100,38 @@ Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Public
 }
 
 void EstimateEncoder::add_live_query(const EstimateQuery& query) {
-  if (live_queries_.size() < kPrefetchedQueryLimit) {
+  if (is_standard(query) || live_queries_.size() < kPrefetchedQueryLimit) {
     live_queries_.try_emplace(format_query(query), query);
   }
 }
 
 Future<std::vector<net::SharedBytes>> EstimateEncoder::prefetch_estimate(const protocol::Publication& publication) {
-  if (publication.snapshot_id() > newest_snapshot_id_) {
-    newest_snapshot_id_ = publication.snapshot_id();
-    std::vector<Future<net::SharedBytes>> bodies;
-    for (const auto& [key, query] : std::exchange(live_queries_, {})) {
-      const auto slot = is_unfiltered(query) ? Future(std::monostate()) : prefetch_limiter_.wait_for_slot();
-      bodies.push_back(
-          slot.then([this, publication, query = query](std::monostate) { return find_or_encode(publication, query); }));
-    }
-    prefetched_bodies_ = join_futures(bodies);
+  if (publication.snapshot_id() <= newest_snapshot_id_) {
+    return standard_bodies_;
   }
-  return prefetched_bodies_;
+  newest_snapshot_id_ = publication.snapshot_id();
+  // No request holds a quota for a prefetch, so they must not accumulate.
+  const bool has_backlog = pending_prefetch_count_ > 0;
+  std::vector<Future<net::SharedBytes>> bodies;
+  for (const auto& [key, query] : std::exchange(live_queries_, {})) {
+    if (is_standard(query)) {
+      bodies.push_back(find_or_encode(publication, query));
+    } else if (!has_backlog) {
+      ++pending_prefetch_count_;
+      prefetch_limiter_.wait_for_slot()
+          .then([this, publication, query = query](std::monostate) { return find_or_encode(publication, query); })
+          .on_ready([this](const auto&) { --pending_prefetch_count_; });
+    }
+  }
+  standard_bodies_ = join_futures(bodies);
+  return standard_bodies_;
+}
+
+bool EstimateEncoder::is_standard(const EstimateQuery& query) const {
+  const protocol::EstimateFilter& filter = query.filter;
+  return query.view.name == kVoltageView.name && !query.table_name && filter.feeder_ids.empty() &&
+         filter.zone_ids.empty() && filter.bus_ids.empty() && filter.area_ids.size() <= 1 &&
+         std::ranges::includes(reader_.plans.get_own_areas(), filter.area_ids);
 }
 
 bool EstimateEncoder::is_live(const protocol::Publication& publication) const {
@@ -118,11 +140,18 @@ bool EstimateEncoder::is_live(const protocol::Publication& publication) const {
 
 Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publication& publication,
                                                          const EstimateQuery& query) {
+  using enum protocol::ReadTaskPriority;
   return bodies_.find_or_load(publication.manifest().digest() + format_query(query), [&] {
-    return is_live(publication) ? load_body(reader_.estimates, reader_.tasks, publication, query)
-                                : reader_.bulk_reads.run_read([&reader = reader_, publication, query] {
-                                    return load_body(reader.bulk_estimates, reader.bulk_tasks, publication, query);
-                                  });
+    const bool is_bulk = !is_live(publication);
+    const bool is_urgent = !is_bulk && is_standard(query);
+    const auto load = [&reader = reader_, publication, query, is_bulk, is_urgent] {
+      return check_areas(reader.plans, publication, query.filter.area_ids).then([=, &reader](std::monostate) {
+        return is_bulk ? load_body(reader.bulk_estimates, reader.bulk_tasks, publication, query, kCustomResponse)
+                       : load_body(reader.estimates, reader.tasks, publication, query,
+                                   is_urgent ? kStandardResponse : kCustomResponse);
+      });
+    };
+    return is_urgent ? load() : (is_bulk ? reader_.bulk_reads : custom_reads_).run_read(load, query.client_name);
   });
 }
 

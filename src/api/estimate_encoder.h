@@ -26,6 +26,8 @@ struct EstimateQuery {
   protocol::EstimateFilter filter;
   std::optional<std::string> table_name;  // all tables if empty
   ReportFormat format = kJsonFormat;
+  // Decides only the order of the encodings.
+  std::string client_name;
 };
 
 // Reads the parameters `area`, `feeder`, `zone`, `bus` and `allow_absent`.
@@ -49,13 +51,17 @@ class EstimateEncoder {
   void add_live_query(const EstimateQuery& query);
   // Starts the encodings that readers requested of the previous estimate. `publication` need not be committed: they are
   // cached by manifest digest, so a reader reaches them only through a commit record. Returns the newest such
-  // encodings.
+  // encodings of standard queries. Others do not count as the delivery, or any reader could make the cluster shed
+  // feeders.
   Future<std::vector<net::SharedBytes>> prefetch_estimate(const protocol::Publication& publication);
 
  private:
   static constexpr std::size_t kPrefetchedQueryLimit = 256;
+  static constexpr int kRunningCustomReadLimit = 16;
   static constexpr int kPrefetchesPerIteration = 8;
 
+  // The voltages of the network, or of one of this gateway's areas. There are few such queries, so they need no queue.
+  [[nodiscard]] bool is_standard(const EstimateQuery& query) const;
   [[nodiscard]] bool is_live(const protocol::Publication& publication) const;
   Future<net::SharedBytes> find_or_encode(const protocol::Publication& publication, const EstimateQuery& query);
 
@@ -65,7 +71,10 @@ class EstimateEncoder {
   // The newest proposed snapshot, and the queries that readers have made of live estimates since its proposal.
   protocol::SnapshotId newest_snapshot_id_ = 0;
   std::map<std::string, EstimateQuery> live_queries_;
-  Future<std::vector<net::SharedBytes>> prefetched_bodies_{std::vector<net::SharedBytes>()};
+  Future<std::vector<net::SharedBytes>> standard_bodies_{std::vector<net::SharedBytes>()};
+  int pending_prefetch_count_ = 0;
+  // Of live estimates.
+  protocol::ReadQueue custom_reads_{reader_.environment, kRunningCustomReadLimit};
 };
 
 }  // namespace gridse::api

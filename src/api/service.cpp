@@ -1,5 +1,6 @@
 #include "api/service.h"
 
+#include "api/route_limits.h"
 #include "api/routes/routes.h"
 #include "protocol/membership/membership.h"
 #include "protocol/messages.pb.h"
@@ -10,7 +11,7 @@ namespace {
 class RoutedService final : public Service {
  public:
   RoutedService(protocol::Environment& environment, const protocol::ClusterDescription& cluster,
-                const std::vector<AccessToken>& tokens, const std::string& cluster_id)
+                const std::vector<AccessToken>& tokens, const std::string& cluster_id, const MemoryProbe& probe_memory)
       : services_(environment, cluster), router_(services_.access) {
     services_.access.set_tokens(tokens);
     environment.get_membership().track_nodes(services_.cluster);
@@ -32,6 +33,7 @@ class RoutedService final : public Service {
     const Route::Handler get_cluster_id =
         [response = make_json_response({{"cluster_id", cluster_id}})](const Request&) { return Future(response); };
     router_.add_route({"GET", "/console/identity.json", std::nullopt, {}, get_cluster_id});
+    limit_routes(router_, services_.reader, probe_memory);
   }
 
   void start() override {
@@ -83,8 +85,9 @@ class RoutedService final : public Service {
 }  // namespace
 
 std::unique_ptr<Service> make_service(protocol::Environment& environment, const protocol::ClusterDescription& cluster,
-                                      const std::vector<AccessToken>& tokens, const std::string& cluster_id) {
-  return std::make_unique<RoutedService>(environment, cluster, tokens, cluster_id);
+                                      const std::vector<AccessToken>& tokens, const std::string& cluster_id,
+                                      const MemoryProbe& probe_memory) {
+  return std::make_unique<RoutedService>(environment, cluster, tokens, cluster_id, probe_memory);
 }
 
 }  // namespace gridse::api

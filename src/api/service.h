@@ -3,6 +3,7 @@
 // The gateway role with its HTTP API, but without a socket: a server or a simulator passes it the requests.
 
 #include "api/http/access.h"
+#include "common/available_memory.h"
 #include "ingest/telemetry.h"
 #include "net/http_server.h"
 #include "protocol/cluster.h"
@@ -21,6 +22,7 @@ class Service : public protocol::Role {
 };
 
 std::unique_ptr<Service> make_service(protocol::Environment& environment, const protocol::ClusterDescription& cluster,
-                                      const std::vector<AccessToken>& tokens, const std::string& cluster_id = {});
+                                      const std::vector<AccessToken>& tokens, const std::string& cluster_id = {},
+                                      const std::function<std::uint64_t()>& probe_memory = read_available_memory);
 
 }  // namespace gridse::api

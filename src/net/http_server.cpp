@@ -265,6 +265,13 @@ class Session : public Connection {
     max_body_bytes_ = admission.max_body_bytes;
     has_priority_ |= admission.has_priority;
     auto lease = admission.quota != nullptr ? admission.quota->acquire_lease(Clock::now()) : RequestQuota::Lease();
+    if (auto reserved = admission.reserve != nullptr ? admission.reserve->acquire_lease(Clock::now()) : std::string();
+        std::holds_alternative<RequestQuota::Lease>(reserved)) {
+      reserve_lease_ = std::get<RequestQuota::Lease>(reserved);
+      if (std::holds_alternative<std::string>(lease)) {
+        lease = RequestQuota::Lease();
+      }
+    }
     if (const auto* reached_limit = std::get_if<std::string>(&lease)) {
       retry_times_[admission.quota] = Clock::now() + kRetryDelay;
       is_keep_alive_ &= parser_.is_message_complete();
@@ -402,6 +409,7 @@ class Session : public Connection {
       return;
     }
     quota_lease_.reset();
+    reserve_lease_.reset();
     if (is_keep_alive_) {
       wait_for_request();
     } else {
@@ -448,6 +456,7 @@ class Session : public Connection {
   std::string allowed_origin_;  // Empty unless the request has one of `allowed_origins`.
   // It outlives a disconnection for as long as the handler keeps its responder.
   RequestQuota::Lease quota_lease_;
+  RequestQuota::Lease reserve_lease_;
   // Of the quotas that have refused this connection's last request to them.
   std::map<const RequestQuota*, Clock::time_point> retry_times_;
   std::size_t max_body_bytes_ = 0;

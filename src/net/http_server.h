@@ -45,6 +45,8 @@ struct HttpAdmission {
   RequestQuota* quota = nullptr;   // 429 above it. The request is in progress until its response is sent.
   // Its connection is among the last to be closed at `max_connections`, and moves from its I/O thread to the loop's.
   bool has_priority = false;
+  // Counts the same requests while it can, and admits one that `quota` refuses.
+  RequestQuota* reserve = nullptr;
 };
 using HttpAdmissionOrRefusal = std::variant<HttpAdmission, HttpResponse>;
 

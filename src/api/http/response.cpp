@@ -18,6 +18,8 @@ HttpError classify_error(const std::exception_ptr& pointer) {
     return {400, error.what()};
   } catch (const protocol::NotFoundError& error) {
     return {404, error.what()};
+  } catch (const protocol::OverloadError& error) {
+    return {429, error.what()};
   } catch (const protocol::UnavailableError& error) {
     return {503, error.what()};
   } catch (const std::exception& error) {

@@ -5,6 +5,9 @@
 namespace gridse::api {
 namespace {
 
+constexpr int kReservedRequestsPerSecond = 50;
+constexpr int kReservedRequestCount = 8;
+
 bool is_parameter(const std::string& segment) { return segment.starts_with('{'); }
 
 void check_query_parameters(const Route& route, const Request& request) {
@@ -52,6 +55,17 @@ void Router::add_route(Route route) {
   entries_.push_back({path.empty() ? std::vector<std::string>() : split_text(path, '/'), std::move(route)});
 }
 
+void Router::wrap_handler(std::string_view method, std::string_view path,
+                          const std::function<Route::Handler(Route::Handler)>& wrap) {
+  const auto entry = std::ranges::find_if(entries_, [&](const Entry& candidate) {
+    return candidate.route.method == method && candidate.route.path == path;
+  });
+  if (entry == entries_.end()) {
+    throw std::logic_error(fmt::format("there is no route {} {}", method, path));
+  }
+  entry->route.handler = wrap(std::get<Route::Handler>(std::move(entry->route.handler)));
+}
+
 net::HttpAdmissionOrRefusal Router::check_headers(const net::HttpRequest& message) {
   try {
     Request request(message);
@@ -60,9 +74,16 @@ net::HttpAdmissionOrRefusal Router::check_headers(const net::HttpRequest& messag
     if (quota == quotas_.end()) {
       quota = quotas_.emplace(route.role, make_quota(route.role)).first;
     }
+    net::RequestQuota* reserve = nullptr;
+    if (route.role) {
+      reserve = &client_reserves_
+                     .try_emplace({request.client_name, *route.role}, kReservedRequestsPerSecond, kReservedRequestCount)
+                     .first->second;
+    }
     return net::HttpAdmission{.max_body_bytes = route.max_body_bytes,
                               .quota = &quota->second,
-                              .has_priority = route.role == AccessRole::kIngest};
+                              .has_priority = route.role == AccessRole::kIngest,
+                              .reserve = reserve};
   } catch (const std::exception&) {
     return make_problem_response(std::current_exception());
   }

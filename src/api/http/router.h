@@ -42,6 +42,10 @@ class Router {
   // Of several routes that match a request, the first one added applies.
   void add_route(Route route);
 
+  // Replaces the handler of an existing route with wrap(handler).
+  void wrap_handler(std::string_view method, std::string_view path,
+                    const std::function<Route::Handler(Route::Handler)>& wrap);
+
   // Returns the limits of a request, or the error response if it fails whatever its body is.
   net::HttpAdmissionOrRefusal check_headers(const net::HttpRequest& message);
   void handle_request(net::HttpRequest message, const Responder& responder) const;
@@ -61,6 +65,8 @@ class Router {
   std::vector<Entry> entries_;
   // By the role that a route requires. Neither a token nor an address identifies a client (journal/request-limits.md).
   std::map<std::optional<AccessRole>, net::RequestQuota> quotas_;
+  // By token name and role. They serve a client that makes few requests while others have used up the role's quota.
+  std::map<std::pair<std::string, AccessRole>, net::RequestQuota> client_reserves_;
 };
 
 }  // namespace gridse::api

@@ -91,6 +91,21 @@ Future<net::HttpResponse> post_change(Services& services, CalibrationChange::Act
   });
 }
 
+// A feeder that switching has removed may still have findings.
+Future<std::monostate> check_feeders_exist(protocol::Reader& reader, const TopologyRecord& record,
+                                           const CalibrationIndex& index, std::set<Id> feeder_ids) {
+  for (const CalibrationIndex::Entry& entry : index.entries()) {
+    for (const Id feeder_id : entry.feeder_ids()) {
+      feeder_ids.erase(feeder_id);
+    }
+  }
+  if (feeder_ids.empty()) {
+    return Future(std::monostate());
+  }
+  return load_version_feeders(reader, record, {.feeder_ids = std::move(feeder_ids)})
+      .then([](const protocol::VersionFeeders&) { return std::monostate(); });
+}
+
 Future<net::HttpResponse> get_findings(Services& services, const Request& request) {
   const bool is_csv = negotiate_format(request.message.headers).media_type == kCsvMediaType;
   const std::set<Id> feeder_ids = request.get_ids("feeder");
@@ -103,7 +118,11 @@ Future<net::HttpResponse> get_findings(Services& services, const Request& reques
   };
   const auto load_body = [=, &reader = services.reader](const TopologyRecord& record) {
     return reader.calibrations.load_index(record)
-        .then([=, &reader](const IndexPointer& index) { return reader.calibrations.load_findings(*index, feeder_ids); })
+        .then([=, &reader](const IndexPointer& index) {
+          return check_feeders_exist(reader, record, *index, feeder_ids).then([=, &reader](std::monostate) {
+            return reader.calibrations.load_findings(*index, feeder_ids);
+          });
+        })
         .then([=, &reader, version = record.version()](const std::vector<calibration::Finding>& findings) {
           return reader.bulk_tasks.run_task([=] { return encode_findings(version, findings); });
         });

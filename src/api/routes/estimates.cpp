@@ -46,7 +46,7 @@ Future<Outcome> read_outcome(Services& services, const Request& request) {
 Future<net::HttpResponse> get_view(Services& services, const Request& request, const EstimateView& view,
                                    protocol::EstimateFilter filter) {
   const EstimateQuery query{view, std::move(filter), request.find_text("table"),
-                            negotiate_format(request.message.headers)};
+                            negotiate_format(request.message.headers), request.client_name};
   if (request.get_integer_or_latest("snapshot_id") > services.reader.log.get_followed_id()) {
     services.encoder.add_live_query(query);
   }
@@ -91,16 +91,26 @@ using MakeResponse = net::HttpResponse (*)(protocol::SnapshotId, const protocol:
 Future<net::HttpResponse> respond_with_recomputation(Services& services, const Request& request,
                                                      const StartRecomputation& start_recomputation,
                                                      MakeResponse make_response) {
-  return read_outcome(services, request).then([start_recomputation, make_response](const Outcome& outcome) {
-    if (const auto* skip = std::get_if<Json>(&outcome)) {
-      throw HttpError(409,
-                      fmt::format("snapshot {} was skipped, so it has no estimate", skip->at("snapshot_id").dump()));
-    }
-    const auto& publication = std::get<protocol::Publication>(outcome);
-    const Future<std::optional<protocol::AuditReport>> recomputed;
-    start_recomputation(publication, [recomputed](const auto& report) { recomputed.set_result(report); });
-    return recomputed.then(
-        [make_response, snapshot_id = publication.snapshot_id()](const std::optional<protocol::AuditReport>& report) {
+  const auto check_filter = [&plans = services.reader.plans, filter = parse_filter(request)](const Outcome& outcome) {
+    const auto* publication = std::get_if<protocol::Publication>(&outcome);
+    return publication == nullptr
+               ? Future(outcome)
+               : plans.select_plans(publication->layout(), filter).then([outcome](const protocol::PlanList&) {
+                   return outcome;
+                 });
+  };
+  return read_outcome(services, request)
+      .then(check_filter)
+      .then([start_recomputation, make_response](const Outcome& outcome) {
+        if (const auto* skip = std::get_if<Json>(&outcome)) {
+          throw HttpError(
+              409, fmt::format("snapshot {} was skipped, so it has no estimate", skip->at("snapshot_id").dump()));
+        }
+        const auto& publication = std::get<protocol::Publication>(outcome);
+        const Future<std::optional<protocol::AuditReport>> recomputed;
+        start_recomputation(publication, [recomputed](const auto& report) { recomputed.set_result(report); });
+        return recomputed.then([make_response, snapshot_id = publication.snapshot_id()](
+                                   const std::optional<protocol::AuditReport>& report) {
           if (!report) {
             throw protocol::UnavailableError(
                 fmt::format("the stores did not return every blob of snapshot {}", snapshot_id));
@@ -112,7 +122,7 @@ Future<net::HttpResponse> respond_with_recomputation(Services& services, const R
           }
           return make_response(snapshot_id, *report);
         });
-  });
+      });
 }
 
 net::HttpResponse make_audit_response(protocol::SnapshotId snapshot_id, const protocol::AuditReport& report) {

@@ -160,7 +160,7 @@ std::optional<EstimateQuery> parse_value_query(const Request& request) {
   // A switch may remove a feeder or a zone for some snapshots, which must not end the stream.
   filter.allows_absent_ids = !filter.feeder_ids.empty() || !filter.zone_ids.empty();
   if (request.get_flag("values")) {
-    return EstimateQuery{.filter = std::move(filter)};
+    return EstimateQuery{.filter = std::move(filter), .client_name = request.client_name};
   }
   return std::nullopt;
 }

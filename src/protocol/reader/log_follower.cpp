@@ -232,9 +232,11 @@ Future<std::vector<CommitRecord>> LogFollower::read_observed_commits(SnapshotId 
     return Future(records);
   }
   if (first_id < recent_.begin()->second.record.first_snapshot_id() || first_id > get_followed_id()) {
-    Future<std::vector<CommitRecord>> future;
-    log_reader_.read_commits(first_id, limit, forward_records(future));
-    return future;
+    return stored_commit_reads_.run_read([this, first_id, limit] {
+      Future<std::vector<CommitRecord>> future;
+      log_reader_.read_commits(first_id, limit, forward_records(future));
+      return future;
+    });
   }
   for (auto entry = recent_.lower_bound(first_id); entry != recent_.end() && records.size() < limit; ++entry) {
     records.push_back(entry->second.record);

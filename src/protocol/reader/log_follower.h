@@ -10,6 +10,7 @@
 
 #include "protocol/log_reader.h"
 #include "protocol/reader/future.h"
+#include "protocol/reader/read_queue.h"
 
 namespace gridse::protocol {
 
@@ -62,6 +63,8 @@ class LogFollower {
 
   Environment& environment_;
   LogReader log_reader_;
+  // Each may load an archive.
+  ReadQueue stored_commit_reads_{environment_, /*running_read_limit=*/32, kReadWaitTimeout};
   std::function<void(const CommitRecord&)> commit_observer_;
   // The end of the verified hash chain, by snapshot_id, without gaps.
   std::map<SnapshotId, CommitEntry> recent_;

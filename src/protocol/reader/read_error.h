@@ -16,4 +16,10 @@ class UnavailableError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The gateway has more reads of this kind than it can serve.
+class OverloadError : public UnavailableError {
+ public:
+  using UnavailableError::UnavailableError;
+};
+
 }  // namespace gridse::protocol

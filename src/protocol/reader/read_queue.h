@@ -1,8 +1,10 @@
 #pragma once
 
-// Runs a limited number of asynchronous reads at a time, in the order of their arrival.
+// Runs a limited number of asynchronous reads at a time. A read allocates nothing before it runs, so that limit bounds
+// the memory of all. Clients take turns, and the reads of one client run in the order of their arrival.
 
 #include <deque>
+#include <map>
 #include <variant>
 
 #include "protocol/environment.h"
@@ -10,37 +12,40 @@
 
 namespace gridse::protocol {
 
+// Bounds the work that a burst of requests leaves behind.
+inline constexpr Duration kReadWaitTimeout{20'000};
+
 class ReadQueue {
  public:
-  ReadQueue(Environment& environment, int running_read_limit)
-      : environment_(environment), free_slot_count_(running_read_limit) {}
+  // A read that has not started after `wait_timeout` fails with OverloadError.
+  ReadQueue(Environment& environment, int running_read_limit, std::optional<Duration> wait_timeout = std::nullopt)
+      : environment_(environment), free_slot_count_(running_read_limit), wait_timeout_(wait_timeout) {}
 
   // `read` returns a Future.
   template <typename Read>
-  auto run_read(Read read) {
-    auto result = queue_.emplace_back().then([read = std::move(read)](std::monostate) { return read(); });
-    result.on_ready([this](const auto&) {
-      ++free_slot_count_;
-      // Through a timer, so that reads that fail at once do not recurse.
-      environment_.set_timer(Duration(0), [this] { start_reads(); });
+  auto run_read(Read read, const std::string& client_name = {}) {
+    const Future<std::monostate> start;
+    auto result = start.then([read = std::move(read)](std::monostate) { return read(); });
+    result.on_ready([this, start](const auto&) {
+      if (!start.get_error()) {
+        release_slot();
+      }
     });
-    start_reads();
+    add_read(start, client_name);
     return result;
   }
 
  private:
-  void start_reads() {
-    while (!queue_.empty() && free_slot_count_ > 0) {
-      const Future<std::monostate> start = queue_.front();
-      queue_.pop_front();
-      --free_slot_count_;
-      start.set_result(std::monostate());
-    }
-  }
+  void add_read(const Future<std::monostate>& start, const std::string& client_name);
+  void release_slot();
+  void start_reads();
 
   Environment& environment_;
   int free_slot_count_;
-  std::deque<Future<std::monostate>> queue_;
+  std::optional<Duration> wait_timeout_;
+  // By client name. None is empty.
+  std::map<std::string, std::deque<Future<std::monostate>>> queues_;
+  std::string last_client_name_;
 };
 
 }  // namespace gridse::protocol

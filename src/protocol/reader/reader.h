@@ -13,6 +13,8 @@
 
 namespace gridse::protocol {
 
+struct PlannedVersion;
+
 struct Reader final : Role {
   static constexpr int kRunningBulkReadLimit = 4;
 
@@ -40,6 +42,9 @@ struct Reader final : Role {
   // Reads of different snapshots share no blob, so only a few run at a time. That bounds their memory, and the load
   // that they put on the stores.
   ReadQueue bulk_reads{environment, kRunningBulkReadLimit};
+  // For the versions that this gateway plans itself. The cache keeps only the last.
+  ReadQueue plannings{environment, /*running_read_limit=*/1, kReadWaitTimeout};
+  FutureCache<std::shared_ptr<const PlannedVersion>> planned_versions{environment, 0};
   NetworkLoader networks{environment, blobs, bulk_tasks, log};
   CalibrationLoader calibrations{environment, blobs, bulk_tasks, log};
   bool has_preloaded_plans = false;

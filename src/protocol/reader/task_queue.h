@@ -2,8 +2,8 @@
 
 // Runs tasks on a limited number of the compute threads, so that the others stay free for frames.
 
-#include <deque>
 #include <future>
+#include <map>
 
 #include "protocol/environment.h"
 #include "protocol/reader/future.h"
@@ -11,7 +11,8 @@
 
 namespace gridse::protocol {
 
-enum class TaskPriority : std::uint8_t { kNormal, kHigh };
+// In descending order. Decoding and the cluster's own work must not wait for the encoding of responses.
+enum class ReadTaskPriority : std::uint8_t { kCluster, kStandardResponse, kCustomResponse };
 
 class TaskQueue {
  public:
@@ -21,12 +22,11 @@ class TaskQueue {
 
   // `task` must own all that it reads. Fails with UnavailableError if the queue is full.
   template <typename Task, typename Result = std::invoke_result_t<Task>>
-  Future<Result> run_task(Task task, TaskPriority priority = TaskPriority::kNormal) {
+  Future<Result> run_task(Task task, ReadTaskPriority priority = ReadTaskPriority::kCluster) {
     const auto packaged = std::make_shared<std::packaged_task<Result()>>(std::move(task));
     const Future<std::monostate> completion;
     if (queue_.size() < kQueuedTaskLimit) {
-      queue_.insert(priority == TaskPriority::kHigh ? queue_.begin() : queue_.end(),
-                    QueuedTask{[packaged] { (*packaged)(); }, completion});
+      queue_.emplace(priority, QueuedTask{[packaged] { (*packaged)(); }, completion});
       start_next_task();
     } else {
       completion.set_error(std::make_exception_ptr(UnavailableError("the gateway's queue of read tasks is full")));
@@ -45,17 +45,17 @@ class TaskQueue {
       return;
     }
     --idle_thread_count_;
-    environment_.run_compute_task(std::move(queue_.front().task), [this, completion = queue_.front().completion] {
+    QueuedTask next = std::move(queue_.extract(queue_.begin()).mapped());
+    environment_.run_compute_task(std::move(next.task), [this, completion = next.completion] {
       ++idle_thread_count_;
       start_next_task();
       completion.set_result(std::monostate());
     });
-    queue_.pop_front();
   }
 
   Environment& environment_;
   int idle_thread_count_;
-  std::deque<QueuedTask> queue_;
+  std::multimap<ReadTaskPriority, QueuedTask> queue_;
 };
 
 }  // namespace gridse::protocol

@@ -4,6 +4,13 @@
 #include "protocol/topology_record.h"
 
 namespace gridse::protocol {
+
+struct PlannedVersion {
+  int area_count = 0;
+  // With the area of each.
+  std::vector<std::pair<VersionFeeder, Id>> feeders;
+};
+
 namespace {
 
 // A version's first snapshots may be skipped.
@@ -45,26 +52,33 @@ VersionFeeders list_stored_feeders(const PlanList& plans) {
   return feeders;
 }
 
-VersionFeeders plan_feeders(const grid::IncrementalPlanner& planner, const Directory& directory,
-                            const EstimateFilter& filter) {
-  check_areas_exist(directory.areas_size(), filter);
+using PlannedPointer = std::shared_ptr<const PlannedVersion>;
+
+SizedValue<PlannedPointer> plan_feeders(const grid::IncrementalPlanner& planner, const Directory& directory) {
+  PlannedVersion planned{.area_count = directory.areas_size()};
+  for (const Id feeder_id : planner.list_feeder_ids()) {
+    if (const std::optional<grid::PlannedFeeder> feeder = planner.plan_feeder(feeder_id)) {
+      planned.feeders.emplace_back(VersionFeeder{feeder->plan, planner.list_streams(*feeder)},
+                                   get_substation_area(directory, feeder->substation_id));
+    }
+  }
+  return {std::make_shared<const PlannedVersion>(std::move(planned))};
+}
+
+VersionFeeders select_feeders(const PlannedVersion& planned, const EstimateFilter& filter) {
+  check_areas_exist(planned.area_count, filter);
   VersionFeeders feeders;
   EstimateFilter absent = filter;
-  for (const Id feeder_id : planner.list_feeder_ids()) {
-    const std::optional<grid::PlannedFeeder> feeder = planner.plan_feeder(feeder_id);
-    if (!feeder) {
-      continue;
-    }
-    absent.feeder_ids.erase(feeder_id);
-    for (const grid::ZonePlan& zone : feeder->plan->zones) {
+  for (const auto& [feeder, area] : planned.feeders) {
+    absent.feeder_ids.erase(feeder.plan->id);
+    for (const grid::ZonePlan& zone : feeder.plan->zones) {
       absent.zone_ids.erase(zone.id);
       for (const grid::PlanNode& node : zone.get_owned_nodes()) {
         absent.bus_ids.erase(node.id);
       }
     }
-    if (filter.area_ids.empty() ||
-        filter.area_ids.contains(static_cast<Id>(get_substation_area(directory, feeder->substation_id)))) {
-      feeders[feeder_id] = {feeder->plan, planner.list_streams(*feeder)};
+    if (filter.area_ids.empty() || filter.area_ids.contains(area)) {
+      feeders[feeder.plan->id] = feeder;
     }
   }
   for (const auto& [name, ids] : kIdFilters) {
@@ -75,7 +89,7 @@ VersionFeeders plan_feeders(const grid::IncrementalPlanner& planner, const Direc
   return feeders;
 }
 
-Future<VersionFeeders> plan_version(Reader& reader, const TopologyRecord& record, const EstimateFilter& filter) {
+Future<SizedValue<PlannedPointer>> plan_version(Reader& reader, const TopologyRecord& record) {
   const auto load_sources = [&reader, record](const std::shared_ptr<const Model>& model) {
     if (!is_too_large_to_load(*model)) {
       return reader.networks.load_planner_sources(record);
@@ -90,9 +104,21 @@ Future<VersionFeeders> plan_version(Reader& reader, const TopologyRecord& record
   };
   return reader.networks.load_model_record(record).then(load_sources).then([=, &reader](const PlannerSources& sources) {
     return reader.plans.load_directory(record.base_layout()).then([=, &reader](const auto& directory) {
-      return reader.bulk_tasks.run_task([=] { return plan_feeders(*sources.build_planner(), *directory, filter); });
+      return reader.bulk_tasks.run_task([=] { return plan_feeders(*sources.build_planner(), *directory); });
     });
   });
+}
+
+Future<VersionFeeders> load_unplanned_feeders(Reader& reader, const TopologyRecord& record,
+                                              const EstimateFilter& filter) {
+  const auto start_planning = [&] {
+    return reader.plannings.run_read([&reader, record] { return plan_version(reader, record); });
+  };
+  return reader.planned_versions.find_or_load(std::to_string(record.version()), start_planning)
+      .then([&reader, filter](const PlannedPointer& planned) {
+        return reader.tasks.run_task([=] { return select_feeders(*planned, filter); },
+                                     ReadTaskPriority::kCustomResponse);
+      });
 }
 
 }  // namespace
@@ -101,7 +127,7 @@ Future<VersionFeeders> load_version_feeders(Reader& reader, const TopologyRecord
                                             const EstimateFilter& filter) {
   return find_stored_layout(reader.log, record).then([=, &reader](const OptionalLayout& layout) {
     return layout ? reader.plans.load_plans(*layout, filter).then(list_stored_feeders)
-                  : plan_version(reader, record, filter);
+                  : load_unplanned_feeders(reader, record, filter);
   });
 }
 

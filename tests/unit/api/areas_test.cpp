@@ -301,7 +301,7 @@ TEST(AreasTest, AnyGatewayServesEveryArea) {
     EXPECT_EQ(cluster.get_json("/v1/topology/1?" + filter).at("feeders"), Json::array({feeder}));
   }
   EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=99").at("status"), 404);
-  EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=99&allow_absent=true").at("zones"), Json::array());
+  EXPECT_EQ(cluster.read_estimate(snapshot_id, "area=99&allow_absent=true").at("status"), 404);
 }
 
 TEST(AreasTest, EachAreaRaisesItsOwnAlarms) {

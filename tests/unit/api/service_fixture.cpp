@@ -72,7 +72,8 @@ void ServiceCluster::start_gateway(int gateway) {
   node.add_role(protocol::make_membership_follower(node, cluster, protocol::NodeRole::kGateway));
   services_[gateway] = &node.add_role(make_service(
       node, cluster,
-      {{"viewer", kViewer}, {"ingest", kIngest}, {"operator", kOperator, "desk-1"}, {"admin", kAdmin, "admin"}}));
+      {{"viewer", kViewer}, {"ingest", kIngest}, {"operator", kOperator, "desk-1"}, {"admin", kAdmin, "admin"}},
+      /*cluster_id=*/"", [this] { return available_memory_bytes; }));
 }
 
 Exchange& ServiceCluster::start_request(net::HttpRequest request, int gateway) {

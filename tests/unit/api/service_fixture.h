@@ -54,6 +54,7 @@ class ServiceCluster : public protocol::SimulatedCluster {
   void disconnect_etcd(const std::string& node_name);
 
   ThreeFeederNetwork network;
+  std::uint64_t available_memory_bytes = std::numeric_limits<std::uint64_t>::max();
   std::function<void(std::vector<grid::SensorUpdate>&)> edit_frame = [](auto&) {};
 
  private:

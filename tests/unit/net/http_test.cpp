@@ -216,6 +216,19 @@ TEST_P(HttpTest, ThrottleDoesNotDelayRequestOfAnotherQuota) {
   EXPECT_NE(std::exchange(held_responder_, nullptr), nullptr);
 }
 
+TEST_P(HttpTest, ReserveAdmitsOnlyAClientWithFewRequests) {
+  RequestQuota quota(1000, 1);
+  RequestQuota busy_reserve(1000, 1);
+  RequestQuota idle_reserve(1000, 1);
+  admission_ = HttpAdmission{.quota = &quota, .reserve = &busy_reserve};
+  start_server();
+  const auto client = send_raw_bytes(port_, "GET /hold HTTP/1.1\r\n\r\n");
+  const auto responder = wait_for_responder();
+  EXPECT_THAT(read_until_closed("GET / HTTP/1.0\r\n\r\n"), StartsWith("HTTP/1.1 429"));
+  admission_ = HttpAdmission{.quota = &quota, .reserve = &idle_reserve};
+  EXPECT_EQ(post_body("").response.value().status, 200);
+}
+
 TEST_P(HttpTest, AnswersPipelinedRequestsInOrder) {
   start_server();
   EXPECT_THAT(read_until_closed("POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nfirst"
