@@ -1,7 +1,6 @@
 #include "protocol/load_shedding.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <ranges>
 
@@ -83,13 +82,16 @@ AdmittedFeeders select_admitted_feeders(const LoadShedding& state, SnapshotId sn
   for (const FeederLayout& feeder : area.feeders()) {
     admitted_cost += (1 - state.shed_fraction()) * static_cast<double>(feeder.cost());
   }
-  std::array<CandidateRange, kCandidateRangeCount> candidates;
-  for (int candidate = 0; candidate < kCandidateRangeCount; ++candidate) {
-    const auto first_index = static_cast<int>(hash_key(snapshot_id + candidate) % feeder_count);
-    candidates.at(candidate) = fill_range(area, first_index, admitted_cost);
+  // Every candidate has the drawn feeder, so that the best fit cannot favor some feeders and never admit others.
+  const auto drawn_index = static_cast<int>(hash_key(snapshot_id) % feeder_count);
+  CandidateRange best = fill_range(area, drawn_index, admitted_cost);
+  for (int offset = 1; offset < std::min(kCandidateRangeCount, feeder_count); ++offset) {
+    const CandidateRange range = fill_range(area, (drawn_index - offset + feeder_count) % feeder_count, admitted_cost);
+    if (!range.feeders.is_shed(drawn_index) && std::abs(range.unused_cost) < std::abs(best.unused_cost)) {
+      best = range;
+    }
   }
-  return std::ranges::min(candidates, {}, [](const CandidateRange& range) { return std::abs(range.unused_cost); })
-      .feeders;
+  return best.feeders;
 }
 
 }  // namespace gridse::protocol

@@ -53,6 +53,9 @@ class Attempt {
   // Whether the feeder's shard is missing after a hedge, or before the solve, whether its pass was reported as missing.
   [[nodiscard]] bool is_overdue(Id feeder_id) const;
   [[nodiscard]] const std::vector<PartialFeeder>& get_partial_feeders() const { return partial_feeders_; }
+  [[nodiscard]] bool lacks_shard(Id feeder_id) const {
+    return factors_.contains(feeder_id) && !shards_.contains(feeder_id);
+  }
   [[nodiscard]] bool has_all_shards() const { return shards_.size() == factors_.size(); }
   // Keepalives reach the coordinator only after the solve, and not through inner nodes. Otherwise silence means
   // nothing.

@@ -29,6 +29,7 @@ class Coordinator final : public Role {
         worker_pool_(context_) {}
 
   void start() override {
+    context_.store_monitor.probe_stores();
     context_.retention.record_setting();
     run_periodically(context_.environment, kPollInterval, [this] { context_.view.refresh_view(); });
     run_periodically(context_.environment, context_.cluster.get_heartbeat_interval(), [this] { start_interval(); });
@@ -60,6 +61,7 @@ class Coordinator final : public Role {
       // Only a gateway probes the clock. Workers get a reply whenever a snapshot expires.
       if (message.heartbeat().probe_id() != 0) {
         context_.environment.send_message(sender, make_heartbeat_reply(message.heartbeat()));
+        request_earlier_frames(sender);
       }
     } else if (message.has_topology_request()) {
       topology_writer_.add_request(sender, message.topology_request());
@@ -93,6 +95,15 @@ class Coordinator final : public Role {
       newest_topology_ = std::move(topology);
     }
     context_.trigger.schedule_run();
+  }
+
+  // A gateway announces each frame once, which may have been before this coordinator's start.
+  void request_earlier_frames(const std::string& gateway) {
+    if (has_started_ && queried_gateways_.insert(gateway).second) {
+      Envelope query;
+      query.mutable_frame_query();
+      context_.environment.send_message(gateway, query);
+    }
   }
 
   void send_retention_notice() {
@@ -129,6 +140,9 @@ class Coordinator final : public Role {
   [[nodiscard]] std::string describe_unreadiness() const {
     if (!context_.clock.has_quorum()) {
       return "no majority of the stores answers";
+    }
+    if (std::optional<std::string> outage = context_.store_monitor.describe_outage()) {
+      return *std::move(outage);
     }
     if (!context_.view.has_contact(kFailureTimeout)) {
       return "etcd does not answer";
@@ -175,6 +189,7 @@ class Coordinator final : public Role {
   std::optional<Topology> newest_topology_;
   // Set once the membership, the cluster time and the log heads are known.
   bool has_started_ = false;
+  std::set<std::string> queried_gateways_;
   SnapshotId announced_expired_id_ = 0;
 };
 

@@ -12,6 +12,7 @@
 #include "protocol/cluster_view.h"
 #include "protocol/coordinator/freshness_tracker.h"
 #include "protocol/coordinator/retention_tracker.h"
+#include "protocol/coordinator/store_monitor.h"
 #include "protocol/coordinator/stream_monitor.h"
 #include "protocol/messages.pb.h"
 
@@ -42,6 +43,7 @@ struct CoordinatorContext {
   std::unordered_map<std::string, Duration> last_message_times;
   Trigger trigger;
   BlobClient blobs;
+  StoreMonitor store_monitor{environment, cluster, blobs};
   ClusterClock clock;
   ClusterView view;
   FreshnessTracker freshness;

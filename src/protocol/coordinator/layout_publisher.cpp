@@ -44,6 +44,7 @@ bool refers_to_any(LayoutCache& cache, const BlobReference& layout, const Unavai
 }  // namespace
 
 void LayoutPublisher::advance_publisher(const TopologyRecord& topology_head, const CommitRecord& commit_head) {
+  abandon_blocked_write();
   if (is_step_in_flight_) {
     return;
   }
@@ -117,9 +118,10 @@ void LayoutPublisher::advance_layout(const TopologyRecord& record, SnapshotId sn
     return;
   }
   const std::int64_t interval_ms = renewal_interval_.count();
+  unwritable_stores_ = context_.store_monitor.get_unwritable_stores();
   const LayoutOptions options{context_.stores,
                               (((snapshot_id / interval_ms) + 2) * interval_ms) - context_.cluster.period.count(),
-                              static_cast<unsigned>(context_.environment.get_core_count())};
+                              static_cast<unsigned>(context_.environment.get_core_count()), unwritable_stores_};
   is_step_in_flight_ = true;
   driver.run_planner_task(
       [version = record.version(), base_version = base.version(), layout, options](TopologyPlanner& planner) {
@@ -133,12 +135,30 @@ void LayoutPublisher::store_layout(TopologyVersion version, std::vector<Blob> bl
   planned.set_version(version);
   *planned.mutable_layout() = blobs.back().reference();
   context_.blobs.cache_blob(blobs.back().content());
-  context_.blobs.put_blobs(std::move(blobs), kModelTransferTimeout, [this, planned](bool is_durable) {
+  const auto references = std::make_shared<std::vector<BlobReference>>();
+  std::ranges::transform(blobs, std::back_inserter(*references), &Blob::reference);
+  written_references_ = references;
+  context_.blobs.put_blobs(std::move(blobs), kModelTransferTimeout, [this, planned, references](bool is_durable) {
+    if (references != written_references_) {
+      return;
+    }
+    written_references_.reset();
     if (is_durable) {
       stored_layout_ = planned;
     }
     finish_step(Duration(0));
   });
+}
+
+// The next step then plans the version again, for other stores.
+void LayoutPublisher::abandon_blocked_write() {
+  const std::set<std::string>& unwritable_stores = context_.store_monitor.get_unwritable_stores();
+  const auto is_blocked = [&](const BlobReference& blob) { return lacks_majority(blob.stores(), unwritable_stores); };
+  if (written_references_ && unwritable_stores != unwritable_stores_ &&
+      std::ranges::any_of(*written_references_, is_blocked)) {
+    written_references_.reset();
+    is_step_in_flight_ = false;
+  }
 }
 
 void LayoutPublisher::list_layout(const PlannedLayout& planned) {

@@ -26,6 +26,7 @@ class LayoutPublisher {
   // Takes one step toward a layout of `record` that lasts until `snapshot_id`, and longer than any listed one.
   void advance_layout(const TopologyRecord& record, SnapshotId snapshot_id);
   void store_layout(TopologyVersion version, std::vector<Blob> blobs);
+  void abandon_blocked_write();
   void list_layout(const PlannedLayout& planned);
   // `root_blob` is the LayoutIndex that other nodes will need first, or nullptr.
   void write_list(PlannedLayouts layouts, const std::string* root_blob);
@@ -37,6 +38,10 @@ class LayoutPublisher {
   // The last layout that this coordinator has made durable. It may not be listed.
   PlannedLayout stored_layout_;
   bool is_step_in_flight_ = false;
+  // Of the blobs that the step in flight is writing, or null. A write that is not this one has been abandoned.
+  std::shared_ptr<const std::vector<BlobReference>> written_references_;
+  // As of the planning of those blobs.
+  std::set<std::string> unwritable_stores_;
 };
 
 }  // namespace gridse::protocol

@@ -5,7 +5,7 @@
 #include "common/parallel_for.h"
 #include "grid/planning/plan_codec.h"
 #include "protocol/areas.h"
-#include "protocol/placement.h"
+#include "protocol/coordinator/store_monitor.h"
 #include "protocol/record_codec.h"
 
 namespace gridse::protocol {
@@ -208,7 +208,8 @@ LayoutWriter::AreaFeeders& LayoutWriter::get_changed_area(Index area) {
 }
 
 BlobReference LayoutWriter::add_blob(Blob blob, std::int64_t placement_key, SnapshotId expiry_id) {
-  const std::vector<std::string> stores = select_nodes(options_.stores, placement_key, kCopyCount);
+  const std::vector<std::string> stores =
+      select_writable_stores(options_.stores, options_.unwritable_stores, placement_key);
   blob.mutable_reference()->mutable_stores()->Assign(stores.begin(), stores.end());
   blob.mutable_reference()->set_snapshot_id(expiry_id == kNoExpiry ? kPermanentSnapshotId : expiry_id);
   const auto stored = stored_references_.find(blob.reference().digest());

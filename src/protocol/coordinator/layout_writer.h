@@ -17,6 +17,7 @@ struct LayoutOptions {
   SnapshotId expiry_id = kNoExpiry;
   // Used only if many feeders change.
   unsigned thread_count = 1;
+  std::set<std::string> unwritable_stores;
 };
 
 // Feeder IDs by substation ID.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "protocol/frame_witness.h"
+#include "protocol/placement.h"
 
 namespace gridse::protocol {
 
@@ -120,7 +121,7 @@ void SnapshotRound::advance_round() {
   const bool is_attempt_due =
       attempts_.empty()
           ? are_all_feeders_settled() || context_.check_time_reached(get_factor_cutoff_time_ms())
-          : exclude_overdue_factors() ||
+          : exclude_unwritable_factors() || exclude_overdue_factors() ||
                 ((count_gaps(attempts_.back()).stale_zone_count > 0 || lacks_known_frame(attempts_.back())) &&
                  are_all_feeders_settled());
   if (is_attempt_due) {
@@ -281,6 +282,27 @@ bool SnapshotRound::exclude_overdue_factors() {
   return !factors.empty();
 }
 
+// The first attempt includes them all the same, because only this coordinator may be cut off from their stores.
+bool SnapshotRound::exclude_unwritable_factors() {
+  const std::set<std::string>& unwritable_stores = context_.store_monitor.get_unwritable_stores();
+  if (unwritable_stores.empty() || attempts_.back().has_all_shards() ||
+      !context_.check_time_reached(snapshot_id_ + context_.get_cutoffs().factors.count())) {
+    return false;
+  }
+  bool has_excluded = false;
+  for (const FeederLayout* feeder : admitted_feeders_) {
+    if (!attempts_.back().lacks_shard(feeder->feeder_id()) ||
+        !lacks_majority(select_nodes(context_.stores, feeder->feeder_id(), kCopyCount), unwritable_stores)) {
+      continue;
+    }
+    while (const std::shared_ptr<const Factor> factor = slots_.select_factor(*feeder)) {
+      slots_.exclude_pass(factor->report.pass_digest());
+      has_excluded = true;
+    }
+  }
+  return has_excluded;
+}
+
 void SnapshotRound::start_attempt() {
   FactorSelection selection;
   bool has_frames = false;
@@ -400,8 +422,19 @@ void SnapshotRound::report_evidence(ToleranceUpdater& updater) const {
 }
 
 SkipReason SnapshotRound::describe_failure() const {
+  SkipReason reason = describe_last_stage();
+  if (const std::optional<std::string> outage = context_.store_monitor.describe_outage()) {
+    reason.text += "; " + *outage;
+  }
+  return reason;
+}
+
+SkipReason SnapshotRound::describe_last_stage() const {
   if (!attempts_.empty()) {
     return attempts_.back().describe_failure();
+  }
+  if (!topology_.layout) {
+    return {NO_FACTORS, "the plans of the snapshot's topology version were not stored and loaded before the cutoff"};
   }
   return {NO_FACTORS, slots_.get_slot_count() > 0 ? "no feeder had a usable result before the cutoff"
                                                   : "no worker reported a result before the cutoff"};

@@ -65,7 +65,9 @@ class SnapshotRound {
   [[nodiscard]] bool is_settled(const FeederLayout& feeder) const;
   bool are_all_feeders_settled();
   bool exclude_overdue_factors();
+  bool exclude_unwritable_factors();
   void start_attempt();
+  [[nodiscard]] SkipReason describe_last_stage() const;
   [[nodiscard]] Gaps count_gaps(const Attempt& attempt) const;
   [[nodiscard]] bool lacks_known_frame(const Attempt& attempt) const;
   // From the snapshot's time.

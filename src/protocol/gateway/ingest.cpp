@@ -107,6 +107,8 @@ class GatewayIngest final : public Ingest {
     } else if (message.has_proposed_publication()) {
       proposed_snapshot_id_ =
           std::max(proposed_snapshot_id_, message.proposed_publication().publication().snapshot_id());
+    } else if (message.has_frame_query()) {
+      repeat_frame_notices(sender);
     } else if (message.has_slice_request()) {
       routers_.visit_routers([&](FrameRouter& router) {
         router.resend_slices(message.slice_request().snapshot_id(), message.slice_request().stream(), sender);
@@ -189,6 +191,9 @@ class GatewayIngest final : public Ingest {
   void expire_snapshots_up_to(SnapshotId snapshot_id) {
     expired_snapshot_id_ = std::max(expired_snapshot_id_.load(), snapshot_id);
     routers_.visit_routers([snapshot_id](FrameRouter& router) { router.remove_frames_up_to(snapshot_id); });
+    accepted_frames_.erase(
+        accepted_frames_.begin(),
+        accepted_frames_.upper_bound({expired_snapshot_id_, std::numeric_limits<TopologyVersion>::max()}));
   }
 
   void update_models() {
@@ -363,6 +368,7 @@ class GatewayIngest final : public Ingest {
     append_frame(frame->stream, frame->digest,
                  *schedule_notice(frame->snapshot_id, model.version, area).mutable_frames());
     if (model.router->add_frame(frame)->digest == frame->digest) {
+      accepted_frames_[{frame->snapshot_id, model.version}].try_emplace(frame->stream, frame->digest);
       return {};
     }
     const std::string conflict =
@@ -388,6 +394,19 @@ class GatewayIngest final : public Ingest {
     return notice;
   }
 
+  void repeat_frame_notices(const std::string& coordinator) {
+    for (const auto& [key, digests] : accepted_frames_) {
+      Envelope message;
+      FrameNotice& notice = *message.mutable_frame_notice();
+      notice.set_snapshot_id(key.first);
+      notice.set_model_version(key.second);
+      for (const auto& [stream, digest] : digests) {
+        append_frame(stream, digest, *notice.mutable_frames());
+      }
+      environment_.send_message(coordinator, message);
+    }
+  }
+
   void send_frame_notices() {
     for (const auto& [key, unsent] : std::exchange(unsent_notices_, {})) {
       broadcast_message(environment_, coordinators_, unsent.message);
@@ -408,6 +427,8 @@ class GatewayIngest final : public Ingest {
 
   // By snapshot ID and model version.
   std::map<std::pair<SnapshotId, TopologyVersion>, UnsentNotice> unsent_notices_;
+  // With the same key: the digests of the undecided snapshots' frames, by stream.
+  std::map<std::pair<SnapshotId, TopologyVersion>, std::map<Index, Digest>> accepted_frames_;
   Trigger notice_trigger_{environment_, [this] { send_frame_notices(); }};
   std::map<std::string, CoordinatorStatus> coordinator_statuses_;
   // Also read by decoding tasks.

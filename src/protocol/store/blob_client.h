@@ -48,6 +48,10 @@ class BlobClient {
   // fsynced on a majority of its stores, and each other copy of a permanent blob is fsynced too or is in etcd
   // (handoff.h). Fails after `timeout`.
   void put_blobs(std::vector<Blob> blobs, Duration timeout, PutCallback callback);
+  // The same for expiring blobs, of which none waits for another's stores. `on_durable` receives the index of each at
+  // most once.
+  void put_independent_blobs(std::vector<Blob> blobs, Duration timeout, std::function<void(std::size_t)> on_durable);
+
   // Writes the blobs only to `store`, or to all of their current stores once it is drained.
   void put_copies(const std::string& store, std::vector<Blob> blobs, Duration timeout, PutCallback callback);
 

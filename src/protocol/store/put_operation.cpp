@@ -27,6 +27,8 @@ class PutBlobsOperation final : public StoreOperation {
     assign_blobs();
   }
 
+  void set_blob_callback(std::function<void(std::size_t)> on_durable) { on_durable_ = std::move(on_durable); }
+
  private:
   // The index of a blob, and of one of its parts.
   using HintPartId = std::pair<std::size_t, std::size_t>;
@@ -138,9 +140,17 @@ class PutBlobsOperation final : public StoreOperation {
       for (const std::size_t index : batch->second.blob_indices) {
         --missing_copy_counts_[index];
       }
-      unacknowledged_.erase(batch);
+      report_durable_blobs(unacknowledged_.extract(batch).mapped().blob_indices);
       if (has_required_copies() && !is_complete() && !std::exchange(is_writing_hints_, true)) {
         set_timer(compute_hint_delay(), [this] { write_next_hint_parts(); });
+      }
+    }
+  }
+
+  void report_durable_blobs(const std::vector<std::size_t>& indices) {
+    for (const std::size_t index : indices) {
+      if (on_durable_ && missing_copy_counts_[index] <= 0 && reported_indices_.insert(index).second) {
+        on_durable_(index);
       }
     }
   }
@@ -195,6 +205,8 @@ class PutBlobsOperation final : public StoreOperation {
   std::vector<Blob> blobs_;
   Duration timeout_;
   BlobClient::PutCallback callback_;
+  std::function<void(std::size_t)> on_durable_;
+  std::set<std::size_t> reported_indices_;
   std::vector<int> missing_copy_counts_;         // Per blob.
   std::map<std::string, Batch> unacknowledged_;  // By store.
   std::int64_t store_version_ = 0;
@@ -204,6 +216,14 @@ class PutBlobsOperation final : public StoreOperation {
 };
 
 }  // namespace
+
+void BlobClient::put_independent_blobs(std::vector<Blob> blobs, Duration timeout,
+                                       std::function<void(std::size_t)> on_durable) {
+  const auto operation =
+      std::make_shared<PutBlobsOperation>(channel_, std::nullopt, std::move(blobs), timeout, [](bool) {});
+  operation->set_blob_callback(std::move(on_durable));
+  operation->start(timeout);
+}
 
 void start_put_operation(StoreChannel& channel, std::optional<std::string> recipient, std::vector<Blob> blobs,
                          Duration timeout, BlobClient::PutCallback callback) {

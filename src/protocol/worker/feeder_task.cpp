@@ -72,15 +72,18 @@ void FeederTask::enqueue_pass_if_due() {
   if (!estimator_) {
     return;
   }
+  const auto is_optional = [this](Index stream) { return optional_streams_.contains(stream); };
+  is_urgent_ |=
+      running_pass_ != nullptr && queue_.waiting_tasks.empty() && std::ranges::all_of(feeder_.streams(), is_optional);
   // A stalled pass goes on, because its complete factor may still be in time.
   const std::vector<Id> previous_zone_ids =
-      std::exchange(stalled_zone_ids_, context_.stalls.list_stalled_zones(estimator_->get_plan()));
+      std::exchange(stalled_zone_ids_, context_.stalls.list_stalled_zones(estimator_->get_plan(), is_urgent_));
   if (!std::ranges::includes(previous_zone_ids, stalled_zone_ids_)) {
     have_inputs_changed_ = true;
     release_running_pass();
   }
-  const bool is_due = std::ranges::all_of(
-      feeder_.streams(), [this](Index stream) { return has_slice(stream) || optional_streams_.contains(stream); });
+  const bool is_due =
+      std::ranges::all_of(feeder_.streams(), [&](Index stream) { return has_slice(stream) || is_optional(stream); });
   if (is_due && have_inputs_changed_ && !is_pass_pending_ &&
       stalled_zone_ids_.size() < estimator_->get_plan().zones.size() &&
       (!is_on_standby() || (!has_primary_reported() && check_standby_delay_ended()))) {

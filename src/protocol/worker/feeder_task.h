@@ -97,6 +97,8 @@ class FeederTask {
   bool is_pass_pending_ = false;
   bool have_inputs_changed_ = true;
   bool is_pass_requested_ = false;
+  // The input cutoff has passed, and the worker has had the capacity for a further pass.
+  bool is_urgent_ = false;
   // Monotonic.
   std::optional<Duration> standby_end_time_;
   Trigger standby_trigger_{context_.environment, [this] { advance_task(); }};

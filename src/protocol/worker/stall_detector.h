@@ -23,8 +23,8 @@ class StallDetector {
 
   // The task is sampled until it releases the result.
   std::shared_ptr<CurrentZone> track_task();
-  // In ascending order.
-  [[nodiscard]] std::vector<Id> list_stalled_zones(const grid::FeederPlan& plan) const;
+  // In ascending order. If `is_urgent`, there is no time to confirm a stall, so a much shorter one counts.
+  [[nodiscard]] std::vector<Id> list_stalled_zones(const grid::FeederPlan& plan, bool is_urgent) const;
 
  private:
   struct TrackedTask {
@@ -39,6 +39,8 @@ class StallDetector {
   Trigger trigger_;
   std::list<TrackedTask> tasks_;
   std::set<Id> stalled_zone_ids_;
+  // Includes the stalled ones.
+  std::set<Id> slow_zone_ids_;
 };
 
 }  // namespace gridse::protocol

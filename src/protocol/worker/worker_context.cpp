@@ -38,14 +38,8 @@ void write_blobs(WorkerContext& context, std::vector<BlobWrite> writes) {
     blobs.push_back(std::move(write.blob));
     callbacks.push_back(std::move(write.on_durable));
   }
-  context.blobs.put_blobs(std::move(blobs), context.cluster.cutoffs.commit,
-                          [callbacks = std::move(callbacks)](bool is_durable) {
-                            if (is_durable) {
-                              for (const Callback& callback : callbacks) {
-                                callback();
-                              }
-                            }
-                          });
+  context.blobs.put_independent_blobs(std::move(blobs), context.cluster.cutoffs.commit,
+                                      [callbacks = std::move(callbacks)](std::size_t index) { callbacks[index](); });
   for (const auto& [gateway, message] : copies) {
     context.environment.send_message(gateway, message);
   }

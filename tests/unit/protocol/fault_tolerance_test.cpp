@@ -191,6 +191,39 @@ TEST_F(FaultToleranceTest, StalledZoneAloneIsStale) {
   expect_complete_estimate(run_snapshot());
 }
 
+TEST_F(FaultToleranceTest, StalledZoneAloneIsStaleIfFramesAreLate) {
+  std::optional<Id> stalled_zone_id;
+  bool is_task_stalled = false;
+  worker_options.before_zone_estimate = [&](SnapshotId, Id zone_id) {
+    is_task_stalled |= zone_id == stalled_zone_id;
+    return !is_task_stalled;
+  };
+  simulation.get_fault_model().get_compute_duration = [&](auto&&) {
+    return Duration(std::exchange(is_task_stalled, false) ? 3000 : 1);
+  };
+  start_cluster();
+  stalled_zone_id = read_feeder_layouts(run_snapshot().manifest.layout(), get_blob_reader()).back().zone_ids(0);
+  for (const Duration frame_delay : {Duration(750), cluster.cutoffs.inputs - Duration(10)}) {
+    const SnapshotId snapshot_id = begin_snapshot();
+    simulation.run_for(frame_delay);
+    send_frames(snapshot_id);
+    EXPECT_THAT(wait_for_outcome(snapshot_id).get_stale_zones(),
+                ElementsAre(testing::Property(&StaleZone::zone_id, *stalled_zone_id)));
+    simulation.run_for(Duration(4000));
+  }
+}
+
+TEST_F(FaultToleranceTest, RestartedCoordinatorLearnsOfEarlyFrames) {
+  start_cluster();
+  const SnapshotId snapshot_id = begin_snapshot() + (2 * cluster.period.count());
+  send_frames(snapshot_id);
+  simulation.run_for(Duration(500));
+  start_node(cluster.get_nodes(NodeRole::kCoordinator).front());
+  simulation.run_for(Duration(1500));
+  simulation.get_node("coordinator-1").kill();
+  expect_complete_estimate(wait_for_outcome(snapshot_id));
+}
+
 TEST_F(FaultToleranceTest, TwinCoversAStalledWorker) {
   start_cluster();
   for (const std::string& worker : cluster.get_node_names(NodeRole::kWorker)) {

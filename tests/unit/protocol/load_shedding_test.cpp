@@ -76,6 +76,22 @@ TEST(LoadSheddingTest, ConvergesToTimelyDeliveriesAndEndsWithTheFirstFastSnapsho
   EXPECT_EQ(update_load_shedding(state, {.busy_duration = Duration(100)}, {}).shed_fraction(), 0);
 }
 
+TEST(LoadSheddingTest, AdmitsTheLargestFeederAsOftenAsItsTurnComes) {
+  Layout area;
+  for (const int cost : {100, 20, 25, 30}) {
+    area.add_feeders()->set_cost(cost);
+  }
+  LoadShedding state;
+  state.set_shed_fraction(0.85);
+  std::array<int, 4> admission_counts{};
+  for (SnapshotId snapshot_id = 0; snapshot_id < 200'000; snapshot_id += 2000) {
+    for (int index = 0; index < area.feeders_size(); ++index) {
+      admission_counts.at(index) += select_admitted_feeders(state, snapshot_id, area).is_shed(index) ? 0 : 1;
+    }
+  }
+  EXPECT_GE(std::ranges::min(admission_counts), 20);
+}
+
 TEST(LoadSheddingTest, AdmitsEveryFeederInTurnWithinTheCostLimit) {
   Layout area;
   for (int index = 0; index < 40; ++index) {

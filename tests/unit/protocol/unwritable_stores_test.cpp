@@ -1,0 +1,78 @@
+// Two of several stores are down.
+
+#include "protocol/areas.h"
+#include "protocol/placement.h"
+#include "unit/protocol/cluster_fixture.h"
+
+namespace gridse::protocol {
+namespace {
+
+using namespace std::chrono_literals;
+
+class UnwritableStoresTest : public ClusterTest {
+ protected:
+  UnwritableStoresTest() { cluster = describe_test_cluster(kDefaultPeriod, 3, 2, /*store_count=*/9); }
+
+  [[nodiscard]] std::vector<std::string> select_stores(std::int64_t key) const {
+    return select_nodes(cluster.get_nodes(NodeRole::kStore), key, kCopyCount);
+  }
+
+  // Kills two stores of a feeder that hold no manifest, and returns the feeder's index in the network.
+  int kill_stores_of_one_feeder() {
+    const std::vector<std::string> manifest_stores = select_stores(kManifestKey);
+    const SnapshotOutcome outcome = run_snapshot();
+    for (int index = 0; index < std::ssize(outcome.feeders); ++index) {
+      std::vector<std::string> stores = select_stores(outcome.feeders[index].feeder_id());
+      std::erase_if(stores, [&](const std::string& store) { return std::ranges::count(manifest_stores, store) > 0; });
+      if (stores.size() >= 2) {
+        simulation.get_node(stores[0]).kill();
+        simulation.get_node(stores[1]).kill();
+        return index;
+      }
+    }
+    throw std::logic_error("every feeder shares two stores with the manifests");
+  }
+};
+
+TEST_F(UnwritableStoresTest, SwitchInTheirFeederStopsNoPublication) {
+  start_cluster();
+  const int feeder_index = kill_stores_of_one_feeder();
+  change_topology({.request_id = "open",
+                   .update_json = fmt::format(R"({{"line": [{{"id": {}, "from_status": 0}}]}})",
+                                              ThreeFeederNetwork::get_line_id(feeder_index, 120))});
+  simulation.run_for(3s);
+  const SnapshotOutcome outcome = run_snapshot();
+  ASSERT_TRUE(is_published(outcome.record)) << outcome.record.skip_reason();
+  EXPECT_EQ(outcome.manifest.topology_version(), kInitialTopologyVersion + 1);
+}
+
+TEST_F(UnwritableStoresTest, LateFramesCostOnlyTheirFeeder) {
+  start_cluster();
+  kill_stores_of_one_feeder();
+  simulation.run_for(3s);
+  simulation.get_fault_model().get_message_delays = [](auto&&, auto&&, const Envelope& message) {
+    return std::vector{message.store().has_put_request() ? 70ms : 1ms};
+  };
+  const SnapshotId snapshot_id = begin_snapshot();
+  simulation.run_for(900ms);
+  send_frames(snapshot_id);
+  const SnapshotOutcome outcome = wait_for_outcome(snapshot_id);
+  ASSERT_TRUE(is_published(outcome.record)) << outcome.record.skip_reason();
+  EXPECT_EQ(std::ranges::count(outcome.feeders, false, &FeederManifest::has_shard), 1);
+}
+
+TEST_F(UnwritableStoresTest, ClusterIsNotReadyWithoutTheStoresOfTheManifests) {
+  start_cluster();
+  const std::vector<std::string> stores = select_stores(kManifestKey);
+  simulation.get_node(stores[0]).kill();
+  simulation.get_node(stores[1]).kill();
+  simulation.run_for(4s);
+  EXPECT_THAT(gateways.at("gateway-0")->find_unready_reason().value_or(""), testing::HasSubstr(stores[0]));
+  EXPECT_THAT(run_snapshot().record.skip_reason(), testing::HasSubstr(stores[0]));
+  start_node(*std::ranges::find(cluster.nodes, stores[0], &NodeDescription::name));
+  simulation.run_for(3s);
+  EXPECT_EQ(gateways.at("gateway-0")->find_unready_reason(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace gridse::protocol
