@@ -83,7 +83,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} cannot write to its disk."}
       - alert: GridseStoreCorruption
-        expr: max by (job, node) (increase(gridse_store_corruptions_total[1h])) > 0
+        # increase() misses the count of a store that returns after more than an hour.
+        expr: >-
+          max by (job, node) (increase(gridse_store_corruptions_total[1h])) > 0
+          or (max by (job, node) (gridse_store_corruptions_total) > 0
+          unless max by (job, node) (gridse_store_corruptions_total offset 1h))
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} found corrupt or missing data on its disk."}
       - alert: GridseDiskFilling

@@ -84,3 +84,13 @@ tests:
           - {value: 1, labels: '{alertname="GridseDiskFilling", job="gridse", node="store-0"}'}
           - {value: 1, labels: '{alertname="GridseDiskFilling", job="gridse", node="consensus-0"}'}
           - {value: 1, labels: '{alertname="GridseCertificateExpiring", job="gridse"}'}
+  - name: A store returns after 90 minutes, and has found corruption before its first sample
+    interval: 1m
+    input_series:
+      - series: gridse_store_corruptions_total{job="gridse", instance="a", node="store-0"}
+        values: "0x10 stale _x90 1x80"
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="GridseStoreCorruption"})
+        eval_time: 110m
+        exp_samples: [{value: 1, labels: "{}"}]
+      - {expr: 'ALERTS{alertname="GridseStoreCorruption"}', eval_time: 170m, exp_samples: []}

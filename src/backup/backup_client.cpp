@@ -30,18 +30,31 @@ std::vector<Blob> BackupClient::read_blobs(const std::vector<BlobReference>& ref
   return {std::move_iterator(reply.mutable_blobs()->begin()), std::move_iterator(reply.mutable_blobs()->end())};
 }
 
-TransferSummary BackupClient::restore_backup(BackupDirectory& backup) {
-  const TransferSummary summary = backup.read_all_blobs([this](std::vector<Blob> blobs) {
-    protocol::PutRequest request;
-    for (Blob& blob : blobs) {
-      request.add_blobs()->Swap(&blob);
-      if (request.ByteSizeLong() >= kUploadBytes || &blob == &blobs.back()) {
-        post_message("/v1/restore/blobs", std::exchange(request, {}));
-      }
+TransferSummary BackupClient::restore_backup(const BackupDirectory& backup, bool allows_missing_blobs) {
+  TransferSummary summary;
+  try {
+    summary = backup.read_all_blobs(std::bind_front(&BackupClient::upload_blobs, this));
+  } catch (const api::HttpError& error) {
+    // The cluster has a log. The last request succeeds if that is this backup's, and changes nothing.
+    if (error.status != 409) {
+      throw;
     }
-  });
+  }
+  if (summary.missing_blobs.blob_count > 0 && !allows_missing_blobs) {
+    throw MissingBlobError(summary.missing_blobs, "Restore another copy of the backup, or pass --allow-missing");
+  }
   post_message("/v1/restore/checkpoint", backup.load_checkpoint());
   return summary;
+}
+
+void BackupClient::upload_blobs(std::vector<Blob> blobs) {
+  protocol::PutRequest request;
+  for (Blob& blob : blobs) {
+    request.add_blobs()->Swap(&blob);
+    if (request.ByteSizeLong() >= kUploadBytes || &blob == &blobs.back()) {
+      post_message("/v1/restore/blobs", std::exchange(request, {}));
+    }
+  }
 }
 
 std::string BackupClient::send_request(const net::HttpRequest& request) {

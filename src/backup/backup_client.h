@@ -14,9 +14,11 @@ class BackupClient final : public BackupSource {
   Checkpoint read_checkpoint(const std::optional<protocol::CommitEntry>& base) override;
   std::vector<Blob> read_blobs(const std::vector<BlobReference>& references) override;
   // The cluster must have no log. It has none until the restore is complete, so a failed restore can be repeated.
-  TransferSummary restore_backup(BackupDirectory& backup);
+  // Throws MissingBlobError if the backup lacks blobs, unless `allows_missing_blobs`.
+  TransferSummary restore_backup(const BackupDirectory& backup, bool allows_missing_blobs);
 
  private:
+  void upload_blobs(std::vector<Blob> blobs);
   std::string send_request(const net::HttpRequest& request);
   std::string post_message(const std::string& target, const google::protobuf::Message& message);
 

@@ -2,20 +2,187 @@
 
 #include <set>
 
+#include "backup/missing_blobs.pb.h"
 #include "common/file_io.h"
 #include "protocol/compiled_model.h"
+#include "storage/blob/segment_reader.h"
 #include "storage/blob_disk.h"
+#include "storage/directory.h"
 
 namespace gridse::backup {
 namespace {
 
 namespace fs = std::filesystem;
 
-// The SHA-256 digest of a Checkpoint, followed by it.
+// Each of these two holds the SHA-256 digest of a record, followed by the record.
 constexpr const char* kCheckpointFileName = "checkpoint";
+constexpr const char* kMissingBlobsFileName = "missing_blobs";
 constexpr const char* kNetworkFileName = "network.json";
 constexpr const char* kBlobDirectoryName = "store";
 constexpr std::size_t kDigestBytes = 32;
+constexpr WriteOptions kWriteOptions{.is_private = true, .is_durable = true};
+
+template <typename Record>
+Record load_record(const fs::path& path) {
+  const std::string bytes = read_file(path);
+  const std::string_view record = std::string_view(bytes).substr(std::min(bytes.size(), kDigestBytes));
+  if (!bytes.starts_with(compute_digest(record))) {
+    throw InputError("{} does not match its digest", path.string());
+  }
+  return protocol::decode_record<Record>(record);
+}
+
+template <typename Record>
+void save_record(const fs::path& path, const Record& record) {
+  const std::string bytes = protocol::encode_record(record);
+  write_file_atomically(path, compute_digest(bytes) + bytes, kWriteOptions);
+}
+
+MissingBlobList load_missing_blobs(const fs::path& path) try {
+  MissingBlobList empty_list;
+  empty_list.set_is_exhaustive(true);
+  return fs::exists(path) ? load_record<MissingBlobList>(path) : empty_list;
+} catch (const InputError&) {
+  return {};  // It is not exhaustive, so the update reads the whole backup.
+}
+
+Blob pair_with_content(BlobReference reference, std::string content) {
+  Blob blob;
+  *blob.mutable_reference() = std::move(reference);
+  blob.set_content(std::move(content));
+  return blob;
+}
+
+// One run of `gridse backup create`.
+class BackupUpdate {
+ public:
+  BackupUpdate(fs::path directory, BackupSource& source)
+      : directory_(std::move(directory)),
+        source_(source),
+        disk_(storage::open_blob_disk(directory_ / kBlobDirectoryName, storage::CorruptionPolicy::kRebuildIndex)),
+        missing_(load_missing_blobs(directory_ / kMissingBlobsFileName)) {}
+
+  [[nodiscard]] const TransferSummary& get_summary() const { return summary_; }
+
+  void copy_blobs(const Checkpoint& checkpoint, bool should_verify) {
+    should_verify = should_verify || !missing_.is_exhaustive();
+    std::vector<TypedReference> retried_blobs;
+    std::set<std::string> retried_digests;
+    for (const MissingBlobList::Entry& entry : std::exchange(*missing_.mutable_entries(), {})) {
+      retried_blobs.push_back({entry.reference(), find_content_type(entry.content_type())});
+      retried_digests.insert(entry.reference().digest());
+    }
+    // Archives are always followed, which finds the snapshots of a segment file that was lost.
+    const auto should_skip = [&](const TypedReference& entry) {
+      return !should_verify && entry.type != protocol::LogArchive::descriptor() &&
+             !retried_digests.contains(entry.reference.digest()) && disk_->contains_blob(entry.reference);
+    };
+    summary_.missing_blobs = {};
+    traverse_blobs(
+        checkpoint,
+        {std::bind_front(&BackupUpdate::fetch_blobs, this), std::bind_front(&BackupUpdate::write_fetched_blobs, this),
+         std::bind_front(&BackupUpdate::add_missing_blob, this), should_skip},
+        retried_blobs);
+    missing_.set_is_exhaustive(true);
+    save_missing_blobs();
+  }
+
+  // Without a permanent blob, a checkpoint may reach less than the previous one, or be unable to start a cluster.
+  [[nodiscard]] bool lacks_further_permanent_blob() const {
+    const std::set<std::string> accepted(missing_.accepted_digests().begin(), missing_.accepted_digests().end());
+    return std::ranges::any_of(missing_.entries(), [&](const MissingBlobList::Entry& entry) {
+      return is_permanent(entry.reference()) && !accepted.contains(entry.reference().digest());
+    });
+  }
+
+  void save_checkpoint(const Checkpoint& checkpoint) {
+    const std::string network_json = read_network(get_topology_head(checkpoint).record.model());
+    save_record(directory_ / kCheckpointFileName, checkpoint);
+    // Second, so that the file is always one of the checkpoint's models.
+    write_file_atomically(directory_ / kNetworkFileName, network_json, kWriteOptions);
+    missing_.clear_accepted_digests();
+    for (const MissingBlobList::Entry& entry : missing_.entries()) {
+      if (is_permanent(entry.reference())) {
+        missing_.add_accepted_digests(entry.reference().digest());
+      }
+    }
+    save_missing_blobs();
+    disk_->delete_snapshots_before(get_commit_head(checkpoint).record.first_retained_snapshot_id());
+  }
+
+ private:
+  std::optional<std::string> read_intact_blob(const BlobReference& reference) {
+    std::optional<std::string> content = disk_->read_blob(reference);
+    return content && compute_digest(*content) == reference.digest() ? std::move(content) : std::nullopt;
+  }
+
+  std::vector<Blob> fetch_blobs(const std::vector<BlobReference>& references) {
+    std::vector<Blob> blobs;
+    std::vector<BlobReference> absent_references;
+    for (const BlobReference& reference : references) {
+      if (std::optional<std::string> content = read_intact_blob(reference)) {
+        blobs.push_back(pair_with_content(reference, std::move(*content)));
+      } else {
+        absent_references.push_back(reference);
+      }
+    }
+    for (Blob& blob : absent_references.empty() ? std::vector<Blob>() : source_.read_blobs(absent_references)) {
+      unwritten_keys_.insert(blob.reference().SerializeAsString());
+      blobs.push_back(std::move(blob));
+    }
+    return blobs;
+  }
+
+  void write_fetched_blobs(std::vector<Blob> blobs) {
+    std::erase_if(blobs,
+                  [&](const Blob& blob) { return unwritten_keys_.erase(blob.reference().SerializeAsString()) == 0; });
+    std::vector<const Blob*> pointers;
+    std::ranges::transform(blobs, std::back_inserter(pointers), [](const Blob& blob) { return &blob; });
+    disk_->write_blobs(pointers);
+    disk_->run_maintenance();
+    summary_.add_blobs(blobs);
+  }
+
+  void add_missing_blob(const TypedReference& blob) {
+    MissingBlobList::Entry& entry = *missing_.add_entries();
+    *entry.mutable_reference() = blob.reference;
+    entry.set_content_type(blob.type == nullptr ? "" : blob.type->name());
+    summary_.missing_blobs.add_blob(blob.reference);
+    if (missing_.is_exhaustive()) {
+      missing_.set_is_exhaustive(false);
+      save_missing_blobs();
+    }
+  }
+
+  void save_missing_blobs() const {
+    if (!missing_.is_exhaustive() || !missing_.entries().empty()) {
+      save_record(directory_ / kMissingBlobsFileName, missing_);
+    } else {
+      fs::remove(directory_ / kMissingBlobsFileName);
+    }
+  }
+
+  std::string read_network(const BlobReference& model_reference) {
+    const auto read_content = [this](const BlobReference& reference) {
+      std::optional<std::string> content = read_intact_blob(reference);
+      if (!content) {
+        throw MissingBlobError(summary_.missing_blobs, "The current model needs one, so the checkpoint is not saved");
+      }
+      return std::move(*content);
+    };
+    const auto model = protocol::decode_record<protocol::Model>(read_content(model_reference));
+    std::vector<std::string> chunks;
+    std::ranges::transform(model.network_chunks(), std::back_inserter(chunks), read_content);
+    return protocol::join_network_chunks(chunks);
+  }
+
+  fs::path directory_;
+  BackupSource& source_;
+  std::shared_ptr<protocol::BlobDisk> disk_;
+  MissingBlobList missing_;
+  std::set<std::string> unwritten_keys_;
+  TransferSummary summary_;
+};
 
 }  // namespace
 
@@ -30,111 +197,96 @@ BackupDirectory::BackupDirectory(fs::path directory) : directory_(std::move(dire
   if (!fs::is_empty(directory_) && !fs::exists(directory_ / kBlobDirectoryName)) {
     throw InputError("{} is neither empty nor a backup", directory_.string());
   }
-  disk_ = storage::open_blob_disk(directory_ / kBlobDirectoryName);
+  storage::check_data_format(directory_ / kBlobDirectoryName);
 }
 
 Checkpoint BackupDirectory::load_checkpoint() const {
-  const fs::path path = directory_ / kCheckpointFileName;
-  const std::string bytes = read_file(path);
-  const std::string_view record = std::string_view(bytes).substr(std::min(bytes.size(), kDigestBytes));
-  if (!bytes.starts_with(compute_digest(record))) {
-    throw InputError("{} does not match its digest", path.string());
-  }
-  return protocol::decode_record<Checkpoint>(record);
+  return load_record<Checkpoint>(directory_ / kCheckpointFileName);
 }
 
 TransferSummary BackupDirectory::update_backup(BackupSource& source, bool should_verify) {
+  BackupUpdate update(directory_, source);
   std::optional<protocol::CommitEntry> base;
   if (fs::exists(directory_ / kCheckpointFileName)) {
     base = get_commit_head(load_checkpoint());
   }
-  TransferSummary summary;
   Checkpoint checkpoint = source.read_checkpoint(base);
-  while (true) {
-    try {
-      copy_blobs(checkpoint, source, should_verify, summary);
-      save_checkpoint(checkpoint);
-      return summary;
-    } catch (const MissingBlobError& error) {
-      // If the blob has expired in the meantime, a newer checkpoint does not need it.
-      checkpoint = source.read_checkpoint(base);
-      if (error.snapshot_id == protocol::kPermanentSnapshotId ||
-          error.snapshot_id >= get_commit_head(checkpoint).record.first_retained_snapshot_id()) {
-        throw;
-      }
+  update.copy_blobs(checkpoint, should_verify);
+  const MissingBlobs& missing = update.get_summary().missing_blobs;
+  // If a blob has expired in the meantime, a newer checkpoint does not need it.
+  while (missing.first_snapshot_id) {
+    Checkpoint newer_checkpoint = source.read_checkpoint(base);
+    if (*missing.first_snapshot_id >= get_commit_head(newer_checkpoint).record.first_retained_snapshot_id()) {
+      break;
     }
+    checkpoint = std::move(newer_checkpoint);
+    update.copy_blobs(checkpoint, /*should_verify=*/false);
   }
+  if (base && update.lacks_further_permanent_blob()) {
+    throw MissingBlobError(missing,
+                           "The backup keeps its previous checkpoint. If they stay missing while all stores run, "
+                           "continue in a new directory");
+  }
+  update.save_checkpoint(checkpoint);
+  if (missing.blob_count > 0) {
+    throw MissingBlobError(missing, "The backup has everything else, and the next run asks the cluster for them again");
+  }
+  return update.get_summary();
 }
 
-TransferSummary BackupDirectory::read_all_blobs(const std::function<void(std::vector<Blob>)>& visit_blobs) {
-  TransferSummary summary;
-  const auto read_blobs = [this](std::vector<BlobReference> references) { return take_intact_blobs(references); };
-  const auto count_and_visit_blobs = [&](std::vector<Blob> blobs) {
-    summary.add_blobs(blobs);
-    visit_blobs(std::move(blobs));
+TransferSummary BackupDirectory::read_all_blobs(const std::function<void(std::vector<Blob>)>& visit_blobs) const {
+  return read_blobs({.visit_blobs = visit_blobs});
+}
+
+TransferSummary BackupDirectory::verify_backup() const {
+  std::set<std::string> model_digests;
+  std::set<std::string> network_digests;
+  const auto record_model = [&](const TypedReference& entry) {
+    if (entry.type == protocol::Model::descriptor()) {
+      model_digests.insert(entry.reference.digest());
+    }
+    return false;
   };
-  traverse_blobs(load_checkpoint(), {read_blobs, count_and_visit_blobs});
+  const auto record_networks = [&](const std::vector<Blob>& blobs) {
+    for (const Blob& blob : blobs) {
+      if (model_digests.contains(blob.reference().digest())) {
+        network_digests.insert(protocol::decode_record<protocol::Model>(blob.content()).network_digest());
+      }
+    }
+  };
+  const TransferSummary summary = read_blobs({.visit_blobs = record_networks, .should_skip = record_model});
+  if (summary.missing_blobs.blob_count > 0) {
+    throw MissingBlobError(summary.missing_blobs, "`gridse backup create --verify` copies them again");
+  }
+  if (const fs::path path = directory_ / kNetworkFileName;
+      !fs::exists(path) || !network_digests.contains(compute_digest(read_file(path)))) {
+    throw std::runtime_error(
+        fmt::format("{} is missing or corrupt; the blobs are intact. `gridse backup create` writes it again, and a "
+                    "restore can use any file of this network instead",
+                    path.string()));
+  }
   return summary;
 }
 
-std::vector<Blob> BackupDirectory::take_intact_blobs(std::vector<BlobReference>& references) {
-  std::vector<Blob> blobs;
-  for (BlobReference& reference : std::exchange(references, {})) {
-    if (auto content = disk_->read_blob(reference); content && compute_digest(*content) == reference.digest()) {
-      *blobs.emplace_back().mutable_reference() = std::move(reference);
-      blobs.back().set_content(std::move(*content));
-    } else {
-      references.push_back(std::move(reference));
-    }
-  }
-  return blobs;
-}
-
-void BackupDirectory::copy_blobs(const Checkpoint& checkpoint, BackupSource& source, bool should_verify,
-                                 TransferSummary& summary) {
-  std::set<std::string> unwritten_keys;
-  const auto read_blobs = [&](std::vector<BlobReference> references) {
-    std::vector<Blob> blobs = take_intact_blobs(references);
-    for (Blob& blob : references.empty() ? std::vector<Blob>() : source.read_blobs(references)) {
-      unwritten_keys.insert(blob.reference().SerializeAsString());
-      blobs.push_back(std::move(blob));
+TransferSummary BackupDirectory::read_blobs(BlobVisitor visitor) const {
+  storage::SegmentReader reader(directory_ / kBlobDirectoryName);
+  TransferSummary summary;
+  visitor.read_blobs = [&reader](const std::vector<BlobReference>& references) {
+    std::vector<Blob> blobs;
+    for (const BlobReference& reference : references) {
+      if (std::optional<std::string> content = reader.read_intact_blob(reference)) {
+        blobs.push_back(pair_with_content(reference, std::move(*content)));
+      }
     }
     return blobs;
   };
-  const auto write_blobs = [&](std::vector<Blob> blobs) {
-    std::erase_if(blobs,
-                  [&](const Blob& blob) { return unwritten_keys.erase(blob.reference().SerializeAsString()) == 0; });
-    std::vector<const Blob*> pointers;
-    std::ranges::transform(blobs, std::back_inserter(pointers), [](const Blob& blob) { return &blob; });
-    disk_->write_blobs(pointers);
-    disk_->run_maintenance();
+  visitor.visit_blobs = [&summary, visit_blobs = visitor.visit_blobs](std::vector<Blob> blobs) {
     summary.add_blobs(blobs);
+    visit_blobs(std::move(blobs));
   };
-  // Archives are always followed, which finds the snapshots of a segment file that was lost.
-  const auto should_skip = [&](const TypedReference& entry) {
-    return !should_verify && entry.type != protocol::LogArchive::descriptor() && disk_->contains_blob(entry.reference);
-  };
-  traverse_blobs(checkpoint, {read_blobs, write_blobs, should_skip});
-}
-
-void BackupDirectory::save_checkpoint(const Checkpoint& checkpoint) {
-  const auto read_content = [this](const protocol::BlobReference& reference) {
-    std::vector references{reference};
-    const std::vector<Blob> blobs = take_intact_blobs(references);
-    if (blobs.empty()) {
-      throw MissingBlobError(reference);
-    }
-    return blobs.front().content();
-  };
-  const auto model =
-      protocol::decode_record<protocol::Model>(read_content(get_topology_head(checkpoint).record.model()));
-  std::vector<std::string> chunks;
-  std::ranges::transform(model.network_chunks(), std::back_inserter(chunks), read_content);
-  const WriteOptions options{.is_private = true, .is_durable = true};
-  const std::string record = protocol::encode_record(checkpoint);
-  write_file_atomically(directory_ / kNetworkFileName, protocol::join_network_chunks(chunks), options);
-  write_file_atomically(directory_ / kCheckpointFileName, compute_digest(record) + record, options);
-  disk_->delete_snapshots_before(get_commit_head(checkpoint).record.first_retained_snapshot_id());
+  visitor.handle_missing_blob = [&](const TypedReference& entry) { summary.missing_blobs.add_blob(entry.reference); };
+  traverse_blobs(load_checkpoint(), visitor);
+  return summary;
 }
 
 }  // namespace gridse::backup

@@ -2,13 +2,13 @@
 
 // A backup: a checkpoint, and the blobs that it reaches in a store's format. The caller excludes other processes.
 //
-// A blob is written after all blobs that it reaches, and the checkpoint last. So an interrupted update leaves the
-// previous backup intact, and the next update need not look below a blob that is present.
+// A blob is written after all blobs that it reaches, except those in the MissingBlobList, and the checkpoint last. So
+// an interrupted update leaves the previous backup intact, and the next update need not look below a blob that is
+// present.
 
 #include <filesystem>
 
 #include "backup/traversal.h"
-#include "protocol/store/blob_disk.h"
 
 namespace gridse::backup {
 
@@ -27,6 +27,7 @@ struct TransferSummary {
 
   std::uint64_t blob_count = 0;
   std::uint64_t byte_count = 0;
+  MissingBlobs missing_blobs;
 };
 
 class BackupDirectory {
@@ -34,21 +35,24 @@ class BackupDirectory {
   // Throws InputError if `directory` holds something other than a backup.
   explicit BackupDirectory(std::filesystem::path directory);
 
+  // Copies what the backup lacks. With `should_verify`, also reads what it has and replaces corrupt blobs. If `source`
+  // lacks blobs, copies all others and then throws MissingBlobError.
+  TransferSummary update_backup(BackupSource& source, bool should_verify);
+
+  // The remaining methods change no file.
+
   // Throws InputError if no backup has completed, or if the file is corrupt or has a newer format.
   [[nodiscard]] Checkpoint load_checkpoint() const;
-  // Copies what the backup lacks. With `should_verify`, also reads what it has and replaces corrupt blobs.
-  TransferSummary update_backup(BackupSource& source, bool should_verify);
-  // Passes every blob to `visit_blobs`, or throws MissingBlobError.
-  TransferSummary read_all_blobs(const std::function<void(std::vector<Blob>)>& visit_blobs);
+  // Passes every intact blob to `visit_blobs`.
+  TransferSummary read_all_blobs(const std::function<void(std::vector<Blob>)>& visit_blobs) const;
+  // Throws MissingBlobError, or std::runtime_error if network.json is none of the backup's models.
+  [[nodiscard]] TransferSummary verify_backup() const;
 
  private:
-  // Removes the returned blobs from `references`.
-  std::vector<Blob> take_intact_blobs(std::vector<BlobReference>& references);
-  void copy_blobs(const Checkpoint& checkpoint, BackupSource& source, bool should_verify, TransferSummary& summary);
-  void save_checkpoint(const Checkpoint& checkpoint);
+  // Supplies the visitor's `read_blobs` and `handle_missing_blob`.
+  [[nodiscard]] TransferSummary read_blobs(BlobVisitor visitor) const;
 
   std::filesystem::path directory_;
-  std::shared_ptr<protocol::BlobDisk> disk_;
 };
 
 }  // namespace gridse::backup

@@ -84,10 +84,6 @@ class Traversal {
   // By serialized reference.
   using Batch = std::map<std::string, TypedReference>;
 
-  static bool is_permanent(const BlobReference& reference) {
-    return reference.snapshot_id() == protocol::kPermanentSnapshotId;
-  }
-
   // Whether several snapshots can refer to the blob.
   static bool is_shared(const TypedReference& entry) {
     return is_permanent(entry.reference) || entry.type == protocol::LayoutIndex::descriptor() ||
@@ -100,13 +96,14 @@ class Traversal {
       references.push_back(entry.reference);
     }
     std::vector<Blob> blobs = visitor_.read_blobs(references);
+    std::erase_if(blobs, [](const Blob& blob) { return compute_digest(blob.content()) != blob.reference().digest(); });
     std::ranges::sort(blobs, {}, [](const Blob& blob) { return blob.reference().snapshot_id(); });
     References children;
     std::vector<std::string> shared_keys;
     for (const Blob& blob : blobs) {
       const auto entry = batch.extract(blob.reference().SerializeAsString());
-      if (!entry || compute_digest(blob.content()) != blob.reference().digest()) {
-        throw MissingBlobError(blob.reference());
+      if (!entry) {
+        throw std::runtime_error(fmt::format("blob {} was not requested", encode_hex(blob.reference().digest())));
       }
       if (entry.mapped().type != nullptr) {
         add_record_references(entry.mapped().type, blob.content(), children);
@@ -115,8 +112,9 @@ class Traversal {
         shared_keys.push_back(entry.key());
       }
     }
-    if (!batch.empty()) {
-      throw MissingBlobError(batch.begin()->second.reference);
+    for (const auto& [key, entry] : batch) {
+      visitor_.handle_missing_blob(entry);
+      visited_keys_.insert(key);
     }
     visit_references(children);
     visitor_.visit_blobs(std::move(blobs));
@@ -125,19 +123,35 @@ class Traversal {
 
   const BlobVisitor& visitor_;
   protocol::SnapshotId first_retained_id_;
-  // Of shared blobs only.
+  // Of shared and missing blobs only.
   std::unordered_set<std::string> visited_keys_;
 };
 
 }  // namespace
 
-MissingBlobError::MissingBlobError(const BlobReference& reference)
-    : std::runtime_error(fmt::format("blob {} of snapshot {} is missing or corrupt", encode_hex(reference.digest()),
-                                     reference.snapshot_id())),
-      snapshot_id(reference.snapshot_id()) {}
+void MissingBlobs::add_blob(const BlobReference& reference) {
+  ++blob_count;
+  if (is_permanent(reference)) {
+    ++permanent_count;
+  } else {
+    first_snapshot_id = std::min(first_snapshot_id.value_or(reference.snapshot_id()), reference.snapshot_id());
+    last_snapshot_id = std::max(last_snapshot_id, reference.snapshot_id());
+  }
+}
 
-void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor) {
-  References references;
+std::string MissingBlobs::format_message() const {
+  return fmt::format("at least {} blobs are missing or corrupt ({} permanent{})", blob_count, permanent_count,
+                     first_snapshot_id ? fmt::format(", {} of snapshots {} to {}", blob_count - permanent_count,
+                                                     *first_snapshot_id, last_snapshot_id)
+                                       : "");
+}
+
+MissingBlobError::MissingBlobError(const MissingBlobs& blobs, std::string_view consequence)
+    : std::runtime_error(fmt::format("{}. {}", blobs.format_message(), consequence)) {}
+
+void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor,
+                    const std::vector<TypedReference>& additional_roots) {
+  References references = additional_roots;
   for (const Checkpoint::Entry& entry : checkpoint.entries()) {
     if (entry.key() == protocol::kCalibrationKey) {
       add_record_references(protocol::CalibrationProgress::descriptor(), entry.value(), references);
@@ -153,12 +167,15 @@ void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor) {
   Traversal(visitor, get_commit_head(checkpoint).record.first_retained_snapshot_id()).visit_references(references);
 }
 
+const protobuf::Descriptor* find_content_type(const std::string& name) {
+  return name.empty() ? nullptr : get_message_type(name);
+}
+
 const protobuf::Descriptor* get_content_type(const protobuf::FieldDescriptor& field) {
   if (!field.options().HasExtension(protocol::content_type)) {
     throw std::logic_error(field.full_name() + " lacks the content_type option");
   }
-  const std::string& name = field.options().GetExtension(protocol::content_type);
-  return name.empty() ? nullptr : get_message_type(name);
+  return find_content_type(field.options().GetExtension(protocol::content_type));
 }
 
 }  // namespace gridse::backup

@@ -4,6 +4,7 @@
 // option of protocol/records.proto.
 
 #include <functional>
+#include <optional>
 #include <stdexcept>
 #include <vector>
 
@@ -21,10 +22,24 @@ struct TypedReference {
   const google::protobuf::Descriptor* type = nullptr;
 };
 
-struct MissingBlobError : std::runtime_error {
-  explicit MissingBlobError(const BlobReference& reference);
+inline bool is_permanent(const BlobReference& reference) {
+  return reference.snapshot_id() == protocol::kPermanentSnapshotId;
+}
 
-  protocol::SnapshotId snapshot_id;
+struct MissingBlobs {
+  void add_blob(const BlobReference& reference);
+  [[nodiscard]] std::string format_message() const;
+
+  // The blobs that only these reach are unknown.
+  std::uint64_t blob_count = 0;
+  std::uint64_t permanent_count = 0;
+  // Of those that are not permanent.
+  std::optional<protocol::SnapshotId> first_snapshot_id;
+  protocol::SnapshotId last_snapshot_id = 0;
+};
+
+struct MissingBlobError : std::runtime_error {
+  MissingBlobError(const MissingBlobs& blobs, std::string_view consequence);
 };
 
 struct BlobVisitor {
@@ -32,13 +47,18 @@ struct BlobVisitor {
   std::function<std::vector<Blob>(const std::vector<BlobReference>&)> read_blobs;
   // Receives each blob after all blobs that it reaches, and possibly more than once.
   std::function<void(std::vector<Blob>)> visit_blobs;
+  // Receives each blob that is not returned, or has a wrong digest, before a blob that reaches it is visited.
+  std::function<void(const TypedReference&)> handle_missing_blob;
   // True to omit the blob and not follow its references.
   std::function<bool(const TypedReference&)> should_skip = [](const TypedReference&) { return false; };
 };
 
-// Visits older snapshots first. Throws MissingBlobError if a blob is not returned, or has a wrong digest.
-void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor);
+// Visits older snapshots first. Also starts from `additional_roots`.
+void traverse_blobs(const Checkpoint& checkpoint, const BlobVisitor& visitor,
+                    const std::vector<TypedReference>& additional_roots = {});
 
+// Returns nullptr for an empty `name`. Throws std::logic_error for an unknown one.
+const google::protobuf::Descriptor* find_content_type(const std::string& name);
 // Throws std::logic_error if the BlobReference `field` has no valid `content_type`.
 const google::protobuf::Descriptor* get_content_type(const google::protobuf::FieldDescriptor& field);
 

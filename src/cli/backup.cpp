@@ -15,6 +15,7 @@ struct BackupArguments {
   std::filesystem::path directory;
   std::filesystem::path cluster_file;
   bool should_verify = false;
+  bool allows_missing_blobs = false;
 };
 
 using Action = TransferSummary (*)(BackupDirectory&, const BackupArguments&);
@@ -25,11 +26,11 @@ TransferSummary create_backup(BackupDirectory& directory, const BackupArguments&
 }
 
 TransferSummary verify_backup(BackupDirectory& directory, const BackupArguments& /*arguments*/) {
-  return directory.read_all_blobs([](const auto&) {});
+  return directory.verify_backup();
 }
 
 TransferSummary restore_backup(BackupDirectory& directory, const BackupArguments& arguments) {
-  return BackupClient(arguments.cluster_file).restore_backup(directory);
+  return BackupClient(arguments.cluster_file).restore_backup(directory, arguments.allows_missing_blobs);
 }
 
 void run_action(Action action, std::string_view verb, const BackupArguments& arguments) {
@@ -40,6 +41,9 @@ void run_action(Action action, std::string_view verb, const BackupArguments& arg
   fmt::print("{} {} blobs ({:.1f} MB). The backup ends at snapshot {} and topology version {}.\n", verb,
              summary.blob_count, static_cast<double>(summary.byte_count) / 1e6,
              get_commit_head(checkpoint).record.snapshot_id(), get_topology_head(checkpoint).record.version());
+  if (summary.missing_blobs.blob_count > 0) {
+    fmt::print(stderr, "warning: {}\n", summary.missing_blobs.format_message());
+  }
 }
 
 void configure_backup(CLI::App& app) {
@@ -55,6 +59,8 @@ void configure_backup(CLI::App& app) {
   create->add_option("directory", arguments->directory, "A new or empty directory, or an earlier backup")->required();
   create->add_flag("--verify", arguments->should_verify,
                    "Also check the blobs copied earlier, and replace corrupt ones");
+  restore->add_flag("--allow-missing", arguments->allows_missing_blobs,
+                    "Restore the rest of a backup that lacks blobs");
   for (CLI::App* command : {verify, restore}) {
     command->add_option("directory", arguments->directory, "The backup")->required()->check(CLI::ExistingDirectory);
   }

@@ -10,6 +10,7 @@
 #include "net/tls_loader.h"
 #include "node/config_watcher.h"
 #include "node/cpu_affinity.h"
+#include "node/data_ownership.h"
 #include "node/logging.h"
 #include "node/model_directory.h"
 #include "node/process_environment.h"
@@ -210,6 +211,7 @@ void run_node(const std::filesystem::path& config_path, const std::string& name)
   const ClusterConfig config = load_config(config_path);
   const NodeConfig& node_config = config.get_node(name);
   const DirectoryLock lock(config.data_directory / name);
+  claim_data_directory(config, node_config);
   check_data_formats(config.data_directory, {node_config});
   check_ports_available({node_config});
   wait_for_idle_phase(config, node_config);

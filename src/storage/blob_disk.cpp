@@ -32,8 +32,8 @@ constexpr std::uintmax_t kMaxReservedPercent = 10;
 
 class SegmentedBlobDisk final : public protocol::BlobDisk {
  public:
-  explicit SegmentedBlobDisk(const std::filesystem::path& directory)
-      : directory_(directory), ledger_(directory), pool_(directory), summaries_(directory) {
+  SegmentedBlobDisk(const std::filesystem::path& directory, CorruptionPolicy policy)
+      : directory_(directory), ledger_(directory), pool_(directory, policy), summaries_(directory) {
     ledger_.load_file(pool_.list_segments());
     for (const SegmentId id : pool_.list_segments()) {
       idle_run_counts_[id] = 0;
@@ -238,10 +238,11 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
 
 }  // namespace
 
-std::shared_ptr<protocol::BlobDisk> open_blob_disk(const std::filesystem::path& data_directory) {
+std::shared_ptr<protocol::BlobDisk> open_blob_disk(const std::filesystem::path& data_directory,
+                                                   CorruptionPolicy policy) {
   create_durable_directory(data_directory);
   check_data_format(data_directory);
-  return std::make_shared<SegmentedBlobDisk>(data_directory / kBlobDirectoryName);
+  return std::make_shared<SegmentedBlobDisk>(data_directory / kBlobDirectoryName, policy);
 }
 
 }  // namespace gridse::storage

@@ -3,6 +3,7 @@
 // The BlobDisk of a real store: one Segment per ten minutes of snapshots, and one for permanent blobs.
 // Memory use and the cost of a write do not depend on the amount stored. See journal/blob-engine.md.
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 
@@ -10,7 +11,16 @@
 
 namespace gridse::storage {
 
+// What happens to a segment whose index is corrupt, or does not match its log.
+enum class CorruptionPolicy : std::uint8_t {
+  // For a store, whose peers have the blobs: its files are renamed, never deleted, and an empty segment replaces it.
+  kQuarantineSegment,
+  // For a backup, which may be the only copy: the log stays, and is indexed again.
+  kRebuildIndex,
+};
+
 // Creates `data_directory` if it is absent. Throws InputError if it holds blobs in another format version.
-std::shared_ptr<protocol::BlobDisk> open_blob_disk(const std::filesystem::path& data_directory);
+std::shared_ptr<protocol::BlobDisk> open_blob_disk(const std::filesystem::path& data_directory,
+                                                   CorruptionPolicy policy = CorruptionPolicy::kQuarantineSegment);
 
 }  // namespace gridse::storage

@@ -106,11 +106,25 @@ class GetBlobsOperation final : public StoreOperation {
 
   // Without a membership record, the stores that were asked may have been drained.
   [[nodiscard]] bool is_unavailable(const Read& read) const {
-    const Membership& membership = channel_.get_environment().get_membership();
-    if (!membership.get_record() || retry_delay_ < kRetryDelayLimit) {
-      return false;
+    return channel_.get_environment().get_membership().get_record() && retry_delay_ >= kRetryDelayLimit &&
+           is_absent_from_majority(read);
+  }
+
+  // Such a blob may be on any store: one that was added under a name from a restored backup is still empty.
+  void add_fallback_stores(Read& read) const {
+    if (store_version_ == 0 || !is_absent_from_majority(read)) {
+      return;
     }
-    const std::vector<std::string> stores = membership.locate_copies(read.reference);
+    const Membership& membership = channel_.get_environment().get_membership();
+    for (const std::string& store : membership.list_fallback_stores(read.reference, /*is_exhaustive=*/true)) {
+      if (std::ranges::find(read.stores, store) == read.stores.end()) {
+        read.stores.push_back(store);
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_absent_from_majority(const Read& read) const {
+    const std::vector<std::string> stores = channel_.get_environment().get_membership().locate_copies(read.reference);
     const auto lacks_copy = [&read](const std::string& store) { return read.stores_without_copy.contains(store); };
     return std::cmp_greater_equal(std::ranges::count_if(stores, lacks_copy), get_majority_count(stores.size()));
   }
@@ -179,6 +193,7 @@ class GetBlobsOperation final : public StoreOperation {
       read.unanswered_request_id.reset();
       if (!contents_[index] && reply.has_get_reply() && !reply.get_reply().truncated()) {
         read.stores_without_copy.insert(read.get_store());
+        add_fallback_stores(read);
       }
       if (reply.get_reply().truncated()) {
         retry_indices.push_back(index);

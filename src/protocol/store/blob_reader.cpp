@@ -52,7 +52,10 @@ void BlobReader::read_blobs(const GetRequest& request, std::function<void(GetRep
   start_due_reads();
 }
 
-void BlobReader::record_snapshot_write() { idle_start_time_ = environment_.get_monotonic_time() + kSnapshotIdleDelay; }
+// A delay that is not well below the period would never end.
+void BlobReader::record_snapshot_write() {
+  idle_start_time_ = environment_.get_monotonic_time() + std::min(kSnapshotIdleDelay, period_ / 4);
+}
 
 void BlobReader::start_due_reads() {
   while (!foreground_reads_.empty() && running_read_count_ < kMaxRunningReads) {

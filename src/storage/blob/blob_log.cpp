@@ -33,8 +33,10 @@ struct RecordHeader {
 
 }  // namespace
 
-BlobLog::BlobLog(std::filesystem::path path)
-    : path_(std::move(path)), descriptor_(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+BlobLog::BlobLog(std::filesystem::path path, Access access)
+    : path_(std::move(path)),
+      descriptor_(::open(path_.c_str(), (access == Access::kReadOnly ? O_RDONLY : O_RDWR | O_CREAT) | O_CLOEXEC,
+                         S_IRUSR | S_IWUSR)) {
   check_result(descriptor_, "open");
 }
 
@@ -86,9 +88,12 @@ std::string BlobLog::read_extent(Extent extent) const {
   return bytes;
 }
 
-void BlobLog::recover_blobs(std::int64_t offset,
-                            const std::function<void(const protocol::BlobReference&, Extent)>& visit_blob) {
+void BlobLog::recover_blobs(std::int64_t offset, const RecordVisitor& visit_blob) {
   check_result(::fdatasync(descriptor_), "sync");
+  scan_blobs(offset, visit_blob);
+}
+
+void BlobLog::scan_blobs(std::int64_t offset, const RecordVisitor& visit_blob) const {
   const std::int64_t file_size = get_size();
   for (offset = find_marker(offset); offset < file_size; offset = find_marker(offset)) {
     RecordHeader header;

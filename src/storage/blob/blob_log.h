@@ -25,8 +25,11 @@ struct Extent {
 
 class BlobLog {
  public:
-  // Creates the file if it is absent.
-  explicit BlobLog(std::filesystem::path path);
+  enum class Access : std::uint8_t { kReadOnly, kReadWrite };
+  using RecordVisitor = std::function<void(const protocol::BlobReference&, Extent)>;
+
+  // kReadWrite creates the file if it is absent.
+  explicit BlobLog(std::filesystem::path path, Access access = Access::kReadWrite);
   ~BlobLog();
   BlobLog(const BlobLog&) = delete;
   BlobLog& operator=(const BlobLog&) = delete;
@@ -37,9 +40,10 @@ class BlobLog {
   void append_padding();
   // Omits the bytes that are absent or unreadable, which the caller's digest check detects.
   [[nodiscard]] std::string read_extent(Extent extent) const;
-  // Makes the file durable, and calls `visit_blob` for each record from `offset` on that matches its digest.
-  void recover_blobs(std::int64_t offset,
-                     const std::function<void(const protocol::BlobReference&, Extent)>& visit_blob);
+  // Calls `visit_blob` for each record from `offset` on that matches its digest.
+  void scan_blobs(std::int64_t offset, const RecordVisitor& visit_blob) const;
+  // Makes the file durable first.
+  void recover_blobs(std::int64_t offset, const RecordVisitor& visit_blob);
 
   [[nodiscard]] std::int64_t get_size() const;
   // True if the file was deleted or replaced after it was opened.

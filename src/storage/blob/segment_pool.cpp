@@ -37,7 +37,8 @@ std::filesystem::path get_segment_path(const std::filesystem::path& directory, S
   return directory / fmt::format("{}.blobs", id);
 }
 
-SegmentPool::SegmentPool(std::filesystem::path directory) : directory_(std::move(directory)) {
+SegmentPool::SegmentPool(std::filesystem::path directory, CorruptionPolicy policy)
+    : directory_(std::move(directory)), policy_(policy) {
   create_durable_directory(directory_);
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
     const std::string name = entry.path().filename();
@@ -45,6 +46,12 @@ SegmentPool::SegmentPool(std::filesystem::path directory) : directory_(std::move
     std::from_chars(name.data(), name.data() + name.size(), id);
     if (entry.path() == get_path(id)) {
       segment_ids_.insert(id);
+    } else if (const std::string path = get_path(id);
+               entry.path() == path + "-index" && !std::filesystem::exists(path)) {
+      spdlog::error("segment {} was deleted; its blobs must be copied again", path);
+      std::error_code error;  // The disk may be read-only.
+      std::filesystem::remove(entry.path(), error);
+      ++lost_segment_count_;
     }
   }
   sync_path(directory_);
@@ -60,17 +67,25 @@ void SegmentPool::use_segment(SegmentId id, const Action& action) {
 void SegmentPool::create_and_use_segment(SegmentId id, const Action& action) {
   const std::uint64_t observed_loss_count = lost_segment_count_;
   try {
-    const std::shared_lock lock(removal_mutex_);
-    Connections connection = acquire_connection(id);
-    action(connection.front().segment);
-
-    release_connection(std::move(connection));
+    run_action(id, action);
   } catch (const SQLite::Exception& error) {
-    if (indicates_lost_segment(error)) {
-      quarantine_segment(id, observed_loss_count, error.what());
+    if (!indicates_lost_segment(error)) {
+      throw;
     }
-    throw;
+    if (policy_ == CorruptionPolicy::kQuarantineSegment) {
+      quarantine_segment(id, observed_loss_count, error.what());
+      throw;
+    }
+    delete_index(id, error.what());
+    run_action(id, action);
   }
+}
+
+void SegmentPool::run_action(SegmentId id, const Action& action) {
+  const std::shared_lock lock(removal_mutex_);
+  Connections connection = acquire_connection(id);
+  action(connection.front().segment);
+  release_connection(std::move(connection));
 }
 
 void SegmentPool::delete_segment(SegmentId id) {
@@ -159,6 +174,18 @@ void SegmentPool::quarantine_segment(SegmentId id, std::uint64_t observed_loss_c
   move_segment_files(id,
                      fmt::format("{}.{}.corrupt", path, std::chrono::system_clock::now().time_since_epoch().count()));
   ++lost_segment_count_;
+}
+
+void SegmentPool::delete_index(SegmentId id, const char* reason) {
+  const std::scoped_lock lock(removal_mutex_, mutex_);
+  const std::string path = get_path(id);
+  spdlog::warn("indexing segment {} again: {}", path, reason);
+  idle_connections_.remove_if([id](const Connection& connection) { return connection.id == id; });
+  for (const std::string suffix : kSegmentFileSuffixes) {
+    if (!suffix.empty()) {
+      std::filesystem::remove(path + suffix);
+    }
+  }
 }
 
 void SegmentPool::move_segment_files(SegmentId id, const std::string& new_path) {

@@ -1,8 +1,6 @@
 #pragma once
 
 // The segment files of one directory, behind a bounded pool of connections. Thread-safe.
-//
-// A segment whose structure is corrupt is renamed, never deleted, and an empty one takes its place.
 
 #include <atomic>
 #include <cstdint>
@@ -17,6 +15,7 @@
 #include <vector>
 
 #include "storage/blob/segment.h"
+#include "storage/blob_disk.h"
 
 namespace gridse::storage {
 
@@ -29,7 +28,7 @@ class SegmentPool {
  public:
   using Action = std::function<void(Segment&)>;
 
-  explicit SegmentPool(std::filesystem::path directory);
+  SegmentPool(std::filesystem::path directory, CorruptionPolicy policy);
 
   // Does not call `action` if the segment does not exist.
   void use_segment(SegmentId id, const Action& action);
@@ -54,14 +53,17 @@ class SegmentPool {
   using Connections = std::list<Connection>;
 
   [[nodiscard]] std::filesystem::path get_path(SegmentId id) const;
+  void run_action(SegmentId id, const Action& action);
   // A connection moves between lists, so that it is never opened or closed while `mutex_` is held.
   Connections acquire_connection(SegmentId id);
   void release_connection(Connections connection);
   // Requires exclusive locks on `removal_mutex_` and `mutex_`.
   void move_segment_files(SegmentId id, const std::string& new_path);
   void quarantine_segment(SegmentId id, std::uint64_t observed_loss_count, const char* reason);
+  void delete_index(SegmentId id, const char* reason);
 
   std::filesystem::path directory_;
+  CorruptionPolicy policy_;
   std::shared_mutex removal_mutex_;  // Shared while a connection is in use.
   std::mutex open_mutex_;
   mutable std::mutex mutex_;  // Guards the next two.

@@ -45,15 +45,19 @@ ROLE_PORTS = {
 
 
 @contextlib.contextmanager
-def run_cluster(binary, directory):
+def run_cluster(binary, directory, backup=None):
+    """Yield a ready cluster, which has the data of `backup` if that is given."""
     with reserve_ports() as base_port:
-        config = CONFIG
+        config = CONFIG + ("await_restore = true\n" if backup else "")
         ports = itertools.count(base_port)
         for role, keys in ROLE_PORTS.items():
             config += f'[[node]]\nname = "{role}-0"\nrole = "{role}"\nmachine = "local"\nhost = "127.0.0.1"\n'
             config += "".join(f"{key} = {next(ports)}\n" for key in keys)
         (directory / "cluster.toml").write_text(config)
         with contextlib.closing(Supervisor(binary, directory, ("up", "--data-dir", directory))) as cluster:
+            if backup:
+                wait_until(cluster.cluster_file.exists, "cluster.json exists")
+                subprocess.run([binary, "backup", "restore", backup, "--cluster", cluster.cluster_file], check=True)
             cluster.wait_until_ready()
             yield cluster
 

@@ -4,7 +4,6 @@
 #include "backup/backup_directory.h"
 #include "common/file_io.h"
 #include "protocol/log_keys.h"
-#include "storage/blob_disk.h"
 #include "support/memory_blob_disk.h"
 #include "support/simulation.h"
 #include "support/temporary_directory.h"
@@ -12,6 +11,7 @@
 namespace gridse::backup {
 namespace {
 
+namespace fs = std::filesystem;
 using protocol::encode_record;
 using protocol::kCommitLog;
 using protocol::kTopologyLog;
@@ -58,7 +58,9 @@ class FakeSource final : public BackupSource {
   Checkpoint read_checkpoint(const std::optional<protocol::CommitEntry>& /*base*/) override {
     Checkpoint checkpoint = archives_;
     protocol::TopologyRecord topology;
-    *topology.mutable_model() = store_blob(encode_record(protocol::Model()), 0);
+    protocol::Model model;
+    model.set_network_digest(compute_digest(""));
+    *topology.mutable_model() = store_blob(encode_record(model), 0);
     add_entry(checkpoint, kCommitLog.get_head_key(), encode_record(head_));
     add_entry(checkpoint, kTopologyLog.get_head_key(), encode_record(topology));
     return checkpoint;
@@ -68,7 +70,7 @@ class FakeSource final : public BackupSource {
     before_read(read_count++);
     std::vector<Blob> blobs;
     for (const BlobReference& reference : references) {
-      if (const auto content = disk.read_blob(reference)) {
+      if (const auto content = disk.read_blob(reference); content && !is_unavailable(reference)) {
         blobs.push_back(protocol::make_blob(*content, reference.snapshot_id(), {"a"}));
       }
     }
@@ -77,6 +79,7 @@ class FakeSource final : public BackupSource {
 
   protocol::MemoryBlobDisk disk;
   std::function<void(int read_index)> before_read = [](int) {};
+  std::function<bool(const BlobReference&)> is_unavailable = [](const BlobReference&) { return false; };
   int read_count = 0;
 
  private:
@@ -108,8 +111,32 @@ class BackupTest : public testing::Test {
     return BackupDirectory(directory_.get_path()).update_backup(source_, should_verify).blob_count;
   }
 
-  std::uint64_t verify_backup() {
-    return BackupDirectory(directory_.get_path()).read_all_blobs([](const auto&) {}).blob_count;
+  std::uint64_t verify_backup() { return BackupDirectory(directory_.get_path()).verify_backup().blob_count; }
+
+  [[nodiscard]] std::map<fs::path, std::pair<std::string, fs::file_time_type>> read_files() const {
+    std::map<fs::path, std::pair<std::string, fs::file_time_type>> files;
+    for (const auto& entry : fs::recursive_directory_iterator(directory_.get_path())) {
+      files[entry] = {entry.is_directory() ? "" : compute_digest(read_file(entry)), entry.last_write_time()};
+    }
+    return files;
+  }
+
+  void change_files(std::string_view extension, const std::function<void(std::string&)>& change_content) {
+    for (const auto& [path, state] : read_files()) {
+      if (path.extension() == extension) {
+        std::string content = read_file(path);
+        change_content(content);
+        write_file_atomically(path, content);
+      }
+    }
+  }
+
+  std::uint64_t count_missing_blobs() {
+    return BackupDirectory(directory_.get_path()).read_all_blobs([](const auto&) {}).missing_blobs.blob_count;
+  }
+
+  SnapshotId get_last_snapshot_id() {
+    return get_commit_head(BackupDirectory(directory_.get_path()).load_checkpoint()).record.snapshot_id();
   }
 
   TemporaryDirectory directory_;
@@ -165,7 +192,94 @@ TEST_F(BackupTest, ConcurrentExpiryMovesToANewerCheckpoint) {
 TEST_F(BackupTest, FailsIfTheSourceLacksARetainedBlob) {
   source_.disk.delete_snapshots_before(2 * kHourMs);
   EXPECT_THROW(update_backup(), MissingBlobError);
-  EXPECT_THROW(verify_backup(), InputError);
+  EXPECT_THROW(verify_backup(), MissingBlobError);
+}
+
+bool is_first_inputs_blob(const BlobReference& reference) {
+  protocol::FeederInputs inputs;
+  inputs.set_plan_digest("0");
+  return reference.snapshot_id() == kHourMs && reference.digest() == compute_digest(encode_record(inputs));
+}
+
+TEST_F(BackupTest, CopiesEverythingBesideAnUnavailableBlobAndThatBlobLater) {
+  source_.is_unavailable = is_first_inputs_blob;
+  EXPECT_THROW(update_backup(), MissingBlobError);
+  source_.publish_snapshots(1);
+  EXPECT_THROW(update_backup(), MissingBlobError);
+  EXPECT_EQ(get_last_snapshot_id(), 4 * kHourMs);
+  EXPECT_EQ(count_missing_blobs(), 1);
+  source_.is_unavailable = [](const BlobReference&) { return false; };
+  EXPECT_EQ(update_backup(), 1);
+  EXPECT_GE(verify_backup(), source_.disk.get_blob_count());
+}
+
+TEST_F(BackupTest, InterruptionDoesNotHideAnUnavailableBlob) {
+  for (int failing_index = 0; failing_index < 24; failing_index += 3) {
+    fs::remove_all(directory_.get_path());
+    fs::create_directory(directory_.get_path());
+    source_.is_unavailable = is_first_inputs_blob;
+    source_.before_read = [failing_index](int index) {
+      if (index == failing_index) {
+        throw std::runtime_error("interrupted");
+      }
+    };
+    EXPECT_ANY_THROW(update_backup());
+    source_.is_unavailable = [](const BlobReference&) { return false; };
+    source_.before_read = [](int) {};
+    update_backup();
+    EXPECT_GE(verify_backup(), source_.disk.get_blob_count());
+  }
+}
+
+TEST_F(BackupTest, KeepsThePreviousCheckpointWhileANewArchiveIsUnavailable) {
+  update_backup();
+  source_.publish_snapshots(1);
+  source_.is_unavailable = is_permanent;
+  for (int run_count = 0; run_count < 2; ++run_count) {
+    EXPECT_THROW(update_backup(), MissingBlobError);
+    EXPECT_EQ(get_last_snapshot_id(), 3 * kHourMs);
+    EXPECT_NO_THROW(verify_backup());
+  }
+  source_.is_unavailable = [](const BlobReference&) { return false; };
+  update_backup();
+  EXPECT_GE(verify_backup(), source_.disk.get_blob_count());
+}
+
+TEST_F(BackupTest, ReadsPastCorruptIndexesAndChangesNoFile) {
+  update_backup();
+  const std::uint64_t expected_count = verify_backup();
+  for (const std::size_t offset : {4096, 0}) {
+    change_files(".blobs-index", [offset](std::string& content) { content.replace(offset, 4096, 4096, '\0'); });
+    const auto expected_files = read_files();
+    EXPECT_EQ(verify_backup(), expected_count);
+    EXPECT_TRUE(read_files() == expected_files);
+  }
+  EXPECT_EQ(update_backup(/*should_verify=*/true), 0);
+}
+
+TEST_F(BackupTest, ReadsPastACorruptRecordHeader) {
+  update_backup();
+  change_files(".blobs", [](std::string& content) { ++content.front(); });
+  EXPECT_EQ(count_missing_blobs(), 0);
+}
+
+TEST_F(BackupTest, RepairsTruncatedLogsInOneRun) {
+  update_backup();
+  change_files(".blobs", [](std::string& content) { content.resize(content.size() / 2); });
+  const auto expected_files = read_files();
+  EXPECT_THROW(verify_backup(), MissingBlobError);
+  EXPECT_TRUE(read_files() == expected_files);
+  update_backup(/*should_verify=*/true);
+  EXPECT_GE(verify_backup(), source_.disk.get_blob_count());
+}
+
+TEST_F(BackupTest, DetectsAndReplacesACorruptNetworkFile) {
+  update_backup();
+  write_file_atomically(directory_.get_path() / "network.json", "{");
+  EXPECT_THAT([this] { verify_backup(); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("network.json")));
+  update_backup();
+  EXPECT_NO_THROW(verify_backup());
 }
 
 TEST_F(BackupTest, DetectsAndReplacesALostSegmentAndACorruptBlob) {
@@ -174,9 +288,10 @@ TEST_F(BackupTest, DetectsAndReplacesALostSegmentAndACorruptBlob) {
   EXPECT_THROW(verify_backup(), MissingBlobError);
   EXPECT_EQ(update_backup(), kBlobsPerSnapshot);
 
-  Blob corrupt_blob;
-  *corrupt_blob.mutable_reference() = source_.disk.list_blobs(std::nullopt, kBlobsPerSnapshot).back();
-  storage::open_blob_disk(directory_.get_path() / "store")->write_blobs({&corrupt_blob});
+  const fs::path path = directory_.get_path() / "store/blobs-v3/7200000.blobs";
+  std::string content = read_file(path);
+  ++content.back();
+  write_file_atomically(path, content);
   EXPECT_THROW(verify_backup(), MissingBlobError);
   EXPECT_EQ(update_backup(/*should_verify=*/true), 1);
   EXPECT_NO_THROW(verify_backup());

@@ -265,6 +265,16 @@ TEST_F(BlobDiskTest, ScrubFindsAnIndexEntryThatDisappearedWithoutAChangeOfFileVe
   EXPECT_TRUE(has_blobs(blobs));
 }
 
+TEST_F(BlobDiskTest, CountsALogThatWasDeletedWhileStoppedOnce) {
+  write_blobs(*disk_, make_blobs(protocol::kPermanentSnapshotId, 3));
+  disk_.reset();
+  ASSERT_TRUE(fs::remove(directory_.get_path() / "blobs-v3/0.blobs"));
+  for (const int expected_count : {1, 0}) {
+    reopen_disk();
+    EXPECT_EQ(disk_->run_maintenance().lost_file_count, expected_count);
+  }
+}
+
 class IntegrityTest : public BlobDiskTest {
  protected:
   IntegrityTest() {

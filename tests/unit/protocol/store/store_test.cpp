@@ -323,6 +323,37 @@ TEST_F(StoreTest, ContinuesATruncatedReply) {
   EXPECT_EQ(call_duration_, 9ms);
 }
 
+TEST_F(StoreTest, BackgroundReadsDoNotWaitForTheirLimitAtAShortPeriod) {
+  constexpr Duration kPeriod = 100ms;
+  for (const std::string& name : stores_) {
+    SimulatedNode& node = simulation_.start_node(name);
+    node.add_role(make_store_role(node, name, stores_, disks_[name], kPeriod));
+    node.get_membership().update_record(describe_stores(), {});
+  }
+  const Blob blob = make_blob("content", 2000, replicas_);
+  ASSERT_TRUE(put_blobs({blob}));
+  Contents contents;
+  client_.get_blobs(
+      {blob.reference()}, 30s, [&](Contents result) { contents = std::move(result); }, ReadPurpose::kCopy);
+  simulation_.run_for(kPeriod);
+  EXPECT_TRUE(contents == Contents{blob.content()});
+}
+
+TEST_F(StoreTest, ReadsFromAnotherStoreWhileTheNamedOnesAreNewAndEmpty) {
+  MembershipRecord record;
+  record.set_store_version(1);
+  simulation_.get_node("client").get_membership().update_record(describe_stores(), record);
+  simulation_.get_node("c").kill();
+  simulation_.get_fault_model().get_message_delays = [](const auto&, const auto&, const Envelope& message) {
+    return message.store().has_inventory_request() ? std::vector<Duration>() : std::vector{1ms};
+  };
+  const std::vector<Blob> blobs = make_blobs(10);
+  for (const Blob& blob : blobs) {
+    disks_["d"]->write_blobs({&blob});
+  }
+  EXPECT_EQ(count_readable_blobs(blobs), 10);
+}
+
 TEST_F(StoreTest, SendsAModelOnceAndAfterTheWritesOfASnapshot) {
   const Blob model = make_blob(std::string(2'000'000, 'x'), kPermanentSnapshotId, replicas_);
   ASSERT_TRUE(put_blobs({model}));

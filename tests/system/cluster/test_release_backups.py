@@ -1,0 +1,29 @@
+"""The data of every release can be backed up again, and its backups restore whole."""
+
+import json
+import shutil
+import tarfile
+
+import pytest
+
+from .release_fixture import FIXTURE_DIRECTORY, compute_response_digest, run_cluster
+
+
+@pytest.mark.parametrize("path", sorted(FIXTURE_DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
+def test_old_continued_and_new_backups_restore_the_same_responses(path, gridse_binary, run_gridse, tmp_path):
+    with tarfile.open(path) as archive:
+        archive.extractall(tmp_path)
+    expected = json.loads((tmp_path / "responses.json").read_text())
+    backups = [tmp_path / "backup", shutil.copytree(tmp_path / "backup", tmp_path / "continued"), tmp_path / "new"]
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        expected_alarms = cluster.exchange_json("GET", "/v1/alarms")["alarms"]
+        for backup in backups[1:]:
+            run_gridse("backup", "create", backup, "--cluster", cluster.cluster_file)
+    for backup in backups:
+        run_gridse("backup", "verify", backup)
+        directory = tmp_path / f"restored-{backup.name}"
+        directory.mkdir()
+        shutil.copy(backup / "network.json", directory / "input.json")
+        with run_cluster(gridse_binary, directory, backup) as cluster:
+            assert [[*request, compute_response_digest(cluster, *request)] for *request, _ in expected] == expected
+            assert cluster.exchange_json("GET", "/v1/alarms")["alarms"] == expected_alarms
