@@ -697,12 +697,40 @@ paths:
               schema: {$ref: "#/components/schemas/Status"}
         default: *problem
 
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: Every node that the cluster has or had
+      security: *model_security
+      responses:
+        "200":
+          description: Only an added node has a role, a machine, a host and a port here
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes]
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, state]
+                      properties:
+                        name: {type: string}
+                        state: &node_state {enum: [joining, active, draining, removed]}
+                        role: {enum: [worker, store]}
+                        machine: {type: string}
+                        host: {type: string}
+                        port: {type: integer}
+        default: *problem
+
   /v1/nodes/{name}:
     put:
       operationId: addNode
       summary: Add a worker or a store; see placement.md
       security: *model_security
-      parameters: &node_parameters [{name: name, in: path, required: true, schema: {type: string}}]
+      parameters: &node_parameters [&node_name {name: name, in: path, required: true, schema: {type: string}}]
       requestBody:
         required: true
         content:
@@ -725,7 +753,7 @@ paths:
                 required: [name, state]
                 properties:
                   name: {type: string}
-                  state: &node_state {enum: [joining, active, draining, removed]}
+                  state: *node_state
         default: *problem
     delete:
       operationId: removeNode
@@ -739,7 +767,13 @@ paths:
       operationId: drainNode
       summary: Move all work and data off a worker or a store, and then remove it
       security: *model_security
-      parameters: *node_parameters
+      parameters:
+        - *node_name
+        - name: with
+          in: query
+          description: Further nodes to drain. If any is refused, none is drained
+          explode: false
+          schema: {type: array, items: {type: string}}
       responses: *node_responses
 
   /v1/timings:

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cli/members.h"
 #include "cli/subcommand.h"
 #include "client/cluster_client.h"
 #include "node/config_file.h"
@@ -11,11 +12,7 @@ namespace {
 
 void run_add(const node::ExpansionOptions& options) {
   client::ClusterClient client(options.site / node::kClientFileName);
-  std::set<std::string> member_names;
-  for (const api::Json status = client.fetch_json("/v1/status"); const api::Json& node : status.at("nodes")) {
-    member_names.insert(node.at("name").get<std::string>());
-  }
-  node::add_machines(options, member_names, [&client](const node::NodeConfig& node) {
+  node::add_machines(options, fetch_members(client), [&client](const node::NodeConfig& node) {
     const api::Json body = {
         {"role", get_role_name(node.role)}, {"machine", node.machine}, {"host", node.host}, {"port", node.port}};
     client.send_request({.method = "PUT", .target = "/v1/nodes/" + node.name, .body = net::share_bytes(body.dump())});

@@ -1,4 +1,4 @@
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <thread>
 
@@ -19,14 +19,15 @@ struct DrainArguments {
 };
 
 // The request is idempotent. Returns true once the node has been removed.
-bool request_drain(client::ClusterClient& client, const std::string& name) {
-  const std::string body = client.send_request({.method = "POST", .target = fmt::format("/v1/nodes/{}/drain", name)});
+bool request_drain(client::ClusterClient& client, const std::string& name, const std::string& query = "") {
+  const std::string body =
+      client.send_request({.method = "POST", .target = fmt::format("/v1/nodes/{}/drain{}", name, query)});
   return api::Json::parse(body).at("state") == "removed";
 }
 
 void drain_nodes(client::ClusterClient& client, const std::vector<std::string>& names) {
+  request_drain(client, names.front(), fmt::format("?with={}", fmt::join(names, ",")));
   for (const std::string& name : names) {
-    request_drain(client, name);
     fmt::print(stderr, "draining {}\n", name);
   }
   for (const std::string& name : names) {

@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "cli/members.h"
 #include "cli/subcommand.h"
 #include "client/cluster_client.h"
 #include "common/file_io.h"
@@ -13,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kPollInterval{1};
+constexpr std::chrono::seconds kMembershipTimeout{5};
 // By node::AuthorityStep.
 constexpr std::array kStepDescriptions = {
     "ca.crt holds the old and the new authority. Give it to every client before step 2",
@@ -34,6 +36,39 @@ node::ClusterConfig load_tls_config(const fs::path& site) {
     throw InputError("{} is not the output directory of `gridse init` for a cluster with TLS", site.string());
   }
   return config;
+}
+
+// Only a host without other roles than worker and store can be retired.
+bool has_drainable_host(const fs::path& site, const node::ClusterConfig& config) {
+  std::set<std::string> hosts = node::list_site_hosts(site, config);
+  for (const node::NodeConfig& node : config.nodes) {
+    if (node.role != node::NodeRole::kWorker && node.role != node::NodeRole::kStore) {
+      hosts.erase(node.host);
+    }
+  }
+  return !hosts.empty();
+}
+
+// A rotation must not give its secrets to a machine that has left the cluster. It must also work without a cluster.
+void delete_retired_machines(const fs::path& site) {
+  const node::ClusterConfig config = node::load_site_config(site);
+  if (!has_drainable_host(site, config)) {
+    return;
+  }
+  node::Members members;
+  try {
+    client::ClusterClient client(site / node::kClientFileName, kMembershipTimeout);
+    members = fetch_members(client);
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr,
+               "warning: cannot ask the cluster for its removed machines: {}\nDelete {} for each before you copy.\n",
+               error.what(), node::get_machine_directory(site, "HOST").string());
+  }
+  for (const std::string& host : node::list_retired_hosts(config, members)) {
+    if (const fs::path directory = node::get_machine_directory(site, host); fs::remove_all(directory) > 0) {
+      fmt::print(stderr, "Deleted {}, because the nodes of that machine are removed.\n", directory.string());
+    }
+  }
 }
 
 // Returns the names of the members that are unreachable, or do not use the files of their machine's directory in
@@ -78,6 +113,7 @@ void print_copy_instruction(const fs::path& site) {
 }
 
 void rotate_token(const RotateArguments& arguments) {
+  delete_retired_machines(arguments.site);
   if (arguments.revokes_old_secrets) {
     fmt::print(stderr, "Secrets removed: {}.\n", node::revoke_old_secrets(arguments.site, arguments.token_name));
   } else {
@@ -88,7 +124,9 @@ void rotate_token(const RotateArguments& arguments) {
 }
 
 void rotate_certificates(const RotateArguments& arguments) {
-  node::write_machine_certificates(arguments.site, node::list_hosts(load_tls_config(arguments.site)),
+  const node::ClusterConfig config = load_tls_config(arguments.site);
+  delete_retired_machines(arguments.site);
+  node::write_machine_certificates(arguments.site, node::list_site_hosts(arguments.site, config),
                                    arguments.validity_days);
   print_copy_instruction(arguments.site);
 }
@@ -98,6 +136,7 @@ void rotate_authority(const RotateArguments& arguments) {
   if (!arguments.is_offline) {
     wait_for_certificates(arguments, config);
   }
+  delete_retired_machines(arguments.site);
   const auto step = static_cast<std::size_t>(node::advance_authority_rotation(arguments.site, arguments.validity_days));
   fmt::print(stderr, "Step {} of {}: {}.\n", step + 1, kStepDescriptions.size(), kStepDescriptions.at(step));
   print_copy_instruction(arguments.site);

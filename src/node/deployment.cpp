@@ -52,11 +52,8 @@ ClusterConfig create_deployment(const DeploymentOptions& options) {
   }
 
   const fs::path& site = options.output_directory;
-  fs::create_directories(site);
+  create_machine_directories(site, list_hosts(config));
   save_site_config(site, config);
-  for (const std::string& host : list_hosts(config)) {
-    write_file_atomically(get_machine_directory(site, host) / kMachineFileName, host + '\n');
-  }
   for (const NodeConfig& node : config.nodes) {
     if (node.role == NodeRole::kGateway && options.telemetry_path) {
       ingest::copy_telemetry_files(*options.telemetry_path,

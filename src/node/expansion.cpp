@@ -1,69 +1,105 @@
 #include "node/expansion.h"
 
 #include <boost/algorithm/string/predicate.hpp>
-#include <span>
 
 #include "common/file_io.h"
 #include "common/input_error.h"
-#include "common/parse_number.h"
 #include "node/config_file.h"
 #include "node/site.h"
 
 namespace gridse::node {
 namespace {
 
-// Numbers only increase, because stored references keep the names of removed stores.
-std::string choose_node_name(const ClusterConfig& config, NodeRole role) {
-  const std::string prefix = fmt::format("{}-", get_role_name(role));
-  std::size_t next_number = 0;
-  for (const NodeConfig& node : config.nodes) {
-    if (const std::string_view name = node.name; name.starts_with(prefix)) {
-      const std::size_t number = parse_number<std::size_t>(name.substr(prefix.size())).value_or(0);
-      next_number = std::max(next_number, number + 1);
+// The site's file lacks the nodes of a call that failed, and the removed nodes of a host that has returned.
+std::vector<NodeConfig> list_known_nodes(const ClusterConfig& config, const Members& members) {
+  std::vector<NodeConfig> nodes = config.nodes;
+  for (const auto& [name, member] : members) {
+    if (std::ranges::count(config.nodes, name, &NodeConfig::name) == 0) {
+      nodes.push_back(member.added_node.value_or(NodeConfig{.name = name}));
     }
   }
-  return prefix + std::to_string(next_number);
+  return nodes;
 }
 
-void check_new_host(const ClusterConfig& config, const std::string& host, const std::set<std::string>& member_names) {
-  net::check_host(host);
-  for (const NodeConfig& node : config.nodes) {
-    if (boost::algorithm::iequals(node.host, host) && member_names.contains(node.name)) {
-      throw InputError("host {:?} already runs {}", host, node.name);
+Member get_member(const Members& members, const std::string& name) {
+  const auto entry = members.find(name);
+  return entry == members.end() ? Member() : entry->second;
+}
+
+// Returns the nodes for `host`, and appends the new ones to `known_nodes`.
+std::vector<NodeConfig> plan_host(const ExpansionOptions& options, const std::string& host, const Members& members,
+                                  std::vector<NodeConfig>& known_nodes) {
+  std::vector<NodeConfig> existing_nodes;
+  std::ranges::copy_if(known_nodes, std::back_inserter(existing_nodes), [&](const NodeConfig& node) {
+    return boost::algorithm::iequals(node.host, host) && !get_member(members, node.name).is_removed;
+  });
+  std::vector<NodeConfig> nodes;
+  for (auto port = static_cast<std::uint16_t>(options.base_port); const NodeRole role : options.roles) {
+    NodeConfig& node = nodes.emplace_back(NodeConfig{"", role, host, host, port++});
+    const auto joining = std::ranges::find_if(existing_nodes, [&](const NodeConfig& other) {
+      return get_member(members, other.name).is_joining && other == NodeConfig{other.name, role, host, host, node.port};
+    });
+    if (joining != existing_nodes.end()) {
+      node.name = joining->name;
+      existing_nodes.erase(joining);
+    } else {
+      node.name = choose_node_name(known_nodes, role);
+      known_nodes.push_back(node);
     }
-    if (net::is_loopback_host(host) != net::is_loopback_host(node.host)) {
-      throw InputError("host {:?} cannot reach {:?}: only one is a loopback address", host, node.host);
+  }
+  if (!existing_nodes.empty()) {
+    throw InputError("host {:?} already runs {}", host, existing_nodes.front().name);
+  }
+  return nodes;
+}
+
+void check_hosts(const ClusterConfig& config, const std::vector<std::string>& hosts) {
+  const std::string& existing_host = config.nodes.front().host;
+  for (const std::string& host : hosts) {
+    net::check_host(host);
+    if (std::ranges::count_if(hosts, [&](const auto& other) { return boost::algorithm::iequals(other, host); }) > 1) {
+      throw InputError("host {:?} is given twice", host);
+    }
+    if (net::is_loopback_host(host) != net::is_loopback_host(existing_host)) {
+      throw InputError("host {:?} cannot reach {:?}: only one is a loopback address", host, existing_host);
     }
   }
 }
 
 }  // namespace
 
-void add_machines(const ExpansionOptions& options, const std::set<std::string>& member_names,
+void add_machines(const ExpansionOptions& options, const Members& members,
                   const std::function<void(const NodeConfig&)>& register_node) {
   ClusterConfig config = load_site_config(options.site);
-  const std::size_t previous_node_count = config.nodes.size();
-  std::set<std::string> current_names = member_names;
-  for (const std::string& host : options.hosts) {
-    check_new_host(config, host, current_names);
-    for (auto port = static_cast<std::uint16_t>(options.base_port); const NodeRole role : options.roles) {
-      config.nodes.push_back({choose_node_name(config, role), role, host, host, port++});
-      current_names.insert(config.nodes.back().name);
-    }
+  check_hosts(config, options.hosts);
+  if (config.tls) {
+    read_file(options.site / kSigningAuthorityFileName);  // Fails before the cluster changes.
   }
-  std::ranges::for_each(std::span(config.nodes).subspan(previous_node_count), register_node);
+  std::vector<NodeConfig> known_nodes = list_known_nodes(config, members);
+  std::vector<NodeConfig> new_nodes;
+  for (const std::string& host : options.hosts) {
+    std::ranges::move(plan_host(options, host, members, known_nodes), std::back_inserter(new_nodes));
+  }
+  std::ranges::for_each(new_nodes, register_node);
 
   const std::set hosts(options.hosts.begin(), options.hosts.end());
-  std::erase_if(config.nodes, [&](const NodeConfig& node) {
-    return hosts.contains(node.host) && !current_names.contains(node.name);
-  });
-  save_site_config(options.site, config);
-  for (const std::string& host : hosts) {
-    write_file_atomically(get_machine_directory(options.site, host) / kMachineFileName, host + '\n');
-  }
+  create_machine_directories(options.site, hosts);
   if (config.tls) {
     write_machine_certificates(options.site, hosts);
   }
+  std::erase_if(config.nodes, [&](const NodeConfig& node) { return hosts.contains(node.host); });
+  std::ranges::move(new_nodes, std::back_inserter(config.nodes));
+  save_site_config(options.site, config);
+}
+
+std::set<std::string> list_retired_hosts(const ClusterConfig& config, const Members& members) {
+  std::set<std::string> hosts = list_hosts(config);
+  for (const NodeConfig& node : list_known_nodes(config, members)) {
+    if (!get_member(members, node.name).is_removed) {
+      hosts.erase(node.host);
+    }
+  }
+  return hosts;
 }
 
 }  // namespace gridse::node

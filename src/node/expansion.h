@@ -3,6 +3,7 @@
 // `gridse add`: further machines for a running cluster (docs/placement.md).
 
 #include <functional>
+#include <map>
 #include <set>
 
 #include "node/layout.h"
@@ -16,9 +17,21 @@ struct ExpansionOptions {
   int base_port = kDefaultBasePort;
 };
 
-// Passes each new node to `register_node`, and then writes the machines' directories, so a call that failed can be
-// repeated. A host may return once none of its previous nodes is among `member_names`. Throws InputError.
-void add_machines(const ExpansionOptions& options, const std::set<std::string>& member_names,
+// What a running cluster knows of a node that it has or had.
+struct Member {
+  bool is_joining = false;
+  bool is_removed = false;
+  std::optional<NodeConfig> added_node;  // Absent for a node of `gridse init`.
+};
+// By name.
+using Members = std::map<std::string, Member>;
+
+// Passes each new node to `register_node`, and then writes the machines' directories. A repeated call reuses the nodes
+// that are still joining. A host may return once its previous nodes are removed. Throws InputError.
+void add_machines(const ExpansionOptions& options, const Members& members,
                   const std::function<void(const NodeConfig&)>& register_node);
+
+// Returns the hosts of `config` whose nodes are all removed.
+std::set<std::string> list_retired_hosts(const ClusterConfig& config, const Members& members);
 
 }  // namespace gridse::node

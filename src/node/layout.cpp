@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/input_error.h"
+#include "common/parse_number.h"
 #include "net/random_bytes.h"
 #include "storage/consensus_role.h"
 
@@ -115,6 +116,18 @@ NodeCounts choose_default_counts(std::size_t host_count, std::size_t area_count)
 }
 
 }  // namespace
+
+std::string choose_node_name(const std::vector<NodeConfig>& nodes, NodeRole role) {
+  const std::string prefix = fmt::format("{}-", get_role_name(role));
+  std::size_t next_number = 0;
+  for (const NodeConfig& node : nodes) {
+    if (const std::string_view name = node.name; name.starts_with(prefix)) {
+      const std::size_t number = parse_number<std::size_t>(name.substr(prefix.size())).value_or(0);
+      next_number = std::max(next_number, number + 1);
+    }
+  }
+  return prefix + std::to_string(next_number);
+}
 
 std::string generate_secret() { return net::generate_random_hex(32); }
 

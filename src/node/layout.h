@@ -40,4 +40,7 @@ std::vector<NodeConfig> lay_out_nodes(const LayoutOptions& options, std::size_t 
 // Returns 256 random bits in hexadecimal.
 std::string generate_secret();
 
+// Returns a name with a higher number than any of `nodes` with `role`. The cluster refuses the name of a removed node.
+std::string choose_node_name(const std::vector<NodeConfig>& nodes, NodeRole role);
+
 }  // namespace gridse::node

@@ -173,6 +173,20 @@ void keep_etcd_peer_ports(const ClusterConfig& stored, std::vector<NodeConfig>& 
   }
 }
 
+// Only the cluster's log tells which of the stored workers were drained, so another number of workers gets new names.
+void name_workers(const ClusterConfig& stored, std::vector<NodeConfig>& nodes) {
+  std::vector<NodeConfig> known_nodes = stored.nodes;
+  std::erase_if(known_nodes, [](const NodeConfig& node) { return node.role != NodeRole::kWorker; });
+  const bool keeps_names = std::ranges::count(nodes, NodeRole::kWorker, &NodeConfig::role) == std::ssize(known_nodes);
+  for (std::size_t index = 0; NodeConfig & node : nodes) {
+    if (node.role == NodeRole::kWorker) {
+      node.name = keeps_names ? known_nodes[index++].name : choose_node_name(known_nodes, node.role);
+      node.machine = node.name;
+      known_nodes.push_back(node);
+    }
+  }
+}
+
 void resume_cluster(const LocalClusterOptions& options, const std::optional<std::string>& network_json) {
   const std::string directory = options.directory;
   ClusterConfig config = load_site_config(options.directory);
@@ -199,6 +213,7 @@ void resume_cluster(const LocalClusterOptions& options, const std::optional<std:
         options.worker_count.value_or(std::ranges::count(nodes, NodeRole::kWorker, &NodeConfig::role)),
         options.base_port.value_or(config.get_node("gateway-0").http_port));
     keep_etcd_peer_ports(config, nodes);
+    name_workers(config, nodes);
   }
   check_local_ports(nodes);
   if (options.telemetry_path) {

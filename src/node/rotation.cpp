@@ -81,7 +81,7 @@ std::size_t revoke_old_secrets(const fs::path& site, const std::string& name) {
 }
 
 AuthorityStep advance_authority_rotation(const fs::path& site, int validity_days) {
-  const std::set<std::string> hosts = list_hosts(load_site_config(site));
+  const std::set<std::string> hosts = list_site_hosts(site, load_site_config(site));
   if (fs::exists(site / kIssuedFileName)) {
     save_trusted_authorities(site, hosts, read_file(site / kIssuedFileName));
     fs::remove(site / kNextAuthorityFileName);

@@ -24,13 +24,25 @@ std::set<std::string> list_hosts(const ClusterConfig& config) {
   return hosts;
 }
 
+std::set<std::string> list_site_hosts(const fs::path& site, const ClusterConfig& config) {
+  std::set<std::string> hosts = list_hosts(config);
+  std::erase_if(hosts, [&](const std::string& host) { return !fs::exists(get_machine_directory(site, host)); });
+  return hosts;
+}
+
+void create_machine_directories(const fs::path& site, const std::set<std::string>& hosts) {
+  for (const std::string& host : hosts) {
+    fs::create_directories(get_machine_directory(site, host));
+    write_file_atomically(get_machine_directory(site, host) / kMachineFileName, host + '\n');
+  }
+}
+
 void save_site_config(const fs::path& site, ClusterConfig config) {
   config.site_retention = config.retention;
   save_config(site / kConfigFileName, config);
   save_client_file(site / kClientFileName, config, {});
-  for (const std::string& host : list_hosts(config)) {
+  for (const std::string& host : list_site_hosts(site, config)) {
     const fs::path directory = get_machine_directory(site, host);
-    fs::create_directories(directory);
     fs::remove(directory / kConfigFileName);
     // The file lists every node, so the size of separate copies would be quadratic in the number of hosts.
     fs::create_hard_link(site / kConfigFileName, directory / kConfigFileName);

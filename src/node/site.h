@@ -21,6 +21,9 @@ inline constexpr std::string_view kMachineFileName = "machine_name";
 
 std::filesystem::path get_machine_directory(const std::filesystem::path& site, const std::string& host);
 std::set<std::string> list_hosts(const ClusterConfig& config);
+// Omits the hosts without a directory in `site`, which get no new files.
+std::set<std::string> list_site_hosts(const std::filesystem::path& site, const ClusterConfig& config);
+void create_machine_directories(const std::filesystem::path& site, const std::set<std::string>& hosts);
 
 // Writes cluster.json, and cluster.toml for the site and every machine. The paths in `config` must be relative.
 void save_site_config(const std::filesystem::path& site, ClusterConfig config);

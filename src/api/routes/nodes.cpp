@@ -57,7 +57,37 @@ Future<net::HttpResponse> add_node(Services& services, const Request& request) {
 template <NodeState kState>
 Future<net::HttpResponse> advance_node(Services& services, const Request& request) {
   const std::string name = request.find_text("name").value();
-  return change_node(services, name, std::bind_front(protocol::advance_member, services.cluster.nodes, name, kState));
+  const std::vector<std::string> other_names = split_text(request.find_text("with").value_or(name), ',');
+  return change_node(services, name, [nodes = services.cluster.nodes, name, other_names](MembershipRecord& record) {
+    protocol::advance_member(nodes, name, kState, record);
+    for (const std::string& other_name : other_names) {
+      protocol::advance_member(nodes, other_name, kState, record);
+    }
+  });
+}
+
+net::HttpResponse describe_members(const Services& services, const MembershipRecord& record) {
+  Json nodes = Json::array();
+  for (const protocol::NodeDescription& node : services.cluster.nodes) {
+    if (std::ranges::count(record.members(), node.name, &MembershipRecord::Member::name) == 0) {
+      nodes.push_back({{"name", node.name}, {"state", get_state_name(node.state)}});
+    }
+  }
+  for (const MembershipRecord::Member& member : record.members()) {
+    nodes.push_back({{"name", member.name()}, {"state", get_state_name(static_cast<NodeState>(member.state()))}});
+    if (!member.host().empty()) {
+      nodes.back().update({{"role", member.is_store() ? "store" : "worker"},
+                           {"machine", member.machine()},
+                           {"host", member.host()},
+                           {"port", member.port()}});
+    }
+  }
+  return make_json_response({{"nodes", nodes}});
+}
+
+Future<net::HttpResponse> list_nodes(Services& services, const Request& /*request*/) {
+  return protocol::change_membership(services.reader.environment, [](const MembershipRecord&) {})
+      .then(std::bind_front(describe_members, std::cref(services)));
 }
 
 }  // namespace
@@ -67,11 +97,12 @@ std::string_view get_state_name(NodeState state) {
 }
 
 void add_node_routes(Router& router, Services& services) {
+  router.add_route({"GET", "/v1/nodes", AccessRole::kAdmin, {}, bind_services(list_nodes, services)});
   router.add_route({"PUT", "/v1/nodes/{name}", AccessRole::kAdmin, {}, bind_services(add_node, services)});
   router.add_route({"POST",
                     "/v1/nodes/{name}/drain",
                     AccessRole::kAdmin,
-                    {},
+                    {"with"},
                     bind_services(advance_node<NodeState::kDraining>, services)});
   router.add_route({"DELETE",
                     "/v1/nodes/{name}",

@@ -124,6 +124,14 @@ TEST_F(NodesTest, CopiesOfALostStoreAreRestoredFromTheOthers) {
   expect_all_estimates_readable();
 }
 
+TEST_F(NodesTest, DrainsNoNodeIfOneIsRefused) {
+  EXPECT_THAT(post_body("/v1/nodes/worker-2/drain?with=store-1", "").body, HasSubstr("without store-1"));
+  EXPECT_THAT(post_body("/v1/nodes/worker-2/drain?with=worker-1", "").body, HasSubstr("without worker-1"));
+  for (const Json response = get_json("/v1/nodes"); const Json& node : response.at("nodes")) {
+    EXPECT_EQ(node.at("state"), "active") << node;
+  }
+}
+
 TEST_F(NodesTest, RefusesInvalidChanges) {
   EXPECT_THAT(post_body("/v1/nodes/store-0/drain", "").body, HasSubstr("needs at least 3"));
   EXPECT_THAT(post_body("/v1/nodes/gateway-0/drain", "").body, HasSubstr("neither a worker nor a store"));

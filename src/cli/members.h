@@ -1,0 +1,11 @@
+#pragma once
+
+#include "client/cluster_client.h"
+#include "node/expansion.h"
+
+namespace gridse::cli {
+
+// Returns every node that the cluster has or had.
+node::Members fetch_members(client::ClusterClient& client);
+
+}  // namespace gridse::cli
