@@ -15,8 +15,9 @@ seemed to serve, nobody planned a recovery.
 A member reads once a second, and stops counting as serving after 20 answered status polls without a result. Counting polls instead of
 time keeps a paused or starved machine from failing the test.
 
-A store is not ready if each of its last three writes took over half of the commit cutoff, since a snapshot needs two in sequence, or if one has
-been hanging for 3 s. The measurement expires, so that a store without writes does not stay degraded.
+A store is not ready if three writes of the last 10 s took over half of the commit cutoff, since a snapshot needs two in sequence, or if one has
+been hanging for 3 s. The first version took the shortest of the last three writes. It passed its unit test and failed the tester's script, presumably
+because a write of blobs that are already stored needs no sync.
 
 Tests: `tests/system/faults/test_stalled_log.py`, and `IsNotReadyWhileItsWritesAreTooSlowForASnapshot` in
 `tests/unit/protocol/store/store_test.cpp`.

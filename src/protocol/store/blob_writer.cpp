@@ -14,6 +14,7 @@ namespace {
 
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 20;
 constexpr Duration kWriteDurationLifetime{10'000};
+constexpr int kSlowWriteRank = 3;
 
 }  // namespace
 
@@ -40,7 +41,15 @@ Duration BlobWriter::get_write_duration() const {
   if (is_writing_ && time - write_start_time_ > kForegroundTransferTimeout) {
     return time - write_start_time_;
   }
-  return time - last_sync_time_ > kWriteDurationLifetime ? Duration(0) : std::ranges::min(write_durations_);
+  std::vector<Duration> durations(kSlowWriteRank);
+  for (const auto& [end_time, duration] : recent_writes_) {
+    if (time - end_time <= kWriteDurationLifetime) {
+      durations.push_back(duration);
+    }
+  }
+  const auto selected = durations.end() - kSlowWriteRank;
+  std::ranges::nth_element(durations, selected);
+  return *selected;
 }
 
 void BlobWriter::commit_queue() {
@@ -59,11 +68,9 @@ void BlobWriter::commit_queue() {
         }
         last_disk_error_ = result.error.value_or("");
         last_write_time_ = environment_.get_monotonic_time();
-        // An empty write is a probe, which needs no sync.
-        if (std::ranges::any_of(*group, [](const Write& write) { return !write.blobs.empty(); })) {
-          std::shift_left(write_durations_.begin(), write_durations_.end(), 1);
-          write_durations_.back() = last_write_time_ - write_start_time_;
-          last_sync_time_ = last_write_time_;
+        recent_writes_.emplace_back(last_write_time_, last_write_time_ - write_start_time_);
+        while (last_write_time_ - recent_writes_.front().first > kWriteDurationLifetime) {
+          recent_writes_.pop_front();
         }
         is_writing_ = false;
         commit_queue();

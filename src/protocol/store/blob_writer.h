@@ -2,8 +2,8 @@
 
 // Group commit: all blobs that arrive during one disk write share the next write and its fsync.
 
-#include <array>
 #include <cstddef>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
@@ -28,8 +28,8 @@ class BlobWriter {
 
   // The time since the last write ended; zero during a write.
   [[nodiscard]] Duration get_idle_time() const;
-  // The shortest of the last few writes, so that one large or unlucky one does not count, or the time for which a write
-  // has been hanging. Zero if there is no recent write.
+  // The third longest of the recent writes, so that neither a large or unlucky one counts nor those that need no sync,
+  // or the time for which a write has been hanging.
   [[nodiscard]] Duration get_write_duration() const;
   [[nodiscard]] const std::string& get_last_disk_error() const { return last_disk_error_; }
 
@@ -52,9 +52,8 @@ class BlobWriter {
   bool is_writing_ = false;
   Duration write_start_time_{0};
   Duration last_write_time_{0};
-  // Of the writes with blobs; the newest last.
-  std::array<Duration, 3> write_durations_{};
-  Duration last_sync_time_{0};
+  // The end and the duration of each recent write; the newest last.
+  std::deque<std::pair<Duration, Duration>> recent_writes_;
   std::string last_disk_error_;
 };
 

@@ -117,7 +117,8 @@ WalEnd read_wal_file(const fs::path& path, const std::function<void(const wal::R
 std::vector<wal::Record::Type> list_later_records(const fs::path& path, std::size_t file_offset) {
   const std::string bytes = read_until_last_data(path, file_offset);
   std::vector<wal::Record::Type> types;
-  std::optional<std::uint32_t> checksum;
+  std::uint32_t checksum = 0;
+  bool follows_record = false;
   // Frames are aligned to their headers.
   for (std::size_t offset = 0; offset + sizeof(std::uint64_t) <= bytes.size();) {
     const std::uint64_t header = boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(&bytes[offset]));
@@ -127,10 +128,10 @@ std::vector<wal::Record::Type> list_later_records(const fs::path& path, std::siz
     wal::Record record;
     if (size == 0 || frame_size % sizeof(header) != 0 || frame_size > bytes.size() - offset ||
         !record.ParseFromArray(&bytes[offset], static_cast<int>(size))) {
-      checksum.reset();
+      follows_record = false;
       continue;
     }
-    if (checksum && record.checksum() == extend_checksum(*checksum, record.data())) {
+    if (std::exchange(follows_record, true) && record.checksum() == extend_checksum(checksum, record.data())) {
       types.push_back(record.type());
     }
     checksum = record.checksum();

@@ -577,6 +577,9 @@ TEST_F(StoreTest, IsNotReadyWhileItsWritesAreTooSlowForASnapshot) {
     ASSERT_TRUE(put_blobs(make_blobs(1)));
     simulation_.run_for(2s);
   }
+  simulation_.get_fault_model().get_disk_duration = [](const std::string&) { return Duration(1); };
+  ASSERT_TRUE(put_blobs(make_blobs(1)));
+  simulation_.run_for(100ms);
   EXPECT_THAT(get_unready_reason(), testing::HasSubstr("its writes take 1500 ms"));
   simulation_.run_for(30s);
   EXPECT_EQ(get_unready_reason(), "");
