@@ -14,22 +14,36 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Each of these two holds the SHA-256 digest of a record, followed by the record.
+// Each of these three holds the SHA-256 digest of a record, followed by the record.
 constexpr const char* kCheckpointFileName = "checkpoint";
+// The blobs are useless without a checkpoint. Releases before 0.3.0 wrote no copy.
+constexpr const char* kCheckpointCopyFileName = "checkpoint.copy";
 constexpr const char* kMissingBlobsFileName = "missing_blobs";
 constexpr const char* kNetworkFileName = "network.json";
 constexpr const char* kBlobDirectoryName = "store";
 constexpr std::size_t kDigestBytes = 32;
 constexpr WriteOptions kWriteOptions{.is_private = true, .is_durable = true};
 
+// Returns std::nullopt if the file is absent, or does not match its digest.
 template <typename Record>
-Record load_record(const fs::path& path) {
-  const std::string bytes = read_file(path);
+std::optional<Record> find_intact_record(const fs::path& path) {
+  const std::string bytes = fs::exists(path) ? read_file(path) : "";
   const std::string_view record = std::string_view(bytes).substr(std::min(bytes.size(), kDigestBytes));
-  if (!bytes.starts_with(compute_digest(record))) {
-    throw InputError("{} does not match its digest", path.string());
+  return bytes.starts_with(compute_digest(record)) ? std::optional(protocol::decode_record<Record>(record))
+                                                   : std::nullopt;
+}
+
+std::optional<Checkpoint> find_checkpoint(const fs::path& directory) {
+  std::optional<Checkpoint> checkpoint = find_intact_record<Checkpoint>(directory / kCheckpointFileName);
+  return checkpoint ? std::move(checkpoint) : find_intact_record<Checkpoint>(directory / kCheckpointCopyFileName);
+}
+
+void check_checkpoint_files(const fs::path& directory) {
+  for (const fs::path& path : {directory / kCheckpointFileName, directory / kCheckpointCopyFileName}) {
+    if (fs::exists(path) && !find_intact_record<Checkpoint>(path)) {
+      throw InputError("{} does not match its digest; `gridse backup create --verify` replaces it", path.string());
+    }
   }
-  return protocol::decode_record<Record>(record);
 }
 
 template <typename Record>
@@ -38,12 +52,11 @@ void save_record(const fs::path& path, const Record& record) {
   write_file_atomically(path, compute_digest(bytes) + bytes, kWriteOptions);
 }
 
-MissingBlobList load_missing_blobs(const fs::path& path) try {
+// The list of a corrupt file is not exhaustive, so the update reads the whole backup.
+MissingBlobList load_missing_blobs(const fs::path& path) {
   MissingBlobList empty_list;
-  empty_list.set_is_exhaustive(true);
-  return fs::exists(path) ? load_record<MissingBlobList>(path) : empty_list;
-} catch (const InputError&) {
-  return {};  // It is not exhaustive, so the update reads the whole backup.
+  empty_list.set_is_exhaustive(!fs::exists(path));
+  return find_intact_record<MissingBlobList>(path).value_or(empty_list);
 }
 
 Blob pair_with_content(BlobReference reference, std::string content) {
@@ -98,7 +111,8 @@ class BackupUpdate {
   void save_checkpoint(const Checkpoint& checkpoint) {
     const std::string network_json = read_network(get_topology_head(checkpoint).record.model());
     save_record(directory_ / kCheckpointFileName, checkpoint);
-    // Second, so that the file is always one of the checkpoint's models.
+    save_record(directory_ / kCheckpointCopyFileName, checkpoint);
+    // After them, so that the file is always one of the checkpoint's models.
     write_file_atomically(directory_ / kNetworkFileName, network_json, kWriteOptions);
     missing_.clear_accepted_digests();
     for (const MissingBlobList::Entry& entry : missing_.entries()) {
@@ -201,14 +215,22 @@ BackupDirectory::BackupDirectory(fs::path directory) : directory_(std::move(dire
 }
 
 Checkpoint BackupDirectory::load_checkpoint() const {
-  return load_record<Checkpoint>(directory_ / kCheckpointFileName);
+  std::optional<Checkpoint> checkpoint = find_checkpoint(directory_);
+  if (!checkpoint) {
+    check_checkpoint_files(directory_);
+    throw InputError("{} has no checkpoint, so no backup has completed in it", directory_.string());
+  }
+  return std::move(*checkpoint);
 }
 
 TransferSummary BackupDirectory::update_backup(BackupSource& source, bool should_verify) {
+  if (!should_verify) {
+    check_checkpoint_files(directory_);
+  }
   BackupUpdate update(directory_, source);
   std::optional<protocol::CommitEntry> base;
-  if (fs::exists(directory_ / kCheckpointFileName)) {
-    base = get_commit_head(load_checkpoint());
+  if (const std::optional<Checkpoint> previous_checkpoint = find_checkpoint(directory_)) {
+    base = get_commit_head(*previous_checkpoint);
   }
   Checkpoint checkpoint = source.read_checkpoint(base);
   update.copy_blobs(checkpoint, should_verify);
@@ -239,6 +261,7 @@ TransferSummary BackupDirectory::read_all_blobs(const std::function<void(std::ve
 }
 
 TransferSummary BackupDirectory::verify_backup() const {
+  check_checkpoint_files(directory_);
   std::set<std::string> model_digests;
   std::set<std::string> network_digests;
   const auto record_model = [&](const TypedReference& entry) {

@@ -41,11 +41,11 @@ class BackupDirectory {
 
   // The remaining methods change no file.
 
-  // Throws InputError if no backup has completed, or if the file is corrupt or has a newer format.
+  // Throws InputError if no backup has completed, or if both copies are corrupt, or if the format is newer.
   [[nodiscard]] Checkpoint load_checkpoint() const;
   // Passes every intact blob to `visit_blobs`.
   TransferSummary read_all_blobs(const std::function<void(std::vector<Blob>)>& visit_blobs) const;
-  // Throws MissingBlobError, or std::runtime_error if network.json is none of the backup's models.
+  // Throws MissingBlobError, or another std::runtime_error for a corrupt checkpoint or network.json.
   [[nodiscard]] TransferSummary verify_backup() const;
 
  private:

@@ -88,6 +88,12 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
       problems.push_back(fmt::format("{} is not ready: {}", node.name, reason));
     }
   }
+  const protocol::Duration wall_time(services.reader.environment.get_wall_time_ms());
+  for (const auto& [name, report] : status.reports) {
+    if (report.has_tls() && std::chrono::seconds(report.tls().expiry_time_s()) < wall_time) {
+      problems.push_back(name + ": a certificate has expired, so new connections fail");
+    }
+  }
   for (const auto& [name, store] : status.stores) {
     if (!store.write_error().empty()) {
       problems.push_back(fmt::format("{} cannot write: {}", name, store.write_error()));

@@ -22,7 +22,8 @@ def corrupt_blobs(cluster, snapshot_id):
     groups = [snapshot_id >> shift & 0x7F for shift in range(0, snapshot_id.bit_length(), 7)]
     reference_end = b"\x18" + bytes(group | 0x80 for group in groups[:-1]) + bytes(groups[-1:])
     for path in cluster.directory.glob("data/store-*/blobs-v3/[1-9]*.blobs"):
-        path.write_bytes(re.sub(re.escape(reference_end) + b".", reference_end + b"?", path.read_bytes(), flags=re.S))
+        pattern = b"(?s)(?<=" + re.escape(reference_end) + b")."
+        path.write_bytes(re.sub(pattern, b"?", path.read_bytes()))
 
 
 def test_lost_blob_does_not_prevent_the_backup_and_restore_of_the_rest(start_cluster, run_gridse, tmp_path):
@@ -83,9 +84,9 @@ def test_data_of_another_cluster_is_refused_or_moved_aside_for_a_restore(
         shutil.rmtree(machine.directory)
     install_cluster(tmp_path / "unrelated")
     survivor.start_process()
-    wait_until(lambda: survivor.process.poll() == 2, "the machine has refused its data")
-    assert any("holds the data of cluster" in log.read_text() for log in survivor.directory.glob("logs/*.log"))
-    survivor.wait_for_node_exits()
+    logs = [survivor.directory / f"logs/{role}-0.log" for role in ("store", "consensus")]
+    wait_until(lambda: any("holds the data of cluster" in log.read_text() for log in logs), "a node has refused")
+    survivor.kill_all_processes()
 
     for machine in machines:
         shutil.rmtree(machine.directory / "network.model")

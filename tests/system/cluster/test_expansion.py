@@ -4,6 +4,8 @@ import shutil
 
 import pytest
 
+from .commands import run_until_available
+
 NEW_HOST = "127.0.0.5"
 
 
@@ -11,7 +13,7 @@ NEW_HOST = "127.0.0.5"
 def add_host(deployment, run_gridse, base_port):
     def run_add(host, *roles, check=True):
         options = ("--hosts", host, *roles, "--base-port", base_port)
-        return run_gridse("add", deployment[0].directory, *options, check=check)
+        return run_until_available(run_gridse, "add", deployment[0].directory, *options, check=check)
 
     return run_add
 
@@ -52,7 +54,9 @@ def test_add_can_be_repeated_after_a_failure(deployment, add_host, tmp_path):
 
 def test_refused_drain_changes_nothing(deployment, run_gridse):
     client, _ = deployment
-    refusal = run_gridse("drain", "--cluster", client.cluster_file, "worker-2", "store-1", check=False)
+    refusal = run_until_available(
+        run_gridse, "drain", "--cluster", client.cluster_file, "worker-2", "store-1", check=False
+    )
     assert "without store-1" in refusal.stderr
     assert "draining" not in refusal.stderr
     assert "worker-2" in list_names(client, "active")
@@ -66,14 +70,15 @@ def test_rotations_omit_removed_machines(deployment, add_host, run_gridse):
     remove_nodes(client, "worker-3", "worker-4")
     shutil.rmtree(machines_directory / "127.0.0.6")
     for command in ("certificates", "token"):
-        run_gridse("rotate", command, client.directory)
+        run_until_available(run_gridse, "rotate", command, client.directory)
         assert set(machines_directory.iterdir()) == expected_paths
 
 
 def test_up_with_fewer_workers_starts_no_removed_one(start_cluster, run_gridse):
     cluster = start_cluster()
-    run_gridse("drain", "--cluster", cluster.cluster_file, "worker-0", "worker-1")
+    run_until_available(run_gridse, "drain", "--cluster", cluster.cluster_file, "worker-0", "worker-1")
     cluster.stop_process()
     resumed = start_cluster("--workers", 2)
-    resumed.publish_snapshots(1)
+    with resumed.start_replay():
+        resumed.wait_for_first_estimate()
     assert len({name for name in list_names(resumed, "active") if name.startswith("worker")}) == 2

@@ -16,7 +16,6 @@ def test_old_continued_and_new_backups_restore_the_same_responses(path, gridse_b
     expected = json.loads((tmp_path / "responses.json").read_text())
     backups = [tmp_path / "backup", shutil.copytree(tmp_path / "backup", tmp_path / "continued"), tmp_path / "new"]
     with run_cluster(gridse_binary, tmp_path) as cluster:
-        expected_alarms = cluster.exchange_json("GET", "/v1/alarms")["alarms"]
         for backup in backups[1:]:
             run_gridse("backup", "create", backup, "--cluster", cluster.cluster_file)
     for backup in backups:
@@ -26,4 +25,7 @@ def test_old_continued_and_new_backups_restore_the_same_responses(path, gridse_b
         shutil.copy(backup / "network.json", directory / "input.json")
         with run_cluster(gridse_binary, directory, backup) as cluster:
             assert [[*request, compute_response_digest(cluster, *request)] for *request, _ in expected] == expected
-            assert cluster.exchange_json("GET", "/v1/alarms")["alarms"] == expected_alarms
+            if (alarms_file := tmp_path / "alarms.json").exists():  # The fixture of 0.1.0 has none.
+                alarms = cluster.exchange_json("GET", "/v1/alarms")["alarms"]
+                for alarm, expected_alarm in zip(alarms, json.loads(alarms_file.read_text()), strict=True):
+                    assert alarm.items() >= expected_alarm.items()

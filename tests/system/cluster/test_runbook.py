@@ -9,6 +9,7 @@ import time
 import pytest
 import requests
 
+from .commands import run_until_available
 from .conftest import HOSTS
 from .harness import ClusterClient, delete_boot_records, wait_until
 from .model_revision import write_revision
@@ -31,7 +32,7 @@ class Site:
         self.estimates = {}
 
     def run_command(self, *arguments, **options):
-        return self.run_gridse(*arguments, "--cluster", self.client.cluster_file, **options)
+        return run_until_available(self.run_gridse, *arguments, "--cluster", self.client.cluster_file, **options)
 
     def copy_files(self, host):
         return shutil.copytree(self.directory / "machines" / host, self.directory.parent / host, dirs_exist_ok=True)
@@ -171,7 +172,9 @@ def test_model_machines_secrets_backup_and_restore(site, create_site, network_fi
         site.run_command("backup", "create", backup)
         site.run_command("model", "rollback")
 
-        site.run_gridse("add", site.directory, "--hosts", NEW_HOST, "--store", "--worker", "--base-port", base_port)
+        run_until_available(
+            site.run_gridse, "add", site.directory, "--hosts", NEW_HOST, "--store", "--worker", "--base-port", base_port
+        )
         site.copy_files(NEW_HOST)
         site.start_machine(NEW_HOST)
         wait_until(lambda: "joining" not in str(site.client.exchange_json("GET", "/v1/nodes")), "the nodes are active")

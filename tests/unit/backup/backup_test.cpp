@@ -297,6 +297,17 @@ TEST_F(BackupTest, DetectsAndReplacesALostSegmentAndACorruptBlob) {
   EXPECT_NO_THROW(verify_backup());
 }
 
+TEST_F(BackupTest, SurvivesOneCorruptCheckpointAndReplacesBoth) {
+  update_backup();
+  write_file_atomically(directory_.get_path() / "checkpoint", "corrupt");
+  EXPECT_THROW(verify_backup(), InputError);
+  EXPECT_EQ(get_last_snapshot_id(), 3 * kHourMs);
+  EXPECT_EQ(count_missing_blobs(), 0);
+  write_file_atomically(directory_.get_path() / "checkpoint.copy", "corrupt");
+  EXPECT_EQ(update_backup(/*should_verify=*/true), 0);
+  EXPECT_NO_THROW(verify_backup());
+}
+
 TEST_F(BackupTest, RefusesACorruptOrNewerCheckpoint) {
   update_backup();
   Checkpoint checkpoint = source_.read_checkpoint({});
