@@ -49,7 +49,8 @@ def test_filters_select_part_of_the_weights(cluster):
         return set(zip(*columns.values(), strict=True))
 
     assert set() < read_rows(f"?feeder={estimate['zones'][0]['feeder_id']}") < read_rows("") == read_rows("?area=0")
-    assert read_rows("?area=99") == read_rows("?feeder=-1") == set()
+    for query in ("?area=99", "?feeder=-1"):
+        assert cluster.send_request("GET", f"/v1/estimates/latest/weights{query}").status_code == 404
 
 
 def test_zone_stalled_on_both_twins_is_the_only_stale_one(cluster, run_gridse):
