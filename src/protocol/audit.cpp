@@ -6,8 +6,7 @@
 
 #include "estimation/group_estimator.h"
 #include "estimation/reduction_tree.h"
-#include "protocol/calibration/index.h"
-#include "protocol/calibration/proposals.h"
+#include "protocol/calibration/selection.h"
 #include "protocol/plan_cache.h"
 #include "protocol/scheduling.h"
 #include "protocol/slices.h"
@@ -30,8 +29,8 @@ struct StoredEstimate {
   std::vector<Shard> shards;
   std::vector<std::string> inputs;
   CalibrationIndex calibration;
-  // The encoded proposals that the plans select, by digest.
-  std::map<Digest, std::string> proposals;
+  // Encoded, one per entry of `calibration`.
+  std::vector<std::string> proposals;
 };
 
 grid::FeederPlan decode_group_plan(const std::vector<std::string>& members) {
@@ -40,14 +39,6 @@ grid::FeederPlan decode_group_plan(const std::vector<std::string>& members) {
     std::ranges::move(decode_member_plan(member).zones, std::back_inserter(group.zones));
   }
   return group;
-}
-
-std::vector<BlobReference> list_selected_proposals(const StoredEstimate& stored) {
-  std::vector<BlobReference> references;
-  for (const std::vector<std::string>& members : stored.plans) {
-    std::ranges::move(select_proposals(stored.calibration, decode_group_plan(members)), std::back_inserter(references));
-  }
-  return references;
 }
 
 std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::GroupEstimator& estimator,
@@ -61,15 +52,16 @@ std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::Group
 // Returns the results of the reported feeders.
 std::vector<estimation::FeederResult> recompute_results(const StoredEstimate& stored,
                                                         const estimation::EstimatorOptions& options) {
+  SelectedProposals proposals;
+  std::ranges::transform(stored.proposals, std::back_inserter(proposals), decode_shared_proposals);
   std::deque<estimation::GroupEstimator> estimators;
   std::vector<std::shared_ptr<const estimation::GroupPass>> passes;
   std::vector<const estimation::BorderFactor*> factors;
   std::vector<estimation::TreeLeaf> leaves;
   for (std::size_t index = 0; index < stored.feeders.size(); ++index) {
-    const auto get_content = [&stored](const BlobReference& blob) { return stored.proposals.at(blob.digest()); };
     const grid::FeederPlan plan = decode_group_plan(stored.plans[index]);
-    estimators.push_back(*compile_calibrated_plan(
-        plan, decode_selected_proposals(select_proposals(stored.calibration, plan), get_content), options));
+    estimators.push_back(
+        *compile_calibrated_plan(plan, select_proposals(stored.calibration, plan, proposals).proposals, options));
     const auto inputs = decode_record<FeederInputs>(stored.inputs[index]);
     passes.push_back(repeat_pass(estimators.back(), stored.feeders[index], inputs));
     factors.push_back(&estimation::get_border_factor(*passes.back()));
@@ -204,20 +196,14 @@ class Audit : public std::enable_shared_from_this<Audit> {
 
   void read_proposals(std::vector<std::string> index) {
     stored_.calibration = decode_record<CalibrationIndex>(index.front());
-    const auto stored = std::make_shared<StoredEstimate>(std::move(stored_));
-    run_task(
-        environment_, [stored] { return list_selected_proposals(*stored); },
-        [self = shared_from_this(), stored](std::vector<BlobReference> references) {
-          self->stored_ = std::move(*stored);
-          self->proposal_references_ = references;
-          self->read_blobs(std::move(references), &Audit::start_computation);
-        });
+    std::vector<BlobReference> references;
+    std::ranges::transform(stored_.calibration.entries(), std::back_inserter(references),
+                           &CalibrationIndex::Entry::proposals);
+    read_blobs(std::move(references), &Audit::start_computation);
   }
 
   void start_computation(std::vector<std::string> proposals) {
-    for (std::size_t index = 0; index < proposals.size(); ++index) {
-      stored_.proposals[proposal_references_[index].digest()] = std::move(proposals[index]);
-    }
+    stored_.proposals = std::move(proposals);
     run_task(
         environment_,
         [compute_report = compute_report_, stored = std::move(stored_)] { return compute_report(stored); }, callback_);
@@ -244,7 +230,6 @@ class Audit : public std::enable_shared_from_this<Audit> {
   Computation compute_report_;
   AuditCallback callback_;
   StoredEstimate stored_;
-  std::vector<BlobReference> proposal_references_;
 };
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include "calibration/corrected_network.h"
 #include "calibration/text_formats.h"
 #include "grid/network_json.h"
-#include "protocol/calibration/index.h"
 #include "protocol/reader/version_loader.h"
 #include "protocol/tolerance_record.h"
 
@@ -22,9 +21,12 @@ constexpr std::string_view kCsvMediaType = "text/csv";
 Json make_nullable(std::int64_t value) { return value == 0 ? Json() : Json(value); }
 
 net::HttpResponse make_status_response(const TopologyRecord& record, const CalibrationIndex& index,
-                                       const protocol::CalibrationProgress& progress) {
+                                       std::size_t finding_count, const protocol::CalibrationProgress& progress) {
   Json::array_t parts;
   for (const CalibrationIndex::Entry& entry : std::views::reverse(index.entries())) {
+    if (entry.feeder_ids().empty() || entry.snapshot_id() == 0) {
+      continue;
+    }
     parts.push_back({{"feeder_ids", entry.feeder_ids()},
                      {"snapshot_id", entry.snapshot_id()},
                      {"finding_count", entry.finding_count()}});
@@ -33,7 +35,7 @@ net::HttpResponse make_status_response(const TopologyRecord& record, const Calib
                              {"calibration_version", make_nullable(record.calibration_version())},
                              {"frozen", record.is_calibration_frozen()},
                              {"round_snapshot_id", make_nullable(progress.finished_snapshot_id())},
-                             {"finding_count", count_findings(index)},
+                             {"finding_count", finding_count},
                              {"parts", std::move(parts)}});
 }
 
@@ -42,7 +44,11 @@ Future<net::HttpResponse> get_status(Services& services, const Request& /*reques
   return reader.log.read_topology(std::nullopt).then([&reader](const TopologyRecord& record) {
     return reader.calibrations.load_index(record).then([&reader, record](const IndexPointer& index) {
       return reader.calibrations.read_progress().then([=, &reader](const protocol::CalibrationProgress& progress) {
-        return reader.bulk_tasks.run_task([=] { return make_status_response(record, *index, progress); });
+        return reader.calibrations.load_findings(*index, {}).then([=, &reader](const auto& findings) {
+          return reader.bulk_tasks.run_task([=, finding_count = findings.size()] {
+            return make_status_response(record, *index, finding_count, progress);
+          });
+        });
       });
     });
   });
@@ -140,27 +146,28 @@ Future<SelectedProposals> load_all_proposals(protocol::Reader& reader, const Top
     return reader.calibrations.load_index(record);
   };
   return reader.networks.load_model_record(record).then(load_index).then([&reader](const IndexPointer& index) {
-    std::vector<protocol::BlobReference> references(index->entries_size());
-    std::ranges::transform(index->entries(), references.begin(), &CalibrationIndex::Entry::proposals);
-    return reader.calibrations.load_proposals(references);
+    return reader.calibrations.load_proposals(*index);
   });
 }
 
+// The result lists only the elements of the feeder.
 Future<SelectedProposals> load_feeder_proposals(protocol::Reader& reader, const TopologyRecord& record, Id feeder_id) {
-  const auto select_references = [](const CalibrationIndex& index, const protocol::VersionFeeders& feeders) {
-    grid::FeederPlan group;
-    for (const auto& [id, feeder] : feeders) {
-      std::ranges::copy(feeder.plan->zones, std::back_inserter(group.zones));
-    }
-    return select_proposals(index, group);
+  const auto restrict_selection = [&reader](const std::shared_ptr<const grid::FeederPlan>& plan,
+                                            const protocol::ProposalSelection& selection) {
+    return reader.bulk_tasks.run_task([=] {
+      const calibration::Proposal proposal{plan->id, protocol::list_plan_elements(*plan),
+                                           protocol::merge_selected_proposals(selection.proposals)};
+      return SelectedProposals{std::make_shared<const protocol::Proposals>(1, proposal)};
+    });
   };
   return load_version_feeders(reader, record, {.feeder_ids = {feeder_id}})
       .then([=, &reader](const protocol::VersionFeeders& feeders) {
-        return reader.calibrations.load_index(record).then([=, &reader](const IndexPointer& index) {
-          return reader.bulk_tasks.run_task([=] { return select_references(*index, feeders); });
-        });
-      })
-      .then(std::bind_front(&protocol::CalibrationLoader::load_proposals, &reader.calibrations));
+        return reader.calibrations.load_index(record).then(
+            [=, &reader, plan = feeders.at(feeder_id).plan](const IndexPointer& index) {
+              return reader.calibrations.load_selection(std::make_shared<protocol::ProposalSelector>(index, *plan))
+                  .then(std::bind_front(restrict_selection, plan));
+            });
+      });
 }
 
 Future<net::SharedBytes> load_calibration(Services& services, std::optional<Id> feeder_id,

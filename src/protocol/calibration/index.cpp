@@ -1,6 +1,5 @@
 #include "protocol/calibration/index.h"
 
-#include <set>
 #include <unordered_set>
 
 namespace gridse::protocol {
@@ -33,8 +32,19 @@ BranchIds classify_branches(const grid::FeederPlan& plan) {
     for (const grid::PlanBranch& branch : zone.branches) {
       (std::ranges::all_of(branch.ends, is_owned) ? ids.inner_ids : ids.tie_ids).insert(branch.id);
     }
+    std::ranges::transform(zone.merged_links, std::inserter(ids.inner_ids, ids.inner_ids.end()), &grid::MergedLink::id);
   }
   return ids;
+}
+
+// Returns whether it removed any.
+bool remove_entries(CalibrationIndex& index, const auto& is_removed) {
+  auto& entries = *index.mutable_entries();
+  const int count = entries.size();
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    entry = is_removed(entry->proposals().digest()) ? entries.erase(entry) : entry + 1;
+  }
+  return entries.size() < count;
 }
 
 }  // namespace
@@ -48,17 +58,26 @@ CalibrationIndex::Entry make_entry(const grid::FeederPlan& plan) {
   return entry;
 }
 
-void insert_entry(const CalibrationIndex::Entry& entry, CalibrationIndex& index) {
-  auto& entries = *index.mutable_entries();
+void insert_entry(const CalibrationReport& report, CalibrationIndex& index) {
+  CalibrationIndex::Entry entry = report.entry();
+  entry.set_is_current(true);
   const auto is_taken = [&entry](Id id) { return std::ranges::binary_search(entry.feeder_ids(), id); };
-  for (CalibrationIndex::Entry& other : entries) {
+  for (CalibrationIndex::Entry& other : *index.mutable_entries()) {
     auto& ids = *other.mutable_feeder_ids();
     ids.erase(std::ranges::remove_if(ids, is_taken).begin(), ids.end());
+    if (std::ranges::count(report.selected_digests(), other.proposals().digest()) > 0) {
+      other.set_is_current(false);
+      entry.set_snapshot_id(std::max(entry.snapshot_id(), other.snapshot_id()));
+    }
   }
-  for (auto other = entries.begin(); other != entries.end();) {
-    other = other->feeder_ids().empty() ? entries.erase(other) : other + 1;
-  }
-  *entries.Add() = entry;
+  remove_entries(index, [&](const Digest& digest) {
+    return digest == entry.proposals().digest() || std::ranges::count(report.covered_digests(), digest) > 0;
+  });
+  *index.add_entries() = std::move(entry);
+}
+
+bool remove_unused_entries(const std::set<Digest>& used_digests, CalibrationIndex& index) {
+  return remove_entries(index, [&used_digests](const Digest& digest) { return !used_digests.contains(digest); });
 }
 
 std::uint64_t count_findings(const CalibrationIndex& index) {
@@ -69,16 +88,17 @@ std::uint64_t count_findings(const CalibrationIndex& index) {
   return count;
 }
 
-std::vector<BlobReference> select_proposals(const CalibrationIndex& index, const grid::FeederPlan& plan) {
+std::vector<int> list_nearby_entries(const CalibrationIndex& index, const grid::FeederPlan& plan) {
   const std::set<Id> feeder_ids = list_feeder_ids(plan);
   const std::set<Id> inner_ids = classify_branches(plan).inner_ids;
-  std::vector<BlobReference> references;
-  for (const CalibrationIndex::Entry& entry : index.entries()) {
+  std::vector<int> indices;
+  for (int position = 0; position < index.entries_size(); ++position) {
+    const CalibrationIndex::Entry& entry = index.entries(position);
     if (contains_any(feeder_ids, entry.feeder_ids()) || contains_any(inner_ids, entry.tie_ids())) {
-      references.push_back(entry.proposals());
+      indices.push_back(position);
     }
   }
-  return references;
+  return indices;
 }
 
 }  // namespace gridse::protocol

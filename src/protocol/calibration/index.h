@@ -1,22 +1,28 @@
 #pragma once
 
-// Which entries of a CalibrationIndex apply to a plan.
+// The entries of a CalibrationIndex, and how a round replaces them.
 
+#include <set>
+
+#include "common/digest.h"
 #include "grid/plan.h"
-#include "protocol/records.pb.h"
+#include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
 
 // Returns the entry of `plan`, with only feeder_ids and tie_ids.
 CalibrationIndex::Entry make_entry(const grid::FeederPlan& plan);
 
-// The entry takes its feeders from the others, and replaces those that have none left.
-void insert_entry(const CalibrationIndex::Entry& entry, CalibrationIndex& index);
+// Appends the entry of `report`, which takes its feeders from the others, and replaces those that it covers.
+void insert_entry(const CalibrationReport& report, CalibrationIndex& index);
 
+// Keeps the entries whose proposals have one of `used_digests`, and returns whether it removed any.
+bool remove_unused_entries(const std::set<Digest>& used_digests, CalibrationIndex& index);
+
+// It includes the findings that a newer entry has replaced, if an entry is not current.
 std::uint64_t count_findings(const CalibrationIndex& index);
 
-// Returns the proposals of the feeders of `plan`, and of those from which switching may have moved elements to it,
-// oldest first.
-std::vector<BlobReference> select_proposals(const CalibrationIndex& index, const grid::FeederPlan& plan);
+// Returns the ascending indices of the entries of the feeders of `plan`, and of those whose ties are now inside it.
+std::vector<int> list_nearby_entries(const CalibrationIndex& index, const grid::FeederPlan& plan);
 
 }  // namespace gridse::protocol

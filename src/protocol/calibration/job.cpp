@@ -1,6 +1,5 @@
 #include "protocol/calibration/job.h"
 
-#include <ranges>
 #include <set>
 
 #include "calibration/codec.h"
@@ -22,16 +21,16 @@ auto list_finding_keys(const calibration::Calibration& merged) {
   return keys;
 }
 
-// Returns the last proposal of each of `feeder_ids`, in the order of `proposals`.
-Proposals keep_last_proposals(const Proposals& proposals, std::set<Id> feeder_ids) {
-  Proposals kept;
-  for (const calibration::Proposal& proposal : std::views::reverse(proposals)) {
-    if (feeder_ids.erase(proposal.feeder_id) > 0) {
-      kept.push_back(proposal);
+// Returns one proposal per feeder of `plan`. It lists all of its elements, so de-energized ones keep their entries.
+Proposals split_calibration(const calibration::Calibration& merged, const grid::FeederPlan& plan) {
+  Proposals proposals;
+  for (const auto& [feeder_id, element_ids] : list_feeder_elements(plan)) {
+    proposals.push_back({feeder_id, element_ids, restrict_calibration(merged, element_ids)});
+    for (calibration::Finding& finding : proposals.back().calibration.findings) {
+      finding.feeder_id = feeder_id;
     }
   }
-  std::ranges::reverse(kept);
-  return kept;
+  return proposals;
 }
 
 }  // namespace
@@ -51,7 +50,8 @@ std::optional<CalibrationOutput> CalibrationComputation::run_step() {
   CalibrationState& state = *output.report.mutable_state() = sources_.job.state();
   state.set_snapshot_id(sources_.job.snapshot_id());
   *state.mutable_calibrators() = output.blobs.front().reference();
-  if (!new_proposals_.empty()) {
+  list_selection(output.report);
+  if (!new_proposals_.empty() || (!sources_.selection.is_exact && !sources_.job.calibration().digest().empty())) {
     add_entry(output);
   }
   return output;
@@ -59,7 +59,7 @@ std::optional<CalibrationOutput> CalibrationComputation::run_step() {
 
 void CalibrationComputation::decode_sources() {
   const grid::FeederPlan& plan = sources_.estimator->get_plan();
-  calibration_ = merge_selected_proposals(sources_.proposals);
+  calibration_ = merge_selected_proposals(sources_.selection.proposals);
   readings_.reserve(sources_.shards.size());
   results_.reserve(sources_.shards.size());
   for (const auto& [shard, input_bytes] : std::exchange(sources_.shards, {})) {
@@ -94,36 +94,35 @@ void CalibrationComputation::calibrate_feeder(Id feeder_id, const std::vector<ca
   part.set_content(calibrator.encode_state());
 }
 
+void CalibrationComputation::list_selection(CalibrationReport& report) const {
+  const std::vector<Id> element_ids = list_plan_elements(sources_.estimator->get_plan());
+  for (std::size_t index = 0; const BlobReference& reference : sources_.selection.references) {
+    report.add_selected_digests(reference.digest());
+    if (std::ranges::includes(element_ids, list_proposal_elements(*sources_.selection.proposals[index++]))) {
+      report.add_covered_digests(reference.digest());
+    }
+  }
+}
+
 void CalibrationComputation::add_entry(CalibrationOutput& output) {
   const CalibrationJob& job = sources_.job;
+  const grid::FeederPlan& plan = sources_.estimator->get_plan();
   calibration::Calibration merged = std::move(calibration_);
   const auto previous_keys = list_finding_keys(merged);
   calibration::merge_proposals(new_proposals_, merged);
-  if (!(list_finding_keys(merged) == previous_keys ? job.allows_improvement() : job.allows_new_findings())) {
+  const Proposals proposals = split_calibration(merged, plan);
+  calibration::Calibration own;
+  calibration::merge_proposals(proposals, own);
+  if (!(list_finding_keys(own) == previous_keys ? job.allows_improvement() : job.allows_new_findings())) {
     return;
   }
-  Proposals proposals;
-  for (const std::shared_ptr<const Proposals>& part : sources_.proposals) {
-    proposals.insert(proposals.end(), part->begin(), part->end());
-  }
-  // The merged findings have the `since` of the proposals that are replaced.
-  for (calibration::Proposal& proposal : new_proposals_) {
-    proposal.calibration.findings.clear();
-    std::ranges::copy_if(
-        merged.findings, std::back_inserter(proposal.calibration.findings),
-        [&proposal](Id id) { return std::ranges::binary_search(proposal.element_ids, id); }, &calibration::Finding::id);
-    proposals.push_back(std::move(proposal));
-  }
 
-  CalibrationIndex::Entry& entry = *output.report.mutable_entry() = make_entry(sources_.estimator->get_plan());
-  proposals = keep_last_proposals(proposals, {entry.feeder_ids().begin(), entry.feeder_ids().end()});
+  CalibrationIndex::Entry& entry = *output.report.mutable_entry() = make_entry(plan);
   const auto add_blob = [&](std::string content) {
     return output.blobs.emplace_back(make_blob(std::move(content), kPermanentSnapshotId, sources_.stores)).reference();
   };
-  entry.set_snapshot_id(job.snapshot_id());
+  entry.set_snapshot_id(new_proposals_.empty() ? 0 : job.snapshot_id());
   *entry.mutable_proposals() = add_blob(encode_proposals(proposals));
-  calibration::Calibration own;
-  calibration::merge_proposals(proposals, own);
   entry.set_finding_count(own.findings.size());
   if (!own.findings.empty()) {
     *entry.mutable_findings() = add_blob(calibration::encode_calibration({.findings = std::move(own.findings)}));

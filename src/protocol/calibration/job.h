@@ -4,16 +4,16 @@
 // while a snapshot is in flight.
 
 #include "calibration/feeder_calibrator.h"
-#include "protocol/calibration/proposals.h"
+#include "protocol/calibration/selection.h"
 #include "protocol/messages.pb.h"
 
 namespace gridse::protocol {
 
 struct CalibrationSources {
   CalibrationJob job;
-  // With the job's calibration, which consists of `proposals`.
+  // With the job's calibration, which consists of `selection`.
   std::shared_ptr<const estimation::GroupEstimator> estimator;
-  SelectedProposals proposals;
+  ProposalSelection selection;
   calibration::CalibratorOptions options;
   // Of the new blobs. The calibrators' expires with `expiry_snapshot_id`.
   std::vector<std::string> stores;
@@ -39,10 +39,11 @@ class CalibrationComputation {
  private:
   void decode_sources();
   void calibrate_feeder(Id feeder_id, const std::vector<calibration::Sample>& samples);
+  void list_selection(CalibrationReport& report) const;
   void add_entry(CalibrationOutput& output);
 
   CalibrationSources sources_;
-  // The merged sources_.proposals.
+  // The merged sources_.selection.
   calibration::Calibration calibration_;
   // The samples point into these two.
   std::vector<std::vector<grid::Reading>> readings_;

@@ -34,7 +34,7 @@ void CalibrationJobRunner::start_next_job() {
   const ClusterDescription& cluster = context_.cluster;
   sources_ = {.job = job,
               .estimator = estimator,
-              .proposals = estimators_.get_proposals(job.plan(), job.calibration()),
+              .selection = estimators_.get_selection(job.plan(), job.calibration()),
               .options = {.window_size = static_cast<std::uint32_t>(cluster.samples_per_calibration_round)},
               .stores = select_nodes(context_.stores, job.state().feeder_id(), kCopyCount),
               .expiry_snapshot_id = get_round_expiry_id(cluster, job.snapshot_id())};

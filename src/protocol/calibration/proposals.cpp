@@ -25,13 +25,8 @@ Proposals decode_proposals(std::string_view content) {
   return proposals;
 }
 
-SelectedProposals decode_selected_proposals(const std::vector<BlobReference>& references,
-                                            const std::function<std::string(const BlobReference&)>& get_content) {
-  SelectedProposals selected;
-  for (const BlobReference& reference : references) {
-    selected.push_back(std::make_shared<const Proposals>(decode_proposals(get_content(reference))));
-  }
-  return selected;
+std::shared_ptr<const Proposals> decode_shared_proposals(const std::string& content) {
+  return std::make_shared<const Proposals>(decode_proposals(content));
 }
 
 calibration::Calibration merge_selected_proposals(const SelectedProposals& selected) {

@@ -10,15 +10,13 @@ namespace gridse::protocol {
 
 // Those of one FeederParts blob.
 using Proposals = std::vector<calibration::Proposal>;
-// In the order of select_proposals.
+// In the order of the CalibrationIndex.
 using SelectedProposals = std::vector<std::shared_ptr<const Proposals>>;
 
 std::string encode_proposals(const Proposals& proposals);
 Proposals decode_proposals(std::string_view content);
+std::shared_ptr<const Proposals> decode_shared_proposals(const std::string& content);
 calibration::Calibration merge_selected_proposals(const SelectedProposals& selected);
-
-SelectedProposals decode_selected_proposals(const std::vector<BlobReference>& references,
-                                            const std::function<std::string(const BlobReference&)>& get_content);
 
 // `plan` is that of a feeder or a group, without a calibration.
 std::shared_ptr<const estimation::GroupEstimator> compile_calibrated_plan(

@@ -105,6 +105,7 @@ void CalibrationScheduler::read_area_manifests(const Contents& roots) {
 void CalibrationScheduler::create_jobs(const Contents& area_manifests) {
   for (const FeederLayout& feeder : round_.samples.back().layout->merged.feeders()) {
     add_job(feeder);
+    ++round_.unreported_count;
   }
   std::erase_if(round_.states, [this](const auto& entry) { return !round_.pending_jobs.contains(entry.first); });
   for (auto next = area_manifests.begin(); const Sample& sample : round_.samples) {
@@ -170,9 +171,19 @@ void CalibrationScheduler::add_report(const CalibrationReport& report) {
   }
   CalibrationState& state = round_.states.at(report.state().feeder_id()) = report.state();
   if (report.has_entry()) {
-    state.set_refill_time_ms(std::max(state.refill_time_ms(), snapshot_id) + get_refill_interval_ms());
-    insert_entry(report.entry(), round_.index);
-    round_.has_new_entry = true;
+    insert_entry(report, round_.index);
+    round_.used_digests.insert(report.entry().proposals().digest());
+    // The entry of an uncalibrated feeder only shortens the selection, which is not worth a version.
+    if (report.entry().snapshot_id() != 0 || !report.selected_digests().empty()) {
+      state.set_refill_time_ms(std::max(state.refill_time_ms(), snapshot_id) + get_refill_interval_ms());
+      round_.has_new_index = true;
+    }
+  } else {
+    round_.used_digests.insert(report.selected_digests().begin(), report.selected_digests().end());
+  }
+  // Only all feeders together show that the remaining elements of an entry have left the network.
+  if (--round_.unreported_count == 0) {
+    round_.has_new_index |= remove_unused_entries(round_.used_digests, round_.index);
   }
   if (round_.pending_jobs.empty()) {
     finish_round();
@@ -191,7 +202,7 @@ void CalibrationScheduler::finish_round() {
   std::vector<Blob> blobs{make_blob(encode_record(std::move(states)),
                                     get_round_expiry_id(context_.cluster, progress.finished_snapshot_id()), stores)};
   *progress.mutable_states() = blobs.front().reference();
-  if (round_.has_new_entry) {
+  if (round_.has_new_index) {
     blobs.push_back(make_blob(encode_record(round_.index), kPermanentSnapshotId, stores));
   }
   const auto on_written = [this, progress, index = blobs.back().reference()](bool is_durable) {
@@ -205,7 +216,7 @@ void CalibrationScheduler::finish_round() {
 // Early in the idle phase, so that the workers have the rest of the period to load and compile the calibration.
 void CalibrationScheduler::request_version(const BlobReference& index) {
   const Round round = std::exchange(round_, {});
-  if (!round.has_new_entry) {
+  if (!round.has_new_index) {
     return;
   }
   TopologyRequest request;

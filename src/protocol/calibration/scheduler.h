@@ -39,7 +39,10 @@ class CalibrationScheduler {
     // These two are by feeder ID.
     std::map<Id, CalibrationState> states;
     std::map<Id, CalibrationJob> pending_jobs;
-    bool has_new_entry = false;
+    // The feeders of the layout without a report, and the proposals that the others use.
+    int unreported_count = 0;
+    std::set<Digest> used_digests;
+    bool has_new_index = false;
   };
 
   void add_sample(const Publication& publication);

@@ -1,7 +1,5 @@
 #include "protocol/reader/calibration_loader.h"
 
-#include <ranges>
-
 #include "calibration/codec.h"
 #include "protocol/reader/transaction.h"
 
@@ -13,18 +11,9 @@ using FindingLists = std::vector<std::shared_ptr<const calibration::Calibration>
 
 constexpr std::size_t kCacheBytes = std::size_t{4} << 20;
 
-// After a load transfer two lists may have an element. The newer one applies.
-std::vector<Finding> rank_findings(const FindingLists& lists, const std::set<Id>& feeder_ids) {
-  std::unordered_map<Id, const calibration::Calibration*> sources;
-  std::vector<Finding> findings;
-  for (const auto& list : std::views::reverse(lists)) {
-    for (const Finding& finding : list->findings) {
-      if (sources.try_emplace(finding.id, list.get()).first->second == list.get() &&
-          (feeder_ids.empty() || feeder_ids.contains(finding.feeder_id))) {
-        findings.push_back(finding);
-      }
-    }
-  }
+std::vector<Finding> rank_findings(std::vector<Finding> findings, const std::set<Id>& feeder_ids) {
+  std::erase_if(findings,
+                [&](const Finding& finding) { return !feeder_ids.empty() && !feeder_ids.contains(finding.feeder_id); });
   std::ranges::sort(findings, {},
                     [](const Finding& entry) { return std::tuple(-entry.effect_pu, entry.id, entry.kind); });
   return findings;
@@ -45,23 +34,51 @@ Future<std::shared_ptr<const CalibrationIndex>> CalibrationLoader::load_index(co
                                                : Future(std::make_shared<const CalibrationIndex>());
 }
 
-Future<SelectedProposals> CalibrationLoader::load_proposals(const std::vector<BlobReference>& references) {
-  std::vector<Future<std::shared_ptr<const Proposals>>> parts(references.size());
-  std::ranges::transform(references, parts.begin(), std::bind_front(&BlobLoader<Proposals>::load_blob, &proposals_));
+Future<SelectedProposals> CalibrationLoader::load_proposals(const CalibrationIndex& index) {
+  std::vector<Future<std::shared_ptr<const Proposals>>> parts;
+  for (const CalibrationIndex::Entry& entry : index.entries()) {
+    parts.push_back(proposals_.load_blob(entry.proposals()));
+  }
   return join_futures(parts);
+}
+
+Future<ProposalSelection> CalibrationLoader::load_selection(const std::shared_ptr<ProposalSelector>& selector) {
+  std::vector<Future<std::shared_ptr<const Proposals>>> parts;
+  for (const BlobReference* reference : selector->list_candidates()) {
+    parts.push_back(proposals_.load_blob(*reference));
+  }
+  return join_futures(parts)
+      .then([this, selector](const SelectedProposals& loaded) {
+        return tasks_.run_task([=] { return selector->select_proposals(loaded); });
+      })
+      .then([this, selector](const std::optional<ProposalSelection>& selection) {
+        return selection ? Future(*selection) : load_selection(selector);
+      });
 }
 
 Future<std::vector<Finding>> CalibrationLoader::load_findings(const CalibrationIndex& index,
                                                               const std::set<Id>& feeder_ids) {
-  const auto is_selected = [&feeder_ids](Id id) { return feeder_ids.empty() || feeder_ids.contains(id); };
+  // Only the proposals tell which findings a newer entry has replaced.
+  if (std::ranges::any_of(index.entries(),
+                          [](const auto& entry) { return entry.has_findings() && !entry.is_current(); })) {
+    return load_proposals(index).then([this, feeder_ids](const SelectedProposals& all) {
+      return tasks_.run_task([=] { return rank_findings(merge_selected_proposals(all).findings, feeder_ids); });
+    });
+  }
   std::vector<Future<FindingLists::value_type>> lists;
   for (const CalibrationIndex::Entry& entry : index.entries()) {
-    if (entry.has_findings() && std::ranges::any_of(entry.feeder_ids(), is_selected)) {
+    if (entry.has_findings()) {
       lists.push_back(findings_.load_blob(entry.findings()));
     }
   }
   return join_futures(lists).then([this, feeder_ids](const FindingLists& loaded) {
-    return tasks_.run_task([=] { return rank_findings(loaded, feeder_ids); });
+    return tasks_.run_task([=] {
+      std::vector<Finding> findings;
+      for (const auto& list : loaded) {
+        findings.insert(findings.end(), list->findings.begin(), list->findings.end());
+      }
+      return rank_findings(std::move(findings), feeder_ids);
+    });
   });
 }
 

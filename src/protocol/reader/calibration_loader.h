@@ -2,7 +2,7 @@
 
 // Loads the calibration of any topology version.
 
-#include "protocol/calibration/proposals.h"
+#include "protocol/calibration/selection.h"
 #include "protocol/reader/blob_loader.h"
 #include "protocol/reader/log_follower.h"
 
@@ -14,7 +14,8 @@ class CalibrationLoader {
 
   // It has no entries if the version has no calibration.
   Future<std::shared_ptr<const CalibrationIndex>> load_index(const TopologyRecord& record);
-  Future<SelectedProposals> load_proposals(const std::vector<BlobReference>& references);
+  Future<SelectedProposals> load_proposals(const CalibrationIndex& index);
+  Future<ProposalSelection> load_selection(const std::shared_ptr<ProposalSelector>& selector);
   // Returns those of `feeder_ids`, or all if that is empty, by descending effect.
   Future<std::vector<calibration::Finding>> load_findings(const CalibrationIndex& index,
                                                           const std::set<Id>& feeder_ids);

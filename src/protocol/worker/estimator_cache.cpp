@@ -1,6 +1,5 @@
 #include "protocol/worker/estimator_cache.h"
 
-#include "protocol/calibration/index.h"
 #include "protocol/slices.h"
 
 namespace gridse::protocol {
@@ -8,10 +7,6 @@ namespace {
 
 EstimatorCache::Pointer compile_plan(grid::FeederPlan plan) {
   return std::make_shared<const estimation::GroupEstimator>(std::make_shared<const grid::FeederPlan>(std::move(plan)));
-}
-
-std::shared_ptr<const Proposals> decode_shared_proposals(const std::string& content) {
-  return std::make_shared<const Proposals>(decode_proposals(content));
 }
 
 // A pass without readings computes the zones' elimination orders, which the first snapshot would otherwise wait for.
@@ -37,49 +32,65 @@ EstimatorCache::Pointer EstimatorCache::find_or_load(const BlobReference& plan, 
   if (!uncalibrated || (is_calibrated && !index)) {
     return nullptr;
   }
-  auto& [entry, last_use_time] = selections_[{plan.digest(), calibration.digest()}];
-  last_use_time = environment_.get_monotonic_time();
-  if (!entry) {
-    entry = find_or_add_entry(
-        plan.digest(), index ? select_proposals(*index, uncalibrated->get_plan()) : std::vector<BlobReference>());
-  }
-  if (entry->references.empty()) {
+  Selection& selection = selections_[{plan.digest(), calibration.digest()}];
+  selection.last_use_time = environment_.get_monotonic_time();
+  if (!index) {
     return uncalibrated;
   }
-  if (entry->proposals.empty()) {
-    compile_when_loaded(uncalibrated, entry);
+  if (!selection.estimator) {
+    if (!selection.selector) {
+      selection.selector.emplace(index, uncalibrated->get_plan());
+    }
+    std::optional<ProposalSelection> result = select_when_loaded(*selection.selector);
+    if (!result) {
+      return nullptr;
+    }
+    selection.selector.reset();
+    selection.estimator = find_or_compile(plan.digest(), uncalibrated, *result);
+    selection.result = *std::move(result);
   }
-  return entry->estimator;
+  return *selection.estimator;
 }
 
-std::shared_ptr<EstimatorCache::Entry> EstimatorCache::find_or_add_entry(const Digest& plan_digest,
-                                                                         std::vector<BlobReference> references) const {
+std::optional<ProposalSelection> EstimatorCache::select_when_loaded(ProposalSelector& selector) {
+  std::optional<ProposalSelection> selection;
+  while (!selection) {
+    SelectedProposals loaded;
+    for (const BlobReference* reference : selector.list_candidates()) {
+      loaded.push_back(proposals_.find_or_load(*reference));
+    }
+    if (std::ranges::count(loaded, nullptr) > 0) {
+      break;
+    }
+    selection = selector.select_proposals(loaded);
+  }
+  return selection;
+}
+
+std::shared_ptr<EstimatorCache::Pointer> EstimatorCache::find_or_compile(const Digest& plan_digest,
+                                                                         const Pointer& uncalibrated,
+                                                                         const ProposalSelection& selection) {
+  if (selection.references.empty()) {
+    return std::make_shared<Pointer>(uncalibrated);
+  }
   for (auto next = selections_.lower_bound({plan_digest, ""});
        next != selections_.end() && next->first.first == plan_digest; ++next) {
-    const std::shared_ptr<Entry>& entry = next->second.entry;
-    if (entry &&
-        std::ranges::equal(entry->references, references, {}, &BlobReference::digest, &BlobReference::digest)) {
-      return entry;
+    if (std::ranges::equal(next->second.result.references, selection.references, {}, &BlobReference::digest,
+                           &BlobReference::digest)) {
+      return next->second.estimator;
     }
   }
-  return std::make_shared<Entry>(Entry{std::move(references)});
-}
-
-void EstimatorCache::compile_when_loaded(const Pointer& uncalibrated, const std::shared_ptr<Entry>& entry) {
-  SelectedProposals selected;
-  for (const BlobReference& reference : entry->references) {
-    selected.push_back(proposals_.find_or_load(reference));
-  }
-  if (std::ranges::count(selected, nullptr) > 0) {
-    return;
-  }
-  entry->proposals = selected;
+  auto estimator = std::make_shared<Pointer>();
   run_task(
-      environment_, [uncalibrated, selected] { return compile_and_warm_up(uncalibrated->get_plan(), selected); },
-      [this, entry](Pointer estimator) {
-        entry->estimator = std::move(estimator);
+      environment_,
+      [uncalibrated, selected = selection.proposals] {
+        return compile_and_warm_up(uncalibrated->get_plan(), selected);
+      },
+      [this, estimator](Pointer compiled) {
+        *estimator = std::move(compiled);
         on_load_();
       });
+  return estimator;
 }
 
 void EstimatorCache::evict_idle_entries() {

@@ -2,7 +2,7 @@
 
 // A worker's compiled plans. A new calibration compiles only the plans whose proposals it changes.
 
-#include "protocol/calibration/proposals.h"
+#include "protocol/calibration/selection.h"
 #include "protocol/plan_cache.h"
 
 namespace gridse::protocol {
@@ -17,27 +17,27 @@ class EstimatorCache {
   // `calibration` is a ToleranceRecord.calibration, or empty. Returns nullptr while it is loading or compiling.
   Pointer find_or_load(const BlobReference& plan, const BlobReference& calibration);
   // Requires that find_or_load has just returned an estimator.
-  [[nodiscard]] const SelectedProposals& get_proposals(const BlobReference& plan,
+  [[nodiscard]] const ProposalSelection& get_selection(const BlobReference& plan,
                                                        const BlobReference& calibration) const {
-    return selections_.at({plan.digest(), calibration.digest()}).entry->proposals;
+    return selections_.at({plan.digest(), calibration.digest()}).result;
   }
   void evict_idle_entries();
 
  private:
-  struct Entry {
-    std::vector<BlobReference> references;
-    // Set when the compilation starts.
-    SelectedProposals proposals;
-    Pointer estimator;
-  };
   struct Selection {
-    // Shared by the calibrations that select the same proposals for the plan.
-    std::shared_ptr<Entry> entry;
+    // Until it has set `result`.
+    std::optional<ProposalSelector> selector;
+    ProposalSelection result;
+    // Set with `result`, and shared by the calibrations that select the same proposals for the plan. Its value is null
+    // while the plan is compiling.
+    std::shared_ptr<Pointer> estimator;
     Duration last_use_time{};
   };
 
-  std::shared_ptr<Entry> find_or_add_entry(const Digest& plan_digest, std::vector<BlobReference> references) const;
-  void compile_when_loaded(const Pointer& uncalibrated, const std::shared_ptr<Entry>& entry);
+  // Returns std::nullopt while a candidate is loading.
+  std::optional<ProposalSelection> select_when_loaded(ProposalSelector& selector);
+  std::shared_ptr<Pointer> find_or_compile(const Digest& plan_digest, const Pointer& uncalibrated,
+                                           const ProposalSelection& selection);
 
   Environment& environment_;
   Callback on_load_;

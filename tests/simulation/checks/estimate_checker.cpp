@@ -2,8 +2,8 @@
 
 #include "estimation/reduction_tree.h"
 #include "grid/topology_change.h"
-#include "protocol/calibration/index.h"
 #include "protocol/calibration/proposals.h"
+#include "protocol/calibration/selection.h"
 #include "protocol/record_codec.h"
 #include "protocol/slices.h"
 #include "protocol/tolerance_record.h"
@@ -300,11 +300,19 @@ const estimation::GroupEstimator& EstimateChecker::get_estimator(const grid::Pla
   const protocol::TopologyRecord& record = history_.versions.at(version);
   auto& estimator = estimators_[{feeder.plan, record.tolerances().calibration().digest()}];
   if (!estimator) {
-    const auto references = protocol::select_proposals(read_calibration(record), *feeder.plan);
-    context_.log.increment_counter("calibration: used by a feeder", !references.empty());
-    context_.log.increment_counter("calibration: taken from a neighbor", references.size() > 1);
-    estimator =
-        protocol::compile_calibrated_plan(*feeder.plan, decode_selected_proposals(references, get_blob_reader()));
+    // The reference uses the whole calibration, so it does not depend on the selection of the workers.
+    protocol::SelectedProposals all;
+    const protocol::CalibrationIndex index = read_calibration(record);
+    for (const protocol::CalibrationIndex::Entry& entry : index.entries()) {
+      all.push_back(protocol::decode_shared_proposals(blobs_.add_blob(entry.proposals())));
+    }
+    const std::vector<Id> element_ids = protocol::list_plan_elements(*feeder.plan);
+    const auto source_count = std::ranges::count_if(all, [&element_ids](const auto& proposals) {
+      return std::ranges::find_first_of(element_ids, protocol::list_proposal_elements(*proposals)) != element_ids.end();
+    });
+    context_.log.increment_counter("calibration: used by a feeder", source_count > 0);
+    context_.log.increment_counter("calibration: taken from a neighbor", source_count > 1);
+    estimator = protocol::compile_calibrated_plan(*feeder.plan, all);
   }
   return *estimator;
 }

@@ -1,6 +1,7 @@
 // Calibration on a simulated cluster, with a generated network under field conditions.
 
 #include "grid/network_json.h"
+#include "protocol/calibration/proposals.h"
 #include "protocol/calibration/scheduler.h"
 #include "synthetic/frame_encoder.h"
 #include "synthetic/generator/snapshot_generator.h"
@@ -231,6 +232,11 @@ TEST(CalibrationLimitTest, FeederThatAlwaysWinsStoresOnlyItsBurst) {
   service.cluster.periods_per_calibration_sample = service.cluster.samples_per_calibration_round = 1;
   service.start_services(service.network.get_network());
   protocol::SimulatedNode& reporter = service.simulation.start_node("reporter");
+  const protocol::Blob proposals = protocol::make_blob(protocol::encode_proposals({}), protocol::kPermanentSnapshotId,
+                                                       service.cluster.get_node_names(protocol::NodeRole::kStore));
+  for (const auto& [name, disk] : service.disks) {
+    disk->write_blobs({&proposals});
+  }
   std::map<Id, int> improvement_counts;
   std::map<Id, int> proposal_counts;
   service.lose_messages([&](const std::string& /*receiver*/, const protocol::Envelope& message) {
@@ -243,6 +249,7 @@ TEST(CalibrationLimitTest, FeederThatAlwaysWinsStoresOnlyItsBurst) {
       if (job.allows_new_findings()) {
         ++proposal_counts[job.state().feeder_id()];
         report.mutable_entry()->set_snapshot_id(job.snapshot_id());
+        *report.mutable_entry()->mutable_proposals() = proposals.reference();
       }
       reporter.set_timer(Duration(0), [&, reply] {
         broadcast_message(reporter, service.cluster.get_node_names(protocol::NodeRole::kCoordinator), reply);

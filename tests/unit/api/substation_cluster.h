@@ -45,6 +45,8 @@ class SubstationCluster : public ServiceCluster {
   // Publishes until the alarms reflect the newest version, and returns them by ID.
   std::map<std::int64_t, Json> settle_alarms();
   void put_settings(const Json& settings);
+  // Of the changes and activations so far.
+  [[nodiscard]] int get_request_count() const { return request_count_; }
 
   // The voltage meters with an error of 4%, and the sensors that deliver nothing.
   std::set<Id> faulty_meter_ids;

@@ -1,0 +1,132 @@
+// Seeded sequences of switching, transfers, activations, rollbacks, calibration actions and pauses.
+
+#include "unit/api/case_comparison.h"
+
+namespace gridse::api {
+namespace {
+
+constexpr int kStepCount = 40;
+
+// The parameter is the seed. Odd seeds have one area per substation, and the others a single area.
+class MixedOperationsTest : public testing::TestWithParam<int>, public SubstationCluster {
+ public:
+  MixedOperationsTest() {
+    random.seed(GetParam());
+    cluster.periods_per_calibration_sample = 1;
+    start_substations(make_network({2, 3, 4}), has_several_areas ? kSubstationBusCount : 1000);
+    put_settings({{"delay_ms", draw_integer(3) * cluster.period.count()}});
+  }
+
+  int draw_integer(int end) { return static_cast<int>(random() % end); }
+
+  // Omits the alarms of substation 0, which comes and goes.
+  std::map<std::int64_t, Json> read_alarms() {
+    std::map<std::int64_t, Json> alarms;
+    for (const auto& [id, alarm] : settle_alarms()) {
+      if (alarm.at("element_id") >= get_node_id(1, -1, 0)) {
+        alarms[id] = {alarm.at("state"), alarm.at("element_id"), alarm.at("acknowledged")};
+      }
+    }
+    return alarms;
+  }
+
+  void toggle_transfer() {
+    const std::pair key(2 + draw_integer(2), draw_integer(2));
+    const auto [entry, is_new] = open_positions_.try_emplace(key, draw_integer(2) * kSectionPosition);
+    transfer_section(key.first, key.second, is_new, entry->second);
+    if (!is_new) {
+      open_positions_.erase(entry);
+    }
+  }
+
+  // Substation 0 renumbers the areas, and another ID of a head line its feeder.
+  void activate_random_model() {
+    grid::Network model = make_network(draw_integer(2) == 0 ? std::set{2, 3, 4} : std::set{0, 2, 3, 4});
+    std::ranges::find(model.lines, get_line_id(4, draw_integer(2), 0), &grid::Line::id)->id = 70 + draw_integer(3);
+    model_versions_.push_back(activate_model(model));
+  }
+
+  void roll_back_calibration() {
+    const int version = 1 + draw_integer(get_json("/v1/topology/latest").at("topology_version").get<int>());
+    for (const std::string& action : {fmt::format("rollback?to={}&", version), std::string("resume?")}) {
+      const std::string target = fmt::format("/v1/calibration/{}request_id=action-{}", action, action_count++);
+      EXPECT_EQ(post_body(target, "").status, 200);
+    }
+  }
+
+  void switch_during_pause() {
+    constexpr std::array kNodeNames = {"coordinator-0", "coordinator-1", "gateway-1", "worker-0", "store-0"};
+    protocol::SimulatedNode& node = simulation.get_node(kNodeNames.at(draw_integer(kNodeNames.size())));
+    node.pause();
+    toggle_transfer();
+    publish_snapshots(1 + draw_integer(6));
+    toggle_transfer();
+    node.resume();
+  }
+
+  void run_random_step() {
+    switch (draw_integer(8)) {
+      case 0:
+        activate_random_model();
+        break;
+      case 1:
+        model_versions_.push_back(roll_back_model(model_versions_.at(random() % model_versions_.size())));
+        break;
+      case 2:
+        switch_during_pause();
+        break;
+      case 3:
+        faulty_meter_ids = {get_meter_id(2 + draw_integer(3), draw_integer(2), draw_integer(kBusesPerFeeder))};
+        publish_snapshots(24);
+        break;
+      case 4:
+        silent_sensor_ids = {get_meter_id(2 + draw_integer(3), draw_integer(2), draw_integer(kSectionPosition)) - 1};
+        break;
+      case 5:
+        draw_integer(3) == 0 ? roll_back_calibration() : toggle_transfer();
+        break;
+      default:
+        toggle_transfer();
+    }
+  }
+
+  const bool has_several_areas = GetParam() % 2 == 1;
+  int action_count = 0;
+
+ private:
+  // By substation and feeder, of those that are supplied through their tie.
+  std::map<std::pair<int, int>, int> open_positions_;
+  std::vector<Json> model_versions_{Json(1)};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seed, MixedOperationsTest, testing::Range(0, 4), testing::PrintToStringParamName());
+
+TEST_P(MixedOperationsTest, ChangesAlarmsAndCasesStayTrue) {
+  for (const auto& [id, alarm] : settle_alarms()) {
+    ASSERT_EQ(post_body(fmt::format("/v1/alarms/{}/acknowledgement", id), "").status, 200);
+  }
+  const std::map<std::int64_t, Json> expected_alarms = read_alarms();
+  ASSERT_EQ(expected_alarms.size(), 6);
+  for (int step = 0; step < kStepCount && !HasFailure(); ++step) {
+    SCOPED_TRACE(step);
+    run_random_step();
+    // The offline estimator has no reduction tree, which rounds differently.
+    expect_reproducible_case(*this, publish_snapshots(1 + draw_integer(3)), has_several_areas ? 1e-6 : 0);
+  }
+  EXPECT_EQ(read_alarms(), expected_alarms);
+
+  std::multiset<std::string> request_ids;
+  int update_count = 0;
+  for (const Json log = get_json("/v1/topology/changes"); const Json& change : log.at("changes")) {
+    if (change.at("author") == "admin") {
+      request_ids.insert(change.at("request_id").get<std::string>());
+    }
+    update_count += change.value("calibration_action", "") == "update" ? 1 : 0;
+  }
+  EXPECT_EQ(request_ids.size(), get_request_count() + action_count);
+  EXPECT_EQ(std::ranges::adjacent_find(request_ids), request_ids.end());
+  EXPECT_GT(update_count, 0);
+}
+
+}  // namespace
+}  // namespace gridse::api

@@ -1,0 +1,142 @@
+// Calibration entries and findings whose elements change their feeder.
+
+#include "unit/api/substation_cluster.h"
+
+namespace gridse::api {
+namespace {
+
+constexpr int kSnapshotsPerRound = 6;
+constexpr int kRoundLimit = 15;
+
+// The parameter is the area size.
+class MovingCalibrationTest : public testing::TestWithParam<Index>, public SubstationCluster {
+ public:
+  MovingCalibrationTest() {
+    cluster.periods_per_calibration_sample = 1;
+    start_substations(make_network({2, 3}), GetParam());
+  }
+
+  std::set<Id> list_findings() {
+    std::set<Id> ids;
+    const Json findings = get_json("/v1/topology/latest/findings").at("findings");
+    for (const Json& finding : findings) {
+      ids.insert(finding.at("id").get<Id>());
+    }
+    EXPECT_EQ(get_json("/v1/calibration").at("finding_count"), findings.size());
+    return ids;
+  }
+
+  void learn_faults(const std::set<Id>& meter_ids) {
+    faulty_meter_ids = meter_ids;
+    for (int round = 0; round < kRoundLimit && list_findings() != meter_ids; ++round) {
+      publish_snapshots(kSnapshotsPerRound);
+    }
+    ASSERT_EQ(list_findings(), meter_ids);
+  }
+
+  std::set<Id> list_faulty_entries(const std::string& query) {
+    std::set<Id> ids;
+    for (const Json file = get_json("/v1/topology/latest/calibration" + query);
+         const Json& entry : file.at("sensors")) {
+      if (entry.at("faulty") == true) {
+        ids.insert(entry.at("id").get<Id>());
+      }
+    }
+    return ids;
+  }
+
+  // The pass of the feeder that has the meter must agree with the version's calibration.
+  void expect_entry(Id meter_id, bool is_faulty) {
+    expect_confirmed_audit();
+    const Json feeders = get_json(fmt::format("/v1/topology/latest?bus={}", meter_id - 4)).at("feeders");
+    EXPECT_EQ(list_faulty_entries("?feeder=" + feeders.at(0).at("id").dump()).contains(meter_id), is_faulty);
+    EXPECT_EQ(list_faulty_entries("").contains(meter_id), is_faulty);
+  }
+
+  void expect_confirmed_audit() {
+    EXPECT_EQ(get_json(fmt::format("/v1/estimates/{}/audit", publish_snapshots(1))).at("confirmed"), true);
+  }
+
+  void freeze_calibration() { ASSERT_EQ(post_body("/v1/calibration/freeze?request_id=freeze", "").status, 200); }
+
+  void replace_head_line() {
+    grid::Network model = make_network({2, 3});
+    std::ranges::find(model.lines, get_line_id(2, 0, 0), &grid::Line::id)->id = 77;
+    activate_model(model);
+  }
+
+  const Id meter_id = get_meter_id(2, 0, 8);
+};
+
+INSTANTIATE_TEST_SUITE_P(AreaSize, MovingCalibrationTest, testing::Values(SubstationCluster::kSubstationBusCount, 1000),
+                         testing::PrintToStringParamName());
+
+TEST_P(MovingCalibrationTest, EntryFollowsATransferOverALink) {
+  learn_faults({get_meter_id(2, 1, 8)});
+  freeze_calibration();
+  transfer_section(2, 1, true);
+  expect_entry(get_meter_id(2, 1, 8), true);
+}
+
+TEST_P(MovingCalibrationTest, EntrySurvivesANewIdOfItsFeeder) {
+  learn_faults({meter_id});
+  freeze_calibration();
+  replace_head_line();
+  expect_entry(meter_id, true);
+}
+
+TEST_P(MovingCalibrationTest, FindingOfAFeederThatNoLongerExistsEndsWithItsRepair) {
+  learn_faults({meter_id});
+  replace_head_line();
+  learn_faults({});
+  expect_entry(meter_id, false);
+}
+
+TEST_P(MovingCalibrationTest, FindingOfARemovedSubstationEnds) {
+  learn_faults({meter_id});
+  activate_model(make_network({3, 4}));
+  learn_faults({});
+}
+
+TEST_P(MovingCalibrationTest, FeederThatReturnsFromAWholeTransferHasTheNewestEntries) {
+  const Id other_id = get_meter_id(2, 0, 3);
+  learn_faults({meter_id});
+  transfer_section(2, 0, true, 0);
+  learn_faults({other_id});
+  freeze_calibration();
+  transfer_section(2, 0, false, 0);
+  expect_entry(meter_id, false);
+  expect_entry(other_id, true);
+}
+
+TEST_P(MovingCalibrationTest, DeenergizedSectionKeepsItsEntriesAndFindings) {
+  learn_faults({meter_id});
+  const auto set_supply = [this](int status) {
+    change_topology({{"line", {{{"id", get_line_id(2, 0, kSectionPosition)}, {"from_status", status}}}}});
+  };
+  set_supply(0);
+  for (int position = kSectionPosition; position < kBusesPerFeeder; ++position) {
+    silent_sensor_ids.insert({get_meter_id(2, 0, position), get_meter_id(2, 0, position) - 1});
+  }
+  learn_faults({meter_id, get_meter_id(2, 0, 3)});
+  freeze_calibration();
+  set_supply(1);
+  silent_sensor_ids.clear();
+  expect_entry(meter_id, true);
+}
+
+TEST_P(MovingCalibrationTest, CalibrationOfAFeederIsTheSameBeforeAndAfterItsVersionIsPlanned) {
+  learn_faults({meter_id, get_meter_id(2, 1, 8), get_meter_id(3, 0, 8)});
+  freeze_calibration();
+  const std::string query =
+      "?feeder=" + get_json(fmt::format("/v1/topology/latest?bus={}", meter_id - 4))["feeders"][0]["id"].dump();
+  publish_snapshots(1);
+  transfer_section(2, 1, true);
+  EXPECT_EQ(list_faulty_entries(query), std::set{meter_id});
+  publish_snapshots(1);
+  start_gateway(0);
+  EXPECT_EQ(list_faulty_entries(query), std::set{meter_id});
+}
+
+}  // namespace
+}  // namespace gridse::api
