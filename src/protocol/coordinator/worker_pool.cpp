@@ -132,7 +132,9 @@ void WorkerPool::update_assignments(const std::shared_ptr<const Layout>& layout)
     }
   }
   for (int index = 0; index < layout->feeders_size(); ++index) {
-    if (!is_rebuilt && layout->feeders(index).plan().digest() == previous->feeders(index).plan().digest()) {
+    // A renewed plan has the same digest, but its previous address expires.
+    if (const BlobReference& plan = layout->feeders(index).plan();
+        !is_rebuilt && plan.SerializeAsString() == previous->feeders(index).plan().SerializeAsString()) {
       continue;
     }
     for (const std::string& name : context_.view.get_workers(layout->feeders(index).feeder_id())) {

@@ -140,6 +140,29 @@ TEST_F(SwitchingStormTest, PlansLastAsLongAsTheEstimatesThatUseThem) {
   EXPECT_EQ(count_stored_bytes(1, first_expiry_id), 0);
 }
 
+TEST_F(SwitchingStormTest, AssignmentsHaveTheAddressesOfRenewedPlans) {
+  cluster.retention = 4 * cluster.period;
+  coordinator_options.plan_renewal_snapshot_count = 4;
+  const auto assignments = std::make_shared<std::map<std::string, Assignment>>();
+  drop_messages([assignments](const std::string& /*sender*/, const std::string& receiver, const Envelope& message) {
+    if (message.has_assignment()) {
+      (*assignments)[receiver] = message.assignment();
+    }
+    return false;
+  });
+  start_cluster();
+  change_topology({"a", std::nullopt, make_tie_update(true)});
+  for (int count = 0; count < 20; ++count) {
+    const SnapshotId snapshot_id = run_snapshot().record.snapshot_id();
+    ASSERT_FALSE(assignments->empty());
+    for (const auto& [worker, assignment] : *assignments) {
+      for (const BlobReference& plan : assignment.plans()) {
+        ASSERT_GE(get_expiry_id(plan), snapshot_id) << worker << " after " << count << " snapshots";
+      }
+    }
+  }
+}
+
 TEST_F(SwitchingStormTest, IdleClusterRenewsNoPlanUntilFramesReturn) {
   coordinator_options.plan_renewal_snapshot_count = 4;
   start_cluster();
