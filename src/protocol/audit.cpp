@@ -33,14 +33,6 @@ struct StoredEstimate {
   std::vector<std::string> proposals;
 };
 
-grid::FeederPlan decode_group_plan(const std::vector<std::string>& members) {
-  grid::FeederPlan group;
-  for (const std::string& member : members) {
-    std::ranges::move(decode_member_plan(member).zones, std::back_inserter(group.zones));
-  }
-  return group;
-}
-
 std::shared_ptr<const estimation::GroupPass> repeat_pass(const estimation::GroupEstimator& estimator,
                                                          const FeederManifest& feeder, const FeederInputs& inputs) {
   const std::vector<grid::Reading> readings = assemble_readings(inputs, estimator.get_plan().zones);

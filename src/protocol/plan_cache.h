@@ -14,6 +14,15 @@ inline grid::FeederPlan decode_member_plan(std::string_view content) {
   return grid::decode_feeder_plan(decode_record<Plan>(content).feeder());
 }
 
+// Returns the zones of `members`, which are the Plans of one feeder each.
+inline grid::FeederPlan decode_group_plan(const std::vector<std::string>& members) {
+  grid::FeederPlan group;
+  for (const std::string& member : members) {
+    std::ranges::move(decode_member_plan(member).zones, std::back_inserter(group.zones));
+  }
+  return group;
+}
+
 // The Value of a group is constructed from a span of pointers to those of its feeders.
 template <typename Value>
 class PlanCache {

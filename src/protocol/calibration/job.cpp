@@ -3,7 +3,9 @@
 #include <set>
 
 #include "calibration/codec.h"
+#include "calibration/plan_elements.h"
 #include "protocol/calibration/index.h"
+#include "protocol/plan_cache.h"
 #include "protocol/record_codec.h"
 #include "protocol/slices.h"
 #include "protocol/store/blob_client.h"
@@ -58,22 +60,41 @@ std::optional<CalibrationOutput> CalibrationComputation::run_step() {
 }
 
 void CalibrationComputation::decode_sources() {
-  const grid::FeederPlan& plan = sources_.estimator->get_plan();
   calibration_ = merge_selected_proposals(sources_.selection.proposals);
   readings_.reserve(sources_.shards.size());
   results_.reserve(sources_.shards.size());
   for (const auto& [shard, input_bytes] : std::exchange(sources_.shards, {})) {
-    const auto inputs = decode_record<FeederInputs>(input_bytes);
-    readings_.push_back(assemble_readings(inputs, plan.zones));
-    results_.push_back(results::decode_feeder_result(shard.result()));
-    for (const calibration::Sample& sample : calibration::split_samples(
-             shard.snapshot_id(), plan, readings_.back(), results_.back(), decode_tolerances(inputs.tolerances()))) {
-      pending_samples_[sample.zones.front().feeder_id].push_back(sample);
+    if (shard.plan_digest() == sources_.job.plan().digest()) {
+      add_samples(shard, input_bytes, sources_.estimator->get_plan());
+    } else if (const auto earlier = sources_.earlier_plans.find(shard.plan_digest());
+               earlier != sources_.earlier_plans.end()) {
+      add_samples(shard, input_bytes, decode_group_plan(earlier->second));
     }
   }
+  sources_.earlier_plans.clear();
   FeederParts states = sources_.calibrators ? decode_record<FeederParts>(*sources_.calibrators) : FeederParts();
   for (FeederParts::Part& part : *states.mutable_parts()) {
     previous_states_[part.feeder_id()] = std::move(*part.mutable_content());
+  }
+}
+
+void CalibrationComputation::add_samples(const Shard& shard, const std::string& input_bytes,
+                                         const grid::FeederPlan& plan) {
+  const auto inputs = decode_record<FeederInputs>(input_bytes);
+  readings_.push_back(assemble_readings(inputs, plan.zones));
+  results_.push_back(results::decode_feeder_result(shard.result()));
+  const grid::FeederPlan& current = sources_.estimator->get_plan();
+  for (calibration::Sample& sample : calibration::split_samples(
+           shard.snapshot_id(), plan, readings_.back(), results_.back(), decode_tolerances(inputs.tolerances()))) {
+    const Id feeder_id = sample.zones.front().feeder_id;
+    const std::span<const grid::ZonePlan> zones =
+        std::ranges::equal_range(current.zones, feeder_id, {}, &grid::ZonePlan::feeder_id);
+    if (&plan == &current ||
+        std::ranges::equal(calibration::remove_calibration({feeder_id, {zones.begin(), zones.end()}}).zones,
+                           sample.zones)) {
+      sample.zones = zones;
+      pending_samples_[feeder_id].push_back(sample);
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 // while a snapshot is in flight.
 
 #include "calibration/feeder_calibrator.h"
+#include "common/digest.h"
 #include "protocol/calibration/selection.h"
 #include "protocol/messages.pb.h"
 
@@ -20,6 +21,8 @@ struct CalibrationSources {
   std::int64_t expiry_snapshot_id = 0;
   // The previous CalibrationState.calibrators, unless there is none or it is lost.
   std::optional<std::string> calibrators;
+  // Of job.earlier_plans, by digest: the Plans of the members. It omits those that are unavailable.
+  std::map<Digest, std::vector<std::string>> earlier_plans;
   // Each with its encoded FeederInputs.
   std::vector<std::pair<Shard, std::string>> shards;
 };
@@ -38,6 +41,8 @@ class CalibrationComputation {
 
  private:
   void decode_sources();
+  // Keeps the samples of the feeders whose zones are those of the job's plan.
+  void add_samples(const Shard& shard, const std::string& input_bytes, const grid::FeederPlan& plan);
   void calibrate_feeder(Id feeder_id, const std::vector<calibration::Sample>& samples);
   void list_selection(CalibrationReport& report) const;
   void add_entry(CalibrationOutput& output);

@@ -38,6 +38,38 @@ void CalibrationJobRunner::start_next_job() {
               .options = {.window_size = static_cast<std::uint32_t>(cluster.samples_per_calibration_round)},
               .stores = select_nodes(context_.stores, job.state().feeder_id(), kCopyCount),
               .expiry_snapshot_id = get_round_expiry_id(cluster, job.snapshot_id())};
+  read_earlier_plans(0);
+}
+
+void CalibrationJobRunner::read_earlier_plans(int index) {
+  if (index == sources_.job.earlier_plans_size()) {
+    read_shards();
+    return;
+  }
+  const auto read_blobs = [this](std::vector<BlobReference> references, std::function<void(Contents)> callback) {
+    context_.blobs.get_blobs(std::move(references), kBackgroundTransferTimeout,
+                             scope_.guard_callback(std::move(callback)), ReadPurpose::kRecomputable);
+  };
+  const auto keep_members = [this, index](Contents members) {
+    if (std::ranges::all_of(members, [](const auto& member) { return member.has_value(); })) {
+      std::ranges::transform(members,
+                             std::back_inserter(sources_.earlier_plans[sources_.job.earlier_plans(index).digest()]),
+                             [](std::optional<std::string>& member) { return std::move(member).value_or(""); });
+    }
+    read_earlier_plans(index + 1);
+  };
+  read_blobs({sources_.job.earlier_plans(index)}, [=, this](const Contents& group) {
+    if (const std::optional<std::string>& content = group.front()) {
+      const auto plan = decode_record<Plan>(*content);
+      read_blobs({plan.members().begin(), plan.members().end()}, keep_members);
+    } else {
+      read_earlier_plans(index + 1);
+    }
+  });
+}
+
+void CalibrationJobRunner::read_shards() {
+  const CalibrationJob& job = sources_.job;
   std::vector<BlobReference> references(job.shards().begin(), job.shards().end());
   if (job.state().has_calibrators()) {
     references.push_back(job.state().calibrators());

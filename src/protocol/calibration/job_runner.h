@@ -23,6 +23,9 @@ class CalibrationJobRunner {
   using Contents = std::vector<std::optional<std::string>>;
 
   void start_next_job();
+  // Reads the plans from `index` on, and then the shards.
+  void read_earlier_plans(int index);
+  void read_shards();
   void read_inputs(Contents contents);
   void start_computation(std::vector<Shard> shards, Contents inputs);
   void run_step(const std::shared_ptr<CalibrationComputation>& computation);

@@ -139,10 +139,19 @@ void CalibrationScheduler::add_job(const FeederLayout& feeder) {
 
 void CalibrationScheduler::add_shards(const Layout& area, const AreaManifest& manifest) {
   for (int index = 0; const FeederManifest& feeder : manifest.feeders()) {
-    const BlobReference& plan = area.feeders(index++).plan();
-    const auto job = round_.pending_jobs.find(feeder.feeder_id());
-    if (feeder.has_shard() && job != round_.pending_jobs.end() && job->second.plan().digest() == plan.digest()) {
-      *job->second.add_shards() = feeder.shard();
+    const BlobReference& plan = area.feeders(index).plan();
+    const bool is_group = area.contents(index++).members_size() > 1;
+    const auto entry = round_.pending_jobs.find(feeder.feeder_id());
+    if (!feeder.has_shard() || entry == round_.pending_jobs.end()) {
+      continue;
+    }
+    CalibrationJob& job = entry->second;
+    const bool is_earlier = job.plan().digest() != plan.digest();
+    if (!is_earlier || is_group) {
+      *job.add_shards() = feeder.shard();
+    }
+    if (is_earlier && is_group && std::ranges::count(job.earlier_plans(), plan.digest(), &BlobReference::digest) == 0) {
+      *job.add_earlier_plans() = plan;
     }
   }
 }

@@ -125,6 +125,16 @@ TEST_P(MovingCalibrationTest, DeenergizedSectionKeepsItsEntriesAndFindings) {
   expect_entry(meter_id, true);
 }
 
+TEST_P(MovingCalibrationTest, FeederIsCalibratedWhileItsNeighborIsSwitchedAtEverySample) {
+  faulty_meter_ids = {meter_id};
+  // Five loads are switched in turn, so that no plan recurs within a round.
+  for (int count = 0; count < 5 * kSnapshotsPerRound; ++count) {
+    change_topology({{"sym_load", {{{"id", get_node_id(2, 1, count % 5) + 2}, {"status", count / 5 % 2}}}}});
+    publish_snapshots(1);
+  }
+  EXPECT_THAT(list_findings(), testing::Contains(meter_id));
+}
+
 TEST_P(MovingCalibrationTest, CalibrationOfAFeederIsTheSameBeforeAndAfterItsVersionIsPlanned) {
   learn_faults({meter_id, get_meter_id(2, 1, 8), get_meter_id(3, 0, 8)});
   freeze_calibration();
