@@ -226,7 +226,7 @@ void FrameAssembler::release_frame(std::int64_t snapshot_id, Index stream, Pendi
     while (slot + 1 < slots.size() && has_same_target(point, model_.map.points[points[slot + 1]])) {
       value = add_terms(value, find_value(++slot));
     }
-    if (value) store_value(point, *value, updates.back());
+    if (value && !point.is_replaced) store_value(point, *value, updates.back());
   }
   std::erase_if(updates, std::not_fn(is_usable));
   if (!updates.empty()) on_frame_({snapshot_id, model_.network.catalog.get_stream_names()[stream], std::move(updates)});

@@ -137,11 +137,10 @@ void SwitchReconciler::record_network(const IndexedNetwork& network, std::int64_
   for (auto& [key, state] : states_) {
     const auto [id, index] = key;
     state.attribute.reset();
-    const grid::Component component = model_.network.index.get_element(id).component;
-    const std::optional<grid::ElementLocation> location = network.index.find_element(id);
-    state.is_replaced = location && location->component != component;
-    for (const SwitchAttribute& attribute : list_switch_attributes(network, id, component)) {
-      if (attribute.index != index) continue;
+    const Point& point = model_.map.points[state.point];
+    state.is_replaced = is_element_replaced(network, point);
+    for (const SwitchAttribute& attribute : list_switch_attributes(network, id, point.component)) {
+      if (attribute.index != index || state.is_replaced) continue;
       state.attribute = attribute;
       if (state.logged.value == attribute.initial_value) continue;
       state.logged = {attribute.initial_value, version, time_ms, time_ms, /*is_reported=*/false, /*is_reset=*/true};

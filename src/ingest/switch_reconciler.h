@@ -72,7 +72,7 @@ class SwitchReconciler {
     std::optional<ReportState> reported;
     // The time of an operator's entry that an older report has replaced, because both were requested concurrently.
     std::optional<std::int64_t> overtaken_time_ms;
-    bool is_replaced = false;  // the active model has its ID for another component
+    bool is_replaced = false;  // see is_element_replaced
   };
   enum class Order : std::uint8_t { kLater, kUndecided, kNotLater };
 

@@ -10,6 +10,7 @@
 #include "ingest/receiver.h"
 #include "ingest/status_report.h"
 #include "ingest/switch_publisher.h"
+#include "ingest/text.h"
 #include "protocol/gateway/ingest.h"
 #include "protocol/reader/reader.h"
 
@@ -132,18 +133,25 @@ class Telemetry::Implementation {
 
   void load_active_model() {
     reader_.log.read_topology(std::nullopt)
-        .then([this](const protocol::TopologyRecord& record) { return reader_.networks.load_model(record); })
+        .then([this](const protocol::TopologyRecord& record) {
+          is_model_activated_ = record.model_version() > protocol::kInitialTopologyVersion;
+          return reader_.networks.load_model(record);
+        })
         .on_ready([this](const auto& model_json) {
           if (model_json.get_error()) {
             model_timer_.start(kModelRetryDelay, [this] { load_active_model(); });
           } else {
-            post_configuration_step([this, json = model_json.get_value()] { start_receiver(*json); });
+            post_configuration_step([this, json = model_json.get_value(), is_activated = is_model_activated_] {
+              start_receiver(*json, is_activated);
+            });
           }
         });
   }
 
-  void start_receiver(std::string_view network_json) {
-    model_ = load_telemetry_model(options_.config_path, grid::parse_network(network_json), UnknownElements::kSkip);
+  void start_receiver(std::string_view network_json, bool is_model_activated) {
+    model_ = load_telemetry_model(options_.config_path, grid::parse_network(network_json),
+                                  is_model_activated ? UnknownElements::kSkipInvalid : UnknownElements::kSkip);
+    binding_error_ = remove_invalid_utf8(model_->map.invalid_row_error);
     timing_ = select_timing(model_->config, cluster_);
     for (const std::string& error : model_->map.skipped_row_errors) status_.record_error("skipped_rows", error);
     main_loop_.post([this] {
@@ -192,7 +200,7 @@ class Telemetry::Implementation {
   void bind_network(const IndexedNetwork& network) {
     rebind_points(network, model_->map);
     receiver_->get_collector().report_refused_taps();
-    binding_error_.clear();
+    binding_error_ = remove_invalid_utf8(model_->map.invalid_row_error);
     if (const std::optional<std::size_t> row_number = find_unbound_row(network, model_->map)) {
       binding_error_ = fmt::format(
           "row {} is not followed, because its element is new in the active model; restart the gateway", *row_number);
@@ -267,6 +275,7 @@ class Telemetry::Implementation {
   std::optional<SwitchPublisher> switch_publisher_;
   protocol::TelemetryReport report_;
   bool is_starting_ = true;
+  bool is_model_activated_ = false;
 
   // Used on thread_.
   net::EventLoop loop_;

@@ -79,6 +79,8 @@ struct Point {
   double sigma = 0;        // 0 for a status, a tap and a voltage angle
   double angle_sigma = 0;  // the network's, for a current phasor
   bool has_network_sigma = false;
+  bool is_replaced = false;                         // see is_element_replaced
+  std::shared_ptr<const std::string> element_name;  // if the row has it instead of the ID
   std::optional<HoldRule> hold;
   std::optional<PseudoRule> pseudo;
   std::vector<SwitchAttribute> attributes;  // those that a status or a tap sets

@@ -79,12 +79,8 @@ void check_targets(const std::vector<Point>& points, grid::ViolationList& violat
 }  // namespace
 
 PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, UnknownElements unknown_elements) {
-  std::set<std::string_view> names;
-  for (const auto& [id, name] : network.network.names) {
-    if (name.starts_with('#')) names.insert(name);
-  }
-  const CsvTable table(csv, get_point_columns(), [&names](std::string_view column, std::string_view cell) {
-    return column == "sensor" && names.contains(cell);
+  const CsvTable table(csv, get_point_columns(), [&network](std::string_view column, std::string_view cell) {
+    return column == "sensor" && network.used_names.contains(cell);
   });
   RowParser parser(table, network);
   PointMap map{.ignored_columns = table.get_unknown_columns()};
@@ -93,19 +89,28 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network, Un
   for (const CsvRow& row : table.get_title_rows()) {
     if (is_valid_row(parser, row)) add_row_violation(violations, row.number, "it is a point, but above the header");
   }
+  std::set<Id> invalid_ids;
   for (const CsvRow& row : table.get_rows()) {
     try {
       map.points.push_back(parser.parse_row(row));
     } catch (const InputError& error) {
-      if (unknown_elements == UnknownElements::kSkip && parser.has_unknown_element()) {
-        map.skipped_row_errors.push_back(fmt::format("row {}: {}", row.number, error.what()));
+      if (unknown_elements == UnknownElements::kRefuse ||
+          (unknown_elements == UnknownElements::kSkip && !parser.find_elements().empty())) {
+        add_row_violation(violations, row.number, error.what());
+        continue;
+      }
+      map.skipped_row_errors.push_back(fmt::format("row {}: {}", row.number, error.what()));
+      if (parser.find_elements().empty()) {
         map.skipped_names.emplace(table.get_text(row, "sensor"), row.number);
         if (const std::optional<Id> id = parser.read_id()) map.skipped_ids.emplace(*id, row.number);
-      } else {
-        add_row_violation(violations, row.number, error.what());
+      } else if (invalid_ids.empty()) {
+        map.invalid_row_error = map.skipped_row_errors.back();
       }
+      invalid_ids.merge(parser.find_elements());
     }
   }
+  // The remaining rows of such an element could be part of a sum.
+  std::erase_if(map.points, [&invalid_ids](const Point& point) { return invalid_ids.contains(point.element_id); });
   violations.throw_if_any();
   check_addresses(map.points, violations);
   check_targets(map.points, violations);
@@ -122,16 +127,25 @@ PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork&
   return call_with_error_context(path.string(), [&] { return parse_point_map(csv, network, unknown_elements); });
 }
 
+bool is_element_replaced(const IndexedNetwork& network, const Point& point) {
+  const std::optional<grid::ElementLocation> location = network.index.find_element(point.element_id);
+  if (location && location->component != point.component) return true;
+  if (!point.element_name) return false;
+  const auto entry = network.network.names.find(point.element_id);
+  const bool has_name = entry != network.network.names.end() && entry->second == *point.element_name;
+  // If no element has the name any more, the element was only renamed or removed.
+  return !has_name && network.used_names.contains(*point.element_name);
+}
+
 std::optional<std::size_t> find_unbound_row(const IndexedNetwork& network, const PointMap& map) {
   for (const Point& point : map.points) {
-    const std::optional<grid::ElementLocation> location = network.index.find_element(point.element_id);
-    if (location && location->component != point.component) return point.row_number;
+    if (is_element_replaced(network, point)) return point.row_number;
   }
   for (const auto& [id, row_number] : map.skipped_ids) {
     if (network.index.find_element(id)) return row_number;
   }
-  for (const auto& [id, name] : network.network.names) {
-    if (const auto entry = map.skipped_names.find(name); entry != map.skipped_names.end()) return entry->second;
+  for (const auto& [name, row_number] : map.skipped_names) {
+    if (network.used_names.contains(name)) return row_number;
   }
   return std::nullopt;
 }

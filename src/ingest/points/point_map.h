@@ -11,7 +11,9 @@
 namespace gridse::ingest {
 
 struct IndexedNetwork {
-  explicit IndexedNetwork(grid::Network model) : network(std::move(model)), index(network), catalog(network) {}
+  explicit IndexedNetwork(grid::Network model) : network(std::move(model)), index(network), catalog(network) {
+    for (const auto& [id, name] : network.names) used_names.insert(name);
+  }
 
   [[nodiscard]] const grid::SensorCatalog::Entry& get_sensor(Id id) const {
     return catalog.get_entries()[catalog.find_sensor(id).value()];
@@ -20,6 +22,7 @@ struct IndexedNetwork {
   grid::Network network;
   grid::ElementIndex index;
   grid::SensorCatalog catalog;
+  std::set<std::string, std::less<>> used_names;
 };
 
 struct PointMap {
@@ -28,13 +31,15 @@ struct PointMap {
   std::vector<Point> points;
   std::vector<std::string> ignored_columns;
   std::vector<std::string> skipped_row_errors;
+  std::string invalid_row_error;  // of the first row that was skipped although its element exists
   // The row numbers of the skipped rows, by the name and by the ID that their sensor cell can be.
   std::map<std::string, std::size_t> skipped_names;
   std::map<Id, std::size_t> skipped_ids;
 };
 
 // A gateway skips the rows of elements that the active model lacks, so that a rollback does not invalidate its map.
-enum class UnknownElements : std::uint8_t { kRefuse, kSkip };
+// After an activation it also skips each element that has an invalid row, since the new model may be the cause.
+enum class UnknownElements : std::uint8_t { kRefuse, kSkip, kSkipInvalid };
 
 // Both throw an InputError that names the row, the column and the value of up to 20 errors.
 PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network,
@@ -42,8 +47,11 @@ PointMap parse_point_map(std::string_view csv, const IndexedNetwork& network,
 PointMap load_point_map(const std::filesystem::path& path, const IndexedNetwork& network,
                         UnknownElements unknown_elements = UnknownElements::kRefuse);
 
+// Whether the point's ID stands for something else in `network`: it has another component, or the row's name has moved.
+bool is_element_replaced(const IndexedNetwork& network, const Point& point);
+
 // Returns the number of a row that `network` needs to have read again: it was skipped and its element exists, or its
-// element has another component.
+// element is replaced.
 std::optional<std::size_t> find_unbound_row(const IndexedNetwork& network, const PointMap& map);
 
 // Warns on standard error, because an ignored column may be a misspelled one.

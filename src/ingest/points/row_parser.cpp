@@ -96,6 +96,7 @@ std::vector<SwitchAttribute> list_switch_attributes(const IndexedNetwork& networ
 
 void rebind_points(const IndexedNetwork& network, PointMap& map) {
   for (Point& point : map.points) {
+    point.is_replaced = is_element_replaced(network, point);
     if (point.kind == PointKind::kTap) {
       const auto attributes = list_switch_attributes(network, point.element_id, point.component);
       if (attributes.empty()) continue;
@@ -123,6 +124,7 @@ Point RowParser::parse_row(const CsvRow& row) {
     point.address = call_with_error_context("address", [this] { return parse_point_address(get_text("address")); });
   }
   point.element_id = call_with_error_context("sensor", [this] { return read_element_id(); });
+  if (read_id() != point.element_id) point.element_name = std::make_shared<const std::string>(get_text("sensor"));
   point.component = network_.index.get_element(point.element_id).component;
   const Unit unit = call_with_error_context("unit", [this] { return parse_unit(get_text("unit")); });
   point.kind = unit.kind;
@@ -193,8 +195,6 @@ std::set<Id> RowParser::find_elements() const {
   if (const std::optional<Id> id = read_id(); id && network_.index.find_element(*id)) ids.insert(*id);
   return ids;
 }
-
-bool RowParser::has_unknown_element() const { return find_elements().empty(); }
 
 Id RowParser::read_element_id() const {
   const std::string_view text = get_text("sensor");

@@ -23,8 +23,8 @@ class RowParser {
 
   // Throws an InputError that names the column.
   Point parse_row(const CsvRow& row);
-  // Whether the network lacks the element of the last parsed row.
-  [[nodiscard]] bool has_unknown_element() const;
+  // Returns the elements that the sensor cell of the last parsed row can mean.
+  [[nodiscard]] std::set<Id> find_elements() const;
   // Returns the sensor cell of the last parsed row, if it has the form of an ID.
   [[nodiscard]] std::optional<Id> read_id() const;
 
@@ -36,8 +36,6 @@ class RowParser {
   // Throws unless the cells of `columns` are empty.
   void require_empty(std::initializer_list<std::string_view> columns, std::string_view reason) const;
 
-  // Returns the elements that the sensor cell can mean.
-  [[nodiscard]] std::set<Id> find_elements() const;
   [[nodiscard]] Id read_element_id() const;
   [[nodiscard]] bool read_inversion() const;
   [[nodiscard]] std::uint8_t read_phase() const;

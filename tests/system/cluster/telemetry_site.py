@@ -50,14 +50,10 @@ def run_periodically(interval_ms, callback, offset_ms=0):
         thread.join()
 
 
-class Link:
-    """A TCP proxy. It holds the bytes back while `is_passing` is clear, and drops its connections unless `is_up`."""
+class TcpServer:
+    """Calls the subclass's serve_client in a thread for each connection."""
 
-    def __init__(self, server_port):
-        self.server_port = server_port
-        self.is_up = True
-        self.is_passing = threading.Event()
-        self.is_passing.set()
+    def __init__(self):
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.port = self.listener.getsockname()[1]
         threading.Thread(target=self.accept_clients, daemon=True).start()
@@ -65,9 +61,24 @@ class Link:
     def accept_clients(self):
         with contextlib.suppress(OSError):
             while True:
-                threading.Thread(target=self.forward_bytes, args=(self.listener.accept()[0],), daemon=True).start()
+                threading.Thread(target=self.serve_client, args=(self.listener.accept()[0],), daemon=True).start()
 
-    def forward_bytes(self, client):
+    def close(self):
+        self.listener.shutdown(socket.SHUT_RDWR)
+        self.listener.close()
+
+
+class Link(TcpServer):
+    """A TCP proxy. It holds the bytes back while `is_passing` is clear, and drops its connections unless `is_up`."""
+
+    def __init__(self, server_port):
+        self.server_port = server_port
+        self.is_up = True
+        self.is_passing = threading.Event()
+        self.is_passing.set()
+        super().__init__()
+
+    def serve_client(self, client):
         with contextlib.suppress(OSError), client, socket.socket() as server:
             server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 18)
             for connection in (client, server):
@@ -87,8 +98,7 @@ class Link:
     def close(self):
         self.is_up = False
         self.is_passing.set()
-        self.listener.shutdown(socket.SHUT_RDWR)
-        self.listener.close()
+        super().close()
 
 
 class TelemetrySite(Feeder):
@@ -152,29 +162,23 @@ class TelemetrySite(Feeder):
         wait_until(has_state, f"{address} is {'known' if is_known else 'unknown'}")
 
     def read_logged_statuses(self):
-        document = wait_until(
-            lambda: self.cluster.send_request("GET", "/v1/topology/changes"), "the log is read"
-        ).json()
+        document = self.cluster.exchange_json("GET", "/v1/topology/changes")
         updates = [change.get("update") or {} for change in document["changes"]]
         return [line["from_status"] for update in updates for line in update.get("line", [])]
 
     def wait_for_statuses(self, expected):
         wait_until(lambda: self.read_logged_statuses() == expected, f"the log has the statuses {expected}")
 
-    def send_change(self, path, **options):
-        """Repeat a request with an ID until the cluster accepts it."""
-        wait_until(lambda: self.cluster.send_request("POST", path, **options).ok, f"{path} accepts the request")
-
     def enter_status(self, status):
         update = {"line": [{"id": self.breaker, "from_status": status}]}
-        self.send_change(
-            "/v1/topology/changes", json={"request_id": f"entry-{next(self.request_numbers)}", "update": update}
+        self.cluster.exchange_json(
+            "POST", "/v1/topology/changes", json={"request_id": f"entry-{next(self.request_numbers)}", "update": update}
         )
 
     def activate_model(self, dataset):
         write_dataset(self.directory / "revision.json", dataset)
         path = f"/v1/models?request_id=model-{next(self.request_numbers)}"
-        self.send_change(path, data=(self.directory / "revision.json").read_bytes())
+        return self.cluster.exchange_json("POST", path, data=(self.directory / "revision.json").read_bytes())
 
     def read_readings(self, snapshot_id):
         """Return each sensor's first reading as a dictionary by sensor ID, or None if the snapshot is not published."""

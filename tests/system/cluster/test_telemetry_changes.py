@@ -47,14 +47,33 @@ def test_points_follow_an_activation_and_a_rollback(telemetry_site, broker):
         lambda: '"tap_pos":4' in site.cluster.send_request("GET", "/v1/topology/changes").text, "tap 4 is logged"
     )
     wait_until(lambda: site.read_next_readings()[site.voltage_sensor]["variance"] > 0.009, "the new sigma applies")
-    site.activate_model(site.dataset)
+    version = site.activate_model(site.dataset)["topology_version"]
 
     def is_line_open():
         estimate = site.cluster.send_request("GET", "/v1/estimates/latest").json()
-        return estimate["topology_version"] >= version and estimate["buses"]["status"][2] == "deenergized"
+        return estimate.get("topology_version", 0) >= version and estimate["buses"]["status"][2] == "deenergized"
 
-    version = site.cluster.send_request("GET", "/v1/status").json()["topology_version"]
     wait_until(is_line_open, "the restored line is open")
+
+
+def test_activation_that_changes_an_element_stops_only_its_rows(telemetry_site, broker):
+    site = telemetry_site
+    site.start_gateways([f"meters/a#p,{site.meters[0]},kW,900"])
+    broker.publish_json("a", {"p": 300, "time_ms": get_time_ms()}, retain=True)
+    site.wait_for_power(site.meters[0], 300)
+    revision = copy.deepcopy(site.dataset)
+    meter = find_element(revision, site.meters[0])
+    revision["sym_power_sensor"].remove(meter)
+    revision["asym_power_sensor"] = [meter | {"p_sigma": [1e3] * 3, "q_sigma": [1e3] * 3}]
+    site.activate_model(revision)
+
+    def wait_for_problem(text):
+        wait_until(lambda: text in site.cluster.send_request("GET", "/v1/status").text, f"the status has {text!r}")
+
+    wait_for_problem("row 3 is not followed")
+    site.wait_for_power(site.meters[0], None)
+    site.restart_gateway(1)
+    wait_for_problem("row 3: phase")
 
 
 @pytest.mark.xfail(

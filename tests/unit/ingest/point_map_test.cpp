@@ -122,6 +122,21 @@ TEST(PointMapTest, NameOrSpreadsheetErrorThatStartsWithAHashIsNoComment) {
   EXPECT_THROW(parse_point_map("sensor,address,unit\n#N/A,mq/a,status", network), InputError);
 }
 
+TEST(PointMapTest, SkipsEveryRowOfAnElementWithAnInvalidOneOnRequest) {
+  const PointMap map = parse_point_map("address,sensor,unit,phase\nmq/a,1022,W\nmq/b,1022,W,a\nmq/c,11,tap",
+                                       make_sample_network(), UnknownElements::kSkipInvalid);
+  EXPECT_THAT(map.points, testing::ElementsAre(testing::Field(&Point::element_id, 11)));
+  EXPECT_THAT(map.invalid_row_error, testing::HasSubstr("row 3: phase"));
+}
+
+TEST(PointMapTest, RowIsUnboundIfItsNameMovesOrItsSkippedElementAppears) {
+  const PointMap map = parse_point_map("address,sensor,unit\nmq/a,Bay,status\nmq/b,Tie,status",
+                                       make_named_network(10, "Bay"), UnknownElements::kSkip);
+  EXPECT_EQ(find_unbound_row(make_named_network(10, "Renamed"), map), std::nullopt);
+  EXPECT_EQ(find_unbound_row(make_named_network(13, "Bay"), map), 2);
+  EXPECT_EQ(find_unbound_row(make_named_network(13, "Tie"), map), 3);
+}
+
 TEST(PointMapTest, SkipsOnlyTheRowsOfUnknownElementsOnRequest) {
   const IndexedNetwork network = make_sample_network();
   const PointMap map = parse_point_map("address,sensor,unit\nmq/a,99,V\nmq/b,11,tap", network, UnknownElements::kSkip);
