@@ -43,7 +43,7 @@ struct CoordinatorContext {
   std::unordered_map<std::string, Duration> last_message_times;
   Trigger trigger;
   BlobClient blobs;
-  StoreMonitor store_monitor{environment, cluster, blobs};
+  StoreMonitor store_monitor{environment, cluster, blobs, broadcaster};
   ClusterClock clock;
   ClusterView view;
   FreshnessTracker freshness;

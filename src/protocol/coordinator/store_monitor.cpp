@@ -8,38 +8,17 @@
 #include "protocol/timeouts.h"
 
 namespace gridse::protocol {
-namespace {
-
-std::size_t count_machines_of(const std::vector<std::string>& names, const std::vector<NodeDescription>& stores) {
-  std::set<std::string> machines;
-  for (const std::string& name : names) {
-    machines.insert(std::ranges::find(stores, name, &NodeDescription::name)->machine);
-  }
-  return machines.size();
-}
-
-}  // namespace
-
-std::vector<std::string> select_writable_stores(std::vector<NodeDescription> stores,
-                                                const std::set<std::string>& unwritable_stores, std::int64_t key) {
-  std::vector<std::string> usual = select_nodes(stores, key, kCopyCount);
-  if (usual.empty() || !lacks_majority(usual, unwritable_stores)) {
-    return usual;
-  }
-  const std::size_t machine_count = count_machines_of(usual, stores);
-  // One unwritable store stays a candidate, for a cluster that has too few others. It receives its copy by repair.
-  const std::string candidate = *std::ranges::find_first_of(usual, unwritable_stores);
-  std::erase_if(stores, [&](const NodeDescription& store) {
-    return store.name != candidate && unwritable_stores.contains(store.name);
-  });
-  std::vector<std::string> others = select_nodes(stores, key, kCopyCount);
-  return others.size() == usual.size() && count_machines_of(others, stores) >= machine_count ? others : usual;
-}
 
 void StoreMonitor::probe_stores() {
   const std::vector<std::string> stores = cluster_.get_node_names(NodeRole::kStore);
   blobs_.get_store_statuses(stores, kProbeTimeout, [this, stores](const std::map<std::string, StoreStatus>& statuses) {
     record_statuses(stores, statuses);
+    if (!unwritable_stores_.empty() && stores.size() > kCopyCount) {
+      Envelope notice;
+      notice.mutable_store()->mutable_unwritable_stores()->mutable_names()->Add(unwritable_stores_.begin(),
+                                                                                unwritable_stores_.end());
+      broadcaster_.send_to_role(NodeRole::kWorker, notice);
+    }
     environment_.set_timer(std::max(kPollInterval, 2 * cluster_.get_heartbeat_interval()), [this] { probe_stores(); });
   });
 }
@@ -68,11 +47,15 @@ void StoreMonitor::record_statuses(const std::vector<std::string>& stores,
   }
 }
 
+std::vector<std::string> StoreMonitor::select_manifest_stores() const {
+  return select_writable_stores(cluster_.get_nodes(NodeRole::kStore), unwritable_stores_, kManifestKey);
+}
+
 std::optional<std::string> StoreMonitor::describe_outage() const {
   if (unwritable_stores_.empty()) {
     return std::nullopt;
   }
-  std::vector<std::string> stores = select_nodes(cluster_.get_nodes(NodeRole::kStore), kManifestKey, kCopyCount);
+  std::vector<std::string> stores = select_manifest_stores();
   if (!lacks_majority(stores, unwritable_stores_)) {
     return std::nullopt;
   }

@@ -4,29 +4,21 @@
 
 #include <set>
 
-#include "protocol/cluster.h"
-#include "protocol/store/blob_client.h"
+#include "protocol/broadcaster.h"
+#include "protocol/store/store_selection.h"
 
 namespace gridse::protocol {
 
-// Whether fewer than a majority of `stores` are outside `unwritable_stores`.
-bool lacks_majority(const auto& stores, const std::set<std::string>& unwritable_stores) {
-  const auto is_writable = [&](const std::string& store) { return !unwritable_stores.contains(store); };
-  return std::cmp_less(std::ranges::count_if(stores, is_writable), get_majority_count(stores.size()));
-}
-
-// Returns the usual stores of `key`, unless they lack a majority and others on as many machines do not.
-std::vector<std::string> select_writable_stores(std::vector<NodeDescription> stores,
-                                                const std::set<std::string>& unwritable_stores, std::int64_t key);
-
 class StoreMonitor {
  public:
-  StoreMonitor(Environment& environment, const ClusterDescription& cluster, BlobClient& blobs)
-      : environment_(environment), cluster_(cluster), blobs_(blobs) {}
+  StoreMonitor(Environment& environment, const ClusterDescription& cluster, BlobClient& blobs,
+               const Broadcaster& broadcaster)
+      : environment_(environment), cluster_(cluster), blobs_(blobs), broadcaster_(broadcaster) {}
 
   // Schedules the next probe when this one has ended.
   void probe_stores();
   [[nodiscard]] const std::set<std::string>& get_unwritable_stores() const { return unwritable_stores_; }
+  [[nodiscard]] std::vector<std::string> select_manifest_stores() const;
   // Returns why no manifest can be stored, if so.
   [[nodiscard]] std::optional<std::string> describe_outage() const;
 
@@ -36,6 +28,7 @@ class StoreMonitor {
   Environment& environment_;
   const ClusterDescription& cluster_;
   BlobClient& blobs_;
+  const Broadcaster& broadcaster_;
   // They have not answered the last probe.
   std::set<std::string> silent_stores_;
   std::set<std::string> unwritable_stores_;

@@ -94,8 +94,7 @@ PassExecution::PassExecution(WorkerContext& context, std::shared_ptr<const estim
       };
   scope_.run_task(
       [estimator = estimator_, inputs = std::move(inputs), timer = cpu_timer_, before_zone,
-       stale_zone_ids = std::move(stale_zone_ids),
-       stores = select_nodes(context.stores, estimator_->get_plan().id, kCopyCount)] {
+       stale_zone_ids = std::move(stale_zone_ids), stores = context.select_stores(estimator_->get_plan().id)] {
         return timer.measure_task(
             [&] { return run_upward_pass(*estimator, inputs, stores, stale_zone_ids, before_zone); });
       },

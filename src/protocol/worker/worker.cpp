@@ -59,6 +59,10 @@ class Worker final : public Role {
         calibration_jobs_.add_jobs(sender, message.calibration_jobs());
         break;
       default:
+        if (const auto& names = message.store().unwritable_stores().names(); !names.empty()) {
+          context_.unwritable_stores = {names.begin(), names.end()};
+          context_.unwritable_stores_time = context_.environment.get_monotonic_time();
+        }
         has_write_progress_ |= is_write_acknowledgement(message.store());
         context_.blobs.handle_message(sender, message);
     }

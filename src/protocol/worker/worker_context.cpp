@@ -1,6 +1,8 @@
 #include "protocol/worker/worker_context.h"
 
 #include "protocol/membership/membership.h"
+#include "protocol/store/store_selection.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 namespace {
@@ -64,6 +66,11 @@ WorkerContext::WorkerContext(Environment& environment, const ClusterDescription&
       shard_writes(environment, kBatchLinger, std::bind_front(write_blobs, std::ref(*this))) {
   Membership& membership = environment.get_membership();
   membership.add_observer([this, &membership] { stores = membership.get_stores(); });
+}
+
+std::vector<std::string> WorkerContext::select_stores(Id feeder_id) const {
+  const bool is_report_current = environment.get_monotonic_time() - unwritable_stores_time < kSlowPollInterval;
+  return select_writable_stores(stores, is_report_current ? unwritable_stores : std::set<std::string>(), feeder_id);
 }
 
 }  // namespace gridse::protocol

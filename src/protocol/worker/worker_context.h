@@ -26,10 +26,16 @@ struct WorkerContext {
   WorkerContext(Environment& environment, const ClusterDescription& cluster, WorkerOptions options,
                 Callback on_stall_change);
 
+  // For the blobs of one pass.
+  [[nodiscard]] std::vector<std::string> select_stores(Id feeder_id) const;
+
   Environment& environment;
   ClusterDescription cluster;
   WorkerOptions options;
   std::vector<NodeDescription> stores;
+  // As a coordinator last reported them, and the monotonic time of that.
+  std::set<std::string> unwritable_stores;
+  Duration unwritable_stores_time{};
   std::vector<std::string> coordinators;
   BlobClient blobs;
   CostMeter costs;

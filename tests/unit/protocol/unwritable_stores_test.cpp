@@ -48,10 +48,12 @@ TEST_F(UnwritableStoresTest, SwitchInTheirFeederStopsNoPublication) {
 
 TEST_F(UnwritableStoresTest, LateFramesCostOnlyTheirFeeder) {
   start_cluster();
+  // The workers would otherwise use other stores.
+  drop_messages([](auto&&, auto&&, const Envelope& message) { return message.store().has_unwritable_stores(); });
   kill_stores_of_one_feeder();
   simulation.run_for(3s);
   simulation.get_fault_model().get_message_delays = [](auto&&, auto&&, const Envelope& message) {
-    return std::vector{message.store().has_put_request() ? 70ms : 1ms};
+    return std::vector(message.store().has_unwritable_stores() ? 0 : 1, message.store().has_put_request() ? 70ms : 1ms);
   };
   const SnapshotId snapshot_id = begin_snapshot();
   simulation.run_for(900ms);
@@ -61,15 +63,27 @@ TEST_F(UnwritableStoresTest, LateFramesCostOnlyTheirFeeder) {
   EXPECT_EQ(std::ranges::count(outcome.feeders, false, &FeederManifest::has_shard), 1);
 }
 
-TEST_F(UnwritableStoresTest, ClusterIsNotReadyWithoutTheStoresOfTheManifests) {
+TEST_F(UnwritableStoresTest, OthersReplaceTheStoresOfTheManifestsAndOfAFeeder) {
   start_cluster();
   const std::vector<std::string> stores = select_stores(kManifestKey);
   simulation.get_node(stores[0]).kill();
   simulation.get_node(stores[1]).kill();
   simulation.run_for(4s);
+  EXPECT_EQ(gateways.at("gateway-0")->find_unready_reason(), std::nullopt);
+  expect_complete_estimate(run_snapshot());
+}
+
+TEST_F(UnwritableStoresTest, ClusterIsNotReadyWithoutTheStoresOfTheManifests) {
+  cluster = describe_test_cluster();
+  start_cluster();
+  const std::vector<std::string> stores = select_stores(kManifestKey);
+  disks.at(stores[0])->set_full(true);
+  disks.at(stores[1])->set_full(true);
+  run_snapshot();
+  simulation.run_for(4s);
   EXPECT_THAT(gateways.at("gateway-0")->find_unready_reason().value_or(""), testing::HasSubstr(stores[0]));
   EXPECT_THAT(run_snapshot().record.skip_reason(), testing::HasSubstr(stores[0]));
-  start_node(*std::ranges::find(cluster.nodes, stores[0], &NodeDescription::name));
+  disks.at(stores[0])->set_full(false);
   simulation.run_for(3s);
   EXPECT_EQ(gateways.at("gateway-0")->find_unready_reason(), std::nullopt);
 }
