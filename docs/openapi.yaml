@@ -1138,6 +1138,8 @@ components:
                   authority_sha256: {type: string}
                   certificate_sha256: {type: string}
                   expiry_time_s: {type: integer, format: int64}
+              grants_sha256: {type: string, description: Of the names and roles of a gateway's tokens}
+              telemetry_sha256: {type: string, description: Of the telemetry files with which a gateway started}
               feeder_ids: *ids
               store:
                 type: object

@@ -18,6 +18,7 @@ is no likelier at a restart than at any other time. The scrub finds it, and its 
 then known to be the one faulty disk that the promises allow.
 
 The index is compared only at the start. SQLite checkpoints it later than the write, and a comparison while running would have
-made the status flap. A deleted blob stays in the ledger until it is written again or expires, which reports the loss of a last copy.
+made the status flap. A deleted blob stays in the ledger until it is written again or expires, which reports the loss of a last copy. A segment that is
+deleted or replaced leaves no list of its blobs, so the ledger keeps one blob of each as a sample. Three empty disks leave no trace on any store.
 
 Tests: `IntegrityTest` in `tests/unit/storage/blob_disk_test.cpp`, and `tests/system/cluster/test_store_integrity.py`.

@@ -1,6 +1,9 @@
 #include "api/settings_status.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <map>
+#include <ranges>
 
 #include "protocol/retention.h"
 
@@ -40,11 +43,31 @@ Json describe_retention(const protocol::ClusterDescription& cluster, const proto
   return json;
 }
 
+void add_setting_digests(const protocol::NodeReport& report, Json& node) {
+  if (report.has_tokens()) {
+    node["grants_sha256"] = encode_hex(report.tokens().grant_digest());
+  }
+  if (!report.telemetry_files_digest().empty()) {
+    node["telemetry_sha256"] = encode_hex(report.telemetry_files_digest());
+  }
+}
+
 std::vector<std::string> list_setting_warnings(const protocol::ClusterDescription& cluster,
                                                const ClusterStatus& status) {
   std::vector<std::string> warnings;
   if (status.retention) {
     add_retention_warnings(cluster, status, *status.retention, warnings);
+  }
+  std::map<Digest, std::string> gateways_by_digest;
+  for (const auto& [name, report] : status.reports) {
+    if (!report.telemetry_files_digest().empty()) {
+      gateways_by_digest.emplace(report.telemetry_files_digest(), name);
+    }
+  }
+  if (gateways_by_digest.size() > 1) {
+    warnings.push_back(fmt::format(
+        "{} run with different telemetry files; copy the current ones to each gateway's machine, and restart it",
+        fmt::join(gateways_by_digest | std::views::values, " and ")));
   }
   return warnings;
 }

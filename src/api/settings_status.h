@@ -13,6 +13,9 @@ namespace gridse::api {
 // Returns the `retention` object of the status.
 Json describe_retention(const protocol::ClusterDescription& cluster, const protocol::RetentionSettings& settings);
 
+// Adds the digests with which `gridse rotate` compares the site's files to a node's object of the status.
+void add_setting_digests(const protocol::NodeReport& report, Json& node);
+
 // They are no problems, because a rolling change of a setting passes through them.
 std::vector<std::string> list_setting_warnings(const protocol::ClusterDescription& cluster,
                                                const protocol::ClusterStatus& status);

@@ -7,6 +7,7 @@
 #include "node/config_file.h"
 #include "node/rotation.h"
 #include "node/site.h"
+#include "node/site_comparison.h"
 
 namespace gridse::cli {
 namespace {
@@ -36,6 +37,28 @@ node::ClusterConfig load_tls_config(const fs::path& site) {
     throw InputError("{} is not the output directory of `gridse init` for a cluster with TLS", site.string());
   }
   return config;
+}
+
+// The copy that follows a rotation replaces all of a machine's settings.
+void check_site_is_current(const RotateArguments& arguments) {
+  if (arguments.is_offline || !fs::exists(node::get_machine_directory(arguments.site, "HOST").parent_path())) {
+    return;
+  }
+  api::Json status;
+  try {
+    status = client::ClusterClient(arguments.site / node::kClientFileName, kMembershipTimeout).fetch_json("/v1/status");
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "warning: cannot compare the cluster's tokens and telemetry files with the site's: {}\n",
+               error.what());
+    return;
+  }
+  if (const std::vector<std::string> differences = node::list_site_differences(arguments.site, status);
+      !differences.empty()) {
+    throw InputError(
+        "{}. The copy after a rotation would replace those. Make the same changes in {} first, or pass --offline if "
+        "its files are the newer ones",
+        fmt::join(differences, "; "), arguments.site.string());
+  }
 }
 
 // Only a host without other roles than worker and store can be retired.
@@ -113,6 +136,7 @@ void print_copy_instruction(const fs::path& site) {
 }
 
 void rotate_token(const RotateArguments& arguments) {
+  check_site_is_current(arguments);
   delete_retired_machines(arguments.site);
   if (arguments.revokes_old_secrets) {
     fmt::print(stderr, "Secrets removed: {}.\n", node::revoke_old_secrets(arguments.site, arguments.token_name));
@@ -125,6 +149,7 @@ void rotate_token(const RotateArguments& arguments) {
 
 void rotate_certificates(const RotateArguments& arguments) {
   const node::ClusterConfig config = load_tls_config(arguments.site);
+  check_site_is_current(arguments);
   delete_retired_machines(arguments.site);
   node::write_machine_certificates(arguments.site, node::list_site_hosts(arguments.site, config),
                                    arguments.validity_days);
@@ -136,6 +161,7 @@ void rotate_authority(const RotateArguments& arguments) {
   if (!arguments.is_offline) {
     wait_for_certificates(arguments, config);
   }
+  check_site_is_current(arguments);
   delete_retired_machines(arguments.site);
   const auto step = static_cast<std::size_t>(node::advance_authority_rotation(arguments.site, arguments.validity_days));
   fmt::print(stderr, "Step {} of {}: {}.\n", step + 1, kStepDescriptions.size(), kStepDescriptions.at(step));
@@ -165,8 +191,10 @@ void configure_rotate(CLI::App& app) {
 
   token->add_option("--name", arguments->token_name, "The token's name")->capture_default_str();
   token->add_flag("--revoke-old", arguments->revokes_old_secrets, "Remove every secret but the newest instead");
-  authority->add_flag("--offline", arguments->is_offline,
-                      "Do not verify the previous step; for a cluster that is down");
+  for (CLI::App* command : {token, certificates, authority}) {
+    command->add_flag("--offline", arguments->is_offline,
+                      "Do not compare the directory with the cluster, or verify the previous step");
+  }
   for (CLI::App* command : {certificates, authority}) {
     command->add_option("--validity-days", arguments->validity_days, "Of the machines' certificates")
         ->check(CLI::Range(1, net::kDefaultValidityDays))

@@ -15,6 +15,7 @@
 #include "node/model_directory.h"
 #include "node/process_environment.h"
 #include "node/resources.h"
+#include "node/site_comparison.h"
 #include "protocol/coordinator/coordinator.h"
 #include "protocol/coordinator/report_relay.h"
 #include "protocol/idle_phase.h"
@@ -131,6 +132,9 @@ class Node {
     if (config.tls) {
       tls_.emplace(*config.tls, net::TlsSide::kServer);
     }
+    if (config.telemetry_path && node.role == NodeRole::kGateway) {
+      telemetry_files_digest_ = compute_telemetry_digest(config, *config.telemetry_path);
+    }
   }
 
   ~Node() { environment_.stop_tasks(); }
@@ -145,6 +149,7 @@ class Node {
   protocol::NodeReport make_report() {
     protocol::NodeReport report;
     report.set_release(GRIDSE_VERSION);
+    report.set_telemetry_files_digest(telemetry_files_digest_);
     if (tls_) {
       const net::LoadedTlsFiles& files = tls_->load_files();
       report.mutable_tls()->set_authority_digest(files.authority_digest);
@@ -190,6 +195,7 @@ class Node {
   ProcessEnvironment environment_;
   std::unique_ptr<protocol::Role> role_;
   std::optional<net::TlsLoader> tls_;
+  Digest telemetry_files_digest_;
   std::unique_ptr<protocol::Role> membership_follower_;
 };
 

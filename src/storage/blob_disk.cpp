@@ -57,6 +57,7 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
       ledger_.track_change(batch.first, [&] {
         pool_.create_and_use_segment(batch.first, [&](Segment& segment) { segment.write_blobs(batch.second); });
       });
+      ledger_.add_sample_blob(batch.second.front()->reference());
     }
   }
 
@@ -163,9 +164,20 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     return ledger_.find_unchecked_segment();
   }
 
-  void mark_segment_checked(SegmentId id) override {
+  std::optional<BlobReference> mark_segment_checked(SegmentId id) override {
+    std::optional<BlobReference> lost_blob = ledger_.find_sample_blob(id);
+    if (lost_blob && read_blob(*lost_blob)) {
+      lost_blob.reset();
+    } else if (lost_blob) {
+      ledger_.add_missing_blob(*lost_blob);
+    }
+    visit_blobs(id, std::nullopt, [this](const BlobReference& reference) {
+      ledger_.add_sample_blob(reference);
+      return false;
+    });
     const std::scoped_lock lock(write_mutex_);
     ledger_.mark_segment_checked(id);
+    return lost_blob;
   }
 
   [[nodiscard]] std::optional<BlobReference> get_scrub_position() const override {

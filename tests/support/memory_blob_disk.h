@@ -102,7 +102,7 @@ class MemoryBlobDisk final : public BlobDisk {
   // corrupt_all_blobs is corruption beneath the file system, which only a read finds.
   [[nodiscard]] IntegrityStatus get_integrity_status() const override { return {}; }
   [[nodiscard]] std::optional<SegmentId> find_unchecked_segment() const override { return std::nullopt; }
-  void mark_segment_checked(SegmentId /*id*/) override {}
+  std::optional<BlobReference> mark_segment_checked(SegmentId /*id*/) override { return std::nullopt; }
   [[nodiscard]] std::optional<BlobReference> get_scrub_position() const override { return scrub_position_; }
   void set_scrub_position(const std::optional<BlobReference>& position) override { scrub_position_ = position; }
 

@@ -39,6 +39,14 @@ AccessRole parse_role_name(std::string_view name) {
   return static_cast<AccessRole>(found - kRoleNames.begin());
 }
 
+Digest compute_grant_digest(const std::vector<AccessToken>& tokens) {
+  std::set<std::string> grants;
+  for (const AccessToken& token : tokens) {
+    grants.insert(fmt::format("{:?} {}", token.name, get_role_name(token.role)));
+  }
+  return compute_digest(fmt::to_string(fmt::join(grants, "\n")));
+}
+
 void AccessControl::set_tokens(const std::vector<AccessToken>& tokens) {
   std::vector<std::pair<Digest, AccessToken>> tokens_by_digest;
   std::set<std::string> descriptions;
@@ -50,6 +58,7 @@ void AccessControl::set_tokens(const std::vector<AccessToken>& tokens) {
     descriptions.insert(fmt::format("{:?} {:?} {}", token.secret, token.name, get_role_name(token.role)));
   }
   token_set_digest_ = compute_digest(fmt::to_string(fmt::join(descriptions, "\n")));
+  grant_digest_ = compute_grant_digest(tokens);
   tokens_by_digest_ = std::move(tokens_by_digest);
 }
 

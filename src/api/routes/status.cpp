@@ -68,6 +68,7 @@ Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterSt
     }
     if (const auto report = status.reports.find(node.name); report != status.reports.end()) {
       nodes.back()["release"] = report->second.release();
+      add_setting_digests(report->second, nodes.back());
       if (report->second.has_tls()) {
         nodes.back()["tls"] = describe_tls(report->second.tls());
       }

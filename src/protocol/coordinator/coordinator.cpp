@@ -150,6 +150,12 @@ class Coordinator final : public Role {
     if (!context_.view.get_heads().commit) {
       return "the network model is not stored yet";
     }
+    if (const Duration lead(context_.view.get_decided_snapshot_id() - context_.get_time_ms());
+        lead > context_.cluster.get_frame_lead_limit()) {
+      return fmt::format(
+          "the snapshots of the next {} s are already decided, because the stores' clocks have gone back",
+          lead / std::chrono::seconds(1));
+    }
     if (model_upgrader_.is_upgrading()) {
       return "the coordinator is upgrading the network model of release 0.1.0";
     }

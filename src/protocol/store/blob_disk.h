@@ -27,7 +27,8 @@ struct DiskHealth {
 struct IntegrityStatus {
   // The segments that may have changed without a write of this store, and have not been read since.
   std::uint64_t unchecked_segment_count = 0;
-  // The blobs that were deleted as corrupt, and have neither been written again nor expired. The count is capped.
+  // The blobs that were deleted as corrupt, and one of each lost segment, that have neither been written again nor
+  // expired. The count is capped.
   std::uint64_t missing_blob_count = 0;
 };
 
@@ -64,8 +65,8 @@ class BlobDisk {
   // Does not block.
   [[nodiscard]] virtual IntegrityStatus get_integrity_status() const = 0;
   [[nodiscard]] virtual std::optional<SegmentId> find_unchecked_segment() const = 0;
-  // Call after reading every blob of the segment.
-  virtual void mark_segment_checked(SegmentId id) = 0;
+  // Call after reading every blob of the segment. Returns a blob that it has had and lost, if it knows of one.
+  virtual std::optional<BlobReference> mark_segment_checked(SegmentId id) = 0;
   // The last blob that the periodic scrub has read, for list_blobs. A crash may restore an earlier one.
   [[nodiscard]] virtual std::optional<BlobReference> get_scrub_position() const = 0;
   virtual void set_scrub_position(const std::optional<BlobReference>& position) = 0;

@@ -186,6 +186,9 @@ void BlobReader::check_batch(const std::optional<CheckPosition>& position) {
               [this, position, summary,
                start_time = environment_.get_monotonic_time()](const DiskResult<std::optional<CheckPosition>>& next) {
                 report_corruption(std::move(summary->corrupt_blobs));
+                if (!summary->lost_blobs.empty()) {
+                  on_corruption_(std::move(summary->lost_blobs));
+                }
                 const Duration busy_time = std::min(environment_.get_monotonic_time() - start_time, kPollInterval);
                 set_idle_phase_timer(environment_, period_, next.error ? kFirstScrubDelay : busy_time,
                                      [this, start = next.error ? position : next.value] { check_batch(start); });
@@ -209,7 +212,9 @@ std::optional<BlobReader::CheckPosition> BlobReader::check_next_blobs(const Chec
     }
   }
   disk_.summarize_segment(position.segment_id);
-  disk_.mark_segment_checked(position.segment_id);
+  if (std::optional<BlobReference> lost_blob = disk_.mark_segment_checked(position.segment_id)) {
+    summary.lost_blobs.push_back(*std::move(lost_blob));
+  }
   return std::nullopt;
 }
 

@@ -40,6 +40,7 @@ class BlobReader {
   struct ReadSummary {
     std::size_t byte_count = 0;
     std::vector<BlobReference> corrupt_blobs;
+    std::vector<BlobReference> lost_blobs;
     bool has_failed_read = false;
   };
 

@@ -58,6 +58,11 @@ void IntegrityLedger::load_file(const std::vector<SegmentId>& segment_ids) {
       unchecked_ids_.insert(id);
     }
   }
+  for (const auto& [id, sample] : contents_.sample_blobs()) {
+    if (contents_.checked_segments().count(id) == 0) {
+      unchecked_ids_.insert(id);
+    }
+  }
   update_counts();
 }
 
@@ -129,8 +134,22 @@ void IntegrityLedger::erase_missing_blobs(const std::function<bool(const BlobRef
   update_counts();
 }
 
+void IntegrityLedger::add_sample_blob(const BlobReference& reference) {
+  const std::scoped_lock lock(mutex_);
+  if (const SegmentId id = protocol::get_segment_id(reference.snapshot_id()); contents_.sample_blobs().count(id) == 0) {
+    (*contents_.mutable_sample_blobs())[id] = reference;
+  }
+}
+
+std::optional<BlobReference> IntegrityLedger::find_sample_blob(SegmentId id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = contents_.sample_blobs().find(id);
+  return entry == contents_.sample_blobs().end() ? std::nullopt : std::optional(entry->second);
+}
+
 void IntegrityLedger::erase_segment(SegmentId id) {
   const std::scoped_lock lock(mutex_);
+  contents_.mutable_sample_blobs()->erase(id);
   contents_.mutable_checked_segments()->erase(id);
   unchecked_ids_.erase(id);
   update_counts();
@@ -155,6 +174,9 @@ void IntegrityLedger::mark_segment_checked(SegmentId id) {
   const std::scoped_lock lock(mutex_);
   if (unchecked_ids_.erase(id) > 0) {
     (*contents_.mutable_checked_segments())[id] = states;
+    if (states.log() == 0) {  // Its sample is among the missing blobs, until that is restored or expires.
+      contents_.mutable_sample_blobs()->erase(id);
+    }
     changed_ids_.insert(id);
     has_changes_ = true;
     has_urgent_changes_ = has_urgent_changes_ || unchecked_ids_.empty() || id == protocol::kPermanentSegmentId;

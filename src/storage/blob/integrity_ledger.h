@@ -34,6 +34,9 @@ class IntegrityLedger {
   void record_corruption();
   void add_missing_blob(const protocol::BlobReference& reference);
   void erase_missing_blobs(const std::function<bool(const protocol::BlobReference&)>& is_resolved);
+  // Does nothing if the blob's segment has a sample.
+  void add_sample_blob(const protocol::BlobReference& reference);
+  [[nodiscard]] std::optional<protocol::BlobReference> find_sample_blob(protocol::SegmentId id) const;
   void erase_segment(protocol::SegmentId id);
   // Call after the indexes are checkpointed. Writes the file if that is due.
   void run_maintenance();

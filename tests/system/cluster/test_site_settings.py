@@ -4,7 +4,12 @@ import re
 import shutil
 
 from .conftest import HOSTS
-from .harness import ClusterClient, wait_until
+from .harness import SMALL_PRESET, ClusterClient, wait_until
+
+
+def append_text(path, text):
+    with path.open("a") as file:
+        file.write(text)
 
 
 def set_retention(path, retention):
@@ -45,3 +50,32 @@ def test_site_files_do_not_shorten_the_retention(run_gridse, network_file, base_
 
         restart_machines(lambda directory: set_retention(directory / "cluster.toml", "2s"))
         wait_until(lambda: client.send_request("GET", path).status_code == 410, "an edit shortens the retention")
+
+
+def test_rotation_refuses_to_revert_tokens_and_telemetry(
+    run_gridse, gridse_binary, base_port, start_supervisor, tmp_path
+):
+    case, site = tmp_path / "case", tmp_path / "site"
+    run_gridse(
+        "generate", *SMALL_PRESET, "--snapshots", 0, "--telemetry", "--telemetry-port", base_port + 30, "--output", case
+    )
+    arguments = ("--hosts", ",".join(HOSTS), "--network", case / "input.json", "--base-port", base_port)
+    run_gridse("init", "--retention=1d", *arguments, "--telemetry", case / "telemetry.toml", "--output", site)
+    directories = [shutil.copytree(site / "machines" / host, tmp_path / host) for host in HOSTS]
+    token_table = f'[[access_token]]\nname = "desk"\nrole = "viewer"\nsecret = "{"s" * 16}"\n'
+    for directory in directories:
+        append_text(directory / "cluster.toml", token_table)
+    edited_file, _ = (path for directory in directories for path in directory.glob("telemetry/telemetry.toml"))
+    append_text(edited_file, "# Edited\n")
+    for directory in directories:
+        start_supervisor(directory, "start", directory)
+    client = ClusterClient(gridse_binary, site)
+    client.wait_until_ready()
+    wait_until(lambda: "different telemetry files" in client.send_request("GET", "/v1/status").text, "a warning")
+
+    error = run_gridse("rotate", "token", site, check=False).stderr
+    assert "other token names or roles" in error
+    assert "other telemetry files" in error
+    append_text(site / "cluster.toml", token_table)
+    shutil.copy(edited_file, site / "machines" / edited_file.relative_to(tmp_path))
+    run_gridse("rotate", "token", site)

@@ -2,12 +2,19 @@
 
 import shutil
 
+import pytest
+
 from .harness import wait_until
 
 
 def corrupt_segments(store_directory):
     for path in store_directory.glob("blobs-v3/[1-9]*.blobs"):
         path.write_bytes(bytes(path.stat().st_size))
+
+
+def delete_segments(store_directory):
+    for path in store_directory.glob("blobs-v3/[1-9]*.blobs*"):
+        path.unlink()
 
 
 def get_status(cluster):
@@ -35,10 +42,11 @@ def test_one_disk_fault_after_each_healthy_status_loses_nothing(start_cluster):
     assert start_cluster().read_estimate(expected.json()["snapshot_id"]).content == expected.content
 
 
-def test_loss_of_the_last_copy_is_a_problem_also_after_a_restart(start_cluster):
+@pytest.mark.parametrize("damage_disk", [corrupt_segments, delete_segments])
+def test_loss_of_the_last_copy_is_a_problem_also_after_a_restart(start_cluster, damage_disk):
     cluster, _ = publish_estimate(start_cluster)
     for index in range(3):
-        corrupt_segments(cluster.directory / f"data/store-{index}")
+        damage_disk(cluster.directory / f"data/store-{index}")
     for _ in range(2):
         cluster = start_cluster()
         wait_until(lambda c=cluster: "no intact copy" in str(get_status(c)["problems"]), "the loss is reported")
