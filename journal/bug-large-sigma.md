@@ -12,7 +12,7 @@ A reading replaces the prior of its injection, so a reading with a huge sigma sa
 
 - A component whose sigma exceeds the capacity counts as not delivered, so the estimate has the bits of that with an infinite sigma. Voltages and flows have such a limit too, because they count in the rank analysis.
 - Below that, the variance of an injection reading is at most four times the prior's, plus their squared distance.
-- A feeder whose factor is not finite, or above 1e30, is left out like a stale one. Its buses are `diverged`, and the border check skips them.
+- A feeder whose factor is not finite, or above 1e20, is left out like a stale one. Its buses are `diverged`, and the border check skips them.
 
 The first attempt dropped every reading that was less precise than its prior. That removed the forecasts of sparse metering, whose sigma is 0.3 of the specified power against a prior of 0.25, and changed 20,625 statuses in one benchmark.
 With a factor of 2, one small load with a coarse meter would still have withheld all flows above it. So the variance is limited instead.

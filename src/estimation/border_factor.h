@@ -41,6 +41,8 @@ struct BorderFactor {
   std::vector<Term> terms;
   // Of the eliminated rows: rejected flows, and for a coordinator also rejected voltages and drops that do not hold.
   Index contradiction_count = 0;
+  // The branches between feeders that are reported open, although a sensor shows a flow in them. Ascending.
+  std::vector<Id> loaded_open_branch_ids;
 
   [[nodiscard]] std::size_t get_unknown_count() const { return kUnknownsPerVariable * column_count; }
   [[nodiscard]] MatrixView<const double> get_matrix() const {
@@ -59,6 +61,7 @@ struct VariableSolution {
   bool has_live_owner = false;
   // For a border current: the contradicted rows on both of its sides.
   Index contradiction_count = 0;
+  BorderEvidence evidence;
 };
 
 // One row's evidence on one tolerance (error_model/learning.cpp).
@@ -105,6 +108,7 @@ struct Correction {
   std::vector<VariableSolution> variables;
   LinearSolution columns;
   std::vector<Verdict> verdicts;
+  std::vector<Id> loaded_open_branch_ids;  // of the whole network
 
   [[nodiscard]] bool matches_factor(const BorderFactor& factor) const {
     return variables.size() == factor.variables.size() && verdicts.size() == factor.rows.size() &&

@@ -70,7 +70,11 @@ void visit_members(Record& record, const Visitor& visit) {
     visit_all(record.tolerances.values, record.is_plain, record.is_repetition);
   } else if constexpr (std::is_same_v<Record, Variable>) {
     visit_all(record.id, record.kind, record.branch_kind, record.is_angle_reference, record.has_live_owner,
-              record.fragment, record.systematic_sigma);
+              record.fragment, record.systematic_sigma, record.evidence);
+  } else if constexpr (std::is_same_v<Record, SideEvidence>) {
+    visit_all(record.has_supply, record.has_outage, record.has_voltage_reading);
+  } else if constexpr (std::is_same_v<Record, BorderEvidence>) {
+    visit_all(record.sides, record.has_contradicted_side, record.has_confirmed_voltage, record.rejected_voltage);
   } else if constexpr (std::is_same_v<Record, Fragment>) {
     visit_all(record.has_voltage_reading, record.has_phasor, record.has_frame, record.has_level);
   } else if constexpr (std::is_same_v<Record, Term>) {
@@ -79,11 +83,11 @@ void visit_members(Record& record, const Visitor& visit) {
     // The receiver resets the rest of the sweeps' state.
     visit_all(record.value, record.variance, record.fallback, record.fault_variance, record.prior_odds,
               record.fault_probability, record.total_variance, record.error_sizes, record.error_classes,
-              record.fault_class, record.kind, record.capacity, record.first_term, record.term_count,
+              record.fault_class, record.kind, record.capacity, record.tap_range, record.first_term, record.term_count,
               record.has_soft_prior);
   } else if constexpr (std::is_same_v<Record, VariableSolution>) {
     visit_all(record.value, record.magnitude_sigma, record.null_entries, record.fragment, record.has_live_owner,
-              record.contradiction_count);
+              record.contradiction_count, record.evidence);
   } else if constexpr (std::is_same_v<Record, Score>) {
     visit_all(record.observed, record.expected, record.information);
   } else if constexpr (std::is_same_v<Record, Verdict>) {
@@ -173,6 +177,8 @@ std::string encode_factor(const BorderFactor& factor) {
   encode_records(factor.terms, *message.mutable_terms());
   message.set_column_count(factor.column_count);
   message.set_contradiction_count(factor.contradiction_count);
+  message.mutable_loaded_open_branch_ids()->Assign(factor.loaded_open_branch_ids.begin(),
+                                                   factor.loaded_open_branch_ids.end());
   encode_matrix(factor.matrix, factor.get_unknown_count() + 1, *message.mutable_matrix());
   encode_matrix(factor.generic_matrix, factor.get_unknown_count(), *message.mutable_generic_matrix());
   return message.SerializeAsString();
@@ -190,6 +196,8 @@ BorderFactor decode_factor(std::string_view bytes) {
                       .rows = decode_records<Row>(message.rows()),
                       .terms = decode_records<Term>(message.terms()),
                       .contradiction_count = message.contradiction_count()};
+  factor.loaded_open_branch_ids.assign(message.loaded_open_branch_ids().begin(),
+                                       message.loaded_open_branch_ids().end());
   validate_factor(factor);
   factor.matrix = decode_matrix<double>(message.matrix(), factor.get_unknown_count() + 1);
   factor.generic_matrix = decode_matrix<Residue>(message.generic_matrix(), factor.get_unknown_count());
@@ -200,6 +208,8 @@ std::string encode_correction(const Correction& correction) {
   wire::Correction message;
   encode_records(correction.variables, *message.mutable_variables());
   encode_records(correction.verdicts, *message.mutable_verdicts());
+  message.mutable_loaded_open_branch_ids()->Assign(correction.loaded_open_branch_ids.begin(),
+                                                   correction.loaded_open_branch_ids.end());
   message.mutable_steps()->Assign(correction.columns.steps.begin(), correction.columns.steps.end());
   encode_matrix(correction.columns.covariance_root, correction.columns.steps.size(),
                 *message.mutable_covariance_root());
@@ -218,7 +228,8 @@ Correction decode_correction(std::string_view bytes) {
   Correction correction{
       decode_records<VariableSolution>(message.variables()),
       {{message.steps().begin(), message.steps().end()}, decode_matrix<double>(message.covariance_root(), size)},
-      decode_records<Verdict>(message.verdicts())};
+      decode_records<Verdict>(message.verdicts()),
+      {message.loaded_open_branch_ids().begin(), message.loaded_open_branch_ids().end()}};
   require_consistent(correction.columns.covariance_root.size() == size * size, "covariance_root");
   return correction;
 }

@@ -6,6 +6,7 @@
 #include "estimation/error_model/constants.h"
 #include "estimation/level/frame_alignment.h"
 #include "estimation/level/level.h"
+#include "estimation/report/alternatives.h"
 #include "estimation/report/diagnosis.h"
 #include "estimation/report/disagreement.h"
 #include "estimation/report/rejected_states.h"
@@ -21,6 +22,7 @@ struct FeederPass {
   std::vector<Index> zone_indices;
   // The zones that are left out like stale ones, because their rows have no finite solution.
   std::vector<Index> diverged_zone_indices;
+  std::vector<SupplyEvidence> supply;
   std::vector<Level> zones;
   // Empty, or for each zone a factor that defers all its rows.
   std::vector<BorderFactor> stacked_zones;
@@ -59,14 +61,17 @@ Problem solve_borders(const FeederPass& pass, PartitionCache& cache) {
 
 // Any other factor would overflow the arithmetic of the level above, and so reach the whole network.
 bool is_representable(const BorderFactor& factor) {
-  constexpr double kLimit = 1e30;
+  constexpr double kLimit = 1e20;
   const auto is_bounded = [](double value) { return std::abs(value) < kLimit; };
   const auto is_bounded_pair = [&](Complex value) { return is_bounded(compute_squared_magnitude(value)); };
+  const auto is_valid_row = [&](const Row& row) {
+    return is_bounded_pair(to_complex(row.value)) && is_bounded_pair(to_complex(row.fallback)) &&
+           is_bounded(sum_entries(row.fault_variance)) && row.variance[0] > 0 && row.variance[1] > 0 &&
+           (row.is_observation() || is_bounded(sum_entries(row.total_variance)));
+  };
   return std::ranges::all_of(factor.matrix, is_bounded) && std::ranges::all_of(factor.values, is_bounded_pair) &&
          std::ranges::all_of(factor.terms, is_bounded_pair, &Term::coefficient) &&
-         std::ranges::all_of(factor.rows, [&](const Row& row) {
-           return is_bounded_pair(to_complex(row.value)) && row.variance[0] > 0 && row.variance[1] > 0;
-         });
+         std::ranges::all_of(factor.rows, is_valid_row);
 }
 
 // A factor holds only near its linearization point. A zone in a heavily loaded mesh may not have found that by itself.
@@ -155,6 +160,7 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
   PassSettings settings{tolerances, is_plain_};
   if (settings.is_plain) settings.tolerances.values.fill(0);
   std::vector<Problem> problems = build_zone_problems(model_, pass->readings, settings);
+  pass->supply = collect_supply_evidence(*model_, pass->readings, problems);
   set_start_point(*model_, problems);
   pass->zones.reserve(problems.size());
   for (const Index zone : pass->zone_indices) {
@@ -170,8 +176,8 @@ std::shared_ptr<const FeederPass> FeederEstimator::estimate_zones(std::span<cons
 
 std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass& pass,
                                                                const Correction& correction) const {
-  const auto next =
-      std::make_shared<FeederPass>(FeederPass{pass.readings, pass.zone_indices, pass.diverged_zone_indices});
+  const auto next = std::make_shared<FeederPass>(
+      FeederPass{pass.readings, pass.zone_indices, pass.diverged_zone_indices, pass.supply});
   for (const ZoneSolution& solution : solve_zones(*model_, pass, correction)) {
     Problem problem = pass.zones[next->zones.size()].get_problem();
     problem.settings.is_repetition = true;
@@ -187,18 +193,26 @@ std::shared_ptr<const FeederPass> FeederEstimator::repeat_pass(const FeederPass&
 }
 
 FeederResult FeederEstimator::apply_correction(const FeederPass& pass, const Correction& correction) const {
-  const std::vector<ZoneSolution> solutions = solve_zones(*model_, pass, correction);
+  std::vector<ZoneSolution> solutions = solve_zones(*model_, pass, correction);
   const PassSettings& settings = pass.level->get_problem().settings;
-  const auto suspicions = diagnose_feeder(model_, solutions, pass.readings, settings);
-  FeederResult result{.id = get_plan().id};
+  const auto suspicions =
+      diagnose_feeder(model_, solutions, pass.readings, settings,
+                      check_energization(*model_, solutions, pass.supply, correction.loaded_open_branch_ids,
+                                         settings.tolerances[grid::Tolerance::kSensorFault]));
+  const Alternatives alternatives = settings.is_plain ? Alternatives() : find_alternatives(*model_, solutions);
+  FeederResult result{.id = get_plan().id, .unproven_sensor_ids = alternatives.unproven_sensor_ids};
   result.zones.reserve(get_plan().zones.size());
   for (const grid::ZonePlan& zone : get_plan().zones) result.zones.push_back({zone.id, ZoneStatus::kStale});
   for (const Index zone : pass.diverged_zone_indices)
     result.zones[zone] = build_diverged_result(get_plan().zones[zone]);
-  for (std::size_t child = 0; const ZoneSolution& solution : solutions) {
+  for (std::size_t child = 0; ZoneSolution & solution : solutions) {
     const Problem& problem = pass.zones[child].get_problem();
+    const bool is_covered =
+        cover_alternatives(model_->tree, alternatives, solution, reports_weights_ ? &result.row_weights : nullptr);
     ZoneResult& zone = result.zones[solution.zone] = build_zone_result(solution, problem.settings);
     zone.suspicion = suspicions[child++];
+    if (!zone.suspicion && alternatives.has_contradicted_supply) zone.suspicion = {SuspectReason::kBorderDisagreement};
+    if (!zone.suspicion && !is_covered) zone.suspicion = {SuspectReason::kResiduals};
     if (!zone.suspicion) zone.rejected_states = find_rejected_states(model_->tree, solutions, solution);
     add_evidence(solution, problem, zone.suspicion.has_value(), result.evidence);
     if (reports_weights_) append_row_weights(solution, result.row_weights);

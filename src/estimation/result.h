@@ -134,6 +134,9 @@ struct ZoneResult {
 
 // One row as it entered the last elimination, per unit (docs/estimator.md#weights).
 struct RowWeight {
+  // Marks the entry of a bus, whose first variance is the lower limit of that of its magnitude.
+  static constexpr std::uint8_t kBusLeg = 3;
+
   Id id = 0;             // of its sensor, else of its branch or appliance
   std::uint8_t leg = 0;  // 0 to 2 in a three-winding transformer
   std::array<double, 2> mean{};
@@ -147,7 +150,8 @@ struct FeederResult {
   // These are not part of the stored estimate.
   Evidence evidence;
   std::vector<RowWeight> row_weights;
-  bool has_converged = true;  // only NetworkEstimator::estimate_until_converged clears it
+  std::vector<Id> unproven_sensor_ids;  // see report/alternatives.h
+  bool has_converged = true;            // only NetworkEstimator::estimate_until_converged clears it
 
   bool operator==(const FeederResult& other) const { return id == other.id && zones == other.zones; }
 };

@@ -67,6 +67,8 @@ struct PlanBranch {
   // i_n in A for a line, else sn in VA.
   std::optional<double> rating;
   std::optional<BranchCorrection> correction;
+  // The largest relative change of |N| by any other tap_pos. Empty without a tap changer, and before release 0.3.0.
+  std::optional<double> tap_range;
 
   [[nodiscard]] bool is_closed() const { return ends[0].is_closed && ends[1].is_closed; }
   // Returns N with the tap offset and the ratio error of `correction`.

@@ -20,13 +20,14 @@ from gridse_check.reference.priors import Prior, compute_priors, mix_with_prior
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar
 from gridse_check.reference.rows import Origin, Quantity, RowBuilder, group_power_sensors
-from gridse_check.reference.weights import NO_WEIGHT
+from gridse_check.reference.weights import BUS_LEG, NO_WEIGHT
 
 MEAN_TOLERANCE_SIGMAS = 0.01
 VARIANCE_TOLERANCE = 0.02
 BRANCH_SIGMA_TOLERANCE = 0.1
 PROBABILITY_RESOLUTION = 2**-24
 SUPPORTING_CHI_SQUARE = 4
+CONTRADICTING_CHI_SQUARE = 9
 # A feeder may have this many, or this share of, readings that lose weight to a contradiction with another.
 MAX_UNSUPPORTED_COUNT = 8
 MAX_UNSUPPORTED_SHARE = 0.1
@@ -102,6 +103,7 @@ class WeightComparison:
         self._is_trusted = self._is_checked & ~self._network.select_buses(suspect_node_ids)
         self._faulty_ids = {item["id"] for item in iterate_elements(self._dataset, *SENSORS) if item.get("faulty")}
         expectations = (*self._iterate_sensor_expectations(), *self._iterate_injection_expectations())
+        self._contradicted_buses = {item.bus for item in expectations if item.chi_square > CONTRADICTING_CHI_SQUARE}
         self._expectations = [item for item in expectations if self._is_checked[item.bus]]
 
     def _find_disputed_sensors(self) -> set[int]:
@@ -197,6 +199,25 @@ class WeightComparison:
         }
         return _summarize_margins("fault probability", margins, "faulty or pseudo readings have the wrong probability")
 
+    def _check_widened_buses(self) -> Deviation:
+        """A limit of a bus's sigma needs a reading of its feeder or a substation that is rejected or contradicted."""
+        feeder_by_node, bus_by_node = self._model.feeder_by_node, self._network.bus_by_node
+        rejected_buses = {
+            row.bus
+            for row in self._documented.rows
+            if row.sensor_id is not None and self._weights.get((row.sensor_id, 0), NO_WEIGHT).fault_probability > 0.5
+        }
+        buses = rejected_buses | self._contradicted_buses
+        feeder_ids = {feeder_by_node.get(node) for node, bus in bus_by_node.items() if bus in buses}
+        has_substation = not feeder_ids.isdisjoint(bus_by_node)
+        margins = {
+            node: 2.0
+            * (not has_substation and feeder_by_node.get(node) not in feeder_ids | self._incomplete_feeder_ids)
+            for node, leg in self._weights
+            if leg == BUS_LEG and node in bus_by_node and self._is_checked[bus_by_node[node]]
+        }
+        return _summarize_margins("widened bus", margins, "buses have a wider sigma, but no reading is contradicted")
+
     def _compare_branches(self) -> Deviation:
         problem, ratios = self._documented, {}
         root = problem.compute_covariance_root(self._state, 0 * problem.equipment_errors.fault_odds)
@@ -236,6 +257,7 @@ class WeightComparison:
             self._check_kept_readings(),
             self._check_doubted_readings(),
             self._check_certain_readings(),
+            self._check_widened_buses(),
             self._compare_branches(),
             self._check_disputed_branches(),
         ]

@@ -23,6 +23,15 @@ inline constexpr double kTypicalTieVoltage = 0.02;
 inline constexpr double kDefaultLoadLevel = 0.7;
 inline constexpr double kDefaultLoadSpread = 1;
 inline constexpr double kSmallestLoadSpread = 0.25;
+// The standard deviation of the difference between the level of one section's loads and that of its feeder's.
+inline constexpr double kSectionLevelSigma = 0.15;
+// Equipment carries the first multiple of its rating in an emergency, and none carries the second for long.
+inline constexpr double kEmergencyLoading = 2;
+inline constexpr double kHighestLoading = 3;
+// An appliance with a larger multiple of its specified power is no evidence of an overload.
+inline constexpr double kLargestLoadRatio = 20;
+// The largest change of a voltage that a wrong tap, a bad joint or another error of the model causes.
+inline constexpr double kLargestModelError = 0.3;
 // The largest standard deviation of an injection reading, in those of its prior. A forecast's is about 1.
 inline constexpr double kWidestReadingSpread = 2;
 // The probability that an energized load takes no power at all.
@@ -47,7 +56,14 @@ inline constexpr double kVisibleFlow = 0.01;
 // A sensor with lower odds of being faulty keeps its full weight.
 inline constexpr double kNegligibleFaultOdds = 0.05;
 // The highest odds of a fault that a physically possible reading has before any other reading contradicts it.
-inline constexpr double kHighestPriorOdds = 0.5;
+// A contradiction that leaves both readings in doubt has a likelihood ratio of about 1.6, which then rejects it.
+inline constexpr double kHighestPriorOdds = 0.75;
+// The same up to kEmergencyLoading. They leave the error bars narrow enough for an overload to be significant.
+inline constexpr double kPlausibleOdds = 0.05;
+// An explanation that no independent reading refutes stays within this many standard deviations of the estimate.
+inline constexpr double kAlternativeSigmaCount = 4.5;
+// A less precise voltage reading refutes no such explanation.
+inline constexpr double kConfirmingVoltageSigma = 0.01;
 // A difference of this many standard deviations is visible.
 inline constexpr double kVisibleSigmaCount = 4;
 

@@ -45,10 +45,42 @@ bool apply_outcome(const TestOutcome<double>& outcome, Row& row) {
   return row.is_rejected() != was_rejected || (row.is_observation() && (has_new_weight[0] | has_new_weight[1]) != 0);
 }
 
-bool test_tap(const Problem& problem, Row& row, const Prediction& prediction) {
+// A tap that is in doubt, with the error that the other rows show in its ratio.
+struct DoubtedTap {
+  const Row* row = nullptr;
+  double squared_error = 0;
+};
+
+// The fault of a tap is one step, but it can be anywhere in its range. A larger error could as well be that of one
+// voltage sensor. So the tap first takes only as much of it as would leave such a sensor rejected. Sensors that agree
+// keep their weight, and show the error again after their own tests. Then the tap is rejected.
+void allow_large_tap_error(double error, double variance, double largest_error, Row& row,
+                           TestOutcome<double>& outcome) {
+  constexpr int kConfirmingSweepCount = 3;
+  const bool is_large =
+      square(error) > (2 * row.fault_variance[0]) + (square(kAlternativeSigmaCount + 0.5) * variance) &&
+      std::abs(error) < largest_error + (kVisibleSigmaCount * std::sqrt(variance));
+  row.large_error_count = is_large ? row.large_error_count + 1 : 0;
+  if (!is_large) return;
+  const bool is_confirmed = row.large_error_count >= kConfirmingSweepCount;
+  const double doubt = square(is_confirmed ? error : error / kAlternativeSigmaCount);
+  outcome.total_variance.first = std::max(outcome.total_variance.first, row.variance[0] + doubt);
+  outcome.suspected_error_squares.first = std::max(outcome.suspected_error_squares.first, doubt);
+  outcome.check_margin = is_confirmed ? 1 : 0;
+  if (is_confirmed) outcome.fault_probability = 1;
+}
+
+bool test_tap(const Problem& problem, Row& row, const Prediction& prediction, std::vector<DoubtedTap>& doubted_taps) {
   const Matrix2 good_covariance = compute_good_covariance(problem, row);
-  const FaultTest<double> test = create_test(row, condition_on_angle(prediction, good_covariance), good_covariance);
-  return apply_outcome(test.compute_outcome(problem.settings.tolerances[grid::Tolerance::kSensorFault]), row);
+  const Prediction ratio = condition_on_angle(prediction, good_covariance);
+  TestOutcome<double> outcome = create_test(row, ratio, good_covariance)
+                                    .compute_outcome(problem.settings.tolerances[grid::Tolerance::kSensorFault]);
+  allow_large_tap_error(ratio.error[0], ratio.covariance(0, 0) + good_covariance(0, 0),
+                        row.tap_range * compute_squared_magnitude(problem.values[problem.get_terms(row)[0].variable]),
+                        row, outcome);
+  const bool has_changed = apply_outcome(outcome, row);
+  if (row.suspected_error_squares[0] > 0) doubted_taps.push_back({&row, square(ratio.error[0])});
+  return has_changed || (row.large_error_count > 0 && !row.is_rejected());
 }
 
 // The row of a current's magnitude is linear along one direction. Its error grows with the uncertainty of the current
@@ -100,15 +132,30 @@ bool test_readings(Problem& problem, RowKind kind, std::span<const Index> indice
   return has_changed;
 }
 
-// The specified power of an appliance without a sensor may be arbitrary. Then only its capacity bounds it.
-bool widen_prior(Row& row, const Prediction& prediction) {
-  const Matrix2 covariance = prediction.covariance + Matrix2::create_diagonal(row.total_variance);
-  const double variance = std::min(sum_entries(prediction.error * prediction.error), square(row.capacity));
-  if (!(covariance.invert().compute_quadratic_form(prediction.error) > square(kVisibleSigmaCount) &&
-        variance > row.fault_variance[0]))
-    return false;
-  row.total_variance = row.fault_variance = Vector2{variance, variance};
-  return true;
+// The specified power of an appliance without a reading may be arbitrary. Then only its capacity bounds it. The priors
+// that the readings contradict together share the error of their sum.
+bool widen_priors(Problem& problem, std::span<const Index> indices, const Posterior& posterior) {
+  std::vector<std::pair<Row*, double>> squared_errors;
+  double variance_sum = 0;
+  for (const Index index : indices) {
+    Row& row = problem.rows[index];
+    const auto [error, covariance] = predict_row(posterior.rows[index], problem.compute_weight(row));
+    if (!(covariance.add_diagonal(row.total_variance).invert().compute_quadratic_form(error) >
+          square(kVisibleSigmaCount)))
+      continue;
+    squared_errors.emplace_back(&row, sum_entries(error * error));
+    variance_sum += row.fault_variance[0];
+  }
+  bool has_changed = false;
+  for (const auto& [row, squared_error] : squared_errors) {
+    const double share =
+        std::max(row->fault_variance[0] / variance_sum, 1 / static_cast<double>(squared_errors.size()));
+    const double variance = std::min(share * squared_error, square(row->capacity));
+    if (!(variance > row->fault_variance[0])) continue;
+    row->total_variance = row->fault_variance = Vector2{variance, variance};
+    has_changed = true;
+  }
+  return has_changed;
 }
 
 // A wrong tap also changes the current at the from end, which the rows take as exact. A flow that is measured there
@@ -122,6 +169,29 @@ void share_tap_doubt(Problem& problem, const Row& tap, std::span<const Index> fl
     if (terms[0].variable != drop[1].variable || terms.back().variable != drop[2].variable) continue;
     flow.total_variance += (tap.total_variance[0] - tap.variance[0]) * sum_entries(flow.value * flow.value);
   }
+}
+
+// A large error of a tap changes that current by more than any reading there, or the balance of its bus, allows.
+void release_from_current(Problem& problem, const DoubtedTap& tap) {
+  const auto drop = problem.get_terms(*tap.row);
+  const double variance = tap.squared_error * compute_squared_magnitude(problem.values[drop[2].variable]);
+  for (Row& row : problem.rows) {
+    const auto terms = problem.get_terms(row);
+    if (row.kind >= RowKind::kBoundary || terms[0].variable != drop[1].variable ||
+        std::ranges::count(terms, drop[2].variable, &Term::variable) == 0)
+      continue;
+    for (Vector2* const target : {&row.variance, &row.total_variance})
+      *target = *target < variance ? Vector2{} + variance : *target;
+  }
+}
+
+// A voltage reading that only a doubted tap could have checked may be faulty in its place. So it keeps a part of their
+// disagreement as its variance. If it is rejected, the next level may have the readings to decide.
+void share_tap_doubt(Row& voltage, const Prediction& prediction, double squared_tap_error) {
+  const double doubt = std::min(square(prediction.error[0]), squared_tap_error) / square(kAlternativeSigmaCount);
+  if (square(prediction.error[0]) > 4 * squared_tap_error || prediction.covariance(0, 0) < 0.8 * doubt) return;
+  voltage.total_variance[0] = std::max(voltage.total_variance[0], doubt);
+  if (voltage.is_rejected()) voltage.is_checked = false;
 }
 
 bool has_fixed_weight(const Row& row) {
@@ -148,6 +218,7 @@ void reset_row(Row& row, Vector2 start_residual) {
   row.fault_probability = 1 - (1 / (1 + row.prior_odds));
   row.suspected_error_squares = Vector2{};
   row.is_checked = row.prior_odds == kInfinity;
+  row.large_error_count = 0;
   if (row.kind == RowKind::kInjection) {
     const auto compute_variance = [&](int part) {
       return FaultTest<double>::compute_injection_variance(get_tested_row(row), row.fault_probability, part);
@@ -168,30 +239,54 @@ bool reweight_rows(Problem& problem, const Posterior& posterior) {
   thread_local std::array<std::vector<Index>, kKinds.size()> storage;
   auto& readings = storage;
   for (std::vector<Index>& indices : readings) indices.clear();
-  std::vector<const Row*> doubted_taps;
+  std::vector<DoubtedTap> doubted_taps;
+  std::vector<Index> soft_priors;
+  std::vector<Index> ammeters;
   bool has_changed = false;
   run_vectorized<4>([&]<std::size_t>() {
     for (Index index = 0; index < problem.rows.size(); ++index) {
       Row& row = problem.rows[index];
-      if (row.kind == RowKind::kCurrentMagnitude && !row.is_weightless()) {
-        has_changed |= test_ammeter(problem, row, posterior.rows[index]);
+      if (row.has_soft_prior) {
+        soft_priors.push_back(index);
+      } else if (row.kind == RowKind::kCurrentMagnitude && !row.is_weightless()) {
+        ammeters.push_back(index);
+      } else if (has_fixed_weight(row)) {
         continue;
-      }
-      if (has_fixed_weight(row)) continue;
-      if (row.has_soft_prior || row.kind == RowKind::kDrop) {
-        const Prediction prediction = predict_row(posterior.rows[index], problem.compute_weight(row));
-        has_changed |= row.has_soft_prior ? widen_prior(row, prediction) : test_tap(problem, row, prediction);
-        if (row.kind == RowKind::kDrop && row.suspected_error_squares[0] > 0) doubted_taps.push_back(&row);
+      } else if (row.kind == RowKind::kDrop) {
+        has_changed |=
+            test_tap(problem, row, predict_row(posterior.rows[index], problem.compute_weight(row)), doubted_taps);
       } else {
         readings[static_cast<int>(row.kind >= kKinds[1]) + static_cast<int>(row.kind >= kKinds[2])].push_back(index);
       }
     }
   });
+  // These predictions rest on a tap that has just been contradicted, and would reject all readings beyond it at once.
+  bool has_new_error = false;
+  for (const DoubtedTap& tap : doubted_taps) {
+    if (tap.row->large_error_count != 1) continue;
+    release_from_current(problem, tap);
+    has_new_error = true;
+  }
+  if (has_new_error) return true;
+
+  const auto predict = [&](Index index) {
+    return predict_row(posterior.rows[index], problem.compute_weight(problem.rows[index]));
+  };
+  has_changed |= widen_priors(problem, soft_priors, posterior);
+  for (const Index index : ammeters) has_changed |= test_ammeter(problem, problem.rows[index], posterior.rows[index]);
+  std::vector<Prediction> voltage_predictions;
+  if (!doubted_taps.empty()) std::ranges::transform(readings[0], std::back_inserter(voltage_predictions), predict);
   run_vectorized([&]<std::size_t kLaneCount>() {
     for (std::size_t kind = 0; kind < kKinds.size(); ++kind)
       has_changed |= test_readings<kLaneCount>(problem, kKinds[kind], readings[kind], posterior);
   });
-  for (const Row* const tap : doubted_taps) share_tap_doubt(problem, *tap, readings[1]);
+  double squared_tap_error = 0;
+  for (const DoubtedTap& tap : doubted_taps) {
+    share_tap_doubt(problem, *tap.row, readings[1]);
+    squared_tap_error = std::fmax(squared_tap_error, tap.squared_error);
+  }
+  for (std::size_t index = 0; index < voltage_predictions.size(); ++index)
+    share_tap_doubt(problem.rows[readings[0][index]], voltage_predictions[index], squared_tap_error);
   return has_changed;
 }
 

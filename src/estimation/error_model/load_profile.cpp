@@ -21,8 +21,8 @@ LoadProfile fit_load_profile(std::span<const Complex> ratios) {
   const double deviation = std::sqrt(select_rank(samples, 9 * samples.size() / 10));
   const double spread = std::clamp(deviation / 2, kSmallestLoadSpread, kArbitraryLoadRatio / 2);
   const double upper_quartile = std::sqrt(select_rank(samples, 3 * samples.size() / 4));
-  return {level, spread,
-          spread / std::sqrt(static_cast<double>(ratios.size()) + square(kDefaultLoadSpread / kSmallestLoadSpread)),
+  const double sample_count = static_cast<double>(ratios.size()) + square(kDefaultLoadSpread / kSmallestLoadSpread);
+  return {level, spread, std::sqrt((square(spread) / sample_count) + square(kSectionLevelSigma)),
           std::max(upper_quartile, std::abs(level)) < kArbitraryLoadRatio};
 }
 

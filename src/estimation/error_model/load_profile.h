@@ -12,7 +12,7 @@ namespace gridse::estimation {
 struct LoadProfile {
   double level = 0;
   double spread = 0;       // the standard deviation of one appliance's P and Q
-  double level_sigma = 0;  // that of `level`
+  double level_sigma = 0;  // that of the level of one section's appliances
   // False if the specified powers say nothing about the readings.
   bool is_usable = false;
 };

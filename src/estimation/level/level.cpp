@@ -1,10 +1,14 @@
 #include "estimation/level/level.h"
 
 #include "estimation/error_model/faults.h"
+#include "estimation/error_model/significance.h"
 #include "estimation/level/frame_alignment.h"
 
 namespace gridse::estimation {
 namespace {
+
+// Direct evidence of a wrong switch state counts as this many contradicted rows, which are a cluster.
+constexpr int kSwitchContradictionCount = 4;
 
 double compute_trace(const Matrix2& matrix) { return sum_entries(matrix.get_diagonal()); }
 
@@ -34,6 +38,11 @@ void judge_row(const Problem& problem, const Row& row, const RowStatistics& stat
   verdict.is_used = (row.is_delivered(0) || row.is_delivered(1)) && !row.is_weightless() && !row.is_rejected();
   verdict.is_rejected = row.is_rejected();
   verdict.is_checked = row.is_checked;
+  // A disputed flow has its own side's value as the fallback. The other side may be nearer to the reading.
+  const auto get_distance = [&](Vector2 value) {
+    return sum_entries((value - estimate) * (value - estimate) / row.variance);
+  };
+  verdict.is_overruled = row.is_flow() && get_distance(row.value) + kSuspectChiSquare < get_distance(row.fallback);
   verdict.cost = static_cast<float>(sum_entries(multiplier * statistics.residual));
   verdict.redundancy =
       static_cast<float>(sum_entries(weight.get_diagonal() > 0 ? remainder.get_diagonal() : Vector2{}));
@@ -104,7 +113,13 @@ void count_contradictions(const Problem& problem, std::span<const Index> border,
                                                 : verdict.remaining_chi_square > kSuspectChiSquare;
   };
   for (const Child& child : problem.children) {
-    const auto own_count = std::ranges::count_if(child.rows, is_contradicted);
+    OpenLoopEvidence open_loop;
+    for (const Index index : child.rows) {
+      if (index != kNoIndex && !problem.rows[index].is_deferred)
+        open_loop.add_flow(problem.rows[index], solution.verdicts[index]);
+    }
+    const auto own_count = std::ranges::count_if(child.rows, is_contradicted) +
+                           (open_loop.is_significant() ? kSwitchContradictionCount : 0);
     for (const Index variable : child.variables) {
       Index& count = solution.variables[variable].contradiction_count;
       count += child.factor->contradiction_count;
@@ -114,10 +129,52 @@ void count_contradictions(const Problem& problem, std::span<const Index> border,
   }
 }
 
+// The drop across a disputed flow is that of the side that disputes it. If that side is overruled, the other one has a
+// wrong voltage level, unless it measures its own.
+void count_lost_disputes(const Problem& problem, LevelSolution& solution) {
+  for (Index index = 0; index < problem.rows.size() && !problem.children.empty(); ++index) {
+    if (problem.rows[index].is_deferred || !solution.verdicts[index].is_overruled) continue;
+    const Index current = problem.get_terms(problem.rows[index]).back().variable;
+    for (const Child& child : problem.children) {
+      const auto position = std::ranges::find(child.variables, current) - child.variables.begin();
+      if (position == std::ssize(child.variables) || std::ranges::count(child.rows, index) > 0) continue;
+      if (!child.factor->fragments[child.factor->variables[position].fragment].has_voltage_reading)
+        solution.variables[current].contradiction_count += kSwitchContradictionCount;
+    }
+  }
+}
+
+// The neighbors of a child with a cluster of contradictions at one border may rest on its wrong values at another.
+void mark_contradicted_children(const Problem& problem, std::span<VariableSolution> variables) {
+  const double fault_probability = problem.settings.tolerances[grid::Tolerance::kSensorFault];
+  for (const Child& child : problem.children) {
+    if (std::ranges::none_of(child.variables, [&](Index index) {
+          return problem.variables[index].kind == VariableKind::kBranchCurrent &&
+                 is_border_cluster(variables[index].contradiction_count, fault_probability);
+        }))
+      continue;
+    for (const Index index : child.variables) variables[index].evidence.has_contradicted_side = true;
+  }
+}
+
+// Records the verdicts on the voltage readings that this level eliminates.
+Problem add_voltage_evidence(Problem problem) {
+  for (const Row& row : problem.rows) {
+    if (row.kind != RowKind::kVoltage || row.is_deferred || !row.is_delivered(0)) continue;
+    BorderEvidence& evidence = problem.variables[problem.get_terms(row)[0].variable].evidence;
+    if (!row.is_rejected()) {
+      evidence.has_confirmed_voltage |= can_confirm_voltage(row);
+    } else if (std::abs(row.value[0] - 1) < kLargestModelError) {
+      evidence.rejected_voltage = std::max(evidence.rejected_voltage, static_cast<float>(row.value[0]));
+    }
+  }
+  return problem;
+}
+
 }  // namespace
 
 Correction LevelSolution::take_correction(const Problem& problem, std::size_t child) {
-  Correction correction{.columns = std::move(child_columns[child])};
+  Correction correction{.columns = std::move(child_columns[child]), .loaded_open_branch_ids = loaded_open_branch_ids};
   correction.variables.reserve(problem.children[child].variables.size());
   correction.verdicts.reserve(problem.children[child].rows.size());
   for (const Index variable : problem.children[child].variables) correction.variables.push_back(variables[variable]);
@@ -127,7 +184,7 @@ Correction LevelSolution::take_correction(const Problem& problem, std::size_t ch
 }
 
 Level::Level(Problem problem, std::shared_ptr<const Partition> partition)
-    : problem_(std::move(problem)),
+    : problem_(add_voltage_evidence(std::move(problem))),
       observability_(problem_, *partition),
       factor_(extract_border(problem_, partition->border)) {
   factor_.column_count = partition->get_columns().size();
@@ -163,7 +220,9 @@ LevelSolution Level::solve(const Correction& correction) const {
   for (std::size_t position = 0; const Variable& variable : factor_.variables)
     fragments[variable.fragment] = correction.variables[position++].fragment;
 
-  LevelSolution solution{.child_columns = std::move(posterior.children)};
+  LevelSolution solution{
+      .child_columns = std::move(posterior.children),
+      .loaded_open_branch_ids = problem_.is_root ? problem_.loaded_open_branch_ids : correction.loaded_open_branch_ids};
   solution.variables.resize(problem_.variables.size());
   const auto solve_variable = [&](Index index) {
     const Variable& variable = problem_.variables[index];
@@ -180,6 +239,7 @@ LevelSolution Level::solve(const Correction& correction) const {
         std::sqrt((std::abs(variance) * compute_squared_magnitude(scale)) + square(variable.systematic_sigma));
     target.fragment = fragments[variable.fragment];
     target.has_live_owner = variable.has_live_owner;
+    target.evidence = variable.evidence;
   };
   run_vectorized<4>([&]<std::size_t>() {
     std::ranges::for_each(partition.trunk_variables, solve_variable);
@@ -207,6 +267,8 @@ LevelSolution Level::solve(const Correction& correction) const {
     }
   });
   count_contradictions(problem_, partition.border, solution);
+  count_lost_disputes(problem_, solution);
+  mark_contradicted_children(problem_, solution.variables);
   reject_overruled_injection(problem_, posterior, solution.verdicts);
   return solution;
 }

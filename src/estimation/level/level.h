@@ -29,6 +29,7 @@ struct LevelSolution {
   std::vector<VariableSolution> variables;
   std::vector<Verdict> verdicts;
   std::vector<LinearSolution> child_columns;
+  std::vector<Id> loaded_open_branch_ids;
 
   // Can be called once for each child.
   Correction take_correction(const Problem& problem, std::size_t child);

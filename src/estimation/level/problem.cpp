@@ -18,6 +18,7 @@ void merge_variables(Problem& problem) {
       Variable& merged = problem.variables[entry->second];
       merged.has_live_owner |= variable.has_live_owner;
       merged.systematic_sigma = std::max(merged.systematic_sigma, variable.systematic_sigma);
+      merged.evidence.merge_evidence(variable.evidence);
       child.variables.push_back(entry->second);
     }
   }
@@ -202,7 +203,9 @@ Problem stack_factors(std::span<const BorderFactor* const> factors) {
   for (const BorderFactor* factor : factors) {
     problem.children.push_back({factor});
     if (!factor->variables.empty()) problem.settings = factor->settings;
+    std::ranges::copy(factor->loaded_open_branch_ids, std::back_inserter(problem.loaded_open_branch_ids));
   }
+  std::ranges::sort(problem.loaded_open_branch_ids);
   merge_variables(problem);
   merge_rows(problem);
   join_fragments(problem);
@@ -210,7 +213,9 @@ Problem stack_factors(std::span<const BorderFactor* const> factors) {
 }
 
 BorderFactor extract_border(const Problem& problem, std::span<const Index> variables) {
-  BorderFactor factor{.settings = problem.settings, .fragments = problem.fragments};
+  BorderFactor factor{.settings = problem.settings,
+                      .fragments = problem.fragments,
+                      .loaded_open_branch_ids = problem.loaded_open_branch_ids};
   UninitializedVector<Index> positions(problem.variables.size());
   factor.variables.reserve(variables.size());
   factor.values.reserve(variables.size());

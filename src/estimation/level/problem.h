@@ -26,7 +26,8 @@ struct Problem {
   std::vector<Row> rows;
   std::shared_ptr<const std::vector<Term>> terms;
   std::vector<Child> children;
-  Index contradicted_drop_count = 0;  // in the last sweep of a coordinator
+  std::vector<Id> loaded_open_branch_ids;  // see BorderFactor
+  Index contradicted_drop_count = 0;       // in the last sweep of a coordinator
   // No level lies above it. Only then `references` has, for each fragment, the voltage whose angle is 0, or kNoIndex.
   bool is_root = false;
   std::vector<Index> references;

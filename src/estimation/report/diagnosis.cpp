@@ -1,15 +1,11 @@
 #include "estimation/report/diagnosis.h"
 
-#include "estimation/report/energization.h"
-#include "estimation/report/significance.h"
+#include "estimation/error_model/significance.h"
 #include "estimation/report/switch_search.h"
 #include "estimation/report/tie_hypotheses.h"
 
 namespace gridse::estimation {
 namespace {
-
-// About so many readings of the two sides of a border reach a coordinator.
-constexpr int kReadingsPerBorder = 8;
 
 // Several rejected flows close together more likely have one cause in the model. So does a majority of rejected
 // voltages.
@@ -34,10 +30,8 @@ bool has_rejection_cluster(std::span<const ZoneSolution> zones, double fault_pro
     }
     if (exceeds_chance(voltage_majority - 1, fault_probability)) return true;
   }
-  const auto is_cluster = [&](int count, int candidate_count) {
-    return count > 1 && exceeds_chance(count, candidate_count * fault_probability);
-  };
-  return is_cluster(rejected_flow_count, flow_count) || is_cluster(static_cast<int>(border_count), kReadingsPerBorder);
+  return is_cluster(rejected_flow_count, flow_count, fault_probability) ||
+         is_border_cluster(border_count, fault_probability);
 }
 
 // The same for the voltages beyond one branch, such as a bad joint.
@@ -58,10 +52,37 @@ bool has_rejected_subtree(const FeederTree& tree, std::span<const ZoneSolution> 
   return false;
 }
 
+bool has_open_loop(const FeederTree& tree, std::span<const ZoneSolution> zones) {
+  OpenLoopEvidence evidence;
+  for (const ZoneSolution& zone : zones) {
+    for (std::size_t index = 0; index < zone.rows.size() && zone.rows[index].is_observation(); ++index) {
+      const RowSource& source = zone.circuit->rows[index];
+      if (source.branch == kNoIndex) continue;
+      const Index vertex = tree.branch_vertices[zone.zone][source.branch];
+      if (vertex == kNoIndex || tree.vertices[vertex].is_in_loop)
+        evidence.add_flow(zone.rows[index], zone.verdicts[index]);
+    }
+  }
+  return evidence.is_significant();
+}
+
+// A tap absorbs an error of any size, but no position explains one beyond its range.
+bool has_impossible_tap(const ZoneSolution& zone) {
+  for (const Verdict* next = zone.verdicts.data(); const RowSource& source : zone.circuit->rows) {
+    const Verdict& verdict = *next++;
+    if (source.tap_step == 0 || !(verdict.error_variance > 0)) continue;
+    const double range =
+        source.tap_range * compute_squared_magnitude(zone.variables[zone.circuit->bus_variables[source.bus]].value);
+    if (std::abs(verdict.error[0]) > range + (kVisibleSigmaCount * std::sqrt(verdict.error_variance))) return true;
+  }
+  return false;
+}
+
 std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<const ZoneSolution> zones,
                                             double fault_probability) {
   std::optional<Suspicion> suspicion;
-  if (has_rejection_cluster(zones, fault_probability) || has_rejected_subtree(tree, zones, fault_probability))
+  if (has_rejection_cluster(zones, fault_probability) || has_rejected_subtree(tree, zones, fault_probability) ||
+      has_open_loop(tree, zones) || std::ranges::any_of(zones, has_impossible_tap))
     suspicion = {SuspectReason::kResiduals};
   for (const ZoneSolution& zone : zones) {
     if (!(zone.linearization_distance < kNonlinearStep)) return Suspicion{SuspectReason::kLinearization};
@@ -78,10 +99,10 @@ std::optional<Suspicion> find_contradiction(const FeederTree& tree, std::span<co
 std::vector<std::optional<Suspicion>> diagnose_feeder(const std::shared_ptr<const FeederModel>& model,
                                                       std::span<const ZoneSolution> zones,
                                                       std::span<const grid::Reading> readings,
-                                                      const PassSettings& settings) {
+                                                      const PassSettings& settings,
+                                                      const EnergizationCheck& energization) {
   const FeederTree& tree = model->tree;
   const double fault_probability = settings.tolerances[grid::Tolerance::kSensorFault];
-  const EnergizationCheck energization = check_energization(tree, zones, fault_probability);
   std::optional<Suspicion> suspicion = energization.suspicion;
   if (!suspicion) suspicion = find_contradiction(tree, zones, fault_probability);
   if (suspicion && suspicion->reason != SuspectReason::kSwitchState) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "estimation/report/zone_report.h"
-#include "estimation/rows/feeder_model.h"
+#include "estimation/report/energization.h"
 
 namespace gridse::estimation {
 
@@ -10,6 +9,7 @@ namespace gridse::estimation {
 std::vector<std::optional<Suspicion>> diagnose_feeder(const std::shared_ptr<const FeederModel>& model,
                                                       std::span<const ZoneSolution> zones,
                                                       std::span<const grid::Reading> readings,
-                                                      const PassSettings& settings);
+                                                      const PassSettings& settings,
+                                                      const EnergizationCheck& energization);
 
 }  // namespace gridse::estimation

@@ -1,74 +1,39 @@
 #include "estimation/report/energization.h"
 
 #include "estimation/error_model/faults.h"
-#include "estimation/report/significance.h"
+#include "estimation/error_model/significance.h"
 
 namespace gridse::estimation {
 namespace {
 
+using grid::SensorKind;
+
 // A frozen sensor in a dead subtree still reads a voltage.
 constexpr int kDeadToLiveRatio = 4;
+// Another feeder is taken to have enough loads that they are never all idle.
+constexpr int kNeighborLoadCount = 5;
 
-// What the measured readings of a subtree say about its supply.
-struct SupplyEvidence {
-  int live_count = 0;  // voltages and, if it is energized, appliance powers that are not zero
-  int dead_count = 0;  // zero voltages
-  int idle_count = 0;  // zero appliance powers
-  int flow_count = 0;  // branch powers that are not zero
-  int load_count = 0;  // with or without a reading
-  // Of the appliance powers, each in its standard deviations and limited so that no single one dominates.
-  int power_count = 0;
-  double power_sum = 0;
-  // How much more likely the loads' readings are without supply than with it.
-  double load_likelihood_ratio = 1;
-  // The same for the readings of the flow into it, if no load could be idle.
-  double flow_likelihood_ratio = 1;
-  bool is_energized = true;
-  bool is_radial = true;
-
-  void add_appliance(const grid::PlanAppliance& appliance, const grid::Reading& reading) {
-    const bool is_nonzero = is_visible(reading.value[0], reading);
-    ++power_count;
-    power_sum += is_nonzero ? kVisibleSigmaCount : reading.value[0] / std::sqrt(reading.variance[0]);
-    if (!is_energized) return;
-    if (is_nonzero) {
-      ++live_count;
-    } else if (is_visible(kSmallestLoadSpread * appliance.specified_power.value_or(0).real(), reading)) {
-      ++idle_count;
-    }
-  }
-
-  void add_evidence(const SupplyEvidence& other) {
-    live_count += other.live_count;
-    dead_count += other.dead_count;
-    idle_count += other.idle_count;
-    flow_count += other.flow_count;
-    load_count += other.load_count;
-    power_count += other.power_count;
-    power_sum += other.power_sum;
-    load_likelihood_ratio *= other.load_likelihood_ratio;
-    is_energized = is_energized && other.is_energized;
-    is_radial = is_radial && other.is_radial;
-  }
-
-  [[nodiscard]] bool has_power() const {
-    return flow_count > 0 || (power_sum > 0 && square(power_sum / kVisibleSigmaCount) >= power_count);
-  }
-
-  [[nodiscard]] double compute_outage_odds() const {
-    double idle_probability = 1;
-    for (int load = 0; load < load_count && idle_probability > kSwitchFaultProbability; ++load)
-      idle_probability *= kIdleLoadProbability;
-    return kSwitchFaultProbability * std::fmin(load_likelihood_ratio * flow_likelihood_ratio, 1 / idle_probability);
-  }
-};
+bool is_measured(const grid::Reading& reading) {
+  return reading.is_usable(0) && reading.origin == grid::Origin::kMeasured;
+}
 
 // Returns the density of a power reading without supply, over that with supply, when it is `error` from its mean.
 double compute_likelihood_ratio(const Row& row, Vector2 error, Vector2 variance) {
   const Vector2 exponents = (error * error / variance) - (row.value * row.value / row.variance);
   const Vector2 ratios = row.variance < kInfinity ? variance / row.variance : Vector2{1, 1};
+  // A small magnitude bounds both components of a current.
   return approximate_exponential(sum_entries(row.variance < kInfinity ? exponents : Vector2{}) / 2) *
-         std::sqrt(ratios[0] * ratios[1]);
+         std::sqrt(ratios[0] * ratios[row.kind == RowKind::kCurrentMagnitude ? 0 : 1]);
+}
+
+// Whether the sensor shows more than the charging of a branch with an open end.
+bool shows_flow(const grid::PlanBranch& branch, const grid::PlanSensor& sensor, const grid::Reading& reading) {
+  const bool is_phasor = sensor.kind != SensorKind::kBranchPower && reading.is_usable(1);
+  const double flow = compute_magnitude({reading.value[0], is_phasor ? reading.value[1] : 0});
+  const double variance = reading.variance[0] + (is_phasor ? reading.variance[1] : 0);
+  if (branch.is_closed()) return square(flow / kVisibleSigmaCount) > variance;
+  return flow >
+         (2 * compute_magnitude(branch.admittance[sensor.end][sensor.end])) + std::sqrt(kSuspectChiSquare * variance);
 }
 
 // Returns a branch that is reported open and has an end in the tree of `root`.
@@ -84,62 +49,102 @@ std::optional<Id> find_open_branch(const FeederTree& tree, std::span<const ZoneS
   return std::nullopt;
 }
 
-void count_readings(const ZoneSolution& zone, std::span<const Index> bus_vertices, std::span<SupplyEvidence> evidence) {
-  const grid::ZonePlan& plan = *zone.plan;
+void count_readings(const FeederModel& model, Index zone, std::span<const grid::Reading> readings,
+                    std::span<SupplyEvidence> subtrees, std::vector<Id>& loaded_open_branch_ids) {
+  const grid::ZonePlan& plan = model.plan->zones[zone];
+  const auto get_evidence = [&](Index bus) -> SupplyEvidence& { return subtrees[model.tree.bus_vertices[zone][bus]]; };
   prefetch_arrays(plan.buses, plan.nodes, plan.appliances);
-  for (Index bus = 0; bus < plan.buses.size(); ++bus)
-    evidence[bus_vertices[bus]].is_energized = plan.buses[bus].is_energized;
-  for (const grid::Reading* next = zone.readings.data(); const grid::PlanSensor& sensor : plan.sensors) {
+  for (Index bus = 0; bus < plan.buses.size(); ++bus) get_evidence(bus).is_energized = plan.buses[bus].is_energized;
+  for (const grid::Reading* next = readings.data(); const grid::PlanSensor& sensor : plan.sensors) {
     const grid::Reading& reading = *next++;
-    if (!reading.is_usable(0) || reading.origin != grid::Origin::kMeasured) continue;
-    if (sensor.kind == grid::SensorKind::kVoltage) {
-      SupplyEvidence& entry = evidence[bus_vertices[plan.nodes[sensor.object].bus]];
+    if (!is_measured(reading) || sensor.kind == SensorKind::kNodePower) continue;
+    if (sensor.kind == SensorKind::kVoltage) {
+      if (reading.variance[0] > square(kNonlinearStep)) continue;
+      SupplyEvidence& entry = get_evidence(plan.nodes[sensor.object].bus);
       ++(reading.value[0] < kDeadVoltage ? entry.dead_count : entry.live_count);
-    } else if (sensor.kind == grid::SensorKind::kAppliancePower) {
+      entry.has_voltage_reading |= reading.value[0] >= kDeadVoltage;
+    } else if (sensor.kind == SensorKind::kAppliancePower) {
       const grid::PlanAppliance& appliance = plan.appliances[sensor.object];
-      evidence[bus_vertices[plan.nodes[appliance.node].bus]].add_appliance(appliance, reading);
-    } else if (sensor.kind == grid::SensorKind::kBranchPower && is_visible(reading.value[0], reading)) {
-      if (const auto bus = plan.branches[sensor.object].ends[sensor.end].bus) ++evidence[bus_vertices[*bus]].flow_count;
+      get_evidence(plan.nodes[appliance.node].bus).add_appliance(appliance, reading);
+    } else if (const grid::PlanBranch& branch = plan.branches[sensor.object]; shows_flow(branch, sensor, reading)) {
+      if (branch.is_closed()) {
+        for (const grid::BranchEnd& end : branch.ends) ++get_evidence(*end.bus).flow_count;
+      } else {
+        loaded_open_branch_ids.push_back(branch.id);
+      }
     }
   }
 }
 
-// Compares each measured load with its prior, and each flow with its prediction.
-void add_likelihood_ratios(const FeederTree& tree, const ZoneSolution& zone, std::span<SupplyEvidence> evidence) {
-  for (std::size_t index = 0; index < zone.rows.size(); ++index) {
-    const RowSource& source = zone.circuit->rows[index];
+// Compares each measured load with its prior, and sums what the other injections are expected to be. Appends the
+// measured flows of the tree's branches to `flows`, each with the vertex below it.
+void add_injections(const FeederModel& model, Index zone, std::span<const grid::Reading> readings,
+                    const Problem& problem, std::span<SupplyEvidence> subtrees,
+                    std::vector<std::pair<Index, const Row*>>& flows) {
+  for (const Row* next = problem.rows.data(); const RowSource& source : model.circuits[zone].rows) {
+    const Row& row = *next++;
+    const bool has_measurement =
+        source.sensor != kNoIndex && row.is_delivered(0) && is_measured(readings[source.sensor]);
+    if (row.is_flow() && has_measurement && source.branch != kNoIndex) {
+      if (const Index vertex = model.tree.branch_vertices[zone][source.branch]; vertex != kNoIndex)
+        flows.emplace_back(vertex, &row);
+    }
+    if (!source.appliance_kind) continue;
+    SupplyEvidence& evidence = subtrees[model.tree.bus_vertices[zone][source.bus]];
+    if (evidence.live_count > 0) continue;
+    evidence.expected_power += to_complex(row.get_target());
     const bool is_load = source.appliance_kind == grid::ApplianceKind::kLoad;
-    if (!is_load && (source.kind != RowKind::kPower || source.branch == kNoIndex)) continue;
-    const Index vertex =
-        is_load ? tree.bus_vertices[zone.zone][source.bus] : tree.branch_vertices[zone.zone][source.branch];
-    if (vertex == kNoIndex || evidence[vertex].live_count > 0) continue;
-    const Row& row = zone.rows[index];
-    const bool is_measured = row.is_delivered(0) && zone.readings[source.sensor].origin == grid::Origin::kMeasured;
-    evidence[vertex].load_count += static_cast<int>(is_load && (source.has_specified_power || !is_measured));
+    // Unlike its prior, a load is rarely negative. That it may be idle counts separately.
+    const double limit =
+        is_load && source.has_specified_power ? compute_squared_magnitude(source.specified_power) / 8 : kInfinity;
+    evidence.expected_variance += std::min(sum_entries(row.total_variance) / 2, limit);
+    if (!is_load) continue;
+    evidence.load_count += static_cast<int>(source.has_specified_power || !has_measurement);
     // A zero reading is no evidence if the prior does not expect any power.
-    if (!is_measured || (is_load && to_complex(row.fallback) == Complex())) continue;
-    if (is_load) {
-      const double ratio = compute_likelihood_ratio(row, row.value - row.fallback, row.variance + row.fault_variance);
-      evidence[vertex].load_likelihood_ratio /= kIdleLoadProbability + ((1 - kIdleLoadProbability) / ratio);
-    } else if (const Verdict& verdict = zone.verdicts[index]; verdict.error_variance > 0) {
-      evidence[vertex].flow_likelihood_ratio = compute_likelihood_ratio(
-          row, Vector2{verdict.error[0], verdict.error[1]}, Vector2{} + double{verdict.error_variance});
-    }
+    if (!has_measurement || to_complex(row.fallback) == Complex()) continue;
+    const double ratio = compute_likelihood_ratio(row, row.value - row.fallback, row.variance + row.fault_variance);
+    evidence.load_likelihood_ratio /= kIdleLoadProbability + ((1 - kIdleLoadProbability) / ratio);
   }
 }
 
-std::vector<SupplyEvidence> collect_supply_evidence(const FeederTree& tree, std::span<const ZoneSolution> zones) {
-  std::vector<SupplyEvidence> evidence(tree.vertices.size());
-  for (const ZoneSolution& zone : zones) {
-    count_readings(zone, tree.bus_vertices[zone.zone], evidence);
-    add_likelihood_ratios(tree, zone, evidence);
-  }
-  for (std::size_t index = evidence.size(); index-- > 0;) {
+void sum_subtrees(const FeederTree& tree, std::span<SupplyEvidence> subtrees) {
+  for (std::size_t index = subtrees.size(); index-- > 0;) {
     const FeederTree::Vertex& vertex = tree.vertices[index];
-    if (vertex.tie_variance > 0) evidence[index].is_radial = false;
-    if (vertex.parent != kNoIndex) evidence[vertex.parent].add_evidence(evidence[index]);
+    if (vertex.parent == kNoIndex) continue;
+    if (!vertex.is_owned) {
+      subtrees[index].load_count += kNeighborLoadCount;
+      subtrees[index].expected_variance += vertex.tie_variance;
+    }
+    subtrees[vertex.parent].add_evidence(subtrees[index]);
   }
-  return evidence;
+}
+
+// A flow is compared with the loads beyond it, and not with other flows, which an outage changes too.
+void compare_flow(const FeederTree& tree, Index vertex, const Row& row, std::span<SupplyEvidence> subtrees) {
+  SupplyEvidence& evidence = subtrees[vertex];
+  if (evidence.has_supply() || sum_entries(row.value * row.value / row.variance) > kSuspectChiSquare) return;
+  const Vector2 error = row.is_delivered(1) || row.kind == RowKind::kCurrentMagnitude
+                            ? Vector2{compute_magnitude(evidence.expected_power), 0}
+                            : to_vector(evidence.expected_power);
+  evidence.flow_likelihood_ratio = compute_likelihood_ratio(row, error, row.variance + evidence.expected_variance);
+  if (evidence.compute_outage_odds() <= kNegligibleFaultOdds) return;
+  for (; vertex != kNoIndex; vertex = tree.vertices[vertex].parent) ++subtrees[vertex].idle_flow_count;
+}
+
+// Returns by vertex whether it is in a section that some readings show as de-energized and none as energized.
+std::vector<bool> find_unconfirmed_vertices(const FeederTree& tree, std::span<const SupplyEvidence> subtrees) {
+  std::vector<bool> is_unconfirmed(subtrees.size());
+  for (std::size_t index = 0; index < subtrees.size(); ++index) {
+    const FeederTree::Vertex& vertex = tree.vertices[index];
+    const SupplyEvidence& evidence = subtrees[index];
+    if (!evidence.is_energized || evidence.has_supply()) continue;
+    const int zero_count = std::max(evidence.dead_count + evidence.idle_flow_count + evidence.dead_neighbor_count,
+                                    static_cast<int>(evidence.compute_outage_odds() > kNegligibleFaultOdds));
+    // A part of a loop loses its supply only if several branches open. A neighbor's meters may be frozen.
+    is_unconfirmed[index] = (vertex.parent != kNoIndex && is_unconfirmed[vertex.parent]) ||
+                            zero_count > (vertex.is_in_loop || evidence.has_live_neighbor ? 1 : 0);
+  }
+  return is_unconfirmed;
 }
 
 std::optional<Suspicion> judge_subtree(const FeederTree& tree, std::span<const ZoneSolution> zones,
@@ -161,20 +166,105 @@ std::optional<Suspicion> judge_subtree(const FeederTree& tree, std::span<const Z
   return std::nullopt;
 }
 
+// Zero voltages at a de-energized end of the branch outvote its sensor.
+std::optional<Suspicion> judge_open_branches(const FeederTree& tree, std::span<const ZoneSolution> zones,
+                                             std::span<const SupplyEvidence> subtrees,
+                                             std::span<const Id> loaded_open_branch_ids) {
+  std::optional<Suspicion> suspicion;
+  for (const ZoneSolution& zone : zones) {
+    for (const grid::PlanBranch& branch : zone.plan->branches) {
+      if (branch.is_closed() || !std::ranges::binary_search(loaded_open_branch_ids, branch.id)) continue;
+      suspicion = {SuspectReason::kSwitchState, branch.id};
+      for (const grid::BranchEnd& end : branch.ends) {
+        if (!end.bus) continue;
+        const SupplyEvidence& side = subtrees[tree.vertices[tree.bus_vertices[zone.zone][*end.bus]].root];
+        if (!side.is_energized && side.dead_count > side.live_count) return std::nullopt;
+      }
+    }
+  }
+  return suspicion;
+}
+
 }  // namespace
 
-EnergizationCheck check_energization(const FeederTree& tree, std::span<const ZoneSolution> zones,
-                                     double fault_probability) {
-  const std::vector<SupplyEvidence> subtrees = collect_supply_evidence(tree, zones);
-  EnergizationCheck check{.is_unconfirmed = std::vector<bool>(subtrees.size())};
-  for (std::size_t index = 0; index < subtrees.size() && !check.suspicion; ++index) {
-    const FeederTree::Vertex& vertex = tree.vertices[index];
-    const SupplyEvidence& evidence = subtrees[index];
-    check.suspicion = judge_subtree(tree, zones, vertex, evidence, fault_probability);
-    if (vertex.parent == kNoIndex || !evidence.is_energized || !evidence.is_radial || evidence.live_count > 0) continue;
-    const bool has_zero_readings = evidence.dead_count > 0 || evidence.compute_outage_odds() > kNegligibleFaultOdds;
-    check.is_unconfirmed[index] = check.is_unconfirmed[vertex.parent] || (has_zero_readings && !evidence.has_power());
+void SupplyEvidence::add_appliance(const grid::PlanAppliance& appliance, const grid::Reading& reading) {
+  const bool is_nonzero = is_visible(reading.value[0], reading);
+  ++power_count;
+  power_sum += is_nonzero ? kVisibleSigmaCount : reading.value[0] / std::sqrt(reading.variance[0]);
+  if (!is_energized) return;
+  if (is_nonzero) {
+    ++live_count;
+  } else if (is_visible(kSmallestLoadSpread * appliance.specified_power.value_or(0).real(), reading)) {
+    ++idle_count;
   }
+}
+
+void SupplyEvidence::add_evidence(const SupplyEvidence& other) {
+  live_count += other.live_count;
+  dead_count += other.dead_count;
+  idle_count += other.idle_count;
+  flow_count += other.flow_count;
+  load_count += other.load_count;
+  power_count += other.power_count;
+  power_sum += other.power_sum;
+  expected_power += other.expected_power;
+  expected_variance += other.expected_variance;
+  load_likelihood_ratio *= other.load_likelihood_ratio;
+  is_energized = is_energized && other.is_energized;
+  has_voltage_reading = has_voltage_reading || other.has_voltage_reading;
+}
+
+bool SupplyEvidence::has_power() const {
+  return flow_count > 0 || (power_sum > 0 && square(power_sum / kVisibleSigmaCount) >= power_count);
+}
+
+double SupplyEvidence::compute_outage_odds() const {
+  double idle_probability = 1;
+  for (int load = 0; load < load_count && idle_probability > kSwitchFaultProbability; ++load)
+    idle_probability *= kIdleLoadProbability;
+  return kSwitchFaultProbability * std::fmin(load_likelihood_ratio * flow_likelihood_ratio, 1 / idle_probability);
+}
+
+std::vector<SupplyEvidence> collect_supply_evidence(const FeederModel& model, std::span<const grid::Reading> readings,
+                                                    std::span<Problem> problems) {
+  const FeederTree& tree = model.tree;
+  std::vector<SupplyEvidence> subtrees(tree.vertices.size());
+  std::vector<std::pair<Index, const Row*>> flows;
+  for (Index zone = 0; zone < problems.size(); ++zone) {
+    const auto zone_readings = model.select_readings(readings, zone);
+    count_readings(model, zone, zone_readings, subtrees, problems[zone].loaded_open_branch_ids);
+    add_injections(model, zone, zone_readings, problems[zone], subtrees, flows);
+  }
+  sum_subtrees(tree, subtrees);
+  for (const auto& [vertex, row] : flows) compare_flow(tree, vertex, *row, subtrees);
+
+  const std::vector<bool> is_unconfirmed = find_unconfirmed_vertices(tree, subtrees);
+  for (const FeederBorder& border : model.borders) {
+    const SupplyEvidence& whole = subtrees[tree.vertices[border.own_vertex].root];
+    const bool has_outage = is_unconfirmed[border.own_vertex];
+    problems[border.zone].variables[border.current].evidence.sides[border.own_end] = {
+        whole.has_supply() && !has_outage, has_outage, whole.has_voltage_reading};
+  }
+  return subtrees;
+}
+
+EnergizationCheck check_energization(const FeederModel& model, std::span<const ZoneSolution> zones,
+                                     std::vector<SupplyEvidence> subtrees, std::span<const Id> loaded_open_branch_ids,
+                                     double fault_probability) {
+  const FeederTree& tree = model.tree;
+  for (const auto& [border, evidence] : list_border_evidence(model, zones)) {
+    const SideEvidence& neighbor = evidence.sides[1 - border->own_end];
+    for (Index vertex = border->foreign_vertex; vertex != kNoIndex; vertex = tree.vertices[vertex].parent) {
+      // The supply of the feeder above says nothing about this one, whose head may be open.
+      subtrees[vertex].has_live_neighbor |=
+          neighbor.has_supply && tree.vertices[border->foreign_vertex].parent != kNoIndex;
+      if (neighbor.has_outage) ++subtrees[vertex].dead_neighbor_count;
+    }
+  }
+  EnergizationCheck check{judge_open_branches(tree, zones, subtrees, loaded_open_branch_ids),
+                          find_unconfirmed_vertices(tree, subtrees)};
+  for (std::size_t index = 0; index < subtrees.size() && !check.suspicion; ++index)
+    check.suspicion = judge_subtree(tree, zones, tree.vertices[index], subtrees[index], fault_probability);
   return check;
 }
 

@@ -1,7 +1,7 @@
 #include "estimation/report/switch_search.h"
 
+#include "estimation/error_model/significance.h"
 #include "estimation/level/level.h"
-#include "estimation/report/significance.h"
 #include "estimation/rows/start_point.h"
 #include "estimation/rows/zone_problems.h"
 

@@ -2,7 +2,7 @@
 
 #include "estimation/level/problem.h"
 #include "estimation/result.h"
-#include "estimation/rows/circuit.h"
+#include "estimation/rows/feeder_model.h"
 #include "grid/reading.h"
 
 namespace gridse::estimation {
@@ -20,6 +20,10 @@ struct ZoneSolution {
   double linearization_distance = 0;
   std::span<const Row> rows;
 };
+
+// Returns each border of the feeder whose zone is among `zones`, with the evidence of its current.
+std::vector<std::pair<const FeederBorder*, BorderEvidence>> list_border_evidence(const FeederModel& model,
+                                                                                 std::span<const ZoneSolution> zones);
 
 // Everything but the suspicion and the rejected states.
 ZoneResult build_zone_result(const ZoneSolution& solution, const PassSettings& settings);

@@ -117,6 +117,7 @@ class CircuitBuilder {
                .is_calibrated = branch.correction.has_value(),
                .capacity = capacity,
                .tap_step = static_cast<float>(branch.tap_step),
+               .tap_range = static_cast<float>(branch.tap_range.value_or(kLargestModelError)),
                .bus = *to.bus,
                .branch = index},
               {{circuit_.bus_variables[*to.bus], 0, 1},

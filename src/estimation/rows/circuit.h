@@ -24,6 +24,7 @@ struct RowSource {
   bool is_faulty = false;  // by a calibration
   float capacity = 0;
   float tap_step = 0;
+  float tap_range = 0;
   Index first_term = 0;
   Index term_count = 0;
   Index bus = 0;

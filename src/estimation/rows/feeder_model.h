@@ -16,6 +16,15 @@ struct CorrectedSensor {
   grid::SensorCorrection correction;
 };
 
+// A closed branch to another feeder.
+struct FeederBorder {
+  Index zone = 0;
+  Index current = 0;  // a variable of that zone
+  Index own_end = 0;
+  Index own_vertex = 0;
+  Index foreign_vertex = 0;
+};
+
 struct FeederModel {
   explicit FeederModel(std::shared_ptr<const grid::FeederPlan> feeder_plan)
       : plan(std::move(feeder_plan)), tree(*plan), zone_partitions(plan->zones.size()) {
@@ -27,6 +36,18 @@ struct FeederModel {
         ++index;
       }
       first_sensors.push_back(first_sensors.back() + zone.sensors.size());
+      add_borders(circuits.size() - 1);
+    }
+  }
+
+  void add_borders(Index zone) {
+    const std::vector<Index>& vertices = tree.bus_vertices[zone];
+    for (const RowSource& source : circuits[zone].rows) {
+      if (source.kind != RowKind::kBoundary || tree.vertices[vertices[source.bus]].is_owned) continue;
+      const auto& ends = plan->zones[zone].branches[source.branch].ends;
+      const Index own_end = ends[0].bus == source.bus ? 1 : 0;
+      borders.push_back({zone, circuits[zone].branch_variables[source.branch], own_end, vertices[*ends[own_end].bus],
+                         vertices[source.bus]});
     }
   }
 
@@ -40,6 +61,7 @@ struct FeederModel {
   std::vector<Circuit> circuits;
   std::vector<std::size_t> first_sensors{0};  // by zone, and then the number of sensors
   std::vector<CorrectedSensor> sensor_corrections;
+  std::vector<FeederBorder> borders;
   mutable std::deque<PartitionCache> zone_partitions;
   mutable PartitionCache feeder_partitions;
 };

@@ -9,6 +9,7 @@
 
 #include "estimation/linear/complex_math.h"
 #include "estimation/linear/lanes.h"
+#include "estimation/rows/border_evidence.h"
 #include "grid/tolerances.h"
 
 namespace gridse::estimation {
@@ -29,6 +30,7 @@ struct Variable {
   bool has_live_owner = false;
   Index fragment = 0;
   float systematic_sigma = 0;  // of the bus, from the zone that owns it
+  BorderEvidence evidence;
 
   [[nodiscard]] bool is_voltage() const { return kind <= VariableKind::kTerminalVoltage; }
   [[nodiscard]] std::uint32_t get_kind_code() const { return (4U * branch_kind) + static_cast<std::uint32_t>(kind); }
@@ -79,10 +81,13 @@ struct Row {
   RowKind kind = RowKind::kVoltage;
   float predicted_variance = 0;  // of its first component, by the other rows
   float capacity = 0;            // the power that its branch or bus can carry
+  float tap_range = 0;           // the largest relative error that the ratio of a tap changer can have
   Index first_term = 0;
   Index term_count = 0;
-  // An injection that never has a sensor, and whose prior rests on a specified power.
+  // An injection without a reading, whose prior rests on a specified power.
   bool has_soft_prior = false;
+  // Of a tap: the consecutive sweeps in which the other rows have shown an error of more than one step.
+  std::uint8_t large_error_count = 0;
   // The other rows of its level would reveal a fault.
   bool is_checked = false;
   // It goes to the next level beside the factor.

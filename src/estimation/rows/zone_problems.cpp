@@ -31,6 +31,14 @@ Tolerance get_instrument_tolerance(const RowSource& source) {
   return source.is_calibrated ? Tolerance::kCalibratedInstrument : Tolerance::kInstrument;
 }
 
+// An overload is far from its prior too. So only other readings may reject an injection that the bus's branches can
+// carry. The arguments are the squares of its ratios to the capacity and to the specified power.
+double get_odds_limit(double squared_loading, double squared_ratio) {
+  if (squared_ratio > square(kLargestLoadRatio)) return squared_loading < 1 ? kHighestPriorOdds : kInfinity;
+  if (squared_loading < square(kEmergencyLoading)) return kPlausibleOdds;
+  return squared_loading < square(kHighestLoading) ? kHighestPriorOdds : kInfinity;
+}
+
 void correct_reading(const CorrectedSensor& sensor, Reading& reading) {
   if (reading.origin == Origin::kPseudo) return;
   const Complex factor = 1.0 + Complex(sensor.correction.bias);
@@ -44,6 +52,10 @@ void correct_reading(const CorrectedSensor& sensor, Reading& reading) {
     reading.value = {first / factor.real(), second / factor.real()};
   }
   for (double& variance : reading.variance) variance *= sensor.correction.variance_factor;
+  // Only freezing raises the variance of an injection's sensor. Frozen meters drift together, like held values.
+  const bool is_injection =
+      sensor.kind == grid::SensorKind::kAppliancePower || sensor.kind == grid::SensorKind::kNodePower;
+  if (is_injection && sensor.correction.variance_factor > 1) reading.origin = Origin::kHeld;
 }
 
 // A held voltage is off by what the injections have moved it since.
@@ -309,7 +321,7 @@ class ProblemBuilder {
     const double prior_variance = has_rating ? square(profile.spread) * squared_size : squared_capacity;
     row.fallback = has_rating ? to_vector(source.specified_power) * profile.level : Vector2{};
     row.fault_variance += has_rating || settings_.is_plain ? prior_variance : std::min(squared_capacity, squared_range);
-    row.has_soft_prior = has_rating && source.sensor == kNoIndex;
+    row.has_soft_prior = has_rating && !is_delivered(reading);
     // Good readings far from the prior are rare, but much less so than in a normal distribution.
     const double plausible_variance = has_rating ? prior_variance : squared_capacity / square(kVisibleSigmaCount);
     const Vector2 distance = row.variance < kInfinity ? row.value - row.fallback : Vector2{};
@@ -317,9 +329,11 @@ class ProblemBuilder {
     const Vector2 variance_limit = (square(kWidestReadingSpread) * prior_variance) + (distance * distance);
     row.variance = row.variance < kInfinity && row.variance > variance_limit ? variance_limit : row.variance;
     row.prior_odds *= square(1 + (sum_entries(distance * distance / (plausible_variance + row.variance)) / 8));
-    // An overload is far from its prior too. So only other readings may reject one that the bus's branches can carry.
-    if (sum_entries(row.value * row.value) < squared_capacity && !source.is_faulty)
-      row.prior_odds = std::min(row.prior_odds, kHighestPriorOdds);
+    if (!source.is_faulty) {
+      const double squared_reading = sum_entries(row.value * row.value);
+      row.prior_odds =
+          std::min(row.prior_odds, get_odds_limit(squared_reading / squared_capacity, squared_reading / squared_size));
+    }
     if (!is_load_or_generator(source) || (is_delivered(reading) && reading.origin == Origin::kMeasured)) return;
     if (reading.origin == Origin::kHeld) add_tolerance(0, Tolerance::kHeldPower, squared_size, row);
     // The sigma of a pseudo value is the error of a forecast, not a change over time.
@@ -352,6 +366,7 @@ class ProblemBuilder {
     row.error_sizes = source.is_transformer ? std::array<float, 2>{square(kTransformerImpedanceShare), 1}
                                             : std::array<float, 2>{1, 0};
     row.fault_variance[0] = square(source.tap_step);
+    row.tap_range = source.tap_range;
     if (source.tap_step != 0) set_fault_class(Tolerance::kTapFault, row);
     reset_row(row);
   }

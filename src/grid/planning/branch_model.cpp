@@ -40,13 +40,18 @@ class TapChanger {
   }
 
   // Returns BranchModel::tap_step of a branch whose u1 is that of `from_side` and whose u2 is that of `to_side`.
-  [[nodiscard]] double compute_tap_step(const Nameplate& nameplate, std::size_t from_side, std::size_t to_side) const {
+  [[nodiscard]] double compute_tap_step(const Nameplate& nameplate, std::size_t from_side,
+                                        std::optional<std::size_t> to_side) const {
     if (min_offset_ == max_offset_) {
       return 0;
     }
     const double from_factor = from_side == side_ ? 1 + (step_voltage_ / nameplate.u1) : 1;
     const double to_factor = to_side == side_ ? 1 + (step_voltage_ / nameplate.u2) : 1;
     return (from_factor / to_factor) - 1;
+  }
+
+  [[nodiscard]] int count_steps_to_farthest_end() const {
+    return std::max(std::abs(min_offset_ - offset_), std::abs(max_offset_ - offset_));
   }
 
  private:
@@ -68,7 +73,8 @@ Complex get_clock_phasor(int clock) {
   return {kCosines.at(hour), kCosines.at((hour + 9) % 12)};
 }
 
-BranchModel convert_nameplate(const Nameplate& nameplate, double tap_step, double u_rated_from, double u_rated_to) {
+BranchModel convert_nameplate(const Nameplate& nameplate, const TapChanger& tap, double tap_step, double u_rated_from,
+                              double u_rated_to) {
   const auto& [u1, u2, sn, uk, pk, i0, p0, clock] = nameplate;
   // The admittance, in network per unit, that is 1 on the transformer's own base.
   const double own_base = compute_base_impedance(u_rated_to) * sn / (u2 * u2);
@@ -79,7 +85,9 @@ BranchModel convert_nameplate(const Nameplate& nameplate, double tap_step, doubl
           .shunt_admittance = own_base * Complex(p0 / sn, -compute_imaginary_part(i0, p0 / sn)),
           .ratio = (u1 / u2) / (u_rated_from / u_rated_to) * get_clock_phasor(clock),
           .tap_step = tap_step,
-          .rating = sn};
+          .rating = sn,
+          .tap_range =
+              tap_step == 0 ? std::nullopt : std::optional(std::abs(tap_step) * tap.count_steps_to_farthest_end())};
 }
 
 }  // namespace
@@ -110,7 +118,7 @@ BranchModel compute_transformer_model(const Transformer& transformer, double u_r
                             .i0 = transformer.i0,
                             .p0 = transformer.p0,
                             .clock = transformer.clock};
-  return convert_nameplate(nameplate, tap.compute_tap_step(nameplate, 0, 1), u_rated_from, u_rated_to);
+  return convert_nameplate(nameplate, tap, tap.compute_tap_step(nameplate, 0, 1), u_rated_from, u_rated_to);
 }
 
 BranchModel compute_leg_model(const ThreeWindingTransformer& transformer, std::size_t side, double u_rated_side,
@@ -134,7 +142,9 @@ BranchModel compute_leg_model(const ThreeWindingTransformer& transformer, std::s
     nameplate.uk += weight * power_ratio * tap.interpolate_value(pair.uk, pair.uk_min, pair.uk_max);
     nameplate.pk += weight * power_ratio * power_ratio * tap.interpolate_value(pair.pk, pair.pk_min, pair.pk_max);
   }
-  return convert_nameplate(nameplate, tap.compute_tap_step(nameplate, side, 0), u_rated_side, u_rated_star);
+  // A tap on side 1 scales the star point, which is arbitrary. So a step is one error, that of its own leg's ratio.
+  return convert_nameplate(nameplate, tap, tap.compute_tap_step(nameplate, side, std::nullopt), u_rated_side,
+                           u_rated_star);
 }
 
 AdmittanceMatrix compute_admittance_matrix(const BranchModel& model, bool is_from_closed, bool is_to_closed) {

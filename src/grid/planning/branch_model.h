@@ -25,6 +25,8 @@ struct BranchModel {
   double tap_step = 0;
   // i_n in A for a line, else sn in VA.
   std::optional<double> rating;
+  // The largest relative change of |ratio| by any other tap_pos; empty without a tap changer.
+  std::optional<double> tap_range;
 };
 
 // The current into the branch at end i is the sum over j of matrix[i][j] * U(end j). End 0 is the from end.

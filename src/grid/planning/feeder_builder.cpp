@@ -180,7 +180,8 @@ class ZoneBuilder {
                               .admittance = compute_admittance_matrix(model, edge.statuses[0], edge.statuses[1]),
                               .ratio = model.ratio,
                               .tap_step = model.tap_step,
-                              .rating = model.rating});
+                              .rating = model.rating,
+                              .tap_range = model.tap_range});
   }
 
   const Topology& topology_;

@@ -38,7 +38,9 @@ void map_tables(MaybeConstZone& zone, stored::ZonePlan& message) {
       .map_column(message.mutable_branch_admittance(), &PlanBranch::admittance)
       .map_column(message.mutable_branch_ratio(), &PlanBranch::ratio)
       .map_column(message.mutable_branch_tap_step(), &PlanBranch::tap_step)
-      .map_optional_column(message.mutable_branch_has_rating(), message.mutable_branch_rating(), &PlanBranch::rating);
+      .map_optional_column(message.mutable_branch_has_rating(), message.mutable_branch_rating(), &PlanBranch::rating)
+      .map_optional_column(message.mutable_branch_has_tap_range(), message.mutable_branch_tap_range(),
+                           &PlanBranch::tap_range);
   map_branch_ends(branches, 0, *message.mutable_branch_from());
   map_branch_ends(branches, 1, *message.mutable_branch_to());
   ColumnTable("merged_links", zone.merged_links, message.link_id_size())

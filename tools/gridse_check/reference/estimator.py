@@ -1,17 +1,19 @@
 """The reference estimate of one snapshot, by node."""
 
+from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
 
 from gridse_check.reference.arrays import ComplexArray, FloatArray, StringArray
 from gridse_check.reference.calibration import correct_dataset
-from gridse_check.reference.dataset import Dataset
+from gridse_check.reference.dataset import Dataset, iterate_elements
 from gridse_check.reference.error_model import PLAIN_WLS, ErrorModel
-from gridse_check.reference.network import Network
+from gridse_check.reference.network import INJECTION_SIGNS, Network
 from gridse_check.reference.observability import PLAIN_WLS_SIGMA_LIMIT_PU, SIGMA_LIMIT_PU, BusStatus, classify_buses
 from gridse_check.reference.problem import Problem
 from gridse_check.reference.solver import AugmentedSystem, solve_problem
+from gridse_check.reference.weights import BUS_LEG
 
 # A covariance that depends on the state makes the convergence linear.
 STEP_TOLERANCE_PU = 1e-7
@@ -38,12 +40,16 @@ class ReferenceEstimate:
 
     @cached_property
     def sigmas(self) -> FloatArray:
-        """Those of the magnitudes, with the calibration's systematic part."""
+        """Those of the magnitudes, with the calibration's systematic part and any listed lower limit."""
         network, sigmas_by_node = self.problem.network, self.model.calibration.systematic_sigmas
         systematic_sigmas = np.zeros(network.bus_count)
         for node_id, bus in sorted(network.bus_by_node.items(), reverse=True):
             systematic_sigmas[bus] = sigmas_by_node.get(node_id, 0)
-        return np.hypot(self.polar_sigmas[0], systematic_sigmas[self._buses])
+        limits = np.zeros(network.bus_count)
+        for (node_id, leg), weight in (self.model.weights or {}).items():
+            if leg == BUS_LEG and node_id in network.bus_by_node:
+                limits[network.bus_by_node[node_id]] = weight.reading.real.variance**0.5
+        return np.maximum(np.hypot(self.polar_sigmas[0], systematic_sigmas[self._buses]), limits[self._buses])
 
     @cached_property
     def rank_statuses(self) -> StringArray:
@@ -56,9 +62,17 @@ class ReferenceEstimate:
         return np.where(is_withheld, BusStatus.UNOBSERVABLE, self.rank_statuses)
 
 
+def _find_frozen_meters(dataset: Dataset, model: ErrorModel) -> set[int]:
+    """Only freezing raises the variance of an appliance's sensor."""
+    appliance_ids = {item["id"] for item in iterate_elements(dataset, *INJECTION_SIGNS)}
+    entries = model.calibration.sensors.values()
+    return {item["id"] for item in entries if item["variance_factor"] > 1 and item["measured_object"] in appliance_ids}
+
+
 def compute_reference_estimate(
     dataset: Dataset, model: ErrorModel = PLAIN_WLS, frequency_hz: float = 50
 ) -> ReferenceEstimate:
     """Raises ConvergenceError if no optimum is near the flat start, as in plain WLS on barely determined flows."""
     dataset = correct_dataset(dataset, model.calibration, model.origins)
+    model = replace(model, origins=dict.fromkeys(_find_frozen_meters(dataset, model), "held") | dict(model.origins))
     return ReferenceEstimate(dataset, Network(dataset, frequency_hz, model), model)

@@ -15,6 +15,7 @@ DEFAULT_LEVEL = 0.7
 MIN_SPREAD, MAX_SPREAD = 0.25, 2
 ARBITRARY_RATIO = 4
 COMMON_ERROR_COUNT = 16
+SECTION_LEVEL_SIGMA = 0.15
 FAULT_SIGMAS = 50
 MAX_READING_SPREAD = 2
 
@@ -40,7 +41,9 @@ def _fit_relative_prior(ratios: list[complex]) -> Prior | None:
     if max(distances[int(0.75 * len(distances))], abs(level)) >= ARBITRARY_RATIO:
         return None
     spread = min(max(distances[int(0.9 * len(distances))] / 2, MIN_SPREAD), MAX_SPREAD)
-    return Prior(level, spread**2, spread / math.sqrt(len(ratios) + COMMON_ERROR_COUNT))
+    return Prior(
+        level, spread**2, math.hypot(spread / math.sqrt(len(ratios) + COMMON_ERROR_COUNT), SECTION_LEVEL_SIGMA)
+    )
 
 
 def _compute_independent_priors(

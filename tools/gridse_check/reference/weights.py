@@ -9,6 +9,8 @@ from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar
 COLUMNS = "id", "leg", "mean_0", "variance_0", "mean_1", "variance_1", "covariance", "fault_probability"
 # A smaller mean of a branch's row is a rounding error.
 MIN_DISPUTED_MEAN_PU = 1e-7
+# The entry of a bus has this leg, and the lower limit of the variance of its magnitude.
+BUS_LEG = 3
 
 
 class Weight(NamedTuple):

@@ -1,0 +1,222 @@
+#include "estimation/report/alternatives.h"
+
+#include "estimation/error_model/significance.h"
+
+namespace gridse::estimation {
+namespace {
+
+// A smaller shift of a voltage misleads nobody.
+constexpr double kNegligibleShift = 0.005;
+
+struct Subtree {
+  // It has a precise voltage reading that is used, or leads to a feeder with a voltage reading.
+  bool is_confirmed = false;
+  bool has_neighbor = false;
+  bool has_tie = false;
+  // The largest error of its rejected voltage readings, if it is not confirmed.
+  double voltage_error = 0;
+  // The sum of the specified powers of its appliances that have no measured reading.
+  double unmeasured_power = 0;
+  // Of the branch above it: the current, and the smallest error that a used reading of its flow would show.
+  double current = 0;
+  double visible_flow_error = kInfinity;
+};
+
+struct Rejection {
+  Id sensor_id = 0;
+  Index vertex = 0;
+  double error = 0;
+  bool is_listed = false;  // as faulty, by the calibration
+};
+
+// A voltage reading that keeps its weight may still be far from the estimate.
+bool is_outvoted(const Row& row, const Verdict& verdict) {
+  return verdict.is_used && square((row.value[0] - verdict.estimate[0]) / kVisibleSigmaCount) > row.variance[0];
+}
+
+class AlternativeFinder {
+ public:
+  AlternativeFinder(const FeederModel& model, std::span<const ZoneSolution> zones)
+      : tree_(model.tree), subtrees_(tree_.vertices.size()) {
+    for (const ZoneSolution& zone : zones) add_rejections(zone);
+    std::vector<Index> contradicted_roots;
+    for (const auto& [border, evidence] : list_border_evidence(model, zones)) {
+      if (tree_.vertices[border->foreign_vertex].parent == kNoIndex) {
+        if (evidence.has_contradicted_side) contradicted_roots.push_back(border->foreign_vertex);
+      } else {
+        subtrees_[border->foreign_vertex].has_neighbor = true;
+        subtrees_[border->foreign_vertex].is_confirmed |= evidence.sides[1 - border->own_end].has_voltage_reading;
+      }
+    }
+    if (voltages_.empty() && flows_.empty() && contradicted_roots.empty()) return;
+    for (const ZoneSolution& zone : zones) add_evidence(zone);
+    sum_subtrees();
+    result_.has_contradicted_supply =
+        std::ranges::any_of(contradicted_roots, [&](Index root) { return !subtrees_[root].is_confirmed; });
+    result_.voltage_shifts.resize(subtrees_.size());
+    result_.current_shifts.resize(subtrees_.size());
+    for (const Rejection& voltage : voltages_) add_voltage_alternative(voltage);
+    for (const Rejection& flow : flows_) add_flow_alternative(flow);
+    propagate_shifts();
+  }
+
+  Alternatives take_result() && { return std::move(result_); }
+
+ private:
+  void add_rejections(const ZoneSolution& zone) {
+    const std::vector<Index>& vertices = tree_.bus_vertices[zone.zone];
+    for (std::size_t index = 0; index < zone.rows.size() && zone.rows[index].is_observation(); ++index) {
+      const Verdict& verdict = zone.verdicts[index];
+      const RowSource& source = zone.circuit->rows[index];
+      const Row& row = zone.rows[index];
+      if (!verdict.is_rejected && !(row.kind == RowKind::kVoltage && is_outvoted(row, verdict))) continue;
+      const Vector2 difference = row.value - Vector2{verdict.estimate[0], verdict.estimate[1]};
+      Rejection rejection{zone.plan->sensors[source.sensor].id, vertices[source.bus], std::abs(difference[0]),
+                          source.is_faulty};
+      if (row.kind == RowKind::kVoltage) {
+        if (rejection.error < kLargestModelError) voltages_.push_back(rejection);
+      } else if (source.branch != kNoIndex &&
+                 compute_magnitude(to_complex(row.value)) < kHighestLoading * row.capacity) {
+        rejection.vertex = tree_.branch_vertices[zone.zone][source.branch];
+        rejection.error = compute_magnitude(to_complex(row.variance < kInfinity ? difference : Vector2{}));
+        if (rejection.vertex != kNoIndex && std::isfinite(rejection.error)) flows_.push_back(rejection);
+      }
+    }
+    // The sensor at a feeder's busbar belongs to the substation.
+    for (Index bus = zone.plan->owned_bus_count; bus < vertices.size(); ++bus) {
+      const VariableSolution& voltage = zone.variables[zone.circuit->bus_variables[bus]];
+      if (tree_.vertices[vertices[bus]].is_owned) continue;
+      Subtree& subtree = subtrees_[vertices[bus]];
+      subtree.is_confirmed |= voltage.evidence.has_confirmed_voltage;
+      if (voltage.evidence.rejected_voltage > 0 && tree_.vertices[vertices[bus]].parent == kNoIndex)
+        voltages_.push_back(
+            {0, vertices[bus], std::abs(voltage.evidence.rejected_voltage - compute_magnitude(voltage.value))});
+    }
+  }
+
+  void add_evidence(const ZoneSolution& zone) {
+    const std::vector<Index>& vertices = tree_.bus_vertices[zone.zone];
+    for (std::size_t index = 0; index < zone.rows.size(); ++index) {
+      const RowSource& source = zone.circuit->rows[index];
+      const Verdict& verdict = zone.verdicts[index];
+      Subtree& subtree = subtrees_[vertices[source.bus]];
+      if (source.kind == RowKind::kVoltage) {
+        subtree.is_confirmed |=
+            verdict.is_used && can_confirm_voltage(zone.rows[index]) && !is_outvoted(zone.rows[index], verdict);
+      } else if (source.appliance_kind && source.appliance_kind != grid::ApplianceKind::kShunt) {
+        if (!verdict.is_used || zone.readings[source.sensor].origin != grid::Origin::kMeasured)
+          subtree.unmeasured_power +=
+              source.has_specified_power ? compute_magnitude(source.specified_power) : source.capacity;
+      } else if (source.branch != kNoIndex) {
+        add_branch_evidence(zone, source, verdict);
+      }
+    }
+    for (const grid::PlanBranch& branch : zone.plan->branches) {
+      for (const grid::BranchEnd& end : branch.ends) {
+        if (!branch.is_closed() && end.bus) subtrees_[vertices[*end.bus]].has_tie = true;
+      }
+    }
+  }
+
+  void add_branch_evidence(const ZoneSolution& zone, const RowSource& source, const Verdict& verdict) {
+    const Index vertex = tree_.branch_vertices[zone.zone][source.branch];
+    if (vertex == kNoIndex) return;
+    Subtree& subtree = subtrees_[vertex];
+    if (source.kind == RowKind::kDrop) {
+      subtree.current = compute_magnitude(zone.variables[zone.circuit->branch_variables[source.branch]].value);
+    } else if (verdict.is_used && verdict.error_variance > 0) {
+      const double error = kVisibleSigmaCount * std::sqrt(double{verdict.error_variance}) +
+                           compute_magnitude({verdict.error[0], verdict.error[1]});
+      subtree.visible_flow_error = std::min(subtree.visible_flow_error, error);
+    }
+  }
+
+  void sum_subtrees() {
+    for (std::size_t index = subtrees_.size(); index-- > 0;) {
+      if (tree_.vertices[index].parent == kNoIndex) continue;
+      Subtree& parent = subtrees_[tree_.vertices[index].parent];
+      parent.is_confirmed |= subtrees_[index].is_confirmed;
+      parent.has_neighbor |= subtrees_[index].has_neighbor;
+      parent.has_tie |= subtrees_[index].has_tie;
+      parent.unmeasured_power += subtrees_[index].unmeasured_power;
+    }
+  }
+
+  // A wrong impedance or ratio could move the largest subtree around the sensor that has no other voltage reading.
+  void add_voltage_alternative(const Rejection& voltage) {
+    if (subtrees_[voltage.vertex].is_confirmed) return;
+    Index top = voltage.vertex;
+    while (tree_.vertices[top].parent != kNoIndex && !subtrees_[tree_.vertices[top].parent].is_confirmed)
+      top = tree_.vertices[top].parent;
+    subtrees_[top].voltage_error = std::max(subtrees_[top].voltage_error, voltage.error);
+    if (tree_.vertices[voltage.vertex].is_owned) result_.unproven_sensor_ids.push_back(voltage.sensor_id);
+  }
+
+  // The injections beyond the sensor could all be wrong, unless another flow on their path would show that.
+  void add_flow_alternative(const Rejection& flow) {
+    for (Index vertex = flow.vertex; vertex != kNoIndex; vertex = tree_.vertices[vertex].parent) {
+      if (subtrees_[vertex].visible_flow_error < flow.error) return;
+    }
+    const Subtree& subtree = subtrees_[flow.vertex];
+    const FeederTree::Vertex& vertex = tree_.vertices[flow.vertex];
+    if (subtree.has_tie || kArbitraryLoadRatio * subtree.unmeasured_power > flow.error)
+      result_.unproven_sensor_ids.push_back(flow.sensor_id);
+    // The other side judges a flow at a border. The calibration has seen that the meters are not frozen.
+    if (!subtree.has_neighbor && tree_.vertices[vertex.parent].is_owned && !flow.is_listed)
+      result_.current_shifts[flow.vertex] = std::max(result_.current_shifts[flow.vertex], flow.error);
+  }
+
+  // The branches beyond a flow share its error in proportion to their currents.
+  void propagate_shifts() {
+    for (std::size_t index = 0; index < subtrees_.size(); ++index) {
+      const FeederTree::Vertex& vertex = tree_.vertices[index];
+      double& voltage_shift = result_.voltage_shifts[index];
+      voltage_shift = subtrees_[index].voltage_error;
+      if (vertex.parent == kNoIndex) continue;
+      double& current_shift = result_.current_shifts[index];
+      const double share = std::fmin(subtrees_[index].current / subtrees_[vertex.parent].current, 1);
+      current_shift = std::max(current_shift, share * result_.current_shifts[vertex.parent]);
+      voltage_shift += result_.voltage_shifts[vertex.parent] + (compute_magnitude(vertex.impedance) * current_shift);
+    }
+  }
+
+  const FeederTree& tree_;
+  std::vector<Subtree> subtrees_;  // by vertex
+  std::vector<Rejection> voltages_;
+  std::vector<Rejection> flows_;
+  Alternatives result_;
+};
+
+}  // namespace
+
+Alternatives find_alternatives(const FeederModel& model, std::span<const ZoneSolution> zones) {
+  return AlternativeFinder(model, zones).take_result();
+}
+
+bool cover_alternatives(const FeederTree& tree, const Alternatives& alternatives, ZoneSolution& zone,
+                        std::vector<RowWeight>* weights) {
+  if (alternatives.voltage_shifts.empty()) return true;
+  bool is_covered = true;
+  for (Index bus = 0; bus < zone.plan->buses.size(); ++bus) {
+    const double shift = alternatives.voltage_shifts[tree.bus_vertices[zone.zone][bus]];
+    if (shift == 0) continue;
+    double& sigma = zone.variables[zone.circuit->bus_variables[bus]].magnitude_sigma;
+    const bool is_owned = bus < zone.plan->owned_bus_count;
+    if (zone.plan->buses[bus].scope == grid::BusScope::kSubstation) {
+      is_covered &= !is_owned || shift < std::max((kAlternativeSigmaCount + 1) * sigma, kNegligibleShift);
+    } else if (const double floor = std::min(shift / kAlternativeSigmaCount, kSigmaLimit); floor > sigma) {
+      sigma = floor;
+      if (weights != nullptr && is_owned)
+        weights->push_back({zone.plan->buses[bus].id, RowWeight::kBusLeg, {}, {static_cast<float>(square(floor))}});
+    }
+  }
+  for (std::size_t branch = 0; branch < zone.plan->branches.size(); ++branch) {
+    const Index vertex = tree.branch_vertices[zone.zone][branch];
+    if (vertex == kNoIndex || alternatives.current_shifts[vertex] == 0) continue;
+    double& sigma = zone.variables[zone.circuit->branch_variables[branch]].magnitude_sigma;
+    sigma = std::max(sigma, alternatives.current_shifts[vertex] / kAlternativeSigmaCount);
+  }
+  return is_covered;
+}
+
+}  // namespace gridse::estimation

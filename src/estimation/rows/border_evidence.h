@@ -1,0 +1,37 @@
+#pragma once
+
+// What a feeder must know of its neighbors' readings to judge its own zones. It travels with the border variables.
+
+#include <algorithm>
+#include <array>
+
+namespace gridse::estimation {
+
+// What the readings on one side of a branch between two feeders show.
+struct SideEvidence {
+  bool has_supply = false;
+  bool has_outage = false;
+  bool has_voltage_reading = false;
+};
+
+struct BorderEvidence {
+  // These two are for a branch's current. The first is by the end of the branch.
+  std::array<SideEvidence, 2> sides{};
+  // On the way down: a feeder or group at one of its ends has a cluster of contradictions at any of its borders.
+  bool has_contradicted_side = false;
+  // These two are for a voltage: whether a precise reading of it is used, and the largest plausible one that is not.
+  bool has_confirmed_voltage = false;
+  float rejected_voltage = 0;
+
+  void merge_evidence(const BorderEvidence& other) {
+    for (std::size_t end = 0; end < sides.size(); ++end) {
+      sides[end].has_supply |= other.sides[end].has_supply;
+      sides[end].has_outage |= other.sides[end].has_outage;
+      sides[end].has_voltage_reading |= other.sides[end].has_voltage_reading;
+    }
+    has_confirmed_voltage |= other.has_confirmed_voltage;
+    rejected_voltage = std::max(rejected_voltage, other.rejected_voltage);
+  }
+};
+
+}  // namespace gridse::estimation

@@ -1,0 +1,194 @@
+"""Outages, overloads, sags and wrong taps that a reading shows are never published as a confident wrong value."""
+
+import numpy as np
+import pytest
+
+from gridse_check.estimate import get_node_column
+from gridse_check.event_grid import VILLAGE_RATING, EventGrid, Metering
+from gridse_check.events import EventScenario
+from gridse_check.network_builder import NetworkBuilder
+from gridse_check.reference.dataset import apply_update, remove_elements
+from gridse_check.simulation import PowerFlow
+from small_networks import Feeder, find_element
+
+
+def create_scenario(metering, **options):
+    return EventScenario(EventGrid(metering, **options), seed=1)
+
+
+@pytest.mark.parametrize("metering", Metering)
+@pytest.mark.parametrize("is_doubled", [False, True])
+@pytest.mark.parametrize("is_transmission", [False, True])
+def test_dead_substation_is_suspect_with_its_feeders(case, metering, is_doubled, is_transmission):
+    scenario = create_scenario(metering, is_doubled=is_doubled)
+    healthy, tripped = scenario.grid.substations
+    for branch in scenario.grid.high_lines if is_transmission else tripped.transformers:
+        scenario.change_truth(branch, from_status=0, to_status=0)
+
+    suspect_ids = scenario.estimate_and_compare(case).estimate.suspect_node_ids
+
+    assert scenario.grid.list_dependent_nodes(tripped.busbar) <= suspect_ids
+    assert metering != Metering.SCADA or healthy.feeders[1].nodes[0] not in suspect_ids
+
+
+def test_feeders_without_sensors_are_suspect_below_a_dead_busbar(case):
+    scenario = create_scenario(Metering.SCADA)
+    substation = scenario.grid.substations[1]
+    scenario.dead_ids.update(feeder.head_sensor for feeder in substation.feeders[1:])
+    scenario.change_truth(substation.transformers[0], to_status=0)
+
+    outcome = scenario.estimate_and_compare(case)
+
+    assert outcome.misleading == {}
+    assert substation.feeders[1].nodes[0] in outcome.estimate.suspect_node_ids
+
+
+def test_busbar_sensor_that_fails_to_zero_makes_no_zone_suspect(case):
+    scenario = create_scenario(Metering.SCADA)
+    sensor = scenario.grid.substations[1].voltage_sensor
+    scenario.reading_changes[sensor] = {"u_measured": 1}
+
+    estimate = scenario.estimate_and_compare(case).estimate
+
+    assert (estimate.rejected_sensor_ids, estimate.suspect_zones) == ({sensor}, [])
+
+
+@pytest.mark.parametrize("wrong_end", [None, "from_status", "to_status"])
+def test_wrong_state_of_a_head_breaker_is_suspect(case, wrong_end):
+    scenario = create_scenario(Metering.SCADA)
+    feeder, neighbor, _ = scenario.grid.substations[1].feeders[::-1]
+    if wrong_end:
+        scenario.report_state(feeder.branches[0], **{wrong_end: 0})
+    else:
+        scenario.change_truth(feeder.branches[0], from_status=0)
+
+    suspect_ids = scenario.estimate_and_compare(case).estimate.suspect_node_ids
+
+    assert set(feeder.nodes) <= suspect_ids
+    assert neighbor.nodes[0] not in suspect_ids
+
+
+@pytest.mark.parametrize("has_busbar_sensor", [False, True])
+def test_feeders_that_rest_on_a_contradicted_substation_are_not_confident(case, has_busbar_sensor):
+    scenario = create_scenario(Metering.SCADA, is_doubled=True)
+    substation = scenario.grid.substations[1]
+    for chain in substation.feeders:
+        scenario.scale_loads(chain.loads, 4)
+    scenario.change_truth(scenario.grid.high_lines[0], from_status=0, to_status=0)
+    scenario.dead_ids.update([] if has_busbar_sensor else [substation.voltage_sensor])
+
+    outcome = scenario.estimate_and_compare(case)
+
+    assert outcome.list_wrong_nodes(scenario.grid.list_dependent_nodes(substation.busbar)) == []
+
+
+def test_meter_of_a_real_overload_stands(case):
+    scenario = create_scenario(Metering.DENSE)
+    village = scenario.grid.villages[0]
+    scenario.dead_ids.update(item["id"] for item in scenario.grid.dataset["sym_voltage_sensor"][3:])
+    scenario.change_truth(village.loads[1], p_specified=1.6 * VILLAGE_RATING)
+    scenario.dead_ids.update(
+        item["id"] for item in scenario.grid.dataset["sym_power_sensor"] if item["measured_terminal_type"] < 2
+    )
+    case.tolerances = {"sensor_fault": 0.01}
+
+    outcome = scenario.estimate_and_compare(case)
+
+    assert outcome.estimate.rejected_sensor_ids == set()
+    assert outcome.list_wrong_nodes(village.nodes) == []
+    assert outcome.estimate.elements[village.nodes[1]]["u_sigma_pu"] < 0.03
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_failed_meters_do_not_outvote_the_flow_above_them(case, is_frozen):
+    scenario = create_scenario(Metering.DENSE)
+    village = scenario.grid.villages[0]
+    (scenario.frozen_ids if is_frozen else scenario.dead_ids).update(village.meters)
+    scenario.scale_loads(village.loads, 2.2)
+
+    outcome = scenario.estimate_and_compare(case)
+
+    assert outcome.list_wrong_nodes(village.nodes) == []
+    assert outcome.estimate.suspect_zones == []
+    assert is_frozen or outcome.estimate.rejected_sensor_ids == set()
+
+
+def test_error_bar_covers_a_sag_that_a_lone_meter_shows(case):
+    scenario = create_scenario(Metering.DENSE)
+    village = scenario.grid.villages[0]
+    scenario.change_truth(village.branches[-1], r1=0.7)
+
+    outcome = scenario.estimate_and_compare(case)
+
+    assert outcome.list_wrong_nodes(village.nodes) == []
+    assert outcome.estimate.suspect_zones == []
+    assert outcome.estimate.elements[village.nodes[-2]]["u_sigma_pu"] < 0.003
+
+
+@pytest.mark.parametrize("position", [-8, -4, 3, 6])
+@pytest.mark.parametrize("metering", [Metering.SPARSE, Metering.DENSE])
+def test_tap_is_named_anywhere_in_its_range(case, metering, position):
+    scenario = create_scenario(metering)
+    (transformer,) = scenario.grid.substations[0].transformers
+    scenario.change_truth(transformer, tap_pos=position)
+
+    outcome = scenario.estimate_and_compare(case)
+
+    assert outcome.misleading == {}
+    assert (outcome.estimate.rejected_sensor_ids, outcome.estimate.suspect_zones) == (set(), [])
+
+
+def test_ratio_error_beyond_the_tap_range_is_suspect(case):
+    scenario = create_scenario(Metering.DENSE)
+    village = scenario.grid.villages[0]
+    scenario.frozen_ids.update(village.meters)
+    scenario.change_truth(scenario.grid.source, u_ref=0.94)
+
+    assert scenario.estimate_and_compare(case).list_wrong_nodes(village.nodes) == []
+
+
+@pytest.mark.parametrize("position", [-3, 2, 6])
+def test_tap_on_side_1_of_a_three_winding_transformer_is_one_fault(case, position):
+    builder = NetworkBuilder()
+    nodes = [builder.add_node(voltage) for voltage in (110e3, 20e3, 10e3)]
+    attributes = {
+        "i0": 0,
+        "p0": 0,
+        "clock_12": 0,
+        "clock_13": 0,
+        "tap_side": 0,
+        "tap_min": -9,
+        "tap_max": 9,
+        "tap_size": 1375,
+    }
+    attributes |= {f"{name}_{pair}": value for name, value in (("uk", 0.1), ("pk", 1e5)) for pair in (12, 13, 23)}
+    for side, node in enumerate(nodes, 1):
+        attributes |= {f"node_{side}": node, f"status_{side}": 1, f"winding_{side}": 1, f"sn_{side}": 2e7}
+        attributes[f"u{side}"] = builder.get_rated_voltage(node)
+        builder.add_power_sensor(builder.add_load(node, 4e6 + 1e6j) if side > 1 else builder.add_source(node), 4e4)
+        for _ in range(2):
+            builder.add_voltage_sensor(node)
+    transformer = builder.add_element("three_winding_transformer", tap_pos=position, **attributes)
+    flow = PowerFlow(builder.dataset)
+    network = apply_update(builder.dataset, flow.simulate_readings())
+    find_element(network, transformer)["tap_pos"] = 0
+
+    estimate = case.estimate_network(network)
+
+    (state,) = estimate.report["rejected_states"]
+    assert (state["id"], round(state["estimated_offset"])) == (transformer, position)
+    assert estimate.rejected_sensor_ids == set()
+    assert np.abs(get_node_column(estimate.output, "u_pu") - abs(flow.node_voltages)).max() < 2e-3
+
+
+@pytest.mark.xfail(strict=True, reason="three loads that read 0 are more likely idle than without supply")
+def test_outage_of_three_metered_loads_without_a_voltage_sensor_is_suspect(case):
+    feeder = Feeder(12)
+    feeder.add_voltage_sensor(feeder.nodes[0])
+    for load in feeder.loads.values():
+        feeder.add_power_sensor(load)
+    snapshot = feeder.simulate_snapshot({"line": [{"id": feeder.lines[-3], "from_status": 0}]})
+
+    estimate = case.estimate_network(apply_update(feeder.dataset, remove_elements(snapshot, feeder.lines)))
+
+    assert feeder.nodes[-1] in estimate.suspect_node_ids
