@@ -78,7 +78,7 @@ class EventScenario:
             load.update(p_specified=factor * load["p_specified"], q_specified=factor * load["q_specified"])
 
     def _choose(self, items: Sequence[Item]) -> Item:
-        return items[self._rng.integers(len(items))]
+        return items[int(self._rng.integers(len(items)))]
 
     def _choose_chain(self) -> Chain:
         return self._choose(self.grid.chains)
@@ -198,7 +198,7 @@ class EventScenario:
                 sections.merge(branch["from_node"], branch["to_node"])
         for sensor in self._list_working_sensors():
             element = grid.elements[sensor["measured_object"]]
-            node = element.get("to_node", element.get("node", element["id"]))
+            node: int = next(element[key] for key in ("to_node", "node", "id") if key in element)
             if "u_sigma" in sensor:
                 earlier_ids = {key for chain in grid.chains if node in chain.nodes for key in chain.nodes if key < node}
                 limit = VISIBLE_SIGMA_COUNT * sensor["u_sigma"] / element["u_rated"]
