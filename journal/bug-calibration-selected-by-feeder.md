@@ -24,10 +24,11 @@ and no newer part overlaps them (`is_current`). Otherwise the worker reads all p
 | A blob of element IDs per part | A sixth of the bytes in the search, but the parts of 0.2.0 lack it, so it needs the present path too |
 
 **Upgrade.** The parts of 0.2.0 are not marked as current, so workers search them all, and the first round stores them again. A frozen calibration stays as it is.
+`test_calibration_upgrade.py` checks an estimate under the stored parts. A run by hand also checked one after that round.
 
 **Tests.** `MovingCalibrationTest`: `EntryFollowsATransferOverALink`, `EntrySurvivesANewIdOfItsFeeder`, `FeederThatReturnsFromAWholeTransferHasTheNewestEntries`,
 `FindingOfAFeederThatNoLongerExistsEndsWithItsRepair` and `FindingOfARemovedSubstationEnds`. The simulator's reference had called the workers' own selection, so it could not see
-any of this; it now applies the whole calibration. `MixedOperationsTest` compares each exported case with its estimate.
+any of this; it now applies the whole calibration. `MixedOperationsTest` compares each exported case with its estimate; 60 seeds passed, and the suite runs four.
 
 **Cost.** A transfer that lasts a round stores its feeders again, from their budget. A search reads 71 bytes per bus of the network; the first snapshot of a renamed feeder waits for it. Its time in a network of millions of buses is not measured.
 The metric of the findings may count one twice until its old part is removed.
