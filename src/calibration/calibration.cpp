@@ -12,6 +12,8 @@ using estimation::compute_magnitude;
 
 // Above the relative rounding error of a float.
 constexpr double kModelResolution = 1e-6;
+// A ratio error above this share of a tap step may be a part of a wrong tap position.
+constexpr double kHiddenTapShare = 0.25;
 
 // By element ID.
 using LatestProposals = boost::unordered_flat_map<Id, const Proposal*>;
@@ -138,6 +140,10 @@ std::optional<grid::BranchCorrection> adapt_correction(const BranchEntry& entry,
   const double scaled_change =
       compute_magnitude(impedance * (ratio_factor * ratio_factor) / Complex(entry.model_impedance) - 1.0);
   if (!is_tap_change || std::min(impedance_change, scaled_change) >= kModelResolution) return std::nullopt;
+  // A tap that the readings could not name is in the ratio error, and a step toward it may be its correction.
+  const double ratio_error = entry.correction.ratio_error;
+  if (ratio_error * (ratio_factor - 1) > 0 && std::abs(ratio_error) > kHiddenTapShare * std::abs(tap_step))
+    return std::nullopt;
   return grid::BranchCorrection{entry.correction.impedance_error, entry.correction.ratio_error};
 }
 

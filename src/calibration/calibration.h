@@ -87,7 +87,7 @@ std::shared_ptr<const grid::FeederPlan> apply_calibration(const Calibration& cal
                                                           std::shared_ptr<const grid::FeederPlan> plan);
 
 // Returns what remains of `entry` for a branch whose model now has these values. A new tap position clears the tap
-// offset, and any other change all of it.
+// offset. A step toward a large ratio error, and any other change, clears all of it.
 std::optional<grid::BranchCorrection> adapt_correction(const BranchEntry& entry, Complex impedance, Complex ratio,
                                                        double tap_step);
 

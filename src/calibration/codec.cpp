@@ -89,6 +89,9 @@ void map_history(MaybeConstHistory& history, stored::CalibratorState& message) {
       .map_column(message.mutable_track_origin(), &SensorTrack::origin)
       .map_column(message.mutable_track_is_complete(), &SensorTrack::is_complete);
   map_moments(tracks, &SensorTrack::outliers, *message.mutable_track_outliers());
+  ColumnTable("repeat rates", history.repeat_rates, message.repeat_rate_size())
+      .map_column(message.mutable_repeat_reading_count(), &RepeatRate::reading_count)
+      .map_column(message.mutable_repeat_rate(), &RepeatRate::rate);
 }
 
 }  // namespace
@@ -151,6 +154,7 @@ CalibratorState decode_calibrator_state(std::string_view bytes) {
   state.history.past = {message.past().sample_count(), message.past().first_snapshot_id()};
   state.history.window = {message.window().sample_count(), message.window().first_snapshot_id()};
   map_history(state.history, message);
+  state.history.repeat_rates.resize(kSensorKindCount);
   if (!message.candidate().empty()) state.candidate = decode_proposal(message.candidate());
   return state;
 }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "calibration/calibrator_state.h"
+#include "calibration/fault_proof.h"
 #include "calibration/fit.h"
 #include "calibration/plan_elements.h"
 #include "estimation/error_model/constants.h"
@@ -18,13 +19,19 @@ grid::FeederPlan copy_plan(const Sample& sample) {
   return {sample.zones[0].feeder_id, {sample.zones.begin(), sample.zones.end()}};
 }
 
-// Returns the proposal that keeps only the wrong taps and shunts and the faulty sensors, if that is a change.
-std::optional<Proposal> withdraw_calibration(const grid::FeederPlan& plan) {
+// Returns the proposal that keeps only the wrong taps and shunts and the proven faults, if that is a change.
+std::optional<Proposal> withdraw_calibration(const Sample& sample) {
+  const grid::FeederPlan plan = copy_plan(sample);
   const Proposal current = extract_calibration(plan);
   Proposal proposal = current;
   std::erase_if(proposal.calibration.branches,
                 [](const BranchEntry& entry) { return entry.correction.tap_offset == 0; });
   std::erase_if(proposal.calibration.sensors, [](const SensorEntry& entry) { return !entry.correction.is_faulty; });
+  if (!proposal.calibration.sensors.empty()) {
+    const std::vector<Id> unproven_ids = list_unproven_voltages(remove_calibration(plan), sample);
+    std::erase_if(proposal.calibration.sensors,
+                  [&](const SensorEntry& entry) { return std::ranges::count(unproven_ids, entry.id) > 0; });
+  }
   proposal.calibration.buses.clear();
   return proposal == current ? std::nullopt : std::optional(std::move(proposal));
 }
@@ -51,9 +58,9 @@ class FeederCalibrator::State {
                             [](const estimation::ZoneResult& zone) { return zone.suspicion.has_value(); })) {
       // An outdated calibration may be the cause, and would then never be replaced.
       if (++state_.suspect_count < options_.window_size) return std::nullopt;
-      state_ = {};
+      state_ = {.history = {.repeat_rates = state_.history.repeat_rates}};
       layout_.reset();
-      return withdraw_calibration(copy_plan(sample));
+      return withdraw_calibration(sample);
     }
     if (state_.suspect_count > 0) --state_.suspect_count;
     update_layout(remove_calibration(copy_plan(sample)));
@@ -68,7 +75,7 @@ class FeederCalibrator::State {
 
  private:
   void clear_history() {
-    state_.history = History(*layout_);
+    state_.history.clear_samples(*layout_);
     state_.misfit = {};
     state_.remaining_sample_count = 0;
   }

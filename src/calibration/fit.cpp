@@ -31,7 +31,7 @@ class Fitter {
       : fit_{layout,
              history,
              restore_fault_probabilities(tolerances),
-             MeanSnapshot(layout, history.past, history.tracks),
+             MeanSnapshot(layout, history, history.past),
              sum_impedances(layout.tree),
              layout.plan} {}
 
@@ -69,11 +69,13 @@ class Fitter {
                        state.normalized_residual, compute_magnitude(shunt.admittance) * fit_.path_impedances[vertex]);
       return;
     }
-    // The legs of a three-winding transformer share a tap changer, so their ratio errors absorb its offset.
-    grid::PlanBranch& branch = *std::ranges::find(zone.branches, state.element_id, &grid::PlanBranch::id);
+    // Of the legs of a three-winding transformer, one has the tap changer.
+    grid::PlanBranch& branch = *std::ranges::find_if(zone.branches, [&](const grid::PlanBranch& other) {
+      return other.id == state.element_id && other.tap_step != 0;
+    });
     const double offset = std::round(state.estimated_offset);
     const double effect = std::abs(offset * branch.tap_step);
-    if (branch.kind != grid::BranchKind::kTransformer || effect > kLargestError || std::abs(offset) > INT8_MAX) return;
+    if (effect > kLargestError || std::abs(offset) > INT8_MAX) return;
     branch.correction = {.tap_offset = static_cast<std::int8_t>(offset)};
     fit_.add_finding(branch.id, FindingKind::kWrongTap, 0, offset, state.normalized_residual, effect);
   }

@@ -13,10 +13,10 @@ using estimation::compute_magnitude;
 using estimation::square;
 using grid::SensorKind;
 
-// Fewer consecutive outliers are spikes.
-constexpr float kLastingChangeCount = 3;
 // Older samples fade so that at most this many count.
 constexpr float kSampleLimit = 120;
+// Readings after this many have a constant weight in a sensor's change rate.
+constexpr float kRateMemory = 100;
 
 // One snapshot's published values, indexed like Averages::phasors. The count is 0 where there is none.
 std::vector<MeanPhasor> collect_phasors(const Layout& layout, const Sample& sample, std::vector<Complex>& values) {
@@ -106,10 +106,9 @@ bool is_outlier(const SensorMoments& value, const SensorMoments& earlier) {
   });
 }
 
-void track_value(const grid::Reading& reading, SensorTrack& track) {
-  // Readings after this many have a constant weight in the change rate.
-  constexpr float kRateMemory = 100;
+void track_value(const grid::Reading& reading, SensorTrack& track, RepeatRate& repeat_rate) {
   const auto value = static_cast<float>(reading.value[reading.is_usable(0) ? 0 : 1]);
+  if (track.is_live() && value != track.last_value) repeat_rate.add_run(track.repeat_count);
   const bool has_changed = std::exchange(track.last_value, value) != value || track.reading_count == 0;
   track.repeat_count = has_changed ? 0 : track.repeat_count + 1;
   track.reading_count = std::min(track.reading_count + 1, kRateMemory);
@@ -171,6 +170,13 @@ bool exceeds_variance(const Moments& moments, double variance) {
   return moments.scatter > variance && compute_variance_chi_square(moments, variance) > estimation::kSuspectChiSquare;
 }
 
+void RepeatRate::add_run(float repeat_count) {
+  // One repaired sensor must not outweigh the others.
+  const float count = std::min(repeat_count + 1, kRateMemory);
+  reading_count = std::min(reading_count + count, 10 * kRateMemory);
+  rate = std::lerp(rate, repeat_count / (repeat_count + 1), count / reading_count);
+}
+
 void MeanPhasor::add_phasor(const MeanPhasor& other) {
   if (other.count == 0) return;
   count += other.count;
@@ -221,11 +227,11 @@ Layout::Layout(grid::FeederPlan uncalibrated_plan) : plan(std::move(uncalibrated
   }
 }
 
-History::History(const Layout& layout)
-    : past{.phasors = std::vector<MeanPhasor>(layout.tree.vertices.size() + layout.terminals.size()),
-           .sensors = std::vector<SensorMoments>(layout.sensors.size())},
-      window(past),
-      tracks(layout.sensors.size()) {}
+void History::clear_samples(const Layout& layout) {
+  window = past = {.phasors = std::vector<MeanPhasor>(layout.tree.vertices.size() + layout.terminals.size()),
+                   .sensors = std::vector<SensorMoments>(layout.sensors.size())};
+  tracks.assign(layout.sensors.size(), {});
+}
 
 bool History::add_sample(const Layout& layout, const Sample& sample) {
   if (window.sample_count++ == 0) window.first_snapshot_id = sample.snapshot_id;
@@ -250,7 +256,7 @@ bool History::add_sample(const Layout& layout, const Sample& sample) {
                                                    &estimation::RejectedValue::sensor) == 0;
     const bool was_frozen = tracks[index].repeat_count >= kLastingChangeCount &&
                             sample.zones[entry.zone].sensors[entry.sensor].correction.variance_factor > 1;
-    track_value(reading, tracks[index]);
+    track_value(reading, tracks[index], repeat_rates[static_cast<std::size_t>(sensor.kind)]);
     if (was_frozen && tracks[index].repeat_count == 0) {
       past.sensors[index] = window.sensors[index] = tracks[index].outliers = {};
       has_changed = true;

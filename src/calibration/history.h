@@ -13,6 +13,9 @@ namespace gridse::calibration {
 
 // A hypothesis replaces the one in force if it makes a window 20 times as likely.
 inline constexpr double kWinningChiSquare = 6;
+// Fewer consecutive outliers are spikes, and fewer repeats are chance.
+inline constexpr float kLastingChangeCount = 3;
+inline constexpr std::size_t kSensorKindCount = static_cast<std::size_t>(grid::SensorKind::kGlobalCurrent) + 1;
 
 // Of one component of a sensor's residuals. For an injection, which few other readings check, of its readings.
 struct Moments {
@@ -66,6 +69,18 @@ struct SensorTrack {
   float reading_count = 0;
   grid::Origin origin = grid::Origin::kMeasured;
   bool is_complete = false;  // its readings have both components
+
+  // Whether last_value should vary.
+  [[nodiscard]] bool is_live() const { return origin == grid::Origin::kMeasured && last_value != 0; }
+};
+
+// The share of the readings of one kind of sensor that equal the previous one. A run of repeats counts only once it has
+// ended, so sensors that freeze together do not make that usual.
+struct RepeatRate {
+  float reading_count = 0;
+  float rate = 1;
+
+  void add_run(float repeat_count);
 };
 
 // The end of a branch whose current is averaged.
@@ -106,9 +121,8 @@ struct Layout {
 };
 
 struct History {
-  History() = default;
-  explicit History(const Layout& layout);
-
+  // Starts the averages and tracks anew.
+  void clear_samples(const Layout& layout);
   // Adds to `window`. Returns whether a sensor has changed its behavior, which clears its earlier moments.
   bool add_sample(const Layout& layout, const Sample& sample);
   // Moves `window` into `past`. Returns whether a sensor has ceased to be noisy, which clears its earlier moments too.
@@ -117,6 +131,8 @@ struct History {
   Averages past;
   Averages window;
   std::vector<SensorTrack> tracks;
+  // By grid::SensorKind.
+  std::vector<RepeatRate> repeat_rates = std::vector<RepeatRate>(kSensorKindCount);
 };
 
 // Returns what a flow sensor of `kind` measures.

@@ -15,29 +15,18 @@ using grid::Origin;
 using grid::Reading;
 using grid::SensorKind;
 
-// No element has this ID: it is power-grid-model's null.
-constexpr Id kBoundarySensorId = std::numeric_limits<Id>::min();
-
 // A sensor is frozen if it has repeated a value other than 0 for longer than chance allows for its kind.
-std::vector<bool> find_frozen_sensors(const Layout& layout, std::span<const SensorTrack> tracks) {
+std::vector<bool> find_frozen_sensors(const Layout& layout, const History& history) {
   // However seldom the others repeat a value, one sensor with a coarse resolution may do so this often.
   constexpr double kSmallestRepeatRate = 0.3;
   constexpr double kChance = 1e-7;
-  std::array<Moments, static_cast<std::size_t>(SensorKind::kGlobalCurrent) + 1> rates;
-  const auto get_rate = [&](std::size_t index) -> Moments& {
-    return rates[static_cast<std::size_t>(layout.get_sensor(layout.sensors[index]).kind)];
-  };
-  const auto is_live = [](const SensorTrack& track) {
-    return track.origin == Origin::kMeasured && track.last_value != 0;
-  };
-  for (std::size_t index = 0; index < tracks.size(); ++index) {
-    if (is_live(tracks[index])) get_rate(index).add_moments({1, 1 - tracks[index].change_rate});
-  }
-  std::vector<bool> is_frozen(tracks.size());
-  for (std::size_t index = 0; index < tracks.size(); ++index) {
+  std::vector<bool> is_frozen(history.tracks.size());
+  for (std::size_t index = 0; index < is_frozen.size(); ++index) {
+    const SensorTrack& track = history.tracks[index];
+    const RepeatRate& usual =
+        history.repeat_rates[static_cast<std::size_t>(layout.get_sensor(layout.sensors[index]).kind)];
     is_frozen[index] =
-        is_live(tracks[index]) && tracks[index].repeat_count > 0 &&
-        std::pow(std::fmax(get_rate(index).mean, kSmallestRepeatRate), tracks[index].repeat_count) < kChance;
+        track.is_live() && std::pow(std::fmax(usual.rate, kSmallestRepeatRate), track.repeat_count) < kChance;
   }
   return is_frozen;
 }
@@ -99,15 +88,22 @@ std::pair<Id, std::uint8_t> get_key(const estimation::RowWeight& weight) { retur
 
 }  // namespace
 
-MeanSnapshot::MeanSnapshot(const Layout& layout, const Averages& averages, std::span<const SensorTrack> tracks)
-    : readings(tracks.size()), is_frozen(find_frozen_sensors(layout, tracks)) {
+MeanSnapshot::MeanSnapshot(const Layout& layout, const History& history, const Averages& averages)
+    : readings(history.tracks.size()), is_frozen(find_frozen_sensors(layout, history)) {
+  const std::vector<SensorTrack>& tracks = history.tracks;
   Moments held_values;
   for (std::size_t index = 0; index < tracks.size(); ++index) {
     const LayoutSensor& entry = layout.sensors[index];
     const SensorMoments& moments = averages.sensors[index];
     readings[index] = average_reading(entry, layout.get_sensor(entry), averages, moments, tracks[index]);
-    if (tracks[index].origin == Origin::kHeld)
+    if (tracks[index].origin == Origin::kHeld) {
       held_values.add_moments({1, moments[0].count * tracks[index].change_rate});
+    } else if (is_injection(layout.get_sensor(entry)) && tracks[index].is_live() &&
+               tracks[index].repeat_count >= kLastingChangeCount) {
+      // Meters freeze together. So one that may have frozen is no evidence against another sensor, listed or not.
+      readings[index].origin = Origin::kHeld;
+      held_values.add_moments({1, 1});
+    }
   }
   held_value_count = std::fmax(held_values.mean, 1);
   for (const Terminal& boundary : layout.get_boundaries())
@@ -139,8 +135,8 @@ MeanEstimate estimate_mean(const Layout& layout, grid::FeederPlan plan, const Me
     grid::ZonePlan& zone = plan.zones[boundary.zone];
     // A node of its own, without a rated voltage, keeps the instrument tolerance off this voltage.
     zone.nodes.push_back({.bus = *zone.branches[boundary.branch].ends[boundary.end].bus});
-    zone.sensors.push_back({kBoundarySensorId, SensorKind::kVoltage, static_cast<Index>(zone.nodes.size() - 1)});
-    zone.sensors.push_back({kBoundarySensorId, SensorKind::kBranchPower, boundary.branch, boundary.end});
+    zone.sensors.push_back({kAuxiliaryId, SensorKind::kVoltage, static_cast<Index>(zone.nodes.size() - 1)});
+    zone.sensors.push_back({kAuxiliaryId, SensorKind::kBranchPower, boundary.branch, boundary.end});
     std::ranges::copy(snapshot.boundary_readings[index++], std::back_inserter(zone_readings[boundary.zone]));
   }
   std::vector<Reading> readings;
@@ -152,7 +148,7 @@ MeanEstimate estimate_mean(const Layout& layout, grid::FeederPlan plan, const Me
   const auto corrections = estimation::solve_substation(std::array{&estimation::get_border_factor(*pass)});
   estimation::FeederResult result = estimator.apply_correction(*pass, corrections[0]);
   std::ranges::stable_sort(result.row_weights, {}, get_key);
-  return {std::move(result.zones), std::move(result.row_weights)};
+  return {std::move(result.zones), std::move(result.row_weights), std::move(result.unproven_sensor_ids)};
 }
 
 }  // namespace gridse::calibration

@@ -9,10 +9,14 @@
 
 namespace gridse::calibration {
 
-struct MeanSnapshot {
-  // `tracks` and `readings` are by Layout::sensors.
-  MeanSnapshot(const Layout& layout, const Averages& averages, std::span<const SensorTrack> tracks);
+// Of the elements that are added to a plan. No other has this ID: it is power-grid-model's null.
+inline constexpr Id kAuxiliaryId = std::numeric_limits<Id>::min();
 
+struct MeanSnapshot {
+  // `averages` is history.past or history.window.
+  MeanSnapshot(const Layout& layout, const History& history, const Averages& averages);
+
+  // These two are by Layout::sensors.
   std::vector<grid::Reading> readings;
   std::vector<bool> is_frozen;
   // The voltage and the power of each boundary.
@@ -25,9 +29,11 @@ struct MeanEstimate {
   // Returns nullptr if the element has no row.
   [[nodiscard]] const estimation::RowWeight* find_weight(Id id, std::uint8_t leg = 0) const;
   [[nodiscard]] double get_fault_probability(Id sensor_id) const;
+  [[nodiscard]] bool is_unproven(Id sensor_id) const { return std::ranges::count(unproven_sensor_ids, sensor_id) > 0; }
 
   std::vector<estimation::ZoneResult> zones;
   std::vector<estimation::RowWeight> weights;  // ascending by ID and leg
+  std::vector<Id> unproven_sensor_ids;         // see estimation/report/alternatives.h
 };
 
 // `plan` is that of `layout`, with any calibration.

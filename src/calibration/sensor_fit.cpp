@@ -1,5 +1,6 @@
 #include "calibration/sensor_fit.h"
 
+#include "calibration/fault_proof.h"
 #include "calibration/plan_elements.h"
 #include "estimation/error_model/constants.h"
 #include "estimation/median.h"
@@ -15,8 +16,6 @@ using estimation::square;
 using grid::SensorKind;
 using grid::Tolerance;
 
-// A sensor is marked as faulty above this probability.
-constexpr double kListedFaultProbability = 0.6;
 // No sensor is taken to be more than four times as precise as it states.
 constexpr double kSmallestVarianceFactor = 1.0 / 16;
 // A frozen value may be right, as within a deadband. So unless other readings contradict it, it only loses weight.
@@ -78,7 +77,8 @@ std::vector<RejectedVoltage> list_rejected_voltages(const FitState& fit, const M
 
 class SensorFitter {
  public:
-  explicit SensorFitter(FitState& fit) : fit_(fit) {}
+  explicit SensorFitter(FitState& fit)
+      : fit_(fit), proof_(fit.layout, fit.history.past, fit.snapshot, fit.tolerances, fit.estimate) {}
 
   // Returns the size of 1 pu in the sensor's SI unit.
   [[nodiscard]] double get_unit(const LayoutSensor& entry) const {
@@ -223,6 +223,8 @@ class SensorFitter {
     const Complex value = select_delivered({reading.value[0], reading.value[1]});
     const double bias_variance = get_bias_variance(index, value);
     const bool is_rejected = weight->fault_probability > kListedFaultProbability;
+    // The reading may be right, so no correction may hide it.
+    if (is_rejected && !fit_.snapshot.is_frozen[index] && !proof_.is_fault_proven(index)) return;
     sensor.correction.is_faulty = is_rejected && report_fault(index, bias_variance);
     if (sensor.correction.is_faulty || is_injection(sensor)) return;
 
@@ -241,6 +243,7 @@ class SensorFitter {
 
  private:
   FitState& fit_;
+  FaultProof proof_;
 };
 
 }  // namespace

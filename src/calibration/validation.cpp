@@ -1,5 +1,6 @@
 #include "calibration/validation.h"
 
+#include "calibration/fault_proof.h"
 #include "calibration/fit.h"
 #include "calibration/mean_snapshot.h"
 #include "calibration/plan_elements.h"
@@ -54,7 +55,7 @@ void choose_verdicts(const grid::SensorCorrection& current, const grid::SensorCo
 Validation validate_candidate(const Layout& layout, const History& history, const grid::FeederPlan& plan,
                               const std::optional<Proposal>& candidate, const grid::Tolerances& tolerances) {
   const grid::Tolerances prior = restore_fault_probabilities(tolerances);
-  const MeanSnapshot snapshot(layout, history.window, history.tracks);
+  const MeanSnapshot snapshot(layout, history, history.window);
   const Prediction current = predict_window(layout, plan, snapshot, prior);
   if (!candidate) return {current.misfit};
   const grid::FeederPlan candidate_plan = replace_calibration(*candidate, plan);
@@ -64,16 +65,19 @@ Validation validate_candidate(const Layout& layout, const History& history, cons
   const bool has_better_model = improvement > kWinningChiSquare;
   const Prediction& winner = has_better_model ? proposed : current;
 
+  FaultProof proof(layout, history.window, snapshot, prior, winner.estimate);
   grid::FeederPlan result = has_better_model ? candidate_plan : plan;
   for (std::size_t index = 0; const LayoutSensor& entry : layout.sensors) {
     const auto get_correction = [&](auto& source) -> auto& {
       return source.zones[entry.zone].sensors[entry.sensor].correction;
     };
-    // The window is short. So it confirms a fault if it makes it more probable, and a repair unless it rejects the
-    // sensor.
-    const double threshold = get_correction(candidate_plan).is_faulty ? prior[kSensorFault] : 0.5;
+    // The window is short. So it confirms a fault if it makes it more probable, and a repair unless it proves the
+    // fault.
+    const grid::PlanSensor& sensor = layout.get_sensor(entry);
     const bool seems_faulty =
-        snapshot.is_frozen[index] || winner.estimate.get_fault_probability(layout.get_sensor(entry).id) > threshold;
+        snapshot.is_frozen[index] || (get_correction(candidate_plan).is_faulty
+                                          ? winner.estimate.get_fault_probability(sensor.id) > prior[kSensorFault]
+                                          : get_correction(plan).is_faulty && proof.is_fault_proven(index));
     choose_verdicts(get_correction(plan), get_correction(candidate_plan), seems_faulty,
                     get_first_component(history.window.sensors[index]), get_correction(result));
     // The moments of an injection say nothing about its noise, so only freezing changes its variance.

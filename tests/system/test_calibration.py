@@ -374,3 +374,13 @@ def test_malformed_calibration_is_refused(case, change, message):
 
     with pytest.raises(CommandError, match=rf"(?s)exited with 2: .*calibration\.json: .*{message}"):
         case.estimate_files(CALIBRATED)
+
+
+def test_calibration_keeps_the_coverage_under_sparse_metering(case):
+    """Only instrument transformers measure the voltage level, and the error that they share stays."""
+    options = "--scale=0.1", "--seed=735", "--conditions=field", "--metering=sparse", "--snapshot-step=30"
+    case.generate_files(*options, "--snapshots=60")
+    case.calibrate_files()
+    case.generate_files(*options, "--first-snapshot=1800", "--snapshots=3")
+
+    assert score_estimates(case, CALIBRATED)[1] > 0.9

@@ -10,6 +10,7 @@
 
 #include "estimation/error_model/learning.h"
 
+#include <numbers>
 #include <utility>
 
 #include "estimation/error_model/constants.h"
@@ -29,6 +30,8 @@ constexpr double kResistanceSigma = 0.05;
 constexpr double kRarestFault = 1e-5;
 // Wrong switch states do not explain that the suspect feeders outnumber the others by this many.
 constexpr double kSuspectMajority = 4;
+// The systematic sigmas then settle at the other half of the variance of the voltage level.
+constexpr double kCalibratedInstrumentShare = std::numbers::sqrt2 / 2;
 constexpr std::array kBranchTolerances{grid::Tolerance::kImpedance, grid::Tolerance::kRatio};
 
 enum Sum : std::size_t { kObserved, kExpected, kInformation, kObservedSquares, kProducts, kExpectedSquares };
@@ -193,6 +196,11 @@ std::optional<grid::Tolerances> ToleranceLearner::add_snapshot(const grid::Toler
     }
     proposal.values[index++] = std::clamp(value, definition.minimum, definition.maximum);
   }
+  // The biases were fitted to the same sensors, so no residual shows the error that they still share. Without it, the
+  // calibrated sensors would confirm the voltage level that they were calibrated to.
+  double& calibrated = proposal.values[static_cast<std::size_t>(grid::Tolerance::kCalibratedInstrument)];
+  calibrated = std::max(calibrated, kCalibratedInstrumentShare *
+                                        grid::apply_fixed_tolerances(fixed_, proposal)[grid::Tolerance::kInstrument]);
   proposal = grid::apply_fixed_tolerances(fixed_, proposal);
   return proposal == used ? std::nullopt : std::optional(proposal);
 }

@@ -14,6 +14,8 @@ ENTRY_LISTS = "branches", "sensors", "shunts", "buses"
 MODEL_TOLERANCE = 1e-6
 # In steps. The ratio is not linear in the position of a tap on the to side.
 WHOLE_STEP_TOLERANCE = 0.25
+# In steps. A larger ratio error does not outlast a step toward it.
+HIDDEN_TAP_SHARE = 0.25
 
 
 class Calibration(NamedTuple):
@@ -84,6 +86,9 @@ def correct_branch(branch: Branch, calibration: Calibration) -> Branch:
     if not math.isclose(abs(ratio), entry["model_ratio"], rel_tol=MODEL_TOLERANCE):
         step_count = branch.ratio_step and (entry["model_ratio"] / abs(ratio) - 1) / branch.ratio_step
         if not round(step_count) or abs(step_count - round(step_count)) > WHOLE_STEP_TOLERANCE:
+            return branch
+        error = entry["ratio_error"]
+        if error * (abs(ratio) - entry["model_ratio"]) > 0 and abs(error) > HIDDEN_TAP_SHARE * abs(branch.ratio_step):
             return branch
         tap_offset = 0
     series /= complex(1 + entry["impedance_error"], entry["impedance_angle_error"])

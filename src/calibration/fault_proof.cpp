@@ -1,0 +1,97 @@
+#include "calibration/fault_proof.h"
+
+#include "calibration/fit.h"
+#include "calibration/plan_elements.h"
+#include "estimation/error_model/constants.h"
+
+namespace gridse::calibration {
+namespace {
+
+// The prior of an appliance is against the reading of a real overload too. From the highest prior odds of such a
+// reading, it takes other readings that contradict it by about 4 standard deviations to reach this probability.
+constexpr double kListedOverloadFaultProbability = 0.99;
+
+// The row of a rejected injection has the mean of its prior.
+bool exceeds_prior(const grid::Reading& reading, const estimation::RowWeight& weight) {
+  double excess = 0;
+  for (std::size_t component = 0; component < 2; ++component) {
+    if (reading.is_usable(component))
+      excess += estimation::square(reading.value[component]) - estimation::square(weight.mean[component]);
+  }
+  return excess > 0;
+}
+
+bool suspects_switch_state(std::span<const estimation::ZoneResult> zones) {
+  return std::ranges::any_of(zones, [](const estimation::ZoneResult& zone) {
+    return zone.suspicion && zone.suspicion->reason == estimation::SuspectReason::kSwitchState;
+  });
+}
+
+// Any open branch may in truth be closed, so each of its ends gets an unknown injection. The published flows at the
+// borders are left out: where the other side cannot judge a rejected flow, they only repeat the feeder's own value.
+MeanEstimate estimate_with_ties(const Layout& layout, MeanSnapshot snapshot, const grid::Tolerances& tolerances) {
+  grid::FeederPlan plan = layout.plan;
+  for (grid::ZonePlan& zone : plan.zones) {
+    for (const grid::PlanBranch& branch : zone.branches) {
+      for (const grid::BranchEnd& end : branch.ends) {
+        if (branch.is_closed() || !end.bus || *end.bus >= zone.owned_bus_count) continue;
+        zone.nodes.push_back({kAuxiliaryId, *end.bus, end.u_rated});
+        zone.appliances.push_back(
+            {kAuxiliaryId, grid::ApplianceKind::kGenerator, static_cast<Index>(zone.nodes.size() - 1), true});
+      }
+    }
+  }
+  for (auto& [voltage, power] : snapshot.boundary_readings) power = {};
+  return estimate_mean(layout, std::move(plan), snapshot, tolerances);
+}
+
+}  // namespace
+
+// The borders of a busbar confirm its estimate even if its feeders have no voltage sensor. Only the published passes
+// know of those. Without one, they are suspect unless the error is within their error bars.
+bool FaultProof::is_covered_by_published_sigma(std::size_t index) const {
+  const LayoutSensor& entry = layout_.sensors[index];
+  const grid::ZonePlan& zone = layout_.plan.zones[entry.zone];
+  return zone.buses[*find_sensor_bus(zone, layout_.get_sensor(entry))].scope == grid::BusScope::kSubstation &&
+         std::abs(averages_.sensors[index][0].mean) <
+             (estimation::kAlternativeSigmaCount + 1) * std::sqrt(averages_.phasors[entry.vertex].variance);
+}
+
+bool FaultProof::is_fault_proven(std::size_t index) {
+  const grid::PlanSensor& sensor = layout_.get_sensor(layout_.sensors[index]);
+  const estimation::RowWeight* const weight = estimate_.find_weight(sensor.id);
+  if (weight == nullptr || weight->fault_probability <= kListedFaultProbability ||
+      suspects_switch_state(estimate_.zones) || estimate_.is_unproven(sensor.id))
+    return false;
+  if (is_injection(sensor))
+    return weight->fault_probability > kListedOverloadFaultProbability ||
+           !exceeds_prior(snapshot_.readings[index], *weight);
+  if (!is_flow(sensor)) return !is_covered_by_published_sigma(index);
+  if (!estimate_with_ties_) estimate_with_ties_ = estimate_with_ties(layout_, snapshot_, tolerances_);
+  return estimate_with_ties_->get_fault_probability(sensor.id) > kListedFaultProbability;
+}
+
+std::vector<Id> list_unproven_voltages(grid::FeederPlan plan, const Sample& sample) {
+  const Layout layout(std::move(plan));
+  History history;
+  history.clear_samples(layout);
+  history.add_sample(layout, sample);
+  MeanSnapshot snapshot(layout, history, history.window);
+  // The published borders rest on the rejections that are in question.
+  std::ranges::fill(snapshot.boundary_readings, std::array<grid::Reading, 2>());
+  const MeanEstimate estimate =
+      estimate_mean(layout, layout.plan, snapshot, restore_fault_probabilities(sample.tolerances));
+  const bool may_have_outage = suspects_switch_state(sample.results);
+  std::vector<Id> ids;
+  for (const LayoutSensor& entry : layout.sensors) {
+    const grid::PlanSensor& sensor = layout.get_sensor(entry);
+    const grid::Reading& reading = sample.readings[entry.reading];
+    if (sensor.kind != grid::SensorKind::kVoltage || !reading.is_usable(0)) continue;
+    if (estimate.get_fault_probability(sensor.id) <= kListedFaultProbability || estimate.is_unproven(sensor.id) ||
+        (may_have_outage && reading.value[0] < estimation::kDeadVoltage))
+      ids.push_back(sensor.id);
+  }
+  return ids;
+}
+
+}  // namespace gridse::calibration
