@@ -21,4 +21,20 @@ The index is compared only at the start. SQLite checkpoints it later than the wr
 made the status flap. A deleted blob stays in the ledger until it is written again or expires, which reports the loss of a last copy. A segment that is
 deleted or replaced leaves no list of its blobs, so the ledger keeps one blob of each as a sample. Three empty disks leave no trace on any store.
 
+The first version kept such a blob for ever, and the fault test with a corrupt disk then never became healthy: a flipped byte in an index
+key gives a reference that no store ever had. An acknowledged blob had a second copy, whose store has it or misses it too. So a store drops
+its list once it is synchronized and all its peers are checked and miss nothing.
+
+## Cost to a rolling restart
+
+From a store's start to a healthy status, with 49 MB of blobs, on four cores of a loaded machine; three alternating runs each.
+
+| Restart | 0.2.0 | Now |
+|---|---|---|
+| Clean | 0.09 to 0.19 s | 0.10 to 0.23 s |
+| Every log's change time is new | 0.10 s | 0.72 to 0.92 s |
+
+That is about 70 MB/s from the page cache. At that rate, which was not measured on a large store, a segment of the Cuvara preset takes 4 s
+after a crash, and 30 days take six hours after the upgrade or a corruption.
+
 Tests: `IntegrityTest` in `tests/unit/storage/blob_disk_test.cpp`, and `tests/system/cluster/test_store_integrity.py`.

@@ -180,6 +180,10 @@ class SegmentedBlobDisk final : public protocol::BlobDisk {
     return lost_blob;
   }
 
+  void forget_missing_blobs() override {
+    ledger_.erase_missing_blobs([](const BlobReference&) { return true; });
+  }
+
   [[nodiscard]] std::optional<BlobReference> get_scrub_position() const override {
     return ledger_.get_scrub_position();
   }

@@ -103,6 +103,7 @@ class MemoryBlobDisk final : public BlobDisk {
   [[nodiscard]] IntegrityStatus get_integrity_status() const override { return {}; }
   [[nodiscard]] std::optional<SegmentId> find_unchecked_segment() const override { return std::nullopt; }
   std::optional<BlobReference> mark_segment_checked(SegmentId /*id*/) override { return std::nullopt; }
+  void forget_missing_blobs() override {}
   [[nodiscard]] std::optional<BlobReference> get_scrub_position() const override { return scrub_position_; }
   void set_scrub_position(const std::optional<BlobReference>& position) override { scrub_position_ = position; }
 

@@ -67,6 +67,8 @@ class BlobDisk {
   [[nodiscard]] virtual std::optional<SegmentId> find_unchecked_segment() const = 0;
   // Call after reading every blob of the segment. Returns a blob that it has had and lost, if it knows of one.
   virtual std::optional<BlobReference> mark_segment_checked(SegmentId id) = 0;
+  // Accesses no file.
+  virtual void forget_missing_blobs() = 0;
   // The last blob that the periodic scrub has read, for list_blobs. A crash may restore an earlier one.
   [[nodiscard]] virtual std::optional<BlobReference> get_scrub_position() const = 0;
   virtual void set_scrub_position(const std::optional<BlobReference>& position) = 0;

@@ -73,6 +73,26 @@ void Repairer::rescan_peers() {
   }
 }
 
+void Repairer::confirm_peers_are_intact(const std::function<void(bool)>& callback) {
+  std::vector<std::string> names;
+  for (const auto& [name, peer] : peers_) {
+    if (!peer.is_removed) {
+      names.push_back(name);
+    }
+  }
+  if (names.empty() || !get_unsynchronized_peers().empty()) {
+    callback(false);
+    return;
+  }
+  client_.get_store_statuses(names, kProbeTimeout, [this, names, callback](const auto& statuses) {
+    const auto is_intact = [](const auto& entry) {
+      return entry.second.unchecked_segment_count() == 0 && entry.second.missing_blob_count() == 0;
+    };
+    callback(statuses.size() == names.size() && std::ranges::all_of(statuses, is_intact) &&
+             get_unsynchronized_peers().empty());
+  });
+}
+
 std::vector<std::string> Repairer::get_unsynchronized_peers() const {
   const Duration oldest_valid_time = environment_.get_monotonic_time() - kMaxMissedPolls * get_poll_interval();
   std::vector<std::string> names;

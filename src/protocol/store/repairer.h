@@ -34,6 +34,9 @@ class Repairer {
   // Keeps expired blobs from being copied back from a store that has not deleted them yet.
   void ignore_snapshots_before(std::int64_t snapshot_id) { first_retained_id_ = snapshot_id; }
 
+  // Passes true if this store is synchronized, and it has peers, all of which are checked and miss no blob.
+  void confirm_peers_are_intact(const std::function<void(bool)>& callback);
+
   [[nodiscard]] std::vector<std::string> get_unsynchronized_peers() const;
   [[nodiscard]] std::uint64_t get_repaired_blob_count() const { return repaired_blob_count_; }
 

@@ -210,6 +210,7 @@ class StoreRole final : public Role {
             update_disk_health(health.value);
           }
           log_synchronization();
+          dismiss_unacknowledged_blobs();
           schedule_maintenance(Duration(0));
         });
   }
@@ -232,6 +233,22 @@ class StoreRole final : public Role {
       repairer_.rescan_peers();
     }
     space_monitor_.add_sample(environment_.get_monotonic_time(), health);
+  }
+
+  // An acknowledged blob had a second copy, whose store either has it or misses it too. Any other missing blob was
+  // never acknowledged, or is only the corrupt key of an index entry.
+  void dismiss_unacknowledged_blobs() {
+    const IntegrityStatus before = disk_->get_integrity_status();
+    if (before.missing_blob_count == 0 || before.unchecked_segment_count > 0) {
+      return;
+    }
+    repairer_.confirm_peers_are_intact([this, before](bool are_peers_intact) {
+      if (const IntegrityStatus after = disk_->get_integrity_status();
+          are_peers_intact && after.missing_blob_count == before.missing_blob_count &&
+          after.unchecked_segment_count == 0) {
+        disk_->forget_missing_blobs();
+      }
+    });
   }
 
   void log_synchronization() {

@@ -129,6 +129,10 @@ void IntegrityLedger::erase_missing_blobs(const std::function<bool(const BlobRef
   lock.lock();
   auto& blobs = *contents_.mutable_missing_blobs();
   const auto is_erased = [&](const BlobReference& blob) { return resolved_keys.contains(blob.SerializeAsString()); };
+  auto& samples = *contents_.mutable_sample_blobs();
+  for (auto sample = samples.begin(); sample != samples.end();) {  // It may be a reference that no store ever had.
+    sample = is_erased(sample->second) ? samples.erase(sample) : std::next(sample);
+  }
   blobs.erase(std::remove_if(blobs.begin(), blobs.end(), is_erased), blobs.end());
   has_changes_ = has_changes_ || !resolved_keys.empty();
   update_counts();

@@ -331,6 +331,16 @@ TEST_F(IntegrityTest, BlobWithoutAnIntactCopyStaysMissingUntilItIsWrittenOrExpir
   EXPECT_EQ(disk_->get_integrity_status().missing_blob_count, 0);
 }
 
+TEST_F(IntegrityTest, CorruptBlobThatNoOtherStoreEverHadIsNoLoss) {
+  disk_.reset();
+  corrupt_first_blob();
+  reopen_disk();
+  disk_->delete_blob_if_corrupt(blobs_[0].reference());
+  ASSERT_EQ(disk_->get_integrity_status().missing_blob_count, 1);
+  run_repair({blobs_.begin() + 1, blobs_.end()});
+  EXPECT_THAT(disk_->get_integrity_status(), testing::FieldsAre(0, 0));
+}
+
 TEST_F(IntegrityTest, ScrubResumesAfterARestart) {
   const std::vector<BlobReference> references = disk_->list_blobs(std::nullopt, 20);
   disk_->set_scrub_position(references.back());

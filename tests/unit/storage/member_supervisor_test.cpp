@@ -137,8 +137,8 @@ TEST_F(MemberSupervisorTest, RecoversWithoutAMemberWhoseDiskIsReadOnly) {
 }
 
 TEST_F(MemberSupervisorTest, RecoversWithoutTheNewestLogIfItsEtcdExits) {
-  members_.emplace_back().log.set_last_index(101);
-  members_.back().exits_at_start = true;
+  members_.emplace_front().log.set_last_index(101);
+  members_.front().exits_at_start = true;
   EXPECT_TRUE(recovers_within(15));
 }
 
