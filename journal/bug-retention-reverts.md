@@ -23,8 +23,13 @@ That alone fails after a rotation and a rolling restart, which revert both coord
 
 A disagreement is a warning and not a problem, because a rolling change passes through it while the operator waits for health.
 
-What remains: site files that 0.2.0 wrote have no `site_retention` until the next `add` or `rotate`. If both coordinators' disks are replaced
-from them, and the warning after the first is ignored, the old value applies.
+A second tester (data3-2) found that only `rotate token` rewrote the files. The other rotations distributed a machine's old copy if an editor
+had broken its hard link, and a file of 0.2.0 without `site_retention`. Every rotation now rewrites them.
+
+What remains (data3-6): a site file that was edited by hand, or written by 0.2.0, has no matching `site_retention` until the next `add` or
+`rotate`. If the retention is then lengthened on the machines only, and that file is copied to both coordinators, the shorter value applies. The
+file is the same as after a deliberate edit. Remembering each coordinator's former values in etcd, and asking for a confirmation to return to
+one, would cover the edited file; that was not built. `test_site_settings.py` has it as an expected failure.
 
 Cost: with a finite retention, one comparison per commit, and one repeated commit after each start of the twin.
 

@@ -151,6 +151,7 @@ void rotate_certificates(const RotateArguments& arguments) {
   const node::ClusterConfig config = load_tls_config(arguments.site);
   check_site_is_current(arguments);
   delete_retired_machines(arguments.site);
+  node::save_site_config(arguments.site, config);  // An editor may have replaced the file that the machines link to.
   node::write_machine_certificates(arguments.site, node::list_site_hosts(arguments.site, config),
                                    arguments.validity_days);
   print_copy_instruction(arguments.site);
@@ -163,6 +164,7 @@ void rotate_authority(const RotateArguments& arguments) {
   }
   check_site_is_current(arguments);
   delete_retired_machines(arguments.site);
+  node::save_site_config(arguments.site, config);
   const auto step = static_cast<std::size_t>(node::advance_authority_rotation(arguments.site, arguments.validity_days));
   fmt::print(stderr, "Step {} of {}: {}.\n", step + 1, kStepDescriptions.size(), kStepDescriptions.at(step));
   print_copy_instruction(arguments.site);

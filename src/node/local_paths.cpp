@@ -4,6 +4,7 @@
 
 #include "common/file_io.h"
 #include "common/input_error.h"
+#include "node/config_file.h"
 
 namespace gridse::node {
 namespace {
@@ -33,7 +34,8 @@ bool restore_relative_paths(const fs::path& directory, ClusterConfig& config) {
     if (!fs::exists(original / kConfigFileName)) {
       return false;
     }
-    if (has_run_since_copy(directory, original, config)) {
+    // Another cluster may have been created where this one was.
+    if (load_site_config(original).cluster_id == config.cluster_id && has_run_since_copy(directory, original, config)) {
       throw InputError(
           "{0} is a copy of {1} and has run on the data in {2}, so its own {3} is outdated. Replace {3} with a copy of "
           "{2}, or keep it to continue from the time of the copy; then delete the prefix {1}/ from the paths in {4}",

@@ -44,3 +44,13 @@ def test_copy_that_has_run_on_the_original_data_is_refused(start_cluster, run_gr
     process = run_gridse("up", "--data-dir", copy, "--period-ms", 123, check=False)
     shutil.rmtree(copy)
     assert f"has run on the data in {original.directory}/data" in process.stderr
+
+
+def test_moved_directory_ignores_a_new_cluster_at_its_old_path(start_cluster, tmp_path):
+    moved = start_cluster("--workers", 2)
+    moved.stop_process()
+    write_absolute_paths(moved.directory)
+    directory = moved.directory.rename(tmp_path / "moved")
+    start_cluster("--workers", 2).stop_process()
+    start_cluster(name="moved")
+    assert "data_directory = 'data'" in (directory / "cluster.toml").read_text()

@@ -2,6 +2,9 @@
 
 import re
 import shutil
+import tomllib
+
+import pytest
 
 from .conftest import HOSTS
 from .harness import SMALL_PRESET, ClusterClient, wait_until
@@ -79,3 +82,33 @@ def test_rotation_refuses_to_revert_tokens_and_telemetry(
     append_text(site / "cluster.toml", token_table)
     shutil.copy(edited_file, site / "machines" / edited_file.relative_to(tmp_path))
     run_gridse("rotate", "token", site)
+
+
+@pytest.mark.parametrize("command", ["token", "certificates", "authority"])
+def test_every_rotation_distributes_the_edited_site_file(run_gridse, network_file, base_port, tmp_path, command):
+    site = tmp_path / "site"
+    arguments = ("--hosts", ",".join(HOSTS), "--network", network_file, "--base-port", base_port, "--tls")
+    run_gridse("init", "--retention=1h", *arguments, "--output", site)
+    edited_file = shutil.copy(site / "cluster.toml", tmp_path)
+    set_retention(tmp_path / "cluster.toml", "2h")
+    shutil.move(edited_file, site / "cluster.toml")  # Like `sed -i`, this ends the hard links.
+    run_gridse("rotate", command, site, "--offline")
+    config = tomllib.loads((site / "machines" / HOSTS[0] / "cluster.toml").read_text())
+    assert config["retention"] == config["site_retention"] == "2h"
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="an edited site file looks like a new edit on the machine")
+def test_copy_of_an_edited_site_file_does_not_shorten_the_retention(start_cluster):
+    cluster = start_cluster("--workers", 2, "--retention", "forever")
+    cluster.stop_process()
+    path = cluster.directory / "cluster.toml"
+    path.write_text('site_retention = "1h"\n' + path.read_text())
+    set_retention(path, "5s")
+    cluster = start_cluster()
+
+    def read_judged_status():
+        status = cluster.send_request("GET", "/v1/status").json()
+        return status if "5s" in str([status.get("retention"), status["warnings"]]) else None
+
+    if "keeps the retention" not in str(wait_until(read_judged_status, "a coordinator has judged the value")):
+        raise ValueError("the copied retention applies")
