@@ -21,7 +21,8 @@ constexpr std::array kSummaryPaths = {"/metrics",   "/v1/alarms",      "/v1/alar
                                       "/v1/models", "/v1/status",      "/v1/telemetry"};
 constexpr std::array kTopologyPaths = {"/v1/topology/changes", "/v1/topology/{version}",
                                        "/v1/topology/{version}/calibration", "/v1/topology/{version}/findings"};
-constexpr std::array kNetworkPaths = {"/v1/topology/{version}/network", "/v1/topology/{version}/corrected-network"};
+constexpr std::array kNetworkPaths = {"/v1/topology/{version}/network", "/v1/topology/{version}/corrected-network",
+                                      "/v1/models/{version}/network"};
 constexpr std::array kRecomputationPaths = {"/v1/estimates/{snapshot_id}/audit", "/v1/estimates/{snapshot_id}/weights"};
 constexpr std::array kActivationPaths = {"/v1/models", "/v1/models/{version}/activation"};
 

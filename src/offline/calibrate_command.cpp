@@ -6,6 +6,7 @@
 #include "common/error_context.h"
 #include "common/file_io.h"
 #include "common/parallel_for.h"
+#include "estimation/pass_cost.h"
 #include "grid/network_json.h"
 #include "grid/scenario.h"
 
@@ -60,6 +61,7 @@ std::string run_calibrate(const CalibrateOptions& options) {
   const grid::SensorCatalog catalog(network);
   const grid::ElementIndex index(network);
   SnapshotEstimator estimator(network, options.solver);
+  estimation::check_pass_cost(estimator.get_plan().get_feeder_plans(), options.solver.thread_count);
   std::map<Id, calibration::FeederCalibrator> calibrators;
   std::set<Id> calibrated_ids;
   calibration::CalibrationFile file;

@@ -5,6 +5,7 @@
 #include "calibration/text_formats.h"
 #include "common/error_context.h"
 #include "common/parallel_for.h"
+#include "estimation/pass_cost.h"
 #include "grid/json/dataset_writer.h"
 #include "grid/network_json.h"
 #include "grid/scenario.h"
@@ -69,6 +70,7 @@ void write_estimates(const grid::Network& network, const std::vector<grid::Scena
   auto pending_catalog = std::async(policy, [&] { return grid::SensorCatalog(network); });
   auto pending_index = std::async(policy, [&] { return grid::ElementIndex(network); });
   SnapshotEstimator estimator(network, options.solver);
+  estimation::check_pass_cost(estimator.get_plan().get_feeder_plans(), options.solver.thread_count);
   if (options.calibration_path) {
     calibration::CalibrationFile file = calibration::load_calibration(*options.calibration_path);
     estimator.set_calibration(std::move(file.calibration));

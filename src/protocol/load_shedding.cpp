@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 #include "protocol/placement.h"
 
@@ -12,6 +11,11 @@ namespace {
 // Shedding ends after this many snapshots without a sign of overload, even if a slow disk or jittering sources keep the
 // work time long.
 constexpr std::uint32_t kUnconfirmedCountLimit = 30;
+// The work time need not be proportional to the admitted fraction, for example under a CPU quota. Once the full load
+// has failed although the extrapolated time fitted, that time must be this many times shorter, and until then
+// the fraction grows only by kCautiousGrowth.
+constexpr int kRepeatedRecoveryMargin = 2;
+constexpr double kCautiousGrowth = 1.15;
 constexpr double kMinimumAdmittedFraction = 1.0 / 16;
 // Feeders differ a hundredfold in cost, so a single range can be far from the admitted cost.
 constexpr int kCandidateRangeCount = 4;
@@ -42,9 +46,14 @@ CandidateRange fill_range(const Layout& area, int first_index, double admitted_c
 
 }  // namespace
 
-Duration find_delivery_wait(const DeliveryWaits& waits, const ClusterDescription& cluster) {
-  const bool has_other_gateway = std::ranges::count(cluster.nodes, NodeRole::kGateway, &NodeDescription::role) > 1;
-  return waits.size() < (has_other_gateway ? 2 : 1) ? Duration(0) : std::ranges::min(std::views::values(waits));
+Duration DeliveryWaits::find_shortest(Duration oldest_time) const {
+  std::optional<Duration> shortest;
+  for (const auto& [gateway, report] : reports_) {
+    if (report.time >= oldest_time) {
+      shortest = std::min(shortest.value_or(report.wait), report.wait);
+    }
+  }
+  return shortest.value_or(Duration(0));
 }
 
 LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
@@ -61,14 +70,20 @@ LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad&
   if (!state.is_overloaded() && !is_shedding) {
     return next_state;
   }
+  bool is_recovering = false;
   double fraction = 1 - state.shed_fraction();
   if (is_saturated) {
     fraction *= std::min(compute_growth(work_duration, cutoffs), 0.5);
   } else if (!is_shedding || next_state.unconfirmed_count() >= kUnconfirmedCountLimit) {
     fraction = 1;
   } else if (!load.is_unfinished) {
-    fraction = work_duration / fraction <= cutoffs.commit ? 1 : fraction * compute_growth(work_duration, cutoffs);
+    const Duration limit = state.has_tried_recovery() ? cutoffs.commit / kRepeatedRecoveryMargin : cutoffs.commit;
+    is_recovering = work_duration / fraction <= limit;
+    const double growth = compute_growth(work_duration, cutoffs);
+    fraction = is_recovering ? 1 : fraction * (state.has_tried_recovery() ? std::min(growth, kCautiousGrowth) : growth);
   }
+  // It is cleared by the first complete snapshot that is not saturated.
+  next_state.set_has_tried_recovery(is_recovering || (state.has_tried_recovery() && (is_shedding || is_saturated)));
   next_state.set_shed_fraction(1 - std::clamp(fraction, kMinimumAdmittedFraction, 1.0));
   return next_state;
 }

@@ -26,12 +26,23 @@ struct SnapshotLoad {
   Duration delivery_duration{0};
 };
 
-// Heartbeat.delivery_wait_ms by gateway.
-using DeliveryWaits = std::map<std::string, Duration>;
+// The last Heartbeat.delivery_wait_ms of each gateway. It outlasts a snapshot, because an overloaded gateway sends few
+// heartbeats. Times are monotonic.
+class DeliveryWaits {
+ public:
+  void add_report(const std::string& gateway, Duration wait, Duration time) { reports_[gateway] = {wait, time}; }
+  // The shortest, because a reader can use two gateways at once. One that has not reported since `oldest_time` serves
+  // no reader either, and is ignored.
+  [[nodiscard]] Duration find_shortest(Duration oldest_time) const;
 
-// Returns the shortest, because a reader can use two gateways at once. One faulty gateway must not cause shedding, so
-// the result is zero if only one of several has reported.
-Duration find_delivery_wait(const DeliveryWaits& waits, const ClusterDescription& cluster);
+ private:
+  struct Report {
+    Duration wait;
+    Duration time;
+  };
+
+  std::map<std::string, Report> reports_;
+};
 
 // Returns the state after one outcome.
 LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs);

@@ -97,7 +97,7 @@ def test_impedance_tolerance_of_a_mesh_settles(case, seed):
     assert max(tolerances) < 2 * min(tolerances)
 
 
-@pytest.mark.parametrize("command", ["validate", "init"])
+@pytest.mark.parametrize("command", ["validate", "init", "estimate"])
 def test_dense_network_is_refused(run_gridse, tmp_path, command):
     path = tmp_path / "input.json"
     write_dataset(path, build_network(list(itertools.combinations(range(150), 2))).dataset)
@@ -110,7 +110,9 @@ def test_dense_network_is_refused(run_gridse, tmp_path, command):
         tmp_path / "cluster",
     ]
 
-    process = run_gridse(command, *(init_arguments if command == "init" else [path]), check=False)
+    arguments = {"validate": [path], "init": init_arguments, "estimate": [path, "--output", tmp_path / "output.json"]}
+
+    process = run_gridse(command, *arguments[command], check=False)
 
     assert process.returncode == 2
     assert "too densely meshed" in process.stderr

@@ -62,8 +62,12 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
 }
 
 void Committer::record_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
+  if (heartbeat.has_delivery_wait_ms()) {
+    delivery_waits_.add_report(sender, Duration(heartbeat.delivery_wait_ms()),
+                               context_.environment.get_monotonic_time());
+  }
   for (auto& [snapshot_id, round] : rounds_) {
-    round.add_heartbeat(sender, heartbeat);
+    round.add_heartbeat(heartbeat);
   }
 }
 
@@ -110,7 +114,7 @@ void Committer::advance_committer() {
   while (!rounds_.empty() && context_.check_time_reached(get_expiry_time_ms(rounds_.begin()->first))) {
     const auto round = rounds_.extract(rounds_.begin());
     add_pending_skip(round.key(), round.mapped().describe_failure());
-    expired_round_load_ = round.mapped().measure_load();
+    expired_round_load_ = round.mapped().measure_load(delivery_waits_);
   }
   if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
       head && head->record.has_last_publication()) {
@@ -143,7 +147,7 @@ void Committer::add_pending_skip(SnapshotId snapshot_id, const SkipReason& reaso
 void Committer::add_load_feedback(CommitRecord& record) const {
   SnapshotLoad load = pending_skips_.contains(record.snapshot_id()) ? expired_round_load_ : SnapshotLoad();
   if (const auto round = rounds_.find(record.snapshot_id()); round != rounds_.end()) {
-    load = round->second.measure_load();
+    load = round->second.measure_load(delivery_waits_);
   }
   if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit) {
     *record.mutable_load_shedding() =

@@ -44,6 +44,7 @@ class Committer {
   std::map<SnapshotId, CommitRecord> pending_skips_;
   // Of the last round that passed its commit cutoff.
   SnapshotLoad expired_round_load_;
+  DeliveryWaits delivery_waits_;
   TwinTimeout twin_timeout_{context_};
   // The last snapshot whose publication this coordinator has tried to append.
   SnapshotId appended_publication_id_ = 0;

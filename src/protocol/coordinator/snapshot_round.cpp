@@ -5,6 +5,7 @@
 
 #include "protocol/frame_witness.h"
 #include "protocol/placement.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 
@@ -78,12 +79,9 @@ void SnapshotRound::add_twin_attempt(const std::string& twin, const AttemptNotic
   twin_gaps_[notice.topology_version()][twin] = {notice.stale_zone_count(), notice.missing_slice_count()};
 }
 
-void SnapshotRound::add_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
+void SnapshotRound::add_heartbeat(const Heartbeat& heartbeat) {
   if (std::ranges::count(heartbeat.busy_snapshot_ids(), snapshot_id_) > 0) {
     record_activity();
-  }
-  if (heartbeat.has_delivery_wait_ms()) {
-    delivery_waits_[sender] = Duration(heartbeat.delivery_wait_ms());
   }
 }
 
@@ -388,7 +386,7 @@ Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
   return context_.get_cutoffs().factors + ((configured.commit - configured.factors) * rank / kRankCount);
 }
 
-SnapshotLoad SnapshotRound::measure_load() const {
+SnapshotLoad SnapshotRound::measure_load(const DeliveryWaits& delivery_waits) const {
   const Duration idle_duration(context_.get_time_ms() - activity_time_ms_);
   SnapshotLoad load{.busy_duration = busy_duration_};
   if (const auto finished = std::ranges::find_if(attempts_, &Attempt::is_finished); finished != attempts_.end()) {
@@ -407,7 +405,7 @@ SnapshotLoad SnapshotRound::measure_load() const {
   // Delivery waits are of the previous estimate. If this snapshot's frames passed quickly, that overload has ended.
   if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
       head && is_published(head->record) && busy_duration_ > 2 * get_resend_interval()) {
-    load.delivery_wait = find_delivery_wait(delivery_waits_, context_.cluster);
+    load.delivery_wait = delivery_waits.find_shortest(context_.environment.get_monotonic_time() - kFailureTimeout);
     const Duration manifest_time(head->record.last_publication().statistics().manifest_ms());
     load.delivery_duration = std::max(load.delivery_wait - std::max(manifest_time, Duration(0)), Duration(0));
   }

@@ -31,7 +31,7 @@ class SnapshotRound {
   void add_missing_passes(const MissingPasses& notice);
   void add_shard(const ShardReport& report);
   void add_twin_attempt(const std::string& twin, const AttemptNotice& notice);
-  void add_heartbeat(const std::string& sender, const Heartbeat& heartbeat);
+  void add_heartbeat(const Heartbeat& heartbeat);
   // Adds the interval since the last activity to the busy duration, unless it exceeds `interval_limit`.
   void record_activity(Duration interval_limit = Duration::max());
 
@@ -42,7 +42,7 @@ class SnapshotRound {
   void report_evidence(ToleranceUpdater& updater) const;
 
   [[nodiscard]] bool has_attempts() const { return !attempts_.empty(); }
-  [[nodiscard]] SnapshotLoad measure_load() const;
+  [[nodiscard]] SnapshotLoad measure_load(const DeliveryWaits& delivery_waits) const;
   [[nodiscard]] SkipReason describe_failure() const;
 
  private:
@@ -108,7 +108,6 @@ class SnapshotRound {
   Duration busy_duration_{0};
   // Its value at the start of the first attempt.
   Duration upward_duration_{0};
-  DeliveryWaits delivery_waits_;
   // From the snapshot's time to the last frame before the first attempt.
   Duration frame_time_{0};
 };

@@ -54,12 +54,31 @@ TEST(LoadSheddingTest, LateDeliveryIsSaturationOnlyIfTheGatewaysWereSlow) {
   EXPECT_EQ(update_load_shedding(state, load, {}).shed_fraction(), 0.5);
 }
 
-TEST(LoadSheddingTest, OneLateGatewayCountsOnlyIfThereIsNoOther) {
-  ClusterDescription cluster{.nodes = {{"a", NodeRole::kGateway}}};
-  EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}}, cluster), Duration(1800));
-  cluster.nodes.push_back({"b", NodeRole::kGateway});
-  EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}}, cluster), Duration(0));
-  EXPECT_EQ(find_delivery_wait({{"a", Duration(1800)}, {"b", Duration(90)}}, cluster), Duration(90));
+TEST(LoadSheddingTest, OneLateGatewayCountsOnlyIfNoOtherReports) {
+  DeliveryWaits waits;
+  waits.add_report("a", Duration(1800), /*time=*/Duration(5000));
+  EXPECT_EQ(waits.find_shortest(Duration(3000)), Duration(1800));
+  waits.add_report("b", Duration(90), /*time=*/Duration(4000));
+  EXPECT_EQ(waits.find_shortest(Duration(3000)), Duration(90));
+  EXPECT_EQ(waits.find_shortest(Duration(4500)), Duration(1800));
+}
+
+// A CPU quota: the first 300 ms of a period's work run at full speed, and the rest ten times more slowly.
+TEST(LoadSheddingTest, FailedRecoveryIsNotRepeatedUnderTheSameLoad) {
+  LoadShedding state;
+  int skip_count = 0;
+  for (int index = 0; index < 25; ++index) {
+    const double work_ms = 1300 * (1 - state.shed_fraction());
+    const Duration duration(static_cast<int>(work_ms + (9 * std::max(work_ms - 300, 0.0))));
+    const bool is_skipped = duration > Cutoffs().commit;
+    skip_count += index >= 10 && is_skipped ? 1 : 0;
+    state = update_load_shedding(state,
+                                 {.busy_duration = std::min(duration, Cutoffs().commit),
+                                  .is_unfinished = is_skipped,
+                                  .was_interrupted = is_skipped},
+                                 {});
+  }
+  EXPECT_LE(skip_count, 3);
 }
 
 TEST(LoadSheddingTest, ConvergesToTimelyDeliveriesAndEndsWithTheFirstFastSnapshot) {

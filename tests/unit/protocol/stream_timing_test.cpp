@@ -201,6 +201,22 @@ TEST_F(StreamTimingTest, FirstFastSnapshotEndsSheddingDespiteThePreviousLateDeli
   expect_complete_estimate(run_snapshot());
 }
 
+TEST_F(StreamTimingTest, SlowGatewayWhoseTwinIsDownStartsShedding) {
+  start_cluster();
+  simulation.get_node("gateway-1").kill();
+  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return name.starts_with("worker") ? 140ms : 1ms;
+  };
+  simulation.get_fault_model().get_message_delays = [](auto&&, auto&&, const Envelope& message) {
+    return std::vector{message.has_proposed_publication() ? 1300ms : 20ms};
+  };
+  double shed_fraction = 0;
+  for (int count = 0; count < 6; ++count) {
+    shed_fraction = std::max(shed_fraction, run_snapshot().record.load_shedding().shed_fraction());
+  }
+  EXPECT_GT(shed_fraction, 0);
+}
+
 TEST_F(StreamTimingTest, SkipsDueToLateSourcesStartNoShedding) {
   start_cluster();
   for (int count = 0; count < 5; ++count) {

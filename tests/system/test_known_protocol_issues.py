@@ -1,0 +1,31 @@
+"""Runs the disabled simulator tests of tests/unit/protocol/known_issues_test.cpp, each of which shows an open bug."""
+
+import subprocess
+
+import pytest
+
+REASONS = {
+    "LateDeliveryStartsSheddingOrSkips": "overloaded gateways deliver late unless the snapshot's own work is slow too",
+    "FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream": "the cutoffs adapt only to earlier attempts",
+    "SilentStreamThatReturnsBeforeTheInputCutoffIsUsed": "a silent stream is not awaited",
+    "SwitchUsesTheRemainingFrameOfAConflict": "the other frame of a conflict stays ineligible after a gateway fails",
+    "HintsStopGrowingWhileAStoreIsDown": "hints have no size limit",
+}
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(name, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+        for name, reason in REASONS.items()
+    ],
+)
+def test_known_issue(gridse_binary, name):
+    executable = gridse_binary.with_name("protocol_test")
+    if not executable.exists():
+        pytest.skip(f"{executable} does not exist")
+    command = [executable, "--gtest_also_run_disabled_tests", f"--gtest_filter=KnownIssuesTest.DISABLED_{name}"]
+    process = subprocess.run(command, capture_output=True, text=True)
+    if "1 test from 1 test suite ran" not in process.stdout:
+        raise RuntimeError(f"the test did not run to its end: {process.stdout}{process.stderr}")
+    assert process.returncode == 0, process.stdout
