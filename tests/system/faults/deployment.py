@@ -7,6 +7,8 @@ import signal
 import struct
 import subprocess
 import time
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import requests
@@ -24,7 +26,7 @@ CLOCK_OFFSET_SOURCE = Path(__file__).with_name("clock_offset.c")
 class Machine(Supervisor):
     """A `gridse start` process. With `has_fake_clock`, its nodes' wall clock has an offset; that of etcd does not."""
 
-    def __init__(self, binary, directory, has_fake_clock):
+    def __init__(self, binary, directory, has_fake_clock, command_prefix=()):
         self.data_directory = directory / "data"
         self._clock_file = directory / "clock-offset"
         self._clock_file.touch()
@@ -33,7 +35,7 @@ class Machine(Supervisor):
             library = directory / "clock_offset.so"
             subprocess.run(["cc", "-shared", "-fPIC", "-o", library, CLOCK_OFFSET_SOURCE], check=True)
             variables = [f"LD_PRELOAD={library}", f"CLOCK_OFFSET_FILE={self._clock_file}"]
-        super().__init__("env", directory, [*variables, binary, "start", directory])
+        super().__init__("env", directory, [*variables, *command_prefix, binary, "start", directory])
 
     def set_clock_offset(self, offset_s):
         with self._clock_file.open("r+b") as file:
@@ -78,6 +80,8 @@ class Deployment(ClusterClient):
     def __init__(self, binary, directory, workload_directory, machines):
         super().__init__(binary, directory)
         self.machines = machines
+        self.has_stream_outages = False
+        """Whether the workload's own scenarios lack streams, as under field conditions."""
         self.record_path = directory / "record.sqlite"
         self._options = WorkloadOptions(self.cluster_file, self.record_path, recovery_timeout_s=TIMEOUT_S)
         self._grid_options = GridOptions(workload_directory / "input.json", workload_directory / "updates.json")
@@ -104,7 +108,11 @@ class Deployment(ClusterClient):
         def is_latest_complete():
             estimate = self._read_document("/v1/estimates/latest")
             is_new = estimate.get("snapshot_id", 0) > start_ms
-            return is_new and not estimate["missing_streams"] and "stale" not in estimate["buses"]["status"]
+            return (
+                is_new
+                and (self.has_stream_outages or not estimate["missing_streams"])
+                and "stale" not in estimate["buses"]["status"]
+            )
 
         wait_until(is_latest_complete, "a complete estimate is published")
 
@@ -126,18 +134,25 @@ class Deployment(ClusterClient):
         self.wait_for_complete_estimate()
         wait_until(lambda: self._read_document("/v1/status").get("healthy"), "the cluster is healthy")
 
+    def run_workload(self, seed=WorkloadOptions.seed, activation_interval=None):
+        grid_options = replace(self._grid_options, activation_interval=activation_interval)
+        return run_workload(replace(self._options, seed=seed), grid_options)
+
     @contextlib.contextmanager
-    def expect_promises_kept(self, *expected_situations):
+    def expect_promises_kept(self, *expected_situations, is_learning=False, activation_interval=None):
         """Runs the workload around the body. Then the cluster must recover, and the record must pass every check.
 
         Each of `expected_situations` is a key of the checker's coverage that the body's faults must have caused.
+        The body begins once the cluster has learned its tolerances or, with `is_learning`, before the first snapshot.
         """
-        with run_workload(self._options, self._grid_options):
+        with self.run_workload(activation_interval=activation_interval):
+            if not is_learning:
+                self._wait_for_exact_model()
+                self.wait_for_recovery()
+            yield
             self._wait_for_exact_model()
             self.wait_for_recovery()
-            yield
-            self.wait_for_recovery()
-        findings = check_record(self.record_path, CHECKER_PROCESS_COUNT).findings
+        findings = check_record(self.record_path, CHECKER_PROCESS_COUNT, skips_contradicted=True).findings
         print(findings.format_report())
         assert findings.has_passed, findings.violations[:3]
         assert [situation for situation in expected_situations if not findings.coverage[situation]] == []
@@ -145,14 +160,22 @@ class Deployment(ClusterClient):
 
 @contextlib.contextmanager
 def start_deployment(
-    binary, workload_directory, directory, has_fake_clocks=False, init_options=(), period_ms=PERIOD_MS
+    binary,
+    workload_directory,
+    directory,
+    has_fake_clocks=False,
+    init_options=(),
+    period_ms=PERIOD_MS,
+    hosts=HOSTS,
+    create_machine=None,
 ):
+    create_machine = create_machine or partial(Machine, has_fake_clock=has_fake_clocks)
     with reserve_ports() as base_port, contextlib.ExitStack() as stack:
-        options = [f"--hosts={','.join(HOSTS)}", f"--base-port={base_port}", f"--period-ms={period_ms}", "--tls"]
+        options = [f"--hosts={','.join(hosts)}", f"--base-port={base_port}", f"--period-ms={period_ms}", "--tls"]
         paths = [f"--network={workload_directory / 'input.json'}", f"--output={directory}"]
         subprocess.run([binary, "init", "--retention=forever", *options, *init_options, *paths], check=True)
         machines = [
-            stack.enter_context(contextlib.closing(Machine(binary, machine_directory, has_fake_clocks)))
+            stack.enter_context(contextlib.closing(create_machine(binary, machine_directory)))
             for machine_directory in sorted(directory.glob("machines/*"))
         ]
         deployment = Deployment(binary, directory, workload_directory, machines)

@@ -26,6 +26,7 @@ from .deployment import CHECKER_PROCESS_COUNT, PERIOD_MS, start_deployment
 
 VALUE_COLUMNS = ("u_pu", "u_angle", "u_sigma_pu")
 ESTIMATE_KINDS = (Kind.ESTIMATE, Kind.LATEST, Kind.EVENT, Kind.ZONE, Kind.NEIGHBORS, Kind.INPUTS, Kind.SENSORS)
+VIEW_KINDS = (Kind.FLOWS, Kind.CSV, Kind.BINARY, Kind.HISTORY, Kind.ALARMS)
 
 
 def edit_records(*names):
@@ -38,7 +39,8 @@ in_all_modes = edit_records("correct", "observed", "area")
 
 def run_checker(*arguments):
     command = [sys.executable, "-m", "gridse_check.promises", *arguments, f"--jobs={CHECKER_PROCESS_COUNT}"]
-    return subprocess.run(command, capture_output=True, text=True)
+    options = [] if arguments[0] == "observe-area" else ["--skip-contradicted"]
+    return subprocess.run([*command, *options], capture_output=True, text=True)
 
 
 def list_run_arguments(deployment, workload_directory):
@@ -101,10 +103,16 @@ def area_record_path(observed_directory):
 
 
 class RecordEditor:
-    """Edits the responses of one complete estimate, `estimate`. `earlier_estimate` has an older topology version."""
+    """Edits the responses of one complete estimate, `estimate`. `earlier_estimate` has an older topology version.
 
-    def __init__(self, path, record):
+    Without `keeps_views` it deletes the reads of VIEW_KINDS, which would contradict every edited value.
+    """
+
+    def __init__(self, path, record, keeps_views=False):
         self._path = path
+        if not keeps_views:
+            for kind in VIEW_KINDS:
+                record.execute_sql("DELETE FROM operations WHERE kind = ?", kind)
         self.record = record
         self.log = TopologyLog(record)
         estimates = [
@@ -180,6 +188,12 @@ def editor(request, tmp_path):
         yield RecordEditor(path, record)
 
 
+@pytest.fixture
+def view_editor(correct_record_path, tmp_path):
+    with open_record(path := shutil.copy(correct_record_path, tmp_path / "edited.sqlite")) as record:
+        yield RecordEditor(path, record, keeps_views=True)
+
+
 def get_bus_rows(estimate, bus_ids):
     buses = estimate["buses"]
     return {bus_id: {name: buses[name][buses["id"].index(bus_id)] for name in VALUE_COLUMNS} for bus_id in bus_ids}
@@ -223,6 +237,25 @@ def test_estimate_with_another_calibration_than_its_version(calibrated_directory
         record.execute_sql("UPDATE operations SET response_digest = ? WHERE kind = ?", digest, Kind.CALIBRATION)
     findings = check_record(path, CHECKER_PROCESS_COUNT, solve_interval=4).findings
     assert findings.violated_checks >= {Check.VOLTAGES, Check.WEIGHTS}
+
+
+def test_suspect_estimate_that_a_change_was_too_late_for_is_solved(editor):
+    def make_suspect(body):
+        for zone in body.get("zones", []):
+            zone["suspect"] = True
+
+    def add_late_change(body):
+        for change in body["changes"][-1:]:
+            late_id = max(change["effective_snapshot_id"], editor.snapshot_id + PERIOD_MS)
+            change = change | {"topology_version": change["topology_version"] + 1, "effective_snapshot_id": late_id}
+            body["changes"].append(change | {"effective_time_ms": editor.snapshot_id, "update": {"line": []}})
+
+    editor.edit_responses(make_suspect)
+    pages = [read for read in editor.record.read_operations(Kind.TOPOLOGY_LOG) if read.is_ok]
+    editor.edit_response(pages[-2], add_late_change)
+    assert TopologyLog(editor.record).has_late_change(editor.snapshot_id)
+    editor.set_bus_values(get_bus_rows(editor.earlier_estimate, editor.zone_bus_ids))
+    assert Check.VOLTAGES in editor.find_violated_checks()
 
 
 def test_recomputed_values_are_accepted(editor, case):
@@ -398,6 +431,87 @@ def test_audit_mismatch(editor):
     assert editor.find_violated_checks() == {Check.AUDIT}
 
 
+def test_audit_mismatch_in_the_record_of_area_0(observed_directory, tmp_path):
+    """Only the audit shows a substation that the reduction tree counted twice."""
+    with open_record(path := shutil.copy(observed_directory / "area0.sqlite", tmp_path / "edited.sqlite")) as record:
+        test_audit_mismatch(RecordEditor(path, record))
+
+
+@pytest.mark.parametrize(
+    ("kind", "check"), [(Kind.CSV, Check.FORMATS), (Kind.BINARY, Check.FORMATS), (Kind.FLOWS, Check.FLOWS)]
+)
+def test_view_from_another_snapshot(view_editor, kind, check):
+    record, earlier_id = view_editor.record, view_editor.earlier_estimate["snapshot_id"]
+    body = record.read_body(record.read_operations(kind, snapshot_id=earlier_id)[-1].response_digest)
+    body = body.replace(b"%d" % earlier_id, b"%d" % view_editor.snapshot_id)
+    statement = "UPDATE operations SET response_digest = ? WHERE kind = ? AND snapshot_id = ? AND status = 200"
+    record.execute_sql(statement, record.add_body(body), kind, view_editor.snapshot_id)
+    assert check in view_editor.find_violated_checks()
+
+
+def test_flows_that_fit_their_voltages_but_not_the_readings(view_editor):
+    def reverse_powers(body):
+        body["branches"]["p_from"] = [power and -power for power in body["branches"]["p_from"]]
+
+    view_editor.edit_responses(reverse_powers, [Kind.FLOWS])
+    assert view_editor.find_violated_checks() == {Check.FLOWS}
+
+
+@pytest.mark.parametrize("bug", ["last_bit", "gap", "old_end"])
+def test_wrong_history(view_editor, bug):
+    def edit_body(body):
+        table = body["history"]
+        index = table["snapshot_id"].index(view_editor.snapshot_id)
+        if bug == "last_bit":
+            table["u_pu"][index] = math.nextafter(table["u_pu"][index], 2)
+        for column in table.values() if bug != "last_bit" else ():
+            del column[1 if bug == "gap" else slice(index, None)]
+
+    view_editor.edit_response(view_editor.record.read_operations(Kind.HISTORY)[-1], edit_body)
+    assert view_editor.find_violated_checks() == {Check.HISTORIES}
+
+
+ALARM_BUGS = {
+    "lost": lambda alarms, _: alarms.clear(),
+    "reused_id": lambda alarms, _: alarms[0].update(raised_snapshot_id=PERIOD_MS),
+    "lost_acknowledgement": lambda alarms, _: alarms[0].update(acknowledged=False),
+    "wrong_value": lambda alarms, snapshot_id: alarms.append(
+        alarms[0] | {"id": -1, "kind": "undervoltage", "observed_snapshot_id": snapshot_id, "value": 0.5}
+    ),
+}
+
+
+@pytest.mark.parametrize("bug", [None, *ALARM_BUGS])
+def test_wrong_alarm_list(view_editor, bug):
+    """Appends two reads of one acknowledged alarm to the record. The second has the bug."""
+    record, buses = view_editor.record, view_editor.estimate["buses"]
+    read = record.read_operations(Kind.ALARMS)[-1]
+    record.execute_sql("DELETE FROM operations WHERE kind IN (?, ?)", Kind.ALARMS, Kind.ACKNOWLEDGEMENT)
+    alarm = {"id": 1, "kind": "undervoltage", "feeder_id": 1, "state": "active", "acknowledged": True}
+    alarm |= dict.fromkeys(("raised_snapshot_id", "observed_snapshot_id"), view_editor.snapshot_id)
+    alarm |= {"element_id": buses["id"][0], "value": buses["u_pu"][0], "acknowledged_by": "", "acknowledged_time_ms": 1}
+    body = {"alarms": [alarm], "complete_snapshot_id": None, "evaluated_snapshot_id": None}
+    for index in range(2):
+        if bug and index:
+            ALARM_BUGS[bug](body["alarms"], view_editor.snapshot_id)
+        times = {"start_ms": read.end_ms + 2 * index, "end_ms": read.end_ms + 2 * index + 1}
+        record.add_operation(read._replace(response_digest=record.add_body(json.dumps(body).encode()), **times))
+    assert view_editor.find_violated_checks() == ({Check.ALARMS} if bug else set())
+
+
+def test_violation_without_an_alarm(view_editor):
+    record = view_editor.record
+    record.execute_sql("DELETE FROM operations WHERE kind = ?", Kind.ACKNOWLEDGEMENT)
+    record.execute_sql("UPDATE operations SET end_ms = 0 WHERE kind = ?", Kind.ALARM_SETTINGS)
+    body = dict.fromkeys(("complete_snapshot_id", "evaluated_snapshot_id"), view_editor.snapshot_id)
+    digest = record.add_body(json.dumps(body | {"alarms": [], "untracked_element_count": 0}).encode())
+    record.execute_sql("UPDATE operations SET response_digest = ? WHERE kind = ?", digest, Kind.ALARMS)
+    digest = record.add_body(b'{"voltage_levels": [{"low_pu": 1.4}]}')
+    statement = "UPDATE operations SET request_digest = ?1, response_digest = ?1 WHERE kind = ?2"
+    record.execute_sql(statement, digest, Kind.ALARM_SETTINGS)
+    assert view_editor.find_violated_checks() == {Check.ALARMS}
+
+
 def test_check_without_evidence_fails_the_run(correct_record_path, tmp_path):
     path = tmp_path / "edited.sqlite"
     shutil.copy(correct_record_path, path)
@@ -418,7 +532,9 @@ def summaries(observed_directory):
 def test_merged_summaries_pass(observed_directory):
     command = [sys.executable, "-m", "gridse_check.promises", "merge", *observed_directory.glob("*.summary")]
     report = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-    assert [line.split()[1] for line in report.splitlines() if "not covered" in line] == ["topology_log", "audit"]
+    uncovered_checks = {line.split()[1] for line in report.splitlines() if "not covered" in line}
+    # An observer reads a history only by chance.
+    assert uncovered_checks - {"histories"} == {"flows", "topology_log", "alarms"}
 
 
 def test_areas_with_different_topology_versions(summaries):

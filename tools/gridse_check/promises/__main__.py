@@ -61,7 +61,7 @@ def add_workload_arguments(command: argparse.ArgumentParser) -> None:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m gridse_check.promises", description=__doc__)
-    parser.set_defaults(scope=None, start_time_ms=None, solve_every=1)
+    parser.set_defaults(scope=None, start_time_ms=None, solve_every=1, activate_every=None, skip_contradicted=False)
     commands = parser.add_subparsers(dest="command", required=True)
     run, observe, area, check, merge = (
         commands.add_parser(name, help=text, description=text) for name, text in COMMANDS.items()
@@ -73,15 +73,20 @@ def parse_arguments() -> argparse.Namespace:
     for command in (run, area):
         description = "SIGINT and SIGTERM stop earlier (default: %(default)s)"
         command.add_argument("--snapshots", type=parse_count, default=60, help=description)
+    description = "activate a variant of the network and the network in turn, about every N snapshots (default: never)"
+    run.add_argument("--activate-every", type=parse_count, metavar="N", help=description)
     observe.add_argument("--scope", type=parse_existing_path, required=True, help="scope.json of `generate --part`")
     observe.add_argument("--start-time-ms", type=int, required=True, help="that of the replay")
     area.add_argument("area", type=int, help="the area's ID")
     area.add_argument("--start-time-ms", type=int, help="of the first snapshot (default: in two periods)")
+    area.add_argument("--no-audit", action="store_true", help="in area 0, omit the audits of the whole network")
     check.add_argument("record", type=parse_existing_path)
     merge.add_argument("summaries", type=parse_existing_path, nargs="+")
     for command in (run, observe, check):
         description = "solve every Nth estimate, and those next to a switching (default: %(default)s)"
         command.add_argument("--solve-every", type=parse_count, default=1, metavar="N", help=description)
+        description = "do not solve a suspect estimate that a change was too late for"
+        command.add_argument("--skip-contradicted", action="store_true", help=description)
     for command in (run, observe, area, check):
         command.add_argument("--jobs", type=parse_count, help="processes that check estimates (default: one per core)")
         command.add_argument("--summary", type=Path, help="the file to write the result to, for `merge`")
@@ -93,9 +98,11 @@ def record_run(arguments: argparse.Namespace) -> None:
         arguments.cluster, arguments.record, arguments.seed, arguments.recovery_timeout_s, arguments.start_time_ms
     )
     if arguments.command == "observe-area":
-        workload = observe_area(options, arguments.area)
+        workload = observe_area(options, arguments.area, not arguments.no_audit)
     else:
-        grid_options = GridOptions(arguments.network, arguments.updates, arguments.scope, arguments.poll_interval)
+        grid_options = GridOptions(
+            arguments.network, arguments.updates, arguments.scope, arguments.poll_interval, arguments.activate_every
+        )
         workload = run_workload(options, grid_options)
     with workload as schedule:
         snapshot_count = schedule.scenario_count if arguments.scope else arguments.snapshots
@@ -114,7 +121,7 @@ def run_command(arguments: argparse.Namespace) -> Findings:
     if arguments.command != "check":
         record_run(arguments)
     print(f"Checking {arguments.record}", file=sys.stderr)
-    summary = check_record(arguments.record, arguments.jobs, arguments.solve_every)
+    summary = check_record(arguments.record, arguments.jobs, arguments.solve_every, arguments.skip_contradicted)
     if arguments.summary:
         write_summary(summary, arguments.summary)
     return summary.findings

@@ -97,7 +97,9 @@ class Grid:
         return {component: list(elements.values()) for component, elements in changes.items()}
 
 
-def read_grid(record: Record) -> Grid | None:
+def read_grid(record: Record, model_digest: str | None = None) -> Grid | None:
+    """`model_digest` selects an activated model instead of the network file."""
     run = record.read_run()
     scope = parse_scope(record.read_document(run.scope_digest)) if run.scope_digest else None
-    return Grid(record.read_document(run.network_digest), scope) if run.network_digest else None
+    digest = model_digest or run.network_digest
+    return Grid(record.read_document(digest), scope) if digest else None

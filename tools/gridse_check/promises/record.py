@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from gridse_check.promises.bodies import Document, decode_body
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 
 FINAL_READER = "final reader"
 """The client that reads everything again after the load has ended."""
@@ -37,6 +37,14 @@ class Kind(StrEnum):
     SENSORS = "sensors"
     WEIGHTS = "weights"
     AUDIT = "audit"
+    FLOWS = "flows"
+    CSV = "csv"
+    BINARY = "binary"
+    HISTORY = "history"
+    ALARMS = "alarms"
+    ALARM_SETTINGS = "alarm_settings"
+    ACKNOWLEDGEMENT = "acknowledgement"
+    ACTIVATION = "activation"
 
 
 class Operation(NamedTuple):
@@ -141,9 +149,12 @@ class Record:
             raise ValueError("the record is incomplete: its workload did not start")
         return Run(*rows[0])
 
-    def read_document(self, digest: str) -> Document:
+    def read_body(self, digest: str) -> bytes:
         ((compressed,),) = self.execute_sql("SELECT compressed FROM bodies WHERE digest = ?", digest)
-        return decode_body(zlib.decompress(compressed))
+        return zlib.decompress(compressed)
+
+    def read_document(self, digest: str) -> Document:
+        return decode_body(self.read_body(digest))
 
     def read_operations(self, *kinds: Kind, snapshot_id: int | None = None) -> list[Operation]:
         """Returns the operations of `kinds` in the order of `end_ms`: all of them, or those of `snapshot_id`."""

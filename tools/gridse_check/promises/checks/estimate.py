@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from gridse_check.promises.bodies import Document
+from gridse_check.promises.checks.alarms import AlarmClaims, check_alarm_claims
 from gridse_check.promises.checks.calibration import read_calibration
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.inputs import check_inputs, check_missing_streams, read_sent_frames
@@ -17,6 +18,7 @@ from gridse_check.promises.checks.values import (
     compare_network,
     list_suspect_nodes,
 )
+from gridse_check.promises.checks.views import HistoryRows, check_formats, check_history_rows
 from gridse_check.promises.checks.zones import check_flags, check_zone_reports, get_bus_values
 from gridse_check.promises.grid import Grid, SwitchState, read_grid
 from gridse_check.promises.record import Kind, open_record
@@ -27,8 +29,11 @@ from gridse_check.reference.solver import ConvergenceError
 class Publication(NamedTuple):
     snapshot_id: int
     switch_state: SwitchState
+    model_digest: str | None
     has_late_change: bool
     is_solved: bool
+    history_rows: HistoryRows
+    alarm_claims: AlarmClaims
 
 
 class EstimateResult(NamedTuple):
@@ -40,18 +45,19 @@ class EstimateResult(NamedTuple):
 
 
 @cache
-def _load_grid(record_path: Path) -> Grid | None:
+def _load_grid(record_path: Path, model_digest: str | None) -> Grid | None:
     with open_record(record_path) as record:
-        return read_grid(record)
+        return read_grid(record, model_digest)
 
 
-def check_publication(record_path: Path, publication: Publication) -> EstimateResult:
-    grid, findings, snapshot_id = _load_grid(record_path), Findings(), publication.snapshot_id
+def check_publication(record_path: Path, skips_contradicted: bool, publication: Publication) -> EstimateResult:
+    grid, findings, snapshot_id = _load_grid(record_path, publication.model_digest), Findings(), publication.snapshot_id
     required_kinds = [Kind.ESTIMATE, Kind.TOPOLOGY, *([Kind.INPUTS, Kind.SENSORS, Kind.WEIGHTS] if grid else [])]
     with open_record(record_path) as record:
         views = [record.read_responses(kind, snapshot_id) for kind in required_kinds]
         zone_reports = record.read_responses(Kind.ZONE, snapshot_id)
         neighbors = record.read_responses(Kind.NEIGHBORS, snapshot_id)
+        flows = record.read_responses(Kind.FLOWS, snapshot_id)
         frames = read_sent_frames(record, snapshot_id)
     if not all(views):
         findings.add_violation(Check.DURABILITY, f"snapshot {snapshot_id}: its values or details were never readable")
@@ -64,6 +70,11 @@ def check_publication(record_path: Path, publication: Publication) -> EstimateRe
         findings.add_violation(Check.FLAGS, f"snapshot {snapshot_id}: no read returned bus {min(absent_ids)}")
     is_well_formed = not findings.violations
     check_zone_reports(estimate, values, zone_reports, findings)
+    with open_record(record_path) as record:
+        check_formats(record, estimate, findings)
+    check_history_rows(estimate, publication.history_rows, findings)
+    suspect_node_ids = list_suspect_nodes(estimate)
+    check_alarm_claims(snapshot_id, publication.alarm_claims, values, suspect_node_ids, findings)
     result = EstimateResult(findings, estimate["zones"], BusChecksum(len(bus_ids), sum(bus_ids)))
     if not grid:
         return result
@@ -71,8 +82,7 @@ def check_publication(record_path: Path, publication: Publication) -> EstimateRe
     topology, inputs, sensors, weights = details
     check_inputs(grid, frames, inputs, findings)
     check_missing_streams(grid, frames, estimate, inputs, findings)
-    # Readings that contradict the labelled topology have no defined estimate, provided that the cluster flags them.
-    if publication.has_late_change and any(zone["suspect"] for zone in estimate["zones"]):
+    if skips_contradicted and publication.has_late_change and suspect_node_ids:
         findings.coverage["estimates not compared: suspect, and a change was too late for them"] += 1
     elif is_well_formed and publication.is_solved:
         with open_record(record_path) as record:
@@ -81,14 +91,15 @@ def check_publication(record_path: Path, publication: Publication) -> EstimateRe
             findings.add_violation(Check.DURABILITY, f"snapshot {snapshot_id}: its calibration was never readable")
             return result
         findings.coverage["estimates compared under a calibration"] += any(calibration)
+        findings.coverage["estimates compared although a change was too late for them"] += publication.has_late_change
         dataset = build_dataset(grid, publication.switch_state, frames, inputs)
         tolerances = Tolerances(**topology["tolerances"])
         model = build_error_model(tolerances, calibration, estimate, inputs, sensors, weights, values)
-        compare_values = partial(compare_subnetwork, findings=findings) if grid.scope else compare_network
+        compare_values = (
+            partial(compare_subnetwork, findings=findings) if grid.scope else partial(compare_network, flows=flows)
+        )
         try:
-            add_deviations(
-                snapshot_id, compare_values(grid, dataset, model, values, list_suspect_nodes(estimate)), findings
-            )
+            add_deviations(snapshot_id, compare_values(grid, dataset, model, values, suspect_node_ids), findings)
             findings.coverage[
                 f"estimates compared, of {'an inexact' if model.tolerances.impedance else 'an exact'} model"
             ] += 1

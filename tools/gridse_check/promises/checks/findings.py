@@ -9,15 +9,18 @@ MAX_PRINTED_VIOLATIONS_PER_CHECK = 5
 
 
 class Check(Enum):
-    """Each value is the promise's number in docs/promises.md, and the unit of evidence."""
+    """Each value is the promise's number in docs/promises.md, or None, and the unit of evidence."""
 
     LABELS = 1, "responses"
     TOPOLOGY_VERSION = 1, "estimates"
     INPUTS = 1, "readings"
     VOLTAGES = 1, "magnitudes and angles"
+    FLOWS = 1, "branches and their ends"
     BORDERS = 2, "border values"
     SAME_BYTES = 3, "repeated reads"
     DURABILITY = 3, "reads after an acknowledgement"
+    FORMATS = 3, "estimates in CSV or the binary form"
+    HISTORIES = 3, "rows of histories"
     LATEST_ORDER = 4, "reads of latest"
     EVENT_ORDER = 4, "events"
     OUTCOMES = 5, "snapshots"
@@ -31,8 +34,9 @@ class Check(Enum):
     TOPOLOGY_LOG = 7, "acknowledgements"
     NOT_EARLY = 8, "outcomes"
     AUDIT = 9, "audits"
+    ALARMS = None, "statements about alarms"
 
-    def __init__(self, promise_number: int, evidence_unit: str) -> None:
+    def __init__(self, promise_number: int | None, evidence_unit: str) -> None:
         self.promise_number = promise_number
         self.evidence_unit = evidence_unit
 
@@ -92,7 +96,7 @@ class Findings:
         evidence = f"{self.evidence[check]:,} {check.evidence_unit}"
         if check in self.margins:
             evidence += f", largest error {self.margins[check]:.0%} of the tolerance"
-        row = f"{check.promise_number:<8} {check.name.lower():<20} {verdict:<14} {evidence}"
+        row = f"{check.promise_number or '-':<8} {check.name.lower():<20} {verdict:<14} {evidence}"
         return [row, *(f"           {message}" for message in messages[:MAX_PRINTED_VIOLATIONS_PER_CHECK])]
 
     def format_report(self) -> str:

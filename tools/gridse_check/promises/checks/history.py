@@ -13,7 +13,7 @@ from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.record import FINAL_READER, Kind, Operation, Record, Run
 
 CLOCK_TOLERANCE_MS = 100
-READ_KINDS = (Kind.LATEST, Kind.EVENT, Kind.ESTIMATE, Kind.ZONE, Kind.NEIGHBORS, Kind.INPUTS, Kind.SENSORS)
+READ_KINDS = (Kind.LATEST, Kind.EVENT, Kind.ESTIMATE, Kind.ZONE, Kind.NEIGHBORS, Kind.INPUTS, Kind.SENSORS, Kind.FLOWS)
 
 
 class Label(NamedTuple):

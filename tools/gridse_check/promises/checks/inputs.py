@@ -1,5 +1,6 @@
 """Checks an estimate's stored inputs against the frames that the writer sent for that snapshot."""
 
+import cmath
 import math
 from collections import defaultdict
 from urllib.parse import unquote
@@ -9,9 +10,12 @@ from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.zones import get_bus_values
 from gridse_check.promises.grid import Grid
 from gridse_check.promises.record import Kind, Record
-from gridse_check.reference.dataset import SENSORS, Dataset, iterate_elements, parse_origins
+from gridse_check.reference.branches import BASE_POWER, get_base_current
+from gridse_check.reference.dataset import SENSORS, Dataset, Element, iterate_elements, parse_origins
 
 UNIT_CONVERSION_TOLERANCE = 1e-12
+INPUT_COLUMNS = "id", "quantity", "value"
+TERMINAL_NODE_ATTRIBUTES = {0: "from_node", 1: "to_node", 6: "node_1", 7: "node_2", 8: "node_3"}
 
 FramesByStream = dict[str, list[Dataset]]
 
@@ -34,6 +38,32 @@ def get_origins(inputs: Document) -> dict[int, str]:
     """Returns the label of each held or pseudo value, by sensor ID."""
     rows = zip(inputs["readings"]["id"], inputs["readings"]["origin"], strict=True)
     return {sensor_id: origin for sensor_id, origin in rows if origin != "measured"}
+
+
+def _convert_input(grid: Grid, sensor_id: int, values: dict[str, float]) -> Element:
+    """`values` is by the quantity's name in the inputs. The reading keeps the sigmas of the network file."""
+    sensor = grid.elements[sensor_id]
+    measured = grid.elements[sensor["measured_object"]]
+    if "u_pu" in values:
+        phase = {"u_angle_measured": values["u_angle"]} if "u_angle" in values else {}
+        return {"u_measured": values["u_pu"] * measured["u_rated"], **phase}
+    if "angle_measurement_type" not in sensor:
+        return {f"{name[0]}_measured": value * BASE_POWER for name, value in values.items()}
+    node = grid.elements[measured[TERMINAL_NODE_ATTRIBUTES[sensor["measured_terminal_type"]]]]
+    base_current = get_base_current(node["u_rated"])
+    if "i_pu" in values:
+        return {"i_measured": values["i_pu"] * base_current}
+    magnitude, angle = cmath.polar(complex(values["i_real_pu"], values["i_imag_pu"]))
+    return {"i_measured": magnitude * base_current, "i_angle_measured": angle}
+
+
+def convert_foreign_inputs(grid: Grid, inputs: Document) -> dict[int, Element]:
+    """Returns, by sensor ID, the stored readings of streams outside the scope, as their frames had them."""
+    foreign_ids, values_by_sensor = set(grid.foreign_sensor_ids), defaultdict[int, dict[str, float]](dict)
+    for sensor_id, quantity, value in zip(*(inputs["readings"][name] for name in INPUT_COLUMNS), strict=True):
+        if sensor_id in foreign_ids:
+            values_by_sensor[sensor_id][quantity] = value
+    return {key: {"id": key, **_convert_input(grid, key, values)} for key, values in values_by_sensor.items()}
 
 
 def _get_sensor_ids(frame: Dataset) -> set[int]:
@@ -61,7 +91,7 @@ def check_inputs(grid: Grid, frames: FramesByStream, inputs: Document, findings:
     """All inputs of a stream must come from one frame of this snapshot. The voltage magnitudes identify the frame."""
     labels_by_stream: dict[str, set[tuple[int, str | None]]] = defaultdict(set)
     magnitudes, origins = {}, get_origins(inputs)
-    columns = (inputs["readings"][name] for name in ("id", "quantity", "value"))
+    columns = (inputs["readings"][name] for name in INPUT_COLUMNS)
     for sensor_id, quantity, value in zip(*columns, strict=True):
         if grid.scope and sensor_id not in grid.stream_by_sensor:
             continue

@@ -8,11 +8,13 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from gridse_check.promises.checks.alarms import collect_alarm_claims, create_alarm_claims
 from gridse_check.promises.checks.estimate import Publication, check_publication
 from gridse_check.promises.checks.findings import Check, Findings
 from gridse_check.promises.checks.history import History, check_history
 from gridse_check.promises.checks.summary import Area, Summary
-from gridse_check.promises.checks.topology import TopologyLog, check_topology
+from gridse_check.promises.checks.topology import INITIAL_VERSION, TopologyLog, check_topology
+from gridse_check.promises.checks.views import check_final_views, collect_history_rows
 from gridse_check.promises.checks.zones import check_last_fresh_ids
 from gridse_check.promises.grid import read_grid
 from gridse_check.promises.record import Kind, Record, Run, open_record
@@ -21,6 +23,7 @@ from gridse_check.promises.record import Kind, Record, Run, open_record
 GC_THRESHOLD = 1_000_000
 SOLVE_CHECKS = {
     Check.INPUTS,
+    Check.FORMATS,
     Check.VOLTAGES,
     Check.MISSING_STREAMS,
     Check.OBSERVABILITY,
@@ -32,7 +35,7 @@ SOLVE_CHECKS = {
 def _list_optional_checks(run: Run) -> set[Check]:
     checks = {Check.AREAS}
     if run.is_filtered:
-        checks |= {Check.TOPOLOGY_LOG, Check.AUDIT}
+        checks |= {Check.TOPOLOGY_LOG, Check.AUDIT, Check.FLOWS, Check.HISTORIES, Check.ALARMS}
     return checks if run.network_digest else checks | SOLVE_CHECKS
 
 
@@ -47,7 +50,9 @@ def _check_audits(record: Record, findings: Findings) -> None:
         findings.add_result(Check.AUDIT, result.get("confirmed") is True, f"{audit} returned {result}")
 
 
-def _list_publications(record: Record, history: History, log: TopologyLog, solve_interval: int) -> list[Publication]:
+def _list_publications(
+    record: Record, history: History, log: TopologyLog, solve_interval: int, findings: Findings
+) -> list[Publication]:
     """Every `solve_interval`-th estimate is solved, and those before and after a switching in the network file."""
     run, grid = record.read_run(), read_grid(record)
     states = {
@@ -61,11 +66,30 @@ def _list_publications(record: Record, history: History, log: TopologyLog, solve
     for pair in itertools.pairwise(states):
         if states[pair[0]] != states[pair[1]]:
             solved_ids.update(pair)
-    return [Publication(key, state, log.has_late_change(key), key in solved_ids) for key, state in states.items()]
+    history_rows = collect_history_rows(record, history, run, findings)
+    alarm_claims = collect_alarm_claims(record, history, findings)
+    return [
+        Publication(
+            key,
+            state,
+            log.model_digests[history.acknowledgements[key].label.topology_version or INITIAL_VERSION],
+            log.has_late_change(key),
+            key in solved_ids,
+            history_rows.get(key, {}),
+            alarm_claims.get(key, create_alarm_claims()),
+        )
+        for key, state in states.items()
+    ]
 
 
-def check_record(record_path: Path, process_count: int | None = None, solve_interval: int = 1) -> Summary:
-    """`process_count` is the number of processes that check estimates; one per core by default."""
+def check_record(
+    record_path: Path, process_count: int | None = None, solve_interval: int = 1, skips_contradicted: bool = False
+) -> Summary:
+    """`process_count` is the number of processes that check estimates; one per core by default.
+
+    `skips_contradicted` omits the solve of each suspect estimate that a change was too late for. One pass can miss the
+    limits there (journal/bug-checker-skips-suspect-estimates.md), which a test with random timing must not depend on.
+    """
     with open_record(record_path) as record:
         run, history, log = record.read_run(), History(record), TopologyLog(record)
         findings = Findings(optional_checks=_list_optional_checks(run))
@@ -74,12 +98,13 @@ def check_record(record_path: Path, process_count: int | None = None, solve_inte
         check_history(history, run, findings)
         check_topology(record, log, history, findings)
         _check_audits(record, findings)
-        publications = _list_publications(record, history, log, solve_interval)
+        check_final_views(record, findings)
+        publications = _list_publications(record, history, log, solve_interval, findings)
     zones_by_snapshot = {}
     with ProcessPoolExecutor(
         process_count, multiprocessing.get_context("spawn"), gc.set_threshold, (GC_THRESHOLD,)
     ) as pool:
-        results = pool.map(partial(check_publication, record_path), publications)
+        results = pool.map(partial(check_publication, record_path, skips_contradicted), publications)
         for publication, result in zip(publications, results, strict=True):
             findings.merge_findings(result.findings)
             zones_by_snapshot[publication.snapshot_id] = result.zones

@@ -6,8 +6,9 @@ buses must agree as closely as with a solve of the whole network. The second fix
 the cluster, and tests the fixed buses too, within its own standard deviations. The published standard deviations lie
 between those of the two solves.
 
-Impedances are uncertain, so fixed voltages do not fix a flow. A feeder that has a bus with unknown readings is
-therefore compared only with the second solve.
+A load transfer brings in readings of other scopes' streams. Those are taken from the estimate's stored inputs.
+Impedances are uncertain, so fixed voltages do not fix a flow. A feeder that has a bus with elements that the network
+file lacks is therefore compared only with the second solve.
 """
 
 import cmath
@@ -43,9 +44,9 @@ class _Subnetwork(NamedTuple):
 def _select_subnetwork(grid: Grid, node_ids: Iterable[int]) -> _Subnetwork:
     """A node is internal if it is in `node_ids`, and its branches, appliances and their readings are all known."""
     assert grid.scope
-    foreign_nodes = [grid.get_sensor_nodes(sensor_id) for sensor_id in grid.foreign_sensor_ids]
     internal = set(node_ids).intersection(grid.node_ids)
-    internal.difference_update(grid.scope.border_bus_ids, *(nodes for nodes in foreign_nodes if len(nodes) == 1))
+    foreign_nodes = [nodes for nodes in map(grid.get_sensor_nodes, grid.foreign_sensor_ids) if not nodes <= internal]
+    internal.difference_update(grid.scope.border_bus_ids)
     external = grid.find_neighbors(internal)
     fixed = grid.find_neighbors(external).union(*foreign_nodes) & internal
     return _Subnetwork(internal, external, fixed | external)
@@ -107,6 +108,7 @@ def compare_subnetwork(
         compared_ids = [node_id for node_id in free_ids if model.feeder_by_node[node_id] not in incomplete_feeder_ids]
         voltage_deviations += _select_voltages(conditional, compared_ids).compare_voltages(ONE_PASS_LIMITS)
         findings.coverage["buses solved"] += len(compared_ids)
+        findings.coverage["buses compared only with the local solve"] += len(free_ids) - len(compared_ids)
         findings.coverage["buses fixed at their published values"] += len(subnetwork.fixed)
     is_overstated = np.isin(conditional.published.statuses, DETERMINED_STATUSES)
     is_overstated &= ~np.isin(conditional.reference.rank_statuses, DETERMINED_STATUSES)

@@ -1,6 +1,7 @@
 """Checks of the topology log against the operator's requests and the estimates' labels."""
 
 import bisect
+import hashlib
 import itertools
 from collections import Counter
 
@@ -25,9 +26,17 @@ class TopologyLog:
         self.was_readable = bool(reads) and reads[-1].is_ok
         pages = [record.read_document(read.response_digest)["changes"] for read in reads if read.is_ok]
         self.changes = list(itertools.chain(*pages)) if self.was_readable else record.read_responses(Kind.CHANGE)
+        activations = record.read_operations(Kind.ACTIVATION)
+        digests = {item.path.partition("request_id=")[2]: item.request_digest for item in activations}
+        self.model_digests: dict[int, str | None] = {INITIAL_VERSION: None}
+        """By version, the body of the last activation that the workload requested."""
+        model_digest = None
         state: SwitchState = {}
         self.states = {INITIAL_VERSION: state}
         for change in self.changes:
+            model_digest = self.model_digests[change["topology_version"]] = digests.get(
+                change["request_id"], model_digest
+            )
             state = self.states[change["topology_version"]] = state | extract_switch_state(change["update"])
 
     def find_version(self, snapshot_id: int) -> int:
@@ -71,6 +80,20 @@ def _check_acknowledgements(record: Record, log: TopologyLog, findings: Findings
         findings.add_result(Check.TOPOLOGY_LOG, reply == logged == reply | request, message)
 
 
+def _check_activations(record: Record, log: TopologyLog, findings: Findings) -> None:
+    changes = {change["request_id"]: change for change in log.changes}
+    operations = record.read_operations(Kind.ACTIVATION)
+    if operations and not operations[-1].is_ok:
+        findings.add_violation(Check.TOPOLOGY_LOG, f"the last attempt of {operations[-1]} was not acknowledged")
+    for operation in filter(lambda operation: operation.is_ok, operations):
+        reply = record.read_document(operation.response_digest)
+        logged = changes.get(operation.path.partition("request_id=")[2])
+        is_logged = logged is not None and reply == reply | logged
+        is_logged &= reply["model_sha256"] == hashlib.sha256(record.read_body(operation.request_digest)).hexdigest()
+        findings.add_result(Check.TOPOLOGY_LOG, is_logged, f"the reply to {operation} contradicts the log's {logged}")
+    findings.coverage["model activations"] += len({operation.path for operation in operations if operation.is_ok})
+
+
 def _check_effective_ids(log: TopologyLog, history: History, findings: Findings) -> None:
     """A change applies to no snapshot before its time, and names every later estimate that lacks it."""
     published_ids = sorted(publication.label.snapshot_id for publication in history.publications)
@@ -94,6 +117,7 @@ def _count_change_timings(record: Record, log: TopologyLog, findings: Findings) 
 def check_topology(record: Record, log: TopologyLog, history: History, findings: Findings) -> None:
     _check_log_structure(log, findings)
     _check_acknowledgements(record, log, findings)
+    _check_activations(record, log, findings)
     _check_effective_ids(log, history, findings)
     _count_change_timings(record, log, findings)
     for operation, label, _ in history.publications:

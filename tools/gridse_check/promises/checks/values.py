@@ -9,7 +9,8 @@ import numpy as np
 from gridse_check.comparison import ONE_PASS_LIMITS, Comparison, Deviation, PublishedNodes
 from gridse_check.promises.bodies import Document
 from gridse_check.promises.checks.findings import Check, Findings
-from gridse_check.promises.checks.inputs import FramesByStream, get_origins
+from gridse_check.promises.checks.flows import compare_flows_with_reference, compare_flows_with_voltages
+from gridse_check.promises.checks.inputs import FramesByStream, convert_foreign_inputs, get_origins
 from gridse_check.promises.checks.zones import BusValue, get_feeder_ids
 from gridse_check.promises.grid import Grid, SwitchState
 from gridse_check.reference.calibration import Calibration
@@ -25,10 +26,12 @@ DeviationsByCheck = dict[Check, list[Deviation]]
 def build_dataset(grid: Grid, state: SwitchState, frames: FramesByStream, inputs: Document) -> Dataset:
     """Returns the network in `state`, with the readings of `frames` that the estimate claims to have received."""
     received_ids = set(inputs["readings"]["id"])
+    foreign = convert_foreign_inputs(grid, inputs)
     update = grid.compute_switch_update({}, state)
     for component in SENSORS:
         readings = (reading for frame, *_ in frames.values() for reading in frame.get(component, []))
         update[component] = [reading for reading in readings if reading["id"] in received_ids]
+        update[component] += [foreign[item["id"]] for item in grid.dataset.get(component, []) if item["id"] in foreign]
     return apply_snapshot(grid.dataset, update)
 
 
@@ -69,11 +72,24 @@ def list_suspect_nodes(estimate: Document) -> set[int]:
 
 
 def compare_network(
-    grid: Grid, dataset: Dataset, model: ErrorModel, values: dict[int, BusValue], suspect_node_ids: set[int]
+    grid: Grid,
+    dataset: Dataset,
+    model: ErrorModel,
+    values: dict[int, BusValue],
+    suspect_node_ids: set[int],
+    flows: list[Document],
 ) -> DeviationsByCheck:
     comparison = create_comparison(grid, dataset, model, values)
     return {
         Check.VOLTAGES: list(comparison.compare_voltages(ONE_PASS_LIMITS)),
+        Check.FLOWS: [
+            deviation
+            for body in flows
+            for deviation in (
+                compare_flows_with_voltages(dataset, values, body),
+                compare_flows_with_reference(comparison.reference, body),
+            )
+        ],
         Check.OBSERVABILITY: [comparison.compare_statuses()],
         Check.STANDARD_DEVIATIONS: [
             *comparison.compare_sigmas(ONE_PASS_LIMITS, is_upper_bound=False),

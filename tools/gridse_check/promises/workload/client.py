@@ -20,10 +20,13 @@ from gridse_check.promises.record import Kind, Operation, Record
 
 # Longer than the 5 s after which a gateway answers a topology change with 503.
 REQUEST_TIMEOUT_S = 6
+# An audit and an activation process the whole network.
+TIMEOUTS_S = {Kind.AUDIT: 120, Kind.ACTIVATION: 20}
 RETRY_DELAY_S = 0.05
 # Parsing a whole estimate would hold the interpreter lock for long enough to delay the frames.
 SNAPSHOT_ID_PATTERN = re.compile(rb'"snapshot_id":\s*(\d+)')
-FILTERED_KINDS = (Kind.LATEST, Kind.ESTIMATE, Kind.INPUTS, Kind.SENSORS, Kind.WEIGHTS, Kind.SUBSCRIPTION)
+MEDIA_TYPES = {Kind.FLOWS: BINARY_MEDIA_TYPE, Kind.BINARY: BINARY_MEDIA_TYPE, Kind.CSV: "text/csv"}
+FILTERED_KINDS = (Kind.LATEST, Kind.ESTIMATE, Kind.INPUTS, Kind.SENSORS, Kind.WEIGHTS, Kind.SUBSCRIPTION, *MEDIA_TYPES)
 BINARY_KINDS = (Kind.LATEST, Kind.ESTIMATE, Kind.ZONE)
 _CLOCK_OFFSET_S = time.time() - time.monotonic()
 
@@ -42,13 +45,14 @@ class UnavailableError(WorkloadError):
 
 
 class Request(NamedTuple):
-    """A POST if it has a `body`, else a GET."""
+    """Without a `method`, a POST if it has a `body`, else a GET."""
 
     client: str
     kind: Kind
     path: str
     snapshot_id: int | None = None
     body: bytes = b""
+    method: str | None = None
 
 
 class Response(NamedTuple):
@@ -65,7 +69,7 @@ class ClusterClient:
         cluster = json.loads(cluster_path.read_bytes())
         self.period_ms: int = cluster["period_ms"]
         self._record = record
-        self._is_binary = is_binary
+        self._media_types = MEDIA_TYPES | dict.fromkeys(BINARY_KINDS if is_binary else (), BINARY_MEDIA_TYPE)
         self._headers = {"Authorization": f"Bearer {cluster['token']}", "Content-Type": "application/json"}
         authority = cluster.get("certificate_authority")
         self._tls_context = ssl.create_default_context(cafile=authority and cluster_path.parent / authority)
@@ -109,7 +113,7 @@ class ClusterClient:
 
     def record_operation(self, request: Request, gateway_index: int, start_ms: float, response: Response) -> None:
         end_ms = get_time_ms()
-        client, kind, path, snapshot_id, request_body = request
+        client, kind, path, snapshot_id, request_body, _ = request
         if response.status == HTTPStatus.OK:
             self._last_success_ms[gateway_index] = end_ms
             if kind == Kind.LATEST and (match := SNAPSHOT_ID_PATTERN.search(response.body)):
@@ -126,8 +130,11 @@ class ClusterClient:
             connection = self._create_connection(gateway_index)
         start_ms = get_time_ms()
         try:
-            method = "POST" if request.body else "GET"
-            accept = {"Accept": BINARY_MEDIA_TYPE} if self._is_binary and request.kind in BINARY_KINDS else {}
+            method = request.method or ("POST" if request.body else "GET")
+            connection.timeout = TIMEOUTS_S.get(request.kind, REQUEST_TIMEOUT_S)
+            if connection.sock:
+                connection.sock.settimeout(connection.timeout)
+            accept = {"Accept": self._media_types[request.kind]} if request.kind in self._media_types else {}
             connection.request(method, self._build_target(request), request.body or None, self._headers | accept)
             http_response = connection.getresponse()
             response = Response(http_response.status, http_response.read())

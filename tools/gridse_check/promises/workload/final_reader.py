@@ -10,14 +10,17 @@ from functools import partial
 from gridse_check.promises.bodies import Document, decode_body
 from gridse_check.promises.grid import Grid
 from gridse_check.promises.record import FINAL_READER, Kind
+from gridse_check.promises.workload.alarm_operator import SETTINGS_PATH
 from gridse_check.promises.workload.client import ClusterClient, Request, UnavailableError
 from gridse_check.promises.workload.requests import (
     build_calibration_paths,
     build_detail_requests,
     build_estimate_request,
+    build_history_request,
 )
 
 AUDIT_INTERVAL = 4
+HISTORY_COUNT = 8
 THREAD_COUNT = 4
 MAX_IDS_PER_FILTER = 1000
 # A gateway answers one such request at a time.
@@ -71,6 +74,7 @@ class FinalReader:
     def __init__(self, client: ClusterClient, timeout_s: float) -> None:
         self._client = client
         self._timeout_s = timeout_s
+        self._suspect_ids: set[int] = set()
 
     def _read_body(self, gateway_index: int, request: Request) -> bytes | None:
         try:
@@ -87,6 +91,8 @@ class FinalReader:
         gateway_index, body = random.Random(snapshot_id).choice(bodies)
         outcome = decode_body(body)
         if is_published := "zones" in outcome:
+            if any(zone["suspect"] for zone in outcome["zones"]):
+                self._suspect_ids.add(snapshot_id)
             read_details(outcome, partial(self._read_body, gateway_index))
         return is_published
 
@@ -96,6 +102,18 @@ class FinalReader:
             is_published = pool.map(partial(self._read_outcome, read_details), snapshot_ids)
             return list(itertools.compress(snapshot_ids, is_published))
 
-    def audit_estimates(self, snapshot_ids: list[int]) -> None:
-        for snapshot_id, index in zip(snapshot_ids[::AUDIT_INTERVAL], itertools.cycle(self._client.gateway_indices)):
+    def read_histories(self, bus_ids: list[int], snapshot_ids: range) -> None:
+        sampled_ids = random.Random(snapshot_ids[0]).sample(bus_ids, min(len(bus_ids), HISTORY_COUNT))
+        for bus_id, index in zip(sampled_ids, itertools.cycle(self._client.gateway_indices)):
+            self._read_body(index, build_history_request(FINAL_READER, bus_id, snapshot_ids))
+
+    def read_alarms(self) -> None:
+        for index in self._client.gateway_indices:
+            self._read_body(index, Request(FINAL_READER, Kind.ALARMS, "/v1/alarms"))
+            self._read_body(index, Request(FINAL_READER, Kind.ALARM_SETTINGS, SETTINGS_PATH))
+
+    def audit_estimates(self, snapshot_ids: list[int], has_all_suspect: bool) -> None:
+        """Audits a sample and, with `has_all_suspect`, each estimate that `read_outcomes` has found suspect."""
+        audited_ids = sorted({*snapshot_ids[::AUDIT_INTERVAL], *(self._suspect_ids if has_all_suspect else ())})
+        for snapshot_id, index in zip(audited_ids, itertools.cycle(self._client.gateway_indices)):
             self._read_body(index, Request(FINAL_READER, Kind.AUDIT, f"/v1/estimates/{snapshot_id}/audit", snapshot_id))

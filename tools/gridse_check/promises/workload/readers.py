@@ -8,7 +8,12 @@ from http import HTTPStatus
 
 from gridse_check.promises.record import Kind
 from gridse_check.promises.workload.client import ClusterClient, Request
-from gridse_check.promises.workload.requests import build_detail_requests, build_estimate_request, build_latest_request
+from gridse_check.promises.workload.requests import (
+    build_detail_requests,
+    build_estimate_request,
+    build_history_request,
+    build_latest_request,
+)
 from gridse_check.promises.workload.schedule import Schedule
 
 MAX_EVENTS_PER_SUBSCRIPTION = 6
@@ -57,7 +62,7 @@ def follow_events(client: ClusterClient, schedule: Schedule, rng: random.Random,
 def reread_history(
     client: ClusterClient, schedule: Schedule, rng: random.Random, gateway_index: int, interval: float
 ) -> None:
-    """Reads a recent or an arbitrary earlier snapshot, and one of its details."""
+    """Reads a recent or an arbitrary earlier snapshot, and one of its details or the history of one of its buses."""
     name = f"history reader {gateway_index}"
     schedule.sleep_until(schedule.first_snapshot_id + schedule.period_ms)
     while schedule.sleep_periods(rng.uniform(0, 2 * HISTORY_INTERVAL_FACTOR * interval)):
@@ -65,5 +70,6 @@ def reread_history(
         snapshot_id = rng.choice(rng.choice([snapshot_ids, snapshot_ids[-4:]]))
         status, body = client.send_request(build_estimate_request(name, snapshot_id), gateway_index)
         if status == HTTPStatus.OK and "zones" in (outcome := json.loads(body)):
-            client.send_request(rng.choice(build_detail_requests(name, outcome)), gateway_index)
+            history_request = build_history_request(name, rng.choice(outcome["buses"]["id"]), snapshot_ids[-16:])
+            client.send_request(rng.choice([*build_detail_requests(name, outcome), history_request]), gateway_index)
         _limit_read_rate(schedule, body)

@@ -8,6 +8,7 @@ from gridse_check.promises.record import Kind
 from gridse_check.promises.workload.client import Request
 
 MAX_ZONE_READS_PER_SNAPSHOT = 32
+MAX_HISTORY_ROW_COUNT = 1000
 
 
 def build_latest_request(name: str) -> Request:
@@ -21,6 +22,11 @@ def build_estimate_request(name: str, snapshot_id: int, wait_ms: int = 0) -> Req
 
 def build_zone_request(name: str, snapshot_id: int, zone_id: int) -> Request:
     return Request(name, Kind.ZONE, f"/v1/estimates/{snapshot_id}/zones/{zone_id}", snapshot_id)
+
+
+def build_history_request(name: str, bus_id: int, snapshot_ids: range) -> Request:
+    ids = snapshot_ids[-MAX_HISTORY_ROW_COUNT:]
+    return Request(name, Kind.HISTORY, f"/v1/buses/{bus_id}/history?from={ids[0]}&to={ids[-1]}")
 
 
 def build_calibration_paths(grid: Grid, topology: Document, views: list[Document]) -> dict[int | None, str]:
@@ -40,8 +46,9 @@ def sample_zone_ids(estimate: Document) -> list[int]:
 
 
 def build_detail_requests(name: str, estimate: Document) -> list[Request]:
-    """Returns the reads of the inputs, the rejected sensors and a sample of zones."""
+    """Returns the reads of the inputs, the rejected sensors, the flows, the other formats and a sample of zones."""
     snapshot_id = estimate["snapshot_id"]
     path = f"/v1/estimates/{snapshot_id}"
-    requests = [Request(name, kind, f"{path}/{kind}", snapshot_id) for kind in (Kind.INPUTS, Kind.SENSORS)]
+    requests = [Request(name, kind, f"{path}/{kind}", snapshot_id) for kind in (Kind.INPUTS, Kind.SENSORS, Kind.FLOWS)]
+    requests += [Request(name, kind, path, snapshot_id) for kind in (Kind.CSV, Kind.BINARY)]
     return requests + [build_zone_request(name, snapshot_id, zone_id) for zone_id in sample_zone_ids(estimate)]

@@ -12,10 +12,12 @@ from pathlib import Path
 from gridse_check.promises.grid import Grid, parse_scope
 from gridse_check.promises.record import FINAL_READER, Record, Run, create_record, open_record
 from gridse_check.promises.workload import readers
+from gridse_check.promises.workload.alarm_operator import operate_alarms
 from gridse_check.promises.workload.area_readers import follow_area, read_area_details
 from gridse_check.promises.workload.client import ClusterClient, UnavailableError
 from gridse_check.promises.workload.final_reader import FinalReader, read_grid_details
 from gridse_check.promises.workload.frame_writer import write_frames
+from gridse_check.promises.workload.model_operator import activate_models
 from gridse_check.promises.workload.observer import record_replayed_frames, select_area, select_scope
 from gridse_check.promises.workload.scenarios import load_scenarios
 from gridse_check.promises.workload.schedule import Schedule
@@ -41,13 +43,14 @@ class WorkloadOptions:
 class GridOptions:
     """With `scope_path`, only the readers run, beside a replay that sends the updates once.
 
-    `poll_interval` is in periods.
+    `poll_interval` and `activation_interval` are in periods. Without the latter, no model is activated.
     """
 
     network_path: Path
     updates_path: Path
     scope_path: Path | None = None
     poll_interval: float = 0.05
+    activation_interval: int | None = None
 
 
 def _list_reader_tasks(gateway_indices: range, interval: float) -> list[Task]:
@@ -110,6 +113,11 @@ def run_workload(options: WorkloadOptions, grid_options: GridOptions) -> Iterato
         else:
             state = read_switch_state(client, timeout_s)
             tasks += [write_frames, partial(report_switching, grid=grid, state=state, timeout_s=timeout_s)]
+            tasks.append(partial(operate_alarms, timeout_s=timeout_s))
+            if interval := grid_options.activation_interval:
+                tasks.append(
+                    partial(activate_models, network_bytes=network_bytes, interval=interval, timeout_s=timeout_s)
+                )
         tasks += _list_reader_tasks(client.gateway_indices, grid_options.poll_interval)
         digests = record.add_body(network_bytes), record.add_body(scope_bytes) if scope_bytes else None
         schedule = Schedule(client.period_ms, scenarios, options.start_time_ms)
@@ -124,13 +132,19 @@ def run_workload(options: WorkloadOptions, grid_options: GridOptions) -> Iterato
         if grid.scope:
             record_replayed_frames(client, schedule, run.snapshot_ids)
         else:
+            final_reader.read_histories(grid.node_ids, run.snapshot_ids)
+            final_reader.read_alarms()
             # An audit recomputes the whole network on one gateway.
-            final_reader.audit_estimates(published_ids)
+            final_reader.audit_estimates(published_ids, has_all_suspect=True)
 
 
 @contextlib.contextmanager
-def observe_area(options: WorkloadOptions, area_id: int) -> Iterator[Schedule]:
-    """Like `run_workload`, but only reads one area."""
+def observe_area(options: WorkloadOptions, area_id: int, may_audit: bool = True) -> Iterator[Schedule]:
+    """Like `run_workload`, but only reads one area.
+
+    With `may_audit`, the observer of area 0 audits the whole network. No solve of a part can show that the reduction
+    tree counted a substation twice, because that hardly changes the substation's own values.
+    """
     seeds, timeout_s = random.Random(options.seed), options.recovery_timeout_s
     with _open_client(options, is_binary=True) as (record, client):
         select_area(client, area_id, seeds, timeout_s)
@@ -139,4 +153,7 @@ def observe_area(options: WorkloadOptions, area_id: int) -> Iterator[Schedule]:
             yield schedule
             id_range = schedule.first_snapshot_id, schedule.get_current_snapshot_id()
             record.add_run(run := Run(client.period_ms, *id_range, area_id=area_id))
-        FinalReader(client, timeout_s).read_outcomes(run.snapshot_ids, partial(read_area_details, area_id))
+        final_reader = FinalReader(client, timeout_s)
+        published_ids = final_reader.read_outcomes(run.snapshot_ids, partial(read_area_details, area_id))
+        if may_audit and area_id == 0:
+            final_reader.audit_estimates(published_ids, has_all_suspect=False)
