@@ -13,7 +13,7 @@ import pytest
 from gridse.frames import encode_frame
 from power_grid_model import ComponentType, initialize_array
 
-from gridse_check.reference.dataset import write_dataset
+from gridse_check.reference.dataset import read_dataset, write_dataset
 
 from .harness import TIMEOUT_S, wait_until
 
@@ -61,6 +61,14 @@ def publish_frame(client, frame, **labels):
     return wait_until(attempt_publication, "a frame is published")
 
 
+def estimate_unrounded_loading(run_gridse, cluster, snapshot_id, directory):
+    """Return the line's loading from the readings that the cluster stored."""
+    case_directory, output_file = directory / "case", directory / "output.json"
+    run_gridse("export", "--cluster", cluster.cluster_file, "--snapshot", snapshot_id, "--output", case_directory)
+    run_gridse("estimate", case_directory / "input.json", "--converge", "--output", output_file)
+    return read_dataset(output_file)["line"][0]["loading"]
+
+
 @pytest.fixture
 def cluster(start_cluster, tmp_path):
     network_file = tmp_path / "network.json"
@@ -75,7 +83,7 @@ def client(cluster):
         yield client
 
 
-def test_results_equal_the_json_responses(cluster, client):
+def test_results_equal_the_json_responses(cluster, client, run_gridse, tmp_path):
     estimate = publish_frame(client, make_frame(1.02))
     expected = cluster.read_estimate(estimate.snapshot_id).json()
     assert estimate.buses.reset_index().astype(object).replace({np.nan: None}).to_dict("list") == expected["buses"]
@@ -86,6 +94,7 @@ def test_results_equal_the_json_responses(cluster, client):
     assert list(branches.loading) == expected_branches["loading"]
     # A flow is rounded to 1/256 of its standard deviation, which is 0.008 here.
     assert branches.loading[3] == pytest.approx(0.5, abs=0.008 / 512)
+    assert estimate_unrounded_loading(run_gridse, cluster, estimate.snapshot_id, tmp_path) == pytest.approx(0.5)
     assert list(client.get_latest_estimate("inputs").tables["readings"].index) == [6, 7, 7, 8, 8, 10, 10]
     assert client.get_latest_estimate("sensors").tables["rejected"].empty
     assert client.get_latest_estimate("states").tables["rejected_states"].empty

@@ -1,5 +1,7 @@
 // Generated networks with several areas, on a simulated cluster that grows with the network.
 
+#include <gtest/gtest-spi.h>
+
 #include <cstring>
 #include <random>
 
@@ -81,10 +83,13 @@ class GeneratedCluster : public ServiceCluster {
                                                                 const protocol::Envelope& message) {
       const bool is_tree_message = message.has_subtree_factor_batch() || message.has_correction_batch();
       for (const auto& [node, peer] : {std::tie(sender, receiver), std::tie(receiver, sender)}) {
-        Traffic& entry = (*traffic)[is_tree_message && node.starts_with("worker") ? "tree on " + node : node];
-        ++entry.message_count;
-        entry.byte_count += static_cast<double>(message.ByteSizeLong());
-        entry.peers.insert(peer);
+        const std::string share = is_tree_message && node.starts_with("worker") ? "tree on " + node : node;
+        for (const std::string& name : {share, "all of " + node}) {
+          Traffic& entry = (*traffic)[name];
+          ++entry.message_count;
+          entry.byte_count += static_cast<double>(message.ByteSizeLong());
+          entry.peers.insert(peer);
+        }
       }
       return std::vector{Duration(1)};
     };
@@ -143,6 +148,13 @@ TEST(AreasTest, TrafficPerNodeDoesNotGrowWithTheNetwork) {
       EXPECT_LE(large_peaks.at(quantity), limit * small_peaks.at(quantity)) << role << ", quantity " << quantity;
     }
   }
+  const auto [small_message_count, small_peer_count, small_byte_count] = find_peak_traffic(small, "all of worker");
+  const auto [message_count, peer_count, byte_count] = find_peak_traffic(large, "all of worker");
+  EXPECT_LE(message_count, 2 * small_message_count);
+  EXPECT_LE(peer_count, 2 * small_peer_count);
+  // Expected failure: the tree's factors grow with their borders (journal/bug-loosened-unit-tests.md).
+  const double byte_ratio = byte_count / small_byte_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(byte_ratio, 2), "byte_ratio");
 }
 
 TEST(AreasTest, SwitchStoresAndLoadsOnlyTheChangedFeederOfAGroup) {

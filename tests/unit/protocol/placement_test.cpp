@@ -254,7 +254,7 @@ class MeasuredPlacementTest : public testing::TestWithParam<int> {
           CostReport::Entry& entry = *report.add_entries();
           entry.set_feeder_id(feeder.id);
           entry.set_microseconds_per_planned_cost(
-              static_cast<float>(3 * noise_(engine_) * feeder.cost_factor / worker.capacity));
+              static_cast<float>(3 * noise_(engine) * feeder.cost_factor / worker.capacity));
         }
       }
       model.add_report(worker.node.name, report, placement);
@@ -269,9 +269,9 @@ class MeasuredPlacementTest : public testing::TestWithParam<int> {
 
   PlacementProblem truth = make_problem(make_nodes(GetParam()), 20 * GetParam());
   Placement placement = compute_placement(truth, {});
+  std::mt19937 engine{1};
 
  private:
-  std::mt19937 engine_{1};
   std::lognormal_distribution<double> noise_{0, 0.1};
 };
 
@@ -288,6 +288,28 @@ TEST_P(MeasuredPlacementTest, ConvergesAndThenIgnoresNoiseAndACoordinatorRestart
     }
     EXPECT_FALSE(run_report_interval(model)) << "interval " << interval;
   }
+}
+
+// Noise can lift a real gain over the required one, so some seeds move again. The balance must hold throughout.
+TEST_P(MeasuredPlacementTest, StaysBalancedAndRarelyMovesWithOtherSeeds) {
+  const int seed_count = 100 / GetParam();
+  int move_count = 0;
+  for (int seed = 2; seed < 2 + seed_count; ++seed) {
+    engine.seed(seed);
+    placement = compute_placement(truth, {});
+    CostModel model;
+    for (int interval = 0; interval < 230; ++interval) {
+      if (interval == 130) {
+        model = CostModel();
+      }
+      const bool has_moved = run_report_interval(model);
+      if (interval >= 30) {
+        move_count += has_moved ? 1 : 0;
+        ASSERT_LT(compute_imbalance(truth, placement).total, 1.25) << "seed " << seed << ", interval " << interval;
+      }
+    }
+  }
+  EXPECT_LE(move_count, seed_count / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(WorkerCounts, MeasuredPlacementTest, testing::Values(5, 10, 40));
