@@ -2,6 +2,7 @@
 
 // What the clients sent and received, and what etcd recorded. The checkers compare these with each other.
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -22,8 +23,13 @@ struct SentSnapshot {
   std::multimap<std::string, std::vector<grid::SensorUpdate>> frames;
   // Each was sent before the input cutoff, to a gateway that is not faulty.
   std::set<std::string> punctual_streams;
-  // The streams with a frame that was sent before the activation of a model that has them, and was not accepted.
+  // The streams with a frame that was sent before the acknowledged activation of a model that has them, and was not
+  // accepted.
   std::set<std::string> premature_streams;
+  // A frame was drawn from a model that was never active, and was refused.
+  bool has_invalid_frame = false;
+  // The longest delay of a frame in `punctual_streams`.
+  Duration punctual_delay{0};
 };
 
 struct SentChange {
@@ -69,6 +75,16 @@ struct Outcome {
 struct History {
   [[nodiscard]] std::size_t get_model_index(SnapshotId snapshot_id) const {
     return std::prev(model_indices.upper_bound(snapshot_id))->second;
+  }
+
+  // Whether a client can know the snapshot's model: its activation, if any, is acknowledged.
+  [[nodiscard]] bool is_model_acknowledged(SnapshotId snapshot_id) const {
+    const SnapshotId first_id = std::prev(model_indices.upper_bound(snapshot_id))->first;
+    return std::ranges::all_of(versions, [&](const auto& entry) {
+      const auto change = sent_changes.find(entry.second.request_id());
+      return entry.second.effective_snapshot_id() != first_id || change == sent_changes.end() ||
+             !change->second.model_index || change->second.is_acknowledged;
+    });
   }
 
   std::map<SnapshotId, SentSnapshot> sent_snapshots;

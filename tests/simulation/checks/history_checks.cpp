@@ -61,8 +61,22 @@ bool may_wait_for_stream(const Scenario& scenario, const History& history, Snaps
          (snapshot_id < scenario.dead_stream_return_ms && std::ranges::distance(estimates) < kSilentEstimateCount);
 }
 
-void check_hit(std::string_view property, const Scenario& scenario, const History& history, SnapshotId snapshot_id,
+// Late frames delay the start of kMaximumWait. Only a frame that is absent, refused or not punctual lifts that limit.
+Duration get_maximum_wait(const Context& context, const History& history, SnapshotId snapshot_id, bool may_wait) {
+  const SentSnapshot& sent = history.sent_snapshots.at(snapshot_id);
+  const Duration deadline = context.scenario.cluster.cutoffs.commit + kDeliveryTime;
+  if (!may_wait) {
+    return sent.has_invalid_frame ? std::max(deadline, kMaximumWait) : kMaximumWait;
+  }
+  const bool is_complete =
+      std::ranges::all_of(context.models[history.get_model_index(snapshot_id)].catalog.get_stream_names(),
+                          [&](const std::string& stream) { return sent.punctual_streams.contains(stream); });
+  return is_complete && !sent.has_invalid_frame ? std::min(deadline, sent.punctual_delay + kMaximumWait) : deadline;
+}
+
+void check_hit(std::string_view property, const Context& context, const History& history, SnapshotId snapshot_id,
                bool may_wait) {
+  const Scenario& scenario = context.scenario;
   check_property(history.outcomes.contains(snapshot_id), property, "snapshot {} has no outcome", snapshot_id);
   const Outcome& outcome = history.outcomes.at(snapshot_id);
   check_property(outcome.estimate.has_value(), property, "snapshot {} is skipped: {}", snapshot_id,
@@ -75,7 +89,7 @@ void check_hit(std::string_view property, const Scenario& scenario, const Histor
         property, "snapshot {} lacks the punctual frame of {}", snapshot_id, stream);
   }
   check_property(outcome.delivery_time_ms.has_value(), property, "snapshot {} reached no subscriber", snapshot_id);
-  const Duration maximum_wait = may_wait ? scenario.cluster.cutoffs.commit + kDeliveryTime : kMaximumWait;
+  const Duration maximum_wait = get_maximum_wait(context, history, snapshot_id, may_wait);
   check_property(*outcome.delivery_time_ms - snapshot_id <= maximum_wait.count(), property,
                  "snapshot {} has a wait of {} ms, expected at most {} ms", snapshot_id,
                  *outcome.delivery_time_ms - snapshot_id, maximum_wait.count());
@@ -92,21 +106,21 @@ void check_availability(Context& context, const History& history) {
     });
     const bool may_wait = may_wait_for_stream(scenario, history, snapshot_id);
     if (snapshot_id >= scenario.recovery_time_ms) {
-      check_hit(kRecovery, scenario, history, snapshot_id, may_wait);
+      check_hit(kRecovery, context, history, snapshot_id, may_wait);
       context.log.increment_counter("hit: required after recovery");
     } else if (scenario.fault_mode == FaultMode::kOverlapping || sent.punctual_streams.empty()) {
       continue;
     } else if (scenario.late_frame_probability == 0 && !lacks_added_stream) {
-      check_hit(kAvailability, scenario, history, snapshot_id, may_wait);
+      check_hit(kAvailability, context, history, snapshot_id, may_wait);
       context.log.increment_counter("hit: required with punctual frames");
       context.log.increment_counter("hit: required with late and jittering streams", scenario.has_stream_delays);
       context.log.increment_counter("hit: required without waiting for a dead stream",
                                     !may_wait && snapshot_id < scenario.dead_stream_return_ms);
     } else if (scenario.late_frame_probability == 0) {
-      check_hit(kAvailability, scenario, history, snapshot_id, /*may_wait=*/true);
+      check_hit(kAvailability, context, history, snapshot_id, /*may_wait=*/true);
       context.log.increment_counter("hit: required without an added stream");
     } else {
-      check_hit(kAvailability, scenario, history, snapshot_id, /*may_wait=*/true);
+      check_hit(kAvailability, context, history, snapshot_id, /*may_wait=*/true);
       context.log.increment_counter("hit: required with late frames");
     }
   }

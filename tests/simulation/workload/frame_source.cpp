@@ -59,7 +59,9 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stre
                            !draw_anomaly(snapshot_id, scenario.late_frame_probability / 3);
   // A stream of a later model is refused until the gateway and the source both have that model.
   if (is_punctual && context_.models.front().catalog.find_stream(stream)) {
-    history_.sent_snapshots[snapshot_id].punctual_streams.insert(stream);
+    SentSnapshot& sent = history_.sent_snapshots[snapshot_id];
+    sent.punctual_streams.insert(stream);
+    sent.punctual_delay = std::max(sent.punctual_delay, *send_delay);
   }
 
   std::vector<std::pair<std::string, std::int64_t>> deliveries;
@@ -75,10 +77,9 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stre
   const auto first_body = std::make_shared<std::string>();
   for (const auto& [gateway, send_time_ms] : deliveries) {
     context_.schedule_at(send_time_ms, [this, snapshot_id, stream, gateway, target, first_body] {
-      // A gateway may not yet know of an activation that applies from this snapshot.
-      const bool is_premature = std::ranges::any_of(
-          std::array{snapshot_id - context_.scenario.cluster.period.count(), snapshot_id},
-          [&](SnapshotId id) { return !context_.models[history_.get_model_index(id)].catalog.find_stream(stream); });
+      const bool is_premature =
+          !context_.models[history_.get_model_index(snapshot_id)].catalog.find_stream(stream) ||
+          (!context_.models.front().catalog.find_stream(stream) && !history_.is_model_acknowledged(snapshot_id));
       if (first_body->empty()) {
         *first_body = draw_body(snapshot_id, stream);
       }
@@ -88,6 +89,9 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stre
       send_request(context_, gateway, target, body, {202, 400, 409}, [=, this](int status, const std::string&) {
         if (is_premature && status != 202) {
           history_.sent_snapshots[snapshot_id].premature_streams.insert(stream);
+        }
+        if (status == 400 && inactive_model_frames_.contains({snapshot_id, stream})) {
+          history_.sent_snapshots[snapshot_id].has_invalid_frame = true;
         }
         context_.log.increment_counter(fmt::format("http: frame {}", status));
       });
@@ -118,11 +122,14 @@ const Model& FrameSource::draw_model(SnapshotId snapshot_id, const std::string& 
   if (has_stream(model)) {
     return model;
   }
+  const auto first = std::ranges::find_if(context_.models, has_stream);
   // A model that was never active may have sensors that the cluster refuses, which is a fault of the source.
-  const Model& active_model = context_.models[history_.get_model_index(snapshot_id)];
-  return snapshot_id >= context_.scenario.fault_end_ms && has_stream(active_model)
-             ? active_model
-             : *std::ranges::find_if(context_.models, has_stream);
+  if (std::ranges::none_of(history_.model_indices, [&](const auto& entry) {
+        return entry.first <= snapshot_id && &context_.models[entry.second] == &*first;
+      })) {
+    inactive_model_frames_.emplace(snapshot_id, stream);
+  }
+  return *first;
 }
 
 std::string FrameSource::draw_body(SnapshotId snapshot_id, const std::string& stream) {

@@ -38,6 +38,8 @@ class FrameSource {
       context_.models.front().catalog.get_stream_names().size() > 1 && random_.draw_bernoulli(0.5);
   // By stream: the shortest and the longest regular delay.
   std::map<std::string, std::pair<Duration, Duration>> delay_ranges_;
+  // The snapshot ID and the stream of each frame that was drawn from a model that had never been active.
+  std::set<std::pair<SnapshotId, std::string>> inactive_model_frames_;
   double early_probability_ = random_.draw_choice({0.0, 0.0, 0.3});
   double repeat_probability_ = random_.draw_choice({0.0, 0.1});
   double single_gateway_probability_ = random_.draw_choice({0.0, 0.0, 0.3, 1.0});
