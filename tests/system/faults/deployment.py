@@ -150,7 +150,6 @@ class Deployment(ClusterClient):
                 self._wait_for_exact_model()
                 self.wait_for_recovery()
             yield
-            self._wait_for_exact_model()
             self.wait_for_recovery()
         findings = check_record(self.record_path, CHECKER_PROCESS_COUNT, skips_contradicted=True).findings
         print(findings.format_report())
