@@ -146,6 +146,7 @@ void BlobReader::scrub_batch() {
   const auto summary = std::make_shared<ReadSummary>();
   const auto check_blobs = [this, summary] {
     const std::optional<BlobReference> position = disk_.get_scrub_position();
+    summary->is_first_scrub_batch = !position;
     const std::vector<BlobReference> references = disk_.list_blobs(position, kScrubBatchSize);
     auto segment_id = position ? std::optional(get_segment_id(position->snapshot_id())) : std::nullopt;
     for (const BlobReference& reference : references) {
@@ -160,12 +161,13 @@ void BlobReader::scrub_batch() {
   };
   access_disk(environment_, check_blobs, [this, summary](const DiskResult<bool>& is_complete) {
     report_corruption(std::move(summary->corrupt_blobs));
+    has_begun_scrub_pass_ |= summary->is_first_scrub_batch;
     Duration delay = kMinScrubBatchDelay + Duration(summary->byte_count / kScrubBytesPerMs);
     if (is_complete.error) {
       delay = kFirstScrubDelay;
     } else if (is_complete.value) {
       ++completed_scrub_count_;
-      delay = kScrubInterval;
+      delay = has_begun_scrub_pass_ ? kScrubInterval : delay;
     }
     set_idle_phase_timer(environment_, period_, delay, [this] { scrub_batch(); });
   });

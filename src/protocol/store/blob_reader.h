@@ -42,6 +42,7 @@ class BlobReader {
     std::vector<BlobReference> corrupt_blobs;
     std::vector<BlobReference> lost_blobs;
     bool has_failed_read = false;
+    bool is_first_scrub_batch = false;
   };
 
   struct CheckPosition {
@@ -78,6 +79,8 @@ class BlobReader {
   int running_read_count_ = 0;
   std::uint64_t corrupt_blob_count_ = 0;
   std::uint64_t completed_scrub_count_ = 0;
+  // False while the scrub only finishes a pass that an earlier process began.
+  bool has_begun_scrub_pass_ = false;
 };
 
 }  // namespace gridse::protocol

@@ -356,7 +356,8 @@ TEST_F(IntegrityTest, ScrubResumesAfterARestart) {
   reader.start_scrubbing();
   ASSERT_TRUE(simulation.run_until([&] { return reader.get_completed_scrub_count() == 1; }, std::chrono::minutes(1)));
   EXPECT_EQ(reader.get_corrupt_blob_count(), 0);
-  ASSERT_TRUE(simulation.run_until([&] { return reader.get_corrupt_blob_count() == 1; }, std::chrono::minutes(11)));
+  // The blobs before the stored position do not wait for the pause between two passes.
+  ASSERT_TRUE(simulation.run_until([&] { return reader.get_corrupt_blob_count() == 1; }, std::chrono::minutes(1)));
 }
 
 TEST_F(BlobDiskTest, RefusesANewerFormat) {
