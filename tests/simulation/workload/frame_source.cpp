@@ -77,9 +77,7 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stre
   const auto first_body = std::make_shared<std::string>();
   for (const auto& [gateway, send_time_ms] : deliveries) {
     context_.schedule_at(send_time_ms, [this, snapshot_id, stream, gateway, target, first_body] {
-      const bool is_premature =
-          !context_.models[history_.get_model_index(snapshot_id)].catalog.find_stream(stream) ||
-          (!context_.models.front().catalog.find_stream(stream) && !history_.is_model_acknowledged(snapshot_id));
+      const bool is_premature = is_premature_frame(snapshot_id, stream);
       if (first_body->empty()) {
         *first_body = draw_body(snapshot_id, stream);
       }
@@ -87,16 +85,25 @@ void FrameSource::schedule_frame(SnapshotId snapshot_id, const std::string& stre
           draw_anomaly(snapshot_id, conflict_probability_) ? draw_body(snapshot_id, stream) : *first_body;
       // A gateway whose cluster time lags answers 400, because the frame seems too early.
       send_request(context_, gateway, target, body, {202, 400, 409}, [=, this](int status, const std::string&) {
-        if (is_premature && status != 202) {
-          history_.sent_snapshots[snapshot_id].premature_streams.insert(stream);
-        }
-        if (status == 400 && inactive_model_frames_.contains({snapshot_id, stream})) {
-          history_.sent_snapshots[snapshot_id].has_invalid_frame = true;
-        }
-        context_.log.increment_counter(fmt::format("http: frame {}", status));
+        record_reply(snapshot_id, stream, is_premature, status);
       });
     });
   }
+}
+
+bool FrameSource::is_premature_frame(SnapshotId snapshot_id, const std::string& stream) const {
+  return !context_.models[history_.get_model_index(snapshot_id)].catalog.find_stream(stream) ||
+         (!context_.models.front().catalog.find_stream(stream) && !history_.is_model_acknowledged(snapshot_id));
+}
+
+void FrameSource::record_reply(SnapshotId snapshot_id, const std::string& stream, bool is_premature, int status) {
+  if (is_premature && status != 202) {
+    history_.sent_snapshots[snapshot_id].premature_streams.insert(stream);
+  }
+  if (status == 400 && inactive_model_frames_.contains({snapshot_id, stream})) {
+    history_.sent_snapshots[snapshot_id].has_invalid_frame = true;
+  }
+  context_.log.increment_counter(fmt::format("http: frame {}", status));
 }
 
 std::vector<std::string> FrameSource::draw_gateways(bool is_single_gateway, bool is_punctual) {

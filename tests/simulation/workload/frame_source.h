@@ -27,6 +27,9 @@ class FrameSource {
   // Under FaultMode::kSingleMachine, a punctual frame goes to at least one gateway outside the faulty machine.
   std::vector<std::string> draw_gateways(bool is_single_gateway, bool is_punctual);
   const Model& draw_model(SnapshotId snapshot_id, const std::string& stream);
+  // Whether no client can know yet that the snapshot's model has the stream.
+  [[nodiscard]] bool is_premature_frame(SnapshotId snapshot_id, const std::string& stream) const;
+  void record_reply(SnapshotId snapshot_id, const std::string& stream, bool is_premature, int status);
   // Also records the frame in the history.
   std::string draw_body(SnapshotId snapshot_id, const std::string& stream);
 

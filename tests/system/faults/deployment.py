@@ -132,7 +132,11 @@ class Deployment(ClusterClient):
     def wait_for_recovery(self):
         self.wait_until_ready()
         self.wait_for_complete_estimate()
-        wait_until(lambda: self._read_document("/v1/status").get("healthy"), "the cluster is healthy")
+        try:
+            wait_until(lambda: self._read_document("/v1/status").get("healthy"), "the cluster is healthy")
+        except AssertionError as error:
+            error.add_note(f"problems: {self._read_document('/v1/status').get('problems')}")
+            raise
 
     def run_workload(self, seed=WorkloadOptions.seed, activation_interval=None):
         grid_options = replace(self._grid_options, activation_interval=activation_interval)

@@ -33,7 +33,8 @@ def test_faults_across_activations_and_an_estimate_with_the_other_model(deployme
         changes = deployment.exchange_json("GET", "/v1/topology/changes")["changes"]
         return sum(item["topology_version"] == item["model_version"] <= version for item in changes) % 2
 
-    with deployment.expect_promises_kept("model activations", activation_interval=6):
+    with deployment.expect_promises_kept("model activations", is_learning=True, activation_interval=6):
+        deployment.wait_for_recovery()
         wait_until(has_estimate_of_variant, "an estimate has the variant of the model")
         kill_and_pause_each_role(deployment)
     with open_record(path := shutil.copy(deployment.record_path, tmp_path / "edited.sqlite")) as record:
