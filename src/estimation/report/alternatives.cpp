@@ -38,7 +38,10 @@ class AlternativeFinder {
  public:
   AlternativeFinder(const FeederModel& model, std::span<const ZoneSolution> zones)
       : tree_(model.tree), subtrees_(tree_.vertices.size()) {
-    for (const ZoneSolution& zone : zones) add_rejections(zone);
+    for (const ZoneSolution& zone : zones) {
+      add_rejections(zone);
+      add_foreign_buses(zone);
+    }
     std::vector<Index> contradicted_roots;
     for (const auto& [border, evidence] : list_border_evidence(model, zones)) {
       if (tree_.vertices[border->foreign_vertex].parent == kNoIndex) {
@@ -82,10 +85,14 @@ class AlternativeFinder {
         if (rejection.vertex != kNoIndex && std::isfinite(rejection.error)) flows_.push_back(rejection);
       }
     }
-    // The sensor at a feeder's busbar belongs to the substation.
+  }
+
+  // The sensor at a feeder's busbar belongs to the substation.
+  void add_foreign_buses(const ZoneSolution& zone) {
+    const std::vector<Index>& vertices = tree_.bus_vertices[zone.zone];
     for (Index bus = zone.plan->owned_bus_count; bus < vertices.size(); ++bus) {
+      if (tree_.vertices[vertices[bus]].is_owned || !zone.plan->buses[bus].is_energized) continue;
       const VariableSolution& voltage = zone.variables[zone.circuit->bus_variables[bus]];
-      if (tree_.vertices[vertices[bus]].is_owned) continue;
       Subtree& subtree = subtrees_[vertices[bus]];
       subtree.is_confirmed |= voltage.evidence.has_confirmed_voltage;
       if (voltage.evidence.rejected_voltage > 0 && tree_.vertices[vertices[bus]].parent == kNoIndex)
