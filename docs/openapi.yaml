@@ -1138,7 +1138,12 @@ components:
                   authority_sha256: {type: string}
                   certificate_sha256: {type: string}
                   expiry_time_s: {type: integer, format: int64}
-              grants_sha256: {type: string, description: Of the names and roles of a gateway's tokens}
+              token_fingerprints:
+                type: object
+                description: Keyed digests of a gateway's tokens; the newest secret of each name is current
+                properties:
+                  current: {type: array, items: {type: string}}
+                  previous: {type: array, items: {type: string}}
               telemetry_sha256: {type: string, description: Of the telemetry files with which a gateway started}
               feeder_ids: *ids
               store:

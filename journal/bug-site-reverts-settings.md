@@ -11,7 +11,7 @@ is now the one place to edit, and the two ways in which its files reach a machin
 | After a rotation, to all machines | `gridse rotate` refuses if a gateway has other token names or roles, or other telemetry files, than the site |
 | To one new disk | The status warns while the gateways differ |
 
-Secrets are not compared, because a rotation may be between its steps. The telemetry digest includes the cluster's secret, since every viewer
+Secrets were not compared at first; [that was a mistake](bug-rotation-revives-secret.md). The telemetry digest includes the cluster's secret, since every viewer
 can read it and the file may hold a short password. A rotation without a reachable cluster only warns, because it may be what revives it.
 
 Test: `test_rotation_refuses_to_revert_tokens_and_telemetry` in `tests/system/cluster/test_site_settings.py`.

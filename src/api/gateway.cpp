@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "api/token_status.h"
 #include "protocol/node_report.pb.h"
 
 namespace gridse::api {
@@ -24,6 +25,8 @@ class Gateway final : public protocol::Role {
           const GatewayOptions& options)
       : environment_(environment),
         reload_tokens_(options.reload_tokens),
+        fingerprint_key_(options.fingerprint_key),
+        token_report_(list_token_fingerprints(options.tokens, fingerprint_key_)),
         service_(std::move(service)),
         server_(loop, complete_options(options.server), std::bind_front(&Service::handle_request, service_.get())) {}
 
@@ -36,7 +39,7 @@ class Gateway final : public protocol::Role {
   }
   void fill_report(protocol::NodeReport& report) const override {
     service_->fill_report(report);
-    report.mutable_tokens()->set_has_reload_failed(has_reload_failed_);
+    report.mutable_tokens()->MergeFrom(token_report_);
   }
 
  private:
@@ -50,11 +53,12 @@ class Gateway final : public protocol::Role {
     environment_.set_timer(kTokenReloadInterval, [this] {
       const auto reload = std::make_shared<TokenReload>();
       const auto apply_tokens = [this, reload] {
-        has_reload_failed_ = reload->has_failed;
         if (reload->new_tokens) {
           service_->set_tokens(*reload->new_tokens);
+          token_report_ = list_token_fingerprints(*reload->new_tokens, fingerprint_key_);
           spdlog::info("loaded {} access tokens", reload->new_tokens->size());
         }
+        token_report_.set_has_reload_failed(reload->has_failed);
         schedule_token_reload();
       };
       environment_.run_disk_task([this, reload] { *reload = reload_tokens_(); }, apply_tokens);
@@ -63,7 +67,8 @@ class Gateway final : public protocol::Role {
 
   protocol::Environment& environment_;
   TokenReloader reload_tokens_;
-  bool has_reload_failed_ = false;
+  std::string fingerprint_key_;
+  protocol::TokenReport token_report_;
   std::unique_ptr<Service> service_;
   net::HttpServer server_;
 };

@@ -15,7 +15,8 @@ using TokenReloader = std::function<TokenReload()>;
 struct GatewayOptions {
   std::string cluster_id;
   net::HttpServerOptions server;
-  std::vector<AccessToken> tokens;
+  std::vector<AccessToken> tokens;  // the newest secret of a name comes first
+  std::string fingerprint_key;
   TokenReloader reload_tokens;  // called every second, on a disk thread
   std::optional<ingest::TelemetryOptions> telemetry;
 };

@@ -62,7 +62,6 @@ class RoutedService final : public Service {
   void fill_report(protocol::NodeReport& report) const override {
     report.set_unready_reason(find_unready_reason(services_).value_or(""));
     report.mutable_tokens()->set_digest(services_.access.get_token_set_digest());
-    report.mutable_tokens()->set_grant_digest(services_.access.get_grant_digest());
     if (services_.telemetry) {
       *report.mutable_telemetry() = services_.telemetry->get_report();
     }

@@ -4,6 +4,17 @@
 
 namespace gridse::api {
 
+protocol::TokenReport list_token_fingerprints(const std::vector<AccessToken>& tokens, const std::string& key) {
+  protocol::TokenReport report;
+  std::set<std::pair<std::string, AccessRole>> grants;
+  for (const AccessToken& token : tokens) {
+    const bool is_current = grants.emplace(token.name, token.role).second;
+    (is_current ? report.mutable_current_fingerprints() : report.mutable_previous_fingerprints())
+        ->Add(compute_token_fingerprint(token, key));
+  }
+  return report;
+}
+
 std::vector<std::string> list_token_warnings(const protocol::ClusterStatus& status) {
   std::vector<std::string> warnings;
   std::map<Digest, std::vector<std::string>> gateways_by_digest;

@@ -39,21 +39,44 @@ node::ClusterConfig load_tls_config(const fs::path& site) {
   return config;
 }
 
+// Returns nothing if the cluster accepts no admin token of the site. After a rotation that has not been copied yet, it
+// accepts only an older one.
+std::optional<api::Json> fetch_status(const fs::path& site) {
+  client::ClusterClient client(site / node::kClientFileName, kMembershipTimeout);
+  for (const api::AccessToken& token : node::load_site_config(site).list_tokens()) {
+    if (token.role != api::AccessRole::kAdmin) {
+      continue;
+    }
+    client.set_token(token.secret);
+    try {
+      return client.fetch_json("/v1/status");
+    } catch (const api::HttpError& error) {
+      if (error.status != 401) {
+        throw;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 // The copy that follows a rotation replaces all of a machine's settings.
 void check_site_is_current(const RotateArguments& arguments) {
-  if (arguments.is_offline || !fs::exists(node::get_machine_directory(arguments.site, "HOST").parent_path())) {
+  if (arguments.is_offline || !node::is_site(arguments.site)) {
     return;
   }
-  api::Json status;
+  std::optional<api::Json> status;
   try {
-    status = client::ClusterClient(arguments.site / node::kClientFileName, kMembershipTimeout).fetch_json("/v1/status");
+    status = fetch_status(arguments.site);
   } catch (const std::runtime_error& error) {
     fmt::print(stderr, "warning: cannot compare the cluster's tokens and telemetry files with the site's: {}\n",
                error.what());
     return;
   }
-  if (const std::vector<std::string> differences = node::list_site_differences(arguments.site, status);
-      !differences.empty()) {
+  const std::vector<std::string> differences =
+      status ? node::list_site_differences(arguments.site, *status)
+             : std::vector<std::string>{
+                   "the cluster has other access tokens than the site, and accepts no admin token of it"};
+  if (!differences.empty()) {
     throw InputError(
         "{}. The copy after a rotation would replace those. Make the same changes in {} first, or pass --offline if "
         "its files are the newer ones",

@@ -3,6 +3,8 @@
 #include "api/status_text.h"
 #include "cli/subcommand.h"
 #include "client/cluster_client.h"
+#include "node/site.h"
+#include "node/site_comparison.h"
 #include "protocol/reader/read_error.h"
 
 namespace gridse::cli {
@@ -39,7 +41,10 @@ api::Json poll_status(client::ClusterClient& client, const StatusArguments& argu
 
 void print_status(const StatusArguments& arguments) {
   client::ClusterClient client(arguments.cluster_file, kStatusTimeout);
-  const api::Json status = poll_status(client, arguments);
+  api::Json status = poll_status(client, arguments);
+  if (const std::filesystem::path site = arguments.cluster_file.parent_path(); node::is_site(site)) {
+    std::ranges::copy(node::list_uncopied_token_warnings(site, status), std::back_inserter(status["warnings"]));
+  }
   fmt::print("{}", arguments.prints_json ? status.dump(2) + '\n' : api::format_status_text(status));
   if (!arguments.is_healthy(status)) {
     throw CLI::RuntimeError(1);

@@ -23,6 +23,8 @@ class ClusterClient {
   // `timeout` applies to each request to one gateway. Throws InputError for an invalid file.
   explicit ClusterClient(const std::filesystem::path& cluster_file, net::Duration timeout = std::chrono::seconds(30));
 
+  void set_token(std::string token) { access_.token = std::move(token); }
+
   // Sends later requests to the gateways of the first of `area_ids`, if there is one.
   void prefer_area_gateways(const std::vector<Id>& area_ids);
 

@@ -53,8 +53,8 @@ std::vector<std::string> ClusterConfig::get_urls(NodeRole role, std::uint16_t No
 }
 
 std::vector<api::AccessToken> ClusterConfig::list_tokens() const {
-  std::vector<api::AccessToken> tokens = access_tokens;
-  tokens.push_back({token, api::AccessRole::kAdmin, kAdminTokenName});
+  std::vector<api::AccessToken> tokens = {{token, api::AccessRole::kAdmin, kAdminTokenName}};
+  tokens.insert(tokens.end(), access_tokens.begin(), access_tokens.end());
   return tokens;
 }
 

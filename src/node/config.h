@@ -98,7 +98,7 @@ struct ClusterConfig {
   [[nodiscard]] const NodeConfig& get_node(const std::string& name) const;
   // Returns the HTTP or HTTPS URL of `port` on every node with `role`. etcd always uses HTTPS.
   [[nodiscard]] std::vector<std::string> get_urls(NodeRole role, std::uint16_t NodeConfig::* port) const;
-  // Returns `access_tokens` and `token`, which has the name kAdminTokenName.
+  // Returns `token`, which has the name kAdminTokenName, and `access_tokens`. A name's newest secret comes first.
   [[nodiscard]] std::vector<api::AccessToken> list_tokens() const;
   [[nodiscard]] protocol::ClusterDescription describe_cluster() const;
 };

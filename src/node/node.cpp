@@ -44,6 +44,7 @@ api::GatewayOptions make_gateway_options(const ClusterConfig& config, const Node
   api::GatewayOptions options{.cluster_id = config.cluster_id,
                               .server = std::move(server),
                               .tokens = config.list_tokens(),
+                              .fingerprint_key = config.secret,
                               .reload_tokens = make_token_reloader(config.path)};
   if (config.telemetry_path) {
     options.telemetry = {*config.telemetry_path, node.name};

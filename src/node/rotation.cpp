@@ -51,7 +51,7 @@ std::string& get_newest_secret(ClusterConfig& config, const std::string& name) {
 
 // The directory of `gridse up` has no machines, and its supervisor writes cluster.json.
 void save_tokens(const fs::path& site, const ClusterConfig& config) {
-  if (fs::exists(get_machine_directory(site, config.nodes.front().host).parent_path())) {
+  if (is_site(site)) {
     save_site_config(site, config);
   } else {
     save_config(site / kConfigFileName, config);

@@ -16,6 +16,8 @@ constexpr std::size_t kAuthorityIdBytes = 8;
 
 fs::path get_machine_directory(const fs::path& site, const std::string& host) { return site / "machines" / host; }
 
+bool is_site(const fs::path& directory) { return fs::exists(directory / "machines"); }
+
 std::set<std::string> list_hosts(const ClusterConfig& config) {
   std::set<std::string> hosts;
   for (const NodeConfig& node : config.nodes) {

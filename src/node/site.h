@@ -20,6 +20,8 @@ inline constexpr std::string_view kPrivateKeyFileName = "machine.key";
 inline constexpr std::string_view kMachineFileName = "machine_name";
 
 std::filesystem::path get_machine_directory(const std::filesystem::path& site, const std::string& host);
+// False for the directory of `gridse up` or of a machine.
+bool is_site(const std::filesystem::path& directory);
 std::set<std::string> list_hosts(const ClusterConfig& config);
 // Omits the hosts without a directory in `site`, which get no new files.
 std::set<std::string> list_site_hosts(const std::filesystem::path& site, const ClusterConfig& config);

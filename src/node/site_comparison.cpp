@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <map>
+#include <ranges>
+
 #include "common/file_io.h"
 #include "common/input_error.h"
 #include "ingest/config.h"
@@ -9,6 +13,41 @@
 #include "node/site.h"
 
 namespace gridse::node {
+namespace {
+
+std::set<std::string> list_fingerprints(const ClusterConfig& config) {
+  std::set<std::string> fingerprints;
+  for (const api::AccessToken& token : config.list_tokens()) {
+    fingerprints.insert(api::compute_token_fingerprint(token, config.secret));
+  }
+  return fingerprints;
+}
+
+std::set<std::string> list_fingerprints(const nlohmann::ordered_json& reported) {
+  std::set<std::string> fingerprints = reported.at("current");
+  fingerprints.merge(reported.at("previous").get<std::set<std::string>>());
+  return fingerprints;
+}
+
+// True if the gateway lacks no more than steps of `gridse rotate token` that have not been copied yet.
+bool is_behind_by_rotations_only(const ClusterConfig& config, const nlohmann::ordered_json& reported) {
+  if (!std::ranges::includes(list_fingerprints(config), reported.at("current").get<std::set<std::string>>())) {
+    return false;
+  }
+  const std::set<std::string> fingerprints = list_fingerprints(reported);
+  std::map<std::pair<std::string, api::AccessRole>, std::vector<bool>> validity_by_grant;
+  for (const api::AccessToken& token : config.list_tokens()) {
+    validity_by_grant[{token.name, token.role}].push_back(
+        fingerprints.contains(api::compute_token_fingerprint(token, config.secret)));
+  }
+  // A gateway that has the newest secret but lacks an older one has revoked that.
+  return std::ranges::all_of(validity_by_grant | std::views::values, [](const std::vector<bool>& is_valid) {
+    return is_valid.front() ? std::ranges::all_of(is_valid, std::identity())
+                            : std::ranges::any_of(is_valid, std::identity());
+  });
+}
+
+}  // namespace
 
 Digest compute_telemetry_digest(const ClusterConfig& config, const std::filesystem::path& path) try {
   return compute_digest(config.secret + compute_digest(read_file(path)) +
@@ -23,22 +62,34 @@ std::vector<std::string> list_site_differences(const std::filesystem::path& site
   std::vector<std::string> differences;
   for (const nlohmann::ordered_json& member : status.at("nodes")) {
     const std::string name = member.at("name");
-    const auto differs = [&member](const char* key, const Digest& digest) {
-      return member.contains(key) && member.at(key) != encode_hex(digest);
-    };
-    if (differs("grants_sha256", api::compute_grant_digest(config.list_tokens()))) {
-      differences.push_back(
-          fmt::format("{} has other token names or roles than {}", name, (site / kConfigFileName).string()));
+    if (member.contains("token_fingerprints") &&
+        !is_behind_by_rotations_only(config, member.at("token_fingerprints"))) {
+      differences.push_back(fmt::format("{} has other access tokens than {}", name, (site / kConfigFileName).string()));
     }
     if (member.contains("telemetry_sha256")) {
       const std::filesystem::path directory = get_machine_directory(site, config.get_node(name).host);
-      if (!config.telemetry_path ||
-          differs("telemetry_sha256", compute_telemetry_digest(config, directory / *config.telemetry_path))) {
+      if (!config.telemetry_path || member.at("telemetry_sha256") != encode_hex(compute_telemetry_digest(
+                                                                         config, directory / *config.telemetry_path))) {
         differences.push_back(fmt::format("{} runs with other telemetry files than {} has", name, directory.string()));
       }
     }
   }
   return differences;
+}
+
+std::vector<std::string> list_uncopied_token_warnings(const std::filesystem::path& site,
+                                                      const nlohmann::ordered_json& status) try {
+  const std::set<std::string> fingerprints = list_fingerprints(load_site_config(site));
+  std::vector<std::string> warnings;
+  for (const nlohmann::ordered_json& member : status.at("nodes")) {
+    if (member.contains("token_fingerprints") && list_fingerprints(member.at("token_fingerprints")) != fingerprints) {
+      warnings.push_back(fmt::format("{} has other access tokens than {}; copy that file to its machine",
+                                     member.at("name").get<std::string>(), (site / kConfigFileName).string()));
+    }
+  }
+  return warnings;
+} catch (const InputError& error) {
+  return {fmt::format("cannot compare the gateways' access tokens with the site's: {}", error.what())};
 }
 
 }  // namespace gridse::node

@@ -1,6 +1,6 @@
 #pragma once
 
-// Finds the settings that were changed on the machines only, and that a copy of the site's files would revert.
+// Compares the settings of a running cluster with the site's files.
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -16,7 +16,12 @@ namespace gridse::node {
 // result from revealing a broker's password.
 Digest compute_telemetry_digest(const ClusterConfig& config, const std::filesystem::path& path);
 
-// Returns one sentence per difference. `status` is the response of GET /v1/status.
+// Returns one sentence per setting that was changed on a machine only, and that a copy of the site's files would
+// revert. `status` is the response of GET /v1/status.
 std::vector<std::string> list_site_differences(const std::filesystem::path& site, const nlohmann::ordered_json& status);
+
+// Names each gateway whose tokens are not exactly those of the site.
+std::vector<std::string> list_uncopied_token_warnings(const std::filesystem::path& site,
+                                                      const nlohmann::ordered_json& status);
 
 }  // namespace gridse::node

@@ -12,6 +12,7 @@ namespace gridse::api {
 namespace {
 
 constexpr std::string_view kScheme = "Bearer ";
+constexpr std::size_t kFingerprintLength = 16;
 
 constexpr std::array<std::string_view, 4> kRoleNames = {"viewer", "ingest", "operator", "admin"};
 
@@ -27,6 +28,10 @@ void check_role(AccessRole granted, AccessRole required) {
   }
 }
 
+std::string describe_token(const AccessToken& token) {
+  return fmt::format("{:?} {:?} {}", token.secret, token.name, get_role_name(token.role));
+}
+
 }  // namespace
 
 std::string_view get_role_name(AccessRole role) { return kRoleNames.at(static_cast<std::size_t>(role)); }
@@ -39,12 +44,8 @@ AccessRole parse_role_name(std::string_view name) {
   return static_cast<AccessRole>(found - kRoleNames.begin());
 }
 
-Digest compute_grant_digest(const std::vector<AccessToken>& tokens) {
-  std::set<std::string> grants;
-  for (const AccessToken& token : tokens) {
-    grants.insert(fmt::format("{:?} {}", token.name, get_role_name(token.role)));
-  }
-  return compute_digest(fmt::to_string(fmt::join(grants, "\n")));
+std::string compute_token_fingerprint(const AccessToken& token, const std::string& key) {
+  return encode_hex(compute_digest(key + compute_digest(describe_token(token)))).substr(0, kFingerprintLength);
 }
 
 void AccessControl::set_tokens(const std::vector<AccessToken>& tokens) {
@@ -55,10 +56,9 @@ void AccessControl::set_tokens(const std::vector<AccessToken>& tokens) {
       throw InputError("the token of the role {} is empty", get_role_name(token.role));
     }
     tokens_by_digest.emplace_back(compute_digest(token.secret), token);
-    descriptions.insert(fmt::format("{:?} {:?} {}", token.secret, token.name, get_role_name(token.role)));
+    descriptions.insert(describe_token(token));
   }
   token_set_digest_ = compute_digest(fmt::to_string(fmt::join(descriptions, "\n")));
-  grant_digest_ = compute_grant_digest(tokens);
   tokens_by_digest_ = std::move(tokens_by_digest);
 }
 

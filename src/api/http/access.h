@@ -23,8 +23,8 @@ std::string_view get_role_name(AccessRole role);
 // Throws InputError for an unknown name.
 AccessRole parse_role_name(std::string_view name);
 
-// Covers the names and roles, which a rotation does not change, and no secret.
-Digest compute_grant_digest(const std::vector<AccessToken>& tokens);
+// Identifies the token's secret, name and role. Without `key`, it does not help to guess the secret.
+std::string compute_token_fingerprint(const AccessToken& token, const std::string& key);
 
 class AccessControl {
  public:
@@ -36,11 +36,9 @@ class AccessControl {
   [[nodiscard]] const AccessToken& authorize_client(const net::HttpHeaders& headers, AccessRole required) const;
   // Equal for equal tokens, in any order.
   [[nodiscard]] const Digest& get_token_set_digest() const { return token_set_digest_; }
-  [[nodiscard]] const Digest& get_grant_digest() const { return grant_digest_; }
 
  private:
   Digest token_set_digest_;
-  Digest grant_digest_;
   std::vector<std::pair<Digest, AccessToken>> tokens_by_digest_;
 };
 

@@ -77,7 +77,7 @@ def test_rotation_refuses_to_revert_tokens_and_telemetry(
     wait_until(lambda: "different telemetry files" in client.send_request("GET", "/v1/status").text, "a warning")
 
     error = run_gridse("rotate", "token", site, check=False).stderr
-    assert "other token names or roles" in error
+    assert "other access tokens" in error
     assert "other telemetry files" in error
     append_text(site / "cluster.toml", token_table)
     shutil.copy(edited_file, site / "machines" / edited_file.relative_to(tmp_path))
