@@ -95,7 +95,7 @@ void freeze_calibration(const CalibrationOptions& options) { post_change(options
 void resume_calibration(const CalibrationOptions& options) { post_change(options, "resume", "", "Resumed"); }
 
 void roll_back_calibration(const CalibrationOptions& options) {
-  const Rollback rollback(options.cluster_file, "calibration");
+  const Rollback rollback(options.cluster_file, "calibration", !options.topology_version);
   std::int64_t version = options.topology_version.value_or(0);
   if (!options.topology_version) {
     const Json change = fetch_last_replacement(options);

@@ -83,7 +83,7 @@ void activate_model(const ModelOptions& options, const std::filesystem::path& ne
 
 void roll_back_model(const ModelOptions& options, std::optional<std::int64_t> topology_version) {
   ClusterClient client(options.cluster_file, kRequestTimeout);
-  const Rollback rollback(options.cluster_file, "model");
+  const Rollback rollback(options.cluster_file, "model", !topology_version);
   if (!topology_version) {
     const Json models = client.fetch_json("/v1/models").at("models");
     if (!options.is_dry_run && rollback.report_if_applied(models.front(), options.prints_json)) {

@@ -1,16 +1,24 @@
 #include "client/rollback.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "common/file_io.h"
 #include "net/random_bytes.h"
 #include "protocol/reader/read_error.h"
 
 namespace gridse::client {
 
-Rollback::Rollback(const std::filesystem::path& cluster_file, std::string_view subject)
-    : pending_file_(fmt::format("{}.{}-rollback", cluster_file.string(), subject)) {}
+Rollback::Rollback(const std::filesystem::path& cluster_file, std::string_view subject, bool has_default_target)
+    : pending_file_(fmt::format("{}.{}-rollback", cluster_file.string(), subject)),
+      has_default_target_(has_default_target) {
+  if (std::filesystem::exists(pending_file_)) {
+    pending_ids_ = api::Json::parse(read_file(pending_file_));
+  }
+}
 
 bool Rollback::report_if_applied(const api::Json& newest_change, bool prints_json) const {
-  if (!std::filesystem::exists(pending_file_) || newest_change.value("request_id", "") != read_file(pending_file_)) {
+  if (std::ranges::count(pending_ids_ | std::views::values, newest_change.value("request_id", "")) == 0) {
     return false;
   }
   std::filesystem::remove(pending_file_);
@@ -23,16 +31,22 @@ bool Rollback::report_if_applied(const api::Json& newest_change, bool prints_jso
 
 void Rollback::run_request(std::int64_t topology_version,
                            const std::function<void(const std::string&)>& post_request) const {
-  const std::string request_id = generate_request_id();
+  std::map<std::int64_t, std::string> pending_ids = pending_ids_;
+  // An equal default target means that nothing has been applied since, so this repeats that request.
+  if (!has_default_target_ || !pending_ids.contains(topology_version)) {
+    pending_ids[topology_version] = generate_request_id();
+  }
   std::string advice = "Repeating the command is safe";
   try {
-    write_file_atomically(pending_file_, request_id);
+    if (has_default_target_) {
+      write_file_atomically(pending_file_, api::Json(pending_ids).dump(), {.is_durable = true});
+    }
   } catch (const std::system_error& error) {
     advice = fmt::format("Repeat it with --to {}, because a repetition could otherwise undo it: {}", topology_version,
                          error.what());
   }
   try {
-    post_request(request_id);
+    post_request(pending_ids.at(topology_version));
   } catch (const protocol::UnavailableError& error) {
     throw protocol::UnavailableError(fmt::format("{}\nThe rollback may have been applied. {}", error.what(), advice));
   }

@@ -6,13 +6,20 @@ import threading
 
 
 @contextlib.contextmanager
-def run_proxy(cluster, choose_status=lambda _, status: status, path_prefix=""):
-    """Yield the proxy's URL. It replies with the status choose_status(method, the gateway's status)."""
+def run_proxy(cluster, choose_status=lambda _, status: status, path_prefix="", held_posts=None):
+    """Yield the proxy's URL. It replies with the status choose_status(method, the gateway's status).
+
+    If `held_posts` is a list, a POST gets 503, and its target is appended to the list instead of being forwarded.
+    """
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def forward_request(self):
             headers = {name: self.headers[name] for name in ("Accept", "Authorization", "Content-Type")}
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if held_posts is not None and self.command == "POST":
+                held_posts.append(self.path)
+                self.send_error(503)
+                return
             response = cluster.send_request(
                 self.command, self.path.removeprefix(path_prefix), headers=headers, data=body
             )

@@ -156,6 +156,25 @@ def test_repeated_rollback_command_does_not_undo_it(revised_cluster, run_gridse,
     assert roll_back(gateways) == (0, count + 2)
 
 
+@pytest.mark.parametrize(
+    ("command", "path", "key"),
+    [("model", "/v1/models", "models"), ("calibration", "/v1/calibration/changes", "changes")],
+)
+def test_third_rollback_command_does_not_undo_the_first(revised_cluster, run_gridse, tmp_path, command, path, key):
+    cluster, _ = revised_cluster
+    cluster.exchange_json("POST", "/v1/calibration/rollback?request_id=first&to=1")
+    cluster_file, held_posts = tmp_path / "cluster.json", []
+    count = len(cluster.exchange_json("GET", path)[key])
+    with run_proxy(cluster, held_posts=held_posts) as url:
+        cluster_file.write_text(json.dumps(cluster.read_cluster_file() | {"gateways": [url]}))
+        for _ in range(2):
+            assert run_gridse(command, "rollback", "--cluster", cluster_file, check=False).returncode == 1
+    cluster.exchange_json("POST", held_posts[0])
+    cluster_file.write_text(json.dumps(cluster.read_cluster_file()))
+    run_gridse(command, "rollback", "--cluster", cluster_file)
+    assert len(cluster.exchange_json("GET", path)[key]) == count + 1
+
+
 def test_export_lists_a_range_of_only_skipped_snapshots(revised_cluster, run_gridse):
     cluster, _ = revised_cluster
     first_id = (int(time.time()) + 7) * 1000  # A frame is accepted up to 5 s early.
