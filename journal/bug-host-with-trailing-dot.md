@@ -4,7 +4,7 @@ Found by a tester, operator2-4.
 
 ## Symptom
 
-The status said only that no etcd member votes.
+With TLS, the status said only that no etcd member votes.
 
 ## Cause
 
@@ -12,8 +12,10 @@ The name was sent as the TLS server name, where a trailing dot is not allowed.
 
 ## Fix
 
-`init` and every new certificate refuse such a name with that reason, before anything is written. An existing configuration still loads.
+The server name and the certificate omit the dot; the lookup keeps it. The first fix refused such names in `init` and in new
+certificates. Once etcd always used TLS, that stopped an upgraded cluster without `[tls]`, which had worked (a tester,
+operator3-3). Cost: none.
 
 ## Test
 
-`tests/system/cluster/test_host_names.py`, `test_name_with_a_trailing_dot_is_refused_for_tls`.
+`tests/system/cluster/test_host_names.py`, `test_cluster_runs_on_names_with_a_trailing_dot`.

@@ -39,11 +39,8 @@ void check_host(const std::string& host) {
   }
 }
 
-void check_new_host(const std::string& host) {
-  check_host(host);
-  if (host.ends_with('.')) {
-    throw InputError("host {:?} ends with a dot, which TLS does not allow in a server name; omit the dot", host);
-  }
+std::string get_tls_name(const std::string& host) {
+  return host.ends_with('.') ? host.substr(0, host.size() - 1) : host;
 }
 
 bool is_ip_address(const std::string& host) {

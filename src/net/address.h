@@ -19,8 +19,8 @@ std::string format_address(const Address& address);
 
 // Throws InputError unless `host` is an IP address or has the form of a DNS name.
 void check_host(const std::string& host);
-// The same, and also if `host` cannot be a TLS server name.
-void check_new_host(const std::string& host);
+// Returns `host` without the trailing dot of an absolute name, which TLS does not allow (RFC 6066, section 3).
+std::string get_tls_name(const std::string& host);
 bool is_ip_address(const std::string& host);
 bool is_loopback_host(const std::string& host);
 

@@ -111,12 +111,12 @@ Credentials create_authority(const std::string& common_name, const Owner<EVP_PKE
 
 Credentials create_host_credentials(const Credentials& authority, const std::string& host,
                                     std::optional<int> validity_days) {
-  check_new_host(host);  // A comma would add a second name to the certificate.
+  check_host(host);  // A comma would add a second name to the certificate.
   const Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                  {NID_key_usage, "critical,digitalSignature"},
                                  {NID_ext_key_usage, "serverAuth,clientAuth"},
                                  {NID_authority_key_identifier, "keyid"},
-                                 {NID_subject_alt_name, (is_ip_address(host) ? "IP:" : "DNS:") + host}};
+                                 {NID_subject_alt_name, (is_ip_address(host) ? "IP:" : "DNS:") + get_tls_name(host)}};
   return create_credentials(host, generate_key(), extensions, validity_days,
                             read_pem(authority.certificate_pem, PEM_read_bio_X509, X509_free).get(),
                             read_pem(authority.private_key_pem, PEM_read_bio_PrivateKey, EVP_PKEY_free).get());

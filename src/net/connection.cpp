@@ -237,9 +237,10 @@ void Connection::connect(const Address& address, const TlsContext& tls_context, 
   const bool is_numeric = is_ip_address(address.host);
   if (tls_context) {
     socket_->enable_tls(tls_context);
-    SSL_set1_host(socket_->tls_stream->get_session(), address.host.c_str());
+    const std::string name = get_tls_name(address.host);
+    SSL_set1_host(socket_->tls_stream->get_session(), name.c_str());
     if (!is_numeric) {
-      SSL_set_tlsext_host_name(socket_->tls_stream->get_session(), address.host.c_str());
+      SSL_set_tlsext_host_name(socket_->tls_stream->get_session(), name.c_str());
     }
   }
   const auto connect_to = [this, attempt_timeout, port = address.port](const NameLookup::Addresses& addresses) {

@@ -81,8 +81,8 @@ void check_hosts(std::vector<std::string> hosts, const std::vector<std::string>&
   hosts.insert(hosts.end(), witness_hosts.begin(), witness_hosts.end());
   std::set<std::string> unique_hosts;
   for (const std::string& host : hosts) {
-    net::check_new_host(host);
-    if (!unique_hosts.insert(boost::algorithm::to_lower_copy(host)).second) {
+    net::check_host(host);
+    if (!unique_hosts.insert(boost::algorithm::to_lower_copy(net::get_tls_name(host))).second) {
       throw InputError("host {:?} is given twice", host);
     }
     if (net::is_loopback_host(host) != net::is_loopback_host(hosts.front())) {

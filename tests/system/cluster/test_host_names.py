@@ -1,11 +1,16 @@
 """Hosts that are given by DNS names."""
 
+import contextlib
+import itertools
 import json
 import os
+import re
 import subprocess
 from pathlib import Path
 
-from .harness import TIMEOUT_S
+import pytest
+
+from .harness import TIMEOUT_S, Supervisor
 
 
 def test_lookup_that_never_ends_delays_no_other_host(start_cluster, gridse_binary, tmp_path):
@@ -21,12 +26,22 @@ def test_lookup_that_never_ends_delays_no_other_host(start_cluster, gridse_binar
     )
 
 
-def test_name_with_a_trailing_dot_is_refused_for_tls(run_gridse, network_file, tmp_path):
-    def run_init(suffix):
-        hosts = ",".join(f"se{index}.invalid{suffix}" for index in range(3))
-        options = ("--network", network_file, "--retention=forever", "--output", tmp_path / "site")
-        return run_gridse("init", "--hosts", hosts, *options, check=False)
-
-    result = run_init(".")
-    assert (result.returncode, "ends with a dot" in result.stderr) == (2, True)
-    assert run_init("").returncode == 0
+@pytest.mark.parametrize("tls_option", ["--tls", "--no-tls"])
+def test_cluster_runs_on_names_with_a_trailing_dot(gridse_binary, network_file, base_port, tmp_path, tls_option):
+    hosts, site, hosts_file = [f"se{index}.invalid." for index in range(3)], tmp_path / "site", tmp_path / "hosts"
+    hosts_file.write_text("".join(f"127.0.0.{index + 2} {host}\n" for index, host in enumerate(hosts)))
+    script = 'mount --bind "$0" /etc/hosts && exec "$@"'
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, hosts_file]
+    if subprocess.run([*prefix, "true"], check=False).returncode != 0:
+        pytest.skip("this user cannot create a mount namespace")
+    options = ["--network", network_file, "--retention=forever", "--base-port", str(base_port), "--output", site]
+    subprocess.run([*prefix, gridse_binary, "init", "--hosts", ",".join(hosts), tls_option, *options], check=True)
+    # For a host name, etcd listens on all addresses, so its members need different ports on one machine.
+    ports, config = itertools.count(base_port + 10), site / "cluster.toml"
+    config.write_text(re.sub(r"(?m)^(etcd_\w+_port) = .*", lambda key: f"{key[1]} = {next(ports)}", config.read_text()))
+    with contextlib.ExitStack() as stack:
+        for directory in (site / "machines").iterdir():
+            machine = Supervisor(prefix[0], directory, [*prefix[1:], gridse_binary, "start", directory])
+            stack.enter_context(contextlib.closing(machine))
+        command = [*prefix, gridse_binary, "watch", "--cluster", site / "cluster.json", "--snapshots=1"]
+        assert "SKIPPED" in subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
