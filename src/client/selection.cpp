@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <ctime>
+#include <regex>
 
 #include "api/http/request.h"
 #include "common/input_error.h"
@@ -21,14 +22,17 @@ std::int64_t parse_time_ms(const std::string& text) {
   if (text.find_first_not_of("0123456789") == std::string::npos) {
     return api::parse_integer("time", text);
   }
+  std::smatch fraction;
+  const bool has_fraction = std::regex_search(text, fraction, std::regex(R"((T\d\d:\d\d:\d\d)\.(\d{1,9}))"));
+  const std::string whole_seconds = has_fraction ? fraction.format("$`$1$'") : text;
   std::tm fields{};
-  const char* end = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S%z", &fields);
+  const char* end = strptime(whole_seconds.c_str(), "%Y-%m-%dT%H:%M:%S%z", &fields);
   std::tm normalized = fields;
   const std::int64_t time_s = timegm(&normalized) - fields.tm_gmtoff;
   if (end == nullptr || *end != '\0' || normalized.tm_mday != fields.tm_mday || time_s < 0) {
     throw InputError("time: expected Unix milliseconds, or a time such as 2027-01-08T04:30:00Z, got {:?}", text);
   }
-  return 1000 * time_s;
+  return 1000 * time_s + std::stoi((fraction.str(2) + "000").substr(0, 3));
 }
 
 std::string format_time(std::int64_t time_ms) {

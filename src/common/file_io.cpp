@@ -95,6 +95,16 @@ void replace_file(const std::filesystem::path& path, const ByteSource& source, W
   }
 }
 
+// True for /dev/fd/N, and for a link to it such as /dev/stdout.
+bool is_open_descriptor(const std::filesystem::path& path) {
+  const auto is_in_descriptor_directory = [](const std::filesystem::path& entry) {
+    std::error_code ignored_error;
+    return std::filesystem::equivalent(entry.parent_path(), "/dev/fd", ignored_error);
+  };
+  return std::filesystem::is_symlink(path) &&
+         (is_in_descriptor_directory(path) || is_in_descriptor_directory(std::filesystem::read_symlink(path)));
+}
+
 }  // namespace
 
 std::string read_file(const std::filesystem::path& path) {
@@ -111,9 +121,9 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
 
 void write_file_atomically(const std::filesystem::path& path, const ByteSource& source, WriteOptions options) {
   try {
-    // A rename would replace a device or a pipe, such as /dev/stdout, with a regular file.
-    if (std::filesystem::is_other(path)) {
-      OpenFile(path, O_WRONLY).write_chunks(source);
+    // A rename would replace a device or a pipe with a regular file, and erase a file that the shell appends to.
+    if (std::filesystem::is_other(path) || is_open_descriptor(path)) {
+      OpenFile(path, O_WRONLY | O_APPEND).write_chunks(source);
     } else {
       replace_file(std::filesystem::weakly_canonical(std::filesystem::absolute(path)), source, options);
     }

@@ -2,6 +2,7 @@
 
 import json
 import math
+import subprocess
 
 import pytest
 
@@ -185,6 +186,18 @@ def test_unusable_paths_are_named(run_gridse, run_command, tmp_path):
     ]:
         assert process.returncode in (1, 2)
         assert message in process.stderr
+
+
+@pytest.mark.parametrize("device", ["/dev/stdout", "/dev/fd/1"])
+def test_output_to_a_descriptor_keeps_the_file_that_it_appends_to(gridse_binary, network, tmp_path, device):
+    (tmp_path / "network.json").write_text(json.dumps(make_dataset("input", network)))
+    path = tmp_path / "results"
+    path.write_text("earlier\n")
+    with path.open("a") as file:
+        command = [gridse_binary, "estimate", tmp_path / "network.json", "--output", device]
+        subprocess.run(command, stdout=file, check=True)
+    earlier, result = path.read_text().split("\n", 1)
+    assert (earlier, json.loads(result)["type"]) == ("earlier", "sym_output")
 
 
 def test_output_may_be_a_pipe_or_a_symbolic_link(run_command, tmp_path):

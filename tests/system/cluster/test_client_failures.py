@@ -82,6 +82,12 @@ def revised_cluster(start_cluster, network_file, run_gridse, tmp_path):
     return cluster, removed_id
 
 
+def test_model_version_may_be_a_numpy_integer(revised_cluster):
+    cluster, _ = revised_cluster
+    with gridse.Client.from_cluster_file(cluster.cluster_file, timeout_s=TIMEOUT_S) as client:
+        assert client.compare_model(np.int64(1)) == client.compare_model(1)
+
+
 def test_history_of_a_removed_bus_is_absent(revised_cluster):
     cluster, removed_id = revised_cluster
     snapshot_id = cluster.exchange_json("GET", "/v1/estimates/latest")["snapshot_id"]

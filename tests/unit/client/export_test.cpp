@@ -40,6 +40,14 @@ TEST(RestoreSensorTest, DeliversTheSameReading) {
   }
 }
 
+TEST(TimeTest, ParsesTheTimesThatItPrints) {
+  for (const std::int64_t time_ms : {1'799'382'816'000, 1'799'382'816'050}) {
+    EXPECT_EQ(parse_time_ms(format_time(time_ms)), time_ms);
+  }
+  EXPECT_EQ(parse_time_ms("2027-01-08T05:33:36.5+01:00"), 1'799'382'816'500);
+  EXPECT_EQ(parse_time_ms("2027-01-08T04:33:36.123456Z"), 1'799'382'816'123);
+}
+
 TEST(TimeTest, ParsesMillisecondsAndIsoTimes) {
   for (const char* text : {"1799382816000", "2027-01-08T04:33:36Z", "2027-01-08T05:33:36+01:00"}) {
     EXPECT_EQ(format_time(parse_time_ms(text)), "2027-01-08T04:33:36.000Z");

@@ -284,7 +284,7 @@ class Client:
 
     def _post_model(self, model: Model, parameters: Mapping[str, str]) -> dict[str, Any]:
         path, body = "/v1/models", None
-        if isinstance(model, int):
+        if isinstance(model, int | np.integer):
             path = f"/v1/models/{model}/activation"
         elif isinstance(model, Mapping):
             body = json.dumps(model, default=_convert_numpy_value).encode()
