@@ -5,7 +5,7 @@ state was unknown.
 
 A broker with a full queue drops QoS 0 messages without a disconnect, and only a disconnect made states unknown.
 
-The probes ([bug-waiting-switch-report.md](bug-waiting-switch-report.md)) show a gap: an answer is lost, or a stall ends with a
+The probes ([bug-waiting-switch-report.md](bug-waiting-switch-report.md)) show a gap: an answer is lost, or a silence ends with a
 backlog larger than a socket's default buffer. A gap, a disconnect and the gateway's own drops raise one counter, on which switch
 states, confirmations and frame ranks depend. The retained messages are then requested again by name.
 
@@ -14,5 +14,5 @@ reports. Counting the messages between two probes would be exact for a known que
 in every snapshot although socket buffers absorb it. Every stall as a gap would make unretained states unknown after each hiccup
 of a quiet link.
 
-Test: `test_state_that_the_broker_dropped_is_fetched_again` and `LinkMonitorTest`. Cost: an overflow that is shorter than 500 ms
-and loses no answer is still unnoticed.
+Test: `test_state_that_the_broker_dropped_is_fetched_again` and `LinkMonitorTest`. Cost: an overflow that loses no answer
+is still unnoticed without a silence of 500 ms ([bug-burst-counted-as-gap.md](bug-burst-counted-as-gap.md)).

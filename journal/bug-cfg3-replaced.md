@@ -4,7 +4,7 @@ Found by a tester, connectors-3. After a device was paused for 8 s, 900 kW was m
 
 The client fell back to CFG-2 after 1 s. The device answered all requests in order, and the last answer won.
 
-A device that has sent CFG-3 is never read with CFG-2, also after a reconnect; a CFG-2 with another change count only withholds
+With `configuration = 3`, a device that has sent CFG-3 is never read with CFG-2, also after a reconnect; a CFG-2 with another change count only withholds
 the stream. That alone would miss lost requests at a gateway's start, so CFG-3 is requested twice more once the device answers. A
 real fallback is counted and named.
 

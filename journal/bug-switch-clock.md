@@ -5,13 +5,12 @@ clock, a report reverted an entry that the operator made after it.
 
 Only the device's time ordered reports and the log.
 
-A report cannot be later than its arrival, or than the recording of its own change, which fixes the fast clock. A live message
-that arrives after the device's previous state was logged now replaces that state even with an older time.
+A report cannot be later than its arrival, or than the recording of its own change, which fixes the fast clock. A live message with
+an older time replaces the device's logged state if it stays the device's last for three periods, and counts as unknown.
 
-That is a choice, because one message cannot show whether a clock was set back or an old event was delivered late. A broker's
-retained state makes the same choice. Repetitions of the last 32 reports and retained messages are recognizable, and stay ignored.
-The state counts as unknown in either case. Checking whether the old report fits the known history was considered: a real set-back
-fits it too.
+That is a choice, because one message cannot show whether a clock was set back or an old event was delivered late. Checking whether
+the old report fits the known history was considered: a real set-back fits it too. The first fix applied the report at once, and so
+applied replays: [bug-replay-after-restart.md](bug-replay-after-restart.md).
 
 Test: `SwitchReconcilerTest.FollowsADeviceWhoseClockIsSetBackButNotAnOlderRetainedState` and `FastClockDoesNotRevertALaterEntry`.
-Cost: a device that sends an unseen old event after its current state gets the old state, counted as unknown.
+Cost: a device that sends an unseen old event and nothing after it gets the old state, counted as unknown.

@@ -7,7 +7,7 @@
 namespace gridse::ingest {
 namespace {
 
-constexpr std::size_t kRecentReportCount = 32;
+constexpr int kSettlingPeriodCount = 3;
 // Two gateways that lose a broker together disagree on that time by less than this.
 constexpr std::int64_t kOutageTimeToleranceMs = 500;
 // After an outage, this is enough for another gateway's report to arrive several times.
@@ -46,33 +46,42 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
     arrival.metadata.emplace(message, *options);
   }
 
-  std::vector<SwitchReport> reports;
-  for (const Match& match : match_samples(arrival)) {
-    const bool is_measurement = model_.map.points[match.point].is_measurement();
-    const std::int64_t time_ms = match.time_ms.value_or(arrival_time_ms);
-    if (!is_measurement) refused_taps_.erase(match.point);
-    // A switching operation may be announced as early as the topology log accepts it.
-    if (Milliseconds(time_ms - arrival_time_ms) > (is_measurement ? timing_.wait : timing_.period)) {
-      status.increment_counter("early_values");
-      if (!is_measurement) monitor_.record_invalid_value(match.point);
-      if (model_.map.points[match.point].hold) substitutes_.end_confirmation(match.point);
-    } else if (is_measurement && (match.time_ms || !message.is_retained)) {
-      add_measurement(arrival, match);
-    } else if (is_measurement) {
-      status.increment_counter("retained_values_without_time");
-      if (model_.map.points[match.point].hold) substitutes_.record_undated_value(match.point, match.get_number());
-    } else if (match.value) {
-      add_switch_report(arrival, match, reports);
-    } else {
-      monitor_.record_invalid_value(match.point);
-    }
-  }
+  for (const Match& match : match_samples(arrival)) handle_match(arrival, match);
   confirm_unchanged_values(arrival);
-  if (!reports.empty()) handlers_.on_switch_reports(std::move(reports));
+  if (arrival.needs_retained_message && handlers_.request_retained_message) {
+    handlers_.request_retained_message(source, message.group);
+  }
+  if (!arrival.reports.empty()) handlers_.on_switch_reports(std::move(arrival.reports));
+}
+
+void Collector::handle_match(Arrival& arrival, const Match& match) {
+  const Message& message = arrival.message;
+  SourceStatus& status = statuses_[arrival.source];
+  const bool is_measurement = model_.map.points[match.point].is_measurement();
+  const std::int64_t time_ms = match.time_ms.value_or(arrival.time_ms);
+  if (!message.is_retained) point_states_[match.point].live_interruption_count = status.get_interruption_count();
+  // A switching operation may be announced as early as the topology log accepts it.
+  if (Milliseconds(time_ms - arrival.time_ms) > (is_measurement ? timing_.wait : timing_.period)) {
+    status.increment_counter("early_values");
+    if (!is_measurement) record_unknown_state(arrival, match.point);
+    if (model_.map.points[match.point].hold) substitutes_.end_confirmation(match.point);
+  } else if (is_measurement && (match.time_ms || !message.is_retained)) {
+    add_measurement(arrival, match);
+  } else if (is_measurement) {
+    status.increment_counter("retained_values_without_time");
+    if (model_.map.points[match.point].hold && !is_superseded(arrival, match.point)) {
+      substitutes_.record_undated_value(match.point, match.get_number());
+    }
+  } else if (match.value) {
+    add_switch_report(arrival, match);
+  } else {
+    record_unknown_state(arrival, match.point);
+  }
 }
 
 void Collector::handle_progress(Index source, std::int64_t time_ms) {
   const std::uint32_t interruption_count = statuses_[source].get_interruption_count();
+  settle_reports({source, time_ms, interruption_count});
   if (handlers_.on_progress) handlers_.on_progress({source, time_ms, interruption_count});
   if (!statuses_[source].is_connected()) return;
   Continuity& continuity = continuities_[source];
@@ -140,7 +149,19 @@ void Collector::report_refused_taps() {
   if (!reports.empty()) handlers_.on_switch_reports(std::move(reports));
 }
 
-void Collector::add_switch_report(const Arrival& arrival, const Match& match, std::vector<SwitchReport>& reports) {
+bool Collector::is_superseded(const Arrival& arrival, Index point) const {
+  return arrival.message.is_retained &&
+         point_states_[point].live_interruption_count == statuses_[arrival.source].get_interruption_count();
+}
+
+void Collector::record_unknown_state(const Arrival& arrival, Index point) {
+  if (is_superseded(arrival, point)) return;
+  monitor_.record_invalid_value(point);
+  refused_taps_.erase(point);
+  live_reports_.erase(point);
+}
+
+void Collector::add_switch_report(Arrival& arrival, const Match& match) {
   const SwitchReport report{match.point,
                             static_cast<int>(match.value->value),
                             match.time_ms.value_or(arrival.time_ms),
@@ -148,35 +169,65 @@ void Collector::add_switch_report(const Arrival& arrival, const Match& match, st
                             arrival.message.is_retained,
                             arrival.get_time_range(std::nullopt),
                             statuses_[arrival.source].get_interruption_count()};
+  const bool is_current = !is_superseded(arrival, report.point);
   if (const SwitchAttribute& attribute = model_.map.points[report.point].attributes.front();
       !attribute.contains(report.value)) {
-    refused_taps_[report.point] = report;
-    monitor_.record_invalid_value(report.point);
+    record_unknown_state(arrival, report.point);
+    if (is_current) refused_taps_[report.point] = report;
     record_point_error(report.point, fmt::format("expected an integer from {} to {}, got {}", attribute.minimum,
                                                  attribute.maximum, report.value));
     return;
   }
-  monitor_.record_switch_state(report.point, arrival.time_ms);
-  if (!report.has_device_time) {
-    reports.push_back(report);
-    return;
+  auto& [newest, recent_reports, passed_value, has_untimed_reports] = switch_histories_[report.point];
+  const bool is_older = report.has_device_time && report.time_ms < newest.time_ms;
+  const bool has_changed = passed_value.value_or(report.value) != report.value;
+  has_untimed_reports = has_untimed_reports || !report.has_device_time;
+  if (arrival.metadata && !report.is_retained) {
+    track_live_report(report,
+                      report.has_device_time && !(is_older && recent_reports.contains(report.time_ms, report.value)));
+    if (has_changed && has_untimed_reports) arrival.needs_retained_message = true;
   }
-  auto& [newest, recent_reports] = switch_histories_[report.point];
-  const bool is_repeated = std::ranges::count(recent_reports, std::pair(report.time_ms, report.value)) > 0;
-  if (!is_repeated && arrival.metadata) {
-    if (recent_reports.size() == kRecentReportCount) recent_reports.pop_front();
-    recent_reports.emplace_back(report.time_ms, report.value);
+  if (arrival.metadata && report.has_device_time) recent_reports.add_report(report.time_ms, report.value);
+  if (is_current) {
+    refused_taps_.erase(report.point);
+    monitor_.record_switch_state(report.point, arrival.time_ms);
   }
-  if (report.time_ms >= newest.time_ms) {
-    newest = report;
-  } else if (report.value != newest.value) {
+  if (!is_older) {
+    if (report.has_device_time) newest = report;
+    if (is_current) passed_value = report.value;
+    arrival.reports.push_back(report);
+  } else if (is_current && (report.value != newest.value || has_changed)) {
     // It is either a replay or a change after the device's clock was set back, so neither state is certain.
     monitor_.record_invalid_value(report.point);
     record_point_error(report.point,
                        fmt::format("the state {} is {} ms older than the previous state {}; check the device's clock",
                                    report.value, newest.time_ms - report.time_ms, newest.value));
   }
-  if (report.time_ms == newest.time_ms || !is_repeated) reports.push_back(report);
+}
+
+void Collector::track_live_report(const SwitchReport& report, bool can_settle) {
+  if (const auto entry = live_reports_.find(report.point); entry != live_reports_.end()) {
+    if (entry->second.value == report.value && entry->second.interruption_count == report.interruption_count) return;
+    live_reports_.erase(entry);
+  }
+  if (can_settle) live_reports_.emplace(report.point, report);
+}
+
+void Collector::settle_reports(const SourceProgress& progress) {
+  std::vector<SwitchReport> reports;
+  for (auto& [point, report] : live_reports_) {
+    if (report.is_settled || model_.point_sources[point] != progress.source ||
+        report.interruption_count != progress.interruption_count ||
+        Milliseconds(progress.time_ms - report.arrival.latest_ms) < kSettlingPeriodCount * timing_.period) {
+      continue;
+    }
+    report.is_settled = true;
+    reports.push_back(report);
+    SwitchHistory& history = switch_histories_[point];
+    history.passed_value = report.value;
+    if (report.value == history.newest.value) monitor_.record_switch_state(point, progress.time_ms);
+  }
+  if (!reports.empty()) handlers_.on_switch_reports(std::move(reports));
 }
 
 void Collector::set_unapplied_points(const std::set<Index>& points) {
@@ -213,7 +264,10 @@ void Collector::confirm_unchanged_values(const Arrival& arrival) {
 }
 
 std::vector<Collector::Match> Collector::match_samples(Arrival& arrival) {
-  auto& [source, message, group, arrival_time_ms, metadata] = arrival;
+  const Index source = arrival.source;
+  const Message& message = arrival.message;
+  const PointGroup& group = arrival.group;
+  std::optional<mqtt::MessageMetadata>& metadata = arrival.metadata;
   std::vector<Match> matches;
   matches.reserve(message.samples.size());
   std::vector<const Sample*> odd_samples;

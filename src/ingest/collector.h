@@ -3,11 +3,10 @@
 // Maps the sources' messages to points, aligns them to snapshots, and passes on frames and switch reports. It has no
 // clock and does no I/O. A device's time never moves the snapshots: a value that is early or late is only counted.
 
-#include <deque>
-
 #include "ingest/delivery_monitor.h"
 #include "ingest/frame_assembler.h"
 #include "ingest/mqtt/metadata.h"
+#include "ingest/recent_reports.h"
 #include "ingest/switching_graph.h"
 
 namespace gridse::ingest {
@@ -22,6 +21,9 @@ struct SwitchReport {
   // When it would have arrived at the earliest if it had not waited, and when it did.
   TimeRange arrival{time_ms, time_ms};
   std::uint32_t interruption_count = 0;  // of its source
+  // A live report with a time is passed on again once its device has reported no other state for three periods. A
+  // replay ends with the current state, so a report that has settled is the current one even if its time is older.
+  bool is_settled = false;
 };
 
 // Each message that a source sent before `time_ms` has been delivered, or counted as an interruption.
@@ -31,12 +33,20 @@ struct SourceProgress {
   std::uint32_t interruption_count = 0;
 };
 
+// What a gateway knew about the report behind a change. The log keeps it for gateways that start later.
+enum class ReportKind : std::uint8_t {
+  kOrdinary,
+  kOlder,       // its device's time was not later than the state that it replaced
+  kUnretained,  // the broker retained another state without a time, which is older
+};
+
 struct LoggedChange {
   std::int64_t version = 0;
   std::int64_t effective_time_ms = 0;
   grid::TopologyChange elements;
   std::int64_t recorded_time_ms = effective_time_ms;
   bool is_reported = false;  // a gateway derived it from a report
+  ReportKind kind = ReportKind::kOrdinary;
 };
 
 class Collector {
@@ -46,6 +56,8 @@ class Collector {
     std::function<void(std::vector<SwitchReport>)> on_switch_reports;
     std::function<void(Index source, const std::string& group, const Sample&)> on_unmapped_sample;  // optional
     std::function<void(const SourceProgress&)> on_progress;                                         // optional
+    // Optional. Requests a topic's retained message, because only that shows whether a live message was retained.
+    std::function<void(Index source, const std::string& topic)> request_retained_message;
   };
 
   // `model` must outlive the collector.
@@ -82,6 +94,7 @@ class Collector {
   struct PointState {
     std::uint32_t match_count = 0;  // in the current message
     bool is_double_point = false;   // it has sent a 2, although its source declares the single-point encoding
+    std::optional<std::uint32_t> live_interruption_count;  // of its source, at its last message that was not retained
   };
   struct Match {
     Index point = 0;
@@ -99,6 +112,8 @@ class Collector {
     const PointGroup& group;
     std::int64_t time_ms = 0;
     std::optional<mqtt::MessageMetadata> metadata;
+    std::vector<SwitchReport> reports;  // to pass on
+    bool needs_retained_message = false;
 
     [[nodiscard]] TimeRange get_time_range(std::optional<std::int64_t> device_time_ms) const {
       return {device_time_ms.value_or(time_ms - message.max_delay.count()), device_time_ms.value_or(time_ms)};
@@ -110,8 +125,10 @@ class Collector {
     std::int64_t previous_end_ms = 0;  // of the range before it
   };
   struct SwitchHistory {
-    SwitchReport newest;                                      // by the device's time
-    std::deque<std::pair<std::int64_t, int>> recent_reports;  // their times and values
+    SwitchReport newest;  // by the device's time
+    RecentReports recent_reports;
+    std::optional<int> passed_value;  // of the last report that was passed on
+    bool has_untimed_reports = false;
   };
 
   // Returns one entry per point that the message gives a value or invalidates.
@@ -121,8 +138,14 @@ class Collector {
   void convert_match(const Arrival& arrival, Match& match);
   void check_status_encoding(Index point_index, const Sample& sample);
   void record_point_error(Index point, std::string_view error);
+  void handle_match(Arrival& arrival, const Match& match);
   void add_measurement(const Arrival& arrival, const Match& match);
-  void add_switch_report(const Arrival& arrival, const Match& match, std::vector<SwitchReport>& reports);
+  // Whether the message is retained and the point has had a live one since. Without an interruption, that is the newer.
+  [[nodiscard]] bool is_superseded(const Arrival& arrival, Index point) const;
+  void record_unknown_state(const Arrival& arrival, Index point);
+  void add_switch_report(Arrival& arrival, const Match& match);
+  void track_live_report(const SwitchReport& report, bool can_settle);
+  void settle_reports(const SourceProgress& progress);
   void confirm_unchanged_values(const Arrival& arrival);
 
   const TelemetryModel& model_;
@@ -132,6 +155,8 @@ class Collector {
   std::vector<Continuity> continuities_;  // by source index
   std::vector<PointState> point_states_;
   boost::unordered_flat_map<Index, SwitchHistory> switch_histories_;  // by point index
+  // By point index: the first of its consecutive live reports with a time and its current value.
+  boost::unordered_flat_map<Index, SwitchReport> live_reports_;
   std::map<Index, SwitchReport> refused_taps_;  // outside the range, which a model activation may extend
   std::set<Index> undeclared_status_points_;
   Milliseconds max_hold_{};

@@ -10,7 +10,7 @@ namespace gridse::ingest {
 Receiver::Receiver(net::EventLoop& loop, const TelemetryModel& model, Timing timing, std::size_t gateway_index,
                    std::string_view gateway_name, Clock get_time_ms, Collector::Handlers handlers)
     : get_time_ms_(std::move(get_time_ms)),
-      collector_(model, timing, get_time_ms_(), std::move(handlers)),
+      collector_(model, timing, get_time_ms_(), add_source_handlers(std::move(handlers))),
       timer_(loop) {
   for (Index source = 0; source < model.config.sources.size(); ++source) {
     const auto& options = model.config.sources[source].options;
@@ -37,6 +37,13 @@ std::int64_t Receiver::convert_time_ms(std::chrono::steady_clock::time_point tim
   // In this order, a pause between the two clock readings cannot make a message seem newer.
   const std::int64_t time_ms = get_time_ms_();
   return time_ms - std::chrono::round<Milliseconds>(std::chrono::steady_clock::now() - time).count();
+}
+
+Collector::Handlers Receiver::add_source_handlers(Collector::Handlers handlers) {
+  handlers.request_retained_message = [this](Index source, const std::string& topic) {
+    sources_[source]->request_retained_message(topic);
+  };
+  return handlers;
 }
 
 void Receiver::release_due_frames() {

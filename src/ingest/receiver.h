@@ -20,6 +20,7 @@ class Receiver {
 
  private:
   [[nodiscard]] std::int64_t convert_time_ms(std::chrono::steady_clock::time_point time) const;
+  Collector::Handlers add_source_handlers(Collector::Handlers handlers);
   void release_due_frames();
 
   Clock get_time_ms_;

@@ -88,6 +88,8 @@ using ProgressHandler = std::function<void(std::chrono::steady_clock::time_point
 class Source {
  public:
   virtual ~Source() = default;
+  // Has the peer send the message that it retains for `group`, if it has any.
+  virtual void request_retained_message(const std::string& /*group*/) {}
 };
 
 }  // namespace gridse::ingest

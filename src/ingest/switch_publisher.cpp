@@ -73,7 +73,8 @@ protocol::Future<bool> SwitchPublisher::read_page(const TopologyRecord& head) {
           }
           changes.push_back({record.version(), time_ms, parse_logged_update(record.update_json()),
                              record.recorded_time_ms(),
-                             reconciler_.is_reported_change(record.request_id(), record.author())});
+                             reconciler_.is_reported_change(record.request_id(), record.author()),
+                             parse_report_kind(record.request_id())});
           reconciler_.record_change(changes.back());
           recorded_version_ = record.version();
         }

@@ -18,6 +18,13 @@ constexpr std::size_t kElementCountLimit = 4000;
 constexpr std::size_t kRequestDigestSize = 12;
 constexpr std::string_view kRequestIdPrefix = "telemetry-";
 
+std::string format_request_prefix(ReportKind kind) {
+  constexpr std::array<std::string_view, 3> kKindNames = {"", "older-", "unretained-"};
+  return fmt::format("{}{}", kRequestIdPrefix, kKindNames.at(static_cast<std::size_t>(kind)));
+}
+
+bool is_undated(const SwitchReport& report) { return report.is_retained && !report.has_device_time; }
+
 bool is_older(const SwitchReport& report, const SwitchReport& previous) {
   return report.has_device_time && report.time_ms < previous.time_ms;
 }
@@ -40,6 +47,13 @@ grid::TopologyChange parse_logged_update(std::string_view update_json) {
   return change;
 }
 
+ReportKind parse_report_kind(std::string_view request_id) {
+  for (const ReportKind kind : {ReportKind::kOlder, ReportKind::kUnretained}) {
+    if (request_id.starts_with(format_request_prefix(kind))) return kind;
+  }
+  return ReportKind::kOrdinary;
+}
+
 SwitchReconciler::SwitchReconciler(const TelemetryModel& model)
     : model_(model), progress_(model.config.sources.size()) {
   for (Index index = 0; index < model.map.points.size(); ++index) {
@@ -54,7 +68,6 @@ SwitchReconciler::SwitchReconciler(const TelemetryModel& model)
 SwitchReconciler::ReportState SwitchReconciler::make_report_state(const SwitchReport& report,
                                                                   const std::optional<ReportState>& previous) {
   const bool has_changed = !previous || previous->value != report.value;
-  const bool is_undated = report.is_retained && !report.has_device_time;
   ReportState state{.value = report.value, .last_time_ms = report.time_ms, .last = report};
   if (previous && !is_older(report, previous->last)) {
     // A recloser can open and close within one tick of its clock. Each new value gets a later time than the last.
@@ -65,15 +78,45 @@ SwitchReconciler::ReportState SwitchReconciler::make_report_state(const SwitchRe
     // The device's clock may be fast, and a repeated report was made before its first arrival.
     if (!has_changed && report.time_ms == previous->last.time_ms) state.last.arrival = previous->last.arrival;
     state.earliest_time_ms = std::min(state.last_time_ms, state.last.arrival.latest_ms);
-  } else if (!is_undated) {
+  } else if (!is_undated(report)) {
     state.first_time_ms = state.earliest_time_ms = report.arrival.earliest_ms;
   } else if (previous) {
     // With the same value it may be the previous report itself, and so is no answer to an operator's entry.
     state.earliest_time_ms = previous->earliest_time_ms;
     if (has_changed) state.earliest_time_ms = previous->gap_time_ms.value_or(state.earliest_time_ms);
   }
-  if (!has_changed) state.first_time_ms = previous->first_time_ms;
+  if (!has_changed) {
+    state.first_time_ms = previous->first_time_ms;
+    state.settled = previous->settled;
+    state.has_older_retained_state = previous->has_older_retained_state && !report.is_retained;
+  }
   return state;
+}
+
+void SwitchReconciler::apply_report(const SwitchReport& report, State& state) {
+  std::optional<ReportState>& previous = state.reported;
+  const bool has_changed = !previous || previous->value != report.value;
+  if (report.is_settled) {
+    if (has_changed) previous = make_report_state(report, previous);
+    previous->settled = report;
+    previous->gap_time_ms.reset();
+    return;
+  }
+  if (is_undated(report)) {
+    const bool may_be_older = std::exchange(state.retainable_values, {report.value}).contains(report.value);
+    if (previous && !previous->last.is_retained && !previous->gap_time_ms) {
+      // A newer state would have arrived live.
+      previous->has_older_retained_state = has_changed;
+      return;
+    }
+    if (has_changed && may_be_older) {
+      previous->ambiguous_value = report.value;
+      return;
+    }
+  } else if (!report.is_retained) {
+    state.retainable_values.insert(report.value);
+  }
+  if (!previous || !is_older(report, previous->last)) previous = make_report_state(report, previous);
 }
 
 void SwitchReconciler::add_report(const SwitchReport& report) {
@@ -82,14 +125,7 @@ void SwitchReconciler::add_report(const SwitchReport& report) {
   for (const SwitchAttribute& attribute : point.attributes) {
     const Key key(point.element_id, attribute.index);
     State& state = states_.at(key);
-    // An older report is taken for one after the device's clock was set back only if it cannot have been overtaken.
-    if (const std::optional<ReportState>& previous = state.reported;
-        previous && is_older(report, previous->last) &&
-        (report.is_retained || previous->value == report.value || previous->value != state.logged.value ||
-         report.arrival.latest_ms <= state.logged.recorded_time_ms)) {
-      continue;
-    }
-    state.reported = make_report_state(report, state.reported);
+    apply_report(report, state);
     update_difference(key, state);
   }
 }
@@ -121,8 +157,17 @@ void SwitchReconciler::record_change(const LoggedChange& change) {
       const bool is_overtaking = change.is_reported && !previous.is_reported && !previous.is_reset &&
                                  *value != previous.value && change.effective_time_ms <= previous.effective_time_ms;
       state.overtaken_time_ms = is_overtaking ? std::optional(previous.effective_time_ms) : std::nullopt;
-      state.logged = {*value, change.version, change.effective_time_ms, change.recorded_time_ms, change.is_reported};
-      if (change.is_reported) state.logged_report = state.logged;
+      state.logged = {*value,
+                      change.version,
+                      change.effective_time_ms,
+                      change.recorded_time_ms,
+                      change.is_reported,
+                      /*is_reset=*/false,
+                      change.kind};
+      if (change.is_reported) {
+        state.logged_report = state.logged;
+        state.logged_reports.add_report(change.effective_time_ms, *value);
+      }
       update_difference(entry->first, state);
     }
   }
@@ -151,16 +196,16 @@ void SwitchReconciler::record_network(const IndexedNetwork& network, std::int64_
 
 std::vector<SwitchRequest> SwitchReconciler::list_requests(std::size_t count_limit) const {
   // Two gateways read messages at different times, so only the topic groups them alike on both.
-  std::map<std::pair<std::int64_t, std::string_view>, std::vector<Key>> batches;
-  for (const auto& [key, time_ms] : differences_) {
+  std::map<std::tuple<std::int64_t, std::string_view, ReportKind>, std::vector<Key>> batches;
+  for (const auto& [key, difference] : differences_) {
     const State& state = states_.at(key);
     const bool has_arrival_time = !state.reported->last.has_device_time && !state.reported->last.is_retained;
     const std::string_view topic = model_.map.points[state.point].address->group;
-    batches[{time_ms, has_arrival_time ? topic : ""}].push_back(key);
+    batches[{difference.effective_time_ms, has_arrival_time ? topic : "", difference.kind}].push_back(key);
   }
   std::vector<SwitchRequest> requests;
   for (const auto& [batch, keys] : batches | std::views::take(count_limit)) {
-    requests.push_back(make_request(batch.first, keys));
+    requests.push_back(make_request(differences_.at(keys.front()), keys));
   }
   return requests;
 }
@@ -171,7 +216,7 @@ std::set<Index> SwitchReconciler::list_unapplied_points() const {
   return points;
 }
 
-SwitchRequest SwitchReconciler::make_request(std::int64_t time_ms, const std::vector<Key>& keys) const {
+SwitchRequest SwitchReconciler::make_request(const Difference& difference, const std::vector<Key>& keys) const {
   grid::TopologyChange change;
   std::int64_t replaced_version = 0;
   std::string author;
@@ -190,8 +235,8 @@ SwitchRequest SwitchReconciler::make_request(std::int64_t time_ms, const std::ve
   // The time is no part of the ID, because two gateways may disagree on it.
   std::string update_json = grid::format_topology_change(change);
   const std::string digest = encode_hex(compute_digest(update_json).substr(0, kRequestDigestSize));
-  return SwitchRequest{fmt::format("{}{}-{}", kRequestIdPrefix, replaced_version, digest), time_ms,
-                       std::move(update_json), std::move(author)};
+  return SwitchRequest{fmt::format("{}{}-{}", format_request_prefix(difference.kind), replaced_version, digest),
+                       difference.effective_time_ms, std::move(update_json), std::move(author)};
 }
 
 SwitchReconciler::Order SwitchReconciler::compare_with_log(const State& state) const {
@@ -207,17 +252,37 @@ SwitchReconciler::Order SwitchReconciler::compare_with_log(const State& state) c
         is_logged ? std::min(reported.earliest_time_ms, own.recorded_time_ms) : reported.earliest_time_ms;
     return time_ms > logged.effective_time_ms ? Order::kLater : Order::kNotLater;
   }
+  std::int64_t arrival_time_ms = reported.last_time_ms;
   if (report.has_device_time) {
     if (reported.last_time_ms > logged.effective_time_ms) return Order::kLater;
-    if (report.is_retained || report.arrival.latest_ms <= logged.recorded_time_ms) return Order::kNotLater;
-  } else if (reported.last_time_ms <= std::min(logged.effective_time_ms, logged.recorded_time_ms)) {
-    return Order::kNotLater;
+    if (!reported.settled) return Order::kNotLater;
+    // A report that the log has is a replay. It only undoes an older report, which was then part of that replay.
+    if (logged.kind != ReportKind::kOlder && state.logged_reports.contains(reported.settled->time_ms, reported.value)) {
+      return Order::kNotLater;
+    }
+    arrival_time_ms = reported.settled->arrival.latest_ms;
+  } else if (report.is_retained && logged.kind == ReportKind::kUnretained) {
+    arrival_time_ms = reported.earliest_time_ms;
   }
+  if (arrival_time_ms <= std::min(logged.effective_time_ms, logged.recorded_time_ms)) return Order::kNotLater;
   // The report behind the logged change may still be on its way to this gateway.
   const Index source = *model_.point_sources[state.point];
   if (reported.gap_time_ms.value_or(progress_[source].time_ms) > logged.recorded_time_ms) return Order::kLater;
   const bool reports_progress = std::holds_alternative<mqtt::ClientOptions>(model_.config.sources[source].options);
   return reports_progress && !reported.gap_time_ms ? Order::kUndecided : Order::kNotLater;
+}
+
+std::optional<ReportKind> SwitchReconciler::find_repetition_kind(const State& state) {
+  const LogState& logged = state.logged;
+  const ReportState& reported = *state.reported;
+  if (logged.is_reset || reported.gap_time_ms) return std::nullopt;
+  if (reported.has_older_retained_state) {
+    if (logged.is_reported && logged.kind != ReportKind::kUnretained) return ReportKind::kUnretained;
+  } else if (!logged.is_reported && !reported.last.has_device_time &&
+             reported.last.arrival.earliest_ms > std::max(logged.effective_time_ms, logged.recorded_time_ms)) {
+    return ReportKind::kOrdinary;
+  }
+  return std::nullopt;
 }
 
 void SwitchReconciler::update_difference(const Key& key, const State& state) {
@@ -227,20 +292,34 @@ void SwitchReconciler::update_difference(const Key& key, const State& state) {
   const bool is_contested =
       state.overtaken_time_ms && (!state.reported || state.reported->earliest_time_ms <= *state.overtaken_time_ms);
   if (state.is_replaced || is_contested) unapplied_keys_.insert(key);
-  if (!state.attribute || !state.reported || state.reported->value == state.logged.value) return;
+  if (!state.attribute || !state.reported) return;
   const ReportState& reported = *state.reported;
+  const std::int64_t logged_time_ms = state.logged.effective_time_ms;
+  if (reported.ambiguous_value == state.logged.value && logged_time_ms > reported.last_time_ms) return;
+  if (reported.ambiguous_value) unapplied_keys_.insert(key);
+  if (reported.value == state.logged.value) {
+    if (const std::optional<ReportKind> kind = find_repetition_kind(state)) {
+      differences_[key] = {std::max(reported.last_time_ms, logged_time_ms), *kind};
+    }
+    return;
+  }
   const bool is_in_range = state.attribute->contains(reported.value);
   if (const Order order = is_in_range ? compare_with_log(state) : Order::kNotLater; order != Order::kLater) {
     (order == Order::kUndecided ? undecided_keys_ : unapplied_keys_).insert(key);
     return;
   }
-  const std::int64_t logged_time_ms = state.logged.effective_time_ms;
+  Difference& difference = differences_[key];
+  if (reported.has_older_retained_state) difference.kind = ReportKind::kUnretained;
   if (reported.first_time_ms > logged_time_ms) {
-    differences_[key] = reported.first_time_ms;
+    difference.effective_time_ms = reported.first_time_ms;
   } else if (reported.last_time_ms > logged_time_ms) {
-    differences_[key] = reported.last_time_ms;
+    difference.effective_time_ms = reported.last_time_ms;
+  } else if (state.logged.is_reset) {
+    difference.effective_time_ms = logged_time_ms + 1;
   } else {
-    differences_[key] = std::max(logged_time_ms + 1, state.logged.is_reset ? 0 : reported.last.arrival.latest_ms);
+    difference.effective_time_ms =
+        std::max(logged_time_ms + 1, reported.settled.value_or(reported.last).arrival.latest_ms);
+    if (reported.last.has_device_time) difference.kind = ReportKind::kOlder;
   }
 }
 

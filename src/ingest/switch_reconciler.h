@@ -7,7 +7,12 @@
 // arrives out of order is corrected by the next one.
 //
 // A report overrides an operator's entry only if it is certainly later. It overrides a change that another report
-// caused if the device's times say so, or if it arrived later and the source has delivered no newer one since.
+// caused if the device's times say so. If it has no time or has settled, it also does if it arrived later and the
+// source has delivered no newer one since.
+//
+// A retained state without a time has no age, so a gateway that starts can only judge it by the log. An unchanged state
+// is therefore logged again in two cases: a device confirms an operator's entry, which a retained state may then
+// override, or the broker turns out to retain an older state, which must then not override it.
 
 #include "ingest/collector.h"
 
@@ -22,6 +27,7 @@ struct SwitchRequest {
 
 // The update may belong to any model.
 grid::TopologyChange parse_logged_update(std::string_view update_json);
+ReportKind parse_report_kind(std::string_view request_id);
 
 class SwitchReconciler {
  public:
@@ -54,6 +60,7 @@ class SwitchReconciler {
     std::int64_t recorded_time_ms = 0;
     bool is_reported = false;
     bool is_reset = false;  // by the model file, which any report overrides
+    ReportKind kind = ReportKind::kOrdinary;
   };
   // The consecutive reports with one value.
   struct ReportState {
@@ -63,29 +70,42 @@ class SwitchReconciler {
     std::int64_t earliest_time_ms = 0;  // at which the last one can have been made
     SwitchReport last;
     std::optional<std::int64_t> gap_time_ms;  // from which a newer report may have been lost
+    std::optional<SwitchReport> settled;
+    bool has_older_retained_state = false;
+    std::optional<int> ambiguous_value;  // retained without a time, and either older or newer
   };
   struct State {
     Index point = 0;
     std::optional<SwitchAttribute> attribute;  // in the active model
     LogState logged;
     LogState logged_report;  // the newest that is_reported
+    RecentReports logged_reports;
     std::optional<ReportState> reported;
+    // What the broker may have retained when the source last delivered: the last fetched value and those since.
+    std::set<int> retainable_values;
     // The time of an operator's entry that an older report has replaced, because both were requested concurrently.
     std::optional<std::int64_t> overtaken_time_ms;
     bool is_replaced = false;  // see is_element_replaced
   };
+  struct Difference {
+    std::int64_t effective_time_ms = 0;
+    ReportKind kind = ReportKind::kOrdinary;
+  };
   enum class Order : std::uint8_t { kLater, kUndecided, kNotLater };
 
   static ReportState make_report_state(const SwitchReport& report, const std::optional<ReportState>& previous);
+  static void apply_report(const SwitchReport& report, State& state);
+  // Returns the kind with which a reported state that equals the logged one must be logged again, if it must.
+  static std::optional<ReportKind> find_repetition_kind(const State& state);
   void record_interruption_count(Index source, std::uint32_t interruption_count);
   [[nodiscard]] Order compare_with_log(const State& state) const;
   // `keys` are ascending.
-  [[nodiscard]] SwitchRequest make_request(std::int64_t time_ms, const std::vector<Key>& keys) const;
+  [[nodiscard]] SwitchRequest make_request(const Difference& difference, const std::vector<Key>& keys) const;
   void update_difference(const Key& key, const State& state);
 
   const TelemetryModel& model_;
   std::map<Key, State> states_;
-  std::map<Key, std::int64_t> differences_;  // to their effective times
+  std::map<Key, Difference> differences_;
   std::set<Key> unapplied_keys_;
   std::set<Key> undecided_keys_;          // until their source has progressed
   std::vector<SourceProgress> progress_;  // by source index

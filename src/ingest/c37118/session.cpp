@@ -129,9 +129,13 @@ void Session::handle_configuration(const Frame& frame, Configuration configurati
     if (!has_invalid_frame_) silence_ = {};
   }
   if (frame.type == FrameType::kConfiguration3) {
-    // It answers another client, and the point map's ratios are those for CFG-2.
-    if (options_.address && !options_.prefers_configuration_3) return;
-    has_configuration_3_ = true;
+    // The point map's ratios may be those for CFG-2. A CFG-3 then answers another client, or else it is all that an
+    // unsolicited stream has sent for its current configuration.
+    if (options_.prefers_configuration_3) {
+      has_configuration_3_ = true;
+    } else if (options_.address || (uses_configuration_2_ && has_same_change_counts(*configuration_, configuration))) {
+      return;
+    }
   } else if (has_configuration_3_) {
     if (configuration_ && has_same_change_counts(*configuration_, configuration)) return;
     is_configuration_valid_ = false;
@@ -148,6 +152,7 @@ void Session::handle_configuration(const Frame& frame, Configuration configurati
     status_.record_error("configuration_fallbacks", "the device sends no CFG-3, so only the scales of CFG-2 apply");
   }
   configuration_time_us_ = get_second_us(frame);
+  uses_configuration_2_ = frame.type != FrameType::kConfiguration3;
   apply_configuration(std::move(configuration));
 }
 

@@ -7,7 +7,7 @@
 //
 // A changed configuration may keep the frame size, so a PMU's blocks are withheld until the next configuration arrives:
 // from either edge of its configuration change bit, and after that bit was not observable for longer than the timeout.
-// CFG-2 lacks scales that CFG-3 has, so it never replaces one.
+// CFG-2 lacks scales that CFG-3 has, so it never replaces one if the options prefer CFG-3.
 
 #include "ingest/c37118/data.h"
 #include "ingest/c37118/options.h"
@@ -28,7 +28,7 @@ class Session {
   void handle_frame(const Frame& frame);
   // Call it every kTickInterval. Returns the reason to reconnect, if there is one.
   [[nodiscard]] std::optional<std::string> handle_tick();
-  // Whether the device has ever sent a CFG-3.
+  // Whether the device has ever sent a CFG-3, and the options prefer it.
   [[nodiscard]] bool has_configuration_3() const { return has_configuration_3_; }
 
  private:
@@ -63,6 +63,7 @@ class Session {
   bool needs_configuration_ = true;
   bool has_invalid_frame_ = false;  // since the last valid data frame
   bool has_configuration_3_;
+  bool uses_configuration_2_ = false;
   bool has_answered_ = false;  // with a CFG-2, since CFG-3 was requested
   // Both are the device's times, in whole seconds for a frame that cannot be decoded.
   std::int64_t configuration_time_us_ = 0;

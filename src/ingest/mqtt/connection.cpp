@@ -5,8 +5,6 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
-#include <mutex>
-
 #include "common/input_error.h"
 
 namespace gridse::ingest::mqtt {
@@ -62,6 +60,7 @@ Connection::WakeupEvent::~WakeupEvent() { close(descriptor); }
 
 Connection::Connection(ClientOptions options, Callbacks callbacks)
     : options_(std::move(options)),
+      permanent_filters_(options_.topic_filters.begin(), options_.topic_filters.end()),
       callbacks_(std::move(callbacks)),
       client_(create_client(options_.client_id, this), mosquitto_destroy) {
   mosquitto_threaded_set(client_.get(), true);
@@ -75,6 +74,26 @@ void Connection::publish_message(const std::string& topic, std::string_view payl
   mosquitto_publish(client_.get(), nullptr, topic.c_str(), static_cast<int>(payload.size()), payload.data(),
                     kQualityOfService, is_retained);
   eventfd_write(wakeup_.descriptor, 1);
+}
+
+void Connection::request_retained_message(const std::string& topic) {
+  const std::scoped_lock lock(requested_topics_mutex_);
+  requested_topics_.insert(topic);
+  eventfd_write(wakeup_.descriptor, 1);
+}
+
+void Connection::fetch_requested_topics() {
+  std::set<std::string> topics;
+  {
+    const std::scoped_lock lock(requested_topics_mutex_);
+    topics.swap(requested_topics_);
+  }
+  // The next connection fetches every topic.
+  if (!monitor_) return;
+  for (const std::string& topic : topics) {
+    mosquitto_subscribe(client_.get(), nullptr, topic.c_str(), kQualityOfService);
+    if (!permanent_filters_.contains(topic)) mosquitto_unsubscribe(client_.get(), nullptr, topic.c_str());
+  }
 }
 
 void Connection::set_credentials() {
@@ -127,8 +146,9 @@ void Connection::run_network_loop(const std::stop_token& stop_token) {
       if (result == MOSQ_ERR_SUCCESS && monitor_ && Clock::now() >= monitor_->get_next_probe_time()) {
         result = send_probe();
       }
-      // A broker with a full queue drops acknowledgements too.
-      if (subscriptions_ && Clock::now() > resend_time_) {
+      // A broker with a full queue drops acknowledgements too. One that is only late must not be requested again,
+      // because the repeated retained messages could fill that queue.
+      if (subscriptions_ && monitor_->get_acknowledged_time() > resend_time_) {
         resend_delay_ = std::min(2 * resend_delay_, kMaxResendDelay);
         send_batch();
       }
@@ -147,7 +167,10 @@ int Connection::exchange_packets() {
   const Milliseconds timeout =
       monitor_ ? std::chrono::ceil<Milliseconds>(monitor_->get_next_probe_time() - Clock::now()) : kPollTimeout;
   poll(descriptors.data(), descriptors.size(), static_cast<int>(std::max(timeout, Milliseconds(0)).count()));
-  if (eventfd_t count = 0; descriptors[1].revents != 0) eventfd_read(wakeup_.descriptor, &count);
+  if (eventfd_t count = 0; descriptors[1].revents != 0) {
+    eventfd_read(wakeup_.descriptor, &count);
+    fetch_requested_topics();
+  }
   const int ready_events = descriptors[0].revents;
   if (monitor_) {
     const bool was_stalled = monitor_->is_stalled();
@@ -226,7 +249,7 @@ void Connection::handle_subscription(int request_id, std::span<const int> result
   if (!subscriptions_ || request_id != request_id_) return;
   std::vector<char*> temporary_filters;
   for (std::size_t index = 0; index < std::min(results.size(), batch_.size()); ++index) {
-    if (!subscriptions_->is_permanent(batch_[index])) {
+    if (!permanent_filters_.contains(batch_[index])) {
       temporary_filters.push_back(batch_[index].data());
     } else if (results[index] >= kSubscriptionFailure) {
       refusal_ = fmt::format("the broker refused the subscription to {:?}", batch_[index]);

@@ -5,6 +5,8 @@
 // After a gap in the delivery, it requests the retained messages again on the same connection.
 
 #include <memory>
+#include <mutex>
+#include <set>
 #include <span>
 #include <thread>
 
@@ -46,6 +48,8 @@ class Connection {
 
   // Thread-safe. The message is lost if the broker is not connected.
   void publish_message(const std::string& topic, std::string_view payload, bool is_retained);
+  // Thread-safe. `topic` must match a subscription.
+  void request_retained_message(const std::string& topic);
 
  private:
   // Ends the thread's wait when another thread has queued a packet.
@@ -72,8 +76,11 @@ class Connection {
   void handle_subscription(int request_id, std::span<const int> results);
   void start_next_batch();
   void send_batch();
+  void fetch_requested_topics();
 
   ClientOptions options_;
+  // Any other subscription only fetches a retained message, and would duplicate a wildcard's messages if it stayed.
+  boost::unordered_flat_set<std::string_view> permanent_filters_;
   Callbacks callbacks_;
   std::string library_error_;                       // the first that libmosquitto logged in the current attempt
   std::optional<std::string> refusal_;              // of the current attempt's connection or subscription
@@ -86,6 +93,8 @@ class Connection {
   int request_id_ = 0;
   Milliseconds resend_delay_{};
   std::chrono::steady_clock::time_point resend_time_;
+  std::mutex requested_topics_mutex_;
+  std::set<std::string> requested_topics_;
   WakeupEvent wakeup_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
   std::jthread thread_;  // last, so that it is joined first

@@ -26,21 +26,28 @@ std::optional<LinkMonitor::Time> LinkMonitor::record_acknowledgement(int request
   acknowledged_time_ = probe->time;
   probes_.erase(probes_.begin(), probe + 1);
   min_round_trip_time_ = std::min(min_round_trip_time_.value_or(Time::duration::max()), time - acknowledged_time_);
-  if (get_lag(time) > kDelayResolution) return is_stalled_ ? std::nullopt : std::optional(acknowledged_time_);
+  const bool is_late = get_lag(time) > kDelayResolution;
+  if (!is_late || acknowledged_time_ >= silence_end_time_) {
+    silence_end_time_.reset();
+    backlog_byte_count_ = 0;
+  }
+  if (is_late) return is_stalled_ ? std::nullopt : std::optional(acknowledged_time_);
   if (fetch_end_time_ && acknowledged_time_ >= *fetch_end_time_) fetch_end_time_.reset();
   is_stalled_ = false;
-  backlog_byte_count_ = 0;
   stalled_probe_count_ = 0;
   return acknowledged_time_;
 }
 
 void LinkMonitor::record_poll(bool has_input, Time time) {
-  if (min_round_trip_time_ && (fetch_end_time_ ? time - input_time_ : get_lag(time)) > kStallDelay) is_stalled_ = true;
+  if (min_round_trip_time_) {
+    if (time - input_time_ > kStallDelay) silence_end_time_ = time;
+    if (silence_end_time_ || (!fetch_end_time_ && get_lag(time) > kStallDelay)) is_stalled_ = true;
+  }
   if (has_input) input_time_ = time;
 }
 
 void LinkMonitor::record_message(std::size_t byte_count) {
-  if (is_stalled_) backlog_byte_count_ += byte_count;
+  if (silence_end_time_) backlog_byte_count_ += byte_count;
   if (backlog_byte_count_ >= kSocketBufferSize) has_gap_ = true;
 }
 

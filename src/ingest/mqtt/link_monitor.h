@@ -5,7 +5,8 @@
 //
 // The client sends probes, and the broker's acknowledgements share one queue with its messages. So a message is newer
 // than the last probe whose acknowledgement preceded it. A broker drops messages only when that queue is full, which
-// loses acknowledgements too, or delays them behind a backlog.
+// loses acknowledgements too. Probes do not test the queue while the link is silent, so a backlog after a silence may
+// have filled it as well. A backlog that arrives steadily is only late.
 
 #include <deque>
 
@@ -36,6 +37,8 @@ class LinkMonitor {
 
   // Returns how long a message that is read at `time` may have waited. 0 within the resolution of the probes.
   [[nodiscard]] Milliseconds get_max_delay(Time time) const;
+  // Returns when the newest acknowledged probe was sent.
+  [[nodiscard]] Time get_acknowledged_time() const { return acknowledged_time_; }
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   // Whether a message may have been lost since begin_fetch.
   [[nodiscard]] bool has_gap() const { return has_gap_; }
@@ -56,7 +59,8 @@ class LinkMonitor {
   Time input_time_;
   std::optional<Time> fetch_end_time_ = Time::max();  // until a later probe is acknowledged in time
   std::optional<Time::duration> min_round_trip_time_;
-  std::size_t backlog_byte_count_ = 0;  // read in the current stall
+  std::optional<Time> silence_end_time_;  // until the backlog of that silence has been read
+  std::size_t backlog_byte_count_ = 0;
   int stalled_probe_count_ = 0;
   bool is_stalled_ = false;
   bool has_gap_ = false;

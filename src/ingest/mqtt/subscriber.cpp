@@ -27,6 +27,8 @@ class Subscriber final : public Source {
              std::bind_front(&Subscriber::post_message, this), std::bind_front(&Subscriber::post_gap, this),
              std::bind_front(&Subscriber::post_stall, this), std::bind_front(&Subscriber::post_progress, this)}) {}
 
+  void request_retained_message(const std::string& topic) override { connection_.request_retained_message(topic); }
+
  private:
   void post_connect() {
     loop_.post([this] { status_.mark_connected(); });

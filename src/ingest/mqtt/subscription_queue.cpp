@@ -23,7 +23,7 @@ std::vector<std::string> SubscriptionQueue::take_batch() {
   }
   for (; !pending_filters_.empty() && batch.size() < batch_size_; pending_filters_.pop_back()) {
     const std::string_view filter = pending_filters_.back();
-    if (is_permanent(filter) || missing_topics_.contains(filter)) batch.emplace_back(filter);
+    if (filters_.contains(filter) || missing_topics_.contains(filter)) batch.emplace_back(filter);
   }
   return batch.empty() && needs_another_pass_ ? take_batch() : batch;
 }

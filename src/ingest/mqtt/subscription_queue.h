@@ -20,8 +20,6 @@ class SubscriptionQueue {
   void record_message(std::string_view topic, bool is_retained);
   // Returns no topics at the end.
   std::vector<std::string> take_batch();
-  // If not, the subscription only fetches a retained message, and would duplicate a wildcard's messages if it stayed.
-  [[nodiscard]] bool is_permanent(std::string_view filter) const { return filters_.contains(filter); }
 
  private:
   std::size_t batch_size_;

@@ -2,7 +2,9 @@
 
 import contextlib
 import itertools
+import math
 import select
+import signal
 import socket
 import threading
 import time
@@ -69,11 +71,15 @@ class TcpServer:
 
 
 class Link(TcpServer):
-    """A TCP proxy. It holds the bytes back while `is_passing` is clear, and drops its connections unless `is_up`."""
+    """A TCP proxy. It holds the bytes back while `is_passing` is clear, and drops its connections unless `is_up`.
+
+    `bytes_per_s` limits the rate from the server to the client.
+    """
 
     def __init__(self, server_port):
         self.server_port = server_port
         self.is_up = True
+        self.bytes_per_s = math.inf
         self.is_passing = threading.Event()
         self.is_passing.set()
         super().__init__()
@@ -91,9 +97,11 @@ class Link(TcpServer):
                 for descriptor, _ in poller.poll(50):
                     sender, receiver = (client, server) if descriptor == client.fileno() else (server, client)
                     self.is_passing.wait()
-                    if not self.is_up or not (data := sender.recv(1 << 16)):
+                    if not self.is_up or not (data := sender.recv(1 << 14)):
                         return
                     receiver.sendall(data)
+                    if sender is server:
+                        time.sleep(len(data) / self.bytes_per_s)
 
     def close(self):
         self.is_up = False
@@ -145,6 +153,43 @@ class TelemetrySite(Feeder):
         self.cluster.kill_node(f"gateway-{gateway_index}")
         self.cluster.wait_until_ready()
         self.wait_until_connected()
+
+    @contextlib.contextmanager
+    def stop_gateways(self):
+        """No gateway receives what is published in the body, and both restart afterwards."""
+        names = [f"gateway-{index}" for index in GATEWAY_INDICES]
+        for name in names:
+            self.cluster.signal_node(name, signal.SIGSTOP)
+        yield
+        for name in names:
+            self.cluster.kill_node(name)
+        self.cluster.wait_until_ready()
+        self.wait_until_connected()
+
+    def cause_gap(self, link):
+        """Stall `link` while a large message waits."""
+        link.is_passing.clear()
+        self.broker.publish_messages([{"topic": "source", "payload": "{}".ljust(100_000)}])
+        time.sleep(1)
+        link.is_passing.set()
+
+    def check_burst(self, link):
+        """Check that a burst that takes 1.5 s on gateway 1's `link` is no gap."""
+
+        # An overloaded machine can pause the gateway during an attempt, which is a gap.
+        def is_burst_complete():
+            self.read_next_readings()
+            gap_count = self.count_gaps(1)
+            self.broker.publish_messages([{"topic": "source", "payload": "{}".ljust(1000)}] * 300)
+            time.sleep(2.5)
+            return self.count_gaps(1) == gap_count
+
+        link.bytes_per_s = 200_000
+        wait_until(is_burst_complete, "a burst causes no gap")
+        link.bytes_per_s = math.inf
+
+    def count_gaps(self, gateway_index):
+        return self.read_source(gateway_index)["counters"].get("delivery_gaps", 0)
 
     def read_source(self, gateway_index, name="meters"):
         sources = self.cluster.send_request("GET", "/v1/telemetry", gateway_index).json()["sources"]

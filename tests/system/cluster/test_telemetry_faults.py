@@ -24,12 +24,17 @@ def compute_voltage(time_ms):
     return RATED_VOLTAGE + 2 * (time_ms // FRAME_INTERVAL_MS % 101)
 
 
+def count_operations(statuses):
+    return sum(previous != status for previous, status in itertools.pairwise(statuses))
+
+
 class FaultRun:
     def __init__(self, site, seed, has_device_times):
         self.site, self.random, self.has_device_times = site, random.Random(seed), has_device_times
         self.powers_kw = itertools.count(100)
         self.time_ranges_ms = {}  # by power: between which times it was measured, or reached the broker
-        self.last_status = 1
+        self.statuses = [1]  # that the device or the operator has stated
+        self.reports = []  # the device's messages, as arguments of publish_members
         self.unit = site.exit_stack.enter_context(contextlib.closing(PhasorUnit()))
         self.phasor_sensor = site.add_voltage_sensor(site.nodes[1])
         rows = [
@@ -64,14 +69,25 @@ class FaultRun:
             if not self.has_device_times:
                 self.time_ranges_ms[power_kw] = (time_ms, get_time_ms())
 
+    def report_switching(self, *, retain):
+        self.statuses.append(1 - self.statuses[-1])
+        self.reports.append(("bay", {"s": bool(self.statuses[-1])}, get_time_ms()))
+        self.publish_members(*self.reports[-1], retain=retain)
+
+    def report_two_operations(self, *, retains_second):
+        for retain in (True, retains_second):
+            self.report_switching(retain=retain)
+            time.sleep(0.5)
+            self.wait_for_switch()
+
     def operate_switch(self, *, has_operator=True):
         """Ends shortly before a snapshot's time, where a value that has waited would seem aligned."""
         for is_operator in (False, True) if has_operator and self.random.random() < 0.5 else (False,):
-            self.last_status = 1 - self.last_status
             if is_operator:
-                self.site.enter_status(self.last_status)
+                self.statuses.append(1 - self.statuses[-1])
+                self.site.enter_status(self.statuses[-1])
             else:
-                self.publish_members("bay", {"s": bool(self.last_status)}, get_time_ms(), retain=True)
+                self.report_switching(retain=True)
             time.sleep(0.5)
         sleep_until(get_next_snapshot_id(PERIOD_MS) - 50)
 
@@ -93,6 +109,21 @@ class FaultRun:
 
     def restart_gateway(self):
         self.site.restart_gateway(0)
+
+    def replay_reports(self):
+        """The device sends its last reports again, which only their times can show."""
+        self.report_two_operations(retains_second=True)
+        self.site.restart_gateway(0)
+        for report in self.reports[-2 if self.has_device_times else -1 :]:
+            self.publish_members(*report, retain=True)
+            time.sleep(self.random.choice([0.05, 0.5]))
+
+    def fetch_older_retained_state(self):
+        self.report_two_operations(retains_second=False)
+        self.site.cause_gap(self.link)
+
+    def send_burst(self):
+        self.site.check_burst(self.link)
 
     def pause_broker(self):
         self.site.broker.process.send_signal(signal.SIGSTOP)
@@ -120,10 +151,26 @@ class FaultRun:
     def inject_faults(self):
         faults = [self.pause_gateway, self.pause_gateway, self.stall_link, self.cut_link, self.restart_gateway]
         faults += [self.pause_broker, self.restart_broker, self.pause_phasor_unit, self.reconfigure_phasor_unit]
-        for inject_fault in self.random.sample(faults, len(faults)):
+        faults += [self.replay_reports, self.fetch_older_retained_state, self.send_burst]
+        for inject_fault in [*self.random.sample(faults, len(faults)), self.pause_gateway]:
+            stated_count, logged_count = len(self.statuses), len(self.read_logged_statuses())
             inject_fault()
             time.sleep(1)
-        self.pause_gateway()
+            self.wait_for_switch()
+            logged = self.read_logged_statuses()[logged_count - 1 :]
+            stated = [logged[0], *self.statuses[stated_count - 1 :]]
+            assert count_operations(logged) <= count_operations(stated), inject_fault.__name__
+
+    def read_logged_statuses(self):
+        return [1, *self.site.read_logged_statuses()]
+
+    def wait_for_switch(self):
+        def is_right_or_unknown():
+            sources = map(self.site.read_source, GATEWAY_INDICES)
+            is_unknown = all("meters/bay#s" in source["missing_points"] for source in sources)
+            return is_unknown or self.read_logged_statuses()[-1] == self.statuses[-1]
+
+        wait_until(is_right_or_unknown, "the switch has its last state, or is unknown")
 
     def check_readings(self, snapshot_id, origin_counts):
         for sensor_id, reading in (self.site.read_readings(snapshot_id) or {}).items():
@@ -152,9 +199,4 @@ def test_values_and_switch_states_stay_right_under_faults(telemetry_site, has_de
         return snapshot_id > end_time_ms and all(origin_counts[kind] for kind in kinds)
 
     wait_until(check_next_snapshot, "every kind of reading has been checked")
-
-    def is_right_or_unknown():
-        is_unknown = all("meters/bay#s" in site.read_source(index)["missing_points"] for index in GATEWAY_INDICES)
-        return is_unknown or [1, *site.read_logged_statuses()][-1] == run.last_status
-
-    wait_until(is_right_or_unknown, "the switch has its last state, or is unknown")
+    run.wait_for_switch()

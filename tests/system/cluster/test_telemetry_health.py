@@ -4,7 +4,6 @@ import concurrent.futures
 import json
 import re
 import select
-import signal
 import socket
 import time
 
@@ -107,9 +106,7 @@ def test_restarted_gateway_reports_a_state_that_is_older_than_the_topology(start
     time_ms = round(time.time() * 1000)
     broker.publish_json("bay", {"s": False, "time_ms": time_ms}, retain=True)
     wait_until(lambda: read_logged_statuses(cluster) == [0], "the line is open")
-    # The device's clock is set back by an hour, and then the line closes, while no gateway listens.
-    for name in ("gateway-0", "gateway-1"):
-        cluster.signal_node(name, signal.SIGSTOP)
+    # The device's clock is set back by an hour, and then the line closes.
     broker.publish_json("bay", {"s": True, "time_ms": time_ms - 3_600_000}, retain=True)
     for name in ("gateway-0", "gateway-1"):
         cluster.kill_node(name)

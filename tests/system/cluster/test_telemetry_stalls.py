@@ -55,6 +55,41 @@ def test_state_that_the_broker_dropped_is_fetched_again(telemetry_site, broker):
     site.wait_for_state("meters/bay#s", is_known=True)
 
 
+def test_burst_that_arrives_whole_is_no_gap(telemetry_site):
+    site = telemetry_site
+    site.start_gateways([])
+    site.check_burst(site.insert_link(1))
+
+
+def test_burst_that_overflows_the_brokers_queue_is_a_gap(telemetry_site, broker):
+    site = telemetry_site
+    broker.stop_process()
+    broker.start_process("max_queued_messages 20")
+    site.start_gateways([])
+    site.insert_link(1).bytes_per_s = 2_000_000
+    site.read_next_readings()
+    broker.publish_messages([{"topic": "source", "payload": "{}".ljust(100_000)}] * 200)
+    wait_until(lambda: site.count_gaps(1) > 0, "the gap is noticed")
+
+
+def test_fetch_over_a_slow_link_is_no_new_gap(telemetry_site, broker):
+    site = telemetry_site
+    loads = [site.add_load(site.nodes[1]) for _ in range(1200)]
+    broker.publish_messages([{"topic": str(load), "payload": "true".ljust(10_000), "retain": True} for load in loads])
+    site.start_gateways([f"meters/{load},{load},status" for load in loads])
+    link = site.insert_link(1)
+    link.bytes_per_s = 1_000_000
+    site.cause_gap(link)
+    wait_until(lambda: site.count_gaps(1) > 0, "the gap is noticed")
+
+    def has_settled():
+        gap_count = site.count_gaps(1)
+        time.sleep(2)
+        return site.read_source(1)["missing_point_count"] == 0 and site.count_gaps(1) == gap_count
+
+    wait_until(has_settled, "every state is known, and no gap follows")
+
+
 def test_gateway_that_missed_a_withdrawal_stops_holding_the_value(telemetry_site, broker):
     site = telemetry_site
     site.start_gateways([f"meters/load#p,{site.meters[0]},kW,900"])

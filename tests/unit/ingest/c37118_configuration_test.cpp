@@ -33,6 +33,25 @@ TEST_F(SessionTest, LateConfiguration2DoesNotReplaceConfiguration3) {
   EXPECT_THAT(send_data(make_integer_body()), IsEmpty());
 }
 
+TEST_F(SessionTest, UnsolicitedStreamUsesConfiguration3OnlyUntilThePreferredConfiguration2Arrives) {
+  options_.address.reset();
+  start_session();
+  const auto read_analog = [this] {
+    send_data(make_integer_body());
+    return messages_.at(0).samples.at(1).value;
+  };
+  session_->handle_frame(make_configuration_3());
+  EXPECT_EQ(read_analog(), 11);
+  send_configuration(make_unscaled_configuration());
+  EXPECT_EQ(read_analog(), 5);
+  session_->handle_frame(make_configuration_3());
+  EXPECT_EQ(read_analog(), 5);
+  send_configuration(make_unscaled_configuration(4));
+  EXPECT_EQ(read_analog(), 5);
+  session_->handle_frame(make_configuration_3());
+  EXPECT_EQ(read_analog(), 11);
+}
+
 TEST_F(SessionTest, RequestsConfiguration3AgainOnceTheDeviceAnswers) {
   options_.prefers_configuration_3 = true;
   start_session();

@@ -208,7 +208,44 @@ TEST_F(CollectorTest, SourcesStatusEncodingAppliesOnlyToNumbersOfRowsWithoutValu
 TEST_F(CollectorTest, AnalogChannelIsNoStatusWithoutValuesButADigitalBitIs) {
   start_collector("", "pdc/1#A,10,status\npdc/1#D,13,status");
   send_phasors(0, {{"A", 1}, {.key = "D", .value = 1, .kind = SampleKind::kBoolean}});
-  EXPECT_THAT(reports_, ElementsAre(testing::FieldsAre(1, 1, kSnapshotId, true, false, testing::_, 0)));
+  EXPECT_THAT(reports_, ElementsAre(testing::FieldsAre(1, 1, kSnapshotId, true, false, testing::_, 0, false)));
+}
+
+TEST_F(CollectorTest, OlderStatusIsPassedOnOnlyIfItStaysTheLast) {
+  start_collector("", "mq/t#s,10,status");
+  const auto take_settled_value = [this] {
+    reports_.clear();
+    collector_->handle_progress(kBroker, kSnapshotId + time_ms_ + 5999);
+    EXPECT_THAT(reports_, testing::IsEmpty());
+    collector_->handle_progress(kBroker, kSnapshotId + time_ms_ + 6000);
+    return reports_.empty() ? std::nullopt : std::optional(reports_[0].value);
+  };
+  publish_payload(0, R"({"s": 1})", 0);
+  publish_payload(100, R"({"s": 0})", -500);
+  publish_payload(200, R"({"s": 1})", 0);
+  EXPECT_EQ(take_settled_value(), 1);
+  publish_payload(7000, R"({"s": 0})", -500);
+  EXPECT_EQ(take_settled_value(), std::nullopt) << "a repetition";
+  publish_payload(14'000, R"({"s": 0})", -400, /*is_retained=*/true);
+  EXPECT_EQ(take_settled_value(), std::nullopt) << "retained";
+  publish_payload(21'000, R"({"s": 0})", -300);
+  collector_->get_statuses()[kBroker].mark_interrupted();
+  EXPECT_EQ(take_settled_value(), std::nullopt) << "its successor may be lost";
+  publish_payload(28'000, R"({"s": 0})", -200);
+  EXPECT_EQ(take_settled_value(), 0);
+  publish_payload(35'000, R"({"s": 1})", -100);
+  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
+  EXPECT_EQ(take_settled_value(), 1);
+  EXPECT_EQ(get_delivery().unknown_switch_count, 0);
+}
+
+TEST_F(CollectorTest, RetainedMessageDoesNotUndoALiveOneOfTheSameConnection) {
+  start_collector("hold_s", "mq/t#s,10,status\nmq/t#p,1022,kW,900");
+  publish_payload(0, R"({"s": "moving", "p": 2})");
+  publish_payload(10, R"({"s": 1, "p": 1})", std::nullopt, /*is_retained=*/true);
+  advance_time(2500);
+  EXPECT_EQ(get_delivery().unknown_switch_count, 1);
+  EXPECT_EQ(get_values(2000).measured[0], 2000);
 }
 
 TEST_F(CollectorTest, ConflictingStatusWithAnEarlierTimeMakesTheStateUnknown) {
@@ -216,7 +253,7 @@ TEST_F(CollectorTest, ConflictingStatusWithAnEarlierTimeMakesTheStateUnknown) {
   EXPECT_EQ(publish_status(R"({"s": 1, "timestamp": "2027-01-15T07:59:50Z"})"), 1);
   publish_status(R"({"s": 1, "timestamp": "1970-01-01T00:00:05Z"})");
   EXPECT_EQ(get_delivery().unknown_switch_count, 0);
-  EXPECT_EQ(publish_status(R"({"s": 0, "timestamp": "1970-01-01T00:00:09Z"})"), 0);
+  EXPECT_EQ(publish_status(R"({"s": 0, "timestamp": "1970-01-01T00:00:09Z"})"), std::nullopt);
   EXPECT_EQ(get_delivery().unknown_switch_count, 1);
   EXPECT_THAT(collector_->get_statuses()[kBroker].get_last_error(), testing::HasSubstr("device's clock"));
   EXPECT_EQ(publish_status(R"({"s": 0, "timestamp": "2027-01-15T07:59:50Z"})"), 0);
@@ -359,10 +396,25 @@ TEST(TimestampTest, ReadsEveryNotationOfOneInstant) {
   }
 }
 
-TEST(PayloadTest, RejectsATimeThatIsNotInMilliseconds) {
+TEST_F(CollectorTest, RejectsATimeThatIsNotInMilliseconds) {
   EXPECT_EQ(mqtt::decode_payload(R"({"time_ms": 1800000000000})").time_ms, kSnapshotId);
   for (const char* payload : {R"({"time_ms": 1800000000})", R"({"time_ms": "noon"})"}) {
+    EXPECT_EQ(mqtt::decode_payload(payload).time_ms, std::nullopt) << payload;
     EXPECT_THAT(mqtt::decode_payload(payload).time_error, testing::HasSubstr("milliseconds")) << payload;
+  }
+  // The payload is decoded for the rows that name another time_key. No other row uses a part of it.
+  start_collector("hold_s,on_change", "mq/t#u,20,V\nmq/t#s,10,status\nmq/t#a.p,1022,kW,900,yes");
+  for (const char* time : {"1800000000", R"("noon")"}) {
+    EXPECT_TRUE(is_payload_used(R"({"u": 230, "s": 1, "a": {"p": 1}})"));
+    EXPECT_THAT(get_delivery().missing_points, testing::IsEmpty());
+    reports_.clear();
+    const std::size_t frame_count = frames_.size();
+    publish_payload(time_ms_ + 1500, fmt::format(R"({{"time_ms": {}, "u": 231, "s": 0, "a": {{"p": 2}}}})", time));
+    advance_time(time_ms_ + 500);
+    EXPECT_EQ(frames_.size(), frame_count) << time;
+    EXPECT_THAT(reports_, testing::IsEmpty()) << time;
+    EXPECT_EQ(get_delivery().missing_points.size(), 3) << time;
+    EXPECT_THAT(collector_->get_statuses()[kBroker].get_last_error(), testing::HasSubstr("milliseconds"));
   }
   for (const char* payload : {R"({"u": 1,5})", R"({"u": 23)"}) {
     EXPECT_THROW(mqtt::decode_payload(payload), InputError) << payload;

@@ -56,6 +56,7 @@ TEST_F(CollectorTest, HeldValueFromBeforeAnOutageHasTheLastRank) {
 TEST_F(CollectorTest, RetainedValueWithoutATimeEndsTheHoldOfAnother) {
   start_collector("hold_s", "mq/t,20,V,60");
   publish_payload(-1000, "1");
+  collector_->get_statuses()[kBroker].mark_interrupted();
   publish_payload(-900, "1", std::nullopt, /*is_retained=*/true);
   publish_payload(1000, "2", std::nullopt, /*is_retained=*/true);
   advance_time(3000);

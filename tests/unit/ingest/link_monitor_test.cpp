@@ -36,12 +36,31 @@ TEST_F(LinkMonitorTest, MessageAfterAStallMayBeAsOldAsTheLastAcknowledgedProbe) 
   EXPECT_FALSE(monitor_.has_gap());
 }
 
-TEST_F(LinkMonitorTest, LargeBacklogIsAGapOnlyInAStall) {
+TEST_F(LinkMonitorTest, LargeBacklogIsAGapOnlyAfterASilence) {
   monitor_.record_message(1'000'000);
   EXPECT_FALSE(monitor_.has_gap());
   monitor_.record_poll(/*has_input=*/true, get_time(4000));
   monitor_.record_message(20'000);
   EXPECT_TRUE(monitor_.has_gap());
+}
+
+TEST_F(LinkMonitorTest, BurstThatArrivesSteadilyIsLateButNoGap) {
+  monitor_.record_probe(1, get_time(1050));
+  for (int time_ms = 1100; time_ms <= 3000; time_ms += 100) {
+    monitor_.record_poll(/*has_input=*/true, get_time(time_ms));
+    monitor_.record_message(100'000);
+  }
+  EXPECT_TRUE(monitor_.is_stalled());
+  monitor_.record_acknowledgement(1, get_time(3000));
+  EXPECT_TRUE(exchange_probe(3000, 3020));
+  EXPECT_FALSE(monitor_.has_gap());
+}
+
+TEST_F(LinkMonitorTest, BurstThatFollowsTheBacklogOfASilenceIsNoGap) {
+  monitor_.record_poll(/*has_input=*/true, get_time(2000));
+  EXPECT_FALSE(exchange_probe(2000, 2400));
+  monitor_.record_message(100'000);
+  EXPECT_FALSE(monitor_.has_gap());
 }
 
 TEST_F(LinkMonitorTest, LostAcknowledgementIsAGap) {

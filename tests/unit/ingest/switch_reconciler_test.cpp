@@ -18,8 +18,16 @@ class SwitchReconcilerTest : public testing::Test {
   void record_version(std::int64_t version, std::int64_t time_ms, std::string_view update_json,
                       bool is_reported = false) {
     reconciler_.record_change({version, time_ms, parse_logged_update(update_json), time_ms, is_reported});
+    version_ = version;
+  }
+  SwitchRequest log_request() {
+    SwitchRequest request = get_request();
+    reconciler_.record_change({++version_, request.effective_time_ms, parse_logged_update(request.update_json),
+                               request.effective_time_ms, /*is_reported=*/true, parse_report_kind(request.request_id)});
+    return request;
   }
 
+  std::int64_t version_ = 1;
   const TelemetryModel model_ = make_sample_model("address,sensor,unit\nmq/a,10,to_status\nmq/b,11,tap");
   SwitchReconciler reconciler_{model_};
 };
@@ -80,18 +88,39 @@ TEST_F(SwitchReconcilerTest, ListsAnOlderReportWhileItContradictsTheLog) {
   EXPECT_TRUE(reconciler_.list_unapplied_points().empty());
 }
 
-TEST_F(SwitchReconcilerTest, CorrectsAStaleChangeFromAPausedGatewayWithANewRequestId) {
-  record_version(2, 100, kOpenLine);
-  reconciler_.add_report({kLinePoint, 1, 200});
-  const SwitchRequest first_request = get_request();
-  record_version(3, 200, kCloseLine);
-  record_version(4, 100, kOpenLine);
-  EXPECT_EQ(get_request().update_json, kCloseLine);
-  EXPECT_NE(get_request().request_id, first_request.request_id);
-}
-
 SwitchReport make_untimed_report(int value, TimeRange arrival, bool is_retained = false) {
   return {kLinePoint, value, arrival.latest_ms, /*has_device_time=*/false, is_retained, arrival};
+}
+
+SwitchReport make_undated_report(int value, std::int64_t time_ms, std::uint32_t interruption_count = 0) {
+  SwitchReport report = make_untimed_report(value, {time_ms, time_ms}, /*is_retained=*/true);
+  report.interruption_count = interruption_count;
+  return report;
+}
+
+SwitchReport make_settled_report(int value, std::int64_t time_ms, std::int64_t arrival_time_ms) {
+  return {.point = kLinePoint,
+          .value = value,
+          .time_ms = time_ms,
+          .arrival = {arrival_time_ms, arrival_time_ms},
+          .is_settled = true};
+}
+
+TEST_F(SwitchReconcilerTest, CorrectsAStaleChangeFromAPausedGatewayWithANewRequestId) {
+  for (const SwitchReport& report : {SwitchReport{kLinePoint, 1, 200}, make_untimed_report(1, {200, 200})}) {
+    for (const bool is_reported : {true, false}) {
+      SwitchReconciler reconciler(model_);
+      reconciler.record_change({2, 100, parse_logged_update(kOpenLine), 110, is_reported});
+      reconciler.add_report(report);
+      reconciler.record_progress({1, 210, 0});
+      const SwitchRequest first_request = reconciler.list_requests(1).at(0);
+      reconciler.record_change({3, 200, parse_logged_update(kCloseLine), 220, is_reported});
+      reconciler.record_change({4, 100, parse_logged_update(kOpenLine), 5000, is_reported});
+      if (!report.has_device_time) reconciler.record_progress({1, 5050, 0});
+      EXPECT_EQ(reconciler.list_requests(1).at(0).update_json, kCloseLine);
+      EXPECT_NE(reconciler.list_requests(1).at(0).request_id, first_request.request_id);
+    }
+  }
 }
 
 TEST_F(SwitchReconcilerTest, ReportThatMayHaveWaitedDoesNotRevertAnOperatorsEntry) {
@@ -136,9 +165,75 @@ TEST_F(SwitchReconcilerTest, FollowsADeviceWhoseClockIsSetBackButNotAnOlderRetai
   record_version(2, 90'000, kOpenLine, /*is_reported=*/true);
   reconciler_.record_progress({1, 91'000, 0});
   reconciler_.add_report({kLinePoint, 1, 31'000, true, /*is_retained=*/true, {91'000, 91'000}});
-  EXPECT_FALSE(reconciler_.has_differences());
   reconciler_.add_report({kLinePoint, 1, 31'000, true, /*is_retained=*/false, {91'000, 91'000}});
+  EXPECT_FALSE(reconciler_.has_differences());
+  reconciler_.add_report(make_settled_report(1, 31'000, 91'000));
   EXPECT_EQ(get_request().effective_time_ms, 91'000);
+}
+
+TEST_F(SwitchReconcilerTest, ReplayOfALoggedReportOnlyUndoesAnOlderReport) {
+  record_version(2, 100, kOpenLine, /*is_reported=*/true);
+  record_version(3, 200, kCloseLine, /*is_reported=*/true);
+  reconciler_.record_progress({1, 50'000, 0});
+  reconciler_.add_report(make_settled_report(0, 100, 10'000));
+  EXPECT_FALSE(reconciler_.has_differences());
+  EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
+  reconciler_.add_report(make_settled_report(0, 150, 20'000));
+  EXPECT_EQ(log_request().update_json, kOpenLine);
+  reconciler_.add_report(make_settled_report(1, 200, 30'000));
+  EXPECT_EQ(log_request().update_json, kCloseLine);
+}
+
+TEST_F(SwitchReconcilerTest, SettledReportDoesNotRevertAChangeAfterItsArrival) {
+  reconciler_.add_report({kLinePoint, 1, 100});
+  record_version(2, 200, kOpenLine, /*is_reported=*/true);
+  reconciler_.record_progress({1, 6100, 0});
+  reconciler_.add_report(make_settled_report(1, 100, 100));
+  EXPECT_FALSE(reconciler_.has_differences());
+}
+
+TEST_F(SwitchReconcilerTest, RetainedStateThatMayBeOlderThanALiveOneIsUnknown) {
+  reconciler_.add_report(make_undated_report(1, 100));
+  reconciler_.add_report(make_untimed_report(0, {200, 200}));
+  log_request();
+  SwitchReconciler verified = reconciler_;
+  verified.add_report(make_undated_report(0, 210));
+  for (SwitchReconciler* reconciler : {&reconciler_, &verified}) {
+    reconciler->record_progress({1, 1000, 1});
+    reconciler->add_report(make_undated_report(1, 1010, 1));
+  }
+  EXPECT_EQ(verified.list_requests(1).at(0).update_json, kCloseLine);
+  EXPECT_FALSE(reconciler_.has_differences());
+  EXPECT_EQ(reconciler_.list_unapplied_points(), std::set{kLinePoint});
+  record_version(3, 2000, kCloseLine);
+  EXPECT_TRUE(reconciler_.list_unapplied_points().empty());
+}
+
+TEST_F(SwitchReconcilerTest, LogTellsARestartedGatewayThatTheRetainedStateIsOlder) {
+  SwitchReconciler restarted = reconciler_;
+  reconciler_.add_report(make_untimed_report(0, {200, 200}));
+  log_request();
+  reconciler_.add_report(make_undated_report(1, 210));
+  EXPECT_TRUE(reconciler_.list_unapplied_points().empty());
+  const SwitchRequest request = log_request();
+  EXPECT_EQ(request.update_json, kOpenLine);
+  EXPECT_FALSE(reconciler_.has_differences());
+  restarted.record_change({3, 200, parse_logged_update(kOpenLine), 220, true, parse_report_kind(request.request_id)});
+  restarted.add_report(make_undated_report(1, 5000));
+  restarted.record_progress({1, 5050, 0});
+  EXPECT_FALSE(restarted.has_differences());
+  EXPECT_EQ(restarted.list_unapplied_points(), std::set{kLinePoint});
+}
+
+TEST_F(SwitchReconcilerTest, LogsOnceThatADeviceWithoutTimesConfirmsAnEntry) {
+  record_version(2, 500, kOpenLine);
+  reconciler_.add_report({kLinePoint, 0, 600});
+  reconciler_.add_report(make_untimed_report(0, {400, 700}));
+  EXPECT_FALSE(reconciler_.has_differences());
+  reconciler_.add_report(make_untimed_report(0, {800, 800}));
+  EXPECT_EQ(log_request().update_json, kOpenLine);
+  reconciler_.add_report(make_untimed_report(0, {900, 900}));
+  EXPECT_FALSE(reconciler_.has_differences());
 }
 
 TEST_F(SwitchReconcilerTest, FastClockDoesNotRevertALaterEntry) {

@@ -1,0 +1,86 @@
+"""Switch reports that arrive in another order than they were made: replayed, retained, or after a clock was set back."""
+
+import time
+
+import pytest
+
+from .harness import wait_until
+from .telemetry_site import PERIOD_MS, get_time_ms
+
+ADDRESS = "meters/bay#s"
+# Longer than the three periods for which an older report must remain its device's last.
+SETTLING_TIME_S = 5 * PERIOD_MS / 1000
+
+
+@pytest.fixture
+def site(telemetry_site):
+    telemetry_site.start_gateways([f"{ADDRESS},{telemetry_site.breaker},from_status"])
+    return telemetry_site
+
+
+def test_replay_after_a_restart_changes_nothing(site, broker):
+    messages = []
+    for state, statuses in (("open", [0]), ("closed", [0, 1])):
+        messages.append({"s": state, "time_ms": get_time_ms()})
+        broker.publish_json("bay", messages[-1], retain=True)
+        site.wait_for_statuses(statuses)
+    site.restart_gateway(1)
+    for message, delay_s in zip(messages, (SETTLING_TIME_S, 0), strict=True):
+        broker.publish_json("bay", message, retain=True)
+        time.sleep(delay_s)
+    site.wait_for_state(ADDRESS, is_known=True)
+    assert site.read_logged_statuses() == [0, 1]
+
+
+def test_state_after_a_clock_reset_is_applied_and_a_replay_restores_the_newer_one(site, broker):
+    newest = {"s": "open", "time_ms": get_time_ms()}
+    broker.publish_json("bay", newest)
+    site.wait_for_statuses([0])
+    broker.publish_json("bay", {"s": "closed", "time_ms": get_time_ms() - 60_000})
+    site.wait_for_statuses([0, 1])
+    site.wait_for_state(ADDRESS, is_known=False)
+    broker.publish_json("bay", newest)
+    site.wait_for_statuses([0, 1, 0])
+    site.wait_for_state(ADDRESS, is_known=True)
+
+
+def test_older_retained_state_does_not_replace_a_live_one(site, broker):
+    broker.publish_json("bay", {"s": "closed"}, retain=True)
+    link = site.insert_link(1)
+    broker.publish_json("bay", {"s": "open"})
+    wait_until(site.read_logged_statuses, "the line is open")
+    site.cause_gap(link)
+    wait_until(lambda: site.count_gaps(1) > 0, "the gap is noticed")
+    site.read_next_readings()
+    site.read_next_readings()
+    assert 1 not in site.read_logged_statuses()
+    with site.stop_gateways():
+        pass
+    site.read_next_readings()
+    site.wait_for_state(ADDRESS, is_known=False)
+    assert 1 not in site.read_logged_statuses()
+
+
+def test_retained_state_that_changed_in_an_outage_is_applied(site, broker):
+    broker.publish_json("bay", {"s": "closed"}, retain=True)
+    link = site.insert_link(1)
+    broker.publish_json("bay", {"s": "open"}, retain=True)
+    site.wait_for_statuses([0])
+    # Gateway 1 is the only one with a connection, and then loses it.
+    site.insert_link(0).is_up = False
+    link.is_up = False
+    wait_until(lambda: not any(site.read_source(index)["connected"] for index in (0, 1)), "both links are down")
+    broker.publish_json("bay", {"s": "closed"}, retain=True)
+    link.is_up = True
+    site.wait_for_statuses([0, 1])
+
+
+def test_entry_that_the_device_confirmed_does_not_block_a_later_retained_state(site, broker):
+    site.enter_status(0)
+    time.sleep(0.5)
+    broker.publish_json("bay", {"s": "open"}, retain=True)
+    site.restart_gateway(0)
+    site.read_next_readings()
+    with site.stop_gateways():
+        broker.publish_json("bay", {"s": "closed"}, retain=True)
+    wait_until(lambda: site.read_logged_statuses()[-1] == 1, "the line is closed")
