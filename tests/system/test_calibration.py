@@ -338,10 +338,11 @@ def test_agreeing_meters_behind_a_bad_joint_make_their_zone_suspect(case, villag
         assert estimate.suspect_node_ids >= set(village.houses[5:])
 
 
-def test_meters_behind_a_bad_joint_are_not_listed(case, village):
-    """Two meters are too few to make the feeder suspect, so the calibration samples it."""
-    true_network = village.change_element(village.cables[7], r1=0.2)
-    case.tolerances = {"impedance": 0.12, "sensor_fault": 0.01}
+@pytest.mark.parametrize(("cable_index", "resistance"), [(4, 0.08), (7, 0.2), (8, 0.2)], ids=["five", "two", "one"])
+@pytest.mark.parametrize("fixed_tolerances", [{}, {"sensor_fault": 0.01}], ids=["learned", "fixed"])
+def test_meters_behind_a_bad_joint_are_not_listed(case, village, cable_index, resistance, fixed_tolerances):
+    true_network = village.change_element(village.cables[cable_index], r1=resistance)
+    case.tolerances = {"impedance": 0.12, **fixed_tolerances}
 
     calibration = calibrate_network(case, village, village.simulate_history(24, true_network))
 
