@@ -11,11 +11,14 @@ from gridse_check.comparison import (
     Comparison,
     PublishedNodes,
 )
+from gridse_check.network_builder import NetworkBuilder
 from gridse_check.planted_errors import PLANTED_ERRORS, scale_variances
 from gridse_check.reference.calibration import parse_calibration
+from gridse_check.reference.dataset import apply_update
 from gridse_check.reference.error_model import PLAIN_WLS
 from gridse_check.reference.estimator import compute_reference_estimate
 from gridse_check.reference.weights import NO_WEIGHT, parse_weights
+from gridse_check.simulation import PowerFlow
 from small_networks import Feeder, MeteredFeeder
 
 
@@ -214,3 +217,18 @@ def test_global_current_determines_the_far_end_only_with_a_phasor(has_angle, exp
     feeder.add_voltage_sensor(feeder.nodes[0], has_angle=has_angle)
 
     assert list_accepted_statuses(feeder) == expected
+
+
+def test_reference_converges_if_one_imprecise_reading_holds_many_buses(case):
+    builder = NetworkBuilder()
+    busbar = builder.add_node()
+    builder.add_source(busbar, u_ref=1.2)
+    builder.add_voltage_sensor(busbar, 0.5)
+    for _ in range(200):
+        builder.add_line(busbar, builder.add_node(), c1=0)
+    truth = PowerFlow(builder.dataset)
+    network = apply_update(builder.dataset, truth.simulate_readings())
+
+    reference = case.estimate_network(network, "--weights").compare_with_reference(network).reference
+
+    assert abs(reference.voltages) == pytest.approx(abs(truth.node_voltages), abs=1e-3)

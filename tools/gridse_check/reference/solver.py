@@ -25,6 +25,10 @@ MAX_DEVIATION_PU = 0.7
 # step is also negligible below this fraction of its bus's sigma.
 RELATIVE_TOLERANCE_ITERATION = 10
 STEP_TOLERANCE_SIGMAS = 1e-3
+# The damping of n buses that move together adds up to a prior of 1 / sqrt(n) pu, which can exceed what their rows
+# know. So from the same iteration on, it is divided by this factor while the steps stay below MAX_DAMPED_STEP_PU.
+DAMPING_FACTOR = 4
+MAX_DAMPED_STEP_PU = 0.01
 FAULT_SWEEP_COUNT = 3
 CHECKED_TAP_SIGMAS = 4
 IGNORED_PROBABILITY = 0.05
@@ -118,12 +122,12 @@ def solve_problem(problem: Problem, step_tolerance_pu: float) -> Solution:
     point, buses = Solution(problem.flat_start, problem.equipment_errors.fault_odds), slice(problem.network.bus_count)
     # Residuals show faults only after two steps have removed the error of the flat start.
     fault_sweeps = range(2, 2 + FAULT_SWEEP_COUNT) if len(point.fault_variances) else range(0)
-    tolerances = np.full(problem.network.bus_count, step_tolerance_pu)
+    tolerances, damping = np.full(problem.network.bus_count, step_tolerance_pu), STEP_DAMPING
     for iteration in range(MAX_ITERATIONS):
         if iteration == RELATIVE_TOLERANCE_ITERATION and problem.has_listed_weights:
             sigmas = AugmentedSystem(problem, point).compute_sigmas(np.arange(len(tolerances)))
             tolerances += STEP_TOLERANCE_SIGMAS * sigmas
-        system = AugmentedSystem(problem, point, STEP_DAMPING)
+        system = AugmentedSystem(problem, point, damping)
         state = system.compute_next_state()
         steps = abs(state - point.state)[buses]
         if abs(state - problem.flat_start)[buses].max() > MAX_DEVIATION_PU:
@@ -132,4 +136,7 @@ def solve_problem(problem: Problem, step_tolerance_pu: float) -> Solution:
         point = Solution(state, variances)
         if (steps < tolerances).all() and iteration >= fault_sweeps.stop:
             return point
+        if iteration >= RELATIVE_TOLERANCE_ITERATION and problem.has_listed_weights:
+            damping *= 1 / DAMPING_FACTOR if steps.max() < MAX_DAMPED_STEP_PU else DAMPING_FACTOR
+            damping = min(max(damping, COVARIANCE_DAMPING), STEP_DAMPING)
     raise ConvergenceError(f"the step is {steps.max():.1e} pu after {MAX_ITERATIONS} iterations")
