@@ -10,9 +10,11 @@ import random
 import subprocess
 import sys
 import time
+import traceback
 from collections import Counter
 from pathlib import Path
 
+from gridse_check.promises.checks.findings import Check
 from gridse_check.promises.checks.runner import check_record
 
 from .deployment import PERIOD_MS, pause_processes, start_deployment
@@ -21,7 +23,19 @@ from .local_machines import SUBNET, LocalMachine, build_isolation_command, keep_
 DEFAULT_BINARY = Path(__file__).resolve().parents[3] / "build/release/gridse"
 DEFAULT_GENERATOR_OPTIONS = "--preset=cuvara", "--scale=0.02", "--snapshots=61", "--switch-every=2"
 NETWORK_FAULTS = "partition", "one-way partition", "broken link", "packet loss"
-MACHINE_FAULTS = "power loss", "paused machine", "empty disk", "old disk", "power loss of all machines"
+# Their number has no common factor with that of NETWORK_FAULTS.
+MACHINE_FAULTS = (
+    "power loss",
+    "paused machine",
+    "empty disk",
+    "old disk",
+    "power loss of all machines",
+    "corrupt disk",
+    "full disk",
+    "clock ahead",
+    "clock behind",
+)
+CLOCK_OFFSETS_S = 2, 60, 86_400
 
 
 class FaultInjector:
@@ -60,7 +74,27 @@ class FaultInjector:
         for other in others if kind in ("partition", "broken link") else ():
             stack.enter_context(other.drop_packets([machine]))
 
-    def run_round(self, machine_fault, network_fault):
+    def _inject_machine_fault(self, kind, machine, stack):
+        self._log_fault(kind, machine.host)
+        if kind == "paused machine":
+            stack.enter_context(pause_processes(list(machine.get_pids().values())))
+        elif kind == "full disk":
+            stack.enter_context(machine.fill_disk())
+        elif kind in ("clock ahead", "clock behind"):
+            machine.set_clock_offset(self._rng.choice(CLOCK_OFFSETS_S) * (1 if kind == "clock ahead" else -1))
+            stack.callback(machine.set_clock_offset, 0)
+        elif kind == "power loss of all machines":
+            stack.enter_context(keep_powered_off(self._deployment.machines))
+        else:
+            stack.enter_context(keep_powered_off([machine]))
+        if kind == "empty disk":
+            machine.format_disk()
+        elif kind == "old disk":
+            machine.restore_disk_image()
+        elif kind == "corrupt disk":
+            machine.corrupt_disk()
+
+    def _run_round(self, machine_fault, network_fault):
         """Begins and ends with a healthy cluster, so that only one disk at a time is lost."""
         machine, *others = self._rng.sample(self._deployment.machines, len(self._deployment.machines))
         if machine_fault == "old disk":
@@ -72,21 +106,24 @@ class FaultInjector:
             self._inject_network_fault(network_fault, stack)
             self._inject_node_faults([machine, *others], count=4)
             self._wait_for_snapshot_in_flight()
-            self._log_fault(machine_fault, machine.host)
-            if machine_fault == "paused machine":
-                stack.enter_context(pause_processes(list(machine.get_pids().values())))
-            elif machine_fault == "power loss of all machines":
-                stack.enter_context(keep_powered_off([machine, *others]))
-            else:
-                stack.enter_context(keep_powered_off([machine]))
-            if machine_fault == "empty disk":
-                machine.format_disk()
-            elif machine_fault == "old disk":
-                machine.restore_disk_image()
+            self._inject_machine_fault(machine_fault, machine, stack)
             self._inject_node_faults(others, count=0 if machine_fault == "power loss of all machines" else 4)
         self._deployment.wait_for_recovery()
         self._inject_node_faults([machine, *others], count=4)
         self._deployment.wait_for_recovery()
+
+    def run_rounds(self, round_count):
+        """Returns False if the cluster failed to recover, so that the record is checked all the same."""
+        try:
+            self._deployment.wait_for_complete_estimate()
+            for index in range(round_count):
+                self._run_round(
+                    MACHINE_FAULTS[index % len(MACHINE_FAULTS)], NETWORK_FAULTS[index % len(NETWORK_FAULTS)]
+                )
+        except AssertionError:
+            traceback.print_exc()
+            return False
+        return True
 
 
 def parse_arguments():
@@ -95,7 +132,7 @@ def parse_arguments():
     parser.add_argument("generator_options", nargs="*", help=f"override {' '.join(DEFAULT_GENERATOR_OPTIONS)}")
     parser.add_argument("--gridse", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--machines", type=int, default=3)
-    parser.add_argument("--rounds", type=int, default=20, help="each has 10 to 14 faults; 20 give every combination")
+    parser.add_argument("--rounds", type=int, default=36, help="each has 10 to 14 faults; 36 give every combination")
     parser.add_argument("--period-ms", type=int, default=PERIOD_MS)
     parser.add_argument("--area-size", type=int, default=40_000)
     parser.add_argument("--activate-every", type=int, default=20, metavar="N")
@@ -130,15 +167,12 @@ def main():
         deployment.has_stream_outages = "--conditions" in options
         injector = FaultInjector(deployment, arguments.seed, arguments.period_ms)
         with deployment.run_workload(arguments.seed, arguments.activate_every):
-            deployment.wait_for_complete_estimate()
-            for index in range(arguments.rounds):
-                injector.run_round(
-                    MACHINE_FAULTS[index % len(MACHINE_FAULTS)], NETWORK_FAULTS[index % len(NETWORK_FAULTS)]
-                )
+            has_recovered = injector.run_rounds(arguments.rounds)
     findings = check_record(
         deployment.record_path, arguments.jobs, arguments.solve_every, arguments.skip_contradicted
     ).findings
     findings.coverage.update({f"faults: {kind}": count for kind, count in injector.counts.items()})
+    findings.add_result(Check.OUTCOMES, has_recovered, "the cluster did not recover from a round", evidence_count=0)
     print(findings.format_report())
     return 0 if findings.has_passed else 1
 

@@ -16,6 +16,7 @@ from pathlib import Path
 from cluster.harness import delete_boot_records, wait_until
 
 from .deployment import Machine
+from .injection import corrupt_files, list_data_files
 
 SUBNET = "10.77.0"
 # Sparse. A store refuses writes below 512 MB of free space.
@@ -67,7 +68,7 @@ class LocalMachine(Machine):
         self.data_directory.mkdir(exist_ok=True)
         self.format_disk()
         self._mount_disk()
-        super().__init__(binary, directory, has_fake_clock=False, command_prefix=self._enter_namespace.split())
+        super().__init__(binary, directory, has_fake_clock=True, command_prefix=self._enter_namespace.split())
 
     def format_disk(self):
         self._image.unlink(missing_ok=True)
@@ -91,6 +92,21 @@ class LocalMachine(Machine):
 
     def restore_disk_image(self):
         Path(f"{self._image}.old").replace(self._image)
+
+    def corrupt_disk(self):
+        """The machine must be without power."""
+        self._mount_disk()
+        corrupt_files(list_data_files(self), first_offset=16384)
+        subprocess.run(["umount", self.data_directory], check=True)
+
+    @contextlib.contextmanager
+    def fill_disk(self):
+        filler_path = self.data_directory / "filler"
+        # It fails once it has allocated all free blocks.
+        subprocess.run(["fallocate", f"--length={DISK_SIZE}", filler_path], capture_output=True)
+        assert shutil.disk_usage(self.data_directory).free < 2**20
+        yield
+        filler_path.unlink()
 
     @contextlib.contextmanager
     def drop_packets(self, sources, percentage=100):
