@@ -1074,9 +1074,10 @@ components:
         nodes_healthy: {type: boolean}
         retention:
           type: object
-          required: [effective, coordinators]
+          required: [effective, confirmation, coordinators]
           properties:
             effective: {type: string, description: As in cluster.toml}
+            confirmation: {type: string, description: The retention_confirmation that permits the next shortening}
             coordinators: {type: object, additionalProperties: {type: string}}
         streams:
           type: object

@@ -26,10 +26,8 @@ A disagreement is a warning and not a problem, because a rolling change passes t
 A second tester (data3-2) found that only `rotate token` rewrote the files. The other rotations distributed a machine's old copy if an editor
 had broken its hard link, and a file of 0.2.0 without `site_retention`. Every rotation now rewrites them.
 
-What remains (data3-6): a site file that was edited by hand, or written by 0.2.0, has no matching `site_retention` until the next `add` or
-`rotate`. If the retention is then lengthened on the machines only, and that file is copied to both coordinators, the shorter value applies. The
-file is the same as after a deliberate edit. Remembering each coordinator's former values in etcd, and asking for a confirmation to return to
-one, would cover the edited file; that was not built. `test_site_settings.py` has it as an expected failure.
+A hand-edited site file still looked like an edit on the machine (data3-6), so `site_retention` was replaced by a confirmation before its
+release; see [bug-copied-file-shortens-retention.md](bug-copied-file-shortens-retention.md).
 
 Cost: with a finite retention, one comparison per commit, and one repeated commit after each start of the twin.
 

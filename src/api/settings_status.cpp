@@ -25,10 +25,11 @@ void add_retention_warnings(const protocol::ClusterDescription& cluster, const C
     if (const auto report = status.reports.find(name);
         report != status.reports.end() && report->second.has_ignored_retention_ms()) {
       warnings.push_back(fmt::format(
-          "{0} keeps the retention {1}, because the {2} in its cluster.toml is a copy of the site's value. Set "
-          "retention to {1} there and in the site's file, or delete site_retention to apply {2}",
+          "{0} keeps the retention {1}, because the {2} in its cluster.toml is shorter and may be an outdated copy. "
+          "Set retention to {1} there and in the site's file, or add retention_confirmation = \"{3}\" below it to "
+          "delete the estimates older than {2}; then restart {0}",
           name, format_retention(own_retention),
-          format_retention(protocol::Duration(report->second.ignored_retention_ms()))));
+          format_retention(protocol::Duration(report->second.ignored_retention_ms())), settings.confirmation()));
     }
   }
 }
@@ -36,7 +37,8 @@ void add_retention_warnings(const protocol::ClusterDescription& cluster, const C
 }  // namespace
 
 Json describe_retention(const protocol::ClusterDescription& cluster, const protocol::RetentionSettings& settings) {
-  Json json = {{"effective", format_retention(compute_cluster_retention(settings, cluster))}};
+  Json json = {{"effective", format_retention(compute_cluster_retention(settings, cluster))},
+               {"confirmation", settings.confirmation()}};
   for (const std::string& name : cluster.get_node_names(protocol::NodeRole::kCoordinator)) {
     json["coordinators"][name] = format_retention(get_coordinator_retention(settings, name));
   }

@@ -17,6 +17,13 @@ std::string format_snapshot_id(const Json& status, const std::string& key) {
   return fmt::format("{} ({:%F %T} UTC)", snapshot_id, fmt::gmtime(snapshot_id / 1000));
 }
 
+std::string format_retention(const Json& status) {
+  const auto retention = status.find("retention");
+  return retention == status.end() ? "unknown"
+                                   : fmt::format("{} (confirmation {})", retention->at("effective").get<std::string>(),
+                                                 retention->value("confirmation", "unknown"));
+}
+
 std::string format_node_state(const Json& node) {
   std::string state = node.at("reachable") ? "up" : "UNREACHABLE";
   if (node.contains("release")) {
@@ -69,7 +76,7 @@ std::string format_status_text(const Json& status) {
   add_line("Last published", format_snapshot_id(status, "published_snapshot_id"));
   add_line("Last decided", format_snapshot_id(status, "decided_snapshot_id"));
   add_line("Topology version", format_member(status, "topology_version"));
-  add_line("Retention", status.contains("retention") ? status["retention"].at("effective") : Json("unknown"));
+  add_line("Retention", format_retention(status));
   add_line("Workers per feeder", format_member(redundancy, "workers_per_feeder"));
   add_line("Synchronized stores", format_member(redundancy, "synchronized_store_count"));
   for (const Json& source : status.value("telemetry", Json::array())) {

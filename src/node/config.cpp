@@ -75,8 +75,11 @@ std::optional<protocol::Duration> parse_retention(const std::string& text) {
 protocol::ClusterDescription ClusterConfig::describe_cluster() const {
   protocol::ClusterDescription cluster{.period = period,
                                        .cutoffs = cutoffs.value_or(protocol::scale_cutoffs(period)),
-                                       .retention = parse_retention(retention),
-                                       .is_site_retention = retention == site_retention};
+                                       .retention = parse_retention(retention)};
+  // A cluster on one host has only one file, which no outdated copy replaces.
+  if (std::ranges::adjacent_find(nodes, std::not_equal_to(), &NodeConfig::host) != nodes.end()) {
+    cluster.retention_confirmation = retention_confirmation;
+  }
   for (const NodeConfig& node : nodes) {
     cluster.nodes.push_back({.name = node.name, .role = node.role, .machine = node.machine});
     if (node.role == NodeRole::kGateway) {

@@ -75,8 +75,8 @@ struct ClusterConfig {
   protocol::Duration period = protocol::kDefaultPeriod;
   std::optional<protocol::Cutoffs> cutoffs;  // Default: scaled to `period`.
   std::string retention = kUnlimitedRetention;
-  // What `retention` was when a command wrote the site's file. Empty in any other file.
-  std::string site_retention;
+  // The value from the status that permits `retention` to be shorter than the cluster's.
+  std::string retention_confirmation;
   Index area_size = grid::PlannerOptions().target_area_size;
   // The logs come from a backup, so the coordinators do not create them from `network_path`.
   bool should_await_restore = false;

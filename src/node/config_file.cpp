@@ -120,8 +120,8 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
     config.retention = take_string(root, "retention");
     parse_retention(config.retention);
   }
-  if (root.contains("site_retention")) {
-    config.site_retention = take_string(root, "site_retention");
+  if (root.contains("retention_confirmation")) {
+    config.retention_confirmation = take_string(root, "retention_confirmation");
   }
   config.are_disks_never_restored =
       root.contains("disks_never_restored") && take_value<bool>(root, "disks_never_restored", "true or false").get();
@@ -195,8 +195,8 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
         ->push_back(
             toml::table{{"name", token.name}, {"role", api::get_role_name(token.role)}, {"secret", token.secret}});
   }
-  if (!config.site_retention.empty()) {
-    root.insert("site_retention", config.site_retention);
+  if (!config.retention_confirmation.empty()) {
+    root.insert("retention_confirmation", config.retention_confirmation);
   }
   if (config.should_pin_threads) {
     root.insert("pin_threads", true);

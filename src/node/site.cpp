@@ -39,8 +39,7 @@ void create_machine_directories(const fs::path& site, const std::set<std::string
   }
 }
 
-void save_site_config(const fs::path& site, ClusterConfig config) {
-  config.site_retention = config.retention;
+void save_site_config(const fs::path& site, const ClusterConfig& config) {
   save_config(site / kConfigFileName, config);
   save_client_file(site / kClientFileName, config, {});
   for (const std::string& host : list_site_hosts(site, config)) {

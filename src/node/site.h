@@ -28,7 +28,7 @@ std::set<std::string> list_site_hosts(const std::filesystem::path& site, const C
 void create_machine_directories(const std::filesystem::path& site, const std::set<std::string>& hosts);
 
 // Writes cluster.json, and cluster.toml for the site and every machine. The paths in `config` must be relative.
-void save_site_config(const std::filesystem::path& site, ClusterConfig config);
+void save_site_config(const std::filesystem::path& site, const ClusterConfig& config);
 
 // Creates a certificate authority, writes its certificate and key to `path`, and returns the certificate.
 std::string create_authority_file(const std::filesystem::path& path);

@@ -71,8 +71,8 @@ struct ClusterDescription {
   Cutoffs cutoffs;  // set to scale_cutoffs(period) unless configured
   // This node's setting of how long estimates are kept (retention.h). Empty: for ever.
   std::optional<Duration> retention;
-  // `retention` is the value of the site's files, so it may be older than the one that a coordinator has recorded.
-  bool is_site_retention = false;
+  // `retention` shortens the recorded one only if this equals RetentionSettings.confirmation. Empty: it always does.
+  std::optional<std::string> retention_confirmation;
   // Calibration samples one snapshot in this many, and runs a round whenever it has this many samples.
   int periods_per_calibration_sample = 10;
   int samples_per_calibration_round = 6;

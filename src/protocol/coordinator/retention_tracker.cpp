@@ -1,28 +1,66 @@
 #include "protocol/coordinator/retention_tracker.h"
 
-#include "protocol/log_keys.h"
-#include "protocol/record_codec.h"
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/log_reader.h"
 #include "protocol/timeouts.h"
 
 namespace gridse::protocol {
+namespace {
+
+constexpr std::size_t kConfirmationBytes = 4;
+
+// Whether the log retains more than `retention`. Releases before 0.3.0 left no other record of their setting.
+bool retains_more_than(const CommitRecord& head, Retention retention) {
+  return retention && head.has_last_publication() &&
+         head.last_publication().snapshot_id() - head.first_retained_snapshot_id() > retention->count();
+}
+
+}  // namespace
 
 void RetentionTracker::record_setting() {
+  Transaction transaction{.on_success = make_head_reads()};
+  transaction.on_success.emplace_back(RangeOperation{kRetentionKey});
+  transaction.on_success.emplace_back(PutOperation{kBarrierKey});
+  environment_.run_transaction(std::move(transaction), [this](const std::optional<TransactionResult>& result) {
+    if (!result) {
+      environment_.set_timer(kResendDelay, [this] { record_setting(); });
+      return;
+    }
+    apply_read(result->ranges.back());
+    write_setting(decode_heads(*result).commit.value_or(CommitEntry()).record);
+  });
+}
+
+void RetentionTracker::write_setting(const CommitRecord& head) {
+  const std::string& name = environment_.get_node_name();
+  const std::vector<std::string> coordinator_names = cluster_.get_node_names(NodeRole::kCoordinator);
   RetentionSettings settings = settings_;
-  (*settings.mutable_retention_ms())[environment_.get_node_name()] =
-      choose_own_retention().value_or(Duration(0)).count();
-  const RangeOperation read{kRetentionKey};
-  environment_.run_transaction({.comparisons = {get_comparison()},
-                                .on_success = {PutOperation{kRetentionKey, encode_record(settings)}, read},
-                                .on_failure = {read, PutOperation{kBarrierKey}}},
-                               [this](const std::optional<TransactionResult>& result) {
-                                 if (result) {
-                                   apply_read(result->ranges.at(0));
-                                 }
-                                 if (!result || !result->succeeded) {
-                                   environment_.set_timer(result ? Duration(0) : kResendDelay,
-                                                          [this] { record_setting(); });
-                                 }
-                               });
+  auto& entries = *settings.mutable_retention_ms();
+  if (entries.empty() && retains_more_than(head, cluster_.retention)) {
+    for (const std::string& coordinator_name : coordinator_names) {
+      entries[coordinator_name] = 0;
+    }
+  }
+  const Retention previous = get_coordinator_retention(settings, name);
+  const Retention retention = choose_own_retention(settings);
+  if (settings_.retention_ms().count(name) > 0 && retention == previous && !settings.confirmation().empty()) {
+    return;
+  }
+  entries[name] = retention.value_or(Duration(0)).count();
+  const bool is_complete = std::ranges::all_of(coordinator_names, [&](const std::string& coordinator_name) {
+    return get_coordinator_retention(settings, coordinator_name) == retention;
+  });
+  if (is_complete || select_longer_retention(previous, retention) == retention || settings.confirmation().empty()) {
+    const Digest digest =
+        compute_digest(fmt::format("{} {}", settings.confirmation(), environment_.get_wall_time_ms()));
+    settings.set_confirmation(encode_hex(digest.substr(0, kConfirmationBytes)));
+  }
+  environment_.run_transaction({.comparisons = {{kRetentionKey, std::max<std::int64_t>(revision_, 0)}},
+                                .on_success = {PutOperation{kRetentionKey, encode_record(settings)}}},
+                               [this](const std::optional<TransactionResult>& /*result*/) { record_setting(); });
 }
 
 void RetentionTracker::apply_read(const std::vector<KeyValue>& pairs) {
@@ -39,17 +77,18 @@ Retention RetentionTracker::get_retention() const {
 Comparison RetentionTracker::get_comparison() const { return {kRetentionKey, revision_}; }
 
 void RetentionTracker::fill_report(NodeReport& report) const {
-  if (cluster_.retention && choose_own_retention() != cluster_.retention) {
+  if (cluster_.retention && choose_own_retention(settings_) != cluster_.retention) {
     report.set_ignored_retention_ms(cluster_.retention->count());
   }
 }
 
-// A copy of the site's files replaces an edit that was made on the machine, so only another edit shortens the entry.
-Retention RetentionTracker::choose_own_retention() const {
+Retention RetentionTracker::choose_own_retention(const RetentionSettings& settings) const {
   const std::string& name = environment_.get_node_name();
-  return cluster_.is_site_retention && settings_.retention_ms().count(name) > 0
-             ? select_longer_retention(cluster_.retention, get_coordinator_retention(settings_, name))
-             : cluster_.retention;
+  const std::optional<std::string>& confirmation = cluster_.retention_confirmation;
+  const bool is_confirmed = !confirmation || (!confirmation->empty() && *confirmation == settings.confirmation());
+  return is_confirmed || settings.retention_ms().count(name) == 0
+             ? cluster_.retention
+             : select_longer_retention(cluster_.retention, get_coordinator_retention(settings, name));
 }
 
 }  // namespace gridse::protocol

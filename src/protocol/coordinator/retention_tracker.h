@@ -2,6 +2,9 @@
 
 // Records this coordinator's retention in etcd, and knows the others'. A commit that may expire an estimate compares
 // the revision of that key, so it never acts on an outdated setting (journal/bug-retention-reverts.md).
+//
+// An outdated copy of cluster.toml can equal an edited one. So a shorter retention applies only with a confirmation,
+// which is valid for one change (journal/bug-copied-file-shortens-retention.md).
 
 #include "protocol/node_report.pb.h"
 #include "protocol/retention.h"
@@ -24,13 +27,16 @@ class RetentionTracker {
   void fill_report(NodeReport& report) const;
 
  private:
-  // Returns the retention that this coordinator's entry should have.
-  [[nodiscard]] Retention choose_own_retention() const;
+  // `head` is the last commit record.
+  void write_setting(const CommitRecord& head);
+  // Returns the retention that this coordinator's entry in `settings` should have.
+  [[nodiscard]] Retention choose_own_retention(const RetentionSettings& settings) const;
 
   Environment& environment_;
   const ClusterDescription& cluster_;
   RetentionSettings settings_;
-  std::int64_t revision_ = 0;
+  // No key has the initial value, so that a commit with get_comparison() fails until the key exists.
+  std::int64_t revision_ = -1;
 };
 
 }  // namespace gridse::protocol

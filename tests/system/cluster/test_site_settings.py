@@ -19,7 +19,10 @@ def set_retention(path, retention):
     path.write_text(re.sub(r"(?m)^retention = .*$", f'retention = "{retention}"', path.read_text()))
 
 
-def test_site_files_do_not_shorten_the_retention(run_gridse, network_file, base_port, start_supervisor, tmp_path):
+@pytest.mark.parametrize("origin", ["rotation", "editor"])
+def test_site_files_do_not_shorten_the_retention(
+    run_gridse, network_file, base_port, start_supervisor, tmp_path, origin
+):
     site = tmp_path / "site"
     arguments = ("--hosts", ",".join(HOSTS), "--network", network_file, "--base-port", base_port, "--period-ms", 1000)
     run_gridse("init", "--retention=1s", *arguments, "--output", site)
@@ -41,7 +44,10 @@ def test_site_files_do_not_shorten_the_retention(run_gridse, network_file, base_
     with client.start_replay():
         client.wait_for_first_estimate()
         path = f"/v1/estimates/{client.read_estimate('latest').json()['snapshot_id']}"
-        run_gridse("rotate", "token", site)
+        if origin == "rotation":
+            run_gridse("rotate", "token", site)
+        else:
+            set_retention(site / "cluster.toml", "2s")
     restart_machines(lambda directory: shutil.copy(site / "machines" / directory.name / "cluster.toml", directory))
     with client.start_replay():
         for _ in range(3):
@@ -49,10 +55,20 @@ def test_site_files_do_not_shorten_the_retention(run_gridse, network_file, base_
         assert client.send_request("GET", path).status_code == 200
         status = client.send_request("GET", "/v1/status").json()
         assert status["retention"]["effective"] == "forever"
-        assert "coordinator-0 keeps the retention forever, because the 1s" in str(status["warnings"])
+        assert "coordinator-0 keeps the retention forever, because the " in str(status["warnings"])
+        confirmation = status["retention"]["confirmation"]
+        assert confirmation in str(status["warnings"])
+        assert (
+            confirmation
+            in run_gridse("status", "--cluster", client.cluster_file, check=False).stdout.split("Workers per")[0]
+        )
 
-        restart_machines(lambda directory: set_retention(directory / "cluster.toml", "2s"))
-        wait_until(lambda: client.send_request("GET", path).status_code == 410, "an edit shortens the retention")
+        def confirm_retention(directory):
+            file = directory / "cluster.toml"
+            file.write_text(f'retention_confirmation = "{confirmation}"\n{file.read_text()}')
+
+        restart_machines(confirm_retention)
+        wait_until(lambda: client.send_request("GET", path).status_code == 410, "the confirmed retention applies")
 
 
 def test_rotation_refuses_to_revert_tokens_and_telemetry(
@@ -94,21 +110,4 @@ def test_every_rotation_distributes_the_edited_site_file(run_gridse, network_fil
     shutil.move(edited_file, site / "cluster.toml")  # Like `sed -i`, this ends the hard links.
     run_gridse("rotate", command, site, "--offline")
     config = tomllib.loads((site / "machines" / HOSTS[0] / "cluster.toml").read_text())
-    assert config["retention"] == config["site_retention"] == "2h"
-
-
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="an edited site file looks like a new edit on the machine")
-def test_copy_of_an_edited_site_file_does_not_shorten_the_retention(start_cluster):
-    cluster = start_cluster("--workers", 2, "--retention", "forever")
-    cluster.stop_process()
-    path = cluster.directory / "cluster.toml"
-    path.write_text('site_retention = "1h"\n' + path.read_text())
-    set_retention(path, "5s")
-    cluster = start_cluster()
-
-    def read_judged_status():
-        status = cluster.send_request("GET", "/v1/status").json()
-        return status if "5s" in str([status.get("retention"), status["warnings"]]) else None
-
-    if "keeps the retention" not in str(wait_until(read_judged_status, "a coordinator has judged the value")):
-        raise ValueError("the copied retention applies")
+    assert config["retention"] == "2h"

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "protocol/log_keys.h"
 #include "unit/protocol/cluster_fixture.h"
 
 namespace gridse::protocol {
@@ -56,11 +57,40 @@ TEST_F(ExpiryTest, ManyGapsNeverShortenTheHistoryAndLengthenItLittle) {
 
 class RetentionTest : public ClusterTest {
  protected:
-  void restart_coordinator(int index, Retention retention, bool is_site_retention = false) {
+  void restart_coordinator(int index, Retention retention, std::optional<std::string> confirmation = std::nullopt) {
     cluster.retention = retention;
-    cluster.is_site_retention = is_site_retention;
+    cluster.retention_confirmation = std::move(confirmation);
     start_node(cluster.get_nodes(NodeRole::kCoordinator).at(index));
     simulation.run_for(Duration(1000));
+  }
+
+  void restart_coordinators(Retention retention, const std::string& confirmation) {
+    for (const int index : {0, 1}) {
+      restart_coordinator(index, retention, confirmation);
+    }
+  }
+
+  // Returns the result of the last operation, which must be a read.
+  std::vector<KeyValue> run_operations(std::vector<Operation> operations) {
+    std::vector<KeyValue> pairs;
+    simulation.get_node("worker-0")
+        .run_transaction(
+            {.on_success = std::move(operations)},
+            [&pairs](const std::optional<TransactionResult>& result) { pairs = result.value().ranges.back(); });
+    simulation.run_for(Duration(100));
+    return pairs;
+  }
+
+  std::string read_confirmation() {
+    return decode_retention_settings(run_operations({RangeOperation{kRetentionKey}})).confirmation();
+  }
+
+  // Leaves etcd as a release before 0.3.0 did.
+  void stop_and_delete_settings() {
+    for (const std::string& name : cluster.get_node_names(NodeRole::kCoordinator)) {
+      simulation.get_node(name).kill();
+    }
+    run_operations({DeleteOperation{kRetentionKey}, RangeOperation{kRetentionKey}});
   }
 
   // Returns whether they expired anything.
@@ -88,12 +118,47 @@ TEST_F(RetentionTest, NothingExpiresThatACoordinatorKeepsEvenWhileItIsDown) {
   EXPECT_TRUE(run_snapshots());
 }
 
-TEST_F(RetentionTest, SiteValueNeverShortensARecordedOne) {
+TEST_F(RetentionTest, ShorteningNeedsAConfirmationThatIsValidOnce) {
   start_cluster();
-  for (const int index : {0, 1}) {
-    restart_coordinator(index, kShortRetention, /*is_site_retention=*/true);
-  }
+  restart_coordinators(kShortRetention, "");
   EXPECT_FALSE(run_snapshots());
+  const std::string confirmation = read_confirmation();
+  restart_coordinators(kShortRetention, confirmation);
+  EXPECT_TRUE(run_snapshots());
+  EXPECT_NE(read_confirmation(), confirmation);
+  restart_coordinators(std::nullopt, confirmation);
+  restart_coordinators(kShortRetention, confirmation);
+  EXPECT_FALSE(run_snapshots());
+}
+
+TEST_F(RetentionTest, LengtheningCancelsAConfirmationThatOneCoordinatorHasUsed) {
+  cluster.retention = 1000 * kShortRetention;
+  start_cluster();
+  run_snapshot();
+  const std::string confirmation = read_confirmation();
+  restart_coordinator(0, kShortRetention, confirmation);
+  restart_coordinator(0, std::nullopt, confirmation);
+  restart_coordinators(kShortRetention, confirmation);
+  EXPECT_FALSE(run_snapshots());
+}
+
+TEST_F(RetentionTest, UpgradeKeepsAHistoryThatIsLongerThanTheSetting) {
+  start_cluster();
+  EXPECT_FALSE(run_snapshots());
+  stop_and_delete_settings();
+  restart_coordinators(kShortRetention, "");
+  EXPECT_FALSE(run_snapshots());
+  restart_coordinators(kShortRetention, read_confirmation());
+  EXPECT_TRUE(run_snapshots());
+}
+
+TEST_F(RetentionTest, UpgradeKeepsAnUnchangedSetting) {
+  cluster.retention = kShortRetention;
+  start_cluster();
+  EXPECT_TRUE(run_snapshots());
+  stop_and_delete_settings();
+  restart_coordinators(kShortRetention, "");
+  EXPECT_TRUE(run_snapshots());
 }
 
 }  // namespace
