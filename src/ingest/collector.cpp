@@ -25,6 +25,7 @@ Collector::Collector(const TelemetryModel& model, Timing timing, std::int64_t ti
       handlers_(std::move(handlers)),
       continuities_(model.config.sources.size()),
       point_states_(model.map.points.size()),
+      live_reports_(model.config.sources.size()),
       monitor_(model, statuses_, timing.period),
       substitutes_(model, timing.period),
       assembler_(model, substitutes_, statuses_, timing, time_ms, handlers_.on_frame) {
@@ -52,6 +53,8 @@ void Collector::handle_message(Index source, const Message& message, std::int64_
     handlers_.request_retained_message(source, message.group);
   }
   if (!arrival.reports.empty()) handlers_.on_switch_reports(std::move(arrival.reports));
+  // A phasor unit repeats its states, so its messages are its progress.
+  if (!arrival.metadata && !live_reports_[source].empty()) report_progress(source, arrival_time_ms);
 }
 
 void Collector::handle_match(Arrival& arrival, const Match& match) {
@@ -81,8 +84,7 @@ void Collector::handle_match(Arrival& arrival, const Match& match) {
 
 void Collector::handle_progress(Index source, std::int64_t time_ms) {
   const std::uint32_t interruption_count = statuses_[source].get_interruption_count();
-  settle_reports({source, time_ms, interruption_count});
-  if (handlers_.on_progress) handlers_.on_progress({source, time_ms, interruption_count});
+  report_progress(source, time_ms);
   if (!statuses_[source].is_connected()) return;
   Continuity& continuity = continuities_[source];
   if (continuity.interruption_count != interruption_count) {
@@ -158,17 +160,19 @@ void Collector::record_unknown_state(const Arrival& arrival, Index point) {
   if (is_superseded(arrival, point)) return;
   monitor_.record_invalid_value(point);
   refused_taps_.erase(point);
-  live_reports_.erase(point);
+  live_reports_[arrival.source].erase(point);
 }
 
 void Collector::add_switch_report(Arrival& arrival, const Match& match) {
-  const SwitchReport report{match.point,
-                            static_cast<int>(match.value->value),
-                            match.time_ms.value_or(arrival.time_ms),
-                            match.time_ms.has_value(),
-                            arrival.message.is_retained,
-                            arrival.get_time_range(std::nullopt),
-                            statuses_[arrival.source].get_interruption_count()};
+  SwitchReport report{match.point,
+                      static_cast<int>(match.value->value),
+                      match.time_ms.value_or(arrival.time_ms),
+                      match.time_ms.has_value(),
+                      arrival.message.is_retained,
+                      arrival.get_time_range(std::nullopt),
+                      statuses_[arrival.source].get_interruption_count()};
+  report.is_effective_on_arrival =
+      arrival.message.is_unsynchronized && Milliseconds(arrival.time_ms - report.time_ms) > timing_.period;
   const bool is_current = !is_superseded(arrival, report.point);
   if (const SwitchAttribute& attribute = model_.map.points[report.point].attributes.front();
       !attribute.contains(report.value)) {
@@ -182,8 +186,8 @@ void Collector::add_switch_report(Arrival& arrival, const Match& match) {
   const bool is_older = report.has_device_time && report.time_ms < newest.time_ms;
   const bool has_changed = passed_value.value_or(report.value) != report.value;
   has_untimed_reports = has_untimed_reports || !report.has_device_time;
-  if (arrival.metadata && !report.is_retained) {
-    track_live_report(report,
+  if (!report.is_retained) {
+    track_live_report(arrival.source, report,
                       report.has_device_time && !(is_older && recent_reports.contains(report.time_ms, report.value)));
     if (has_changed && has_untimed_reports) arrival.needs_retained_message = true;
   }
@@ -205,29 +209,33 @@ void Collector::add_switch_report(Arrival& arrival, const Match& match) {
   }
 }
 
-void Collector::track_live_report(const SwitchReport& report, bool can_settle) {
-  if (const auto entry = live_reports_.find(report.point); entry != live_reports_.end()) {
+void Collector::track_live_report(Index source, const SwitchReport& report, bool can_settle) {
+  auto& reports = live_reports_[source];
+  if (const auto entry = reports.find(report.point); entry != reports.end()) {
     if (entry->second.value == report.value && entry->second.interruption_count == report.interruption_count) return;
-    live_reports_.erase(entry);
+    reports.erase(entry);
   }
-  if (can_settle) live_reports_.emplace(report.point, report);
+  if (can_settle) reports.emplace(report.point, report);
 }
 
-void Collector::settle_reports(const SourceProgress& progress) {
+void Collector::report_progress(Index source, std::int64_t time_ms) {
+  const std::uint32_t interruption_count = statuses_[source].get_interruption_count();
+  const bool is_broker = std::holds_alternative<mqtt::ClientOptions>(model_.config.sources[source].options);
   std::vector<SwitchReport> reports;
-  for (auto& [point, report] : live_reports_) {
-    if (report.is_settled || model_.point_sources[point] != progress.source ||
-        report.interruption_count != progress.interruption_count ||
-        Milliseconds(progress.time_ms - report.arrival.latest_ms) < kSettlingPeriodCount * timing_.period) {
+  for (auto& [point, report] : live_reports_[source]) {
+    if (report.is_settled || report.interruption_count != interruption_count ||
+        Milliseconds(time_ms - report.arrival.latest_ms) < kSettlingPeriodCount * timing_.period) {
       continue;
     }
     report.is_settled = true;
     reports.push_back(report);
     SwitchHistory& history = switch_histories_[point];
     history.passed_value = report.value;
-    if (report.value == history.newest.value) monitor_.record_switch_state(point, progress.time_ms);
+    // A phasor unit's next report does this.
+    if (is_broker && report.value == history.newest.value) monitor_.record_switch_state(point, time_ms);
   }
   if (!reports.empty()) handlers_.on_switch_reports(std::move(reports));
+  if (handlers_.on_progress) handlers_.on_progress({source, time_ms, interruption_count});
 }
 
 void Collector::set_unapplied_points(const std::set<Index>& points) {

@@ -24,6 +24,8 @@ struct SwitchReport {
   // A live report with a time is passed on again once its device has reported no other state for three periods. A
   // replay ends with the current state, so a report that has settled is the current one even if its time is older.
   bool is_settled = false;
+  // The device is unsynchronized and its time is over a period old, so that time only orders its reports.
+  bool is_effective_on_arrival = false;
 };
 
 // Each message that a source sent before `time_ms` has been delivered, or counted as an interruption.
@@ -144,8 +146,9 @@ class Collector {
   [[nodiscard]] bool is_superseded(const Arrival& arrival, Index point) const;
   void record_unknown_state(const Arrival& arrival, Index point);
   void add_switch_report(Arrival& arrival, const Match& match);
-  void track_live_report(const SwitchReport& report, bool can_settle);
-  void settle_reports(const SourceProgress& progress);
+  void track_live_report(Index source, const SwitchReport& report, bool can_settle);
+  // Passes on the reports that have settled by `time_ms`, and the source's progress.
+  void report_progress(Index source, std::int64_t time_ms);
   void confirm_unchanged_values(const Arrival& arrival);
 
   const TelemetryModel& model_;
@@ -155,8 +158,8 @@ class Collector {
   std::vector<Continuity> continuities_;  // by source index
   std::vector<PointState> point_states_;
   boost::unordered_flat_map<Index, SwitchHistory> switch_histories_;  // by point index
-  // By point index: the first of its consecutive live reports with a time and its current value.
-  boost::unordered_flat_map<Index, SwitchReport> live_reports_;
+  // By source and point index: the first of its consecutive live reports with a time and its current value.
+  std::vector<boost::unordered_flat_map<Index, SwitchReport>> live_reports_;
   std::map<Index, SwitchReport> refused_taps_;  // outside the range, which a model activation may extend
   std::set<Index> undeclared_status_points_;
   Milliseconds max_hold_{};

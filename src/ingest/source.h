@@ -45,7 +45,8 @@ struct Message {
   std::vector<Sample> samples;
   std::string time_error;                                          // why the payload's time is unusable
   std::optional<std::chrono::steady_clock::time_point> read_time;  // if another thread read it
-  Milliseconds max_delay{};  // how long it may have waited before it was read, beyond the link's latency
+  Milliseconds max_delay{};        // how long it may have waited before it was read, beyond the link's latency
+  bool is_unsynchronized = false;  // the device states that its clock may be wrong
 };
 
 class SourceStatus {

@@ -73,7 +73,7 @@ SwitchReconciler::ReportState SwitchReconciler::make_report_state(const SwitchRe
     // A recloser can open and close within one tick of its clock. Each new value gets a later time than the last.
     state.last_time_ms = std::max(report.time_ms, previous->last_time_ms + (has_changed ? 1 : 0));
   }
-  state.first_time_ms = state.last_time_ms;
+  state.first_time_ms = report.is_effective_on_arrival ? report.arrival.latest_ms : state.last_time_ms;
   if (report.has_device_time) {
     // The device's clock may be fast, and a repeated report was made before its first arrival.
     if (!has_changed && report.time_ms == previous->last.time_ms) state.last.arrival = previous->last.arrival;
@@ -268,8 +268,7 @@ SwitchReconciler::Order SwitchReconciler::compare_with_log(const State& state) c
   // The report behind the logged change may still be on its way to this gateway.
   const Index source = *model_.point_sources[state.point];
   if (reported.gap_time_ms.value_or(progress_[source].time_ms) > logged.recorded_time_ms) return Order::kLater;
-  const bool reports_progress = std::holds_alternative<mqtt::ClientOptions>(model_.config.sources[source].options);
-  return reports_progress && !reported.gap_time_ms ? Order::kUndecided : Order::kNotLater;
+  return reported.gap_time_ms ? Order::kNotLater : Order::kUndecided;
 }
 
 std::optional<ReportKind> SwitchReconciler::find_repetition_kind(const State& state) {

@@ -21,7 +21,7 @@ BlockQuality assess_block(std::uint16_t status, std::uint8_t time_quality, const
   const bool is_unlocked_without_bound = (status & kUnlockedTime) != 0 && block_code == 0;
   if ((status & kSynchronizationLost) != 0 || is_unlocked_without_bound || clock_code >= kClockErrorsS.size() ||
       block_code >= kBlockErrorsS.size()) {
-    return {.problem = "unsynchronized_blocks", .has_values = true};
+    return {.problem = "unsynchronized_blocks", .has_values = true, .is_unsynchronized = true};
   }
   return {.has_values = true,
           .has_angles = true,

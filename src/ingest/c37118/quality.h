@@ -29,6 +29,7 @@ struct BlockQuality {
   bool has_values = false;
   bool has_angles = false;
   double time_error_s = 0;  // the bound that the device reports; 0 if it reports none
+  bool is_unsynchronized = false;
 };
 
 BlockQuality assess_block(std::uint16_t status, std::uint8_t time_quality, const QualityOptions& options);

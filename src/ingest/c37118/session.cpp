@@ -141,14 +141,16 @@ void Session::handle_configuration(const Frame& frame, Configuration configurati
     is_configuration_valid_ = false;
     request_configuration();
     return;
-  } else if (options_.address && options_.prefers_configuration_3) {
-    // The requests for CFG-3 may have been lost, so they are repeated now that the device is known to answer.
+  } else if (options_.prefers_configuration_3) {
+    // The requests for CFG-3 may have been lost, so they are repeated now that the device is known to answer. An
+    // unsolicited stream has until its next CFG-2 to send one.
     if (!std::exchange(has_answered_, true)) {
       unanswered_request_count_ = 0;
       request_delay_ = {};
       request_configuration();
+      return;
     }
-    if (unanswered_request_count_ <= kConfiguration3AttemptCount) return;
+    if (options_.address && unanswered_request_count_ <= kConfiguration3AttemptCount) return;
     status_.record_error("configuration_fallbacks", "the device sends no CFG-3, so only the scales of CFG-2 apply");
   }
   configuration_time_us_ = get_second_us(frame);
@@ -230,7 +232,7 @@ void Session::deliver_block(const PmuConfiguration& pmu, const PmuData& block, c
     status_.record_error(quality.problem,
                          fmt::format("{}: PMU {} has STAT {:#06x}", quality.problem, pmu.id, block.status));
   }
-  Message message{std::to_string(pmu.id), time_ms};
+  Message message{.group = std::to_string(pmu.id), .time_ms = time_ms, .is_unsynchronized = quality.is_unsynchronized};
   if (is_aligned) message.samples = list_measurements(pmu, block, quality);
   for (std::size_t bit = 0; bit < pmu.digitals.size(); ++bit) {
     const std::uint16_t word = block.digital_words[bit / kBitsPerDigitalWord];

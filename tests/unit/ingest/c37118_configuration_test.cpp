@@ -52,6 +52,17 @@ TEST_F(SessionTest, UnsolicitedStreamUsesConfiguration3OnlyUntilThePreferredConf
   EXPECT_EQ(read_analog(), 11);
 }
 
+TEST_F(SessionTest, UnsolicitedStreamWaitsForThePreferredConfiguration3UntilItsSecondConfiguration2) {
+  options_.address.reset();
+  options_.prefers_configuration_3 = true;
+  send_configuration(make_unscaled_configuration());
+  run_ticks(10);
+  EXPECT_THAT(send_data(make_integer_body()), IsEmpty());
+  send_configuration(make_unscaled_configuration());
+  EXPECT_THAT(send_data(make_integer_body()), ElementsAre("7"));
+  EXPECT_EQ(status_.get_counters().at("configuration_fallbacks"), 1);
+}
+
 TEST_F(SessionTest, RequestsConfiguration3AgainOnceTheDeviceAnswers) {
   options_.prefers_configuration_3 = true;
   start_session();

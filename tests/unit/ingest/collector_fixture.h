@@ -26,7 +26,9 @@ class CollectorTest : public testing::Test {
       release_times_.push_back(time_ms_);
     };
     const auto on_reports = [this](std::vector<SwitchReport> reports) { reports_ = std::move(reports); };
-    collector_.emplace(*model_, timing_, kSnapshotId + time_ms_, Collector::Handlers{on_frame, on_reports});
+    const auto on_progress = [this](const SourceProgress& progress) { progress_ = progress; };
+    collector_.emplace(*model_, timing_, kSnapshotId + time_ms_,
+                       Collector::Handlers{on_frame, on_reports, {}, on_progress});
     for (SourceStatus& status : collector_->get_statuses()) status.mark_connected();
   }
 
@@ -83,6 +85,7 @@ class CollectorTest : public testing::Test {
   std::map<std::int64_t, std::vector<grid::SensorUpdate>> frames_;
   std::vector<std::int64_t> release_times_;
   std::vector<SwitchReport> reports_;
+  SourceProgress progress_;
 };
 
 }  // namespace gridse::ingest

@@ -7,6 +7,7 @@
 #include "common/input_error.h"
 #include "ingest/mqtt/payload.h"
 #include "ingest/mqtt/timestamp.h"
+#include "ingest/switch_reconciler.h"
 #include "unit/ingest/collector_fixture.h"
 
 namespace gridse::ingest {
@@ -208,7 +209,7 @@ TEST_F(CollectorTest, SourcesStatusEncodingAppliesOnlyToNumbersOfRowsWithoutValu
 TEST_F(CollectorTest, AnalogChannelIsNoStatusWithoutValuesButADigitalBitIs) {
   start_collector("", "pdc/1#A,10,status\npdc/1#D,13,status");
   send_phasors(0, {{"A", 1}, {.key = "D", .value = 1, .kind = SampleKind::kBoolean}});
-  EXPECT_THAT(reports_, ElementsAre(testing::FieldsAre(1, 1, kSnapshotId, true, false, testing::_, 0, false)));
+  EXPECT_THAT(reports_, ElementsAre(testing::FieldsAre(1, 1, kSnapshotId, true, false, testing::_, 0, false, false)));
 }
 
 TEST_F(CollectorTest, OlderStatusIsPassedOnOnlyIfItStaysTheLast) {
@@ -237,6 +238,31 @@ TEST_F(CollectorTest, OlderStatusIsPassedOnOnlyIfItStaysTheLast) {
   EXPECT_EQ(get_delivery().unknown_switch_count, 1);
   EXPECT_EQ(take_settled_value(), 1);
   EXPECT_EQ(get_delivery().unknown_switch_count, 0);
+}
+
+TEST_F(CollectorTest, BreakerOfAPhasorUnitIsFollowedAfterItsClockIsSetBack) {
+  start_collector("", "pdc/1#D,10,to_status");
+  SwitchReconciler reconciler(*model_);
+  const auto send_bit = [&](std::int64_t time_ms, int value, std::int64_t clock_error_ms) {
+    reports_.clear();
+    const Message message{.group = "1",
+                          .time_ms = kSnapshotId + time_ms + clock_error_ms,
+                          .samples = {{.key = "D", .value = value, .kind = SampleKind::kBoolean}},
+                          .is_unsynchronized = true};
+    collector_->handle_message(kPhasorSource, message, kSnapshotId + time_ms + 20);
+    for (const SwitchReport& report : reports_) reconciler.add_report(report);
+    reconciler.record_progress(progress_);
+    return reconciler.list_requests(1);
+  };
+  SwitchReconciler without_history = reconciler;
+  const SwitchRequest opening = send_bit(0, 0, 0).at(0);
+  EXPECT_EQ(opening.effective_time_ms, kSnapshotId);
+  reconciler.record_change({2, kSnapshotId, parse_logged_update(opening.update_json), kSnapshotId + 30, true});
+  for (const int time_ms : {2000, 4000, 6000}) EXPECT_THAT(send_bit(time_ms, 1, -3'600'000), testing::IsEmpty());
+  EXPECT_EQ(send_bit(8000, 1, -3'600'000).at(0).effective_time_ms, kSnapshotId + 2020);
+  for (const int time_ms : {10'000, 16'000}) send_bit(time_ms, 0, -3'600'000);
+  without_history.add_report(reports_.at(0));
+  EXPECT_EQ(without_history.list_requests(1).at(0).effective_time_ms, kSnapshotId + 10'020);
 }
 
 TEST_F(CollectorTest, RetainedMessageDoesNotUndoALiveOneOfTheSameConnection) {
