@@ -87,14 +87,15 @@ void advance_expiry(const ClusterDescription& cluster, Retention retention, cons
       gaps.emplace_back().set_next_snapshot_id(record.snapshot_id());
       gaps.back().set_duration_ms(gap_ms);
     }
-    if (retention) {
-      first_retained_id = cluster.round_up_to_snapshot(
-          std::max(first_retained_id, compute_oldest_time_ms(record.snapshot_id(), *retention, gaps)));
-    }
-    std::erase_if(gaps, [&](const PublicationGap& gap) { return gap.next_snapshot_id() <= first_retained_id; });
-    if (gaps.size() > kMaxGapCount) {
-      merge_one_gap(gaps);
-    }
+  }
+  // A skip applies a shortened retention too, because full stores publish nothing until that has freed space.
+  if (retention && record.has_last_publication()) {
+    first_retained_id = cluster.round_up_to_snapshot(
+        std::max(first_retained_id, compute_oldest_time_ms(record.last_publication().snapshot_id(), *retention, gaps)));
+  }
+  std::erase_if(gaps, [&](const PublicationGap& gap) { return gap.next_snapshot_id() <= first_retained_id; });
+  if (gaps.size() > kMaxGapCount) {
+    merge_one_gap(gaps);
   }
   record.set_first_retained_snapshot_id(first_retained_id);
   record.mutable_publication_gaps()->Assign(gaps.begin(), gaps.end());

@@ -44,6 +44,19 @@ TEST_F(ExpiryTest, OutageDoesNotCountTowardTheRetention) {
   EXPECT_THAT(head_.publication_gaps(), testing::IsEmpty());
 }
 
+TEST_F(ExpiryTest, SkipAppliesAShorterRetentionAndExpiresNothingElse) {
+  fill_retention();
+  publish_after(5);
+  CommitRecord skip;
+  skip.set_snapshot_id(head_.snapshot_id() + (10 * kRetainedCount * kDefaultPeriod.count()));
+  skip.set_skip_reason("the stores are full");
+  *skip.mutable_last_publication() = head_.last_publication();
+  advance_expiry({}, (kRetainedCount - 1) * kDefaultPeriod, head_, skip);
+  EXPECT_EQ(skip.first_retained_snapshot_id(), head_.first_retained_snapshot_id());
+  advance_expiry({}, 2 * kDefaultPeriod, head_, skip);
+  EXPECT_EQ(skip.first_retained_snapshot_id(), *(published_ids_.end() - 3));
+}
+
 TEST_F(ExpiryTest, ManyGapsNeverShortenTheHistoryAndLengthenItLittle) {
   fill_retention();
   std::minstd_rand engine(kRetainedCount);
