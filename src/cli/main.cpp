@@ -6,6 +6,7 @@
 #include "cli/subcommand.h"
 #include "common/input_error.h"
 #include "common/standard_output.h"
+#include "net/child_process.h"
 
 // jemalloc reads its options from this variable at the first allocation.
 const char* malloc_conf =
@@ -54,6 +55,7 @@ SubcommandRegistration::SubcommandRegistration(const char* name, const char* des
 int main(int argc, char** argv) {
   CLI::App& application = gridse::cli::get_application();
   try {
+    gridse::net::restore_parent_death_signal();
     application.set_version_flag("--version", GRIDSE_VERSION);
     application.require_subcommand(1);
     gridse::cli::parse_integers_as_decimal(application);

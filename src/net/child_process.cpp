@@ -16,8 +16,13 @@
 namespace gridse::net {
 namespace {
 
+constexpr const char* kParentVariable = "GRIDSE_PARENT_PID";
+
 std::vector<std::string> merge_environment(const ChildProcessOptions& options) {
   std::map<std::string, std::string> variables = options.environment;
+  if (options.inherits_environment) {
+    variables[kParentVariable] = std::to_string(getpid());
+  }
   for (char** entry = environ; options.inherits_environment && *entry != nullptr; ++entry) {
     const std::string_view assignment = *entry;
     const std::size_t separator_index = assignment.find('=');
@@ -62,6 +67,18 @@ bool prepare_child(const ChildProcessOptions& options, pid_t parent_pid) {
   return null_descriptor >= 0 && dup2(null_descriptor, STDIN_FILENO) >= 0;
 }
 
+// Leaves only the standard descriptors, `inherited_descriptors` and `last_descriptor`, which is above those, open.
+void close_other_descriptors(const std::set<int>& inherited_descriptors, int last_descriptor) {
+  for (int descriptor = STDERR_FILENO + 1; descriptor < last_descriptor; ++descriptor) {
+    if (inherited_descriptors.contains(descriptor)) {
+      fcntl(descriptor, F_SETFD, 0);
+    } else {
+      close(descriptor);
+    }
+  }
+  closefrom(last_descriptor + 1);
+}
+
 // Blocks signals around the call, so that the parent's handlers never run in the child.
 pid_t fork_with_signals_blocked() {
   sigset_t all_signals;
@@ -90,13 +107,14 @@ pid_t spawn_process(const ChildProcessOptions& options) {
   const pid_t parent_pid = getpid();
   const pid_t pid = fork_with_signals_blocked();
   if (pid == 0) {
-    constexpr int kErrorDescriptor = STDERR_FILENO + 1;
-    dup3(error_pipe[1], kErrorDescriptor, O_CLOEXEC);
+    const std::set<int>& inherited = options.inherited_descriptors;
+    const int error_descriptor = 1 + (inherited.empty() ? STDERR_FILENO : *inherited.rbegin());
+    dup3(error_pipe[1], error_descriptor, O_CLOEXEC);
     if (prepare_child(options, parent_pid)) {
-      closefrom(kErrorDescriptor + 1);
+      close_other_descriptors(inherited, error_descriptor);
       execvpe(argument_pointers[0], argument_pointers.data(), environment_pointers.data());
     }
-    std::ignore = write(kErrorDescriptor, &errno, sizeof(errno));
+    std::ignore = write(error_descriptor, &errno, sizeof(errno));
     _exit(EXIT_FAILURE);
   }
 
@@ -113,6 +131,13 @@ pid_t spawn_process(const ChildProcessOptions& options) {
 }
 
 }  // namespace
+
+void restore_parent_death_signal() {
+  const char* parent_pid = std::getenv(kParentVariable);  // NOLINT(concurrency-mt-unsafe): no thread runs yet.
+  if (parent_pid != nullptr && parent_pid == std::to_string(getppid())) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+  }
+}
 
 std::string format_exit_status(const ExitStatus& status) {
   return status.signal_number ? fmt::format("signal {}", *status.signal_number)

@@ -3,13 +3,14 @@
 // A child process whose exit is reported on the event loop.
 //
 // The child never outlives its parent: the kernel sends it SIGKILL when the thread that started it ends, even by
-// SIGKILL. It inherits no file descriptor except standard output and standard error.
+// SIGKILL. It inherits no file descriptor except standard output, standard error and `inherited_descriptors`.
 
 #include <filesystem>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,12 @@ struct ChildProcessOptions {
   std::optional<std::filesystem::path> log_path;   // Standard output and error are appended to it; else inherited.
   bool new_process_group = false;                  // The child leads a group, and signals go to the whole group.
   bool inherits_environment = true;                // If false, the child has only the variables in `environment`.
+  std::set<int> inherited_descriptors;
 };
+
+// The kernel forgets a child's SIGKILL when it executes a file with capabilities. Such a child calls this to restore
+// it.
+void restore_parent_death_signal();
 
 struct ExitStatus {
   std::optional<int> exit_code;  // Exactly one of the two is set.

@@ -42,7 +42,7 @@ std::filesystem::path MemoryTlsFiles::create_memory_file() {
   if (descriptor < 0) {
     throw_system_error();
   }
-  return std::filesystem::canonical("/proc/self/fd") / std::to_string(descriptor);
+  return std::filesystem::path("/proc/self/fd") / std::to_string(descriptor);
 }
 
 EtcdCredentials::EtcdCredentials(net::EventLoop& loop, const ClusterConfig& config, const NodeConfig& node)

@@ -15,8 +15,8 @@ namespace gridse::node {
 // The authority, the certificate and the private key.
 using PemContents = std::array<std::string, 3>;
 
-// The files exist only in memory, for as long as this object. Only processes of the same user can open them. Methods
-// throw std::system_error.
+// The files exist only in memory, for as long as this object. Their paths are valid in this process, and in a
+// child that inherits the descriptors. Methods throw std::system_error.
 class MemoryTlsFiles {
  public:
   MemoryTlsFiles();

@@ -78,6 +78,20 @@ std::vector<std::string> make_arguments(const ConsensusOptions& options, std::op
   return arguments;
 }
 
+// Returns the descriptors that the TLS files' paths name. etcd could not open them under its parent's process ID if the
+// parent's executable has a capability.
+std::set<int> list_tls_descriptors(const ConsensusOptions& options) {
+  std::set<int> descriptors;
+  if (options.tls) {
+    for (const auto& path : {options.tls->authority, options.tls->certificate, options.tls->private_key}) {
+      if (path.parent_path() == "/proc/self/fd") {
+        descriptors.insert(std::stoi(path.filename()));
+      }
+    }
+  }
+  return descriptors;
+}
+
 // Creates etcd's directory, and returns the path of an empty output file.
 std::filesystem::path prepare_files(const MemberDisk& disk) {
   create_durable_directory(disk.get_etcd_directory());
@@ -112,7 +126,8 @@ EtcdProcess::EtcdProcess(net::EventLoop& loop, const ConsensusOptions& options,
           {.arguments = make_arguments(options, bootstrap_id),
            .log_path = output_path_,
            // ETCD_* variables would conflict with the flags, and proxy variables would divert the peer connections.
-           .inherits_environment = false},
+           .inherits_environment = false,
+           .inherited_descriptors = list_tls_descriptors(options)},
           [output_path = output_path_, on_exit = std::move(on_exit)](const net::ExitStatus& status) {
             spdlog::warn("etcd ended with {}; see {}", net::format_exit_status(status), output_path.string());
             on_exit(find_exit_cause(status, output_path));
