@@ -10,12 +10,13 @@ A branch with both ends at one bus has no current variable, so its sensor's row 
 
 ## Fix
 
-Such a sensor gets no row, like one on an open branch. The calibration and the reference omit it too.
-The row could have measured the bus's voltage through the charging power. That was not built: the lateral smoother has no such row, and the information is negligible.
+The bus of such a row stays in the trunk, where any row is linearized by its kind. Only `--keep-bad-data` gives it weight: the branch has no row that would carry its tolerances.
+
+The first fix left the row out in every mode. That failed power-grid-model's case `dummy-test-line-into-itself-minimal`, in which the charging power measures the voltage.
 
 ## Test
 
-`tests/system/test_unusual_readings.py`, `test_sensor_on_a_branch_with_both_ends_at_one_bus_is_unused`.
+`tests/system/test_unusual_readings.py`, `test_sensor_on_a_branch_with_both_ends_at_one_bus_is_no_voltage_reading`, and that case in `test_pgm_validation.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ def simulate_exact_readings(builder):
 
 @pytest.mark.parametrize("options", [(), ("--keep-bad-data", "--converge")])
 @pytest.mark.parametrize("add_sensor", [NetworkBuilder.add_power_sensor, NetworkBuilder.add_current_sensor])
-def test_sensor_on_a_branch_with_both_ends_at_one_bus_is_unused(case, add_sensor, options):
+def test_sensor_on_a_branch_with_both_ends_at_one_bus_is_no_voltage_reading(case, add_sensor, options):
     feeder = Feeder(3)
     feeder.add_voltage_sensor(feeder.nodes[0])
     for load in feeder.loads.values():

@@ -125,6 +125,10 @@ class PartitionBuilder {
   [[nodiscard]] std::span<const Term> get_terms(Index row) const { return problem_.get_terms(problem_.rows[row]); }
 
   void pin_variables(Scope scope) {
+    // A lateral takes each observation of only its voltage as a voltage reading.
+    for (const Row& row : problem_.rows) {
+      if (row.is_flow() && row.term_count == 1) usages_[problem_.get_terms(row)[0].variable].is_pinned = true;
+    }
     for (const Child& child : problem_.children) {
       for (const Index variable : child.get_columns()) usages_[variable].is_used = usages_[variable].is_pinned = true;
     }

@@ -152,8 +152,7 @@ class CircuitBuilder {
       appliance_sensors_[sensor.object].push_back(index);
     } else {
       const grid::PlanBranch& branch = plan_.branches[sensor.object];
-      // An open or de-energized branch has no current variable, and neither has one with both ends at one bus.
-      if (circuit_.branch_variables[sensor.object] == kNoIndex) return;
+      if (!branch.is_closed() || !plan_.buses[*branch.ends[0].bus].is_energized) return;
       RowKind kind = sensor.kind == SensorKind::kLocalCurrent ? RowKind::kLocalCurrent : RowKind::kPower;
       if (sensor.kind == SensorKind::kGlobalCurrent) kind = RowKind::kGlobalCurrent;
       add_row({.kind = kind,

@@ -302,6 +302,8 @@ class ProblemBuilder {
   }
 
   void fill_flow(const RowSource& source, const Reading& reading, Row& row) const {
+    // A branch with both ends at one bus has no drop row, which would carry the tolerances of its admittance.
+    if (row.term_count == 1 && !settings_.is_plain) return;
     if (row.kind != RowKind::kPower && std::isnan(reading.value[1])) row.kind = RowKind::kCurrentMagnitude;
     row.fault_variance += set_power_reading(source, reading, row);
     if (reading.origin == Origin::kHeld)

@@ -186,7 +186,7 @@ class RowBuilder:
         bypassed_ids = {item.branch.id for item in self._network.closed_branches if item.buses[0] == item.buses[1]}
         for sensor in iterate_elements(self._dataset, *POWER_SENSORS, *CURRENT_SENSORS):
             terminal = self._network.terminals.get((sensor["measured_object"], sensor["measured_terminal_type"]))
-            if not terminal or sensor["measured_object"] in bypassed_ids:
+            if not terminal or (self._model.has_priors and sensor["measured_object"] in bypassed_ids):
                 continue
             bus, rated_voltage, current = terminal
             if "angle_measurement_type" not in sensor:
