@@ -26,7 +26,9 @@ from gridse_check.reference.solver import ConvergenceError
 from gridse_check.simulation import PowerFlow
 
 LIMITS = ONE_PASS_LIMITS._replace(small_sigma=ONE_PASS_LIMITS.sigma)
-CRITERIA = "status", "magnitude", "angle", "relative sigma", "outlier"
+# The checks of the weights and of a feeder's median sigma count together.
+OTHER_CRITERION = "other checks"
+CRITERIA = "status", "magnitude", "angle", "relative sigma", "outlier", OTHER_CRITERION
 # One linearization leaves an error of (2 sigma)^2 / 2, which equals the limit of one pass at this sigma.
 WELL_DETERMINED_SIGMA = 0.01
 
@@ -53,9 +55,9 @@ PLAIN_WLS_MODES = (
 def is_well_determined(network: Dataset) -> bool:
     try:
         reference = compute_reference_estimate(network)
+        return bool(reference.polar_sigmas[:, reference.voltages != 0].max() <= WELL_DETERMINED_SIGMA)
     except ConvergenceError:
         return False
-    return bool(reference.polar_sigmas[:, reference.voltages != 0].max() <= WELL_DETERMINED_SIGMA)
 
 
 def check_network(options: Options, seed: int) -> Counter[str]:
@@ -72,7 +74,7 @@ def check_network(options: Options, seed: int) -> Counter[str]:
                 violations["outlier"] = f"a magnitude is {max_error:.3g} sigma from the truth"
             counts[mode.name] = 1
             for criterion, message in violations.items():
-                counts[f"{mode.name}: {criterion}"] = 1
+                counts[f"{mode.name}: {criterion if criterion in CRITERIA else OTHER_CRITERION}"] = 1
                 report_failure(options, case, f"seed-{seed}-{mode.name}-zone-size-{zone_size}", message)
     return counts
 

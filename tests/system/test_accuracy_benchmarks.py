@@ -23,6 +23,8 @@ COMMANDS = [
     "interval_coverage.py --scale=0.2 --networks=6 --snapshots=12",
     "gross_errors.py --scale=0.1 --networks=10",
     "false_positives.py --scale=0.1 --networks=10",
+    "checker_limits.py --scale=0.05 --networks=4 --snapshots=4",
+    "stale_feeders.py --networks=1",
     "events.py --networks=240",
     "switch_states.py --scale=0.1 --networks=8",
     *(f"error_ratio.py --scale=0.05 --networks=4 --variant={variant}" for variant in ERROR_RATIO_VARIANTS),

@@ -14,12 +14,12 @@ from gridse_check.comparison import (
 from gridse_check.network_builder import NetworkBuilder
 from gridse_check.planted_errors import PLANTED_ERRORS, scale_variances
 from gridse_check.reference.calibration import parse_calibration
-from gridse_check.reference.dataset import apply_update
+from gridse_check.reference.dataset import apply_update, remove_elements
 from gridse_check.reference.error_model import PLAIN_WLS
 from gridse_check.reference.estimator import compute_reference_estimate
 from gridse_check.reference.weights import NO_WEIGHT, parse_weights
 from gridse_check.simulation import PowerFlow
-from small_networks import Feeder, MeteredFeeder
+from small_networks import Feeder, MeteredFeeder, find_element
 
 
 def create_correct_comparison(network, model=PLAIN_WLS):
@@ -232,3 +232,24 @@ def test_reference_converges_if_one_imprecise_reading_holds_many_buses(case):
     reference = case.estimate_network(network, "--weights").compare_with_reference(network).reference
 
     assert abs(reference.voltages) == pytest.approx(abs(truth.node_voltages), abs=1e-3)
+
+
+@pytest.mark.parametrize("element", ["right shunt", "wrong shunt", "node sensor", "redundant node sensor"])
+def test_weights_of_shunts_and_node_sensors_are_checked(case, element):
+    feeder = MeteredFeeder()
+    node_sensor = {"measured_terminal_type": 9, "p_sigma": 5e3, "q_sigma": 5e3}
+    element_ids = {
+        "right shunt": feeder.add_element("shunt", node=feeder.nodes[2], status=1, g1=0, b1=5e-6),
+        "wrong shunt": feeder.add_element("shunt", node=feeder.nodes[8], status=1, g1=0, b1=1e-3),
+        "node sensor": feeder.add_element("sym_power_sensor", measured_object=feeder.nodes[4], **node_sensor),
+        "redundant node sensor": feeder.add_element("sym_power_sensor", measured_object=feeder.nodes[5], **node_sensor),
+    }
+    network = remove_elements(feeder.simulate_network(), {feeder.load_sensors[feeder.nodes[4]]})
+    find_element(network, element_ids["wrong shunt"])["status"] = 0
+    estimate = case.estimate_network(network, "--weights")
+    assert estimate.find_disagreements(network) == {}
+
+    assert "listed variance" in scale_variances(estimate, {element_ids[element]}, 0.1).find_disagreements(network)
+    weights = estimate.report["weights"]
+    weights["mean_1"][weights["id"].index(element_ids[element])] += 0.002
+    assert "listed mean" in estimate.find_disagreements(network)

@@ -16,7 +16,7 @@ class Limits(NamedTuple):
     """A value agrees within voltage_pu + voltage_sigmas * sigma. The limits of a sigma are relative.
 
     `small_sigma` applies below SMALL_SIGMA_PU if every bus is `estimated`. Counting one zone twice can change the
-    sigmas by less than `sigma`. For the same reason, it also applies to the median deficit of those sigmas in each
+    sigmas by less than `sigma`. For the same reason, half of it applies to the median deficit of those sigmas in each
     feeder whose buses are all `estimated`.
     """
 
@@ -123,7 +123,7 @@ class Comparison:
         if not is_upper_bound:
             medians = self._compute_feeder_medians(np.where(is_small, errors, np.nan), is_complete)
             yield self._summarize_errors(
-                "feeder's median relative sigma", medians, np.full(len(errors), limits.small_sigma)
+                "feeder's median relative sigma", medians, np.full(len(errors), limits.small_sigma / 2)
             )
 
     def find_disagreements(self, limits: Limits) -> dict[str, str]:

@@ -15,10 +15,12 @@ import numpy as np
 from gridse_check.comparison import Deviation
 from gridse_check.reference.branches import BRANCH_TERMINALS
 from gridse_check.reference.dataset import CURRENT_SENSORS, POWER_SENSORS, SENSORS, iterate_elements
+from gridse_check.reference.equipment_errors import SHUNT_FAULT_SIGMA
 from gridse_check.reference.estimator import ReferenceEstimate
+from gridse_check.reference.network import Shunt
 from gridse_check.reference.priors import Prior, compute_priors, mix_with_prior
 from gridse_check.reference.problem import Problem
-from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar
+from gridse_check.reference.readings import ABSENT, ComplexReading, Scalar, convert_power_sensor
 from gridse_check.reference.rows import Origin, Quantity, RowBuilder, group_power_sensors
 from gridse_check.reference.weights import BUS_LEG, NO_WEIGHT
 
@@ -64,6 +66,18 @@ def _expect_injection(key: int, bus: int, reading: ComplexReading, prior: Prior,
     row = compute_row(probability)
     undoubted = row if probability <= IGNORED_PROBABILITY else compute_row(IGNORED_PROBABILITY)
     return _Expectation(key, bus, row, undoubted, sum(squares) / prior.variance)
+
+
+def _expect_shunt_row(shunt: Shunt, probability: float) -> ComplexReading:
+    change = shunt.admittance.conjugate() * (-1 if shunt.is_connected else 1)
+    other_probability = max(min(probability, 1 - probability - PROBABILITY_RESOLUTION), 0)
+    spread = SHUNT_FAULT_SIGMA * (probability > 0.5)
+    return ComplexReading(
+        *(
+            Scalar(part * (probability > 0.5), (other_probability + spread**2) * part**2)
+            for part in (change.real, change.imag)
+        )
+    )
 
 
 def _has_larger_variance(listed: ComplexReading, expected: ComplexReading) -> bool:
@@ -151,9 +165,29 @@ class WeightComparison:
                 elif probability <= 0.5 and all(math.isfinite(part.variance) for part in reading):
                     yield _Expectation(key, appliance.bus, reading, reading, math.inf)
 
+    def _iterate_shunt_rows(self) -> Iterator[tuple[int, ComplexReading]]:
+        for shunt in self._network.shunts:
+            if self._is_checked[shunt.bus]:
+                probability = self._weights.get((shunt.id, 0), NO_WEIGHT).fault_probability
+                yield shunt.id, _expect_shunt_row(shunt, probability)
+
+    def _iterate_node_sensor_rows(self) -> Iterator[tuple[int, ComplexReading]]:
+        """The prior of the bus's appliances may replace a rejected or missing component, which is not checked."""
+        buses = {appliance.bus for appliance in self._network.appliances if self._is_checked[appliance.bus]}
+        for sensor in iterate_elements(self._dataset, *POWER_SENSORS):
+            listed, _, probability = self._weights.get((sensor["id"], 0), NO_WEIGHT)
+            is_used = self._network.bus_by_node.get(sensor["measured_object"]) in buses and probability <= 0.5
+            if is_used and (reading := convert_power_sensor(sensor)):
+                parts = zip(reading, listed, strict=True)
+                yield (
+                    sensor["id"],
+                    ComplexReading(*(own if math.isfinite(own.variance) else other for own, other in parts)),
+                )
+
     def _compare_rows(self) -> Iterator[Deviation]:
         mean_margins, variance_margins = {}, {}
-        for key, _, row, *_ in self._expectations:
+        rows = ((item.id, item.row) for item in self._expectations)
+        for key, row in (*rows, *self._iterate_shunt_rows(), *self._iterate_node_sensor_rows()):
             listed = self._weights.get((key, 0), NO_WEIGHT).reading
             mean_error, variance_ratio = 0 if (key, 0) in self._weights else math.inf, 0.0
             for (value, variance), expected in zip(listed, row, strict=True):
