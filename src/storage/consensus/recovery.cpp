@@ -17,6 +17,9 @@ using protocol::RecoveryPlan;
 // A term and an index.
 using LogPosition = std::pair<std::uint64_t, std::uint64_t>;
 
+// etcd creates a log with entries of this term, which only list the members. The first leader has a later term.
+constexpr std::uint64_t kCreationTerm = 1;
+
 LogPosition get_last_position(const auto& log) { return {log.last_term(), log.last_index()}; }
 
 struct Candidate {
@@ -167,7 +170,8 @@ LogAction choose_log_action(const LogSummary& log, const LogTarget& target) {
   const bool is_same_history = log.history().cluster_id() == target.history.cluster_id();
   const LogPosition fork_position = find_fork_position(log.history(), target.history);
   if (!is_same_history && get_last_position(log) > fork_position) {
-    const bool is_lost = LogPosition(log.committed_term(), log.committed_index()) > fork_position;
+    const bool is_lost = log.committed_term() > kCreationTerm &&
+                         LogPosition(log.committed_term(), log.committed_index()) > fork_position;
     return is_lost ? LogAction::kSaveAsLost : LogAction::kSaveAsSuperseded;
   }
   if (log.member_id() != target.member_id) {

@@ -91,6 +91,22 @@ TEST(PlanRecoveryTest, ResumesAnInterruptedBootstrap) {
   EXPECT_THAT(list_plans({unused, make_readable_log(1, 3), unused}), ElementsAre("ab", "bc"));
 }
 
+TEST(LogActionTest, LogOfAnAbandonedCreationIsNoLoss) {
+  LogSummary log = make_readable_log(1, 3);
+  log.set_committed_term(1);
+  log.set_committed_index(3);
+  log.mutable_history()->set_cluster_id(1);
+  LogTarget target;
+  target.history.set_cluster_id(2);
+  EXPECT_EQ(choose_log_action(log, target), LogAction::kSaveAsSuperseded);
+
+  log.set_last_term(2);
+  log.set_last_index(4);
+  log.set_committed_term(2);
+  log.set_committed_index(4);
+  EXPECT_EQ(choose_log_action(log, target), LogAction::kSaveAsLost);
+}
+
 TEST(PlannedRestartTest, WaitsForOtherVotersAndSmallerNames) {
   MemberView member("b", {"a", "b", "c"});
   const auto receive_state = [&member](const std::string& sender, ConsensusMessage::Phase phase, bool needs_restart) {
