@@ -58,6 +58,8 @@ def assert_matches_reference(estimate, network):
     is_inferred = estimate.statuses == "inferred"
     published = estimate.has_magnitude & ~is_inferred
     assert np.where(is_inferred, "unobservable", estimate.statuses).tolist() == reference.statuses.tolist()
+    if is_inferred.any():  # Plain WLS has no value for those.
+        assert estimate.find_disagreements(network) == {}
     if not EXACT_MODEL.items() <= estimate.report["tolerances"].items():
         reference, published = estimate.compare_with_reference(network).reference, estimate.has_magnitude
     assert estimate.compute_errors(reference.voltages)[published].max() < 2e-5
