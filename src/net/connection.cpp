@@ -35,6 +35,14 @@ constexpr Duration kAuthorityPollInterval = std::chrono::seconds(1);
 // Limits the handshakes after a change of the authority to a small fraction of one core.
 constexpr Duration kReauthenticationInterval = std::chrono::milliseconds(50);
 
+// Debian's /etc/hosts maps a machine's own name to 127.0.1.1, which says nothing about the address that others use.
+tcp::endpoint resolve_listen_endpoint(EventLoop& loop, const Address& address) {
+  const tcp::endpoint endpoint =
+      tcp::resolver(loop.get_context()).resolve(address.host, std::to_string(address.port)).begin()->endpoint();
+  const bool is_own_name = !is_ip_address(address.host) && endpoint.address().to_string() == "127.0.1.1";
+  return is_own_name ? tcp::endpoint(tcp::v4(), address.port) : endpoint;
+}
+
 }  // namespace
 
 TlsContext make_client_tls_context(const TlsFiles& files) {
@@ -415,8 +423,7 @@ Listener::Listener(EventLoop& loop, const Address& address, const std::optional<
     state_->close_next_outdated_connection();
   }
   try {
-    const auto endpoints = tcp::resolver(loop.get_context()).resolve(address.host, std::to_string(address.port));
-    state_->acceptor = tcp::acceptor(loop.get_context(), endpoints.begin()->endpoint(), /*reuse_addr=*/true);
+    state_->acceptor = tcp::acceptor(loop.get_context(), resolve_listen_endpoint(loop, address), /*reuse_addr=*/true);
   } catch (const boost::system::system_error& error) {
     throw InputError("cannot listen on {}: {}", format_address(address), error.code().message());
   }

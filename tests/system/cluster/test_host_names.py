@@ -5,12 +5,25 @@ import itertools
 import json
 import os
 import re
+import socket
 import subprocess
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
-from .harness import TIMEOUT_S, Supervisor
+from .harness import TIMEOUT_S, Supervisor, wait_until
+
+
+def build_command_prefix(directory, addresses_by_host):
+    """The command that follows the prefix has its own /etc/hosts."""
+    hosts_file = directory / "hosts"
+    hosts_file.write_text("".join(f"{address} {host}\n" for host, address in addresses_by_host.items()))
+    script = 'mount --bind "$0" /etc/hosts && exec "$@"'
+    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, hosts_file]
+    if subprocess.run([*prefix, "true"], check=False).returncode != 0:
+        pytest.skip("this user cannot create a mount namespace")
+    return prefix
 
 
 def test_lookup_that_never_ends_delays_no_other_host(start_cluster, gridse_binary, tmp_path):
@@ -28,12 +41,8 @@ def test_lookup_that_never_ends_delays_no_other_host(start_cluster, gridse_binar
 
 @pytest.mark.parametrize("tls_option", ["--tls", "--no-tls"])
 def test_cluster_runs_on_names_with_a_trailing_dot(gridse_binary, network_file, base_port, tmp_path, tls_option):
-    hosts, site, hosts_file = [f"se{index}.invalid." for index in range(3)], tmp_path / "site", tmp_path / "hosts"
-    hosts_file.write_text("".join(f"127.0.0.{index + 2} {host}\n" for index, host in enumerate(hosts)))
-    script = 'mount --bind "$0" /etc/hosts && exec "$@"'
-    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, hosts_file]
-    if subprocess.run([*prefix, "true"], check=False).returncode != 0:
-        pytest.skip("this user cannot create a mount namespace")
+    hosts, site = [f"se{index}.invalid." for index in range(3)], tmp_path / "site"
+    prefix = build_command_prefix(tmp_path, {host: f"127.0.0.{index + 2}" for index, host in enumerate(hosts)})
     options = ["--network", network_file, "--retention=forever", "--base-port", str(base_port), "--output", site]
     subprocess.run([*prefix, gridse_binary, "init", "--hosts", ",".join(hosts), tls_option, *options], check=True)
     # For a host name, etcd listens on all addresses, so its members need different ports on one machine.
@@ -45,3 +54,19 @@ def test_cluster_runs_on_names_with_a_trailing_dot(gridse_binary, network_file, 
             stack.enter_context(contextlib.closing(machine))
         command = [*prefix, gridse_binary, "watch", "--cluster", site / "cluster.json", "--snapshots=1"]
         assert "SKIPPED" in subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
+
+
+def test_host_name_with_debians_default_entry_is_reachable(gridse_binary, network_file, base_port, tmp_path):
+    options = ["--network", network_file, "--retention=forever", "--base-port", str(base_port), "--output", tmp_path]
+    subprocess.run([gridse_binary, "init", "--hosts=a.invalid,b.invalid,c.invalid", *options], check=True)
+    gateway = urlsplit(json.loads((tmp_path / "cluster.json").read_text())["gateways"][0])
+    prefix = build_command_prefix(tmp_path, {gateway.hostname: "127.0.1.1"})
+    directory = tmp_path / "machines" / gateway.hostname
+
+    def can_connect(address):
+        with socket.socket() as connection:
+            return connection.connect_ex((address, gateway.port)) == 0
+
+    with contextlib.closing(Supervisor(prefix[0], directory, [*prefix[1:], gridse_binary, "start", directory])):
+        wait_until(lambda: can_connect("127.0.1.1"), "the gateway listens")
+        wait_until(lambda: can_connect("127.0.0.2"), "the gateway listens on the machine's other addresses")
