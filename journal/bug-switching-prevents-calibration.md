@@ -15,5 +15,19 @@
 
 **Cost.** A job reads up to five more plans. Not measured.
 
-**What remains.** The second cause. A feeder that is itself switched at least every six samples, two minutes, learns nothing new; its estimates stay valid under the calibration that it has.
-Keeping averages per topology would multiply the calibrators' state, and was not built. `test_calibration_under_switching.py` shows it, as an expected failure.
+**Fix of the second.** A calibrator keeps the averages of its last eight topologies, and resumes them when one recurs. The candidate is shared, so one topology can fit it and
+another test it. Old samples must not bring back a repaired fault. So a topology's averages are dropped once another has had a whole window since its last sample, or has seen the grid change.
+
+| Option | Verdict |
+|---|---|
+| Average across topologies | The mean of two topologies satisfies the laws of neither |
+| Shorter windows under switching | The test of a candidate would lose its significance |
+| Keep every topology's averages without an age | A half-filled window of days ago could confirm a fault that has been repaired since |
+| Give a job the samples of its feeders' earlier plans too | Faster, but the job lacks the entries of elements that have left the feeder. Not built |
+
+**Tests.** `test_calibration_under_switching.py`, and `MovingCalibrationTest.FeederIsCalibratedWhileItIsSwitchedInEveryRound`.
+
+**Cost.** The state of a switched feeder, which expires, is up to eight times as large until it has had one window without switching. Not measured.
+
+**What remains.** A feeder that passes through more than eight topologies without six samples in any of them learns nothing new. Its estimates stay valid under the calibration that it has.
+The same test file has that as an expected failure.

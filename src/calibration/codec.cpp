@@ -94,6 +94,33 @@ void map_history(MaybeConstHistory& history, stored::CalibratorState& message) {
       .map_column(message.mutable_repeat_rate(), &RepeatRate::rate);
 }
 
+void encode_topology_state(const TopologyState& state, stored::CalibratorState& message) {
+  message.set_plan_digest(state.plan_digest);
+  map_history(state.history, message);
+  message.mutable_past()->set_sample_count(state.history.past.sample_count);
+  message.mutable_past()->set_first_snapshot_id(state.history.past.first_snapshot_id);
+  message.mutable_window()->set_sample_count(state.history.window.sample_count);
+  message.mutable_window()->set_first_snapshot_id(state.history.window.first_snapshot_id);
+  message.set_chi_square(state.misfit.chi_square);
+  message.set_degrees_of_freedom(state.misfit.degrees_of_freedom);
+  message.set_remaining_sample_count(state.remaining_sample_count);
+  message.set_usual_reading_count(state.usual_reading_count);
+  message.set_last_snapshot_id(state.last_snapshot_id);
+}
+
+TopologyState decode_topology_state(stored::CalibratorState& message) {
+  TopologyState state{.plan_digest = message.plan_digest(),
+                      .misfit = {message.chi_square(), message.degrees_of_freedom()},
+                      .remaining_sample_count = message.remaining_sample_count(),
+                      .usual_reading_count = message.usual_reading_count(),
+                      .last_snapshot_id = message.last_snapshot_id()};
+  state.history.past = {message.past().sample_count(), message.past().first_snapshot_id()};
+  state.history.window = {message.window().sample_count(), message.window().first_snapshot_id()};
+  map_history(state.history, message);
+  state.history.repeat_rates.resize(kSensorKindCount);
+  return state;
+}
+
 }  // namespace
 
 std::string encode_calibration(const Calibration& calibration) {
@@ -129,32 +156,17 @@ Proposal decode_proposal(std::string_view bytes) {
 std::string encode_calibrator_state(const CalibratorState& state) {
   stored::CalibratorState message;
   message.set_format_version(kFormatVersion);
-  message.set_plan_digest(state.plan_digest);
-  map_history(state.history, message);
-  message.mutable_past()->set_sample_count(state.history.past.sample_count);
-  message.mutable_past()->set_first_snapshot_id(state.history.past.first_snapshot_id);
-  message.mutable_window()->set_sample_count(state.history.window.sample_count);
-  message.mutable_window()->set_first_snapshot_id(state.history.window.first_snapshot_id);
+  encode_topology_state(state.current, message);
+  for (const TopologyState& earlier : state.earlier) encode_topology_state(earlier, *message.add_earlier());
   if (state.candidate) message.set_candidate(encode_proposal(*state.candidate));
-  message.set_chi_square(state.misfit.chi_square);
-  message.set_degrees_of_freedom(state.misfit.degrees_of_freedom);
-  message.set_remaining_sample_count(state.remaining_sample_count);
-  message.set_usual_reading_count(state.usual_reading_count);
   message.set_suspect_count(state.suspect_count);
   return message.SerializeAsString();
 }
 
 CalibratorState decode_calibrator_state(std::string_view bytes) {
   auto message = parse_versioned_message<stored::CalibratorState>(bytes, kFormatVersion);
-  CalibratorState state{.plan_digest = message.plan_digest(),
-                        .misfit = {message.chi_square(), message.degrees_of_freedom()},
-                        .remaining_sample_count = message.remaining_sample_count(),
-                        .usual_reading_count = message.usual_reading_count(),
-                        .suspect_count = message.suspect_count()};
-  state.history.past = {message.past().sample_count(), message.past().first_snapshot_id()};
-  state.history.window = {message.window().sample_count(), message.window().first_snapshot_id()};
-  map_history(state.history, message);
-  state.history.repeat_rates.resize(kSensorKindCount);
+  CalibratorState state{.current = decode_topology_state(message), .suspect_count = message.suspect_count()};
+  std::ranges::transform(*message.mutable_earlier(), std::back_inserter(state.earlier), decode_topology_state);
   if (!message.candidate().empty()) state.candidate = decode_proposal(message.candidate());
   return state;
 }

@@ -14,6 +14,8 @@ namespace {
 
 // By sample. After 35 samples with few readings, those are the usual number.
 constexpr double kReadingCountDecay = 0.98;
+// Bounds the state's size. With the current one, these are all states of three switches.
+constexpr std::size_t kEarlierTopologyLimit = 7;
 
 grid::FeederPlan copy_plan(const Sample& sample) {
   return {sample.zones[0].feeder_id, {sample.zones.begin(), sample.zones.end()}};
@@ -58,16 +60,17 @@ class FeederCalibrator::State {
                             [](const estimation::ZoneResult& zone) { return zone.suspicion.has_value(); })) {
       // An outdated calibration may be the cause, and would then never be replaced.
       if (++state_.suspect_count < options_.window_size) return std::nullopt;
-      state_ = {.history = {.repeat_rates = state_.history.repeat_rates}};
+      state_ = {.current = {.history = {.repeat_rates = state_.current.history.repeat_rates}}};
       layout_.reset();
       return withdraw_calibration(sample);
     }
     if (state_.suspect_count > 0) --state_.suspect_count;
     update_layout(remove_calibration(copy_plan(sample)));
     if (!admit_readings(sample.readings)) return std::nullopt;
-    if (state_.history.add_sample(*layout_, sample)) state_.remaining_sample_count = 0;
-    --state_.remaining_sample_count;
-    if (state_.history.window.sample_count < static_cast<float>(options_.window_size)) return std::nullopt;
+    if (state_.current.history.add_sample(*layout_, sample)) state_.current.remaining_sample_count = 0;
+    --state_.current.remaining_sample_count;
+    state_.current.last_snapshot_id = sample.snapshot_id;
+    if (state_.current.history.window.sample_count < static_cast<float>(options_.window_size)) return std::nullopt;
     return close_window(copy_plan(sample), sample.tolerances);
   }
 
@@ -75,21 +78,36 @@ class FeederCalibrator::State {
 
  private:
   void clear_history() {
-    state_.history.clear_samples(*layout_);
-    state_.misfit = {};
-    state_.remaining_sample_count = 0;
+    state_.current.history.clear_samples(*layout_);
+    state_.current.misfit = {};
+    state_.current.remaining_sample_count = 0;
+  }
+
+  // Averages hold for one topology. So this keeps the current ones, and resumes those of `digest` if there are any.
+  void switch_topology(const Digest& digest) {
+    TopologyState next;
+    if (const auto match = std::ranges::find(state_.earlier, digest, &TopologyState::plan_digest);
+        match != state_.earlier.end()) {
+      next = std::move(*match);
+      state_.earlier.erase(match);
+    }
+    next.history.repeat_rates = state_.current.history.repeat_rates;
+    TopologyState previous = std::exchange(state_.current, std::move(next));
+    if (!previous.plan_digest.empty()) state_.earlier.insert(state_.earlier.begin(), std::move(previous));
+    if (state_.earlier.size() > kEarlierTopologyLimit) state_.earlier.pop_back();
   }
 
   void update_layout(grid::FeederPlan plan) {
     if (layout_ && layout_->plan == plan) return;
     const Digest digest = compute_digest(grid::encode_feeder_plan(plan));
     layout_.emplace(std::move(plan));
-    const Averages& past = state_.history.past;
-    if (digest == state_.plan_digest && past.sensors.size() == layout_->sensors.size() &&
+    if (digest != state_.current.plan_digest) switch_topology(digest);
+    const Averages& past = state_.current.history.past;
+    if (digest == state_.current.plan_digest && past.sensors.size() == layout_->sensors.size() &&
         past.phasors.size() == layout_->tree.vertices.size() + layout_->terminals.size())
       return;
-    state_.plan_digest = digest;
-    state_.usual_reading_count = 0;
+    state_.current.plan_digest = digest;
+    state_.current.usual_reading_count = 0;
     clear_history();
   }
 
@@ -97,25 +115,30 @@ class FeederCalibrator::State {
   bool admit_readings(std::span<const grid::Reading> readings) {
     const auto count = static_cast<double>(
         std::ranges::count_if(readings, [](const grid::Reading& reading) { return reading.is_usable(0); }));
-    if (count > 2 * state_.usual_reading_count) clear_history();
-    state_.usual_reading_count = std::max(count, kReadingCountDecay * state_.usual_reading_count);
-    return 2 * count > state_.usual_reading_count;
+    if (count > 2 * state_.current.usual_reading_count) clear_history();
+    state_.current.usual_reading_count = std::max(count, kReadingCountDecay * state_.current.usual_reading_count);
+    return 2 * count > state_.current.usual_reading_count;
   }
 
   std::optional<Proposal> close_window(const grid::FeederPlan& plan, const grid::Tolerances& tolerances) {
-    History& history = state_.history;
+    History& history = state_.current.history;
     auto [misfit, proposal] = validate_candidate(*layout_, history, plan, state_.candidate, tolerances);
-    if (has_worsened(std::exchange(state_.misfit, misfit), misfit)) {
+    if (has_worsened(std::exchange(state_.current.misfit, misfit), misfit)) {
       state_.candidate.reset();
+      state_.earlier.clear();
       clear_history();
       return std::nullopt;
     }
+    // Samples that are all older than this window could undo what it has shown.
+    std::erase_if(state_.earlier, [&](const TopologyState& earlier) {
+      return earlier.last_snapshot_id < history.window.first_snapshot_id;
+    });
     // It is proposed again unless it has come into force by the end of the next window.
     state_.candidate = proposal;
-    if (history.close_window(*layout_)) state_.remaining_sample_count = 0;
-    if (state_.remaining_sample_count <= 0) {
+    if (history.close_window(*layout_)) state_.current.remaining_sample_count = 0;
+    if (state_.current.remaining_sample_count <= 0) {
       state_.candidate = fit_calibration(*layout_, history, tolerances);
-      state_.remaining_sample_count = (options_.refit_growth - 1) * history.past.sample_count;
+      state_.current.remaining_sample_count = (options_.refit_growth - 1) * history.past.sample_count;
     }
     return proposal;
   }

@@ -135,6 +135,16 @@ TEST_P(MovingCalibrationTest, FeederIsCalibratedWhileItsNeighborIsSwitchedAtEver
   EXPECT_THAT(list_findings(), testing::Contains(meter_id));
 }
 
+TEST_P(MovingCalibrationTest, FeederIsCalibratedWhileItIsSwitchedInEveryRound) {
+  faulty_meter_ids = {meter_id};
+  // Consecutive rounds end in different states, and none has a whole window of one.
+  for (int count = 0; count < 3 * kRoundLimit; ++count) {
+    change_topology({{"sym_load", {{{"id", get_node_id(2, 0, 3) + 2}, {"status", count % 2}}}}});
+    publish_snapshots(kSnapshotsPerRound / 3);
+  }
+  EXPECT_THAT(list_findings(), testing::Contains(meter_id));
+}
+
 TEST_P(MovingCalibrationTest, CalibrationOfAFeederIsTheSameBeforeAndAfterItsVersionIsPlanned) {
   learn_faults({meter_id, get_meter_id(2, 1, 8), get_meter_id(3, 0, 8)});
   freeze_calibration();
