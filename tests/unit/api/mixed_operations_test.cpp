@@ -1,5 +1,6 @@
 // Seeded sequences of switching, transfers, activations, rollbacks, calibration actions and pauses.
 
+#include "grid/network_json.h"
 #include "unit/api/case_comparison.h"
 
 namespace gridse::api {
@@ -64,6 +65,40 @@ class MixedOperationsTest : public testing::TestWithParam<int>, public Substatio
     node.resume();
   }
 
+  // The gateway reads the request only after the client has repeated it on the other one, and a later change has
+  // reverted it.
+  void repeat_request_after_pause() {
+    const auto make_request = [this](int status) {
+      const Json load = {{"id", get_node_id(4, 0, 2) + 2}, {"status", status}};
+      const Json body = {{"request_id", fmt::format("action-{}", action_count++)}, {"update", {{"sym_load", {load}}}}};
+      return net::HttpRequest{"POST", "/v1/topology/changes", {}, net::share_bytes(body.dump())};
+    };
+    const net::HttpRequest request = make_request(0);
+    simulation.get_node("gateway-1").pause();
+    const Json version = send_request(request).parse_body().at("topology_version");
+    publish_snapshots(1 + draw_integer(6));
+    EXPECT_EQ(send_request(make_request(1)).status, 200);
+    simulation.get_node("gateway-1").resume();
+    if (const Exchange& exchange = send_request(request, 1); exchange.status != 503) {
+      EXPECT_EQ(exchange.parse_body().at("topology_version"), version);
+    }
+  }
+
+  void expect_switch_states() {
+    const grid::Network model = grid::parse_network(send_request({.target = "/v1/topology/latest/network"}).body);
+    for (const int substation : {2, 3}) {
+      const auto is_transferred = [&](int feeder) { return open_positions_.contains({substation, feeder}); };
+      EXPECT_EQ(std::ranges::find(model.lines, get_tie_id(substation, 0), &grid::Line::id)->from_status,
+                is_transferred(0));
+      EXPECT_EQ(std::ranges::find(model.links, get_tie_id(substation, 1), &grid::Link::id)->from_status,
+                is_transferred(1));
+    }
+    EXPECT_EQ(std::ranges::count(model.lines, false, &grid::Line::from_status) +
+                  std::ranges::count(model.links, false, &grid::Link::from_status),
+              4);
+    EXPECT_EQ(std::ranges::count(model.sym_loads, false, [](const auto& load) { return load.status; }), 0);
+  }
+
   void run_random_step() {
     switch (draw_integer(8)) {
       case 0:
@@ -84,6 +119,9 @@ class MixedOperationsTest : public testing::TestWithParam<int>, public Substatio
         break;
       case 5:
         draw_integer(3) == 0 ? roll_back_calibration() : toggle_transfer();
+        break;
+      case 6:
+        draw_integer(2) == 0 ? repeat_request_after_pause() : toggle_transfer();
         break;
       default:
         toggle_transfer();
@@ -110,8 +148,11 @@ TEST_P(MixedOperationsTest, ChangesAlarmsAndCasesStayTrue) {
   for (int step = 0; step < kStepCount && !HasFailure(); ++step) {
     SCOPED_TRACE(step);
     run_random_step();
-    // The offline estimator has no reduction tree, which rounds differently.
-    expect_reproducible_case(*this, publish_snapshots(1 + draw_integer(3)), has_several_areas ? 1e-6 : 0);
+    expect_switch_states();
+    const SnapshotId snapshot_id = publish_snapshots(1 + draw_integer(3));
+    // The offline estimator has no reduction tree, which rounds differently. The audit has one, and compares bits.
+    expect_reproducible_case(*this, snapshot_id, has_several_areas ? 1e-6 : 0);
+    EXPECT_EQ(get_json(fmt::format("/v1/estimates/{}/audit", snapshot_id)).at("confirmed"), true);
   }
   EXPECT_EQ(read_alarms(), expected_alarms);
 
