@@ -34,4 +34,4 @@ raised in their place is active too: removing either would clear an alarm withou
 **Cost.** After a renumbering, gateways also load the feeders of their old alarms. A removed element of an alarm costs one pass over all plans. An area whose violations belong to another
 area's alarm reads all alarms at each synchronization. None of this is measured.
 
-**What remains.** Two areas that first see the same violation within one etcd round trip could each raise it. That needs a delay of 0, a transfer in the next snapshot, and a lagging evaluator.
+Two areas could still raise one violation at the same moment; see [bug-areas-raise-together.md](bug-areas-raise-together.md).

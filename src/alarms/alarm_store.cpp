@@ -11,6 +11,8 @@ using protocol::TransactionResult;
 
 constexpr int kUpdateAttemptLimit = 16;
 constexpr std::string_view kAreaKeyPrefix = "gridse/alarms/area/";
+// A backup omits these keys.
+constexpr std::string_view kClaimKeyPrefix = "gridse/alarm_claims/";
 
 AlarmState decode_value(const protocol::KeyValue& entry) try {
   return protocol::decode_record<AlarmState>(entry.value);
@@ -42,9 +44,23 @@ StoredState decode_state(const TransactionResult& result) {
   return stored;
 }
 
+std::string format_key(std::string_view prefix, std::int64_t area) { return fmt::format("{}{:010}", prefix, area); }
+
+protocol::RangeOperation make_area_range(std::string_view prefix, std::int64_t first_area) {
+  return {format_key(prefix, first_area), std::string(prefix) + '\xff'};
+}
+
+AreaStates decode_areas(const std::vector<protocol::KeyValue>& entries) {
+  AreaStates states;
+  for (const protocol::KeyValue& entry : entries) {
+    states[std::stoll(entry.key.substr(entry.key.rfind('/') + 1))] = decode_value(entry);
+  }
+  return states;
+}
+
 }  // namespace
 
-std::string get_area_key(std::int64_t area) { return fmt::format("{}{:010}", kAreaKeyPrefix, area); }
+std::string get_area_key(std::int64_t area) { return format_key(kAreaKeyPrefix, area); }
 
 Future<StoredState> AlarmStore::read_state(const std::string& key, Consistency consistency) {
   return read_ranges(environment_,
@@ -55,21 +71,33 @@ Future<StoredState> AlarmStore::read_state(const std::string& key, Consistency c
 }
 
 Future<AreaStates> AlarmStore::read_areas(std::int64_t first_area, Consistency consistency) {
-  const protocol::RangeOperation range{get_area_key(first_area), std::string(kAreaKeyPrefix) + '\xff'};
-  return read_ranges(environment_, {range}, consistency).then([](const TransactionResult& result) {
-    AreaStates states;
-    for (const protocol::KeyValue& entry : result.ranges.at(0)) {
-      states[std::stoll(entry.key.substr(kAreaKeyPrefix.size()))] = decode_value(entry);
-    }
-    return states;
-  });
+  return read_ranges(environment_, {make_area_range(kAreaKeyPrefix, first_area)}, consistency)
+      .then([](const TransactionResult& result) { return decode_areas(result.ranges.at(0)); });
 }
 
-Future<bool> AlarmStore::replace_state(const std::string& key, std::int64_t revision, AlarmState state) {
-  return run_transaction(environment_,
-                         {.comparisons = {{key, revision}},
-                          .on_success = {protocol::PutOperation{key, protocol::encode_record(std::move(state))}}})
-      .then([](const TransactionResult& result) { return result.succeeded; });
+Future<ClaimResult> AlarmStore::claim_alarms(std::int64_t area, AlarmState claim) {
+  const protocol::PutOperation write{format_key(kClaimKeyPrefix, area), protocol::encode_record(std::move(claim))};
+  return run_transaction(environment_, {.on_success = {make_area_range(kAreaKeyPrefix, 0),
+                                                       make_area_range(kClaimKeyPrefix, 0), write}})
+      .then([area](const TransactionResult& result) {
+        ClaimResult read{decode_areas(result.ranges.at(0)), decode_areas(result.ranges.at(1))};
+        read.claims.erase(area);
+        return read;
+      });
+}
+
+Future<bool> AlarmStore::store_evaluation(std::int64_t area, std::int64_t revision, AlarmState state) {
+  return replace_state(get_area_key(area), revision, std::move(state),
+                       {protocol::DeleteOperation{format_key(kClaimKeyPrefix, area)}});
+}
+
+Future<bool> AlarmStore::replace_state(const std::string& key, std::int64_t revision, AlarmState state,
+                                       std::vector<protocol::Operation> further_operations) {
+  protocol::Transaction transaction{.comparisons = {{key, revision}}, .on_success = std::move(further_operations)};
+  transaction.on_success.emplace_back(protocol::PutOperation{key, protocol::encode_record(std::move(state))});
+  return run_transaction(environment_, std::move(transaction)).then([](const TransactionResult& result) {
+    return result.succeeded;
+  });
 }
 
 Future<AlarmState> AlarmStore::update_state(const std::string& key, Update update) {

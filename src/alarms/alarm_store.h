@@ -30,6 +30,12 @@ struct StoredState {
   std::int64_t decided_snapshot_id = 0;
 };
 
+struct ClaimResult {
+  AreaStates states;
+  // Of the other areas. Each has only the claimed `open_alarms`, and the snapshot that was decided at its time.
+  AreaStates claims;
+};
+
 enum class Consistency : std::uint8_t {
   kLinearizable,  // writes a barrier through etcd's log
   kSerializable,  // may be out of date
@@ -44,13 +50,19 @@ class AlarmStore {
   Future<StoredState> read_state(const std::string& key, Consistency consistency);
   // Reads the areas of all models so far, from `first_area` on. It omits those that were never evaluated.
   Future<AreaStates> read_areas(std::int64_t first_area, Consistency consistency);
-  // Returns false if the stored state's revision is not `revision`.
-  Future<bool> replace_state(const std::string& key, std::int64_t revision, AlarmState state);
+  // Announces the alarms that `area` is about to store, and reads all areas in the same transaction. So of two areas
+  // that raise one violation, the second finds the claim or the alarm of the first.
+  Future<ClaimResult> claim_alarms(std::int64_t area, AlarmState claim);
+  // Also ends the area's claim. Returns false if the stored state's revision is not `revision`.
+  Future<bool> store_evaluation(std::int64_t area, std::int64_t revision, AlarmState state);
   // Returns the updated state once it is durable. `update` runs again after a conflict, so it must be idempotent. If it
   // throws, nothing is written. The updates of one store run in sequence, so that they do not conflict with each other.
   Future<AlarmState> update_state(const std::string& key, Update update);
 
  private:
+  // Returns false if the stored state's revision is not `revision`.
+  Future<bool> replace_state(const std::string& key, std::int64_t revision, AlarmState state,
+                             std::vector<protocol::Operation> further_operations = {});
   Future<AlarmState> apply_update(const std::string& key, const Update& update, int remaining_attempt_count);
 
   protocol::Environment& environment_;

@@ -33,17 +33,42 @@ std::ptrdiff_t count_active_alarms(const AlarmState& state) {
   return std::ranges::count_if(state.open_alarms(), &Alarm::has_id);
 }
 
-// Whether an alarm was raised, or an active one has gained an element.
-bool has_grown(const AlarmState& earlier, const AlarmState& later) {
-  if (earlier.last_alarm_id() % kAlarmIdsPerArea != later.last_alarm_id() % kAlarmIdsPerArea) {
-    return true;
-  }
+// Returns the active alarms of `later` that are new, or have gained an element.
+AlarmState select_grown_alarms(const AlarmState& earlier, const AlarmState& later) {
   std::map<std::int64_t, const Alarm*> earlier_alarms;
   for (const Alarm& alarm : earlier.open_alarms()) {
     earlier_alarms[alarm.id()] = &alarm;
   }
-  return std::ranges::any_of(later.open_alarms(), [&earlier_alarms](const Alarm& alarm) {
-    return alarm.has_id() && !std::ranges::includes(earlier_alarms.at(alarm.id())->element_ids(), alarm.element_ids());
+  AlarmState grown;
+  for (const Alarm& alarm : later.open_alarms()) {
+    const auto match = earlier_alarms.find(alarm.id());
+    if (alarm.has_id() &&
+        (match == earlier_alarms.end() || !std::ranges::includes(match->second->element_ids(), alarm.element_ids()))) {
+      *grown.add_open_alarms() = alarm;
+    }
+  }
+  return grown;
+}
+
+// Whether an alarm was raised, or an active one has gained an element.
+bool has_grown(const AlarmState& earlier, const AlarmState& later) {
+  return earlier.last_alarm_id() % kAlarmIdsPerArea != later.last_alarm_id() % kAlarmIdsPerArea ||
+         !select_grown_alarms(earlier, later).open_alarms().empty();
+}
+
+// Whether one of `claims` that is newer than `stalled_id` has the feeder or an element of an alarm of `own`.
+bool is_claimed(const AlarmState& own, const AreaStates& claims, protocol::SnapshotId stalled_id) {
+  ForeignAlarms claimed;
+  for (const auto& [area, claim] : claims) {
+    for (const Alarm& alarm : claim.open_alarms()) {
+      if (claim.evaluated_snapshot_id() > stalled_id) {
+        claimed.add_alarm(alarm, area);
+      }
+    }
+  }
+  return std::ranges::any_of(own.open_alarms(), [&claimed](const Alarm& alarm) {
+    return claimed.has_feeder(alarm.kind(), alarm.feeder_id(), {}) ||
+           std::ranges::any_of(alarm.element_ids(), [&](Id id) { return claimed.has_element(alarm.kind(), id, {}); });
   });
 }
 
@@ -135,7 +160,7 @@ Future<bool> Monitor::synchronize_area(Id area) {
           state.set_format_version(protocol::kRecordFormatVersion);
           state.set_evaluator_id(evaluator_id_);
           progress.stored_state = progress.current_state = state;
-          return store_.replace_state(get_area_key(area), revision, std::move(state));
+          return store_.store_evaluation(area, revision, std::move(state));
         };
         if (!should_evaluate(stored, progress)) {
           return Future(false);
@@ -158,16 +183,28 @@ bool Monitor::should_evaluate(const StoredState& stored, AreaProgress& progress)
 Future<AlarmState> Monitor::evaluate_with_other_areas(Id area, const AlarmState& initial,
                                                       protocol::SnapshotId decided_id) {
   AreaProgress& progress = areas_[area];
+  const protocol::SnapshotId stalled_id = decided_id - (kBacklogSnapshotLimit * period_.count());
   const auto evaluate_again = [=, this, &progress](const AlarmState& state, const AreaStates& states) {
     const bool was_empty = progress.foreign->is_empty();
-    progress.foreign = index_foreign_alarms(states, area, decided_id - (kBacklogSnapshotLimit * period_.count()));
+    progress.foreign = index_foreign_alarms(states, area, stalled_id);
     return was_empty && progress.foreign->is_empty() ? Future(state) : evaluate_backlog(area, initial, decided_id);
+  };
+  // If another area is about to store the same violation, the next poll evaluates these snapshots with its alarm.
+  const auto claim_and_evaluate = [=, this](const AlarmState& state) {
+    AlarmState claim = select_grown_alarms(initial, state);
+    claim.set_evaluated_snapshot_id(decided_id);
+    return store_.claim_alarms(area, claim).then([=](const ClaimResult& read) {
+      return is_claimed(claim, read.claims, stalled_id) ? Future(initial) : evaluate_again(state, read.states);
+    });
   };
   return evaluate_backlog(area, initial, decided_id)
       .then([=, this, &progress](const AlarmState& state) {
-        return has_grown(initial, state) || !progress.foreign->is_empty()
-                   ? store_.read_areas(0, Consistency::kLinearizable).then(std::bind_front(evaluate_again, state))
-                   : Future(state);
+        if (has_grown(initial, state)) {
+          return claim_and_evaluate(state);
+        }
+        return progress.foreign->is_empty()
+                   ? Future(state)
+                   : store_.read_areas(0, Consistency::kLinearizable).then(std::bind_front(evaluate_again, state));
       })
       .then([&progress](const AlarmState& state) {
         if (state.foreign_element_count() == 0) {

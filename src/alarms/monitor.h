@@ -40,6 +40,7 @@ class Monitor {
   Future<bool> evaluate_without_etcd(Id area);
   Future<bool> synchronize_area(Id area);
   // Like evaluate_backlog, but with the current alarms of the other areas if the result may depend on them.
+  // Returns `initial` if another area has claimed a part of the result.
   Future<AlarmState> evaluate_with_other_areas(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
   Future<AlarmState> evaluate_backlog(Id area, const AlarmState& initial, protocol::SnapshotId decided_id);
   Future<AlarmState> apply_record(Id area, const protocol::CommitRecord& record, AlarmState state);
