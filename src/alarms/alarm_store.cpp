@@ -58,6 +58,25 @@ AreaStates decode_areas(const std::vector<protocol::KeyValue>& entries) {
   return states;
 }
 
+void copy_acknowledgements(const AlarmState& source, AlarmState& target) {
+  std::map<std::int64_t, const Alarm*> acknowledged;
+  for (const auto* list : {&source.open_alarms(), &source.cleared_alarms()}) {
+    for (const Alarm& alarm : *list) {
+      if (alarm.has_acknowledged_by()) {
+        acknowledged[alarm.id()] = &alarm;
+      }
+    }
+  }
+  for (auto* list : {target.mutable_open_alarms(), target.mutable_cleared_alarms()}) {
+    for (Alarm& alarm : *list) {
+      if (const auto match = acknowledged.find(alarm.id()); match != acknowledged.end()) {
+        alarm.set_acknowledged_by(match->second->acknowledged_by());
+        alarm.set_acknowledged_time_ms(match->second->acknowledged_time_ms());
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::string get_area_key(std::int64_t area) { return format_key(kAreaKeyPrefix, area); }
@@ -86,39 +105,54 @@ Future<ClaimResult> AlarmStore::claim_alarms(std::int64_t area, AlarmState claim
       });
 }
 
-Future<bool> AlarmStore::store_evaluation(std::int64_t area, std::int64_t revision, AlarmState state) {
-  return replace_state(get_area_key(area), revision, std::move(state),
-                       {protocol::DeleteOperation{format_key(kClaimKeyPrefix, area)}});
+Future<AlarmState> AlarmStore::store_evaluation(std::int64_t area, const StoredState& stored, const AlarmState& state) {
+  const Operations end_claim{protocol::DeleteOperation{format_key(kClaimKeyPrefix, area)}};
+  const auto merge_states = [state, evaluated_id = stored.state.evaluated_snapshot_id(),
+                             evaluator_id = stored.state.evaluator_id()](AlarmState& current) {
+    if (current.evaluated_snapshot_id() != evaluated_id || current.evaluator_id() != evaluator_id) {
+      throw protocol::UnavailableError("another evaluation of the area has been stored");
+    }
+    copy_acknowledgements(std::exchange(current, state), current);
+  };
+  return replace_state(get_area_key(area), stored.revision, state, end_claim).then([=, this](bool is_replaced) {
+    return is_replaced ? Future(state) : update_state(get_area_key(area), merge_states, end_claim);
+  });
 }
 
 Future<bool> AlarmStore::replace_state(const std::string& key, std::int64_t revision, AlarmState state,
-                                       std::vector<protocol::Operation> further_operations) {
-  protocol::Transaction transaction{.comparisons = {{key, revision}}, .on_success = std::move(further_operations)};
+                                       Operations operations) {
+  protocol::Transaction transaction{.comparisons = {{key, revision}}, .on_success = std::move(operations)};
   transaction.on_success.emplace_back(protocol::PutOperation{key, protocol::encode_record(std::move(state))});
   return run_transaction(environment_, std::move(transaction)).then([](const TransactionResult& result) {
     return result.succeeded;
   });
 }
 
-Future<AlarmState> AlarmStore::update_state(const std::string& key, Update update) {
+Future<AlarmState> AlarmStore::update_state(const std::string& key, Update update, Operations operations) {
   Future<AlarmState> updated;
   const Future<std::monostate> previous_update = std::exchange(last_update_, {});
   updated.on_ready([completion = last_update_](const auto&) { completion.set_result(std::monostate()); });
-  previous_update.on_ready([this, key, updated, update = std::move(update)](const auto&) {
-    updated.set_result(apply_update(key, update, kUpdateAttemptLimit));
-  });
+  previous_update.on_ready(
+      [this, key, updated, update = std::move(update), operations = std::move(operations)](const auto&) {
+        updated.set_result(apply_update(key, update, operations, kUpdateAttemptLimit));
+      });
   return updated;
 }
 
-Future<AlarmState> AlarmStore::apply_update(const std::string& key, const Update& update, int remaining_attempt_count) {
+Future<AlarmState> AlarmStore::apply_update(const std::string& key, const Update& update, const Operations& operations,
+                                            int remaining_attempt_count) {
   if (remaining_attempt_count == 0) {
     throw protocol::UnavailableError(
         fmt::format("{} attempts to update the alarms conflicted with other updates", kUpdateAttemptLimit));
   }
   return read_state(key, Consistency::kLinearizable).then([=, this](StoredState stored) {
+    const std::string previous_bytes = stored.state.SerializeAsString();
     update(stored.state);
-    return replace_state(key, stored.revision, stored.state).then([=, this](bool is_replaced) {
-      return is_replaced ? Future(stored.state) : apply_update(key, update, remaining_attempt_count - 1);
+    if (stored.state.SerializeAsString() == previous_bytes) {
+      return Future(stored.state);
+    }
+    return replace_state(key, stored.revision, stored.state, operations).then([=, this](bool is_replaced) {
+      return is_replaced ? Future(stored.state) : apply_update(key, update, operations, remaining_attempt_count - 1);
     });
   });
 }

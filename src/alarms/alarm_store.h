@@ -44,6 +44,7 @@ enum class Consistency : std::uint8_t {
 class AlarmStore {
  public:
   using Update = std::function<void(AlarmState&)>;
+  using Operations = std::vector<protocol::Operation>;
 
   explicit AlarmStore(protocol::Environment& environment) : environment_(environment) {}
 
@@ -53,17 +54,19 @@ class AlarmStore {
   // Announces the alarms that `area` is about to store, and reads all areas in the same transaction. So of two areas
   // that raise one violation, the second finds the claim or the alarm of the first.
   Future<ClaimResult> claim_alarms(std::int64_t area, AlarmState claim);
-  // Also ends the area's claim. Returns false if the stored state's revision is not `revision`.
-  Future<bool> store_evaluation(std::int64_t area, std::int64_t revision, AlarmState state);
+  // Replaces `stored` with `state`, and ends the area's claim. It keeps the acknowledgements since `stored` was read,
+  // and fails with UnavailableError if there has been another evaluation. Returns the stored state.
+  Future<AlarmState> store_evaluation(std::int64_t area, const StoredState& stored, const AlarmState& state);
   // Returns the updated state once it is durable. `update` runs again after a conflict, so it must be idempotent. If it
-  // throws, nothing is written. The updates of one store run in sequence, so that they do not conflict with each other.
-  Future<AlarmState> update_state(const std::string& key, Update update);
+  // throws or changes nothing, nothing is written. Otherwise `operations` are applied with the write. The updates of
+  // one store run in sequence, so that they do not conflict with each other.
+  Future<AlarmState> update_state(const std::string& key, Update update, Operations operations = {});
 
  private:
   // Returns false if the stored state's revision is not `revision`.
-  Future<bool> replace_state(const std::string& key, std::int64_t revision, AlarmState state,
-                             std::vector<protocol::Operation> further_operations = {});
-  Future<AlarmState> apply_update(const std::string& key, const Update& update, int remaining_attempt_count);
+  Future<bool> replace_state(const std::string& key, std::int64_t revision, AlarmState state, Operations operations);
+  Future<AlarmState> apply_update(const std::string& key, const Update& update, const Operations& operations,
+                                  int remaining_attempt_count);
 
   protocol::Environment& environment_;
   Future<std::monostate> last_update_{std::monostate()};

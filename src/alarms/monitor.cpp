@@ -156,11 +156,13 @@ Future<bool> Monitor::synchronize_area(Id area) {
         // After an acknowledgement or new settings, the snapshots since the stored state are evaluated again.
         const std::optional<AlarmState> own_state = std::exchange(progress.stored_state, std::nullopt);
         const bool is_unchanged = own_state && own_state->SerializeAsString() == stored.state.SerializeAsString();
-        const auto store_state = [this, area, &progress, revision = stored.revision](AlarmState state) {
+        const auto store_state = [this, area, &progress, stored](AlarmState state) {
           state.set_format_version(protocol::kRecordFormatVersion);
           state.set_evaluator_id(evaluator_id_);
-          progress.stored_state = progress.current_state = state;
-          return store_.store_evaluation(area, revision, std::move(state));
+          return store_.store_evaluation(area, stored, state).then([&progress](const AlarmState& written) {
+            progress.stored_state = progress.current_state = written;
+            return true;
+          });
         };
         if (!should_evaluate(stored, progress)) {
           return Future(false);

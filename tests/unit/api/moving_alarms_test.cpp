@@ -89,6 +89,59 @@ TEST_P(MovingAlarmsTest, ContinueWhenALineOrALinkTransfersTheirElementsToAnother
   expect_recovery();
 }
 
+TEST_P(MovingAlarmsTest, AreRaisedOnceIfALaggingAreaAndTheirNewAreaEvaluateTogether) {
+  start_substations(make_network({2, 3}));
+  set_high_limit(1.5, 100);
+  ASSERT_THAT(settle_alarms(), testing::IsEmpty());
+  simulation.run_for(cluster.period * 9 / 10);
+  bool are_writes_lost = true;
+  simulation.get_fault_model().get_transaction_delays = [&](const auto&, const protocol::Transaction& transaction) {
+    const bool is_write =
+        !transaction.comparisons.empty() && transaction.comparisons[0].key.starts_with("gridse/alarms/area/");
+    return protocol::FaultModel::TransactionDelays{
+        is_write && are_writes_lost ? std::nullopt : std::optional(Duration(is_write ? 100 : 1))};
+  };
+  set_high_limit(1.5);
+  publish_snapshots(1 + GetParam());
+  transfer_section(2, 0, true);
+  publish_snapshots(1 + GetParam());
+  are_writes_lost = false;
+  int element_count = 0;
+  for (const auto& [id, alarm] : settle_alarms()) {
+    element_count += alarm.at("element_count").get<int>();
+  }
+  EXPECT_EQ(element_count, 4);
+}
+
+TEST_P(MovingAlarmsTest, AreEvaluatedWhileEachEvaluationMeetsAnAcknowledgement) {
+  start_substations(make_network({2, 3, 4}), 1000);
+  set_high_limit(1.5);
+  std::map<std::int64_t, Json> alarms = settle_alarms();
+  ASSERT_EQ(alarms.size(), 6);
+  simulation.run_for(cluster.period * 9 / 10);
+  // An evaluation's write waits until an acknowledgement on the other gateway has overtaken it.
+  auto next = alarms.begin();
+  std::int64_t last_time_ms = 0;
+  simulation.get_fault_model().get_transaction_delays = [&](const auto& sender, const protocol::Transaction& write) {
+    if (write.comparisons.empty() || !write.comparisons[0].key.starts_with("gridse/alarms/area/") ||
+        next == alarms.end() || simulation.get_time_ms() - last_time_ms < 500) {
+      return protocol::FaultModel::TransactionDelays();
+    }
+    last_time_ms = simulation.get_time_ms();
+    simulation.schedule_event(Duration(0), [this, id = (next++)->first, gateway = sender == "gateway-0" ? 1 : 0] {
+      start_request({"POST", fmt::format("/v1/alarms/{}/acknowledgement", id)}, gateway);
+    });
+    return protocol::FaultModel::TransactionDelays{Duration(100)};
+  };
+  const SnapshotId snapshot_id = publish_snapshots(6);
+  simulation.run_for(cluster.period * 9 / 10);
+  const Json list = get_json("/v1/alarms");
+  EXPECT_EQ(list.at("complete_snapshot_id"), snapshot_id);
+  for (const Json& alarm : list.at("alarms")) {
+    EXPECT_EQ(alarm.at("acknowledged"), true) << alarm;
+  }
+}
+
 TEST_P(MovingAlarmsTest, OfATieBetweenAreasClearsWhenItIsOpened) {
   grid::Network model = make_network({2, 3});
   for (grid::Line& line : model.lines) {
