@@ -140,7 +140,7 @@ Future<net::HttpResponse> get_settings(Services& services, const Request& /*requ
 Future<net::HttpResponse> put_settings(Services& services, const std::shared_ptr<PauseDetector>& pauses,
                                        const Request& request) {
   const alarms::Settings settings = alarms::parse_settings(*request.message.body);
-  const auto apply_settings = [settings, pauses](AlarmState& state) {
+  const auto apply_settings = [settings, pauses, arrival_time_ms = pauses->read_time_ms()](AlarmState& state) {
     const std::uint32_t version = state.settings().version();
     if (!alarms::replace_settings(settings, *state.mutable_settings())) {
       throw HttpError(409, fmt::format("version: expected the current version, {}, got {}", state.settings().version(),
@@ -149,12 +149,15 @@ Future<net::HttpResponse> put_settings(Services& services, const std::shared_ptr
     if (state.settings().version() == version) {
       return;
     }
-    if (!settings.has_version() && pauses->is_in_last_pause(state.settings_time_ms())) {
+    // A time in the future is from before a step of the clocks.
+    const std::int64_t time_ms = state.settings_time_ms();
+    const bool is_overtaken = arrival_time_ms < time_ms && time_ms <= pauses->read_time_ms();
+    if (!settings.has_version() && (is_overtaken || pauses->is_in_last_pause(time_ms))) {
       throw HttpError(503,
-                      "the settings were changed while this gateway was paused, so the request may be outdated; "
-                      "repeat it, or send the current version");
+                      "the settings were changed while this gateway was paused or waited for etcd, so the request may "
+                      "be outdated; repeat it, or send the current version");
     }
-    state.set_settings_time_ms(pauses->read_time_ms());
+    state.set_settings_time_ms(arrival_time_ms);
   };
   return services.alarm_store.update_state(alarms::kSettingsKey, apply_settings)
       .then([author = request.client_name](const AlarmState& state) {

@@ -87,6 +87,27 @@ TEST_F(AlarmsTest, RequestThatWaitedInAPausedGatewayDoesNotRestoreOlderSettings)
   EXPECT_EQ(send_request(request, 1).parse_body().at("delay_ms"), 1);
 }
 
+TEST_F(AlarmsTest, RequestThatWaitedForEtcdDoesNotRestoreOlderSettings) {
+  const net::HttpRequest request{"PUT", "/v1/alarms/settings", {}, net::share_bytes(R"({"delay_ms": 1})")};
+  simulation.get_fault_model().get_transaction_delays = [](const std::string& sender, const auto&) {
+    return protocol::FaultModel::TransactionDelays{Duration(sender == "gateway-1" ? 400 : 1)};
+  };
+  const Exchange& delayed = start_request(request, 1);
+  simulation.run_for(Duration(100));
+  EXPECT_EQ(send_request(request).status, 200);
+  set_high_limit(1.1, 2);
+  simulation.run_for(cluster.period);
+  EXPECT_EQ(delayed.status, 503);
+  EXPECT_EQ(get_json("/v1/alarms/settings").at("delay_ms"), 2);
+}
+
+TEST_F(AlarmsTest, ConcurrentSettingsOnOneGatewayApplyInOrder) {
+  const Exchange& first = start_request({"PUT", "/v1/alarms/settings", {}, net::share_bytes(R"({"delay_ms": 1})")}, 0);
+  set_high_limit(1.1, 2);
+  EXPECT_EQ(first.status, 200);
+  EXPECT_EQ(get_json("/v1/alarms/settings").at("delay_ms"), 2);
+}
+
 TEST_F(AlarmsTest, ListNamesTheSnapshotsThatALongBacklogOmitted) {
   wait_for_alarms(publish_snapshot());
   EXPECT_EQ(get_json("/v1/alarms").value("unevaluated_snapshots", Json(0)), Json());
