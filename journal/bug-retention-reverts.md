@@ -26,7 +26,7 @@ A disagreement is a warning and not a problem, because a rolling change passes t
 A second tester (data3-2) found that only `rotate token` rewrote the files. The other rotations distributed a machine's old copy if an editor
 had broken its hard link, and a file of 0.2.0 without `site_retention`. Every rotation now rewrites them.
 
-A hand-edited site file still looked like an edit on the machine (data3-6), so `site_retention` was replaced by a confirmation before its
+A hand-edited site file still looked like an edit on the machine (data3-6), so `site_retention` was replaced by a confirmation for former values before its
 release; see [bug-copied-file-shortens-retention.md](bug-copied-file-shortens-retention.md).
 
 Cost: with a finite retention, one comparison per commit, and one repeated commit after each start of the twin.

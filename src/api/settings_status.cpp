@@ -25,7 +25,7 @@ void add_retention_warnings(const protocol::ClusterDescription& cluster, const C
     if (const auto report = status.reports.find(name);
         report != status.reports.end() && report->second.has_ignored_retention_ms()) {
       warnings.push_back(fmt::format(
-          "{0} keeps the retention {1}, because the {2} in its cluster.toml is shorter and may be an outdated copy. "
+          "{0} keeps the retention {1}, because the {2} in its cluster.toml may be an outdated copy. "
           "Set retention to {1} there and in the site's file, or add retention_confirmation = \"{3}\" below it to "
           "delete the estimates older than {2}; then restart {0}",
           name, format_retention(own_retention),

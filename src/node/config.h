@@ -77,6 +77,9 @@ struct ClusterConfig {
   std::string retention = kUnlimitedRetention;
   // The value from the status that permits `retention` to be shorter than the cluster's.
   std::string retention_confirmation;
+  // The `retention` of `gridse init`. Empty if the site is of an earlier release, so that its former values are
+  // unknown.
+  std::string initial_retention;
   Index area_size = grid::PlannerOptions().target_area_size;
   // The logs come from a backup, so the coordinators do not create them from `network_path`.
   bool should_await_restore = false;

@@ -6,6 +6,7 @@
 #include <set>
 #include <sstream>
 
+#include "common/error_context.h"
 #include "common/toml_table.h"
 
 namespace gridse::node {
@@ -120,6 +121,10 @@ ClusterConfig parse_cluster(toml::table& root, const fs::path& path) {
     config.retention = take_string(root, "retention");
     parse_retention(config.retention);
   }
+  if (root.contains("initial_retention")) {
+    config.initial_retention = take_string(root, "initial_retention");
+    call_with_error_context("initial_retention", [&] { return parse_retention(config.initial_retention); });
+  }
   if (root.contains("retention_confirmation")) {
     config.retention_confirmation = take_string(root, "retention_confirmation");
   }
@@ -194,6 +199,9 @@ void save_config(const fs::path& path, const ClusterConfig& config) {
         .first->second.as_array()
         ->push_back(
             toml::table{{"name", token.name}, {"role", api::get_role_name(token.role)}, {"secret", token.secret}});
+  }
+  if (!config.initial_retention.empty()) {
+    root.insert("initial_retention", config.initial_retention);
   }
   if (!config.retention_confirmation.empty()) {
     root.insert("retention_confirmation", config.retention_confirmation);

@@ -26,7 +26,7 @@ namespace fs = std::filesystem;
 ClusterConfig create_deployment(const DeploymentOptions& options) {
   ClusterConfig config = create_cluster_config(protocol::Duration(options.period_ms));
   parse_retention(options.retention);
-  config.retention = options.retention;
+  config.retention = config.initial_retention = options.retention;
   config.area_size = options.area_size.value_or(config.area_size);
   config.should_await_restore = options.should_await_restore;
   config.are_disks_never_restored = options.are_disks_never_restored;

@@ -71,8 +71,11 @@ struct ClusterDescription {
   Cutoffs cutoffs;  // set to scale_cutoffs(period) unless configured
   // This node's setting of how long estimates are kept (retention.h). Empty: for ever.
   std::optional<Duration> retention;
-  // `retention` shortens the recorded one only if this equals RetentionSettings.confirmation. Empty: it always does.
+  // If `retention` may be from an outdated file, it shortens the recorded one only if this equals
+  // RetentionSettings.confirmation. Empty: no file can be outdated.
   std::optional<std::string> retention_confirmation;
+  // The cluster may have had `retention` before any coordinator recorded one.
+  bool may_retention_predate_record = true;
   // Calibration samples one snapshot in this many, and runs a round whenever it has this many samples.
   int periods_per_calibration_sample = 10;
   int samples_per_calibration_round = 6;

@@ -18,6 +18,10 @@ bool retains_more_than(const CommitRecord& head, Retention retention) {
          head.last_publication().snapshot_id() - head.first_retained_snapshot_id() > retention->count();
 }
 
+bool is_former_value(const RetentionSettings& settings, Retention retention) {
+  return retention && std::ranges::count(settings.former_retention_ms(), retention->count()) > 0;
+}
+
 }  // namespace
 
 void RetentionTracker::record_setting() {
@@ -48,6 +52,9 @@ void RetentionTracker::write_setting(const CommitRecord& head) {
   const Retention retention = choose_own_retention(settings);
   if (settings_.retention_ms().count(name) > 0 && retention == previous && !settings.confirmation().empty()) {
     return;
+  }
+  if (previous && previous != retention && !is_former_value(settings, previous)) {
+    settings.add_former_retention_ms(previous->count());
   }
   entries[name] = retention.value_or(Duration(0)).count();
   const bool is_complete = std::ranges::all_of(coordinator_names, [&](const std::string& coordinator_name) {
@@ -86,7 +93,8 @@ Retention RetentionTracker::choose_own_retention(const RetentionSettings& settin
   const std::string& name = environment_.get_node_name();
   const std::optional<std::string>& confirmation = cluster_.retention_confirmation;
   const bool is_confirmed = !confirmation || (!confirmation->empty() && *confirmation == settings.confirmation());
-  return is_confirmed || settings.retention_ms().count(name) == 0
+  const bool may_be_outdated = cluster_.may_retention_predate_record || is_former_value(settings, cluster_.retention);
+  return is_confirmed || !may_be_outdated || settings.retention_ms().count(name) == 0
              ? cluster_.retention
              : select_longer_retention(cluster_.retention, get_coordinator_retention(settings, name));
 }

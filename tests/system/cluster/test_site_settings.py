@@ -19,56 +19,85 @@ def set_retention(path, retention):
     path.write_text(re.sub(r"(?m)^retention = .*$", f'retention = "{retention}"', path.read_text()))
 
 
-@pytest.mark.parametrize("origin", ["rotation", "editor"])
+def restart_machines(client, machines, change_files):
+    for machine in machines:
+        machine.stop_process()
+    for machine in machines:
+        change_files(machine.directory)
+        machine.start_process()
+    client.wait_until_ready()
+
+
+def read_status(client):
+    return client.send_request("GET", "/v1/status").json()
+
+
+def wait_for_retention(client, retention):
+    expected = {"coordinator-0": retention, "coordinator-1": retention}
+    wait_until(
+        lambda: read_status(client).get("retention", {}).get("coordinators") == expected, f"both have {retention}"
+    )
+
+
+UNAPPLIED_EDIT = pytest.mark.xfail(strict=True, raises=LookupError, reason="a value that never applied looks new")
+
+
+@pytest.mark.parametrize(
+    "origin", ["rotation", "editor", "release_0_2_0", pytest.param("unapplied_edit", marks=UNAPPLIED_EDIT)]
+)
 def test_site_files_do_not_shorten_the_retention(
     run_gridse, network_file, base_port, start_supervisor, tmp_path, origin
 ):
     site = tmp_path / "site"
     arguments = ("--hosts", ",".join(HOSTS), "--network", network_file, "--base-port", base_port, "--period-ms", 1000)
     run_gridse("init", "--retention=1s", *arguments, "--output", site)
+    site_file = site / "cluster.toml"
+    if origin == "release_0_2_0":
+        site_file.write_text(re.sub(r"(?m)^initial_retention = .*$", "", site_file.read_text()))
+    if origin != "rotation":
+        set_retention(site_file, "2s")
     directories = [shutil.copytree(site / "machines" / host, tmp_path / host) for host in HOSTS]
     for directory in directories:
-        set_retention(directory / "cluster.toml", "forever")
+        set_retention(directory / "cluster.toml", "2s" if origin == "editor" else "forever")
     machines = [start_supervisor(directory, "start", directory) for directory in directories]
     client = ClusterClient(machines[0].binary, site)
 
-    def restart_machines(change_files):
-        for machine in machines:
-            machine.stop_process()
-        for machine in machines:
-            change_files(machine.directory)
-            machine.start_process()
-        client.wait_until_ready()
-
     client.wait_until_ready()
+    if origin == "editor":
+        wait_for_retention(client, "2s")
+        restart_machines(client, machines, lambda directory: set_retention(directory / "cluster.toml", "forever"))
+    wait_for_retention(client, "forever")
     with client.start_replay():
         client.wait_for_first_estimate()
         path = f"/v1/estimates/{client.read_estimate('latest').json()['snapshot_id']}"
         if origin == "rotation":
             run_gridse("rotate", "token", site)
-        else:
-            set_retention(site / "cluster.toml", "2s")
-    restart_machines(lambda directory: shutil.copy(site / "machines" / directory.name / "cluster.toml", directory))
+    restart_machines(client, machines, lambda directory: shutil.copy(site_file, directory))
     with client.start_replay():
-        for _ in range(3):
+        for _ in range(4):
             client.wait_for_next_estimate()
+        if client.send_request("GET", path).status_code == 410:
+            raise LookupError("the copied retention has expired the estimate")
         assert client.send_request("GET", path).status_code == 200
-        status = client.send_request("GET", "/v1/status").json()
+        status = read_status(client)
         assert status["retention"]["effective"] == "forever"
-        assert "coordinator-0 keeps the retention forever, because the " in str(status["warnings"])
         confirmation = status["retention"]["confirmation"]
-        assert confirmation in str(status["warnings"])
+        assert re.search(
+            f"coordinator-0 keeps the retention forever, because .*{confirmation}", str(status["warnings"])
+        )
         assert (
-            confirmation
-            in run_gridse("status", "--cluster", client.cluster_file, check=False).stdout.split("Workers per")[0]
+            f"(confirmation {confirmation})"
+            in run_gridse("status", "--cluster", client.cluster_file, check=False).stdout
         )
 
-        def confirm_retention(directory):
+        def shorten_retention(directory):
             file = directory / "cluster.toml"
-            file.write_text(f'retention_confirmation = "{confirmation}"\n{file.read_text()}')
+            set_retention(file, "2s")
+            if origin != "rotation":  # Only there has the cluster never had that value.
+                file.write_text(f'retention_confirmation = "{confirmation}"\n{file.read_text()}')
 
-        restart_machines(confirm_retention)
-        wait_until(lambda: client.send_request("GET", path).status_code == 410, "the confirmed retention applies")
+        restart_machines(client, machines, shorten_retention)
+        wait_until(lambda: client.send_request("GET", path).status_code == 410, "an edit shortens the retention")
 
 
 def test_rotation_refuses_to_revert_tokens_and_telemetry(

@@ -144,6 +144,18 @@ TEST_F(RetentionTest, ShorteningNeedsAConfirmationThatIsValidOnce) {
   EXPECT_FALSE(run_snapshots());
 }
 
+TEST_F(RetentionTest, OnlyAFormerValueNeedsAConfirmationIfAllAreKnown) {
+  cluster.may_retention_predate_record = false;
+  start_cluster();
+  restart_coordinators(kShortRetention, "");
+  EXPECT_TRUE(run_snapshots());
+  restart_coordinators(std::nullopt, "");
+  restart_coordinators(kShortRetention, "");
+  EXPECT_FALSE(run_snapshots());
+  restart_coordinators(kShortRetention + kDefaultPeriod, "");
+  EXPECT_TRUE(run_snapshots());
+}
+
 TEST_F(RetentionTest, LengtheningCancelsAConfirmationThatOneCoordinatorHasUsed) {
   cluster.retention = 1000 * kShortRetention;
   start_cluster();
