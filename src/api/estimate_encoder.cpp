@@ -93,7 +93,7 @@ protocol::SizedValue<net::SharedBytes> make_cached_body(std::string body) {
 
 Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Publication& publication,
                                                           const EstimateQuery& query) {
-  if (is_live(publication)) {
+  if (is_live(publication) || is_standard(query)) {
     add_live_query(query);
   }
   return find_or_encode(publication, query);
@@ -101,7 +101,7 @@ Future<net::SharedBytes> EstimateEncoder::encode_estimate(const protocol::Public
 
 void EstimateEncoder::add_live_query(const EstimateQuery& query) {
   if (is_standard(query) || live_queries_.size() < kPrefetchedQueryLimit) {
-    live_queries_.try_emplace(format_query(query), query);
+    live_queries_[format_query(query)] = {query, reader_.environment.get_monotonic_time()};
   }
 }
 
@@ -113,13 +113,22 @@ Future<std::vector<net::SharedBytes>> EstimateEncoder::prefetch_estimate(const p
   // No request holds a quota for a prefetch, so they must not accumulate.
   const bool has_backlog = pending_prefetch_count_ > 0;
   std::vector<Future<net::SharedBytes>> bodies;
-  for (const auto& [key, query] : std::exchange(live_queries_, {})) {
+  for (const auto& [key, live_query] : std::exchange(live_queries_, {})) {
+    const EstimateQuery& query = live_query.query;
     if (is_standard(query)) {
-      bodies.push_back(find_or_encode(publication, query));
+      // A reader that has fallen behind asks less than once per snapshot, and its backlog must count.
+      if (reader_.environment.get_monotonic_time() - live_query.time < protocol::Duration(kBulkReadAgeMs)) {
+        live_queries_.try_emplace(key, live_query);
+      }
+      const Future<net::SharedBytes> body = find_or_encode(publication, query);
+      if (!query.filter.area_ids.empty() ||
+          std::ssize(reader_.plans.get_own_areas()) == reader_.plans.get_area_count()) {
+        bodies.push_back(body);
+      }
     } else if (!has_backlog) {
       ++pending_prefetch_count_;
       prefetch_limiter_.wait_for_slot()
-          .then([this, publication, query = query](std::monostate) { return find_or_encode(publication, query); })
+          .then([this, publication, query](std::monostate) { return find_or_encode(publication, query); })
           .on_ready([this](const auto&) { --pending_prefetch_count_; });
     }
   }

@@ -51,11 +51,16 @@ class EstimateEncoder {
   void add_live_query(const EstimateQuery& query);
   // Starts the encodings that readers requested of the previous estimate. `publication` need not be committed: they are
   // cached by manifest digest, so a reader reaches them only through a commit record. Returns the newest such
-  // encodings of standard queries. Others do not count as the delivery, or any reader could make the cluster shed
-  // feeders.
+  // encodings of standard queries within this gateway's areas. Others do not count as the delivery, or any reader
+  // could make the cluster shed feeders.
   Future<std::vector<net::SharedBytes>> prefetch_estimate(const protocol::Publication& publication);
 
  private:
+  struct LiveQuery {
+    EstimateQuery query;
+    protocol::Duration time;  // of its last request; monotonic
+  };
+
   static constexpr std::size_t kPrefetchedQueryLimit = 256;
   static constexpr int kRunningCustomReadLimit = 16;
   static constexpr int kPrefetchesPerIteration = 8;
@@ -69,8 +74,9 @@ class EstimateEncoder {
   BodyCache& bodies_;
   BurstLimiter prefetch_limiter_{reader_.environment, kPrefetchesPerIteration};
   // The newest proposed snapshot, and the queries that readers have made of live estimates since its proposal.
+  // Standard queries stay a few seconds longer.
   protocol::SnapshotId newest_snapshot_id_ = 0;
-  std::map<std::string, EstimateQuery> live_queries_;
+  std::map<std::string, LiveQuery> live_queries_;
   Future<std::vector<net::SharedBytes>> standard_bodies_{std::vector<net::SharedBytes>()};
   int pending_prefetch_count_ = 0;
   // Of live estimates.

@@ -44,17 +44,17 @@ CandidateRange fill_range(const Layout& area, int first_index, double admitted_c
   return range;
 }
 
-}  // namespace
-
-Duration DeliveryWaits::find_shortest(Duration oldest_time) const {
-  std::optional<Duration> shortest;
-  for (const auto& [gateway, report] : reports_) {
-    if (report.time >= oldest_time) {
-      shortest = std::min(shortest.value_or(report.wait), report.wait);
-    }
+// Returns the areas that are shed after a saturated snapshot. Empty means all.
+std::set<std::uint32_t> extend_shed_areas(const LoadShedding& state, const SnapshotLoad& load) {
+  if (load.was_interrupted || load.late_areas.empty() || (state.shed_fraction() > 0 && state.shed_areas().empty())) {
+    return {};
   }
-  return shortest.value_or(Duration(0));
+  std::set<std::uint32_t> areas = load.late_areas;
+  areas.insert(state.shed_areas().begin(), state.shed_areas().end());
+  return areas;
 }
+
+}  // namespace
 
 LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad& load, const Cutoffs& cutoffs) {
   const Duration work_duration = load.busy_duration + load.delivery_duration;
@@ -67,10 +67,11 @@ LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad&
   next_state.set_is_overloaded(is_saturated || is_shedding);
   next_state.set_unconfirmed_count(is_shedding && !is_saturated && !was_encoding_slow ? state.unconfirmed_count() + 1
                                                                                       : 0);
+  // A late delivery shows one snapshot later, so the first unsaturated one does not confirm a recovery.
+  next_state.set_has_tried_recovery(state.has_tried_recovery() && (state.is_overloaded() || is_saturated));
   if (!state.is_overloaded() && !is_shedding) {
     return next_state;
   }
-  bool is_recovering = false;
   double fraction = 1 - state.shed_fraction();
   if (is_saturated) {
     fraction *= std::min(compute_growth(work_duration, cutoffs), 0.5);
@@ -78,19 +79,25 @@ LoadShedding update_load_shedding(const LoadShedding& state, const SnapshotLoad&
     fraction = 1;
   } else if (!load.is_unfinished) {
     const Duration limit = state.has_tried_recovery() ? cutoffs.commit / kRepeatedRecoveryMargin : cutoffs.commit;
-    is_recovering = work_duration / fraction <= limit;
+    const bool is_recovering = work_duration / fraction <= limit;
+    next_state.set_has_tried_recovery(state.has_tried_recovery() || is_recovering);
     const double growth = compute_growth(work_duration, cutoffs);
     fraction = is_recovering ? 1 : fraction * (state.has_tried_recovery() ? std::min(growth, kCautiousGrowth) : growth);
   }
-  // It is cleared by the first complete snapshot that is not saturated.
-  next_state.set_has_tried_recovery(is_recovering || (state.has_tried_recovery() && (is_shedding || is_saturated)));
   next_state.set_shed_fraction(1 - std::clamp(fraction, kMinimumAdmittedFraction, 1.0));
+  if (is_saturated) {
+    const std::set<std::uint32_t> areas = extend_shed_areas(state, load);
+    next_state.mutable_shed_areas()->Assign(areas.begin(), areas.end());
+  } else if (next_state.shed_fraction() > 0) {
+    *next_state.mutable_shed_areas() = state.shed_areas();
+  }
   return next_state;
 }
 
 AdmittedFeeders select_admitted_feeders(const LoadShedding& state, SnapshotId snapshot_id, const Layout& area) {
   const int feeder_count = area.feeders_size();
-  if (state.shed_fraction() == 0 || feeder_count == 0) {
+  if (state.shed_fraction() == 0 || feeder_count == 0 ||
+      (!state.shed_areas().empty() && !std::ranges::binary_search(state.shed_areas(), area.feeders(0).area()))) {
     return {.admitted_count = feeder_count, .feeder_count = feeder_count};
   }
   double admitted_cost = 0;

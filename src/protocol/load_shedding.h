@@ -4,7 +4,7 @@
 // commit record, so gateways and coordinators agree on it, and a node that cannot append cannot change it
 // (journal/overload.md).
 
-#include <map>
+#include <set>
 
 #include "protocol/cluster.h"
 #include "protocol/records.pb.h"
@@ -15,33 +15,18 @@ namespace gridse::protocol {
 struct SnapshotLoad {
   // The time during which its work made progress, since its last restart.
   Duration busy_duration{0};
-  // It was decided before its work had ended, so it shows no spare capacity.
+  // It was decided before its work had ended, or its delivery is unknown, so it shows no spare capacity.
   bool is_unfinished = false;
   // The commit cutoff ended work that was still making progress. An outage stops the work earlier.
   bool was_interrupted = false;
   // From the start of an attempt to its durable manifest, or to the interruption.
   std::optional<Duration> attempt_duration;
-  // Until the gateways had encoded the previous estimate: from its snapshot's time, and from its manifest.
+  // Until the slowest area's gateways had encoded the previous estimate: from its snapshot's time, and from its
+  // manifest.
   Duration delivery_wait{0};
   Duration delivery_duration{0};
-};
-
-// The last Heartbeat.delivery_wait_ms of each gateway. It outlasts a snapshot, because an overloaded gateway sends few
-// heartbeats. Times are monotonic.
-class DeliveryWaits {
- public:
-  void add_report(const std::string& gateway, Duration wait, Duration time) { reports_[gateway] = {wait, time}; }
-  // The shortest, because a reader can use two gateways at once. One that has not reported since `oldest_time` serves
-  // no reader either, and is ignored.
-  [[nodiscard]] Duration find_shortest(Duration oldest_time) const;
-
- private:
-  struct Report {
-    Duration wait;
-    Duration time;
-  };
-
-  std::map<std::string, Report> reports_;
+  // The areas whose gateways finished after the commit cutoff. Empty if all did.
+  std::set<std::uint32_t> late_areas;
 };
 
 // Returns the state after one outcome.

@@ -5,10 +5,8 @@ import subprocess
 import pytest
 
 REASONS = {
-    "LateDeliveryStartsSheddingOrSkips": "overloaded gateways deliver late unless the snapshot's own work is slow too",
     "FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream": "the cutoffs adapt only to earlier attempts",
     "SilentStreamThatReturnsBeforeTheInputCutoffIsUsed": "a silent stream is not awaited",
-    "SwitchUsesTheRemainingFrameOfAConflict": "the other frame of a conflict stays ineligible after a gateway fails",
     "HintsStopGrowingWhileAStoreIsDown": "hints have no size limit",
 }
 

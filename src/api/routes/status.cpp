@@ -118,8 +118,14 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
         fmt::format("a feeder has fewer than {} reachable workers on different machines", expected_count));
   }
   if (status.heads && status.heads->commit) {
-    if (const double fraction = status.heads->commit->record.load_shedding().shed_fraction(); fraction > 0) {
-      problems.push_back(fmt::format("the cluster is overloaded and sheds {:.0f}% of the feeders", 100 * fraction));
+    if (const protocol::LoadShedding& shedding = status.heads->commit->record.load_shedding();
+        shedding.shed_fraction() > 0) {
+      problems.push_back(
+          fmt::format("the cluster is overloaded and sheds {:.0f}% of the feeders", 100 * shedding.shed_fraction()));
+      if (!shedding.shed_areas().empty()) {
+        problems.back() +=
+            fmt::format(" of the areas whose gateways are late: {}", fmt::join(shedding.shed_areas(), ", "));
+      }
     }
   }
   return problems;

@@ -62,9 +62,10 @@ void Committer::record_message(const std::string& sender, const Envelope& messag
 }
 
 void Committer::record_heartbeat(const std::string& sender, const Heartbeat& heartbeat) {
-  if (heartbeat.has_delivery_wait_ms()) {
-    delivery_waits_.add_report(sender, Duration(heartbeat.delivery_wait_ms()),
-                               context_.environment.get_monotonic_time());
+  const bool had_backlog = deliveries_.has_backlog();
+  deliveries_.record_heartbeat(sender, heartbeat);
+  if (had_backlog) {
+    context_.trigger.schedule_run();
   }
   for (auto& [snapshot_id, round] : rounds_) {
     round.add_heartbeat(heartbeat);
@@ -113,8 +114,11 @@ void Committer::advance_committer() {
   pending_skips_.erase(pending_skips_.begin(), pending_skips_.upper_bound(decided_id));
   while (!rounds_.empty() && context_.check_time_reached(get_expiry_time_ms(rounds_.begin()->first))) {
     const auto round = rounds_.extract(rounds_.begin());
-    add_pending_skip(round.key(), round.mapped().describe_failure());
-    expired_round_load_ = round.mapped().measure_load(delivery_waits_);
+    add_pending_skip(round.key(),
+                     deliveries_.has_backlog()
+                         ? SkipReason{DELIVERY_BACKLOG, "the gateways were still encoding an earlier estimate"}
+                         : round.mapped().describe_failure());
+    expired_round_load_ = round.mapped().measure_load();
   }
   if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
       head && head->record.has_last_publication()) {
@@ -147,12 +151,29 @@ void Committer::add_pending_skip(SnapshotId snapshot_id, const SkipReason& reaso
 void Committer::add_load_feedback(CommitRecord& record) const {
   SnapshotLoad load = pending_skips_.contains(record.snapshot_id()) ? expired_round_load_ : SnapshotLoad();
   if (const auto round = rounds_.find(record.snapshot_id()); round != rounds_.end()) {
-    load = round->second.measure_load(delivery_waits_);
+    load = round->second.measure_load();
   }
   if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit) {
+    add_delivery(head->record, record, load);
     *record.mutable_load_shedding() =
         update_load_shedding(head->record.load_shedding(), load, context_.cluster.cutoffs);
     record_attempt_duration(head->record, load, record);
+  }
+}
+
+// The gateways report on the previous estimate. A fast snapshot suggests that the overload has ended since. That is
+// believed once, because shedding also makes it fast.
+void Committer::add_delivery(const CommitRecord& head, const CommitRecord& record, SnapshotLoad& load) const {
+  const LoadShedding& shedding = head.load_shedding();
+  if (!is_published(head) && head.skip_cause() != DELIVERY_BACKLOG) {
+    load.is_unfinished |= shedding.has_tried_recovery() && is_published(record);
+    return;
+  }
+  const bool has_overload_ended = shedding.shed_fraction() > 0 && !shedding.has_tried_recovery() &&
+                                  is_published(record) &&
+                                  load.busy_duration <= 2 * context_.cluster.cutoffs.get_resend_interval();
+  if (const std::optional<Topology> topology = context_.view.find_newest_topology(); topology && !has_overload_ended) {
+    deliveries_.add_delivery(head.last_publication(), topology->network->areas.size(), load);
   }
 }
 
@@ -191,8 +212,9 @@ std::optional<CommitRecord> Committer::prepare_early_skip(SnapshotId snapshot_id
 }
 
 // A switch that precedes the snapshot and is about to be appended would make the estimate wrong, so it goes first.
+// Another estimate would only lengthen the gateways' backlog, so it waits for that too, and may be skipped.
 std::optional<Publication> Committer::prepare_publication(SnapshotId snapshot_id) {
-  if (!rounds_.contains(snapshot_id) ||
+  if (!rounds_.contains(snapshot_id) || (snapshot_id != appended_publication_id_ && deliveries_.has_backlog()) ||
       (topology_writer_.has_pending_change(snapshot_id) &&
        !context_.check_time_reached(snapshot_id + context_.cluster.cutoffs.get_freeze_cutoff().count()))) {
     return std::nullopt;

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "protocol/coordinator/delivery_monitor.h"
 #include "protocol/coordinator/snapshot_round.h"
 #include "protocol/coordinator/topology_writer.h"
 
@@ -31,6 +32,7 @@ class Committer {
   [[nodiscard]] std::int64_t get_expiry_time_ms(SnapshotId snapshot_id) const;
   void add_pending_skip(SnapshotId snapshot_id, const SkipReason& reason);
   void add_load_feedback(CommitRecord& record) const;
+  void add_delivery(const CommitRecord& head, const CommitRecord& record, SnapshotLoad& load) const;
   std::optional<CommitRecord> prepare_record();
   std::optional<Publication> prepare_publication(SnapshotId snapshot_id);
   std::optional<CommitRecord> prepare_skip(SnapshotId snapshot_id);
@@ -44,7 +46,7 @@ class Committer {
   std::map<SnapshotId, CommitRecord> pending_skips_;
   // Of the last round that passed its commit cutoff.
   SnapshotLoad expired_round_load_;
-  DeliveryWaits delivery_waits_;
+  DeliveryMonitor deliveries_{context_.environment, context_.cluster};
   TwinTimeout twin_timeout_{context_};
   // The last snapshot whose publication this coordinator has tried to append.
   SnapshotId appended_publication_id_ = 0;

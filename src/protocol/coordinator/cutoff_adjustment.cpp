@@ -11,7 +11,12 @@ constexpr int kAttemptDurationCount = 3;
 void record_attempt_duration(const CommitRecord& previous, const SnapshotLoad& load, CommitRecord& record) {
   auto& durations_ms = *record.mutable_attempt_durations_ms() = previous.attempt_durations_ms();
   if (load.attempt_duration) {
-    durations_ms.Add(std::max(*load.attempt_duration + load.delivery_duration, Duration(0)).count());
+    // An interrupted attempt needed more than it had, and has cost its snapshot. So the second one in a row counts.
+    if (load.was_interrupted && durations_ms.size() > 1) {
+      durations_ms.erase(durations_ms.begin(), durations_ms.end() - 1);
+    }
+    const Duration attempt_duration = *load.attempt_duration * (load.was_interrupted ? 2 : 1);
+    durations_ms.Add(std::max(attempt_duration + load.delivery_duration, Duration(0)).count());
     // Shedding shortens the attempts. Later cutoffs would then leave no time for the feeders that are admitted again.
     if (previous.load_shedding().shed_fraction() > 0) {
       *durations_ms.rbegin() = std::ranges::max(durations_ms);

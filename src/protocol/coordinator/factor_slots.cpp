@@ -64,13 +64,41 @@ bool FactorSlots::add_factor(const std::string& worker, const FactorReport& repo
     }
     slot[report.pass_digest()] = std::make_shared<Factor>(std::move(factor));
     for (int index = 0; const Index stream : report.frames().streams()) {
-      const std::uint64_t fingerprint = report.frames().fingerprints(index++);
-      Stream& entry = record_frame(stream, fingerprint);
-      entry.eligible_fingerprint = std::min(entry.eligible_fingerprint, fingerprint);
+      record_frame(stream, report.frames().fingerprints(index++));
     }
+    update_eligible_frames(report);
   }
   slot.at(report.pass_digest())->workers.insert(worker);
   return is_first;
+}
+
+// The only gateway with the frame of an outdated pass may have failed since.
+void FactorSlots::set_topology(const Topology& topology) {
+  tolerance_version_ = topology.tolerances.version();
+  plan_digests_.clear();
+  if (topology.layout) {
+    for (const FeederLayout& feeder : topology.layout->feeders()) {
+      plan_digests_.insert(feeder.plan().digest());
+    }
+  }
+  for (auto& [stream, entry] : streams_) {
+    entry.eligible_fingerprint = Stream().eligible_fingerprint;
+  }
+  for (const auto& [plan_digest, slot] : slots_) {
+    for (const auto& [pass_digest, factor] : slot) {
+      update_eligible_frames(factor->report);
+    }
+  }
+}
+
+void FactorSlots::update_eligible_frames(const FactorReport& report) {
+  if (report.tolerance_version() != tolerance_version_ || !plan_digests_.contains(report.plan_digest())) {
+    return;
+  }
+  for (int index = 0; const Index stream : report.frames().streams()) {
+    std::uint64_t& eligible = streams_.at(stream).eligible_fingerprint;
+    eligible = std::min<std::uint64_t>(eligible, report.frames().fingerprints(index++));
+  }
 }
 
 std::shared_ptr<const Factor> FactorSlots::select_factor(const FeederLayout& feeder) const {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <set>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "common/digest.h"
@@ -49,8 +50,8 @@ class FactorSlots {
   // malformed message.
   bool add_frames(const std::string& gateway, const FrameNotice& notice);
   bool add_factor(const std::string& worker, const FactorReport& report);
-  // Only the passes with these tolerances are eligible.
-  void set_tolerance_version(TopologyVersion version) { tolerance_version_ = version; }
+  // Only the passes with its plans and tolerances are eligible, and only they decide between conflicting frames.
+  void set_topology(const Topology& topology);
   // For a pass whose workers did not deliver its shard.
   void exclude_pass(const Digest& pass_digest) { excluded_passes_.insert(pass_digest); }
 
@@ -75,12 +76,13 @@ class FactorSlots {
     // Indices into `notice_senders_`.
     boost::container::small_vector<Index, 2> notices;
     std::optional<std::uint64_t> first_fingerprint;
-    // The smallest that occurs in a factor.
+    // The smallest that occurs in a factor of the topology version.
     std::uint64_t eligible_fingerprint = std::numeric_limits<std::uint64_t>::max();
     bool has_conflict = false;
   };
 
   Stream& record_frame(Index stream, std::uint64_t fingerprint);
+  void update_eligible_frames(const FactorReport& report);
   [[nodiscard]] bool is_eligible(const FactorReport& report) const;
 
   std::unordered_map<Index, Stream> streams_;
@@ -88,6 +90,8 @@ class FactorSlots {
   // By plan digest and pass digest.
   std::map<Digest, std::map<Digest, std::shared_ptr<Factor>>> slots_;
   std::set<Digest> excluded_passes_;
+  // Of the topology version.
+  std::unordered_set<Digest> plan_digests_;
   TopologyVersion tolerance_version_ = 0;
 };
 

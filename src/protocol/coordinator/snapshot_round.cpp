@@ -5,7 +5,6 @@
 
 #include "protocol/frame_witness.h"
 #include "protocol/placement.h"
-#include "protocol/timeouts.h"
 
 namespace gridse::protocol {
 
@@ -130,9 +129,9 @@ void SnapshotRound::advance_round() {
 // The slots are kept: the factors of the feeders that the new version leaves unchanged are still valid.
 void SnapshotRound::adopt_topology(Topology topology) {
   topology_ = std::move(topology);
-  slots_.set_tolerance_version(topology_.tolerances.version());
+  slots_.set_topology(topology_);
   attempts_.clear();
-  shed_fraction_.reset();
+  shedding_.reset();
   admitted_feeders_.clear();
   if (topology_.layout) {
     context_.streams.record_topology(topology_);
@@ -147,11 +146,12 @@ void SnapshotRound::adopt_topology(Topology topology) {
 void SnapshotRound::update_expectations() {
   const LoadShedding& shedding = context_.view.get_load_shedding();
   StreamSet silent_streams =
-      context_.streams.find_silent_streams(context_.freshness.get_previous_manifest(), topology_);
-  if (shed_fraction_ == shedding.shed_fraction() && silent_streams_ == silent_streams) {
+      context_.streams.find_silent_streams(context_.freshness.get_previous_manifest(), topology_, snapshot_id_);
+  if (shedding_ && shedding_->shed_fraction() == shedding.shed_fraction() &&
+      std::ranges::equal(shedding_->shed_areas(), shedding.shed_areas()) && silent_streams_ == silent_streams) {
     return;
   }
-  shed_fraction_ = shedding.shed_fraction();
+  shedding_ = shedding;
   silent_streams_ = std::move(silent_streams);
   admitted_ranges_.clear();
   for (const std::shared_ptr<const Layout>& area : topology_.network->areas) {
@@ -364,7 +364,7 @@ bool SnapshotRound::lacks_known_frame(const Attempt& attempt) const {
 }
 
 // The ranks divide the time from the factor cutoff to the commit cutoff, so they order the attempts of coordinators
-// that cannot reach each other.
+// that cannot reach each other. Within a rank, the share of the gaps adds up to a quarter of one.
 Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
   constexpr int kRankCount = 3;
   const Gaps gaps = count_gaps(attempt);
@@ -383,10 +383,22 @@ Duration SnapshotRound::get_publication_delay(const Attempt& attempt) {
   }
   const int rank = gaps.stale_zone_count > 0 ? 2 : static_cast<int>(is_better_known);
   const Cutoffs& configured = context_.cluster.cutoffs;
-  return context_.get_cutoffs().factors + ((configured.commit - configured.factors) * rank / kRankCount);
+  const Duration rank_duration = (configured.commit - configured.factors) / kRankCount;
+  return context_.get_cutoffs().factors + (rank_duration * rank) +
+         std::chrono::round<Duration>(rank_duration * compute_gap_share(gaps) / 4);
 }
 
-SnapshotLoad SnapshotRound::measure_load(const DeliveryWaits& delivery_waits) const {
+// Of the zones if any is stale, and otherwise of the slices.
+double SnapshotRound::compute_gap_share(const Gaps& gaps) const {
+  const bool has_stale_zone = gaps.stale_zone_count > 0;
+  double total_count = 0;
+  for (const FeederLayout* feeder : admitted_feeders_) {
+    total_count += has_stale_zone ? feeder->zone_ids_size() : feeder->streams_size();
+  }
+  return (has_stale_zone ? gaps.stale_zone_count : gaps.missing_slice_count) / std::max(total_count, 1.0);
+}
+
+SnapshotLoad SnapshotRound::measure_load() const {
   const Duration idle_duration(context_.get_time_ms() - activity_time_ms_);
   SnapshotLoad load{.busy_duration = busy_duration_};
   if (const auto finished = std::ranges::find_if(attempts_, &Attempt::is_finished); finished != attempts_.end()) {
@@ -398,16 +410,10 @@ SnapshotLoad SnapshotRound::measure_load(const DeliveryWaits& delivery_waits) co
                            return !factor || !slots_.has_all_known_frames(*feeder, *factor);
                          });
     load.was_interrupted = load.is_unfinished && idle_duration < 2 * get_resend_interval();
-    if (load.was_interrupted && has_attempts()) {
+    // No cutoff would have saved an attempt without the stores.
+    if (load.was_interrupted && has_attempts() && !context_.store_monitor.describe_outage()) {
       load.attempt_duration = attempts_.front().get_duration();
     }
-  }
-  // Delivery waits are of the previous estimate. If this snapshot's frames passed quickly, that overload has ended.
-  if (const std::optional<CommitEntry>& head = context_.view.get_heads().commit;
-      head && is_published(head->record) && busy_duration_ > 2 * get_resend_interval()) {
-    load.delivery_wait = delivery_waits.find_shortest(context_.environment.get_monotonic_time() - kFailureTimeout);
-    const Duration manifest_time(head->record.last_publication().statistics().manifest_ms());
-    load.delivery_duration = std::max(load.delivery_wait - std::max(manifest_time, Duration(0)), Duration(0));
   }
   return load;
 }

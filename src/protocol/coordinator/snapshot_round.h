@@ -42,7 +42,7 @@ class SnapshotRound {
   void report_evidence(ToleranceUpdater& updater) const;
 
   [[nodiscard]] bool has_attempts() const { return !attempts_.empty(); }
-  [[nodiscard]] SnapshotLoad measure_load(const DeliveryWaits& delivery_waits) const;
+  [[nodiscard]] SnapshotLoad measure_load() const;
   [[nodiscard]] SkipReason describe_failure() const;
 
  private:
@@ -69,6 +69,7 @@ class SnapshotRound {
   void start_attempt();
   [[nodiscard]] SkipReason describe_last_stage() const;
   [[nodiscard]] Gaps count_gaps(const Attempt& attempt) const;
+  [[nodiscard]] double compute_gap_share(const Gaps& gaps) const;
   [[nodiscard]] bool lacks_known_frame(const Attempt& attempt) const;
   // From the snapshot's time.
   Duration get_publication_delay(const Attempt& attempt);
@@ -89,7 +90,7 @@ class SnapshotRound {
   std::map<TopologyVersion, std::map<std::string, Gaps>> twin_gaps_;
 
   // Empty until the next three members are valid for `topology_`.
-  std::optional<double> shed_fraction_;
+  std::optional<LoadShedding> shedding_;
   std::vector<AdmittedFeeders> admitted_ranges_;  // by area
   std::vector<const FeederLayout*> admitted_feeders_;
   StreamSet silent_streams_;

@@ -23,6 +23,10 @@ void StreamMonitor::record_arrivals(const FrameNotice& notice, std::int64_t time
       }
       if (delay <= cluster_.cutoffs.inputs) {
         arrivals.timely_time_ms = std::max(arrivals.timely_time_ms, notice.snapshot_id() + delay.count());
+        if (notice.snapshot_id() > arrivals.timely_snapshot_id) {
+          const SnapshotId previous_id = std::exchange(arrivals.timely_snapshot_id, notice.snapshot_id());
+          arrivals.due_snapshot_id = (2 * notice.snapshot_id()) - previous_id;
+        }
       }
     }
   }
@@ -50,12 +54,16 @@ StreamMonitor::Arrivals StreamMonitor::get_arrivals(const Topology& topology, In
   return newest;
 }
 
-StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const Topology& topology) const {
+StreamSet StreamMonitor::find_silent_streams(const Manifest& previous, const Topology& topology,
+                                             SnapshotId snapshot_id) const {
   StreamSet streams;
   for (const Manifest::AbsentStream& absent : previous.absent_streams()) {
     const std::optional<Index> stream = find_stream(*topology.network->directory, absent.name());
-    if (stream && absent.estimate_count() >= kSilentEstimateCount &&
-        get_arrivals(topology, *stream).timely_time_ms < previous.snapshot_id()) {
+    if (!stream || absent.estimate_count() < kSilentEstimateCount) {
+      continue;
+    }
+    if (const Arrivals arrivals = get_arrivals(topology, *stream);
+        arrivals.timely_time_ms < previous.snapshot_id() && arrivals.due_snapshot_id != snapshot_id) {
       streams.insert(*stream);
     }
   }

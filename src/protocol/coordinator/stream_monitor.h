@@ -4,7 +4,7 @@
 //
 // Only a published manifest makes a stream silent, so a coordinator that is cut off from the gateways cannot mistake
 // its own failure for that of the streams. A frame before the input cutoff ends the silence, even if it was too late to
-// use.
+// use. A stream that skips snapshots regularly is awaited in the one for which it is due.
 
 #include <set>
 #include <unordered_map>
@@ -27,7 +27,8 @@ class StreamMonitor {
   void record_topology(const Topology& topology);
 
   // In both, `previous` is the manifest of the newest published estimate.
-  [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const Topology& topology) const;
+  [[nodiscard]] StreamSet find_silent_streams(const Manifest& previous, const Topology& topology,
+                                              SnapshotId snapshot_id) const;
   // `frameless_streams` are those for which the coordinator knows no frame of the manifest's snapshot. Gateways
   // delay the sources of shed feeders, so a stream that has ever delivered is counted only if it is in
   // `expected_streams`.
@@ -44,6 +45,9 @@ class StreamMonitor {
     Duration delay{0};
     // The arrival of the last frame that preceded its input cutoff.
     std::int64_t timely_time_ms = 0;
+    // The newest snapshot with such a frame, and the one that follows it at the same interval as it followed the last.
+    SnapshotId timely_snapshot_id = 0;
+    SnapshotId due_snapshot_id = 0;
   };
 
   // Stream indices depend on the model.

@@ -90,7 +90,9 @@ class GatewayIngest final : public Ingest {
     run_periodically(environment_, cluster_.get_heartbeat_interval(), [this] {
       Envelope message;
       message.mutable_heartbeat()->set_probe_id(clock_.start_probe());
-      message.mutable_heartbeat()->set_delivery_wait_ms(get_delivery_wait().count());
+      const Duration pending_age = undelivered_ids_.empty() ? Duration(0) : get_snapshot_age(*undelivered_ids_.begin());
+      message.mutable_heartbeat()->set_delivery_wait_ms(std::max(delivery_wait_, pending_age).count());
+      message.mutable_heartbeat()->set_has_delivery_backlog(pending_age > cluster_.cutoffs.commit);
       broadcast_message(environment_, coordinators_, message);
     });
   }
@@ -107,6 +109,9 @@ class GatewayIngest final : public Ingest {
     } else if (message.has_proposed_publication()) {
       proposed_snapshot_id_ =
           std::max(proposed_snapshot_id_, message.proposed_publication().publication().snapshot_id());
+      if (proposed_snapshot_id_ > delivered_snapshot_id_) {
+        undelivered_ids_.insert(proposed_snapshot_id_);
+      }
     } else if (message.has_frame_query()) {
       repeat_frame_notices(sender);
     } else if (message.has_slice_request()) {
@@ -142,6 +147,7 @@ class GatewayIngest final : public Ingest {
     if (snapshot_id > delivered_snapshot_id_) {
       delivered_snapshot_id_ = snapshot_id;
       delivery_wait_ = get_snapshot_age(snapshot_id);
+      undelivered_ids_.erase(undelivered_ids_.begin(), undelivered_ids_.upper_bound(snapshot_id));
     }
   }
 
@@ -208,11 +214,6 @@ class GatewayIngest final : public Ingest {
 
   [[nodiscard]] Duration get_snapshot_age(SnapshotId snapshot_id) const {
     return Duration(clock_.get_time_ms().value_or(snapshot_id) - snapshot_id);
-  }
-
-  [[nodiscard]] Duration get_delivery_wait() const {
-    const bool is_pending = proposed_snapshot_id_ > delivered_snapshot_id_;
-    return std::max(delivery_wait_, is_pending ? get_snapshot_age(proposed_snapshot_id_) : Duration(0));
   }
 
   [[nodiscard]] SnapshotId get_next_snapshot_id() const {
@@ -435,6 +436,8 @@ class GatewayIngest final : public Ingest {
   std::atomic<SnapshotId> expired_snapshot_id_ = 0;
   SnapshotId proposed_snapshot_id_ = 0;
   SnapshotId delivered_snapshot_id_ = 0;
+  // The proposed snapshots after that one.
+  std::set<SnapshotId> undelivered_ids_;
   Duration delivery_wait_{0};
   std::size_t decoding_count_ = 0;
   std::size_t decoding_byte_count_ = 0;

@@ -11,18 +11,6 @@ using namespace std::chrono_literals;
 
 using KnownIssuesTest = ClusterTest;
 
-TEST_F(KnownIssuesTest, DISABLED_LateDeliveryStartsSheddingOrSkips) {
-  start_cluster();
-  simulation.get_fault_model().get_message_delays = [](auto&&, auto&&, const Envelope& message) {
-    return std::vector{message.has_proposed_publication() ? 1900ms : 1ms};
-  };
-  for (int count = 0; count < 10; ++count) {
-    run_snapshot();
-  }
-  const CommitRecord record = run_snapshot().record;
-  EXPECT_TRUE(!is_published(record) || record.load_shedding().shed_fraction() > 0);
-}
-
 TEST_F(KnownIssuesTest, DISABLED_FirstSnapshotOfASlowClusterIsPublishedWithoutADeadStream) {
   start_cluster();
   simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
@@ -41,38 +29,6 @@ TEST_F(KnownIssuesTest, DISABLED_SilentStreamThatReturnsBeforeTheInputCutoffIsUs
   simulation.run_for(300ms);
   send_frames(snapshot_id);
   EXPECT_THAT(wait_for_outcome(snapshot_id).manifest.missing_streams(), testing::IsEmpty());
-}
-
-// Only one of the two frames is eligible, so each is tried on the gateway that fails.
-TEST_F(KnownIssuesTest, DISABLED_SwitchUsesTheRemainingFrameOfAConflict) {
-  for (const int first_index : {0, 1}) {
-    start_cluster();
-    run_snapshot();
-    const SnapshotId snapshot_id = begin_snapshot();
-    const std::string stream = ThreeFeederNetwork::get_stream_name(0);
-    std::vector<grid::SensorUpdate> frame = network.make_frame(stream, snapshot_id);
-    for (const int index : {first_index, 1 - first_index}) {
-      send_frame(fmt::format("gateway-{}", index), snapshot_id, stream, grid::encode_binary_frame(frame));
-      frame.pop_back();
-    }
-    for (const int index : {1, 2}) {
-      const std::string other = ThreeFeederNetwork::get_stream_name(index);
-      simulation.schedule_event(300ms, [=, this] {
-        gateways.at("gateway-0")
-            ->submit_frame(snapshot_id, other, grid::encode_binary_frame(network.make_frame(other, snapshot_id)),
-                           [](const auto&) {});
-      });
-    }
-    simulation.run_for(50ms);
-    simulation.get_node("gateway-1").kill();
-    change_topology({.request_id = std::to_string(first_index),
-                     .effective_time_ms = snapshot_id,
-                     .update_json = fmt::format(R"({{"line": [{{"id": {}, "from_status": 0}}]}})",
-                                                ThreeFeederNetwork::get_line_id(0, 120 - first_index))});
-    const SnapshotOutcome outcome = wait_for_outcome(snapshot_id);
-    EXPECT_TRUE(is_published(outcome.record));
-    EXPECT_THAT(outcome.get_stale_zones(), testing::IsEmpty());
-  }
 }
 
 TEST_F(KnownIssuesTest, DISABLED_HintsStopGrowingWhileAStoreIsDown) {

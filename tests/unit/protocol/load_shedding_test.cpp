@@ -54,15 +54,6 @@ TEST(LoadSheddingTest, LateDeliveryIsSaturationOnlyIfTheGatewaysWereSlow) {
   EXPECT_EQ(update_load_shedding(state, load, {}).shed_fraction(), 0.5);
 }
 
-TEST(LoadSheddingTest, OneLateGatewayCountsOnlyIfNoOtherReports) {
-  DeliveryWaits waits;
-  waits.add_report("a", Duration(1800), /*time=*/Duration(5000));
-  EXPECT_EQ(waits.find_shortest(Duration(3000)), Duration(1800));
-  waits.add_report("b", Duration(90), /*time=*/Duration(4000));
-  EXPECT_EQ(waits.find_shortest(Duration(3000)), Duration(90));
-  EXPECT_EQ(waits.find_shortest(Duration(4500)), Duration(1800));
-}
-
 // A CPU quota: the first 300 ms of a period's work run at full speed, and the rest ten times more slowly.
 TEST(LoadSheddingTest, FailedRecoveryIsNotRepeatedUnderTheSameLoad) {
   LoadShedding state;

@@ -127,6 +127,19 @@ TEST_F(StreamTimingTest, UsesTheSecondFrameOfASilentStreamThatReturnsLate) {
   }
 }
 
+TEST_F(StreamTimingTest, AwaitsAStreamThatSendsEveryFifthSnapshotOnlyWhenItIsDue) {
+  start_cluster();
+  for (int round = 0; round < 5; ++round) {
+    for (int count = 0; count < 3; ++count) {
+      run_snapshot(2);
+    }
+    expect_estimate_without_last_stream(run_snapshot(2), 0ms);
+    if (const SnapshotOutcome outcome = run_delayed_snapshot({0ms, 0ms, 300ms}); round >= 2) {
+      expect_complete_estimate(outcome, 300ms + kPromptWait);
+    }
+  }
+}
+
 TEST_F(StreamTimingTest, StreamThatAlwaysMissesTheInputCutoffStaysSilent) {
   start_with_silent_stream();
   for (int count = 0; count < 3; ++count) {
@@ -171,6 +184,36 @@ TEST_F(StreamTimingTest, SlowClusterStopsWaitingInTimeAndWaitsAgainOnceItIsFast)
   EXPECT_THAT(run_snapshot(2).manifest.missing_streams(), ElementsAre("stream-2"));
   simulation.get_fault_model() = {};
   expect_complete_estimate(run_snapshot());
+  expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 900ms}), 900ms + kPromptWait);
+}
+
+TEST_F(StreamTimingTest, ClusterThatBecomesSlowLosesAtMostTwoSnapshots) {
+  start_cluster();
+  for (int count = 0; count < 3; ++count) {
+    run_snapshot();
+  }
+  simulation.get_fault_model().get_compute_duration = [](const std::string& name) {
+    return name.starts_with("coordinator") ? 600ms : 1ms;
+  };
+  for (int count = 0; count < 2; ++count) {
+    run_snapshot(2);
+  }
+  EXPECT_TRUE(is_published(run_snapshot(2).record));
+}
+
+TEST_F(StreamTimingTest, OutageOfTheStoresCostsTheNextSnapshotNoLateFrame) {
+  start_cluster();
+  run_snapshot();
+  const auto set_stores_full = [this](bool is_full) {
+    disks.at("store-0")->set_full(is_full);
+    disks.at("store-1")->set_full(is_full);
+  };
+  set_stores_full(true);
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_FALSE(is_published(run_snapshot(2).record));
+  }
+  set_stores_full(false);
+  simulation.run_for(cluster.period);
   expect_complete_estimate(run_delayed_snapshot({0ms, 0ms, 900ms}), 900ms + kPromptWait);
 }
 

@@ -1,0 +1,42 @@
+#pragma once
+
+// Knows from the gateways' heartbeats how late they encode estimates for their readers
+// (journal/bug-overloaded-gateways.md). A reader can use two gateways at once, so the faster one counts. One that has
+// not reported for kFailureTimeout serves no reader either, and is ignored.
+
+#include <map>
+
+#include "protocol/load_shedding.h"
+#include "protocol/messages.pb.h"
+
+namespace gridse::protocol {
+
+class DeliveryMonitor {
+ public:
+  DeliveryMonitor(Environment& environment, const ClusterDescription& cluster)
+      : environment_(environment), cluster_(cluster) {}
+
+  // Ignores the heartbeats of other roles.
+  void record_heartbeat(const std::string& sender, const Heartbeat& heartbeat);
+
+  // Whether every gateway is still encoding an estimate that is past its commit cutoff.
+  [[nodiscard]] bool has_backlog() const;
+  // Adds the delivery of `publication`, which must be the last one that was proposed, to `load`.
+  void add_delivery(const Publication& publication, std::size_t area_count, SnapshotLoad& load) const;
+
+ private:
+  struct Report {
+    Duration time;  // monotonic
+    Duration wait;
+    bool has_backlog = false;
+  };
+
+  [[nodiscard]] bool is_current(const Report& report) const;
+
+  Environment& environment_;
+  const ClusterDescription& cluster_;
+  // By gateway. A report outlasts a snapshot, because an overloaded gateway sends few heartbeats.
+  std::map<std::string, Report> reports_;
+};
+
+}  // namespace gridse::protocol
