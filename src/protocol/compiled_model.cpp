@@ -9,9 +9,9 @@
 #include "protocol/areas.h"
 #include "protocol/coordinator/network_division.h"
 #include "protocol/coordinator/topology_planner.h"
-#include "protocol/placement.h"
 #include "protocol/record_codec.h"
 #include "protocol/store/blob_client.h"
+#include "protocol/store/store_selection.h"
 #include "protocol/tolerance_record.h"
 
 namespace gridse::protocol {
@@ -71,12 +71,13 @@ CompiledModel compile_model(std::string_view network_json, const grid::PlannerOp
   return compiled;
 }
 
-std::vector<Blob> make_model_blobs(CompiledModel compiled, std::span<const NodeDescription> stores) {
+std::vector<Blob> make_model_blobs(CompiledModel compiled, const std::vector<NodeDescription>& stores,
+                                   const std::set<std::string>& unwritable_stores) {
   std::vector<Blob> blobs;
   const auto add_blob = [&](std::string content, std::int64_t placement_key) {
     return blobs
-        .emplace_back(
-            make_blob(std::move(content), kPermanentSnapshotId, select_nodes(stores, placement_key, kCopyCount)))
+        .emplace_back(make_blob(std::move(content), kPermanentSnapshotId,
+                                select_writable_stores(stores, unwritable_stores, placement_key)))
         .reference();
   };
   Model& model = compiled.model;

@@ -35,7 +35,8 @@ CompiledModel compile_model(std::string_view network_json, const grid::PlannerOp
                             unsigned thread_count = 1);
 
 // The last blob is the Model.
-std::vector<Blob> make_model_blobs(CompiledModel compiled, std::span<const NodeDescription> stores);
+std::vector<Blob> make_model_blobs(CompiledModel compiled, const std::vector<NodeDescription>& stores,
+                                   const std::set<std::string>& unwritable_stores = {});
 
 // Plans the model with the states of its file. The last blob is the LayoutIndex.
 InitialVersion plan_initial_version(CompiledModel compiled, const std::vector<NodeDescription>& stores);

@@ -3,6 +3,9 @@
 #include "api/routes/routes.h"
 #include "grid/network_json.h"
 #include "protocol/compiled_model.h"
+#include "protocol/placement.h"
+#include "protocol/store/store_selection.h"
+#include "protocol/timeouts.h"
 
 namespace gridse::api {
 namespace {
@@ -53,16 +56,34 @@ Future<Json> load_difference(Services& services, const ModelFile& file, const To
   });
 }
 
+// With no spare store, the result could change no placement.
+Future<std::set<std::string>> find_unwritable_stores(Services& services) {
+  std::vector<std::string> stores = services.cluster.get_node_names(protocol::NodeRole::kStore);
+  if (stores.size() <= protocol::kCopyCount) {
+    stores.clear();
+  }
+  const Future<std::set<std::string>> result;
+  services.reader.blobs.get_store_statuses(stores, protocol::kProbeTimeout, [stores, result](const auto& statuses) {
+    std::set<std::string> unwritable(stores.begin(), stores.end());
+    std::erase_if(unwritable, [&](const std::string& store) {
+      return statuses.contains(store) && protocol::is_writable(statuses.at(store));
+    });
+    result.set_result(std::move(unwritable));
+  });
+  return result;
+}
+
 // Compiles with the zone and area sizes of the model of `base`.
 Future<std::vector<protocol::Blob>> compile_model_blobs(Services& services, const net::SharedBytes& model_json,
-                                                        const TopologyRecord& base) {
+                                                        const TopologyRecord& base,
+                                                        const std::set<std::string>& unwritable_stores = {}) {
   return services.reader.networks.load_model_record(base).then(
-      [&services, model_json](const std::shared_ptr<const protocol::Model>& active_model) {
+      [=, &services](const std::shared_ptr<const protocol::Model>& active_model) {
         const grid::PlannerOptions options{active_model->target_zone_size(), active_model->target_area_size()};
-        return services.reader.bulk_tasks.run_task(
-            [=, stores = services.cluster.get_nodes(protocol::NodeRole::kStore)] {
-              return protocol::make_model_blobs(protocol::compile_model(*model_json, options), stores);
-            });
+        return services.reader.bulk_tasks.run_task([=,
+                                                    stores = services.cluster.get_nodes(protocol::NodeRole::kStore)] {
+          return protocol::make_model_blobs(protocol::compile_model(*model_json, options), stores, unwritable_stores);
+        });
       });
 }
 
@@ -78,7 +99,8 @@ Future<Json> validate_and_compare(Services& services, const ModelFile& file, con
 Future<protocol::TopologyChangeRequest> store_valid_model(Services& services, protocol::TopologyChangeRequest change,
                                                           const net::SharedBytes& model_json,
                                                           const TopologyRecord& base) {
-  return compile_model_blobs(services, model_json, base)
+  return find_unwritable_stores(services)
+      .then(std::bind_front(compile_model_blobs, std::ref(services), model_json, base))
       .then([&services, change = std::move(change)](const std::vector<protocol::Blob>& blobs) mutable {
         change.model = blobs.back().reference();
         change.network_digest = protocol::decode_record<protocol::Model>(blobs.back().content()).network_digest();

@@ -36,7 +36,7 @@ void CalibrationJobRunner::start_next_job() {
               .estimator = estimator,
               .selection = estimators_.get_selection(job.plan(), job.calibration()),
               .options = {.window_size = static_cast<std::uint32_t>(cluster.samples_per_calibration_round)},
-              .stores = select_nodes(context_.stores, job.state().feeder_id(), kCopyCount),
+              .stores = context_.select_stores(job.state().feeder_id()),
               .expiry_snapshot_id = get_round_expiry_id(cluster, job.snapshot_id())};
   read_earlier_plans(0);
 }

@@ -207,7 +207,7 @@ void CalibrationScheduler::finish_round() {
   progress.set_finding_count(count_findings(round_.index));
   CalibrationStates states;
   std::ranges::copy(std::views::values(round_.states), RepeatedPtrFieldBackInserter(states.mutable_states()));
-  const std::vector<std::string> stores = select_nodes(context_.stores, kManifestKey, kCopyCount);
+  const std::vector<std::string> stores = context_.store_monitor.select_stores(kManifestKey);
   std::vector<Blob> blobs{make_blob(encode_record(std::move(states)),
                                     get_round_expiry_id(context_.cluster, progress.finished_snapshot_id()), stores)};
   *progress.mutable_states() = blobs.front().reference();

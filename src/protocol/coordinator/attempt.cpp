@@ -248,7 +248,7 @@ std::vector<AreaManifest> Attempt::build_area_manifests() const {
 void Attempt::store_manifest(Manifest manifest, std::vector<AreaManifest> areas) {
   statistics_.set_missing_stream_count(manifest.missing_streams_size());
   std::vector<Blob> blobs;
-  const auto add_blob = [&, stores = context_.store_monitor.select_manifest_stores()](std::string content) {
+  const auto add_blob = [&, stores = context_.store_monitor.select_stores(kManifestKey)](std::string content) {
     return blobs.emplace_back(make_blob(std::move(content), snapshot_id_, stores)).reference();
   };
   for (const AreaManifest& area : areas) {

@@ -78,7 +78,7 @@ void LogArchiver::replace_records(std::span<const KeyValue> records, std::uint32
     archive_record.set_byte_count(archive_record.byte_count() + (child ? child->byte_count() : record.value.size()));
   }
   const Blob blob = make_blob(encode_record(std::move(archive)), kPermanentSnapshotId,
-                              select_nodes(context_.stores, records.back().mod_revision, kCopyCount));
+                              context_.store_monitor.select_stores(records.back().mod_revision));
   *archive_record.mutable_archive() = blob.reference();
   archive_record.set_level(level);
   const Transaction replacement = make_replacement(keys_, records, std::move(archive_record));

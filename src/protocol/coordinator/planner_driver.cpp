@@ -111,7 +111,8 @@ void PlannerDriver::store_checkpoint() {
                                }
                              }));
   };
-  run_planner_task([stores = context_.stores](TopologyPlanner& planner) { return planner.make_checkpoint(stores); },
+  run_planner_task([stores = context_.store_monitor.select_stores(0)](
+                       TopologyPlanner& planner) { return planner.make_checkpoint(stores); },
                    store_blob);
 }
 

@@ -35,8 +35,7 @@ void StoreMonitor::record_statuses(const std::vector<std::string>& stores,
       if (previously_silent.contains(store)) {
         unwritable_stores_.insert(store);
       }
-    } else if (!status->second.write_error().empty() ||
-               (status->second.capacity_bytes() > 0 && status->second.available_bytes() == 0)) {
+    } else if (!is_writable(status->second)) {
       unwritable_stores_.insert(store);
       // A store reports the error of its last write. Without this empty one, an idle cluster would never be ready
       // again.
@@ -47,15 +46,15 @@ void StoreMonitor::record_statuses(const std::vector<std::string>& stores,
   }
 }
 
-std::vector<std::string> StoreMonitor::select_manifest_stores() const {
-  return select_writable_stores(cluster_.get_nodes(NodeRole::kStore), unwritable_stores_, kManifestKey);
+std::vector<std::string> StoreMonitor::select_stores(std::int64_t key) const {
+  return select_writable_stores(cluster_.get_nodes(NodeRole::kStore), unwritable_stores_, key);
 }
 
 std::optional<std::string> StoreMonitor::describe_outage() const {
   if (unwritable_stores_.empty()) {
     return std::nullopt;
   }
-  std::vector<std::string> stores = select_manifest_stores();
+  std::vector<std::string> stores = select_stores(kManifestKey);
   if (!lacks_majority(stores, unwritable_stores_)) {
     return std::nullopt;
   }

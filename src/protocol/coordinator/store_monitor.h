@@ -18,7 +18,8 @@ class StoreMonitor {
   // Schedules the next probe when this one has ended.
   void probe_stores();
   [[nodiscard]] const std::set<std::string>& get_unwritable_stores() const { return unwritable_stores_; }
-  [[nodiscard]] std::vector<std::string> select_manifest_stores() const;
+  // Returns the stores for a new blob with this placement key.
+  [[nodiscard]] std::vector<std::string> select_stores(std::int64_t key) const;
   // Returns why no manifest can be stored, if so.
   [[nodiscard]] std::optional<std::string> describe_outage() const;
 

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "protocol/compiled_model.h"
-#include "protocol/placement.h"
 #include "protocol/record_codec.h"
+#include "protocol/store/store_selection.h"
 
 namespace gridse::protocol {
 namespace {
@@ -22,10 +22,6 @@ ModelActivation merge_changed_streams(const ModelActivation& previous,
     stream.mutable_removed_sensor_ids()->Add(unique_ids.begin(), unique_ids.end());
   }
   return activation;
-}
-
-Blob make_permanent_blob(std::string content, const std::vector<NodeDescription>& stores) {
-  return make_blob(std::move(content), kPermanentSnapshotId, select_nodes(stores, 0, kCopyCount));
 }
 
 std::vector<std::string_view> select_planner_contents(std::span<const Blob> model_blobs) {
@@ -136,7 +132,7 @@ std::vector<Blob> TopologyPlanner::plan_version(TopologyVersion version, Topolog
 std::vector<Blob> TopologyPlanner::plan_activation(TopologyPlanner& previous,
                                                    const ModelActivation& previous_activation,
                                                    std::string_view restored_update_json,
-                                                   const NetworkLayout& stored_layout, const Stores& stores) {
+                                                   const NetworkLayout& stored_layout, const LayoutOptions& options) {
   previous.seek_version(previous.get_last_version());
   ModelActivation activation = merge_changed_streams(
       previous_activation, grid::find_changed_streams(previous.list_stream_sensors(), list_stream_sensors()));
@@ -148,18 +144,19 @@ std::vector<Blob> TopologyPlanner::plan_activation(TopologyPlanner& previous,
     }
   }
   activation.set_update_json(format_update(retained));
-  std::vector blobs{make_permanent_blob(encode_record(std::move(activation)), stores)};
+  std::vector blobs{make_blob(encode_record(std::move(activation)), kPermanentSnapshotId,
+                              select_writable_stores(options.stores, options.unwritable_stores, 0))};
   const grid::TopologyChange inverse = planner_.apply_change(retained).inverse;
-  std::ranges::move(plan_network(stored_layout, {stores}), std::back_inserter(blobs));
+  std::ranges::move(plan_network(stored_layout, options), std::back_inserter(blobs));
   planner_.apply_change(inverse);
   return blobs;
 }
 
-Blob TopologyPlanner::make_checkpoint(const Stores& stores) {
+Blob TopologyPlanner::make_checkpoint(const std::vector<std::string>& stores) {
   seek_version(get_last_version());
   StateCheckpoint checkpoint;
   checkpoint.set_update_json(format_update(planner_.get_cumulative_change()));
-  return make_permanent_blob(encode_record(std::move(checkpoint)), stores);
+  return make_blob(encode_record(std::move(checkpoint)), kPermanentSnapshotId, stores);
 }
 
 void TopologyPlanner::add_to_groups(std::span<const Id> feeder_ids, FeederGroups& groups) const {

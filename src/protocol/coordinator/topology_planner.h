@@ -16,8 +16,6 @@ std::vector<BlobReference> list_planner_blobs(const Model& model);
 
 class TopologyPlanner {
  public:
-  using Stores = std::vector<NodeDescription>;
-
   // `contents` are those of list_planner_blobs.
   TopologyPlanner(Model model, std::span<const std::string_view> contents);
   // `model_blobs` are those of make_model_blobs.
@@ -43,9 +41,9 @@ class TopologyPlanner {
   // ModelActivation. `restored_update_json` applies to the elements that `previous` lacks.
   std::vector<Blob> plan_activation(TopologyPlanner& previous, const ModelActivation& previous_activation,
                                     std::string_view restored_update_json, const NetworkLayout& stored_layout,
-                                    const Stores& stores);
+                                    const LayoutOptions& options);
   // Returns the blob for TopologyRecord.checkpoint of the last version.
-  Blob make_checkpoint(const Stores& stores);
+  Blob make_checkpoint(const std::vector<std::string>& stores);
 
  private:
   [[nodiscard]] TopologyVersion get_last_version() const { return first_version_ + std::ssize(steps_); }

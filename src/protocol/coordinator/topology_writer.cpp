@@ -191,7 +191,9 @@ void TopologyWriter::serve_requests(const TopologyRecord& head, const CommitReco
       [this](const TopologyRequest& request) { return request.has_model() && !index_.find_version(request); });
   if (activation == nullptr) {
     loader_.discard_model();
+    proposed_references_.clear();
   } else if (!loader_.has_model(activation->model())) {
+    proposed_references_.clear();
     loader_.start_loading(activation->model());
   }
   const std::vector<const TopologyRequest*> requests = select_requests(head);
@@ -229,7 +231,7 @@ bool TopologyWriter::move_updates_to_blobs(std::vector<TopologyRecord>& records)
     }
     record.set_update_blob_size(record.update_json().size());
     Blob blob = make_blob(std::exchange(*record.mutable_update_json(), {}), kPermanentSnapshotId,
-                          select_nodes(context_.stores, record.update_blob_size(), kCopyCount));
+                          context_.store_monitor.select_stores(record.update_blob_size()));
     const auto stored = stored_updates_.find(blob.reference().digest());
     *record.mutable_update_blob() =
         stored != stored_updates_.end() ? stored->second : new_blobs.emplace_back(std::move(blob)).reference();
@@ -257,7 +259,7 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
     const auto& [gateway, request, expiry_time] = *next++;
     if (request.model_version() != head.model_version() || index_.find_version(request) ||
         request_ids.contains(request.request_id()) ||
-        (request.has_model() && !loader_.is_ready_for_activation(request.model()))) {
+        (request.has_model() && (is_proposal_overtakable_ || !loader_.is_ready_for_activation(request.model())))) {
       continue;
     }
     if (request.has_calibration_change()) {
@@ -315,8 +317,10 @@ void TopologyWriter::plan_activation(const TopologyRequest& request, const Topol
   is_step_in_flight_ = true;
   driver.run_planner_task(
       [planner, previous_activation, restored_json = request.restored_update_json(), layout = topology->network,
-       stores = context_.stores](TopologyPlanner& previous) {
-        return planner->plan_activation(previous, *previous_activation, restored_json, *layout, stores);
+       options = LayoutOptions{.stores = context_.stores,
+                               .unwritable_stores = context_.store_monitor.get_unwritable_stores()}](
+          TopologyPlanner& previous) {
+        return planner->plan_activation(previous, *previous_activation, restored_json, *layout, options);
       },
       [this, proposal](std::vector<Blob> blobs) {
         TopologyRecord record = proposal;
@@ -330,12 +334,27 @@ void TopologyWriter::store_proposal(TopologyRecord record, std::vector<Blob> blo
     *record.mutable_base_layout() = blobs.back().reference();
     context_.blobs.cache_blob(blobs.back().content());
   }
+  std::vector<std::string> references;
+  std::erase_if(blobs, [&](const Blob& blob) {
+    return proposed_references_.contains(references.emplace_back(blob.reference().SerializeAsString()));
+  });
+  // Hints take seconds, so changes overtake them. The plans that those invalidate are few, and are not overtaken again.
+  is_proposal_overtakable_ = record.version() > kInitialTopologyVersion && proposed_references_.empty() &&
+                             !context_.store_monitor.get_unwritable_stores().empty();
+  if (is_proposal_overtakable_) {
+    finish_step(Duration(0));
+  }
   context_.blobs.put_blobs(std::move(blobs), kModelTransferTimeout,
-                           [this, record = std::move(record)](bool is_durable) {
+                           [this, references, record = std::move(record)](bool is_durable) {
                              if (is_durable) {
                                proposal_ = record;
+                               proposed_references_.insert(references.begin(), references.end());
                              }
-                             finish_step(Duration(0));
+                             if (std::exchange(is_proposal_overtakable_, false)) {
+                               context_.trigger.schedule_run();
+                             } else {
+                               finish_step(Duration(0));
+                             }
                            });
 }
 

@@ -4,7 +4,8 @@
 // validated, but not planned: LayoutPublisher plans the versions that snapshots use. An activation is appended alone,
 // once its plans are durable. Every coordinator works on every request; one wins, and all answer from its record.
 //
-// Changes are appended in order of arrival. They overtake the activation of a model that is still loading.
+// Changes are appended in order of arrival. They overtake the activation of a model that is still loading,
+// or whose plans are being stored while a store is down.
 
 #include "protocol/coordinator/coordinator.h"
 #include "protocol/coordinator/layout_publisher.h"
@@ -69,6 +70,10 @@ class TopologyWriter {
   // The fields that describe the model of the next version, if that is the initial one or an activation. Its blobs are
   // durable.
   std::optional<TopologyRecord> proposal_;
+  // The serialized references of the durable blobs of the pending activation's proposals.
+  std::set<std::string> proposed_references_;
+  // A proposal is being stored, and changes are appended meanwhile.
+  bool is_proposal_overtakable_ = false;
   // The update blobs that were made durable last, by digest.
   std::map<Digest, BlobReference> stored_updates_;
   bool is_step_in_flight_ = false;
