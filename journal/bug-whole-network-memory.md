@@ -7,7 +7,9 @@ Each such request now compares its need with the memory that the machine and the
 The need is 8 times the network file for each model that is parsed or compiled, and 16 times for an estimate. Those factors are the peaks that a tester
 measured for `gridse init` (981 MB) and `gridse estimate` (1,990 MB) at 400,000 buses, whose file has 125 MB.
 
-A fixed limit on the buses was the alternative. Any value either refuses what works today on a large machine, or kills a small one. What remains:
-requests that start at the same time each see all of the available memory, and version 1 control groups are not read.
+A fixed limit on the buses was the alternative. Any value either refuses what works today on a large machine, or kills a small one. Version 1 control groups are not read.
 
-Test: `RouteLimitsTest.WorkOnTheWholeNetworkIsRefusedWithoutTheMemory`.
+At first, requests that started together each saw all of the available memory. A request's need now stays reserved until it ends, which counts twice what it has
+already allocated.
+
+Tests: `RouteLimitsTest.WorkOnTheWholeNetworkIsRefusedWithoutTheMemory` and `ConcurrentRequestsDoNotShareTheAvailableMemory`.

@@ -16,9 +16,9 @@ constexpr double kNetworkMemoryFactor = 8;
 constexpr double kEstimationMemoryFactor = 16;
 
 // Their responses depend on no parameter.
-constexpr std::array kSummaryPaths = {"/metrics",   "/v1/alarms",      "/v1/alarms/settings",
-                                      "/v1/areas",  "/v1/calibration", "/v1/calibration/changes",
-                                      "/v1/models", "/v1/status",      "/v1/telemetry"};
+constexpr std::array kSummaryPaths = {
+    "/metrics",   "/v1/alarms", "/v1/alarms/settings", "/v1/areas",    "/v1/calibration", "/v1/calibration/changes",
+    "/v1/models", "/v1/nodes",  "/v1/status",          "/v1/telemetry"};
 constexpr std::array kTopologyPaths = {"/v1/topology/changes", "/v1/topology/{version}",
                                        "/v1/topology/{version}/calibration", "/v1/topology/{version}/findings"};
 constexpr std::array kNetworkPaths = {"/v1/topology/{version}/network", "/v1/topology/{version}/corrected-network",
@@ -55,21 +55,32 @@ Route::Handler queue_reads(const std::shared_ptr<ReadQueue>& queue, Route::Handl
 // Returns the bytes that a request needs, given the size of the active model's file.
 using MemoryEstimator = std::function<double(const Request&, double file_bytes)>;
 
-Route::Handler check_memory(protocol::Reader& reader, const MemoryProbe& probe_memory, MemoryEstimator estimate_bytes,
-                            Route::Handler handler) {
-  return [&reader, probe_memory, estimate_bytes = std::move(estimate_bytes),
+// A request in progress may not have allocated its memory yet, so it stays reserved until the request ends.
+struct MemoryBudget {
+  MemoryProbe probe_memory;
+  double reserved_bytes = 0;
+};
+
+Route::Handler check_memory(protocol::Reader& reader, const std::shared_ptr<MemoryBudget>& budget,
+                            MemoryEstimator estimate_bytes, Route::Handler handler) {
+  return [&reader, budget, estimate_bytes = std::move(estimate_bytes),
           handler = std::move(handler)](const Request& request) {
     return reader.log.read_topology(std::nullopt)
         .then(std::bind_front(&protocol::NetworkLoader::load_model_record, &reader.networks))
         .then([=](const std::shared_ptr<const protocol::Model>& model) {
           const double required_bytes =
               estimate_bytes(request, static_cast<double>(model->network_chunks_size() * protocol::kNetworkChunkBytes));
-          if (const auto available_bytes = static_cast<double>(probe_memory()); required_bytes > available_bytes) {
+          const double available_bytes =
+              std::max(static_cast<double>(budget->probe_memory()) - budget->reserved_bytes, 0.0);
+          if (required_bytes > available_bytes) {
             throw protocol::UnavailableError(
                 fmt::format("the request needs about {:.0f} MB of memory, but this gateway has {:.0f} MB available",
                             required_bytes / 1e6, available_bytes / 1e6));
           }
-          return handler(request);
+          Response response = handler(request);
+          budget->reserved_bytes += required_bytes;
+          response.on_ready([budget, required_bytes](const Response&) { budget->reserved_bytes -= required_bytes; });
+          return response;
         });
   };
 }
@@ -99,8 +110,9 @@ void limit_routes(Router& router, protocol::Reader& reader, const MemoryProbe& p
   const auto add_queue = [&router](const char* path, const std::shared_ptr<ReadQueue>& queue) {
     router.wrap_handler("GET", path, std::bind_front(queue_reads, queue));
   };
+  const auto budget = std::make_shared<MemoryBudget>(MemoryBudget{probe_memory});
   const auto add_memory_check = [&](const char* method, const char* path, const MemoryEstimator& estimate_bytes) {
-    router.wrap_handler(method, path, std::bind_front(check_memory, std::ref(reader), probe_memory, estimate_bytes));
+    router.wrap_handler(method, path, std::bind_front(check_memory, std::ref(reader), budget, estimate_bytes));
   };
   for (const char* path : kSummaryPaths) {
     add_queue(path, make_queue(kRunningSummaryReadLimit));

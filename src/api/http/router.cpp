@@ -74,16 +74,14 @@ net::HttpAdmissionOrRefusal Router::check_headers(const net::HttpRequest& messag
     if (quota == quotas_.end()) {
       quota = quotas_.emplace(route.role, make_quota(route.role)).first;
     }
-    net::RequestQuota* reserve = nullptr;
-    if (route.role) {
-      reserve = &client_reserves_
-                     .try_emplace({request.client_name, *route.role}, kReservedRequestsPerSecond, kReservedRequestCount)
-                     .first->second;
-    }
+    const auto reserve = client_reserves_
+                             .try_emplace({route.role ? request.client_name : route.path, route.role},
+                                          kReservedRequestsPerSecond, kReservedRequestCount)
+                             .first;
     return net::HttpAdmission{.max_body_bytes = route.max_body_bytes,
                               .quota = &quota->second,
                               .has_priority = route.role == AccessRole::kIngest,
-                              .reserve = reserve};
+                              .reserve = &reserve->second};
   } catch (const std::exception&) {
     return make_problem_response(std::current_exception());
   }

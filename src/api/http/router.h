@@ -65,8 +65,9 @@ class Router {
   std::vector<Entry> entries_;
   // By the role that a route requires. Neither a token nor an address identifies a client (journal/request-limits.md).
   std::map<std::optional<AccessRole>, net::RequestQuota> quotas_;
-  // By token name and role. They serve a client that makes few requests while others have used up the role's quota.
-  std::map<std::pair<std::string, AccessRole>, net::RequestQuota> client_reserves_;
+  // By token name, or by the path of a route without a token, and role. They serve a client that makes few requests,
+  // such as a load balancer's probe, while others have used up the role's quota.
+  std::map<std::pair<std::string, std::optional<AccessRole>>, net::RequestQuota> client_reserves_;
 };
 
 }  // namespace gridse::api

@@ -17,8 +17,9 @@ OriginLabels read_origin_labels(JsonValue root) {
     }
     const std::string path = fmt::format("gridse.{}", get_origin_name(origin));
     for (const JsonValue element : require_type<JsonArray>(*list, path, "an array of sensor IDs")) {
-      const std::optional<std::int64_t> id = get_as<std::int64_t>(element);
-      if (!id || !std::in_range<Id>(*id) || !labels.emplace(*id, origin).second) {
+      const std::optional<double> id = get_as<double>(element);
+      if (!id || std::trunc(*id) != *id || *id < std::numeric_limits<Id>::min() ||
+          *id > std::numeric_limits<Id>::max() || !labels.emplace(static_cast<Id>(*id), origin).second) {
         throw InputError("{}: {}", path, describe_mismatch("a sensor ID that is listed once", element));
       }
     }

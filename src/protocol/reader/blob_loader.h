@@ -61,6 +61,8 @@ class BlobLoader {
         cache_(environment, capacity_bytes),
         misses_(environment, Duration(0), [this](const std::vector<Miss>& misses) { read_blobs(misses); }) {}
 
+  void set_capacity(std::size_t capacity_bytes) { cache_.set_capacity(capacity_bytes); }
+
   // Fails with UnavailableError if no store returns the blob.
   Future<Pointer> load_blob(const BlobReference& reference) {
     // A digest may be stored under several snapshot IDs, of which only some are available.

@@ -27,6 +27,9 @@ class FutureCache {
   FutureCache(Environment& environment, std::size_t capacity_bytes)
       : environment_(environment), capacity_bytes_(capacity_bytes) {}
 
+  // A smaller one applies from the next insertion.
+  void set_capacity(std::size_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
+
   // `load` returns a Future<SizedValue<Value>>. It is called inside this call or not at all.
   template <typename Loader>
   Future<Value> find_or_load(const std::string& key, Loader load) {

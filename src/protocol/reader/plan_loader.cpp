@@ -9,7 +9,8 @@ namespace {
 
 constexpr std::size_t kIndexCacheBytes = std::size_t{4} << 20;
 constexpr std::size_t kLayoutCacheBytes = std::size_t{32} << 20;
-constexpr std::size_t kPlanCacheBytes = std::size_t{256} << 20;
+// Per unit of FeederLayout.cost, which is a bus or a sensor. A plan takes about 100.
+constexpr std::size_t kPlanBytesPerCost = 256;
 
 IndexedLayout decode_indexed_layout(std::string_view bytes) {
   IndexedLayout indexed{decode_record<Layout>(bytes)};
@@ -79,11 +80,12 @@ std::string describe_absent_id(std::string_view kind, Id id) {
   return fmt::format("{} {} does not exist in this topology version", kind, id);
 }
 
-PlanLoader::PlanLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks)
+PlanLoader::PlanLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks, std::size_t spare_plan_bytes)
     : indices_(environment, blobs, tasks, decode_record<LayoutIndex>, kIndexCacheBytes, ReadPurpose::kRecomputable),
       directories_(environment, blobs, tasks, decode_record<Directory>, kIndexCacheBytes),
       layouts_(environment, blobs, tasks, decode_indexed_layout, kLayoutCacheBytes, ReadPurpose::kRecomputable),
-      plans_(environment, blobs, tasks, decode_member_plan, kPlanCacheBytes, ReadPurpose::kRecomputable) {}
+      plans_(environment, blobs, tasks, decode_member_plan, spare_plan_bytes, ReadPurpose::kRecomputable),
+      spare_plan_bytes_(spare_plan_bytes) {}
 
 Future<std::shared_ptr<const Directory>> PlanLoader::load_directory(const BlobReference& layout) {
   return load_index(layout).then([this](const auto& index) { return directories_.load_blob(index->directory()); });
@@ -112,15 +114,31 @@ Future<PlanList> PlanLoader::select_plans(const BlobReference& layout, const Est
 }
 
 Future<PlanList> PlanLoader::load_plans(const BlobReference& layout, const EstimateFilter& filter) {
-  return select_plans(layout, filter).then([this](const PlanList& selected) {
-    std::vector<Future<MemberPlans::value_type>> members;
+  return select_plans(layout, filter).then(std::bind_front(&PlanLoader::attach_plans, this));
+}
+
+Future<PlanList> PlanLoader::load_own_plans(const BlobReference& layout) {
+  if (own_areas_.empty()) {
+    return Future(PlanList());
+  }
+  return select_plans(layout, {.area_ids = own_areas_}).then([this](const PlanList& selected) {
+    std::size_t capacity_bytes = spare_plan_bytes_;
     for (const SelectedPlan& entry : selected) {
-      for (const FeederContents::Member& member : entry.get_contents().members()) {
-        members.push_back(plans_.load_blob(member.plan()));
-      }
+      capacity_bytes += kPlanBytesPerCost * entry.get_layout().cost();
     }
-    return join_futures(members).then(std::bind_front(attach_member_plans, selected));
+    plans_.set_capacity(capacity_bytes);
+    return attach_plans(selected);
   });
+}
+
+Future<PlanList> PlanLoader::attach_plans(const PlanList& selected) {
+  std::vector<Future<MemberPlans::value_type>> members;
+  for (const SelectedPlan& entry : selected) {
+    for (const FeederContents::Member& member : entry.get_contents().members()) {
+      members.push_back(plans_.load_blob(member.plan()));
+    }
+  }
+  return join_futures(members).then(std::bind_front(attach_member_plans, selected));
 }
 
 Future<PlanLoader::Areas> PlanLoader::load_areas(const LayoutIndex& index, const std::function<bool(Id)>& is_needed) {

@@ -33,7 +33,9 @@ std::string describe_absent_id(std::string_view kind, Id id);
 
 class PlanLoader {
  public:
-  PlanLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks);
+  // `spare_plan_bytes` is the capacity of the cache beyond the plans of this gateway's areas.
+  PlanLoader(Environment& environment, BlobClient& blobs, TaskQueue& tasks,
+             std::size_t spare_plan_bytes = std::size_t{256} << 20);
 
   Future<std::shared_ptr<const LayoutIndex>> load_index(const BlobReference& layout) {
     return indices_.load_blob(layout);
@@ -53,10 +55,14 @@ class PlanLoader {
   Future<PlanList> select_plans(const BlobReference& layout, const EstimateFilter& filter);
   // The same with the plans.
   Future<PlanList> load_plans(const BlobReference& layout, const EstimateFilter& filter);
+  // The same for this gateway's areas, for which it sizes the cache. Otherwise a load that needs several attempts could
+  // evict in each what the last one had read.
+  Future<PlanList> load_own_plans(const BlobReference& layout);
 
  private:
   using Areas = std::vector<std::shared_ptr<const IndexedLayout>>;
 
+  Future<PlanList> attach_plans(const PlanList& selected);
   Future<Areas> load_areas(const LayoutIndex& index, const std::function<bool(Id area)>& is_needed);
   [[nodiscard]] std::set<Id> get_hinted_areas(const EstimateFilter& filter) const;
   // Updates the hints of the filter's IDs from `areas`, and describes an ID that none of them has.
@@ -66,6 +72,7 @@ class PlanLoader {
   BlobLoader<Directory> directories_;
   BlobLoader<IndexedLayout> layouts_;
   BlobLoader<grid::FeederPlan> plans_;
+  std::size_t spare_plan_bytes_;
   std::set<Id> own_areas_;
   int area_count_ = 1;
   // By kind of kIdFilters and ID: the area in which it was last found, under any topology version.

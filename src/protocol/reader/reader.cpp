@@ -56,7 +56,7 @@ Future<std::monostate> Reader::preload_plans(const BlobReference& layout) {
   const auto load_own_plans = [this, layout](const std::shared_ptr<const LayoutIndex>& index) {
     const std::vector<Index> areas = list_gateway_areas(cluster, environment.get_node_name(), index->areas_size());
     plans.set_own_areas({areas.begin(), areas.end()}, index->areas_size());
-    return areas.empty() ? Future(PlanList()) : plans.load_plans(layout, {.area_ids = plans.get_own_areas()});
+    return plans.load_own_plans(layout);
   };
   // A feeder's shards have the stores of its plan.
   return plans.load_index(layout).then(load_own_plans).then([this](const PlanList& loaded) {

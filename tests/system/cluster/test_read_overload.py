@@ -1,4 +1,4 @@
-"""One token calls every read route at its quota, with distinct parameters, and everything else goes on."""
+"""One token calls every route at its quota, with distinct parameters, and everything else goes on."""
 
 import contextlib
 import itertools
@@ -30,29 +30,68 @@ def many_file_descriptors():
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
-def start_requests(stack, cluster, targets):
+def format_request(method, target, body=""):
+    head = f"{method} {target} HTTP/1.1\r\nAuthorization: Bearer {SECRET}\r\nContent-Length: {len(body)}\r\n\r\n"
+    return (head + body).encode()
+
+
+def start_requests(stack, cluster, requests):
     url = urlsplit(cluster.read_cluster_file()["gateways"][0])
-    connections = [stack.enter_context(socket.create_connection((url.hostname, url.port), TIMEOUT_S)) for _ in targets]
-    for connection, target in zip(connections, targets, strict=True):
-        connection.sendall(f"GET {target} HTTP/1.1\r\nAuthorization: Bearer {SECRET}\r\n\r\n".encode())
+    connections = [stack.enter_context(socket.create_connection((url.hostname, url.port), TIMEOUT_S)) for _ in requests]
+    for connection, request in zip(connections, requests, strict=True):
+        connection.sendall(request)
     return connections
 
 
 def add_reader_token(cluster):
     with (cluster.directory / "cluster.toml").open("a") as config:
-        config.write(f"\n[[access_token]]\nname = 'noisy'\nrole = 'operator'\nsecret = '{SECRET}'\n")
+        config.write(f"\n[[access_token]]\nname = 'noisy'\nrole = 'admin'\nsecret = '{SECRET}'\n")
     headers = {"Authorization": f"Bearer {SECRET}"}
     wait_until(lambda: cluster.send_request("GET", "/v1/session", headers=headers).ok, "the token is loaded")
 
 
+def make_change(load_id, index):
+    return {"request_id": str(index), "update": {"sym_load": [{"id": load_id, "status": index % 2}]}}
+
+
 def switch_load(cluster, load_id, index):
-    change = {"request_id": str(index), "update": {"sym_load": [{"id": load_id, "status": index % 2}]}}
-    cluster.send_request("POST", "/v1/topology/changes", json=change).raise_for_status()
+    cluster.send_request("POST", "/v1/topology/changes", json=make_change(load_id, index)).raise_for_status()
 
 
-def list_targets(topology, snapshot_ids):
+def is_read(endpoint):
+    return endpoint.method == "GET" and endpoint.role != "admin"
+
+
+def list_other_requests(topology, load_id, snapshot_id):
+    """Yield requests to the other routes, of which only the changes and the calibration actions have an effect."""
+    stream = topology["streams"][0]
+    member = {"role": "store", "machine": "a", "host": "127.0.0.1", "port": 1}
+    for index in itertools.count(2 * VERSION_COUNT):
+        arguments = {
+            "POST /v1/snapshots/{snapshot_id}/streams/{stream}": ("", '{"data": {}}'),
+            "POST /v1/snapshots/{snapshot_id}/streams": ("", f'12 {stream}\n{{"data": {{}}}}'),
+            "POST /v1/topology/changes": ("", json.dumps(make_change(load_id, index))),
+            "POST /v1/models": ("?dry_run=true", '{"data": {}}'),
+            "POST /v1/models/{version}/activation": ("?dry_run=true", ""),
+            "POST /v1/calibration/rollback": (f"?to={1 + index % VERSION_COUNT}", ""),
+            "PUT /v1/alarms/settings": ("", json.dumps({"version": index, "delay_ms": index})),
+            "PUT /v1/nodes/{name}": ("", json.dumps(member)),
+        }
+        for endpoint in itertools.filterfalse(is_read, ENDPOINTS):
+            query, body = arguments.get(str(endpoint), ("", ""))
+            target = endpoint.path.format(
+                snapshot_id=snapshot_id - 2000 * index,
+                stream=stream,
+                version=1 + index % VERSION_COUNT,
+                alarm_id=100_000 + index,
+                name="store-0" if endpoint.method == "PUT" else f"unknown-{index}",
+            )
+            yield format_request(endpoint.method, target + query, body)
+
+
+def list_reads(topology, snapshot_ids):
     bus_ids = [bus_id for zone in topology["zones"] for bus_id in zone["bus_ids"]]
-    endpoints = [endpoint for endpoint in ENDPOINTS if endpoint.method == "GET" and endpoint.role != "admin"]
+    endpoints = list(filter(is_read, ENDPOINTS))
     for index in itertools.count():
         bus_id = bus_ids[index % len(bus_ids)]
         for endpoint in endpoints:
@@ -65,7 +104,7 @@ def list_targets(topology, snapshot_ids):
             has_filter = re.search(
                 r"(\{version\}|estimates/\{snapshot_id\}(/(flows|inputs|sensors|states))?)$", endpoint.path
             )
-            yield target + (f"?bus={bus_id}" if has_filter else "")
+            yield format_request("GET", target + (f"?bus={bus_id}" if has_filter else ""))
 
 
 @contextlib.contextmanager
@@ -78,7 +117,8 @@ def replay_snapshots(cluster):
             process.kill()
 
 
-def test_every_read_route_at_its_quota(start_cluster, run_gridse, tmp_path):
+@pytest.mark.parametrize("kind", ["reads", "others"])
+def test_every_route_at_its_quota(start_cluster, run_gridse, tmp_path, kind):
     run_gridse("generate", *PRESET, "--snapshots", 0, "--output", tmp_path / "network")
     cluster = start_cluster(network=tmp_path / "network/input.json")
     gateway_pid = cluster.get_pids()["gateway-0"]
@@ -91,10 +131,14 @@ def test_every_read_route_at_its_quota(start_cluster, run_gridse, tmp_path):
         cluster.wait_for_next_estimate()
         snapshot_ids = [cluster.read_estimate("latest").json()["snapshot_id"], "latest"]
         topology = cluster.send_request("GET", "/v1/topology/latest").json()
-        targets = list(itertools.islice(list_targets(topology, snapshot_ids), REQUEST_COUNT))
-        # Event streams never end, so with these the requests exceed the quota however fast the gateway is.
-        targets += CONCURRENT_READ_LIMIT * ["/v1/events"]
-        connections = start_requests(stack, cluster, targets)
+        if kind == "reads":
+            requests = list(itertools.islice(list_reads(topology, snapshot_ids), REQUEST_COUNT))
+            # Event streams never end, so with these the requests exceed the quota however fast the gateway is.
+            requests += CONCURRENT_READ_LIMIT * [format_request("GET", "/v1/events")]
+        else:
+            others = list_other_requests(topology, load_id, snapshot_ids[0])
+            requests = list(itertools.islice(others, REQUEST_COUNT + CONCURRENT_READ_LIMIT))
+        connections = start_requests(stack, cluster, requests)
 
         switch_load(cluster, load_id, VERSION_COUNT + 1)
         settings = {"delay_ms": 0, "voltage_levels": [{"low_pu": 1.3, "high_pu": 1.5}]}
@@ -103,6 +147,6 @@ def test_every_read_route_at_its_quota(start_cluster, run_gridse, tmp_path):
         wait_until(lambda: cluster.send_request("GET", "/v1/alarms").json().get("alarms"), "an alarm is raised")
         statuses = set(map(read_status, connections))
 
-    assert {200, 429} <= statuses <= {200, 404, 429, 503}
+    assert {200, 429} <= statuses <= {200, 404, 429, 503} | (set() if kind == "reads" else {202, 400, 409})
     peak_kib = re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{gateway_pid}/status").read_text())[1]
     assert int(peak_kib) < MEMORY_LIMIT_KIB

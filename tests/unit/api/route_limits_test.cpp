@@ -104,6 +104,21 @@ TEST_F(RouteLimitsTest, WorkOnTheWholeNetworkIsRefusedWithoutTheMemory) {
   }
 }
 
+TEST_F(RouteLimitsTest, ConcurrentRequestsDoNotShareTheAvailableMemory) {
+  publish_snapshot();
+  available_memory_bytes = 1'000'000;
+  while (send_request({.target = "/v1/estimates/latest/audit"}).status == 503) {
+    available_memory_bytes += available_memory_bytes / 2;
+  }
+  set_task_duration(Duration(100));
+  const Exchange& audit = start_request({.target = "/v1/estimates/latest/audit"}, 0);
+  simulation.run_for(Duration(50));
+  EXPECT_EQ(send_request({.target = "/v1/estimates/latest/weights"}).status, 503);
+  simulation.run_for(Duration(5000));
+  EXPECT_EQ(audit.status, 200);
+  EXPECT_EQ(send_request({.target = "/v1/estimates/latest/weights"}).status, 200);
+}
+
 TEST_F(RouteLimitsTest, UnknownFeederOrAreaGets404) {
   publish_snapshot();
   for (const char* target : {"/v1/topology/latest/findings?feeder=999999", "/v1/estimates/latest/weights?feeder=999999",

@@ -98,6 +98,8 @@ TEST_F(FrameTest, RejectsInvalidOrigins) {
   EXPECT_THAT([&] { decode_extension(R"({"held": 30})"); }, throws_input_error("gridse.held: expected an array"));
   EXPECT_THAT([&] { decode_extension(R"({"held": [30], "pseudo": [30]})"); }, throws_input_error("listed once"));
   EXPECT_THAT([&] { decode_extension(R"({"pseudo": [32]})"); }, throws_input_error("sensor 32 is not in the frame"));
+  EXPECT_NO_THROW(decode_extension(R"({"held": [30.0]})"));
+  EXPECT_THAT([&] { decode_extension(R"({"held": [30.5]})"); }, throws_input_error("a sensor ID"));
   EXPECT_THAT([&] { decode_body(encode_binary_frame(updates_).replace(14, 1, "\3")); },
               throws_input_error("origin: expected 0 to 2, got 3"));
 }
