@@ -77,6 +77,15 @@ Json describe_nodes(const protocol::ClusterDescription& cluster, const ClusterSt
   return nodes;
 }
 
+std::string describe_shedding(const protocol::LoadShedding& shedding) {
+  std::string text =
+      fmt::format("the cluster is overloaded and sheds {:.0f}% of the feeders", 100 * shedding.shed_fraction());
+  if (!shedding.shed_areas().empty()) {
+    text += fmt::format(" of the areas whose gateways are late: {}", fmt::join(shedding.shed_areas(), ", "));
+  }
+  return text;
+}
+
 std::vector<std::string> list_problems(const Services& services, const ClusterStatus& status) {
   std::vector<std::string> problems;
   if (!status.heads) {
@@ -117,16 +126,8 @@ std::vector<std::string> list_problems(const Services& services, const ClusterSt
     problems.push_back(
         fmt::format("a feeder has fewer than {} reachable workers on different machines", expected_count));
   }
-  if (status.heads && status.heads->commit) {
-    if (const protocol::LoadShedding& shedding = status.heads->commit->record.load_shedding();
-        shedding.shed_fraction() > 0) {
-      problems.push_back(
-          fmt::format("the cluster is overloaded and sheds {:.0f}% of the feeders", 100 * shedding.shed_fraction()));
-      if (!shedding.shed_areas().empty()) {
-        problems.back() +=
-            fmt::format(" of the areas whose gateways are late: {}", fmt::join(shedding.shed_areas(), ", "));
-      }
-    }
+  if (status.heads && status.heads->commit && status.heads->commit->record.load_shedding().shed_fraction() > 0) {
+    problems.push_back(describe_shedding(status.heads->commit->record.load_shedding()));
   }
   return problems;
 }

@@ -250,6 +250,10 @@ bool TopologyWriter::move_updates_to_blobs(std::vector<TopologyRecord>& records)
   return false;
 }
 
+bool TopologyWriter::is_waiting_activation(const TopologyRequest& request) const {
+  return request.has_model() && (is_proposal_overtakable_ || !loader_.is_ready_for_activation(request.model()));
+}
+
 std::vector<const TopologyRequest*> TopologyWriter::select_requests(const TopologyRecord& head) {
   std::vector<const TopologyRequest*> selected;
   std::unordered_set<std::string_view> request_ids;
@@ -258,8 +262,7 @@ std::vector<const TopologyRequest*> TopologyWriter::select_requests(const Topolo
   for (auto next = entries.begin(); next != entries.end() && selected.size() < kAppendRecordLimit;) {
     const auto& [gateway, request, expiry_time] = *next++;
     if (request.model_version() != head.model_version() || index_.find_version(request) ||
-        request_ids.contains(request.request_id()) ||
-        (request.has_model() && (is_proposal_overtakable_ || !loader_.is_ready_for_activation(request.model())))) {
+        request_ids.contains(request.request_id()) || is_waiting_activation(request)) {
       continue;
     }
     if (request.has_calibration_change()) {

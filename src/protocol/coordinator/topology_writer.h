@@ -41,6 +41,7 @@ class TopologyWriter {
   void index_new_versions(const TopologyRecord& head);
   void answer_repeated_requests();
   void serve_requests(const TopologyRecord& head, const CommitRecord& commit_head);
+  [[nodiscard]] bool is_waiting_activation(const TopologyRequest& request) const;
   // Returns the requests for the next append: one activation, or valid changes. Refuses the invalid ones among them.
   std::vector<const TopologyRequest*> select_requests(const TopologyRecord& head);
   // Replaces each large update by its blob. Returns false, and starts to store them, unless all are durable.
