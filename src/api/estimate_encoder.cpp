@@ -11,12 +11,13 @@ std::string format_query(const EstimateQuery& query) {
                      query.table_name.has_value(), query.table_name.value_or(""));
 }
 
-// `allow_absent` does not cover areas.
+// `allow_absent` covers only the areas of the active model, so that it hides no mistyped one.
 Future<std::monostate> check_areas(protocol::PlanLoader& plans, const protocol::Publication& publication,
-                                   const std::set<Id>& area_ids) {
+                                   const protocol::EstimateFilter& filter) {
   return plans.load_index(publication.layout())
-      .then([area_ids](const std::shared_ptr<const protocol::LayoutIndex>& index) {
-        protocol::check_areas_exist(index->areas_size(), {.area_ids = area_ids});
+      .then([&plans, filter](const std::shared_ptr<const protocol::LayoutIndex>& index) {
+        const int active_count = filter.allows_absent_ids ? plans.get_area_count() : 0;
+        protocol::check_areas_exist(std::max(index->areas_size(), active_count), {.area_ids = filter.area_ids});
         return std::monostate();
       });
 }
@@ -154,7 +155,7 @@ Future<net::SharedBytes> EstimateEncoder::find_or_encode(const protocol::Publica
     const bool is_bulk = !is_live(publication);
     const bool is_urgent = !is_bulk && is_standard(query);
     const auto load = [&reader = reader_, publication, query, is_bulk, is_urgent] {
-      return check_areas(reader.plans, publication, query.filter.area_ids).then([=, &reader](std::monostate) {
+      return check_areas(reader.plans, publication, query.filter).then([=, &reader](std::monostate) {
         return is_bulk ? load_body(reader.bulk_estimates, reader.bulk_tasks, publication, query, kCustomResponse)
                        : load_body(reader.estimates, reader.tasks, publication, query,
                                    is_urgent ? kStandardResponse : kCustomResponse);
