@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 class DeliveryTest : public ClusterTest {
- protected:
+ public:
   DeliveryTest() {
     start_cluster();
     start_gateway("gateway-0");
@@ -21,7 +21,7 @@ class DeliveryTest : public ClusterTest {
     SimulatedNode& node = simulation.start_node(name);
     node.add_role(make_membership_follower(node, cluster, NodeRole::kGateway));
     Ingest* ingest = gateways[name] = &node.add_role(make_ingest(node, cluster));
-    node.add_message_handler([=, this, &node, last_id = SnapshotId(0), end_time = Duration(0)](
+    node.add_message_handler([=, this, &node, last_id = SnapshotId{0}, end_time = Duration(0)](
                                  const std::string&, const Envelope& message) mutable {
       const Publication& publication = message.proposed_publication().publication();
       if (publication.snapshot_id() <= last_id) {
