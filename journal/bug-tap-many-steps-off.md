@@ -24,4 +24,5 @@ The tap on side 1 is an error of the first leg, which is equivalent because the 
 
 ## Cost
 
-Up to three more sweeps in a level with such a tap. A plan has one more column; a plan of 0.2.0 counts as having a range of 30% until it is rebuilt.
+Up to three more sweeps in a level with such a tap. A plan has one more column; a plan of 0.2.0 counts as having a range of 30% until it is
+[compiled again](bug-upgrade-keeps-old-plans.md).

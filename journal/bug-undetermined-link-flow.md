@@ -19,4 +19,4 @@ Withholding all links of the bus would have been simpler, but loses flows that a
 
 ## Cost
 
-Flows are derived when they are read, so stored estimates lose these values too.
+Flows are derived when they are read, so stored estimates at first [lost these values too](bug-upgrade-changes-stored-flows.md).

@@ -128,6 +128,8 @@ struct ZoneResult {
   // Indices into ZonePlan::appliances of the shunts whose reported status the calibration or the readings reverse.
   std::vector<Index> wrong_status_shunts;
   std::vector<ShuntError> shunt_errors;
+  // Releases up to 0.2.0 derived link flows from equal shares of the unmeasured appliances. Their estimates keep those.
+  bool has_link_flows_from_shares = false;
 
   bool operator==(const ZoneResult&) const = default;
 };

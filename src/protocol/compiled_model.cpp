@@ -100,7 +100,7 @@ InitialVersion plan_initial_version(CompiledModel compiled, const std::vector<No
   InitialVersion version;
   version.record.set_model_version(kInitialTopologyVersion);
   version.record.set_network_digest(compiled.model.network_digest());
-  version.record.set_has_specified_powers(true);
+  version.record.set_compiler_version(kCompilerVersion);
   set_tolerances(compiled.model.tolerances(), kInitialTopologyVersion, version.record);
   version.blobs = make_model_blobs(std::move(compiled), stores);
   *version.record.mutable_model() = version.blobs.back().reference();

@@ -10,6 +10,9 @@
 
 namespace gridse::protocol {
 
+// Increase it whenever a network file compiles to other plans, so that clusters compile their stored model again.
+inline constexpr std::uint32_t kCompilerVersion = 3;
+
 // The uncompressed size of each of Model.network_chunks except the last.
 inline constexpr std::size_t kNetworkChunkBytes = std::size_t{4} << 20;
 // Parsing a network file takes several times its size in memory, so nodes do not load a larger one from the stores.

@@ -144,7 +144,7 @@ ZoneFlows compute_flows(const grid::ZonePlan& plan, const estimation::ZoneResult
                         std::span<const grid::Reading> readings) {
   const ZoneState state = compute_zone_state(plan, result, readings);
   ZoneFlows flows = convert_branches(plan, state);
-  for (Index link = 0; const OptionalComplex& power : compute_link_powers(plan, state)) {
+  for (Index link = 0; const OptionalComplex& power : compute_link_powers(plan, result, state)) {
     flows.branches.push_back(convert_merged_link(plan, state, plan.merged_links[link++], power));
   }
   for (Index node = 0; const OptionalComplex& power : state.node_injections) {

@@ -85,6 +85,22 @@ grid::IndexGroups group_injecting_appliances(const grid::ZonePlan& plan, const e
   return {plan.buses.size(), entries};
 }
 
+// Equal shares are a convention, which does not determine the injections of different nodes.
+void withhold_shared_injections(const grid::ZonePlan& plan, std::span<const Index> appliances, const BusAllocation& p,
+                                const BusAllocation& q, ZoneState& state) {
+  std::vector<Index> unmeasured_nodes;
+  for (const Index appliance : appliances) {
+    if (p.is_unmeasured(appliance) || q.is_unmeasured(appliance)) {
+      unmeasured_nodes.push_back(plan.appliances[appliance].node);
+    }
+  }
+  if (std::ranges::adjacent_find(unmeasured_nodes, std::not_equal_to()) != unmeasured_nodes.end()) {
+    for (const Index node : unmeasured_nodes) {
+      state.node_injections[node].reset();
+    }
+  }
+}
+
 }  // namespace
 
 void allocate_injections(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
@@ -116,17 +132,8 @@ void allocate_injections(const grid::ZonePlan& plan, const estimation::ZoneResul
       }
       add_term(state.node_injections.at(get_node(appliance)), power, sign);
     }
-    // Equal shares are a convention, which does not determine the injections of different nodes.
-    std::vector<Index> unmeasured_nodes;
-    for (const Index appliance : appliances) {
-      if (appliances.size() > 1 && (p.is_unmeasured(appliance) || q.is_unmeasured(appliance))) {
-        unmeasured_nodes.push_back(get_node(appliance));
-      }
-    }
-    if (std::ranges::adjacent_find(unmeasured_nodes, std::not_equal_to()) != unmeasured_nodes.end()) {
-      for (const Index node : unmeasured_nodes) {
-        state.node_injections[node].reset();
-      }
+    if (appliances.size() > 1 && !result.has_link_flows_from_shares) {
+      withhold_shared_injections(plan, appliances, p, q, state);
     }
     // If one node holds all the appliances, its injection does not depend on their shares.
     if (!appliances.empty() &&

@@ -6,7 +6,8 @@ namespace gridse::results {
 
 // With unit impedances, the flows are the differences of the potentials x that solve L x = surplus, where L is the
 // Laplacian of the links. Grounding one node per bus makes L regular, and draws nothing since a bus's surplus is 0.
-std::vector<OptionalComplex> compute_link_powers(const grid::ZonePlan& plan, const ZoneState& state) {
+std::vector<OptionalComplex> compute_link_powers(const grid::ZonePlan& plan, const estimation::ZoneResult& result,
+                                                 const ZoneState& state) {
   if (plan.merged_links.empty()) {
     return {};
   }
@@ -36,7 +37,7 @@ std::vector<OptionalComplex> compute_link_powers(const grid::ZonePlan& plan, con
   std::vector<bool> is_bus_determined(plan.buses.size(), true);
   for (Index node = 0; node < node_count; ++node) {
     const Index bus = plan.nodes[node].bus;
-    if (!state.node_outflows[node]) {
+    if (!state.node_outflows[node] || (result.has_link_flows_from_shares && !state.node_injections[node])) {
       is_bus_determined[bus] = false;
     } else if (state.node_injections[node]) {
       const Complex surplus = *state.node_injections[node] - *state.node_outflows[node];

@@ -74,6 +74,7 @@ void encode_zone(const estimation::ZoneResult& zone, stored::ZoneResult& message
   message.set_degrees_of_freedom(zone.degrees_of_freedom);
   message.set_held_share(zone.held_share);
   message.set_pseudo_share(zone.pseudo_share);
+  message.set_withholds_undetermined_links(!zone.has_link_flows_from_shares);
   if (std::optional<std::string> bytes = encode_table(zone.buses)) {
     message.set_coded_buses(std::move(*bytes));
   } else {
@@ -101,7 +102,8 @@ estimation::ZoneResult decode_zone(stored::ZoneResult& message) {
       .cost = message.cost(),
       .degrees_of_freedom = message.degrees_of_freedom(),
       .held_share = message.held_share(),
-      .pseudo_share = message.pseudo_share()};
+      .pseudo_share = message.pseudo_share(),
+      .has_link_flows_from_shares = !message.withholds_undetermined_links()};
   map_bus_table(zone, message);
   map_branch_table(zone, message);
   map_other_tables(zone, message);

@@ -14,12 +14,12 @@ void ModelUpgrader::advance_upgrader() {
   if (!head || is_cancelled_) {
     return;
   }
-  if (head->record.has_specified_powers()) {
+  if (head->record.compiler_version() == kCompilerVersion) {
     const TopologyRecord* current = is_upgrading_
                                         ? context_.view.find_topology_record(context_.view.get_decided_snapshot_id() +
                                                                              context_.cluster.period.count())
                                         : nullptr;
-    is_upgrading_ &= current == nullptr || !current->has_specified_powers();
+    is_upgrading_ &= current == nullptr || current->compiler_version() != kCompilerVersion;
     return;
   }
   is_upgrading_ = true;
@@ -92,8 +92,8 @@ void ModelUpgrader::store_model(std::vector<Blob> blobs) {
 
 void ModelUpgrader::cancel_upgrade(std::string_view reason) {
   spdlog::warn(
-      "cannot compile the model of topology version {} again: {}; estimates ignore p_specified until `gridse model "
-      "activate` has run",
+      "cannot compile the model of topology version {} again: {}; estimates use the plans of an earlier release, and "
+      "may be wrong, until `gridse model activate` has run",
       model_version_, reason);
   is_cancelled_ = true;
   is_upgrading_ = false;

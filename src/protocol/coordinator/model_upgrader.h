@@ -1,7 +1,7 @@
 #pragma once
 
-// A model that release 0.1.0 compiled lacks the specified powers. This class compiles its stored network file again,
-// and requests the activation of the result, which retains every switch state.
+// The plans of a model that an earlier release compiled lack what the estimator needs. This class compiles its stored
+// network file again, and requests the activation of the result, which retains every switch state.
 
 #include "protocol/coordinator/topology_writer.h"
 

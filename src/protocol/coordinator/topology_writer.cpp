@@ -22,7 +22,7 @@ void set_activated_model(const TopologyRecord& proposal, TopologyRecord& record)
   record.set_model_version(record.version());
   *record.mutable_activation() = proposal.activation();
   *record.mutable_base_layout() = proposal.base_layout();
-  record.set_has_specified_powers(true);
+  record.set_compiler_version(kCompilerVersion);
   set_tolerances(
       encode_tolerances(decode_fixed_tolerances(proposal.tolerances()), decode_tolerances(record.tolerances())),
       record.version(), record);

@@ -5,6 +5,7 @@ import tarfile
 
 import pytest
 
+from .link_fixture import publish_readings
 from .release_fixture import CHANGE_COUNT, FIXTURE_DIRECTORY, PRESET, compute_response_digest, run_cluster
 from .test_watch_and_export import check_case
 
@@ -17,6 +18,31 @@ def test_stored_responses_are_unchanged(path, gridse_binary, run_gridse, tmp_pat
     with run_cluster(gridse_binary, tmp_path) as cluster:
         assert [[*request, compute_response_digest(cluster, *request)] for *request, _ in expected] == expected
     run_gridse("backup", "verify", tmp_path / "backup")
+
+
+def test_only_new_estimates_withhold_an_undetermined_link_flow(gridse_binary, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "links/0.2.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    expected = json.loads((tmp_path / "responses.json").read_text())
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        assert [[*request, compute_response_digest(cluster, *request)] for *request, _ in expected] == expected
+        stored, new = (
+            cluster.exchange_json("GET", path)["branches"] for path in (expected[0][1], publish_readings(cluster))
+        )
+        assert [table["p_from"][table["id"].index(6)] is None for table in (stored, new)] == [False, True]
+
+
+def test_model_of_the_second_release_is_compiled_again(gridse_binary, tmp_path):
+    """Its stored plans lack the ranges of the taps."""
+    with tarfile.open(FIXTURE_DIRECTORY / "0.2.0.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    with run_cluster(gridse_binary, tmp_path) as cluster:
+        upgraded, previous, *_ = models = cluster.exchange_json("GET", "/v1/models")["models"]
+        assert (upgraded["author"], upgraded["model_sha256"]) == ("gridse", previous["model_sha256"])
+        cluster.stop_process()
+        cluster.start_process()
+        cluster.wait_until_ready()
+        assert cluster.exchange_json("GET", "/v1/models")["models"] == models
 
 
 def test_audit_of_an_estimate_of_the_second_release_names_that_release(gridse_binary, tmp_path):
