@@ -100,7 +100,7 @@ class Link(TcpServer):
                     if not self.is_up or not (data := sender.recv(1 << 14)):
                         return
                     receiver.sendall(data)
-                    if sender is server:
+                    if sender is server and math.isfinite(self.bytes_per_s):
                         time.sleep(len(data) / self.bytes_per_s)
 
     def close(self):
